@@ -1,0 +1,1 @@
+kestrel_add_library(core Boost::headers fmt::fmt spdlog::spdlog tl::expected Threads::Threads)

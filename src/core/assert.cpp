@@ -1,0 +1,15 @@
+#include "core/assert.h"
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace kestrel {
+
+void abort_with_message(const char* location, const char* condition, fmt::string_view format,
+                        fmt::format_args arguments) {
+  fmt::print(stderr, "assertion `{}` failed in {}: {}\n", condition, location,
+             fmt::vformat(format, arguments));
+  std::abort();
+}
+
+}  // namespace kestrel

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "core/time.h"
+
+namespace kestrel {
+
+using SecretKey = std::array<std::uint8_t, 32>;
+
+enum class Durability : std::uint8_t {
+  kReplicated,  // Committed once two replicas have the entry in their journal files.
+  kFsync,       // Committed once two replicas have synced it.
+};
+
+enum class StreamFanout : std::uint8_t {
+  kMulticast,    // One datagram reaches every subscriber.
+  kUnicast,      // Each subscriber gets a copy of the whole stream.
+  kPartitioned,  // Each gateway gets reference data and the events of its own accounts only.
+};
+
+struct ReplicationConfig {
+  Durability durability = Durability::kReplicated;
+  Duration heartbeat_interval = 5ms;
+  Duration leader_timeout = 50ms;
+  std::uint64_t segment_bytes = 64 << 20;
+  std::uint64_t checkpoint_interval_bytes = 256 << 20;
+};
+
+struct ChannelConfig {
+  Duration heartbeat_interval = 100ms;
+  Duration timeout = 5s;  // A group closes a channel that is silent this long.
+  std::uint64_t max_unconfirmed_bytes = 64 << 20;  // Per channel, at a replica group.
+};
+
+struct StreamConfig {
+  StreamFanout fanout = StreamFanout::kMulticast;
+  Duration publish_interval = 250us;  // Minimum time between partly filled datagrams.
+  Duration heartbeat_interval = 5ms;
+  Duration silence_timeout = 150ms;  // A stream that is silent this long counts as a gap.
+  std::uint64_t retention_event_count = 240'000;
+  std::uint64_t journal_retention_bytes = 0;  // 0 keeps the whole trade journal.
+  std::uint64_t ledger_checkpoint_event_count = 4'000'000;
+};
+
+struct GatewayConfig {
+  Duration gap_timeout = 200ms;
+  Duration hold_timeout = 500ms;
+  Duration login_timeout = 3s;  // Replaces hold_timeout while an account is logging in.
+  Duration heartbeat_interval = 100ms;
+  Duration client_timeout = 15s;
+  Duration resume_timeout = 30s;
+  Duration reconcile_interval = 10s;
+  std::uint64_t resume_window_bytes = 4 << 20;  // Per session; allocated on demand.
+};
+
+/// The settings that state machines read. Addresses, paths and CPUs are in config/deployment.h.
+struct ClusterConfig {
+  /// Bytes of each packet that the IPv4 header, UDP header and datagram trailer may use.
+  static constexpr std::size_t kPacketOverhead = 20 + 8 + 48;
+
+  std::size_t engine_count = 2;
+  std::size_t account_service_count = 2;
+  std::size_t mtu = 32'768;  // At least 1,280.
+  SecretKey password_key{};
+  ReplicationConfig replication;
+  ChannelConfig channel;
+  StreamConfig stream;
+  GatewayConfig gateway;
+
+  [[nodiscard]] std::size_t get_max_payload_size() const { return mtu - kPacketOverhead; }
+};
+
+}  // namespace kestrel

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "core/bytes.h"
+#include "core/time.h"
+
+namespace kestrel {
+
+/// Identifies a client's TCP connection. Ids are small integers and are reused after a close.
+enum class ConnectionId : std::uint32_t {};
+
+/// The byte streams from a gateway to its clients. No method calls back into the handler.
+class ConnectionTransport {
+ public:
+  virtual ~ConnectionTransport() = default;
+
+  /// Writes a prefix of `bytes` without blocking and returns its size. After a short write,
+  /// on_writable or on_disconnect follows.
+  virtual std::size_t write(ConnectionId connection_id, Bytes bytes) = 0;
+
+  /// Closes the connection. No further event is delivered for it.
+  virtual void close(ConnectionId connection_id) = 0;
+};
+
+/// Receives the events of client connections. Node::on_poll follows each batch of them.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  virtual void on_connect(ConnectionId connection_id, ClockReading now) = 0;
+  /// `bytes` may start or end inside a frame, and is valid only during the call.
+  virtual void on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) = 0;
+  virtual void on_writable(ConnectionId connection_id) = 0;
+  virtual void on_disconnect(ConnectionId connection_id, ClockReading now) = 0;
+};
+
+}  // namespace kestrel

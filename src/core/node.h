@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/bytes.h"
+#include "core/node_id.h"
+#include "core/time.h"
+
+namespace kestrel {
+
+/// Version of all messages between nodes. Nodes with different versions refuse each other.
+inline constexpr std::uint16_t kProtocolVersion = 1;
+
+enum class MessageKind : std::uint8_t {
+  kReplication,        // Within one replica group.
+  kChannel,            // Exactly-once channels to and between replica groups.
+  kStream,             // Live trade stream and its heartbeats.
+  kRetransmitRequest,  // A sequence range, from a sequencer replica.
+  kRetransmitReply,
+  kHistoryRequest,  // One account's events, from a sequencer replica.
+  kHistoryReply,
+  kReferenceRequest,  // Reference data snapshot, from a sequencer replica.
+  kReferenceReply,
+  kSnapshotRequest,  // Account snapshots, from an account service.
+  kSnapshotReply,
+  kLedgerTransfer,  // Between account services.
+};
+
+struct Datagram {
+  NodeId source;  // Authenticated.
+  MessageKind kind{};
+  Bytes payload;  // Unaligned; valid only during the call that receives it.
+};
+
+/// Carries datagrams between nodes. It may drop, duplicate, delay or reorder them, but it never
+/// delivers a modified one.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  /// Sends `header` followed by `body` as one payload of at most
+  /// ClusterConfig::get_max_payload_size() bytes. Never blocks, and does not keep either span.
+  virtual void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) = 0;
+};
+
+/// A role's deterministic state machine. The event loop and the simulator both drive this
+/// interface.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  virtual void on_datagram(const Datagram& datagram, ClockReading now) = 0;
+
+  /// Runs timers and flushes batched output. Called with a new clock reading after each batch of
+  /// input, and about once a millisecond without input. Must be cheap when there is no work.
+  virtual void on_poll(ClockReading now) = 0;
+
+  /// Called once before a clean stop. The runtime then completes pending disk operations.
+  virtual void on_stop() {}
+};
+
+}  // namespace kestrel

@@ -1,0 +1,2 @@
+kestrel_add_library(test_support kestrel_core)
+target_include_directories(kestrel_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,10 @@
+# Directory <component> becomes the executable <component>_test, linked to kestrel_<component>.
+file(GLOB entries CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
+list(REMOVE_ITEM entries CMakeLists.txt)
+foreach(component IN LISTS entries)
+  file(GLOB sources CONFIGURE_DEPENDS ${component}/*.cpp)
+  add_executable(${component}_test ${sources})
+  target_link_libraries(${component}_test
+                        PRIVATE kestrel_${component} kestrel_test_support GTest::gmock_main)
+  add_test(NAME ${component}_test COMMAND ${component}_test --gtest_brief=1)
+endforeach()
