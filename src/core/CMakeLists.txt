@@ -1,1 +1,2 @@
-kestrel_add_library(core Boost::headers fmt::fmt spdlog::spdlog tl::expected Threads::Threads)
+kestrel_add_library(core Boost::headers fmt::fmt spdlog::spdlog tl::expected Threads::Threads
+                    PkgConfig::sodium)

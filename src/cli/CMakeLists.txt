@@ -1,0 +1,7 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+add_executable(kestrel ${sources})
+target_link_libraries(kestrel PRIVATE CLI11::CLI11)
+target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
+
+# One line for each component that has a subcommand.
+target_link_libraries(kestrel PRIVATE kestrel_cluster)

@@ -1,0 +1,24 @@
+#include <csignal>
+#include <exception>
+
+#include "cli/cluster_command.h"
+
+int main(int argc, char** argv) {
+  // A write to a closed socket must return EPIPE instead of ending the process.
+  std::signal(SIGPIPE, SIG_IGN);
+
+  CLI::App app{"Exchange front end with gateway-local pre-trade risk checks", "kestrel"};
+  app.set_version_flag("--version", "kestrel " KESTREL_VERSION);
+  app.require_subcommand(1);
+  kestrel::add_cluster_command(app);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+  return EXIT_SUCCESS;
+}

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/reference_data.h"
+
+namespace kestrel {
+
+/// A profile and the overrides of it. An empty member keeps the profile's value.
+struct ClusterOptions {
+  std::string profile = "small";
+  std::optional<std::size_t> gateway_count;
+  std::optional<std::size_t> engine_count;
+  std::optional<std::size_t> account_count;
+  std::vector<std::string> hosts;  // Each is "NAME", "ADDRESS" or "NAME=ADDRESS".
+  std::optional<std::uint16_t> base_port;
+  /// Without `hosts`: uses a random address in 127.0.0.0/8 instead of 127.0.0.1, so that ports
+  /// cannot collide with those of another cluster.
+  bool use_random_loopback = false;
+  /// Config assignments, applied in order: "transport=shm", "gateway.gap_timeout=1s".
+  std::vector<std::string> settings;
+  std::filesystem::path accounts_path;
+  std::filesystem::path instruments_path;
+  /// For callers that generate their own reference data. Instrument ids and engines are reassigned.
+  std::vector<GenesisAccount> accounts;
+  std::vector<Instrument> instruments;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/node_status.h"
+#include "config/deployment.h"
+
+namespace kestrel {
+
+class Watchdog;
+
+struct LaunchOptions {
+  /// The host whose nodes to control. By default, every host whose address is on this machine.
+  std::string host;
+  /// Kills the nodes and removes their shared-memory files when the LocalCluster is destroyed or
+  /// this process dies, even by SIGKILL.
+  bool stop_with_parent = false;
+  /// With `stop_with_parent`: also deletes the cluster directory then.
+  bool remove_directory = false;
+  std::filesystem::path executable = "/proc/self/exe";  // The kestrel command.
+};
+
+/// Controls the node processes of one machine. All state is in pid files, so any thread or process
+/// may control the same cluster.
+class LocalCluster {
+ public:
+  [[nodiscard]] static Result<LocalCluster> open(Deployment deployment,
+                                                 const LaunchOptions& options = {});
+
+  /// Starts the local nodes that are not running, then calls wait_until_healthy.
+  [[nodiscard]] Result<> start_all(Duration timeout = 60s) const;
+  [[nodiscard]] Result<> start_missing_nodes() const;
+  /// Waits for every local node. Fails at once, with the end of its log, if one exits.
+  [[nodiscard]] Result<> wait_until_healthy(Duration timeout) const;
+  /// Stops the local nodes cleanly and removes the cluster's shared-memory files.
+  [[nodiscard]] Result<> stop_all() const;
+  /// As stop_all, but with SIGKILL. Replicas treat the next start as one after a power loss.
+  [[nodiscard]] Result<> kill_all() const;
+
+  /// Starts a detached process that logs to logs/NAME.log. Does nothing if the node is running.
+  [[nodiscard]] Result<> start_node(NodeId node_id) const;
+  /// Fails if the node is not running. For SIGKILL, returns after the process has exited.
+  [[nodiscard]] Result<> signal_node(NodeId node_id, int signal_number) const;
+  /// Stops the node cleanly, even if it is paused, and waits for its exit.
+  [[nodiscard]] Result<> stop_node(NodeId node_id) const;
+
+  [[nodiscard]] std::optional<pid_t> find_pid(NodeId node_id) const;
+  /// Returns the status of every node, remote ones too, in the order of Deployment::nodes.
+  [[nodiscard]] std::vector<NodeStatus> fetch_statuses() const;
+  [[nodiscard]] const Deployment& get_deployment() const { return deployment_; }
+  [[nodiscard]] const std::vector<NodeId>& get_local_nodes() const { return local_nodes_; }
+
+ private:
+  LocalCluster() = default;
+
+  Deployment deployment_;
+  std::filesystem::path executable_;
+  std::vector<NodeId> local_nodes_;
+  std::shared_ptr<Watchdog> watchdog_;
+};
+
+}  // namespace kestrel

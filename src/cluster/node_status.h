@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "config/deployment.h"
+
+namespace kestrel {
+
+struct NodeStatus {
+  NodeId node_id;
+  std::optional<pid_t> pid;
+  /// The node's own state, such as "leader", "backup" or "ready". If it does not answer:
+  /// "unresponsive" (its process exists), "stopped", or "unreachable" (on another host).
+  std::string state;
+  bool is_healthy = false;
+  std::map<std::string, std::uint64_t> metrics;
+};
+
+/// Requests GET /status from the HTTP port of `node`.
+[[nodiscard]] Result<NodeStatus> fetch_node_status(const Deployment& deployment,
+                                                   const NodeConfig& node, Duration timeout = 1s);
+
+}  // namespace kestrel

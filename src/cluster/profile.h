@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include "cluster/cluster_options.h"
+#include "config/deployment.h"
+
+namespace kestrel {
+
+/// The size of a cluster.
+struct Profile {
+  std::string_view name;
+  std::size_t gateway_count = 0;
+  std::size_t engine_count = 0;
+  std::size_t account_count = 0;
+  std::size_t instrument_count = 0;
+  std::size_t min_broker_login_count = 0;
+  IdleMode idle_mode = IdleMode::kSleep;  // Of order-path nodes, if the host has enough CPUs.
+  std::size_t account_service_count = 2;
+  std::size_t admin_count = 0;
+};
+
+/// Returns the profile that `options` names, with its overrides of the counts applied.
+[[nodiscard]] Result<Profile> resolve_profile(const ClusterOptions& options);
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_add_library(config kestrel_core PkgConfig::xxhash)

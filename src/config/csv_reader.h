@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/money.h"
+#include "core/result.h"
+
+namespace kestrel {
+
+struct CsvColumn {
+  std::string_view name;  // Headers match regardless of case, spaces and punctuation.
+  bool is_required = true;
+};
+
+/// One data row. `column` is an index into the columns given to read_csv, whatever their order in
+/// the file. Every error names the file, row and column.
+class CsvRow {
+ public:
+  /// Returns the trimmed cell, which is empty if the file lacks the column.
+  [[nodiscard]] std::string_view get_text(std::size_t column) const { return cells_[column]; }
+  [[nodiscard]] bool is_empty(std::size_t column) const { return cells_[column].empty(); }
+  /// Counts from 1 and includes the header, as a spreadsheet does.
+  [[nodiscard]] std::uint64_t get_row_number() const { return row_number_; }
+
+  [[nodiscard]] Result<std::uint64_t> parse_integer(std::size_t column,
+                                                    std::uint64_t max_value) const;
+  [[nodiscard]] Result<Money> parse_money(std::size_t column) const;
+  [[nodiscard]] Result<Price> parse_price(std::size_t column) const;
+  /// Returns the index of the cell in `choices`, compared as headers are.
+  [[nodiscard]] Result<std::size_t> parse_choice(std::size_t column,
+                                                 std::span<const std::string_view> choices) const;
+
+  [[nodiscard]] tl::unexpected<Error> make_cell_error(std::size_t column,
+                                                      std::string_view message) const;
+
+ private:
+  friend class CsvReader;
+
+  template <typename Parser>
+  auto parse_number(std::size_t column, Parser parse) const;
+
+  std::string file_name_;
+  std::span<const CsvColumn> columns_;
+  std::vector<std::string> cells_;
+  std::uint64_t row_number_ = 1;
+  char delimiter_ = ',';
+};
+
+using CsvRowHandler = std::function<Result<>(const CsvRow&)>;
+
+/// Streams a UTF-8 file as spreadsheets save it: with or without a byte order mark, any line
+/// ending, comma, semicolon or tab delimiters, title rows above the header, and empty rows. Stops
+/// at the first error, which may be one from `handle_row`.
+[[nodiscard]] Result<> read_csv(const std::filesystem::path& path,
+                                std::span<const CsvColumn> columns,
+                                const CsvRowHandler& handle_row);
+
+}  // namespace kestrel

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/cluster_config.h"
+#include "core/node_id.h"
+#include "core/result.h"
+
+namespace kestrel {
+
+/// What an event loop does when it has no input.
+enum class IdleMode : std::uint8_t { kSleep, kYield, kSpin };
+
+/// What carries the order path between nodes of one host.
+enum class TransportKind : std::uint8_t { kUdp, kSharedMemory };
+
+struct HostConfig {
+  std::string name;
+  std::string address;  // IPv4, in dotted decimal. The host's nodes bind all their ports to it.
+};
+
+struct NodeConfig {
+  NodeId id;
+  std::string host;  // A HostConfig::name.
+  std::uint16_t udp_port = 0;
+  std::uint16_t client_port = 0;  // TCP; gateways only.
+  std::uint16_t http_port = 0;
+  std::optional<int> cpu;  // Of the event loop thread.
+  IdleMode idle_mode = IdleMode::kSleep;
+  std::filesystem::path data_directory;  // The node creates it if it stores anything.
+  std::filesystem::path marker_path;     // On tmpfs; replicas only.
+};
+
+/// The contents of cluster.toml and its secrets file. Paths are absolute after loading.
+struct Deployment {
+  ClusterConfig cluster;
+  std::vector<HostConfig> hosts;
+  std::vector<NodeConfig> nodes;
+  std::vector<int> background_cpus;      // For disk and HTTP threads. Empty means any CPU.
+  std::vector<int> load_generator_cpus;  // For `kestrel bench`. Empty means any CPU.
+  TransportKind transport = TransportKind::kUdp;
+  std::string multicast_group;  // IPv4, in dotted decimal.
+  std::uint16_t multicast_port = 0;
+  /// Every file of this cluster in /dev/shm is named "<shared_memory_prefix>-<anything>".
+  std::string shared_memory_prefix;
+  bool fault_injection = false;  // Lets holders of admin_token inject faults over HTTP.
+  SecretKey cluster_key{};       // Authenticates datagrams.
+  std::string admin_token;
+  std::filesystem::path config_path;
+  std::filesystem::path genesis_path;
+  std::filesystem::path secrets_path;
+
+  /// Returns nullptr if there is no such node.
+  [[nodiscard]] const NodeConfig* find_node(NodeId node_id) const;
+  [[nodiscard]] const NodeConfig* find_node(std::string_view name) const;
+  [[nodiscard]] const HostConfig* find_host(std::string_view name) const;
+  /// Returns the IPv4 address of the host of `node`.
+  [[nodiscard]] const std::string& get_address(const NodeConfig& node) const;
+  [[nodiscard]] std::size_t count_nodes(Role role) const;
+  [[nodiscard]] std::filesystem::path get_directory() const { return config_path.parent_path(); }
+};
+
+/// Returns "udp" or "shm".
+[[nodiscard]] const char* get_transport_name(TransportKind transport);
+
+/// Reads and validates a config file and its secrets. `path` may also name the directory that
+/// contains cluster.toml.
+[[nodiscard]] Result<Deployment> load_deployment(const std::filesystem::path& path);
+
+}  // namespace kestrel
