@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/bytes.h"
+#include "core/time.h"
+
+namespace kestrel {
+
+/// The deterministic state that a replica group keeps.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  /// Applies a committed command. Every replica applies the same commands, in the same order, with
+  /// the same `time`: the leader's wall clock when it accepted the command.
+  virtual void apply_command(Bytes command, WallTime time) = 0;
+
+  /// Appends the whole state to `checkpoint`. Replicas that have applied the same commands produce
+  /// the same bytes, so a hash of them is the state digest.
+  virtual void save_state(ByteBuffer& checkpoint) const = 0;
+
+  /// Replaces the whole state with a checksum-verified result of save_state.
+  virtual void load_state(Bytes checkpoint) = 0;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/reference_data.h"
+#include "wire/stream_event.h"
+
+namespace kestrel {
+
+inline constexpr std::size_t kMaxRestrictedInstruments = 32;
+
+/// The state of one account that the trade stream determines. It is also the snapshot format.
+struct AccountLedger {
+  Money balance;
+  Money filled;
+  MoneyCounter consumed;
+  Sequence last_sequence{};  // The newest event applied; 0 for none.
+  AccountLimits limits;
+  AccountId account_id{};
+  GatewayId owner = kNoGateway;
+  bool is_killed = false;
+  std::uint8_t restricted_count = 0;
+  Epoch epoch{};  // Never zero for an account that exists.
+  std::array<InstrumentId, kMaxRestrictedInstruments> restricted_instruments{};
+
+  bool operator==(const AccountLedger&) const = default;
+
+  [[nodiscard]] bool is_restricted(InstrumentId instrument_id) const {
+    const auto* end = restricted_instruments.begin() + restricted_count;
+    return std::find(restricted_instruments.begin(), end, instrument_id) != end;
+  }
+};
+static_assert(WireValue<AccountLedger>);
+
+/// Returns the ledger before the account's first event. For an account that kAccountCreated is
+/// about to create, only `account.id` is set.
+[[nodiscard]] AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation);
+
+/// Applies one of the account's events; every role uses this function. Returns false, and changes
+/// nothing, unless `event` directly follows `ledger.last_sequence` in the account's chain.
+[[nodiscard]] bool apply_event(AccountLedger& ledger, const StreamEvent& event);
+
+}  // namespace kestrel

@@ -1,0 +1,41 @@
+#include "wire/sequencer_messages.h"
+
+namespace kestrel {
+
+const char* describe_status(RequestStatus status) {
+  switch (status) {
+    case RequestStatus::kOk:
+      return "ok";
+    case RequestStatus::kUnknownAccount:
+      return "the account does not exist";
+    case RequestStatus::kAccountExists:
+      return "the account already exists";
+    case RequestStatus::kAccountKilled:
+      return "the account's kill switch is set";
+    case RequestStatus::kStaleEpoch:
+      return "the account has a later epoch";
+    case RequestStatus::kInsufficientBalance:
+      return "the amount exceeds the account's available balance";
+    case RequestStatus::kBalanceTooLarge:
+      return "the balance would exceed the maximum";
+    case RequestStatus::kUnknownInstrument:
+      return "the instrument does not exist";
+    case RequestStatus::kInstrumentExists:
+      return "the instrument already exists";
+    case RequestStatus::kUnknownLogin:
+      return "the login does not exist";
+    case RequestStatus::kInvalidArgument:
+      return "a value is out of range";
+    case RequestStatus::kCapacityExceeded:
+      return "a capacity limit was reached";
+    case RequestStatus::kWrongMarketPhase:
+      return "the market is in the wrong phase";
+    case RequestStatus::kRequestIdConflict:
+      return "the request id was already used for a different request";
+    case RequestStatus::kUnavailable:
+      return "the account is unavailable; retry with the same request id";
+  }
+  return "unknown status";
+}
+
+}  // namespace kestrel

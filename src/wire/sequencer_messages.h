@@ -1,0 +1,138 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "wire/message_type.h"
+#include "wire/stream_event.h"
+
+// Messages on the sequencer's channels to engines, gateways and admin nodes.
+
+namespace kestrel {
+
+struct TradeParty {
+  AccountId account_id{};
+  OrderId order_id{};
+  Price reserve_price{};
+};
+
+struct Trade {
+  MessageType type = MessageType::kTrade;
+  Side maker_side{};
+  Side taker_side{};
+  std::array<std::uint8_t, 3> padding{};
+  InstrumentId instrument_id{};
+  MatchNumber match_number{};
+  WallTime time;
+  Quantity quantity = 0;
+  Price price{};
+  TradeParty maker;
+  TradeParty taker;
+};
+
+/// Forwards kInstrumentChanged, kMarketChanged, kAccountKilled or kMassCancelOrdered.
+struct EngineCommand {
+  MessageType type = MessageType::kEngineCommand;
+  std::array<std::uint8_t, 7> padding{};
+  StreamEvent event;
+};
+
+/// Follows every trade that the engine made before it applied the command of `sequence`.
+struct CommandApplied {
+  MessageType type = MessageType::kCommandApplied;
+  std::array<std::uint8_t, 7> padding{};
+  Sequence sequence{};
+};
+
+enum class RequestStatus : std::uint8_t {
+  kOk,
+  kUnknownAccount,
+  kAccountExists,
+  kAccountKilled,
+  kStaleEpoch,
+  kInsufficientBalance,
+  kBalanceTooLarge,
+  kUnknownInstrument,
+  kInstrumentExists,
+  kUnknownLogin,
+  kInvalidArgument,
+  kCapacityExceeded,
+  kWrongMarketPhase,
+  kRequestIdConflict,  // The id was used for a different request.
+  kUnavailable,        // Nothing was committed. Retry with the same id.
+};
+
+/// Returns a description of `status` for error messages.
+[[nodiscard]] const char* describe_status(RequestStatus status);
+
+struct AcquireRequest {
+  MessageType type = MessageType::kAcquireRequest;
+  std::array<std::uint8_t, 3> padding{};
+  AccountId account_id{};
+  Epoch expected_epoch{};  // If non-zero, grant only while this is the account's epoch.
+  std::uint64_t tag = 0;   // Echoed.
+};
+
+/// The only way in which a gateway learns that an epoch is its own.
+struct AcquireReply {
+  MessageType type = MessageType::kAcquireReply;
+  RequestStatus status{};  // kOk, kUnknownAccount, kAccountKilled or kStaleEpoch.
+  std::uint16_t padding = 0;
+  AccountId account_id{};
+  Epoch epoch{};  // The account's epoch after the request, granted or not.
+  std::uint64_t tag = 0;
+  Sequence grant_sequence{};
+};
+
+/// Asks a gateway to reserve `amount`. A gateway that does not hold `epoch` first acquires the
+/// account, with `epoch` as the expected epoch.
+struct WithdrawalRequest {
+  MessageType type = MessageType::kWithdrawalRequest;
+  std::array<std::uint8_t, 3> padding{};
+  AccountId account_id{};
+  Epoch epoch{};  // Never zero.
+  RequestId request_id{};
+  Money amount;
+};
+
+/// The sequencer answers each kOk decision with an AdminReply on the same channel. If that reply is
+/// kOk, this decision committed, and its stream event releases the reservation. Otherwise it never
+/// will, and the reply releases it.
+struct WithdrawalDecision {
+  MessageType type = MessageType::kWithdrawalDecision;
+  RequestStatus status{};  // kOk (reserved), kInsufficientBalance or kUnavailable.
+  std::uint16_t padding = 0;
+  AccountId account_id{};
+  Epoch epoch{};  // Under which the gateway decided.
+  RequestId request_id{};
+  Money amount;
+};
+
+/// Which part of an existing instrument a kInstrumentChanged request replaces.
+enum class InstrumentChange : std::uint8_t { kAdd, kSetHalted, kSetBands };
+
+/// Asks the sequencer to validate, complete and publish `event`. A request that succeeded applies
+/// once: its duplicates get the original sequence.
+///
+/// kInstrumentChanged selects by symbol; the sequencer sets `id` and `highest_upper_band`.
+/// kAccountBound appends the account to the login; the sequencer sets `user_ref_index`.
+/// kMarketChanged with kClosing ends the day, and with kOpen starts the next.
+struct AdminRequest {
+  MessageType type = MessageType::kAdminRequest;
+  InstrumentChange instrument_change{};
+  std::array<std::uint8_t, 6> padding{};
+  RequestId request_id{};
+  StreamEvent event;
+};
+
+/// Sent once the request has taken effect at every engine that it concerns.
+struct AdminReply {
+  MessageType type = MessageType::kAdminReply;
+  RequestStatus status{};
+  bool is_duplicate = false;
+  std::array<std::uint8_t, 5> padding{};
+  RequestId request_id{};
+  Sequence sequence{};
+};
+
+}  // namespace kestrel
