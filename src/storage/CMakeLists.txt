@@ -1,0 +1,1 @@
+kestrel_add_library(storage kestrel_core PkgConfig::isal)

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "storage/checksummed_file.h"
+
+namespace kestrel {
+
+struct Checkpoint {
+  std::uint64_t index = 0;  // The last log index or stream sequence that `payload` reflects.
+  ByteBuffer payload;
+};
+
+/// Returns the intact checkpoint of store `name` with the highest index, if any. Blocks.
+[[nodiscard]] Result<std::optional<Checkpoint>> read_newest_checkpoint(DiskReader& disk,
+                                                                       const std::string& name,
+                                                                       std::uint32_t version);
+
+/// Keeps the two most recently saved checkpoints, as files "<name>-<index>.checkpoint".
+class CheckpointStore {
+ public:
+  /// `version` is the caller's payload format.
+  CheckpointStore(Disk& disk, std::string name, std::uint32_t version);
+
+  /// Returns the newest intact checkpoint, skipping corrupt ones. Blocks, also for a save in
+  /// progress. Call it before the first save, which then also removes the obsolete files.
+  [[nodiscard]] Result<std::optional<Checkpoint>> load_newest();
+
+  /// Starts writing a checkpoint. Returns false, and does nothing, while is_saving().
+  bool save(std::uint64_t index, ByteBuffer payload);
+  /// As above, but serializes in the background too.
+  bool save(std::uint64_t index, PayloadProducer producer);
+
+  [[nodiscard]] bool is_saving() const { return !disk_->is_complete(save_operation_); }
+
+  /// Returns the index of the newest durable checkpoint, or 0.
+  [[nodiscard]] std::uint64_t get_newest_index() const { return get_durable_indexes().newest; }
+  /// Returns the index of the checkpoint before the newest, or 0. Recovery from a corrupt newest
+  /// checkpoint needs the log after this index.
+  [[nodiscard]] std::uint64_t get_fallback_index() const { return get_durable_indexes().fallback; }
+  /// Returns the number of corrupt checkpoints that the last load_newest skipped.
+  [[nodiscard]] std::size_t get_corrupt_count() const { return corrupt_count_; }
+
+ private:
+  struct Indexes {
+    std::uint64_t newest = 0;
+    std::uint64_t fallback = 0;
+  };
+
+  [[nodiscard]] Indexes get_durable_indexes() const {
+    return is_saving() ? indexes_before_save_ : indexes_;
+  }
+
+  Disk* disk_;
+  std::string name_;
+  std::uint32_t version_;
+  std::set<std::uint64_t> file_indexes_;
+  Indexes indexes_;
+  Indexes indexes_before_save_;
+  DiskOperation save_operation_;
+  std::size_t corrupt_count_ = 0;
+};
+
+}  // namespace kestrel

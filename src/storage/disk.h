@@ -1,0 +1,113 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/bytes.h"
+#include "core/result.h"
+
+namespace kestrel {
+
+/// Operations complete in submission order within a queue. Queues do not wait for each other.
+enum class DiskQueue : std::uint8_t {
+  kUrgent,      // Small file replacements, such as a replica's view.
+  kBulk,        // Large file replacements, and removals.
+  kSync,        // Disk::sync_file.
+  kAllocation,  // Disk::create_file.
+};
+inline constexpr std::size_t kDiskQueueCount = 4;
+
+/// Identifies an asynchronous operation. The default value counts as complete.
+struct DiskOperation {
+  DiskQueue queue = DiskQueue::kUrgent;
+  std::uint64_t number = 0;
+};
+
+enum class SyncMode : std::uint8_t {
+  kImmediate,   // Starts at once, which can cost the caller a system call.
+  kBackground,  // Starts within milliseconds and costs the caller no system call.
+};
+
+inline constexpr std::size_t kMaxMarkerSize = 120;
+
+/// A shared mapping of a whole file. Stores survive a process crash at once, and power loss after
+/// Disk::sync_file. It must not outlive its disk.
+class MappedFile {
+ public:
+  virtual ~MappedFile() = default;
+
+  /// A mapping from DiskReader::map_file must not be written.
+  [[nodiscard]] virtual MutableBytes get_bytes() = 0;
+
+  /// Announces that appends continue at `offset`, so that the following pages are pre-faulted.
+  /// The file's size announces that appends have ended.
+  virtual void set_append_offset(std::size_t offset) = 0;
+};
+using MappedFilePointer = std::shared_ptr<MappedFile>;
+
+/// Read access to one node's data directory. These calls block: they are for startup and for
+/// reads of old data.
+class DiskReader {
+ public:
+  virtual ~DiskReader() = default;
+
+  /// Returns the file names in ascending order.
+  [[nodiscard]] virtual Result<std::vector<std::string>> list_files() = 0;
+  /// Returns the first `max_size` bytes of the file, or fewer if it is shorter.
+  [[nodiscard]] virtual Result<ByteBuffer> read_file_prefix(const std::string& name,
+                                                            std::size_t max_size) = 0;
+  [[nodiscard]] virtual Result<MappedFilePointer> map_file(const std::string& name) = 0;
+
+  [[nodiscard]] Result<ByteBuffer> read_file(const std::string& name) {
+    return read_file_prefix(name, SIZE_MAX);
+  }
+};
+
+/// One node's data directory, used from one thread. A method that returns a DiskOperation never
+/// blocks. The first failed operation is permanent: get_error reports it, and neither it nor any
+/// operation that starts later completes.
+class Disk : public DiskReader {
+ public:
+  /// Returns the parts of a file's content. Runs on another thread, so it must own its inputs.
+  using ContentProducer = std::function<std::vector<ByteBuffer>()>;
+
+  struct PendingFile {
+    MappedFilePointer file;  // Usable once `operation` is complete.
+    DiskOperation operation;
+  };
+
+  /// Atomically and durably creates or replaces a file. `queue` is kUrgent or kBulk.
+  virtual DiskOperation replace_file(const std::string& name, ContentProducer producer,
+                                     DiskQueue queue) = 0;
+  /// Durably removes a file, if it exists, on kBulk and after `prerequisite` has completed.
+  virtual DiskOperation remove_file(const std::string& name, DiskOperation prerequisite) = 0;
+  /// Allocates and maps a new file of `size` zero bytes. Its first sync makes its name durable.
+  virtual PendingFile create_file(const std::string& name, std::size_t size) = 0;
+  /// Makes bytes [`begin`, `end`) of a writable mapping durable.
+  virtual DiskOperation sync_file(const MappedFilePointer& file, std::size_t begin, std::size_t end,
+                                  SyncMode mode) = 0;
+
+  [[nodiscard]] virtual bool is_complete(DiskOperation operation) const = 0;
+  /// Cheap enough to call on every poll.
+  [[nodiscard]] virtual std::optional<Error> get_error() const = 0;
+
+  /// Blocks until `operation` is complete or the disk has failed.
+  [[nodiscard]] virtual Result<> wait_for(DiskOperation operation) = 0;
+  /// Maps an existing file for writing. Blocks like DiskReader::map_file.
+  [[nodiscard]] virtual Result<MappedFilePointer> map_writable_file(const std::string& name) = 0;
+  /// Zeroes a writable mapping from `offset` to its end without reading it. Blocks; for recovery.
+  [[nodiscard]] virtual Result<> zero_file_suffix(const MappedFilePointer& file,
+                                                  std::size_t offset) = 0;
+
+  /// Atomically replaces the marker with at most kMaxMarkerSize bytes, without a system call. The
+  /// marker survives a process crash. Power loss or a failed sync erases it.
+  virtual void write_marker(Bytes marker) = 0;
+  /// Returns an empty buffer if there is no marker.
+  [[nodiscard]] virtual ByteBuffer read_marker() const = 0;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <random>
+
+#include "storage/disk.h"
+
+namespace kestrel {
+
+/// What power loss does to bytes that were written but not synced.
+enum class PowerLossMode : std::uint8_t {
+  kDiscard,  // All are lost.
+  kTear,     // A random subset of their 512-byte sectors survives.
+};
+
+/// A deterministic Disk with fault injection. It outlives the simulated processes that use it:
+/// destroy the node, call crash_process or lose_power, then construct a new node.
+class MemoryDisk final : public Disk {
+ public:
+  /// File contents by name.
+  using Image = std::map<std::string, ByteBuffer>;
+
+  explicit MemoryDisk(std::uint64_t seed = 0) : random_{seed} {}
+  MemoryDisk(const MemoryDisk&) = delete;
+  MemoryDisk& operator=(const MemoryDisk&) = delete;
+
+  /// By default an operation completes in the call that submits it. With manual completion it
+  /// stays pending until one of the next three methods, or wait_for, runs it.
+  void set_manual_completion(bool is_manual);
+  /// Runs the oldest operation of `queue`. Returns false if there is none.
+  bool complete_next_operation(DiskQueue queue);
+  /// Runs the oldest operation of a random non-empty queue. Returns false if there is none.
+  bool complete_random_operation();
+  void complete_all_operations();
+  [[nodiscard]] std::size_t get_pending_count() const;
+
+  /// SIGKILL: cancels pending operations and clears the error. Keeps stores and the marker.
+  void crash_process();
+  /// As crash_process, and loses the marker and unsynced writes.
+  void lose_power(PowerLossMode mode = PowerLossMode::kDiscard);
+  /// Returns the files as a process would read them.
+  [[nodiscard]] Image copy_image() const;
+  /// As crash_process, and replaces all files. Keeps the marker, which is not on the disk.
+  void restore_image(const Image& image);
+  void wipe_files() { restore_image({}); }
+  void erase_marker() { marker_.clear(); }
+
+  /// Flips one bit of the byte at `offset`.
+  void corrupt_file(const std::string& name, std::size_t offset);
+  /// Flips one bit in the written part of a random file whose name contains `name_part`. Returns
+  /// the file's name, or std::nullopt if there is no such file.
+  std::optional<std::string> corrupt_random_file(const std::string& name_part = "");
+  /// While set, create_file and replace_file fail.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  /// While set, sync_file and replace_file fail, which also erases the marker.
+  void set_sync_failure(bool should_fail) { should_fail_sync_ = should_fail; }
+  [[nodiscard]] std::size_t get_used_bytes() const;
+
+  Result<std::vector<std::string>> list_files() override;
+  Result<ByteBuffer> read_file_prefix(const std::string& name, std::size_t max_size) override;
+  Result<MappedFilePointer> map_file(const std::string& name) override;
+  DiskOperation replace_file(const std::string& name, ContentProducer producer,
+                             DiskQueue queue) override;
+  DiskOperation remove_file(const std::string& name, DiskOperation prerequisite) override;
+  PendingFile create_file(const std::string& name, std::size_t size) override;
+  DiskOperation sync_file(const MappedFilePointer& file, std::size_t begin, std::size_t end,
+                          SyncMode mode) override;
+  [[nodiscard]] bool is_complete(DiskOperation operation) const override;
+  [[nodiscard]] std::optional<Error> get_error() const override { return error_; }
+  Result<> wait_for(DiskOperation operation) override;
+  Result<MappedFilePointer> map_writable_file(const std::string& name) override;
+  Result<> zero_file_suffix(const MappedFilePointer& file, std::size_t offset) override;
+  void write_marker(Bytes marker) override;
+  [[nodiscard]] ByteBuffer read_marker() const override { return marker_; }
+
+ private:
+  class File;
+  using Task = std::function<Result<>()>;
+  struct Queue {
+    std::deque<Task> tasks;
+    std::uint64_t submitted_count = 0;
+    std::uint64_t completed_count = 0;
+  };
+
+  DiskOperation submit_task(DiskQueue queue, Task task);
+  void store_file(const std::string& name, Bytes content);
+  [[nodiscard]] Result<> check_space(const std::string& name) const;
+  Result<> check_sync();
+
+  std::mt19937_64 random_;
+  std::map<std::string, std::shared_ptr<File>> files_;
+  std::array<Queue, kDiskQueueCount> queues_;
+  std::optional<Error> error_;
+  ByteBuffer marker_;
+  bool is_manual_ = false;
+  bool is_full_ = false;
+  bool should_fail_sync_ = false;
+  bool has_failed_sync_ = false;
+};
+
+}  // namespace kestrel
