@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/reference_data.h"
+
+namespace kestrel::history {
+
+struct AccountConfig {
+  AccountId id{};
+  std::uint16_t shard_index = 0;  // The shard that gets all of the account's sessions.
+  bool has_automatic_cancels = false;  // Self-trade prevention or cancel-on-disconnect is on.
+  std::uint8_t padding = 0;
+  Money balance;  // At genesis.
+  Money filled;   // At genesis.
+};
+
+struct CheckerConfig {
+  std::size_t shard_count = 1;
+  std::size_t engine_count = 0;
+  /// An account that is not listed belongs to shard `id % shard_count`.
+  std::vector<AccountConfig> accounts;
+  /// The first stream event to be fed is `start_sequence` + 1.
+  Sequence start_sequence{};
+  /// If false, each account's first balance answer replaces its genesis amounts, so clients should
+  /// query each balance before they trade.
+  bool starts_at_genesis = true;
+  bool has_stream = true;       // Without it, P1, P3 and wrong refusals are mostly unchecked.
+  bool has_engine_logs = true;  // Without them, P2 and P4 are mostly unchecked.
+  /// Clients outside this history trade other accounts, and may go on after on_quiescence.
+  bool has_other_clients = false;
+};
+
+/// Returns the config for a new cluster, with one shard and all sources.
+[[nodiscard]] CheckerConfig make_checker_config(const Genesis& genesis, std::size_t engine_count);
+
+}  // namespace kestrel::history

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "wire/stream_event.h"
+
+namespace kestrel::history {
+
+enum class EngineRecordType : std::uint8_t {
+  kOrder = 1,  // An enter or replace request.
+  kFence,      // A gateway's fence, or the kill switch.
+};
+
+/// What the checker needs of one request in an engine's committed log.
+struct EngineRecord {
+  EngineRecordType type{};
+  EngineId engine_id{};
+  GatewayId gateway_id = kNoGateway;  // The sender; kNoGateway for the sequencer.
+  AccountId account_id{};
+  Epoch epoch{};
+  OrderId order_id{};
+  Quantity quantity = 0;
+  Price price{};
+  Price reserve_price{};
+};
+
+enum class LogSource : std::uint8_t { kStream, kEngineLogs };
+
+/// The log records of one shard's accounts.
+struct LogBatch {
+  std::vector<StreamEvent> stream_events;
+  std::vector<EngineRecord> engine_records;
+  Sequence stream_sequence{};  // With this batch, the shard has all of its events up to here.
+  bool has_stream = true;      // False once the source has failed.
+  bool has_engine_logs = true;
+};
+
+/// Passes batches from one producer thread to one consumer thread. The producer bounds its size.
+class alignas(64) LogQueue {
+ public:
+  [[nodiscard]] std::size_t get_size() const { return size_.load(); }
+
+  void push_batch(LogBatch batch) {
+    const std::scoped_lock lock{mutex_};
+    batches_.push_back(std::move(batch));
+    ++size_;
+  }
+
+  [[nodiscard]] std::optional<LogBatch> pop_batch() {
+    if (get_size() == 0) {
+      return std::nullopt;
+    }
+    const std::scoped_lock lock{mutex_};
+    LogBatch batch = std::move(batches_.front());
+    batches_.pop_front();
+    --size_;
+    return batch;
+  }
+
+ private:
+  std::atomic<std::size_t> size_{0};
+  std::mutex mutex_;
+  std::deque<LogBatch> batches_;
+};
+
+}  // namespace kestrel::history

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "config/deployment.h"
+#include "history/checker.h"
+
+namespace kestrel::history {
+
+class LogReader;
+
+/// Feeds a checker from a running cluster, on a thread of its own.
+///
+///   auto config = make_checker_config(genesis, engine_count);  // Then assign the shards.
+///   auto feeder = LogFeeder::open(deployment, genesis, config);
+///   Checker checker{config};
+///   (*feeder)->start_feeding(checker);
+///   ...  // Log in and trade; each load thread calls poll_logs. Join the load threads.
+///   (*feeder)->finish_feeding();
+///   auto result = checker.finish_checks();
+class LogFeeder {
+ public:
+  /// Call while the cluster is up, before any client logs in. Tails the journals if they are on
+  /// this host, and otherwise fetches the stream over the network. Sets `start_sequence`,
+  /// `starts_at_genesis` and `has_engine_logs` in `config` to what it can supply.
+  [[nodiscard]] static Result<std::unique_ptr<LogFeeder>> open(const Deployment& deployment,
+                                                               const Genesis& genesis,
+                                                               CheckerConfig& config);
+  ~LogFeeder();
+
+  /// `checker` must live until finish_feeding returns or the feeder is destroyed.
+  void start_feeding(Checker& checker);
+
+  /// Reads the logs to their committed end. Call while the cluster is still up, after all other
+  /// threads have stopped using the checker. Failures go to CheckResult::source_errors.
+  void finish_feeding();
+
+ private:
+  LogFeeder();
+
+  bool poll_readers();
+
+  std::vector<std::unique_ptr<LogReader>> readers_;
+  Checker* checker_ = nullptr;
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::history

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "core/node_id.h"
+#include "history/check_result.h"
+#include "history/checker_config.h"
+#include "history/history_file.h"
+#include "history/log_batch.h"
+
+namespace kestrel::history {
+
+/// Takes the committed logs, checks what spans accounts (contiguous sequences, two reports for each
+/// match) and routes the records to the shards in batches. One thread calls it.
+class LogRouter {
+ public:
+  explicit LogRouter(const CheckerConfig& config);
+
+  /// Takes each committed event once, in order.
+  void on_stream_event(const StreamEvent& event);
+
+  /// Takes whole channel messages from `sender` that the engine has committed: each once, in the
+  /// order of that engine's log.
+  void on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages);
+  void on_engine_record(const EngineRecord& record);
+
+  /// Ends the checks that need `source`, and adds `message` to CheckResult::source_errors.
+  void on_source_error(LogSource source, std::string_view message);
+
+  /// Passes the input since the last call, if there is any, to the shards.
+  void publish_batch();
+
+  /// If true, the caller must let the shards catch up before it feeds more.
+  [[nodiscard]] bool is_backlogged() const;
+
+  [[nodiscard]] Sequence get_stream_sequence() const { return stream_sequence_; }
+  [[nodiscard]] const CheckResult& get_result() const { return result_; }
+
+ private:
+  friend class Checker;
+
+  struct MatchState {
+    MatchNumber last_match_number{};
+    std::optional<StreamEvent> unpaired_event;
+  };
+
+  LogBatch& get_batch(AccountId account_id);
+  void count_record();
+  void check_match(const StreamEvent& event);
+  void report_unpaired_event(MatchState& match);
+  void finish_checks();
+
+  boost::unordered_flat_map<AccountId, std::uint16_t> shard_indexes_;
+  std::vector<LogBatch> batches_;  // Indexed by shard, as is queues_.
+  std::vector<LogQueue> queues_;
+  std::size_t unpublished_count_ = 0;
+  Sequence stream_sequence_;
+  std::array<MatchState, 256> matches_{};  // Indexed by EngineId.
+  CheckResult result_;
+  HistoryWriter writer_;
+};
+
+}  // namespace kestrel::history
