@@ -1,0 +1,182 @@
+#pragma once
+
+#include <boost/endian/conversion.hpp>
+#include <cstring>
+#include <tuple>
+
+#include "core/bytes.h"
+#include "wire/ouch_messages.h"
+
+/// The fixed part of each OUCH message. One field list drives both the encoder and the decoder, and
+/// every offset is a compile-time constant.
+namespace kestrel::ouch::detail {
+
+/// When a message has its 2-byte appendage length.
+enum class Appendage : std::uint8_t {
+  kRequired,
+  kOptional,  // Always encoded; may be absent on input.
+  kOmittedIfEmpty,
+};
+
+template <char Type, std::size_t FixedSize, Appendage AppendageRule>
+struct LayoutConstants {
+  static constexpr char kType = Type;
+  static constexpr std::size_t kFixedSize = FixedSize;  // Includes the type byte.
+  static constexpr Appendage kAppendage = AppendageRule;
+};
+
+/// Specializations add get_fields, which returns references to the fields in wire order.
+template <typename Message>
+struct Layout;
+
+template <>
+struct Layout<EnterOrder> : LayoutConstants<'O', 45, Appendage::kRequired> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.order_id, message.side, message.quantity, message.symbol, message.price,
+                    message.time_in_force, message.display, message.capacity, message.sweep,
+                    message.cross, message.client_order_id);
+  }
+};
+
+template <>
+struct Layout<ReplaceOrder> : LayoutConstants<'U', 38, Appendage::kRequired> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.original_order_id, message.order_id, message.quantity, message.price,
+                    message.time_in_force, message.display, message.sweep, message.client_order_id);
+  }
+};
+
+template <>
+struct Layout<CancelOrder> : LayoutConstants<'X', 9, Appendage::kOptional> {
+  static auto get_fields(auto& message) { return std::tie(message.order_id, message.quantity); }
+};
+
+template <>
+struct Layout<ModifyOrder> : LayoutConstants<'M', 10, Appendage::kOptional> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.order_id, message.side, message.quantity);
+  }
+};
+
+template <>
+struct Layout<MassCancel> : LayoutConstants<'C', 17, Appendage::kRequired> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.order_id, message.firm, message.symbol);
+  }
+};
+
+template <char Type>
+struct Layout<OrderEntryControl<Type>> : LayoutConstants<Type, 9, Appendage::kRequired> {
+  static auto get_fields(auto& message) { return std::tie(message.order_id, message.firm); }
+};
+
+template <>
+struct Layout<AccountQuery> : LayoutConstants<'Q', 1, Appendage::kOptional> {
+  static auto get_fields(auto& /*message*/) { return std::tie(); }
+};
+
+template <>
+struct Layout<SystemEvent> : LayoutConstants<'S', 10, Appendage::kOmittedIfEmpty> {
+  static auto get_fields(auto& message) { return std::tie(message.timestamp, message.code); }
+};
+
+template <>
+struct Layout<Accepted> : LayoutConstants<'A', 62, Appendage::kRequired> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.order_id, message.side, message.quantity,
+                    message.symbol, message.price, message.time_in_force, message.display,
+                    message.order_reference, message.capacity, message.sweep, message.cross,
+                    message.state, message.client_order_id);
+  }
+};
+
+template <>
+struct Layout<Replaced> : LayoutConstants<'U', 66, Appendage::kRequired> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.original_order_id, message.order_id, message.side,
+                    message.quantity, message.symbol, message.price, message.time_in_force,
+                    message.display, message.order_reference, message.capacity, message.sweep,
+                    message.cross, message.state, message.client_order_id);
+  }
+};
+
+template <>
+struct Layout<Canceled> : LayoutConstants<'C', 18, Appendage::kOmittedIfEmpty> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.order_id, message.quantity, message.reason);
+  }
+};
+
+template <>
+struct Layout<Executed> : LayoutConstants<'E', 34, Appendage::kRequired> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.order_id, message.quantity, message.price,
+                    message.liquidity, message.match_number);
+  }
+};
+
+template <>
+struct Layout<Rejected> : LayoutConstants<'J', 29, Appendage::kOmittedIfEmpty> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.order_id, message.reason, message.client_order_id);
+  }
+};
+
+template <>
+struct Layout<MassCancelResponse> : LayoutConstants<'X', 25, Appendage::kRequired> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.order_id, message.firm, message.symbol);
+  }
+};
+
+template <>
+struct Layout<AccountQueryResponse> : LayoutConstants<'Q', 13, Appendage::kOmittedIfEmpty> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.next_order_id);
+  }
+};
+
+/// Converts between host and network byte order, in either direction.
+template <typename Field>
+Field convert_byte_order(Field field) {
+  if constexpr (std::is_same_v<Field, Money>) {
+    return Money{boost::endian::native_to_big(field.units)};
+  } else if constexpr (std::is_scalar_v<Field>) {
+    return boost::endian::native_to_big(field);
+  } else {
+    return field;
+  }
+}
+
+template <typename Field>
+void write_field(std::byte*& output, Field field) {
+  field = convert_byte_order(field);
+  std::memcpy(output, &field, sizeof(Field));
+  output += sizeof(Field);
+}
+
+template <typename Field>
+void read_field(const std::byte*& input, Field& field) {
+  field = convert_byte_order(load_value<Field>(Bytes{input, sizeof(Field)}));
+  input += sizeof(Field);
+}
+
+template <typename Message>
+void write_fixed_part(std::byte* output, const Message& message) {
+  write_field(output, Layout<Message>::kType);
+  std::apply(
+      [output](const auto&... fields) mutable {
+        static_assert((1 + ... + sizeof(fields)) == Layout<Message>::kFixedSize);
+        (write_field(output, fields), ...);
+      },
+      Layout<Message>::get_fields(message));
+}
+
+template <typename Message>
+void read_fixed_part(const std::byte* input, Message& message) {
+  ++input;  // Skips the type byte.
+  std::apply([input](auto&... fields) mutable { (read_field(input, fields), ...); },
+             Layout<Message>::get_fields(message));
+}
+
+}  // namespace kestrel::ouch::detail

@@ -1,0 +1,259 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <variant>
+
+#include "core/ids.h"
+#include "core/money.h"
+#include "core/order.h"
+#include "core/padded_text.h"
+#include "core/time.h"
+
+/// OUCH 5.0 messages in host byte order. Decoding does not validate field values: an enumeration
+/// may hold any character, and a price any 64-bit value. `order_id` is the UserRefNum and
+/// `account_index` the UserRefIdx. See docs/protocol.md.
+namespace kestrel::ouch {
+
+using RawPrice = std::uint64_t;   // Units of 1/10,000.
+using Timestamp = std::uint64_t;  // Nanoseconds since midnight UTC.
+
+/// For each engine id, the number of Executed reports that an account has ever had there.
+using ExecutionCursor = std::array<std::uint64_t, kMaxEngineCount>;
+using Firm = PaddedText<4>;
+
+inline constexpr Firm kBlankFirm = *pad_text<Firm>("");
+inline constexpr Symbol kBlankSymbol = *pad_text<Symbol>("");
+inline constexpr ClientOrderId kBlankClientOrderId = *pad_text<ClientOrderId>("");
+
+enum class OrderState : char { kLive = 'L', kDead = 'D' };
+enum class EventCode : char { kStartOfDay = 'S', kEndOfDay = 'E' };
+
+enum class OptionTag : std::uint8_t {
+  kSide = 27,
+  kUserRefIndex = 28,
+  // Kestrel extensions.
+  kRestated = 100,
+  kExecutedQuantity = 101,
+  kExecutionCursor = 102,
+  kHistoryUnavailable = 103,
+  kBalanceQuery = 104,
+  kBalance = 105,
+  kReserved = 106,
+  kFilled = 107,
+  kStreamSequence = 108,
+  kEpoch = 109,
+};
+
+[[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
+  return (time - std::chrono::floor<std::chrono::days>(time)).count();
+}
+
+// Requests. `unsupported_option` is the first tag that the message does not support; it is
+// set by the decoder and ignored by the encoder.
+
+struct EnterOrder {
+  OrderId order_id{};
+  Side side = Side::kBuy;
+  Quantity quantity = 0;
+  Symbol symbol = kBlankSymbol;
+  RawPrice price = 0;
+  TimeInForce time_in_force = TimeInForce::kDay;
+  char display = 'Y';
+  char capacity = 'A';
+  char sweep = 'N';
+  char cross = 'N';
+  ClientOrderId client_order_id = kBlankClientOrderId;
+  std::uint8_t account_index = 0;
+  std::optional<OptionTag> unsupported_option;
+
+  bool operator==(const EnterOrder&) const = default;
+};
+
+struct ReplaceOrder {
+  OrderId original_order_id{};
+  OrderId order_id{};
+  Quantity quantity = 0;  // Caps the whole chain, executions included.
+  RawPrice price = 0;
+  TimeInForce time_in_force = TimeInForce::kDay;
+  char display = 'Y';
+  char sweep = 'N';
+  ClientOrderId client_order_id = kBlankClientOrderId;
+  std::uint8_t account_index = 0;
+  std::optional<OptionTag> unsupported_option;
+
+  bool operator==(const ReplaceOrder&) const = default;
+};
+
+struct CancelOrder {
+  OrderId order_id{};
+  Quantity quantity = 0;  // The open quantity after the cancel.
+  std::uint8_t account_index = 0;
+  std::optional<OptionTag> unsupported_option;
+
+  bool operator==(const CancelOrder&) const = default;
+};
+
+struct ModifyOrder {
+  OrderId order_id{};
+  Side side = Side::kBuy;
+  Quantity quantity = 0;
+  std::uint8_t account_index = 0;
+  std::optional<OptionTag> unsupported_option;
+
+  bool operator==(const ModifyOrder&) const = default;
+};
+
+struct MassCancel {
+  OrderId order_id{};
+  Firm firm = kBlankFirm;
+  Symbol symbol = kBlankSymbol;  // Blank selects every instrument.
+  std::uint8_t account_index = 0;
+  std::optional<Side> side_filter;
+  std::optional<OptionTag> unsupported_option;
+
+  bool operator==(const MassCancel&) const = default;
+};
+
+template <char Type>
+struct OrderEntryControl {
+  OrderId order_id{};
+  Firm firm = kBlankFirm;
+  std::uint8_t account_index = 0;
+  std::optional<OptionTag> unsupported_option;
+
+  bool operator==(const OrderEntryControl&) const = default;
+};
+
+using DisableOrderEntry = OrderEntryControl<'D'>;
+using EnableOrderEntry = OrderEntryControl<'E'>;
+
+struct AccountQuery {
+  std::uint8_t account_index = 0;
+  bool is_restated = false;  // Requests the cursor at this session's fence.
+  bool is_balance_query = false;
+  std::optional<ExecutionCursor> execution_cursor;  // Requests the executions after it.
+  std::optional<OptionTag> unsupported_option;
+
+  bool operator==(const AccountQuery&) const = default;
+};
+
+// Reports. Decoders skip unknown options.
+
+struct SystemEvent {
+  Timestamp timestamp = 0;
+  EventCode code = EventCode::kStartOfDay;
+
+  bool operator==(const SystemEvent&) const = default;
+};
+
+struct Accepted {
+  Timestamp timestamp = 0;
+  OrderId order_id{};
+  Side side = Side::kBuy;
+  Quantity quantity = 0;  // The open quantity if `is_restated`.
+  Symbol symbol = kBlankSymbol;
+  RawPrice price = 0;
+  TimeInForce time_in_force = TimeInForce::kDay;
+  char display = 'Y';
+  std::uint64_t order_reference = 0;
+  char capacity = 'A';
+  char sweep = 'N';
+  char cross = 'N';
+  OrderState state = OrderState::kLive;
+  ClientOrderId client_order_id = kBlankClientOrderId;
+  std::uint8_t account_index = 0;
+  bool is_restated = false;
+  Quantity executed_quantity = 0;  // Of the replace chain; only if `is_restated`.
+
+  bool operator==(const Accepted&) const = default;
+};
+
+struct Replaced {
+  Timestamp timestamp = 0;
+  OrderId original_order_id{};
+  OrderId order_id{};
+  Side side = Side::kBuy;
+  Quantity quantity = 0;  // The open quantity.
+  Symbol symbol = kBlankSymbol;
+  RawPrice price = 0;
+  TimeInForce time_in_force = TimeInForce::kDay;
+  char display = 'Y';
+  std::uint64_t order_reference = 0;
+  char capacity = 'A';
+  char sweep = 'N';
+  char cross = 'N';
+  OrderState state = OrderState::kLive;
+  ClientOrderId client_order_id = kBlankClientOrderId;
+  std::uint8_t account_index = 0;
+
+  bool operator==(const Replaced&) const = default;
+};
+
+struct Canceled {
+  Timestamp timestamp = 0;
+  OrderId order_id{};
+  Quantity quantity = 0;  // Removed by this report.
+  CancelReason reason = CancelReason::kUser;
+  std::uint8_t account_index = 0;
+
+  bool operator==(const Canceled&) const = default;
+};
+
+struct Executed {
+  Timestamp timestamp = 0;
+  OrderId order_id{};
+  Quantity quantity = 0;  // Filled by this report.
+  RawPrice price = 0;
+  Liquidity liquidity = Liquidity::kAdded;
+  MatchNumber match_number{};
+  std::uint8_t account_index = 0;
+  bool is_restated = false;
+
+  bool operator==(const Executed&) const = default;
+};
+
+struct Rejected {
+  Timestamp timestamp = 0;
+  OrderId order_id{};
+  RejectReason reason = RejectReason::kUnavailable;
+  ClientOrderId client_order_id = kBlankClientOrderId;
+  std::uint8_t account_index = 0;
+  std::optional<Sequence> stream_sequence;  // With kInsufficientBalance.
+
+  bool operator==(const Rejected&) const = default;
+};
+
+struct MassCancelResponse {
+  Timestamp timestamp = 0;
+  OrderId order_id{};
+  Firm firm = kBlankFirm;
+  Symbol symbol = kBlankSymbol;
+  std::uint8_t account_index = 0;
+
+  bool operator==(const MassCancelResponse&) const = default;
+};
+
+struct AccountQueryResponse {
+  Timestamp timestamp = 0;
+  OrderId next_order_id{};
+  std::uint8_t account_index = 0;
+  bool is_history_unavailable = false;
+  std::optional<ExecutionCursor> execution_cursor;  // At this session's fence.
+  // The response to a balance query has all of the following.
+  std::optional<Money> balance;
+  std::optional<Money> reserved;
+  std::optional<Money> filled;
+  std::optional<Sequence> stream_sequence;
+  std::optional<Epoch> epoch;
+
+  bool operator==(const AccountQueryResponse&) const = default;
+};
+
+using Request = std::variant<EnterOrder, CancelOrder, ReplaceOrder, MassCancel, AccountQuery,
+                             ModifyOrder, DisableOrderEntry, EnableOrderEntry>;
+using Report = std::variant<Accepted, Executed, Canceled, Replaced, Rejected, MassCancelResponse,
+                            AccountQueryResponse, SystemEvent>;
+
+}  // namespace kestrel::ouch

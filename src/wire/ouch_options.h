@@ -1,0 +1,132 @@
+#pragma once
+
+#include "core/bytes.h"
+#include "wire/ouch_layout.h"
+
+/// The options of an OUCH appendage. A message supports the options for which it has a member.
+namespace kestrel::ouch::detail {
+
+/// Calls `visitor(tag, member)` for each option that `message` supports.
+void visit_options(auto& message, auto&& visitor) {
+  if constexpr (requires { message.account_index; }) {
+    visitor(OptionTag::kUserRefIndex, message.account_index);
+  }
+  if constexpr (requires { message.side_filter; }) {
+    visitor(OptionTag::kSide, message.side_filter);
+  }
+  if constexpr (requires { message.is_restated; }) {
+    visitor(OptionTag::kRestated, message.is_restated);
+  }
+  if constexpr (requires { message.executed_quantity; }) {
+    visitor(OptionTag::kExecutedQuantity, message.executed_quantity);
+  }
+  if constexpr (requires { message.execution_cursor; }) {
+    visitor(OptionTag::kExecutionCursor, message.execution_cursor);
+  }
+  if constexpr (requires { message.is_history_unavailable; }) {
+    visitor(OptionTag::kHistoryUnavailable, message.is_history_unavailable);
+  }
+  if constexpr (requires { message.is_balance_query; }) {
+    visitor(OptionTag::kBalanceQuery, message.is_balance_query);
+  }
+  if constexpr (requires { message.balance; }) {
+    visitor(OptionTag::kBalance, message.balance);
+    visitor(OptionTag::kReserved, message.reserved);
+    visitor(OptionTag::kFilled, message.filled);
+  }
+  if constexpr (requires { message.stream_sequence; }) {
+    visitor(OptionTag::kStreamSequence, message.stream_sequence);
+  }
+  if constexpr (requires { message.epoch; }) {
+    visitor(OptionTag::kEpoch, message.epoch);
+  }
+}
+
+void write_tagged_fields(std::byte*& output, OptionTag tag, auto... fields) {
+  write_field(output, std::uint8_t{(1 + ... + sizeof(fields))});
+  write_field(output, tag);
+  (write_field(output, fields), ...);
+}
+
+// write_option omits a member that is false, 0 or std::nullopt.
+
+inline void write_option(std::byte*& output, OptionTag tag, bool is_set) {
+  if (is_set) {
+    write_tagged_fields(output, tag);
+  }
+}
+
+void write_option(std::byte*& output, OptionTag tag, std::unsigned_integral auto value) {
+  if (value != 0) {
+    write_tagged_fields(output, tag, value);
+  }
+}
+
+template <typename Value>
+void write_option(std::byte*& output, OptionTag tag, const std::optional<Value>& value) {
+  if (value) {
+    write_tagged_fields(output, tag, *value);
+  }
+}
+
+/// Always writes engine 0, so that an all-zero cursor differs from an absent one.
+inline void write_option(std::byte*& output, OptionTag tag,
+                         const std::optional<ExecutionCursor>& cursor) {
+  for (std::size_t index = 0; cursor && index < cursor->size(); ++index) {
+    if (index == 0 || (*cursor)[index] != 0) {
+      write_tagged_fields(output, tag, static_cast<EngineId>(index), (*cursor)[index]);
+    }
+  }
+}
+
+// read_option returns false if `value` is invalid for the member.
+
+inline bool read_option(Bytes value, bool& is_set) {
+  is_set = true;
+  return value.empty();
+}
+
+template <typename Value>
+bool read_option(Bytes value, Value& member) {
+  if (value.size() != sizeof(Value)) {
+    return false;
+  }
+  member = convert_byte_order(load_value<Value>(value));
+  return true;
+}
+
+template <typename Value>
+bool read_option(Bytes value, std::optional<Value>& member) {
+  return read_option(value, member.emplace());
+}
+
+inline bool read_option(Bytes value, std::optional<ExecutionCursor>& cursor) {
+  const auto engine_index = consume_value<std::uint8_t>(value);
+  if (!engine_index || *engine_index >= kMaxEngineCount) {
+    return false;
+  }
+  if (!cursor) {
+    cursor.emplace();
+  }
+  return read_option(value, (*cursor)[*engine_index]);
+}
+
+/// Stores one option in `message`. Returns false if `value` is invalid for a supported `tag`.
+bool apply_option(auto& message, OptionTag tag, Bytes value) {
+  bool is_supported = false;
+  bool is_valid = true;
+  visit_options(message, [&](OptionTag member_tag, auto& member) {
+    if (member_tag == tag) {
+      is_supported = true;
+      is_valid = read_option(value, member);
+    }
+  });
+  if constexpr (requires { message.unsupported_option; }) {
+    if (!is_supported && !message.unsupported_option) {
+      message.unsupported_option = tag;
+    }
+  }
+  return is_valid;
+}
+
+}  // namespace kestrel::ouch::detail

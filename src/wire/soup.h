@@ -1,0 +1,158 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <cstdint>
+#include <string_view>
+#include <tl/expected.hpp>
+
+#include "core/bytes.h"
+#include "core/padded_text.h"
+
+/// SoupBinTCP 3.00 framing and login packets, for both directions. See docs/protocol.md.
+namespace kestrel::soup {
+
+enum class PacketType : char {
+  kLoginRequest = 'L',
+  kUnsequencedData = 'U',
+  kClientHeartbeat = 'R',
+  kLogoutRequest = 'O',
+  kLoginAccepted = 'A',
+  kLoginRejected = 'J',
+  kSequencedData = 'S',
+  kServerHeartbeat = 'H',
+  kEndOfSession = 'Z',
+  kDebug = '+',
+};
+
+enum class LoginRejectReason : char { kNotAuthorized = 'A', kSessionUnavailable = 'S' };
+
+enum class DecodeError : std::uint8_t {
+  kZeroLength,
+  kOversizedPacket,
+  kInvalidLoginSize,
+  kInvalidSequenceNumber,
+};
+
+template <typename Value = void>
+using DecodeResult = tl::expected<Value, DecodeError>;
+
+[[nodiscard]] const char* get_error_message(DecodeError error);
+
+inline constexpr std::size_t kLengthSize = 2;
+inline constexpr std::size_t kHeaderSize = kLengthSize + 1;
+inline constexpr std::size_t kMaxPayloadSize = 1024;
+inline constexpr std::size_t kMaxPacketSize = kHeaderSize + kMaxPayloadSize;
+
+/// Has trailing spaces in memory. Decoders accept padding at either end.
+using SessionName = PaddedText<10>;
+inline constexpr SessionName kBlankSessionName = *pad_text<SessionName>("");
+
+struct Packet {
+  PacketType type{};  // May be a character that has no enumerator.
+  Bytes payload;
+};
+
+struct LoginRequest {
+  Username username{};  // As sent: the gateway folds the case of both credentials.
+  Password password{};
+  SessionName session_name = kBlankSessionName;
+  std::uint64_t sequence_number = 1;  // Of the next sequenced packet that the client needs.
+
+  bool operator==(const LoginRequest&) const = default;
+};
+
+struct LoginAccepted {
+  SessionName session_name = kBlankSessionName;
+  std::uint64_t sequence_number = 1;  // Of the next sequenced packet that the gateway sends.
+
+  bool operator==(const LoginAccepted&) const = default;
+};
+
+[[nodiscard]] DecodeResult<LoginRequest> decode_login_request(Bytes payload);
+[[nodiscard]] DecodeResult<LoginAccepted> decode_login_accepted(Bytes payload);
+[[nodiscard]] DecodeResult<LoginRejectReason> decode_login_rejected(Bytes payload);
+
+/// Writes the kHeaderSize bytes that precede a payload of `payload_size` bytes.
+inline void encode_header(PacketType type, std::size_t payload_size, std::byte* output) {
+  boost::endian::store_big_u16(reinterpret_cast<unsigned char*>(output), payload_size + 1);
+  output[kLengthSize] = static_cast<std::byte>(type);
+}
+
+/// Returns the size, header included, of the packet whose length field starts `bytes`.
+[[nodiscard]] inline std::size_t get_packet_size(Bytes bytes) {
+  return kLengthSize + boost::endian::big_to_native(load_value<std::uint16_t>(bytes));
+}
+
+void append_packet(ByteBuffer& output, PacketType type, Bytes payload = {});
+void append_login_request(ByteBuffer& output, const LoginRequest& request);
+void append_login_accepted(ByteBuffer& output, const LoginAccepted& accepted);
+void append_login_rejected(ByteBuffer& output, LoginRejectReason reason);
+/// Truncates `text` to kMaxPayloadSize.
+void append_debug(ByteBuffer& output, std::string_view text);
+
+/// Splits one TCP byte stream into packets. Copies only a packet that spans two reads.
+class PacketReader {
+ public:
+  /// Calls `handler(const Packet&)` for each complete packet; the payload is valid during that
+  /// call. If the handler returns false, the rest of `bytes` is discarded and this object is not
+  /// accessed again, so the handler may have destroyed it. An error is fatal for the connection.
+  template <typename Handler>
+  [[nodiscard]] DecodeResult<> read_packets(Bytes bytes, Handler&& handler) {
+    if (!partial_packet_.empty()) {
+      const DecodeResult<bool> is_complete = extend_partial_packet(bytes);
+      if (!is_complete) {
+        return tl::unexpected{is_complete.error()};
+      }
+      if (!*is_complete) {
+        return {};
+      }
+      ByteBuffer packet;
+      packet.swap(partial_packet_);
+      if (!handler(make_packet(packet))) {
+        return {};
+      }
+      partial_packet_.swap(packet);  // Keeps the capacity; the contents are overwritten below.
+    }
+    while (bytes.size() >= kLengthSize) {
+      const std::size_t packet_size = get_packet_size(bytes);
+      if (const DecodeResult<> result = validate_size(packet_size); !result) [[unlikely]] {
+        return result;
+      }
+      if (bytes.size() < packet_size) {
+        break;
+      }
+      if (!handler(make_packet(bytes.first(packet_size)))) {
+        return {};
+      }
+      bytes = bytes.subspan(packet_size);
+    }
+    partial_packet_.assign(bytes.begin(), bytes.end());
+    return {};
+  }
+
+  /// Discards a partial packet, for reuse on a new connection.
+  void reset() { partial_packet_.clear(); }
+
+ private:
+  static Packet make_packet(Bytes packet) {
+    return {static_cast<PacketType>(packet[kLengthSize]), packet.subspan(kHeaderSize)};
+  }
+
+  static DecodeResult<> validate_size(std::size_t packet_size) {
+    if (packet_size < kHeaderSize) {
+      return tl::unexpected{DecodeError::kZeroLength};
+    }
+    if (packet_size > kMaxPacketSize) {
+      return tl::unexpected{DecodeError::kOversizedPacket};
+    }
+    return {};
+  }
+
+  /// Moves a prefix of `bytes` to the partial packet. Returns whether that completed it.
+  DecodeResult<bool> extend_partial_packet(Bytes& bytes);
+
+  ByteBuffer partial_packet_;
+};
+
+}  // namespace kestrel::soup
