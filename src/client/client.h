@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/client_session.h"
+#include "client/client_socket.h"
+#include "core/result.h"
+
+namespace kestrel {
+
+struct ClientOptions {
+  std::vector<std::string> gateway_addresses;  // "host:port", in failover order.
+  std::string username;
+  std::string password;
+  std::size_t account_count = 1;
+  Duration silence_timeout = ClientSessionConfig{}.silence_timeout;
+  Duration login_timeout = ClientSessionConfig{}.login_timeout;
+};
+
+/// A ClientSession that owns its socket. It has no thread: all I/O and every callback happens
+/// inside poll and the wait functions, so call one of them at least once a second.
+class Client : private ClientSession {
+ public:
+  /// Validates `options` and resolves the addresses. The first poll connects.
+  [[nodiscard]] static Result<std::unique_ptr<Client>> create(const ClientOptions& options,
+                                                              ClientListener& listener,
+                                                              ClientTap* tap = nullptr);
+
+  /// Sends queued requests, waits at most `timeout` for input, and delivers it to the listener.
+  void poll(Duration timeout);
+
+  /// Polls until `condition` holds. Fails if `timeout` expires or the session stops first.
+  [[nodiscard]] Result<> wait_until(const std::function<bool()>& condition, Duration timeout);
+  [[nodiscard]] Result<> wait_until_ready(Duration timeout);
+
+  /// Makes the next poll start a new session at `gateway_addresses[gateway_index]`.
+  [[nodiscard]] Result<> move_to_gateway(std::size_t gateway_index);
+
+  /// Logs out without waiting for replies. In a callback, it takes effect before poll returns.
+  void log_out();
+
+  using ClientSession::cancel_order;
+  using ClientSession::cancel_orders;
+  using ClientSession::enter_order;
+  using ClientSession::flush;
+  using ClientSession::query_balance;
+  using ClientSession::replace_order;
+
+  using ClientSession::are_all_accounts_ready;
+  using ClientSession::get_execution_cursor;
+  using ClientSession::get_gateway_index;
+  using ClientSession::get_next_order_id;
+  using ClientSession::get_order_count;
+  using ClientSession::get_stop_reason;
+  using ClientSession::is_account_ready;
+  using ClientSession::set_execution_cursor;
+
+ private:
+  Client(const ClientSessionConfig& config, std::unique_ptr<ClientSocket> socket,
+         ClientListener& listener, ClientTap* tap);
+
+  /// Reads once, then runs the session's timers. Returns whether the socket had an event.
+  bool process_events();
+
+  std::unique_ptr<ClientSocket> socket_;
+  std::size_t gateway_count_;
+  ByteBuffer input_buffer_;
+  std::string last_socket_error_ = "none";
+  bool is_processing_ = false;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,223 @@
+#include "client/client_account.h"
+
+#include <algorithm>
+
+namespace kestrel {
+
+SubmitResult<OrderId> ClientAccount::submit_request(ouch::EnterOrder request) {
+  if (!is_ready()) {
+    return tl::unexpected{SubmitError::kNotReady};
+  }
+  return allocate_order_id(request.order_id).map([&] {
+    orders_.insert_order({request, ClientOrder::State::kPendingEnter, request.quantity});
+    writer_.append_request(request);
+    return request.order_id;
+  });
+}
+
+SubmitResult<OrderId> ClientAccount::submit_request(ouch::ReplaceOrder request) {
+  if (!is_ready()) {
+    return tl::unexpected{SubmitError::kNotReady};
+  }
+  const ClientOrder* original = orders_.find_order(request.original_order_id);
+  if (original == nullptr) {
+    return tl::unexpected{SubmitError::kUnknownOrder};
+  }
+  return allocate_order_id(request.order_id).map([&] {
+    ouch::EnterOrder terms = original->terms;
+    terms.order_id = request.order_id;
+    terms.quantity = request.quantity;
+    terms.price = request.price;
+    terms.time_in_force = request.time_in_force;
+    terms.display = request.display;
+    terms.sweep = request.sweep;
+    terms.client_order_id = request.client_order_id;
+    orders_.insert_order({.terms = terms,
+                          .state = ClientOrder::State::kPendingReplace,
+                          .open_quantity = request.quantity,
+                          .original_order_id = request.original_order_id});
+    writer_.append_request(request);
+    return request.order_id;
+  });
+}
+
+SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request) {
+  if (is_ready()) {
+    if (const SubmitResult<> result = allocate_order_id(request.order_id); !result) {
+      return tl::unexpected{result.error()};
+    }
+    const ouch::EnterOrder terms{.order_id = request.order_id,
+                                 .side = request.side_filter.value_or(Side{}),
+                                 .symbol = request.symbol,
+                                 .account_index = account_index_};
+    orders_.insert_order({terms, ClientOrder::State::kPendingMassCancel});
+    writer_.append_request(request);
+  } else {
+    request.order_id = OrderId{};
+    if (std::ranges::count(deferred_mass_cancels_, request) == 0) {
+      deferred_mass_cancels_.push_back(request);
+    }
+  }
+  // The reply shows receipt, not completion, so each order records its own pending cancel.
+  for (ClientOrder* order : orders_.get_sorted_orders()) {
+    if (!matches_filter(*order, request)) {
+      continue;
+    }
+    order->cancel_quantity = 0;
+    if (state_ == State::kRecovering) {
+      send_cancel(order->terms.order_id, 0);
+    }
+  }
+  return request.order_id;
+}
+
+SubmitResult<> ClientAccount::submit_request(const ouch::CancelOrder& request) {
+  if (ClientOrder* order = orders_.find_order(request.order_id)) {
+    order->cancel_quantity = std::min(order->cancel_quantity, request.quantity);
+  } else if (!is_ready()) {
+    return tl::unexpected{SubmitError::kNotReady};
+  }
+  if (state_ != State::kDisconnected) {
+    writer_.append_request(request);
+  }
+  return {};
+}
+
+SubmitResult<> ClientAccount::query_balance() {
+  if (!is_ready()) {
+    return tl::unexpected{SubmitError::kNotReady};
+  }
+  ++pending_balance_query_count_;
+  send_balance_query();
+  return {};
+}
+
+bool ClientAccount::matches_filter(const ClientOrder& order, const ouch::MassCancel& filter) {
+  return order.state != ClientOrder::State::kPendingMassCancel &&
+         (filter.symbol == ouch::kBlankSymbol || filter.symbol == order.terms.symbol) &&
+         (!filter.side_filter || filter.side_filter == order.terms.side);
+}
+
+SubmitResult<> ClientAccount::allocate_order_id(OrderId& order_id) {
+  if (order_id == OrderId{}) {
+    order_id = next_order_id_;
+  }
+  if (order_id < next_order_id_ || order_id == OrderId{UINT32_MAX}) {
+    return tl::unexpected{SubmitError::kInvalidOrderId};
+  }
+  next_order_id_ = OrderId{to_underlying(order_id) + 1};
+  return {};
+}
+
+void ClientAccount::send_cancel(OrderId order_id, Quantity quantity) {
+  writer_.append_request(ouch::CancelOrder{order_id, quantity, account_index_});
+}
+
+void ClientAccount::send_balance_query() {
+  writer_.append_request(
+      ouch::AccountQuery{.account_index = account_index_, .is_balance_query = true});
+}
+
+void ClientAccount::on_report(const ouch::AccountQueryResponse& report) {
+  if (state_ == State::kRecovering) {
+    finish_recovery(report);
+  } else if (pending_balance_query_count_ > 0) {  // A resent query may be answered twice.
+    --pending_balance_query_count_;
+    listener_.on_balance(report);
+  }
+}
+
+void ClientAccount::apply_report(const ouch::Accepted& report) {
+  if (ClientOrder* order = orders_.find_order(report.order_id)) {
+    confirm_order(*order, report.state, report.quantity);
+  }
+  listener_.on_accepted(report);
+  resolve_failed_replaces();
+}
+
+void ClientAccount::apply_report(const ouch::Replaced& report) {
+  ClientOrder* original = orders_.find_order(report.original_order_id);
+  if (ClientOrder* order = orders_.find_order(report.order_id)) {
+    order->executed_quantity = original != nullptr ? original->executed_quantity : 0;
+    confirm_order(*order, report.state, report.quantity);
+  }
+  if (original != nullptr) {
+    orders_.erase_order(*original, failed_replaces_);
+  }
+  listener_.on_replaced(report);
+  resolve_failed_replaces();
+}
+
+void ClientAccount::apply_report(const ouch::Canceled& report) {
+  if (ClientOrder* order = orders_.find_order(report.order_id)) {
+    reduce_order(*order, report.quantity);
+  }
+  listener_.on_canceled(report);
+  resolve_failed_replaces();
+}
+
+void ClientAccount::apply_report(const ouch::Executed& report) {
+  if (is_unfenced()) {
+    return;  // Its offset from the cursor is unknown. The next session restates it.
+  }
+  count_execution(report);
+  if (ClientOrder* order = orders_.find_order(report.order_id)) {
+    order->executed_quantity += report.quantity;
+    reduce_order(*order, report.quantity);
+  }
+  listener_.on_executed(report);
+  resolve_failed_replaces();
+}
+
+void ClientAccount::apply_report(const ouch::Rejected& report) {
+  erase_pending_request(report.order_id);
+  listener_.on_rejected(report);
+  resolve_failed_replaces();
+}
+
+void ClientAccount::apply_report(const ouch::MassCancelResponse& report) {
+  erase_pending_request(report.order_id);
+  listener_.on_mass_cancel_received(report);
+  resolve_failed_replaces();
+}
+
+void ClientAccount::confirm_order(ClientOrder& order, ouch::OrderState state,
+                                  Quantity open_quantity) {
+  orders_.confirm_order(order);
+  order.open_quantity = open_quantity;
+  if (state == ouch::OrderState::kDead) {
+    orders_.erase_order(order, failed_replaces_);
+  }
+}
+
+void ClientAccount::reduce_order(ClientOrder& order, Quantity quantity) {
+  if (quantity < order.open_quantity) {
+    order.open_quantity -= quantity;
+  } else {
+    orders_.erase_order(order, failed_replaces_);
+  }
+}
+
+void ClientAccount::erase_pending_request(OrderId order_id) {
+  ClientOrder* order = orders_.find_order(order_id);
+  if (order != nullptr && order->state != ClientOrder::State::kOpen) {
+    orders_.erase_order(*order, failed_replaces_);
+  }
+}
+
+void ClientAccount::count_execution(const ouch::Executed& report) {
+  const std::size_t engine_index = to_underlying(get_engine_id(report.match_number));
+  if (engine_index >= execution_counts_.size()) {
+    execution_counts_.resize(engine_index + 1);
+  }
+  ++execution_counts_[engine_index];
+}
+
+void ClientAccount::resolve_failed_replaces() {
+  for (const ouch::EnterOrder& terms : failed_replaces_) {
+    listener_.on_order_resolved({.order = terms, .was_unanswered = true});
+  }
+  failed_replaces_.clear();
+}
+
+}  // namespace kestrel

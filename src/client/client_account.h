@@ -1,0 +1,104 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "client/client_listener.h"
+#include "client/client_order_table.h"
+#include "client/request_writer.h"
+#include "client/submit_result.h"
+
+namespace kestrel {
+
+/// One account of a ClientSession: its orders, order ids and execution cursor. ClientSession
+/// documents the requests. Recovery in a new session is in client_account_recovery.cpp.
+class ClientAccount {
+ public:
+  ClientAccount(std::uint8_t account_index, RequestWriter& writer, ClientListener& listener)
+      : writer_{writer}, listener_{listener}, account_index_{account_index} {}
+
+  SubmitResult<OrderId> submit_request(ouch::EnterOrder request);
+  SubmitResult<OrderId> submit_request(ouch::ReplaceOrder request);
+  SubmitResult<OrderId> submit_request(ouch::MassCancel request);
+  SubmitResult<> submit_request(const ouch::CancelOrder& request);
+  SubmitResult<> query_balance();
+
+  void on_session_start();
+  void on_session_resume();
+  /// Discards an unfinished restatement, of which the application has seen nothing.
+  void on_disconnect();
+
+  /// Handles Accepted, Replaced, Canceled, Executed, Rejected and MassCancelResponse.
+  void on_report(const auto& report) {
+    if (state_ == State::kRecovering) [[unlikely]] {
+      buffer_report(report);
+    } else {
+      apply_report(report);
+    }
+  }
+  void on_report(const ouch::AccountQueryResponse& report);
+
+  [[nodiscard]] bool is_ready() const { return is_recovered() || is_unfenced(); }
+  [[nodiscard]] bool is_recovered() const { return state_ == State::kActive; }
+  [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
+  [[nodiscard]] OrderId get_next_order_id() const { return next_order_id_; }
+  [[nodiscard]] std::size_t get_order_count() const { return orders_.get_order_count(); }
+  [[nodiscard]] std::optional<ouch::ExecutionCursor> get_execution_cursor() const;
+  void set_execution_cursor(const ouch::ExecutionCursor& cursor);
+
+ private:
+  enum class State : std::uint8_t { kDisconnected, kRecovering, kActive, kUnfenced };
+
+  using OrderReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
+                                   ouch::Rejected, ouch::MassCancelResponse>;
+
+  /// The reports of a new session that precede the account's end marker.
+  struct Restatement {
+    std::map<OrderId, ClientOrder> open_orders;
+    std::vector<ouch::Executed> missed_executions;
+    std::vector<OrderReport> live_reports;
+  };
+
+  /// Replaces a zero `order_id` with the next id, and marks the id as used.
+  SubmitResult<> allocate_order_id(OrderId& order_id);
+  void send_cancel(OrderId order_id, Quantity quantity);
+  void send_balance_query();
+  void resend_request(const ClientOrder& order);
+  void set_ready(RecoveryOutcome outcome);
+
+  void apply_report(const ouch::Accepted& report);
+  void apply_report(const ouch::Replaced& report);
+  void apply_report(const ouch::Canceled& report);
+  void apply_report(const ouch::Executed& report);
+  void apply_report(const ouch::Rejected& report);
+  void apply_report(const ouch::MassCancelResponse& report);
+  void confirm_order(ClientOrder& order, ouch::OrderState state, Quantity open_quantity);
+  void reduce_order(ClientOrder& order, Quantity quantity);
+  void erase_pending_request(OrderId order_id);
+  void count_execution(const ouch::Executed& report);
+  void resolve_failed_replaces();
+
+  void buffer_report(const OrderReport& report);
+  void buffer_open_order(const ouch::Accepted& report);
+  void finish_recovery(const ouch::AccountQueryResponse& end_marker);
+  void deliver_missed_execution(const ouch::Executed& report);
+  std::vector<OrderResolution> resolve_orders(std::map<OrderId, ClientOrder>& open_orders);
+
+  static bool matches_filter(const ClientOrder& order, const ouch::MassCancel& filter);
+
+  ClientOrderTable orders_;
+  RequestWriter& writer_;
+  ClientListener& listener_;
+  OrderId next_order_id_{1};
+  std::uint8_t account_index_;
+  State state_ = State::kDisconnected;
+  std::vector<ouch::EnterOrder> failed_replaces_;  // Empty between reports.
+  std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
+  std::size_t pending_balance_query_count_ = 0;
+  std::vector<ouch::MassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
+  std::unique_ptr<Restatement> restatement_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,186 @@
+#include <algorithm>
+
+#include "client/client_account.h"
+
+namespace kestrel {
+namespace {
+
+ClientOrder make_restated_order(const ouch::Accepted& report) {
+  return {.terms = {.order_id = report.order_id,
+                    .side = report.side,
+                    .quantity = report.quantity + report.executed_quantity,
+                    .symbol = report.symbol,
+                    .price = report.price,
+                    .time_in_force = report.time_in_force,
+                    .display = report.display,
+                    .capacity = report.capacity,
+                    .client_order_id = report.client_order_id,
+                    .account_index = report.account_index},
+          .open_quantity = report.quantity,
+          .executed_quantity = report.executed_quantity};
+}
+
+}  // namespace
+
+void ClientAccount::on_session_start() {
+  state_ = State::kRecovering;
+  restatement_ = std::make_unique<Restatement>();
+  writer_.append_request(ouch::AccountQuery{.account_index = account_index_,
+                                            .is_restated = true,
+                                            .execution_cursor = get_execution_cursor()});
+}
+
+void ClientAccount::on_session_resume() {
+  // The gateway drops an order id that it has seen, and a cancel is idempotent.
+  for (const ClientOrder* order : orders_.get_sorted_orders()) {
+    resend_request(*order);
+    if (order->has_pending_cancel()) {
+      send_cancel(order->terms.order_id, order->cancel_quantity);
+    }
+  }
+  set_ready(RecoveryOutcome::kComplete);
+}
+
+void ClientAccount::on_disconnect() {
+  state_ = State::kDisconnected;
+  restatement_.reset();
+}
+
+std::optional<ouch::ExecutionCursor> ClientAccount::get_execution_cursor() const {
+  if (execution_counts_.empty()) {
+    return std::nullopt;
+  }
+  ouch::ExecutionCursor cursor{};
+  std::copy_n(execution_counts_.begin(), std::min(execution_counts_.size(), cursor.size()),
+              cursor.begin());
+  return cursor;
+}
+
+void ClientAccount::set_execution_cursor(const ouch::ExecutionCursor& cursor) {
+  std::size_t engine_count = cursor.size();
+  while (engine_count > 1 && cursor[engine_count - 1] == 0) {
+    --engine_count;
+  }
+  execution_counts_.assign(cursor.begin(), cursor.begin() + engine_count);
+}
+
+void ClientAccount::resend_request(const ClientOrder& order) {
+  const ouch::EnterOrder& terms = order.terms;
+  switch (order.state) {
+    case ClientOrder::State::kOpen:
+      break;
+    case ClientOrder::State::kPendingEnter:
+      writer_.append_request(terms);
+      break;
+    case ClientOrder::State::kPendingReplace:
+      writer_.append_request(ouch::ReplaceOrder{
+          order.original_order_id, terms.order_id, terms.quantity, terms.price, terms.time_in_force,
+          terms.display, terms.sweep, terms.client_order_id, account_index_});
+      break;
+    case ClientOrder::State::kPendingMassCancel:
+      writer_.append_request(
+          ouch::MassCancel{terms.order_id, ouch::kBlankFirm, terms.symbol, account_index_,
+                           terms.side == Side{} ? std::nullopt : std::optional{terms.side}});
+      break;
+  }
+}
+
+void ClientAccount::set_ready(RecoveryOutcome outcome) {
+  state_ = outcome == RecoveryOutcome::kNotFenced ? State::kUnfenced : State::kActive;
+  deferred_mass_cancels_.clear();
+  for (std::size_t index = 0; index < pending_balance_query_count_; ++index) {
+    send_balance_query();
+  }
+  listener_.on_account_ready(account_index_, outcome);
+}
+
+void ClientAccount::buffer_report(const OrderReport& report) {
+  const auto* accepted = std::get_if<ouch::Accepted>(&report);
+  const auto* executed = std::get_if<ouch::Executed>(&report);
+  if (accepted != nullptr && accepted->is_restated) {
+    buffer_open_order(*accepted);
+  } else if (executed != nullptr && executed->is_restated) {
+    restatement_->missed_executions.push_back(*executed);
+  } else {
+    restatement_->live_reports.push_back(report);
+  }
+}
+
+/// Sends a pending cancel at once: the end marker waits for every engine, and one may be down.
+void ClientAccount::buffer_open_order(const ouch::Accepted& report) {
+  const ClientOrder restated_order = make_restated_order(report);
+  restatement_->open_orders.emplace(report.order_id, restated_order);
+  orders_.insert_order(restated_order);
+
+  ClientOrder& order = *orders_.find_order(report.order_id);
+  if (std::ranges::any_of(deferred_mass_cancels_,
+                          [&](const auto& filter) { return matches_filter(order, filter); })) {
+    order.cancel_quantity = 0;
+  }
+  if (order.cancel_quantity < report.quantity) {
+    send_cancel(report.order_id, order.cancel_quantity);
+  }
+}
+
+void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker) {
+  const std::unique_ptr<Restatement> restatement = std::move(restatement_);
+  next_order_id_ = std::max(next_order_id_, end_marker.next_order_id);
+  if (!end_marker.execution_cursor) {
+    set_ready(RecoveryOutcome::kNotFenced);
+    return;
+  }
+  for (const ouch::Executed& execution : restatement->missed_executions) {
+    deliver_missed_execution(execution);
+  }
+  set_execution_cursor(*end_marker.execution_cursor);
+  for (const OrderResolution& resolution : resolve_orders(restatement->open_orders)) {
+    listener_.on_order_resolved(resolution);
+  }
+  for (const OrderReport& report : restatement->live_reports) {
+    std::visit([this](const auto& message) { apply_report(message); }, report);
+  }
+  set_ready(end_marker.is_history_unavailable ? RecoveryOutcome::kHistoryUnavailable
+                                              : RecoveryOutcome::kComplete);
+}
+
+void ClientAccount::deliver_missed_execution(const ouch::Executed& report) {
+  count_execution(report);
+  if (ClientOrder* order = orders_.find_order(report.order_id)) {
+    order->executed_quantity += report.quantity;
+  }
+  listener_.on_executed(report);
+}
+
+/// Replaces the table's contents with `open_orders`, and returns the outcome of each entry.
+std::vector<OrderResolution> ClientAccount::resolve_orders(
+    std::map<OrderId, ClientOrder>& open_orders) {
+  std::vector<OrderResolution> resolutions;
+  for (ClientOrder* order : orders_.get_sorted_orders()) {
+    OrderResolution resolution{.order = order->terms,
+                               .was_unanswered = order->state != ClientOrder::State::kOpen};
+    const bool has_executed = order->executed_quantity > 0;
+    if (order->state == ClientOrder::State::kPendingReplace) {
+      // The original has a lower id, so it already holds the total of its chain.
+      order->executed_quantity += orders_.find_order(order->original_order_id)->executed_quantity;
+    }
+    if (const auto entry = open_orders.find(order->terms.order_id); entry != open_orders.end()) {
+      ClientOrder& open_order = entry->second;
+      open_order.cancel_quantity = order->cancel_quantity;
+      resolution.order = open_order.terms;
+      resolution.state = ResolvedState::kOpen;
+      resolution.open_quantity = open_order.open_quantity;
+      resolution.executed_quantity = open_order.executed_quantity;
+    } else if (has_executed) {
+      resolution.state = ResolvedState::kExecuted;
+      resolution.executed_quantity = order->executed_quantity;
+    }
+    resolutions.push_back(resolution);
+  }
+  orders_.clear();
+  for (const auto& [order_id, open_order] : open_orders) {
+    orders_.insert_order(open_order);
+  }
+  return resolutions;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "wire/ouch_messages.h"
+
+namespace kestrel {
+
+enum class ResolvedState : std::uint8_t {
+  kOpen,      // In the book.
+  kExecuted,  // Closed after at least one execution, which the application has received.
+  kNotLive,   // Closed without an execution, or never accepted. It cannot become live later.
+};
+
+/// The state, at a new session's fence, of an order that was open or of an unanswered request.
+struct OrderResolution {
+  ouch::EnterOrder order;  // Identifies the order and gives its terms.
+  ResolvedState state = ResolvedState::kNotLive;
+  Quantity open_quantity = 0;
+  Quantity executed_quantity = 0;  // Of the replace chain.
+  bool was_unanswered = false;     // The resolution replaces the reply to the request.
+};
+
+enum class RecoveryOutcome : std::uint8_t {
+  kComplete,
+  /// Open orders are exact, but missed executions are no longer retained: an order resolved as
+  /// kNotLive may have executed. Reconcile with the trade export.
+  kHistoryUnavailable,
+  /// The gateway could not acquire the account and rejects its orders. Nothing was resolved.
+  kNotFenced,
+};
+
+enum class ClientStopReason : std::uint8_t {
+  kLoggedOut,
+  kNotAuthorized,
+  kSessionEnded,  // Another login has taken the accounts.
+};
+
+/// Receives each report exactly once, across resumes and moves. A callback may submit requests and
+/// call move_to_gateway or log_out; it must not poll or destroy the session.
+class ClientListener {
+ public:
+  virtual ~ClientListener() = default;
+
+  virtual void on_accepted(const ouch::Accepted& /*report*/) {}
+  virtual void on_replaced(const ouch::Replaced& /*report*/) {}
+  virtual void on_canceled(const ouch::Canceled& /*report*/) {}
+  /// `is_restated` marks an execution that the previous session missed.
+  virtual void on_executed(const ouch::Executed& /*report*/) {}
+  virtual void on_rejected(const ouch::Rejected& /*report*/) {}
+  virtual void on_mass_cancel_received(const ouch::MassCancelResponse& /*report*/) {}
+  /// Answers query_balance. The amounts are absent if the gateway does not own the account.
+  virtual void on_balance(const ouch::AccountQueryResponse& /*report*/) {}
+  virtual void on_system_event(const ouch::SystemEvent& /*report*/) {}
+
+  /// Called in a new session after the missed executions, in order id order. Also called for a
+  /// replace whose original order closed first, to which OUCH gives no reply.
+  virtual void on_order_resolved(const OrderResolution& /*resolution*/) {}
+
+  /// The account accepts orders, after a login, resume or move.
+  virtual void on_account_ready(std::uint8_t /*account_index*/, RecoveryOutcome /*outcome*/) {}
+
+  /// A connection or an attempt to connect has ended. No account is ready.
+  virtual void on_connection_closed(std::size_t /*gateway_index*/, std::string_view /*cause*/) {}
+
+  /// The last callback: the session does not reconnect.
+  virtual void on_stopped(ClientStopReason /*reason*/) {}
+};
+
+}  // namespace kestrel

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "wire/ouch_messages.h"
+
+namespace kestrel {
+
+/// An open order, or a numbered request that has no reply yet and may have to be resent.
+struct ClientOrder {
+  enum class State : std::uint8_t { kOpen, kPendingEnter, kPendingReplace, kPendingMassCancel };
+
+  ouch::EnterOrder terms;  // A mass cancel uses symbol and side, with Side{} for both sides.
+  State state = State::kOpen;
+  Quantity open_quantity = 0;
+  Quantity executed_quantity = 0;         // Of the replace chain.
+  Quantity cancel_quantity = UINT32_MAX;  // The lowest open quantity that a cancel has requested.
+  // The pending replaces of one order form a singly linked list; OrderId{} ends it.
+  OrderId original_order_id{};
+  OrderId first_replace_id{};
+  OrderId next_replace_id{};
+
+  [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
+};
+
+/// One account's orders. Insertion invalidates pointers to them.
+class ClientOrderTable {
+ public:
+  [[nodiscard]] ClientOrder* find_order(OrderId order_id) {
+    const auto entry = orders_.find(order_id);
+    return entry == orders_.end() ? nullptr : &entry->second;
+  }
+
+  /// Keeps an existing entry with the same id. The original of a pending replace must be present.
+  void insert_order(ClientOrder order);
+
+  /// Marks `order` as open, and removes it from its original order's pending replaces.
+  void confirm_order(ClientOrder& order);
+
+  /// Erases `order` and, transitively, its pending replaces, which can no longer succeed. Appends
+  /// the terms of those replaces to `failed_replaces`.
+  void erase_order(ClientOrder& order, std::vector<ouch::EnterOrder>& failed_replaces);
+
+  void clear() { orders_.clear(); }
+
+  [[nodiscard]] std::vector<ClientOrder*> get_sorted_orders();
+  [[nodiscard]] std::size_t get_order_count() const { return orders_.size(); }
+
+ private:
+  void unlink_replace(ClientOrder& order);
+
+  boost::unordered_flat_map<OrderId, ClientOrder> orders_;
+};
+
+}  // namespace kestrel

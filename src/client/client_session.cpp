@@ -1,0 +1,187 @@
+#include "client/client_session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/reference_data.h"
+
+namespace kestrel {
+
+ClientSession::ClientSession(const ClientSessionConfig& config, ClientTransport& transport,
+                             ClientListener& listener, ClientTap* tap)
+    : config_{config},
+      transport_{transport},
+      listener_{listener},
+      tap_{tap},
+      writer_{tap},
+      gateway_index_{config.first_gateway_index} {
+  KESTREL_ASSERT(gateway_index_ < config.gateway_count, "first_gateway_index {} of {}",
+                 gateway_index_, config.gateway_count);
+  KESTREL_ASSERT(config.account_count >= 1 && config.account_count <= kMaxAccountsPerLogin,
+                 "account_count {}", config.account_count);
+  accounts_.reserve(config.account_count);
+  for (std::size_t index = 0; index < config.account_count; ++index) {
+    accounts_.emplace_back(index, writer_, listener);
+  }
+}
+
+SubmitResult<> ClientSession::check_submit(std::uint8_t account_index) const {
+  if (stop_reason_) {
+    return tl::unexpected{SubmitError::kStopped};
+  }
+  if (account_index >= accounts_.size()) {
+    return tl::unexpected{SubmitError::kUnknownAccount};
+  }
+  if (writer_.get_size() >= config_.max_output_bytes) {
+    return tl::unexpected{SubmitError::kBackPressure};
+  }
+  return {};
+}
+
+auto ClientSession::submit_request(const auto& request) {
+  return check_submit(request.account_index).and_then([&] {
+    return accounts_[request.account_index].submit_request(request);
+  });
+}
+
+SubmitResult<OrderId> ClientSession::enter_order(const ouch::EnterOrder& request) {
+  return submit_request(request);
+}
+
+SubmitResult<OrderId> ClientSession::replace_order(const ouch::ReplaceOrder& request) {
+  return submit_request(request);
+}
+
+SubmitResult<> ClientSession::cancel_order(const ouch::CancelOrder& request) {
+  return submit_request(request);
+}
+
+SubmitResult<OrderId> ClientSession::cancel_orders(const ouch::MassCancel& request) {
+  return submit_request(request);
+}
+
+SubmitResult<> ClientSession::query_balance(std::uint8_t account_index) {
+  return check_submit(account_index).and_then([&] {
+    return accounts_[account_index].query_balance();
+  });
+}
+
+void ClientSession::flush() {
+  if (writer_.get_size() > 0 && writer_.write_to(transport_) > 0) {
+    is_login_written_ = true;
+  }
+}
+
+void ClientSession::move_to_gateway(std::size_t gateway_index) {
+  KESTREL_ASSERT(gateway_index < config_.gateway_count, "gateway_index {} of {}", gateway_index,
+                 config_.gateway_count);
+  requested_gateway_index_ = gateway_index;
+}
+
+void ClientSession::log_out() {
+  requested_gateway_index_.reset();
+  is_logout_requested_ = !stop_reason_;
+}
+
+bool ClientSession::are_all_accounts_ready() const {
+  return std::ranges::all_of(accounts_, &ClientAccount::is_ready);
+}
+
+void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
+  if (state_ == State::kDisconnected) {
+    return;
+  }
+  const auto result = reader_.read_packets(bytes, [&](const soup::Packet& packet) {
+    on_packet(packet, now);
+    return state_ != State::kDisconnected;
+  });
+  if (!result) {
+    on_protocol_error(soup::get_error_message(result.error()), now);
+  } else if (state_ == State::kLoggedIn) {
+    deadline_ = now + config_.silence_timeout;
+  }
+}
+
+void ClientSession::on_packet(const soup::Packet& packet, MonotonicTime now) {
+  using enum soup::PacketType;
+  const bool is_logged_in = state_ == State::kLoggedIn;
+  if (packet.type == kSequencedData && is_logged_in) [[likely]] {
+    on_sequenced_data(packet.payload, now);
+  } else if (packet.type == kLoginAccepted && !is_logged_in) {
+    on_login_accepted(packet.payload, now);
+  } else if (packet.type == kLoginRejected && !is_logged_in) {
+    on_login_rejected(packet.payload, now);
+  } else if (packet.type == kEndOfSession) {
+    if (!reclaim_accounts(now)) {
+      stop_session(ClientStopReason::kSessionEnded, "the gateway ended the session");
+    }
+  } else if (packet.type != kServerHeartbeat && packet.type != kDebug) {
+    on_protocol_error("unexpected SoupBinTCP packet type", now);
+  }
+}
+
+void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
+  const auto login = soup::decode_login_accepted(payload);
+  const bool is_resumed = resumable_gateway_index_ == gateway_index_;
+  if (!login || (is_resumed ? *login != position_ : login->sequence_number != 1)) {
+    on_protocol_error("Login Accepted does not match the login request", now);
+    return;
+  }
+  state_ = State::kLoggedIn;
+  position_ = *login;
+  resumable_gateway_index_ = gateway_index_;
+  login_time_ = now;
+  heartbeat_deadline_ = now + config_.heartbeat_interval;
+  if (tap_ != nullptr) {
+    tap_->on_session_start(gateway_index_, *login, is_resumed);
+  }
+  std::ranges::for_each(
+      accounts_, is_resumed ? &ClientAccount::on_session_resume : &ClientAccount::on_session_start);
+}
+
+void ClientSession::on_login_rejected(Bytes payload, MonotonicTime now) {
+  is_login_written_ = false;  // A rejected login acquires no account.
+  if (soup::decode_login_rejected(payload) == soup::LoginRejectReason::kNotAuthorized) {
+    stop_session(ClientStopReason::kNotAuthorized, "the username or password was rejected");
+  } else if (resumable_gateway_index_ == gateway_index_) {
+    restart_session("the session cannot be resumed", now);
+  } else {
+    fail_over("the gateway does not accept sessions", now);
+  }
+}
+
+void ClientSession::on_report(const ouch::SystemEvent& report, MonotonicTime /*now*/) {
+  listener_.on_system_event(report);
+}
+
+template <typename Report>
+void ClientSession::on_report(const Report& report, MonotonicTime now) {
+  if (report.account_index >= accounts_.size()) {
+    return;  // The login has more accounts than the application uses.
+  }
+  ClientAccount& account = accounts_[report.account_index];
+  if (std::is_same_v<Report, ouch::Accepted> && account.is_unfenced()) [[unlikely]] {
+    restart_session("a reinstated account needs a restatement", now);
+    return;
+  }
+  account.on_report(report);
+  if constexpr (std::is_same_v<Report, ouch::Rejected>) {
+    if (report.reason == RejectReason::kStaleEpoch) {
+      reclaim_accounts(now);
+    }
+  }
+}
+
+void ClientSession::on_sequenced_data(Bytes payload, MonotonicTime now) {
+  ++position_.sequence_number;
+  if (tap_ != nullptr) {
+    tap_->on_report(payload);
+  }
+  const auto result =
+      ouch::decode_report(payload, [&](const auto& report) { this->on_report(report, now); });
+  if (!result) {
+    on_protocol_error(ouch::get_error_message(result.error()), now);
+  }
+}
+
+}  // namespace kestrel

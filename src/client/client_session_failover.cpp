@@ -1,0 +1,168 @@
+#include <algorithm>
+#include <utility>
+
+#include "client/client_session.h"
+
+// When and where a ClientSession connects: timers, resume, failover and stop.
+
+namespace kestrel {
+
+void ClientSession::on_poll(MonotonicTime now) {
+  run_requested_transition(now);
+  if (stop_reason_) {
+    return;
+  }
+  if (state_ != State::kDisconnected && now >= deadline_) {
+    fail_over(state_ == State::kLoggedIn ? "silence_timeout expired" : "login_timeout expired",
+              now);
+  }
+  if (state_ == State::kDisconnected && now >= deadline_) {
+    open_connection(now);
+  }
+  if (state_ == State::kLoggedIn && now >= heartbeat_deadline_) {
+    heartbeat_deadline_ = now + config_.heartbeat_interval;
+    if (writer_.get_size() == 0) {
+      writer_.append_empty_packet(soup::PacketType::kClientHeartbeat);
+    }
+  }
+  flush();
+}
+
+MonotonicTime ClientSession::get_poll_deadline() const {
+  if (is_logout_requested_ || requested_gateway_index_) {
+    return MonotonicTime{};
+  }
+  if (stop_reason_) {
+    return MonotonicTime::max();
+  }
+  return state_ == State::kLoggedIn ? std::min(deadline_, heartbeat_deadline_) : deadline_;
+}
+
+void ClientSession::on_disconnect(MonotonicTime now, std::string_view cause) {
+  if (is_connection_stable(now)) {
+    // The gateway may be alive, and a resume is cheaper than a move.
+    record_abandoned_login(now);
+    close_connection(cause);
+    failure_count_ = 0;
+    deadline_ = now;
+  } else if (state_ != State::kDisconnected) {
+    fail_over(cause, now);
+  }
+}
+
+/// A connection that ends right after its login counts as a failed attempt, which limits the rate
+/// of reconnects.
+bool ClientSession::is_connection_stable(MonotonicTime now) const {
+  return state_ == State::kLoggedIn && now - login_time_ >= config_.retry_interval;
+}
+
+void ClientSession::run_requested_transition(MonotonicTime now) {
+  if (std::exchange(is_logout_requested_, false) && !stop_reason_) {
+    if (state_ == State::kLoggedIn) {
+      writer_.append_empty_packet(soup::PacketType::kLogoutRequest);
+      flush();
+    }
+    record_abandoned_login(now);
+    stop_session(ClientStopReason::kLoggedOut, "logged out");
+  }
+  if (const auto gateway_index = std::exchange(requested_gateway_index_, std::nullopt)) {
+    if (state_ == State::kLoggedIn) {
+      flush();
+    }
+    record_abandoned_login(now);
+    restart_session("the application requested a move", now);
+    gateway_index_ = *gateway_index;
+    stop_reason_.reset();
+  }
+}
+
+void ClientSession::open_connection(MonotonicTime now) {
+  state_ = State::kLoggingIn;
+  deadline_ = now + config_.login_timeout;
+  reader_.reset();
+  soup::LoginRequest request{config_.username, config_.password};
+  if (resumable_gateway_index_ == gateway_index_) {
+    request.session_name = position_.session_name;
+    request.sequence_number = position_.sequence_number;
+  }
+  writer_.append_login(request);
+  transport_.connect(gateway_index_);
+}
+
+void ClientSession::close_connection(std::string_view cause) {
+  if (state_ == State::kDisconnected) {
+    return;
+  }
+  if (state_ == State::kLoggedIn) {
+    // A recovery query may have been lost, and a second one could restate executions twice.
+    if (!std::ranges::all_of(accounts_, &ClientAccount::is_recovered)) {
+      resumable_gateway_index_.reset();
+    }
+    std::ranges::for_each(accounts_, &ClientAccount::on_disconnect);
+    if (tap_ != nullptr) {
+      tap_->on_session_end();
+    }
+  }
+  state_ = State::kDisconnected;
+  is_login_written_ = false;
+  writer_.clear();
+  transport_.close();
+  listener_.on_connection_closed(gateway_index_, cause);
+}
+
+void ClientSession::fail_over(std::string_view cause, MonotonicTime now) {
+  failure_count_ = is_connection_stable(now) ? 0 : failure_count_ + 1;
+  record_abandoned_login(now);
+  close_connection(cause);
+  gateway_index_ = (gateway_index_ + 1) % config_.gateway_count;
+  deadline_ = now;
+  if (failure_count_ >= config_.gateway_count) {
+    failure_count_ = 0;
+    deadline_ += config_.retry_interval;
+  }
+}
+
+void ClientSession::restart_session(std::string_view cause, MonotonicTime now) {
+  close_connection(cause);
+  resumable_gateway_index_.reset();
+  deadline_ = now;
+}
+
+void ClientSession::on_protocol_error(std::string_view cause, MonotonicTime now) {
+  fail_over(cause, now);
+  resumable_gateway_index_.reset();
+}
+
+void ClientSession::stop_session(ClientStopReason reason, std::string_view cause) {
+  stop_reason_ = reason;
+  close_connection(cause);
+  resumable_gateway_index_.reset();
+  listener_.on_stopped(reason);
+}
+
+/// A paused gateway may process a login after the client has left, and so take the accounts from
+/// the client's next session.
+void ClientSession::record_abandoned_login(MonotonicTime now) {
+  const bool is_login_incomplete =
+      state_ == State::kLoggedIn ? !are_all_accounts_ready()
+                                 : is_login_written_ && resumable_gateway_index_ != gateway_index_;
+  if (!is_login_incomplete) {
+    return;
+  }
+  resumable_gateway_index_.reset();
+  abandoned_login_count_ = now < abandoned_login_deadline_ ? abandoned_login_count_ + 1 : 1;
+  abandoned_login_deadline_ = now + config_.abandoned_login_timeout;
+}
+
+/// Starts a new session if an abandoned login can explain the loss of an account. Each explains one
+/// loss, so two clients of one account cannot displace each other indefinitely.
+bool ClientSession::reclaim_accounts(MonotonicTime now) {
+  if (abandoned_login_count_ == 0 || now >= abandoned_login_deadline_) {
+    return false;
+  }
+  --abandoned_login_count_;
+  restart_session("an abandoned login took the accounts", now);
+  return true;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+#include <vector>
+
+#include "client/client_transport.h"
+#include "core/result.h"
+#include "core/time.h"
+
+namespace kestrel {
+
+/// A ClientTransport on one non-blocking TCP socket.
+class ClientSocket final : public ClientTransport {
+ public:
+  struct Address {
+    sockaddr_storage storage{};
+    socklen_t size = 0;
+  };
+
+  /// Resolves "host:port" to its first IPv4 address.
+  [[nodiscard]] static Result<Address> resolve_address(const std::string& text);
+
+  explicit ClientSocket(std::vector<Address> addresses) : addresses_{std::move(addresses)} {}
+  ClientSocket(const ClientSocket&) = delete;
+  ClientSocket& operator=(const ClientSocket&) = delete;
+  ~ClientSocket() override { close(); }
+
+  void connect(std::size_t gateway_index) override;
+  std::size_t write(Bytes bytes) override;
+  void close() override;
+
+  /// Returns after `timeout`, a signal, input, a failure or, if `has_output`, when writable.
+  void wait_for_event(Duration timeout, bool has_output) const;
+
+  /// Returns the filled prefix of `buffer`, which is empty if no input is available, or why the
+  /// connection ended.
+  [[nodiscard]] Result<Bytes> read(MutableBytes buffer);
+
+ private:
+  void record_error(int error_number);
+
+  std::vector<Address> addresses_;
+  int descriptor_ = -1;
+  int error_number_ = 0;  // The connection's first failure.
+};
+
+}  // namespace kestrel
