@@ -1,0 +1,1 @@
+kestrel_add_library(accounts kestrel_storage kestrel_stream)

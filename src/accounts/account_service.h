@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "accounts/ledger_table.h"
+#include "core/node_context.h"
+#include "storage/checkpoint_store.h"
+#include "stream/ledger_transfer.h"
+#include "stream/stream_receiver.h"
+
+namespace kestrel {
+
+/// Derives every account's ledger from the trade stream, and serves snapshots of them.
+class AccountService final : public Node {
+ public:
+  /// Loads the newest intact checkpoint, if there is one.
+  AccountService(const NodeContext& context, Disk& disk);
+  AccountService(const AccountService&) = delete;
+  AccountService& operator=(const AccountService&) = delete;
+
+  void on_datagram(const Datagram& datagram, ClockReading now) override;
+  void on_poll(ClockReading now) override;
+  void on_stop() override;
+
+  /// Returns whether the service has caught up since it started. Until then it answers no request.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] Sequence get_applied_sequence() const {
+    return receiver_.get_fetcher().get_delivered_sequence();
+  }
+  /// While is_ready(), these are exact at the applied sequence.
+  [[nodiscard]] const LedgerTable& get_ledger_table() const { return table_; }
+
+ private:
+  void load_checkpoint();
+  void save_checkpoint();
+  void report_checkpoint(MonotonicTime now);
+  void update_state(MonotonicTime now);
+  void run_transfer(MonotonicTime now);
+  void on_transfer_reply(const Datagram& datagram, MonotonicTime now);
+  // These return false if the request is malformed.
+  bool send_snapshots(NodeId destination, Bytes payload);
+  bool send_page(NodeId destination, Bytes payload);
+  void send_ledgers(NodeId destination, SnapshotReply header,
+                    std::span<const AccountLedger> ledgers);
+
+  NodeContext context_;
+  Disk& disk_;
+  LedgerTable table_;
+  StreamReceiver receiver_;
+  CheckpointStore checkpoints_;
+  std::optional<LedgerTransfer> transfer_;
+  bool is_ready_ = false;
+  bool has_initial_state_ = false;          // From a checkpoint or a transfer.
+  std::optional<Sequence> ready_sequence_;  // The stream's end when the service first heard it.
+  Sequence consistent_sequence_{};          // Below this, some transferred ledgers are ahead.
+  Sequence saved_sequence_;
+  MonotonicTime report_time_;
+  std::vector<AccountId> request_account_ids_;
+  std::vector<AccountLedger> reply_ledgers_;
+  Metric& snapshot_count_;
+  Metric& checkpoint_count_;
+  Metric& transfer_count_;
+  Metric& malformed_count_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "stream/account_ledger.h"
+#include "stream/event_ring.h"
+
+namespace kestrel {
+
+/// The ledgers of all accounts, in the order of their creation.
+class LedgerTable {
+ public:
+  explicit LedgerTable(const Genesis& genesis);
+
+  void replace_ledgers(std::vector<AccountLedger> ledgers);
+  /// Skips the events that a ledger already reflects. Aborts if an account's chain is broken.
+  void apply_events(EventSpan events);
+
+  /// Returns a ledger with epoch 0 if the account does not exist.
+  [[nodiscard]] AccountLedger get_ledger(AccountId account_id) const;
+  [[nodiscard]] std::span<const AccountLedger> get_ledgers() const { return ledgers_; }
+
+ private:
+  AccountLedger& add_ledger(const GenesisAccount& account);
+
+  std::uint8_t generation_;
+  std::vector<AccountLedger> ledgers_;
+  boost::unordered_flat_map<AccountId, std::uint32_t> indexes_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+
+#include "core/metrics.h"
+#include "core/node_id.h"
+#include "core/time.h"
+
+namespace kestrel {
+
+enum class ReplayPriority : std::uint8_t {
+  kGapRepair,  // A gateway holds orders until it has the reply.
+  kLogin,
+  kBulk,  // Account services, backfill and tools.
+};
+
+/// Decides when a sequencer replica answers each request: by priority, at a limited rate for each
+/// requester, and with limited work in one poll. A unit of cost is the work of sending one event.
+class ReplayQueue {
+ public:
+  static constexpr std::size_t kMaxCostPerPoll = 4096;
+  static constexpr Duration kTimePerCostUnit = 64ns;  // 15.6 million events a second.
+  static constexpr Duration kBurstDuration = 2ms;
+  static constexpr std::size_t kMaxQueuedCount = 128;  // For each requester and priority.
+  static constexpr Duration kRequestTimeout = 50ms;    // The requester has asked again by then.
+
+  struct Request {
+    NodeId source;
+    Sequence min_sequence{};                  // Waits until the replica has reached this.
+    std::function<std::size_t()> send_reply;  // Returns its cost.
+    MonotonicTime arrival_time;
+  };
+
+  explicit ReplayQueue(Metrics& metrics);
+
+  /// Drops the request if its source has kMaxQueuedCount waiting.
+  void add_request(ReplayPriority priority, Request request);
+  void serve_requests(Sequence last_sequence, MonotonicTime now);
+
+ private:
+  static constexpr std::size_t kPriorityCount = 3;
+  struct Requester {
+    MonotonicTime eligible_time = MonotonicTime::min();
+    std::array<std::size_t, kPriorityCount> queued_counts{};
+  };
+
+  std::size_t serve_queue(std::size_t priority, std::size_t max_cost, Sequence last_sequence,
+                          MonotonicTime now);
+
+  std::array<std::list<Request>, kPriorityCount> queues_;
+  std::map<NodeId, Requester> requesters_;
+  Metric& served_count_;
+  Metric& dropped_count_;
+};
+
+}  // namespace kestrel

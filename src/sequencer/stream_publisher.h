@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "sequencer/trade_store.h"
+
+namespace kestrel {
+
+/// Sends the live trade stream while this replica leads. A full datagram leaves at once, a partly
+/// filled one at most once per publish_interval, and an empty one after heartbeat_interval.
+class StreamPublisher {
+ public:
+  StreamPublisher(const NodeContext& context, TradeStore& store);
+
+  /// Includes a gateway in the partitioned fan-out. Owning an account that has an event does too.
+  void add_gateway(GatewayId gateway_id);
+  void on_poll(MonotonicTime now, bool is_leader);
+
+ private:
+  struct Partition {
+    bool is_active = false;
+    Sequence sent_sequence{};
+    MonotonicTime send_time;
+    std::vector<StreamEvent> events;  // Not sent yet.
+  };
+
+  void restart_stream();
+  [[nodiscard]] bool is_due(MonotonicTime send_time, bool has_events, MonotonicTime now) const;
+  void publish_whole_stream(MonotonicTime now);
+  void send_mold_packet(EventSpan events, MonotonicTime now);
+  void publish_partitions(MonotonicTime now);
+  void route_event(const StreamEvent& event, MonotonicTime now);
+  void queue_event(GatewayId gateway_id, const StreamEvent& event, MonotonicTime now);
+  void send_partition(GatewayId gateway_id, Sequence last, MonotonicTime now);
+
+  const ClusterConfig& config_;
+  Transport& transport_;
+  TradeStore& store_;
+  std::size_t mold_capacity_;
+  std::size_t partition_capacity_;
+  bool is_leader_ = false;
+  Sequence sent_sequence_{};
+  MonotonicTime send_time_;
+  ByteBuffer packet_;
+  Sequence routed_sequence_{};
+  MonotonicTime partition_scan_time_;
+  std::vector<Partition> partitions_;  // By gateway.
+  std::vector<GatewayId> active_gateway_ids_;
+  Metric& packet_count_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "core/node_context.h"
+#include "sequencer/reference_log.h"
+#include "sequencer/replay_server.h"
+#include "sequencer/stream_publisher.h"
+#include "sequencer/trade_store.h"
+
+namespace kestrel {
+
+/// A sequencer replica's end of the trade stream: it journals, publishes and replays events.
+class StreamServer {
+ public:
+  StreamServer(const NodeContext& context, Disk& disk);
+
+  /// Takes each committed event, on every replica. Sequences are consecutive from the generation's
+  /// base + 1, or from the last sequence of load_state + 1.
+  void append_event(const StreamEvent& event) {
+    store_.append_event(event);
+    if (is_reference_event(event)) [[unlikely]] {
+      reference_log_.append_event(event);
+    }
+  }
+
+  /// Takes every datagram other than kReplication and kChannel.
+  void on_datagram(const Datagram& datagram, MonotonicTime now);
+  void on_poll(MonotonicTime now, bool is_leader);
+  /// Writes and syncs the journal before a clean stop.
+  void on_stop() { store_.on_stop(); }
+
+  /// Appends the last sequence and the compacted reference events; equal on every replica.
+  void save_state(ByteBuffer& checkpoint) const;
+  /// Removes the result of save_state from the start of `checkpoint`.
+  void load_state(Bytes& checkpoint);
+  /// Requests a sync. Returns true once the journal holds every event through `sequence` durably.
+  [[nodiscard]] bool sync_through(Sequence sequence) { return store_.sync_through(sequence); }
+
+  [[nodiscard]] Sequence get_last_sequence() const { return store_.get_last_sequence(); }
+
+ private:
+  TradeStore store_;
+  ReferenceLog reference_log_;
+  StreamPublisher publisher_;
+  ReplayServer replay_server_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "storage/journal.h"
+#include "stream/range_fetcher.h"
+
+namespace kestrel {
+
+/// One replica's copy of the trade stream: the newest events in memory, and all in the journal.
+///
+/// The journal is always a contiguous run of committed events. After a restart it can be ahead of
+/// the last sequence. After a checkpoint install it is behind the events in memory, and is filled
+/// from the other replicas until it reaches them.
+class TradeStore {
+ public:
+  /// Opens the journal, and aborts if the disk fails.
+  TradeStore(const NodeContext& context, Disk& disk);
+  TradeStore(const TradeStore&) = delete;
+  TradeStore& operator=(const TradeStore&) = delete;
+
+  void append_event(const StreamEvent& event) {
+    KESTREL_ASSERT(event.sequence == last_sequence_ + 1, "sequence {} follows {}", event.sequence,
+                   last_sequence_);
+    last_sequence_ = event.sequence;
+    recent_events_.append_event(event);
+    if (to_underlying(last_sequence_) % kMaxRecordEventCount == 0) [[unlikely]] {
+      write_recent_events();
+    }
+  }
+  /// Continues after `last_sequence`, which a checkpoint reflects.
+  void set_last_sequence(Sequence last_sequence);
+  /// Records that an account service needs no event through `sequence`.
+  void set_checkpoint_sequence(std::size_t service_index, Sequence sequence);
+  /// Requests a sync. Returns true once the events through `sequence` survive power loss.
+  [[nodiscard]] bool sync_through(Sequence sequence);
+
+  void on_backfill_reply(const Datagram& datagram, MonotonicTime now);
+  void on_poll(MonotonicTime now);
+  void on_stop();
+
+  [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
+  /// Returns the sequence before the journal's first.
+  [[nodiscard]] Sequence get_trimmed_sequence() const {
+    return Sequence{journal_->get_first_index() - 1};
+  }
+  /// Returns a prefix of `range`, valid until the next call. It is empty if the first event is
+  /// trimmed, corrupt or not backfilled yet.
+  [[nodiscard]] EventSpan read_events(SequenceRange range);
+
+ private:
+  static constexpr std::size_t kMaxRecordEventCount = 256;
+
+  [[nodiscard]] Sequence get_journaled_sequence() const {
+    return Sequence{journal_->get_last_index()};
+  }
+  void write_recent_events();
+  void write_events(EventSpan events);
+  void run_backfill(MonotonicTime now);
+  void maintain_journal();
+
+  NodeContext context_;
+  Sequence last_sequence_;
+  EventRing recent_events_;
+  std::unique_ptr<Journal> journal_;
+  RangeFetcher backfill_;
+  std::vector<Sequence> checkpoint_sequences_;  // By account service.
+  MonotonicTime write_time_;
+  MonotonicTime maintenance_time_;
+  Sequence maintained_sequence_{};
+  Sequence sync_sequence_{};  // A requested sync covers the events through this.
+  Metric& backfilled_count_;
+  Metric& stall_count_;
+  Metric& read_error_count_;
+  Metric& lag_gauge_;
+  Metric& size_gauge_;
+};
+
+}  // namespace kestrel

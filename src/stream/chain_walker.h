@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "core/node_context.h"
+#include "stream/event_ring.h"
+#include "stream/replica_selector.h"
+#include "stream/request_window.h"
+#include "stream/retry_timer.h"
+#include "wire/stream_messages.h"
+
+namespace kestrel {
+
+/// Visits an account's events from newest to oldest by their `previous_sequence`: in retention
+/// where possible, and otherwise from the sequencer's replicas. The chain proves completeness.
+class ChainWalker {
+ public:
+  struct WalkId {
+    AccountId account_id{};
+    std::uint64_t number = 0;  // 0 identifies no walk.
+
+    auto operator<=>(const WalkId&) const = default;
+  };
+  /// Returns whether to continue. Must not call the walker.
+  using EventVisitor = std::function<bool(const StreamEvent&)>;
+  /// `is_complete` is false if no replica could supply an event. May start and cancel walks.
+  using CompletionHandler = std::function<void(bool is_complete)>;
+
+  /// A node without retention passes an empty ring.
+  ChainWalker(const NodeContext& context, const EventRing& retention, ReplicaSelector& selector);
+
+  /// Walks the account's events in `range`, whose `last` is one of them or 0. The callbacks run in
+  /// later calls of on_reply and on_poll.
+  WalkId start_walk(AccountId account_id, SequenceRange range, EventVisitor visit_event,
+                    CompletionHandler on_completion);
+  /// Does nothing if the walk has ended.
+  void cancel_walk(WalkId walk_id);
+
+  /// Handles a kHistoryReply.
+  void on_reply(const Datagram& datagram, MonotonicTime now);
+  void on_poll(MonotonicTime now);
+
+ private:
+  struct Walk {
+    SequenceRange range;  // Not visited yet.
+    EventVisitor visit_event;
+    CompletionHandler on_completion;
+    std::uint32_t page_size = 32;      // Grows, so that only long chains get large replies.
+    std::uint32_t expected_count = 0;  // Events left in the requested page.
+    std::uint32_t attempt_count = 0;
+    bool has_failed = false;
+  };
+
+  static void advance_walk(Walk& walk, const StreamEvent& event);
+  void run_ready_walks();
+  void send_requests(MonotonicTime now);
+  void on_fetched_event(const StreamEvent& event);
+  void on_refusal(const HistoryQuery& query);
+  void resume_walk(WalkId walk_id);
+  void visit_fetching_walks(AccountId account_id, Sequence sequence, auto&& visit_walk);
+
+  Transport& transport_;
+  const EventRing& retention_;
+  ReplicaSelector& selector_;
+  std::map<WalkId, Walk> walks_;  // Each is in `ready_walk_ids_` or in `requests_`.
+  std::deque<WalkId> ready_walk_ids_;
+  RequestWindow<WalkId> requests_{256};
+  RetryTimer timer_{5ms};
+  std::uint64_t walk_count_ = 0;
+  std::vector<StreamEvent> reply_events_;
+  Metric& query_count_;
+  Metric& failure_count_;
+  Metric& malformed_count_;
+};
+
+}  // namespace kestrel

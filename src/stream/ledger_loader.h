@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "stream/chain_walker.h"
+#include "stream/partition_state.h"
+#include "stream/stream_listener.h"
+
+namespace kestrel {
+
+/// Rebuilds ledgers from an account service's snapshot and the account's later events.
+class LedgerLoader {
+ public:
+  LedgerLoader(const NodeContext& context, const PartitionState& partition, ChainWalker& walker,
+               StreamListener& listener);
+
+  void start_load(AccountId account_id, Sequence min_sequence);
+  void cancel_load(AccountId account_id);
+
+  /// Handles a kSnapshotReply.
+  void on_reply(const Datagram& datagram, MonotonicTime now);
+  void on_poll(MonotonicTime now);
+
+ private:
+  /// A load is in `requests_`, then in `waiting_loads_`, then has a walk.
+  struct Load {
+    Sequence min_sequence{};  // The replay waits for the stream to reach this.
+    Sequence snapshot_sequence{};
+    AccountLedger ledger;
+    ChainWalker::WalkId walk_id;
+    std::vector<StreamEvent> events;  // Of the current walk, newest first.
+    std::uint32_t attempt_count = 0;
+    std::size_t service_index = 0;  // Of the last attempt.
+  };
+
+  void send_requests(MonotonicTime now);
+  void on_snapshot(const AccountLedger& ledger, Sequence snapshot_sequence);
+  void continue_replay(AccountId account_id);
+  void on_walk_completion(AccountId account_id, bool is_complete);
+  void request_newer_snapshot(AccountId account_id);
+
+  Transport& transport_;
+  const PartitionState& partition_;
+  ChainWalker& walker_;
+  StreamListener& listener_;
+  std::uint8_t generation_;
+  std::size_t service_count_;
+  std::size_t preferred_service_index_;
+  std::map<AccountId, Load> loads_;
+  RequestWindow<AccountId> requests_{2048};
+  std::set<std::pair<Sequence, AccountId>> waiting_loads_;  // By Load::min_sequence.
+  RetryTimer timer_{5ms};
+  MonotonicTime poll_time_;
+  std::vector<AccountLedger> reply_ledgers_;
+  Metric& request_count_;
+  Metric& ahead_count_;
+  Metric& discard_count_;
+  Metric& replayed_count_;
+  Metric& malformed_count_;
+};
+
+}  // namespace kestrel

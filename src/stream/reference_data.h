@@ -1,0 +1,51 @@
+#pragma once
+
+#include <bit>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "core/reference_data.h"
+#include "wire/stream_event.h"
+
+namespace kestrel {
+
+/// Instruments, logins and the market state: genesis plus the stream's reference events.
+/// Pointers and references to instruments are valid until the next apply_event.
+class ReferenceData {
+ public:
+  explicit ReferenceData(const Genesis& genesis);
+
+  /// Applies a reference event. Compaction can reorder ids and indexes, so read nothing until all
+  /// events of a snapshot are applied.
+  void apply_event(const StreamEvent& event);
+
+  /// Returns nullptr if there is no such symbol.
+  [[nodiscard]] const Instrument* find_instrument(Symbol symbol) const {
+    const auto entry = instrument_ids_.find(std::bit_cast<std::uint64_t>(symbol));
+    return entry == instrument_ids_.end() ? nullptr : &instruments_[to_underlying(entry->second)];
+  }
+  /// Returns nullptr if the stream has not announced `id` yet; an engine can know it earlier.
+  [[nodiscard]] const Instrument* find_instrument(InstrumentId id) const {
+    return to_underlying(id) < instruments_.size() ? &instruments_[to_underlying(id)] : nullptr;
+  }
+  /// `username` is upper case. Returns nullptr if there is no such login.
+  [[nodiscard]] const Login* find_login(Username username) const;
+
+  [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
+  [[nodiscard]] const std::map<Username, Login>& get_logins() const { return logins_; }
+  [[nodiscard]] MarketState get_market_state() const { return market_state_; }
+
+ private:
+  void set_instrument(const Instrument& instrument);
+  void bind_account(const AccountBinding& binding);
+
+  std::vector<Instrument> instruments_;
+  boost::unordered_flat_map<std::uint64_t, InstrumentId> instrument_ids_;  // By symbol.
+  std::map<Username, Login> logins_;
+  MarketState market_state_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "stream/account_ledger.h"
+#include "stream/event_ring.h"
+
+namespace kestrel {
+
+/// Receives the results of a StreamSubscriber, during its on_datagram and on_poll only. A callback
+/// may start and cancel loads.
+class StreamListener {
+ public:
+  virtual ~StreamListener() = default;
+
+  /// The next events of this gateway's partition (see is_in_partition), whatever the fan-out:
+  /// either trade reports or one other event. The applied sequence and the reference data already
+  /// include them.
+  virtual void on_events(EventSpan events) = 0;
+
+  /// The subscriber skipped a gap, so every ledger is invalid and must be loaded again. Loads in
+  /// progress continue. The skipped reference events follow through on_events.
+  virtual void on_stream_reset() = 0;
+
+  /// If `ledger.owner` is this gateway, `ledger` is exact at the applied sequence, and on_events
+  /// continues its chain. Otherwise the account is not this gateway's at the applied sequence, and
+  /// `ledger` is exact only at its `last_sequence`.
+  virtual void on_ledger_loaded(const AccountLedger& ledger) = 0;
+
+  /// The requested trade reports, oldest first, or std::nullopt if no journal has all of them.
+  virtual void on_executions_loaded(std::uint64_t tag, AccountId account_id,
+                                    std::optional<EventSpan> reports) = 0;
+};
+
+}  // namespace kestrel

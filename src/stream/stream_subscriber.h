@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "stream/execution_loader.h"
+#include "stream/ledger_loader.h"
+#include "stream/reference_data.h"
+#include "stream/reference_loader.h"
+#include "stream/stream_listener.h"
+#include "stream/stream_receiver.h"
+
+namespace kestrel {
+
+/// A gateway's whole view of the trade stream. It joins the live stream, repairs gaps, and rejoins
+/// by itself when a gap is unfillable or too long.
+class StreamSubscriber {
+ public:
+  /// Beyond this lag, rejoining is faster than repair.
+  static constexpr std::uint64_t kMaxRepairCount = 4'000'000;
+
+  StreamSubscriber(const NodeContext& context, StreamListener& listener);
+  StreamSubscriber(const StreamSubscriber&) = delete;
+  StreamSubscriber& operator=(const StreamSubscriber&) = delete;
+
+  /// Takes every datagram other than kChannel.
+  void on_datagram(const Datagram& datagram, MonotonicTime now);
+  void on_poll(MonotonicTime now);
+
+  /// Returns whether the reference data has been loaded once.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  /// Returns false during a gap, silence, a backlog after a pause or a rejoin: approve no order.
+  [[nodiscard]] bool is_current(MonotonicTime now) const {
+    return is_joined_ && receiver_.is_current(now);
+  }
+  [[nodiscard]] Sequence get_applied_sequence() const { return partition_.applied_sequence; }
+  [[nodiscard]] const ReferenceData& get_reference_data() const { return reference_data_; }
+
+  /// Leads to one on_ledger_loaded, at an applied sequence of at least `min_sequence`: the grant's,
+  /// or 0 without one. Retries until it succeeds, and replaces the account's load in progress.
+  /// To reconcile an account, load it again and compare the result with the live ledger.
+  void load_ledger(AccountId account_id, Sequence min_sequence = {}) {
+    ledger_loader_.start_load(account_id, min_sequence);
+  }
+  void cancel_ledger_load(AccountId account_id) { ledger_loader_.cancel_load(account_id); }
+
+  /// Leads to one on_executions_loaded. `chain_head` is the `last_sequence` of the account's loaded
+  /// ledger. Waits for matches that have yet to reach the stream, so cancel it if the account
+  /// moves.
+  void load_executions(std::uint64_t tag, AccountId account_id, Sequence chain_head,
+                       std::span<const ExecutionRange> ranges) {
+    execution_loader_.start_load(tag, account_id, chain_head, ranges);
+  }
+  void cancel_execution_load(std::uint64_t tag, AccountId account_id) {
+    execution_loader_.cancel_load(tag, account_id);
+  }
+
+ private:
+  void dispatch_events(EventSpan events, Sequence last);
+  void flush_batch();
+  void start_join_if_needed();
+  void complete_join(const ReferenceSnapshot& snapshot);
+
+  StreamListener& listener_;
+  GatewayId gateway_id_;
+  bool is_ready_ = false;
+  bool is_joined_ = false;
+  StreamReceiver receiver_;
+  PartitionState partition_;
+  ReferenceData reference_data_;
+  EventRing retention_;
+  ReferenceLoader reference_loader_;
+  ChainWalker walker_;
+  LedgerLoader ledger_loader_;
+  ExecutionLoader execution_loader_;
+  std::vector<StreamEvent> batch_;
+  Metric& reset_count_;
+};
+
+}  // namespace kestrel

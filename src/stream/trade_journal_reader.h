@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "storage/journal_reader.h"
+#include "stream/event_ring.h"
+
+namespace kestrel {
+
+/// Returns JournalOptions::name of a generation's trade journal; it includes the format version.
+/// An index is a sequence, and a record is an array of consecutive events.
+[[nodiscard]] std::string get_trade_journal_name(std::uint8_t generation);
+
+/// Returns the events of `record` from `first`, which it spans.
+[[nodiscard]] Result<EventSpan> get_record_events(const JournalRecord& record, Sequence first);
+
+/// Tails the trade journal of a sequencer replica, which may be running. It holds committed events
+/// only. For a data directory, use open_posix_disk_reader.
+class TradeJournalReader {
+ public:
+  [[nodiscard]] static Result<TradeJournalReader> open(DiskReader& disk, std::uint8_t generation);
+
+  /// Returns consecutive events from `first`, valid until the next call, or an empty span if
+  /// `first` is not journaled yet. A trimmed or corrupt event is an error.
+  [[nodiscard]] Result<EventSpan> read_events(Sequence first);
+
+  /// Returns the oldest event in the journal when it was opened or last read to its end.
+  [[nodiscard]] Sequence get_first_sequence() const { return Sequence{reader_->get_first_index()}; }
+
+ private:
+  explicit TradeJournalReader(std::unique_ptr<JournalReader> reader) : reader_{std::move(reader)} {}
+
+  std::unique_ptr<JournalReader> reader_;
+};
+
+}  // namespace kestrel
