@@ -1,5 +1,14 @@
 #include "cli/cluster_command.h"
 
+#include <iostream>
+#include <limits>
+
+#include "cluster/init.h"
+#include "cluster/local_cluster.h"
+#include "cluster/profile.h"
+#include "cluster/status_report.h"
+#include "config/credentials.h"
+
 namespace kestrel {
 namespace {
 
@@ -10,6 +19,98 @@ void add_setting_option(CLI::App& command, ClusterOptions& options, const std::s
       name,
       [&options, key](const std::string& value) { options.settings.push_back(key + "=" + value); },
       description);
+}
+
+using ClusterAction = std::function<Result<>(const LocalCluster&)>;
+
+/// Adds a subcommand that runs `action` on an existing cluster directory.
+CLI::App& add_control_command(CLI::App& parent, const std::string& name,
+                              const std::string& description, ClusterAction action) {
+  auto& command = *parent.add_subcommand(name, description);
+  const auto directory = std::make_shared<std::string>();
+  const auto options = std::make_shared<LaunchOptions>();
+  command.add_option("DIR", *directory, "Cluster directory, or its cluster.toml")->required();
+  command.add_option("--host", options->host, "Host name; default: by this machine's addresses");
+  set_action(command, [directory, options, action = std::move(action)]() -> Result<> {
+    auto deployment = load_deployment(*directory);
+    KESTREL_RETURN_IF_ERROR(deployment);
+    return LocalCluster::open(std::move(*deployment), *options).and_then(action);
+  });
+  return command;
+}
+
+Result<> run_init(const std::filesystem::path& directory, const ClusterOptions& options) {
+  const auto deployment = init_cluster(directory, options);
+  KESTREL_RETURN_IF_ERROR(deployment);
+  fmt::print("Wrote {} with {} nodes. Client logins are in {}.\n", deployment->config_path.string(),
+             deployment->nodes.size(), kCredentialsFileName);
+  if (resolve_profile(options)->is_polling && !deployment->nodes.front().cpu) {
+    fmt::print("Nodes sleep when idle and use longer timeouts, because {}.\n",
+               deployment->hosts.size() > 1 ? "the hosts' CPUs are unknown"
+                                            : "this host has too few CPUs for polling");
+  }
+  return {};
+}
+
+void add_init_command(CLI::App& parent) {
+  auto& command = *parent.add_subcommand("init", "Write a config, keys and client credentials");
+  const auto directory = std::make_shared<std::string>();
+  const auto options = std::make_shared<ClusterOptions>();
+  command.add_option("DIR", *directory, "Cluster directory to create")->required();
+  add_cluster_options(command, *options);
+  set_action(command, [directory, options] { return run_init(*directory, *options); });
+}
+
+void add_up_command(CLI::App& parent) {
+  const auto timeout_seconds = std::make_shared<int>(60);
+  const auto start_nodes = [timeout_seconds](const LocalCluster& cluster) -> Result<> {
+    if (*timeout_seconds == 0) {
+      return cluster.start_missing_nodes();
+    }
+    KESTREL_RETURN_IF_ERROR(cluster.start_all(*timeout_seconds * 1s));
+    fmt::print("{} nodes on this host are healthy.\n", cluster.get_local_nodes().size());
+    return {};
+  };
+  add_control_command(parent, "up", "Start this host's missing nodes", start_nodes)
+      .add_option("--timeout", *timeout_seconds, "Seconds to wait for health; 0 does not wait")
+      ->check(CLI::Range(0, 86'400))
+      ->capture_default_str();
+}
+
+void add_status_command(CLI::App& parent) {
+  const auto is_json = std::make_shared<bool>();
+  const auto print_status = [is_json](const LocalCluster& cluster) -> Result<> {
+    const auto format_status = *is_json ? format_status_json : format_status_table;
+    fmt::print("{}", format_status(cluster.get_deployment(), cluster.fetch_statuses()));
+    return {};
+  };
+  add_control_command(parent, "status", "Show the state of every node", print_status)
+      .add_flag("--json", *is_json, "Print one JSON object");
+}
+
+void add_down_command(CLI::App& parent) {
+  const auto is_forced = std::make_shared<bool>();
+  const auto stop_nodes = [is_forced](const LocalCluster& cluster) {
+    return *is_forced ? cluster.kill_all() : cluster.stop_all();
+  };
+  add_control_command(parent, "down", "Stop this host's nodes", stop_nodes)
+      .add_flag("--force", *is_forced, "Use SIGKILL; replicas treat this as a power loss");
+}
+
+/// The process behind LaunchOptions::stop_with_parent. Hidden from --help.
+void add_watchdog_command(CLI::App& parent) {
+  const auto remove_directory = std::make_shared<bool>();
+  const auto watch_parent = [remove_directory](const LocalCluster& cluster) -> Result<> {
+    std::cin.ignore(std::numeric_limits<std::streamsize>::max());
+    KESTREL_RETURN_IF_ERROR(cluster.kill_all());
+    if (*remove_directory) {
+      std::filesystem::remove_all(cluster.get_deployment().get_directory());
+    }
+    return {};
+  };
+  add_control_command(parent, "watchdog", "Kill the nodes when standard input ends", watch_parent)
+      .group("")
+      ->add_flag("--remove-directory", *remove_directory, "Then delete the cluster directory");
 }
 
 }  // namespace
@@ -48,6 +149,11 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
 void add_cluster_command(CLI::App& app) {
   auto& command = *app.add_subcommand("cluster", "Create, start, inspect or stop a cluster");
   command.require_subcommand(1);
+  add_init_command(command);
+  add_up_command(command);
+  add_status_command(command);
+  add_down_command(command);
+  add_watchdog_command(command);
 }
 
 }  // namespace kestrel

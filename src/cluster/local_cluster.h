@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/node_status.h"
+#include "cluster/process.h"
 #include "config/deployment.h"
 
 namespace kestrel {
@@ -57,8 +58,21 @@ class LocalCluster {
  private:
   LocalCluster() = default;
 
+  [[nodiscard]] Result<> start_watchdog(const LaunchOptions& options);
+  [[nodiscard]] SpawnOptions make_spawn_options(const std::string& name) const;
+  [[nodiscard]] std::optional<Process> find_process(NodeId node_id) const;
+  [[nodiscard]] NodeStatus fetch_status(NodeId node_id) const;
+  [[nodiscard]] Result<> wait_for_nodes(std::vector<NodeId> node_ids, Duration timeout,
+                                        bool (*is_ready)(const NodeStatus&)) const;
+  [[nodiscard]] Result<> end_processes(const std::vector<NodeId>& node_ids,
+                                       int signal_number) const;
+  [[nodiscard]] Result<> check_no_foreground_nodes() const;
+  [[nodiscard]] Result<> restart_crashed_replicas() const;
+  [[nodiscard]] Result<> remove_shared_memory() const;
+
   Deployment deployment_;
   std::filesystem::path executable_;
+  std::vector<int> cpus_;  // Read in open(), because the caller may pin its threads later.
   std::vector<NodeId> local_nodes_;
   std::shared_ptr<Watchdog> watchdog_;
 };

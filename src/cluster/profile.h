@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "cluster/cluster_options.h"
-#include "config/deployment.h"
+#include "core/result.h"
 
 namespace kestrel {
 
@@ -16,7 +16,7 @@ struct Profile {
   std::size_t account_count = 0;
   std::size_t instrument_count = 0;
   std::size_t min_broker_login_count = 0;
-  IdleMode idle_mode = IdleMode::kSleep;  // Of order-path nodes, if the host has enough CPUs.
+  bool is_polling = false;  // Order-path nodes poll on assigned CPUs if the host has enough.
   std::size_t account_service_count = 2;
   std::size_t admin_count = 0;
 };

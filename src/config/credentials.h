@@ -18,7 +18,7 @@ struct ClientCredential {
   Password password{};
   std::vector<AccountId> account_ids;  // Indexed by UserRefIdx.
 
-  /// Generated usernames start with 'B' for a broker login and 'U' for an account's own login.
+  /// Among generated usernames, only those of broker logins start with 'B'.
   [[nodiscard]] bool is_broker() const { return username[0] == 'B'; }
 
   bool operator==(const ClientCredential&) const = default;

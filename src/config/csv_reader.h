@@ -47,7 +47,7 @@ class CsvRow {
 
   std::string file_name_;
   std::span<const CsvColumn> columns_;
-  std::vector<std::string> cells_;
+  std::vector<std::string_view> cells_;
   std::uint64_t row_number_ = 1;
   char delimiter_ = ',';
 };

@@ -13,6 +13,8 @@
 
 namespace kestrel {
 
+inline constexpr const char* kSharedMemoryDirectory = "/dev/shm";
+
 /// What an event loop does when it has no input.
 enum class IdleMode : std::uint8_t { kSleep, kYield, kSpin };
 

@@ -8,6 +8,8 @@
 
 namespace kestrel {
 
+inline constexpr std::size_t kMaxGenesisAccountCount = 999'999;
+
 /// Reads accounts.csv, in file order. docs/configuration.md lists the columns.
 [[nodiscard]] Result<std::vector<GenesisAccount>> load_accounts(const std::filesystem::path& path);
 

@@ -1,0 +1,67 @@
+#include "cluster/host_addresses.h"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <array>
+#include <random>
+
+namespace kestrel {
+namespace {
+
+bool can_bind(const std::string& address, std::uint16_t port, int socket_type) {
+  sockaddr_in endpoint{.sin_family = AF_INET, .sin_port = htons(port)};
+  if (inet_pton(AF_INET, address.c_str(), &endpoint.sin_addr) != 1) {
+    return false;
+  }
+  const int descriptor = socket(AF_INET, socket_type | SOCK_CLOEXEC, 0);
+  const bool is_bound =
+      bind(descriptor, reinterpret_cast<sockaddr*>(&endpoint), sizeof(endpoint)) == 0;
+  close(descriptor);
+  return is_bound;
+}
+
+bool are_ports_free(const std::string& address, std::size_t first_port, std::size_t port_count) {
+  for (std::size_t port = first_port; port < first_port + port_count; ++port) {
+    if (!can_bind(address, port, SOCK_STREAM) || !can_bind(address, port, SOCK_DGRAM)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<std::string> resolve_host_name(const std::string& name) {
+  const addrinfo hints{.ai_family = AF_INET};
+  addrinfo* results = nullptr;
+  if (const int status = getaddrinfo(name.c_str(), nullptr, &hints, &results); status != 0) {
+    return make_error("cannot resolve host \"{}\": {}", name, gai_strerror(status));
+  }
+  std::array<char, INET_ADDRSTRLEN> text{};
+  const in_addr address = reinterpret_cast<sockaddr_in*>(results->ai_addr)->sin_addr;
+  freeaddrinfo(results);
+  return inet_ntop(AF_INET, &address, text.data(), text.size());
+}
+
+bool is_local_address(const std::string& address) { return can_bind(address, 0, SOCK_DGRAM); }
+
+Result<std::uint16_t> find_free_ports(const std::string& address, std::size_t port_count) {
+  constexpr std::size_t kFirstPort = 10'000;
+  constexpr std::size_t kFirstEphemeralPort = 32'768;
+  constexpr int kAttemptCount = 100;
+  std::random_device random_source;
+  std::uniform_int_distribution<std::size_t> distribution{kFirstPort,
+                                                          kFirstEphemeralPort - port_count};
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    const std::size_t first_port = distribution(random_source);
+    if (are_ports_free(address, first_port, port_count)) {
+      return first_port;
+    }
+  }
+  return make_error("found no {} consecutive free ports on {}; pass --base-port", port_count,
+                    address);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,133 @@
+#include "cluster/layout.h"
+
+#include <random>
+
+#include "cluster/cpu_placement.h"
+#include "cluster/host_addresses.h"
+#include "config/settings.h"
+#include "config/validation.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::uint16_t kRemoteBasePort = 17'000;  // Ports of other machines cannot be probed.
+constexpr std::size_t kEthernetMtu = 1'500;
+
+unsigned draw_octet() { return 1 + std::random_device{}() % 254; }
+
+bool is_loopback(const HostConfig& host) { return host.address.starts_with("127."); }
+
+Result<> add_hosts(Deployment& deployment, const ClusterOptions& options) {
+  auto& hosts = deployment.hosts;
+  for (const std::string& entry : options.hosts) {
+    const auto separator_index = entry.find('=');
+    const bool has_address = separator_index != std::string::npos;
+    const auto address = resolve_host_name(has_address ? entry.substr(separator_index + 1) : entry);
+    KESTREL_RETURN_IF_ERROR(address);
+    hosts.push_back({entry.substr(0, separator_index), *address});
+  }
+  const auto loopback_host = std::ranges::find_if(hosts, is_loopback);
+  if (loopback_host != hosts.end() && !std::ranges::all_of(hosts, is_loopback)) {
+    return make_error(
+        "host \"{0}\" resolves to {1}, which other hosts cannot reach; pass {0}=ADDRESS",
+        loopback_host->name, loopback_host->address);
+  }
+  if (hosts.empty() && options.use_random_loopback) {
+    hosts.push_back(
+        {"local", fmt::format("127.{}.{}.{}", draw_octet(), draw_octet(), draw_octet())});
+  } else if (hosts.empty()) {
+    hosts.push_back({"local", "127.0.0.1"});
+  }
+  return {};
+}
+
+/// Assigns hosts round-robin. Each group starts one host after the previous one, which spreads the
+/// initial leaders and gives the replicas of a group different hosts.
+void add_nodes(Deployment& deployment, const Profile& profile) {
+  std::size_t host_index = 0;
+  const auto add_groups = [&](Role role, std::size_t group_count) {
+    const std::uint8_t replica_count = is_replicated(role) ? kReplicaCount : 1;
+    const std::size_t stride = std::max<std::size_t>(deployment.hosts.size() / kReplicaCount, 1);
+    for (std::size_t index = 0; index < group_count; ++index, ++host_index) {
+      for (std::uint8_t replica_index = 0; replica_index < replica_count; ++replica_index) {
+        const HostConfig& host =
+            deployment.hosts[(host_index + replica_index * stride) % deployment.hosts.size()];
+        deployment.nodes.push_back(
+            {.id = {role, replica_index, static_cast<std::uint16_t>(index)}, .host = host.name});
+      }
+    }
+  };
+  add_groups(Role::kGateway, profile.gateway_count);
+  add_groups(Role::kEngine, profile.engine_count);
+  add_groups(Role::kSequencer, 1);
+  add_groups(Role::kAccountService, profile.account_service_count);
+  add_groups(Role::kAdmin, profile.admin_count);
+}
+
+/// Gateway N listens for clients on the base port + N.
+Result<> assign_ports(Deployment& deployment, std::optional<std::uint16_t> requested_base_port) {
+  const std::size_t gateway_count = deployment.count_nodes(Role::kGateway);
+  const std::size_t port_count = gateway_count + 2 * deployment.nodes.size() + 1;
+  const HostConfig& host = deployment.hosts.front();
+  Result<std::uint16_t> base_port = requested_base_port.value_or(kRemoteBasePort);
+  if (!requested_base_port && is_loopback(host)) {
+    base_port = find_free_ports(host.address, port_count);
+  }
+  KESTREL_RETURN_IF_ERROR(base_port);
+  const std::size_t max_base_port = UINT16_MAX + 1 - port_count;
+  if (*base_port == 0 || *base_port > max_base_port) {
+    return make_error("--base-port must be from 1 to {}: the cluster needs {} ports", max_base_port,
+                      port_count);
+  }
+  std::uint16_t next_port = *base_port + gateway_count;
+  for (NodeConfig& node : deployment.nodes) {
+    node.client_port = node.id.role == Role::kGateway ? *base_port + node.id.index : 0;
+    node.udp_port = next_port++;
+    node.http_port = next_port++;
+  }
+  deployment.multicast_port = next_port;
+  return {};
+}
+
+/// A node without a CPU of its own can be descheduled for longer than the default timeouts.
+void extend_timeouts(ClusterConfig& config) {
+  config.replication.heartbeat_interval = 20ms;
+  config.replication.leader_timeout = 400ms;
+  config.stream.heartbeat_interval = 20ms;
+  config.stream.silence_timeout = 1s;
+  config.gateway.gap_timeout = 1s;
+  config.gateway.hold_timeout = 3s;
+  config.gateway.login_timeout = 10s;
+}
+
+}  // namespace
+
+Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& options,
+                               std::span<const int> cpus) {
+  Deployment deployment;
+  deployment.genesis_path = "genesis.bin";
+  deployment.secrets_path = "secrets.toml";
+  std::random_device random_source;
+  deployment.shared_memory_prefix =
+      fmt::format("kestrel_{:08x}{:08x}", random_source(), random_source());
+  deployment.multicast_group = fmt::format("239.192.{}.{}", draw_octet(), draw_octet());
+  KESTREL_RETURN_IF_ERROR(add_hosts(deployment, options));
+  add_nodes(deployment, profile);
+  KESTREL_RETURN_IF_ERROR(assign_ports(deployment, options.base_port));
+
+  const bool is_multi_host = deployment.hosts.size() > 1;
+  if (is_multi_host) {
+    deployment.cluster.stream.fanout = StreamFanout::kUnicast;
+    deployment.cluster.mtu = kEthernetMtu;
+  }
+  if (is_multi_host || !profile.is_polling || !assign_cpus(deployment, cpus)) {
+    extend_timeouts(deployment.cluster);
+  }
+  for (const std::string& assignment : options.settings) {
+    KESTREL_RETURN_IF_ERROR(apply_assignment(deployment, assignment));
+  }
+  KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
+  return deployment;
+}
+
+}  // namespace kestrel

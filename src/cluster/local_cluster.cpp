@@ -1,0 +1,293 @@
+#include "cluster/local_cluster.h"
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "cluster/cpu_placement.h"
+#include "cluster/host_addresses.h"
+#include "cluster/watchdog.h"
+
+namespace kestrel {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStopTimeout = 60s;
+constexpr Duration kPollInterval = 20ms;
+constexpr const char* kUnresponsiveState = "unresponsive";
+
+bool contains_node(const std::vector<NodeId>& node_ids, NodeId node_id) {
+  return std::ranges::find(node_ids, node_id) != node_ids.end();
+}
+
+std::string read_log_tail(const fs::path& path) {
+  constexpr std::streamoff kTailSize = 1'000;
+  std::ifstream log{path, std::ios::ate};
+  const std::streamoff size = log.tellg();
+  log.seekg(std::max<std::streamoff>(size - kTailSize, 0));
+  if (size > kTailSize) {
+    log.ignore(kTailSize, '\n');
+  }
+  return {std::istreambuf_iterator<char>{log}, {}};
+}
+
+Result<std::vector<NodeId>> select_local_nodes(const Deployment& deployment,
+                                               const std::string& host) {
+  if (!host.empty() && deployment.find_host(host) == nullptr) {
+    return make_error("{} defines no host \"{}\"", deployment.config_path.string(), host);
+  }
+  std::vector<NodeId> node_ids;
+  for (const NodeConfig& node : deployment.nodes) {
+    if (host.empty() ? is_local_address(deployment.get_address(node)) : node.host == host) {
+      node_ids.push_back(node.id);
+    }
+  }
+  return node_ids;
+}
+
+}  // namespace
+
+Result<LocalCluster> LocalCluster::open(Deployment deployment, const LaunchOptions& options) {
+  auto local_nodes = select_local_nodes(deployment, options.host);
+  KESTREL_RETURN_IF_ERROR(local_nodes);
+  LocalCluster cluster;
+  std::error_code error;
+  cluster.executable_ = fs::canonical(options.executable, error);
+  if (error) {
+    return make_error("cannot find {}: {}", options.executable.string(), error.message());
+  }
+  cluster.deployment_ = std::move(deployment);
+  cluster.cpus_ = list_allowed_cpus();
+  cluster.local_nodes_ = std::move(*local_nodes);
+  if (options.stop_with_parent) {
+    KESTREL_RETURN_IF_ERROR(cluster.start_watchdog(options));
+  }
+  return cluster;
+}
+
+Result<> LocalCluster::start_all(Duration timeout) const {
+  KESTREL_RETURN_IF_ERROR(start_missing_nodes());
+  return wait_until_healthy(timeout);
+}
+
+Result<> LocalCluster::start_missing_nodes() const {
+  if (local_nodes_.empty()) {
+    return make_error("{} puts no node on this host", deployment_.config_path.string());
+  }
+  for (const NodeId node_id : local_nodes_) {
+    KESTREL_RETURN_IF_ERROR(start_node(node_id));
+  }
+  return {};
+}
+
+Result<> LocalCluster::wait_until_healthy(Duration timeout) const {
+  return wait_for_nodes(local_nodes_, timeout,
+                        [](const NodeStatus& status) { return status.is_healthy; });
+}
+
+Result<> LocalCluster::stop_all() const {
+  KESTREL_RETURN_IF_ERROR(check_no_foreground_nodes());
+  // Gateways stop first, so that no client sends orders to a cluster without engines.
+  std::vector<NodeId> gateways = local_nodes_;
+  std::erase_if(gateways, [](NodeId node_id) { return node_id.role != Role::kGateway; });
+  KESTREL_RETURN_IF_ERROR(end_processes(gateways, SIGTERM));
+  const auto restart_result = restart_crashed_replicas();
+  KESTREL_RETURN_IF_ERROR(end_processes(local_nodes_, SIGTERM));
+  if (!restart_result) {
+    return make_error(
+        "all nodes are stopped, but the markers were kept (--force removes them) because a crashed "
+        "replica could not record a clean stop: {}",
+        restart_result.error().message);
+  }
+  return remove_shared_memory();
+}
+
+Result<> LocalCluster::kill_all() const {
+  KESTREL_RETURN_IF_ERROR(end_processes(local_nodes_, SIGKILL));
+  KESTREL_RETURN_IF_ERROR(check_no_foreground_nodes());
+  return remove_shared_memory();
+}
+
+Result<> LocalCluster::start_node(NodeId node_id) const {
+  const std::string name = format_node_name(node_id);
+  if (!contains_node(local_nodes_, node_id)) {
+    return make_error("{} is not a node of this host", name);
+  }
+  SpawnOptions options = make_spawn_options(name);
+  options.arguments = {executable_, get_role_name(node_id.role),
+                       "--config",  deployment_.config_path,
+                       "--node",    name};
+  return spawn_process(options);
+}
+
+Result<> LocalCluster::signal_node(NodeId node_id, int signal_number) const {
+  const auto process = find_process(node_id);
+  if (!process) {
+    return make_error("{} is not running on this host", format_node_name(node_id));
+  }
+  return signal_number == SIGKILL ? end_processes({node_id}, SIGKILL)
+                                  : process->send_signal(signal_number);
+}
+
+Result<> LocalCluster::stop_node(NodeId node_id) const { return end_processes({node_id}, SIGTERM); }
+
+std::optional<pid_t> LocalCluster::find_pid(NodeId node_id) const {
+  const auto process = find_process(node_id);
+  return process ? std::optional{process->get_pid()} : std::nullopt;
+}
+
+std::vector<NodeStatus> LocalCluster::fetch_statuses() const {
+  // In parallel, because each paused or unreachable node costs a timeout.
+  std::vector<NodeStatus> statuses(deployment_.nodes.size());
+  std::vector<std::jthread> threads;
+  threads.reserve(statuses.size());
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    threads.emplace_back(
+        [&, index] { statuses[index] = fetch_status(deployment_.nodes[index].id); });
+  }
+  threads.clear();
+  return statuses;
+}
+
+Result<> LocalCluster::start_watchdog(const LaunchOptions& options) {
+  SpawnOptions spawn_options = make_spawn_options("watchdog");
+  spawn_options.arguments = {executable_, "cluster", "watchdog", deployment_.config_path};
+  if (!options.host.empty()) {
+    spawn_options.arguments.push_back("--host=" + options.host);
+  }
+  if (options.remove_directory) {
+    spawn_options.arguments.emplace_back("--remove-directory");
+  }
+  return Watchdog::start(spawn_options).map([&](const auto& watchdog) { watchdog_ = watchdog; });
+}
+
+SpawnOptions LocalCluster::make_spawn_options(const std::string& name) const {
+  return {.pid_path = deployment_.get_directory() / "run" / (name + ".pid"),
+          .log_path = deployment_.get_directory() / "logs" / (name + ".log"),
+          .cpus = cpus_};
+}
+
+std::optional<Process> LocalCluster::find_process(NodeId node_id) const {
+  return Process::find(make_spawn_options(format_node_name(node_id)).pid_path);
+}
+
+NodeStatus LocalCluster::fetch_status(NodeId node_id) const {
+  const auto status = fetch_node_status(deployment_, *deployment_.find_node(node_id));
+  const auto pid = find_pid(node_id);
+  // A different pid means that a node of another cluster has the port.
+  if (status && (!pid || status->pid == pid)) {
+    return *status;
+  }
+  if (pid) {
+    return {node_id, pid, kUnresponsiveState};
+  }
+  return {node_id, pid, contains_node(local_nodes_, node_id) ? "stopped" : "unreachable"};
+}
+
+Result<> LocalCluster::wait_for_nodes(std::vector<NodeId> node_ids, Duration timeout,
+                                      bool (*is_ready)(const NodeStatus&)) const {
+  const MonotonicTime deadline = read_clocks().monotonic + timeout;
+  while (true) {
+    std::string pending_states;
+    for (const NodeId node_id : std::exchange(node_ids, {})) {
+      const std::string name = format_node_name(node_id);
+      const NodeStatus status = fetch_status(node_id);
+      if (!find_pid(node_id)) {
+        const fs::path log_path = make_spawn_options(name).log_path;
+        return make_error("{} exited; {} ends with:\n{}", name, log_path.string(),
+                          read_log_tail(log_path));
+      }
+      if (!is_ready(status)) {
+        node_ids.push_back(node_id);
+        pending_states += fmt::format(" {} ({})", name, status.state);
+      }
+    }
+    if (node_ids.empty()) {
+      return {};
+    }
+    if (read_clocks().monotonic >= deadline) {
+      return make_error("not ready after {} ms:{}", timeout / 1ms, pending_states);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+Result<> LocalCluster::end_processes(const std::vector<NodeId>& node_ids, int signal_number) const {
+  std::map<NodeId, Process> processes;
+  for (const NodeId node_id : node_ids) {
+    if (auto process = find_process(node_id)) {
+      KESTREL_RETURN_IF_ERROR(process->send_signal(signal_number));
+      KESTREL_RETURN_IF_ERROR(process->send_signal(SIGCONT));
+      processes.emplace(node_id, std::move(*process));
+    }
+  }
+  const MonotonicTime deadline = read_clocks().monotonic + kStopTimeout;
+  for (const auto& [node_id, process] : processes) {
+    if (!process.wait_for_exit(deadline)) {
+      return make_error("{} (pid {}) did not exit within {} s of signal {}",
+                        format_node_name(node_id), process.get_pid(), kStopTimeout / 1s,
+                        signal_number);
+    }
+  }
+  return {};
+}
+
+/// A node that something else started has no pid file, and still uses its shared-memory files.
+Result<> LocalCluster::check_no_foreground_nodes() const {
+  for (const NodeId node_id : local_nodes_) {
+    if (find_pid(node_id)) {
+      continue;
+    }
+    if (const auto pid = fetch_status(node_id).pid) {
+      return make_error("{} (pid {}) was not started from this cluster directory; stop it first",
+                        format_node_name(node_id), *pid);
+    }
+  }
+  return {};
+}
+
+/// The marker is a crashed replica's only proof that its journal is complete. Removing it would
+/// look like a power loss, so the replica first runs again and replaces it by a clean-stop record.
+Result<> LocalCluster::restart_crashed_replicas() const {
+  std::vector<NodeId> replicas;
+  for (const NodeId node_id : local_nodes_) {
+    if (fs::exists(deployment_.find_node(node_id)->marker_path)) {
+      KESTREL_RETURN_IF_ERROR(start_node(node_id));
+      std::ignore = signal_node(node_id, SIGCONT);  // wait_for_nodes reports an exit.
+      replicas.push_back(node_id);
+    }
+  }
+  return wait_for_nodes(replicas, kStopTimeout, [](const NodeStatus& status) {
+    return status.state != kUnresponsiveState;
+  });
+}
+
+Result<> LocalCluster::remove_shared_memory() const {
+  // Several hosts of one cluster may share this machine, and with it the files that no node owns.
+  bool is_shared = false;
+  std::vector<fs::path> paths;
+  for (const NodeConfig& node : deployment_.nodes) {
+    if (contains_node(local_nodes_, node.id)) {
+      paths.push_back(node.marker_path);
+    } else if (find_pid(node.id) || fs::exists(node.marker_path)) {
+      is_shared = true;
+    }
+  }
+  std::error_code error;
+  for (const fs::path& path : fs::directory_iterator{kSharedMemoryDirectory, error}) {
+    if (!is_shared &&
+        path.filename().string().starts_with(deployment_.shared_memory_prefix + '-')) {
+      paths.push_back(path);
+    }
+  }
+  for (const fs::path& path : paths) {
+    if (fs::remove(path, error); error) {
+      return make_error("cannot remove {}: {}", path.string(), error.message());
+    }
+  }
+  return {};
+}
+
+}  // namespace kestrel

@@ -1,0 +1,34 @@
+#include "cluster/node_status.h"
+
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+namespace kestrel {
+
+Result<NodeStatus> fetch_node_status(const Deployment& deployment, const NodeConfig& node,
+                                     Duration timeout) {
+  const std::string name = format_node_name(node.id);
+  httplib::Client client{deployment.get_address(node), node.http_port};
+  client.set_connection_timeout(timeout);
+  client.set_read_timeout(timeout);
+  const auto response = client.Get("/status");
+  if (!response) {
+    return make_error("GET /status of {} failed: {}", name, httplib::to_string(response.error()));
+  }
+  try {
+    const auto body = nlohmann::json::parse(response->body);
+    if (body.at("name") != name) {
+      return make_error("{} answered on the HTTP port of {}", body.at("name").dump(), name);
+    }
+    NodeStatus status{.node_id = node.id, .pid = body.at("pid").get<pid_t>()};
+    body.at("state").get_to(status.state);
+    body.at("healthy").get_to(status.is_healthy);
+    body.at("metrics").get_to(status.metrics);
+    return status;
+  } catch (const nlohmann::json::exception& error) {
+    return make_error("GET /status of {} returned an invalid body: {}", name, error.what());
+  }
+}
+
+}  // namespace kestrel

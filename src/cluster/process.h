@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/result.h"
+#include "core/time.h"
+
+namespace kestrel {
+
+struct SpawnOptions {
+  std::vector<std::string> arguments;  // The first is the path of the executable.
+  std::filesystem::path pid_path;
+  std::filesystem::path log_path;  // Standard output and standard error are appended to it.
+  std::vector<int> cpus;           // The affinity mask. If empty, that of the calling thread.
+  int input_descriptor = -1;       // Standard input; /dev/null if negative.
+};
+
+/// Starts a process in a new session. It holds a POSIX lock on its pid file from before exec until
+/// it exits. Starts nothing if another process holds that lock.
+[[nodiscard]] Result<> spawn_process(const SpawnOptions& options);
+
+/// A handle (pidfd) that never refers to another process, even if the pid is reused.
+class Process {
+ public:
+  /// Returns the process that holds the lock on `pid_path`. The text of the file is not trusted.
+  [[nodiscard]] static std::optional<Process> find(const std::filesystem::path& pid_path);
+
+  Process(Process&& other) noexcept
+      : pid_{other.pid_}, descriptor_{std::exchange(other.descriptor_, -1)} {}
+  ~Process();
+
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+  /// Succeeds also if the process has already exited.
+  [[nodiscard]] Result<> send_signal(int signal_number) const;
+  /// Returns false on timeout. Reaps the process if it is a child of the caller.
+  [[nodiscard]] bool wait_for_exit(MonotonicTime deadline) const;
+
+ private:
+  Process(pid_t pid, int descriptor) : pid_{pid}, descriptor_{descriptor} {}
+
+  pid_t pid_;
+  int descriptor_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,46 @@
+#include "cluster/profile.h"
+
+#include <algorithm>
+#include <array>
+
+#include "config/reference_csv.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::array<Profile, 4> kProfiles{{
+    // Name, gateways, engines, accounts, instruments, broker logins, polling.
+    {"small", 2, 2, 100, 8, 4, false},
+    {"pinned", 8, 2, 40'000, 600, 160, true},
+    {"fleet", 24, 8, 40'000, 600, 160, true},
+    {"scale", 100, 32, 400'000, 6'000, 1'600, false},
+}};
+
+Result<> override_count(const char* option_name, std::optional<std::size_t> value,
+                        std::size_t max_value, std::size_t& count) {
+  count = value.value_or(count);
+  if (count == 0 || count > max_value) {
+    return make_error("{} must be from 1 to {}, not {}", option_name, max_value, count);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Profile> resolve_profile(const ClusterOptions& options) {
+  const auto* position = std::ranges::find(kProfiles, options.profile, &Profile::name);
+  if (position == kProfiles.end()) {
+    return make_error("unknown profile \"{}\"; expected small, pinned, fleet or scale",
+                      options.profile);
+  }
+  Profile profile = *position;
+  KESTREL_RETURN_IF_ERROR(
+      override_count("--gateways", options.gateway_count, kMaxGatewayCount, profile.gateway_count));
+  KESTREL_RETURN_IF_ERROR(
+      override_count("--engines", options.engine_count, kMaxEngineCount, profile.engine_count));
+  KESTREL_RETURN_IF_ERROR(override_count("--account-count", options.account_count,
+                                         kMaxGenesisAccountCount, profile.account_count));
+  return profile;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,60 @@
+#include "cluster/status_report.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace kestrel {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string format_port(const Deployment& deployment, const NodeConfig& node, std::uint16_t port) {
+  return port == 0 ? "-" : fmt::format("{}:{}", deployment.get_address(node), port);
+}
+
+Json describe_node(const Deployment& deployment, const NodeStatus& status) {
+  const NodeConfig& node = *deployment.find_node(status.node_id);
+  const bool is_gateway = node.id.role == Role::kGateway;
+  return {
+      {"name", format_node_name(node.id)},
+      {"role", get_role_name(node.id.role)},
+      {"id", node.id.index},
+      {"replica", is_replicated(node.id.role) ? Json(node.id.replica_index) : Json()},
+      {"host", node.host},
+      {"pid", status.pid ? Json(*status.pid) : Json()},
+      {"address", format_port(deployment, node, is_gateway ? node.client_port : node.udp_port)},
+      {"udp_address", format_port(deployment, node, node.udp_port)},
+      {"http_address", format_port(deployment, node, node.http_port)},
+      {"data_directory", node.data_directory.string()},
+      {"state", status.state},
+      {"healthy", status.is_healthy},
+      {"metrics", status.metrics},
+  };
+}
+
+}  // namespace
+
+std::string format_status_table(const Deployment& deployment,
+                                std::span<const NodeStatus> statuses) {
+  constexpr const char* kRowFormat = "{:<19} {:<8} {:<13} {:<8} {:<22} {}\n";
+  std::string table = fmt::format(kRowFormat, "NODE", "PID", "STATE", "HEALTHY", "HTTP", "CLIENTS");
+  for (const NodeStatus& status : statuses) {
+    const NodeConfig& node = *deployment.find_node(status.node_id);
+    table +=
+        fmt::format(kRowFormat, format_node_name(node.id),
+                    status.pid ? std::to_string(*status.pid) : "-", status.state,
+                    status.is_healthy ? "yes" : "no", format_port(deployment, node, node.http_port),
+                    format_port(deployment, node, node.client_port));
+  }
+  return table;
+}
+
+std::string format_status_json(const Deployment& deployment, std::span<const NodeStatus> statuses) {
+  Json report{{"healthy", std::ranges::all_of(statuses, &NodeStatus::is_healthy)}};
+  for (const NodeStatus& status : statuses) {
+    report["nodes"].push_back(describe_node(deployment, status));
+  }
+  return report.dump(2) + '\n';
+}
+
+}  // namespace kestrel

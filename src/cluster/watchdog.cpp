@@ -1,0 +1,36 @@
+#include "cluster/watchdog.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "config/whole_file.h"
+
+namespace kestrel {
+
+Result<std::shared_ptr<Watchdog>> Watchdog::start(SpawnOptions options) {
+  if (const auto process = Process::find(options.pid_path)) {
+    return make_error("the cluster already has a watchdog, pid {}", process->get_pid());
+  }
+  std::array<int, 2> descriptors{};
+  if (pipe2(descriptors.data(), O_CLOEXEC) != 0) {
+    return make_file_error("create a pipe for", options.arguments[0]);
+  }
+  const auto [read_descriptor, write_descriptor] = descriptors;
+  options.input_descriptor = read_descriptor;
+  const auto result = spawn_process(options);
+  close(read_descriptor);
+  auto watchdog = std::make_shared<Watchdog>(write_descriptor, Process::find(options.pid_path));
+  KESTREL_RETURN_IF_ERROR(result);
+  return watchdog;
+}
+
+Watchdog::~Watchdog() {
+  close(pipe_descriptor_);
+  if (process_) {
+    std::ignore = process_->wait_for_exit(read_clocks().monotonic + 60s);
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,256 @@
+#include "config/csv_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+
+#include "config/csv_tokenizer.h"
+#include "config/spreadsheet_number.h"
+#include "config/whole_file.h"
+#include "core/decimal.h"
+
+namespace kestrel {
+namespace {
+
+using Cells = std::span<const std::string>;
+
+constexpr std::size_t kChunkSize = 64 << 10;  // The header must be in the first chunk.
+constexpr std::size_t kAbsent = SIZE_MAX;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+std::string normalize_name(std::string_view name) {
+  std::string normalized;
+  for (const unsigned char character : name) {
+    if (std::isalnum(character) != 0) {
+      normalized += static_cast<char>(std::tolower(character));
+    }
+  }
+  return normalized;
+}
+
+std::size_t find_name(const auto& names, std::string_view name) {
+  const auto position = std::ranges::find(names, normalize_name(name), normalize_name);
+  return position == names.end() ? kAbsent : position - names.begin();
+}
+
+struct HeaderCandidate {
+  char delimiter = ',';
+  std::uint64_t row_number = 0;
+  std::vector<std::string_view> missing_names;
+};
+
+std::vector<std::string_view> find_missing_names(std::span<const CsvColumn> columns, Cells cells) {
+  std::vector<std::string_view> missing_names;
+  for (const CsvColumn& column : columns) {
+    if (column.is_required && find_name(cells, column.name) == kAbsent) {
+      missing_names.push_back(column.name);
+    }
+  }
+  return missing_names;
+}
+
+/// Returns the first delimiter and row that give the most required columns.
+HeaderCandidate find_header(std::string_view chunk, std::span<const CsvColumn> columns) {
+  HeaderCandidate best{.missing_names = find_missing_names(columns, {})};
+  for (const char delimiter : {',', ';', '\t'}) {
+    CsvTokenizer tokenizer(delimiter, [&](Cells cells) {
+      if (best.missing_names.empty()) {
+        return;
+      }
+      auto missing_names = find_missing_names(columns, cells);
+      if (missing_names.size() < best.missing_names.size()) {
+        best = {delimiter, tokenizer.get_row_number(), std::move(missing_names)};
+      }
+    });
+    // A wrong delimiter may cause a syntax error. CsvReader reports those of the right one.
+    std::ignore = tokenizer.parse_chunk(chunk) && tokenizer.finish_input();
+  }
+  return best;
+}
+
+Result<std::uint64_t> parse_whole_number(std::string_view text, std::uint64_t max_value) {
+  std::uint64_t value = 0;
+  const auto [digits_end, status] = std::from_chars(text.begin(), text.end(), value);
+  const std::string_view rest{digits_end, text.end()};
+  const bool is_whole =
+      rest.empty() || (rest[0] == '.' && rest.find_first_not_of('0', 1) == std::string_view::npos);
+  if (status != std::errc{} || !is_whole || value > max_value) {
+    return make_error("\"{}\" is not an integer from 0 to {}", text, max_value);
+  }
+  return value;
+}
+
+}  // namespace
+
+/// Maps the cells of each row to the requested columns.
+class CsvReader {
+ public:
+  CsvReader(const std::filesystem::path& path, std::span<const CsvColumn> columns,
+            const HeaderCandidate& header, const CsvRowHandler& handle_row)
+      : handle_row_{handle_row},
+        header_row_number_{header.row_number},
+        tokenizer_{header.delimiter, [this](Cells cells) { on_row(cells); }} {
+    row_.file_name_ = path.string();
+    row_.columns_ = columns;
+    row_.cells_.resize(columns.size());
+    row_.delimiter_ = header.delimiter;
+  }
+
+  /// An empty `chunk` marks the end of the file.
+  Result<> parse_chunk(std::string_view chunk) {
+    const bool is_valid = chunk.empty() ? tokenizer_.finish_input() : tokenizer_.parse_chunk(chunk);
+    if (result_ && !is_valid) {
+      return make_row_error("a quotation mark is misplaced or not closed");
+    }
+    return result_;
+  }
+
+ private:
+  void on_row(Cells cells) {
+    row_.row_number_ = tokenizer_.get_row_number();
+    if (result_ && row_.row_number_ >= header_row_number_) {
+      result_ = row_.row_number_ == header_row_number_ ? read_header(cells) : read_data(cells);
+    }
+  }
+
+  Result<> read_header(Cells names) {
+    for (const CsvColumn& column : row_.columns_) {
+      cell_indexes_.push_back(find_name(names, column.name));
+    }
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      if (!names[index].empty()) {
+        header_width_ = index + 1;
+      }
+      if (std::ranges::count(cell_indexes_, index) == 0) {
+        KESTREL_RETURN_IF_ERROR(check_unused_header(names[index]));
+      }
+    }
+    return {};
+  }
+
+  /// Extra columns are ignored, but a misspelled optional one would silently disable a risk limit.
+  Result<> check_unused_header(std::string_view header) const {
+    constexpr std::size_t kSimilarPrefixSize = 4;
+    const std::string name = normalize_name(header);
+    for (std::size_t column = 0; column < row_.columns_.size(); ++column) {
+      const std::string expected_name = normalize_name(row_.columns_[column].name);
+      if (name == expected_name) {
+        return make_row_error(fmt::format("column \"{}\" appears twice", header));
+      }
+      if (cell_indexes_[column] == kAbsent &&
+          name.starts_with(expected_name.substr(0, kSimilarPrefixSize))) {
+        return make_row_error(fmt::format(R"(unknown column "{}" resembles "{}"; rename it)",
+                                          header, row_.columns_[column].name));
+      }
+    }
+    return {};
+  }
+
+  Result<> read_data(Cells cells) {
+    for (std::size_t index = header_width_; index < cells.size(); ++index) {
+      if (!cells[index].empty()) {
+        return make_row_error(fmt::format(
+            "found {} cells but the header has {}; quote any cell that contains the delimiter",
+            cells.size(), header_width_));
+      }
+    }
+    for (std::size_t column = 0; column < cell_indexes_.size(); ++column) {
+      const std::size_t index = cell_indexes_[column];
+      row_.cells_[column] = index < cells.size() ? cells[index] : std::string_view{};
+    }
+    return handle_row_(row_);
+  }
+
+  tl::unexpected<Error> make_row_error(std::string_view message) const {
+    return make_error("{}: row {}: {}", row_.file_name_, tokenizer_.get_row_number(), message);
+  }
+
+  const CsvRowHandler& handle_row_;
+  std::uint64_t header_row_number_;
+  CsvTokenizer tokenizer_;
+  CsvRow row_;
+  std::vector<std::size_t> cell_indexes_;  // By column; kAbsent if the file lacks it.
+  std::size_t header_width_ = 0;
+  Result<> result_;
+};
+
+template <typename Parser>
+auto CsvRow::parse_number(std::size_t column, Parser parse) const {
+  const std::string_view text = cells_[column];
+  // Locales that write 1.234 for 1234 never use a comma as the delimiter.
+  const bool may_group_with_point = delimiter_ != ',';
+  const bool may_be_grouped = may_group_with_point && text.size() > 4 && text.end()[-4] == '.';
+  auto number = parse(text);
+  if (!number || may_be_grouped) {
+    number = normalize_number(text, may_group_with_point).and_then(parse);
+  }
+  if (!number) {
+    number = make_cell_error(column, text.empty() ? "the cell is empty" : number.error().message);
+  }
+  return number;
+}
+
+Result<std::uint64_t> CsvRow::parse_integer(std::size_t column, std::uint64_t max_value) const {
+  return parse_number(column,
+                      [=](std::string_view text) { return parse_whole_number(text, max_value); });
+}
+
+Result<Money> CsvRow::parse_money(std::size_t column) const {
+  return parse_number(column, kestrel::parse_money);
+}
+
+Result<Price> CsvRow::parse_price(std::size_t column) const {
+  return parse_number(column, kestrel::parse_price);
+}
+
+Result<std::size_t> CsvRow::parse_choice(std::size_t column,
+                                         std::span<const std::string_view> choices) const {
+  const std::string_view text = cells_[column];
+  const auto exact_match = std::ranges::find(choices, text);
+  const std::size_t index =
+      exact_match == choices.end() ? find_name(choices, text) : exact_match - choices.begin();
+  if (index == kAbsent) {
+    return make_cell_error(column,
+                           fmt::format("\"{}\" is not one of {}", text, fmt::join(choices, ", ")));
+  }
+  return index;
+}
+
+tl::unexpected<Error> CsvRow::make_cell_error(std::size_t column, std::string_view message) const {
+  return make_error("{}: row {}, column {}: {}", file_name_, row_number_, columns_[column].name,
+                    message);
+}
+
+Result<> read_csv(const std::filesystem::path& path, std::span<const CsvColumn> columns,
+                  const CsvRowHandler& handle_row) {
+  const auto stream = open_stream(path, "re");
+  KESTREL_RETURN_IF_ERROR(stream);
+  std::string buffer(kChunkSize, '\0');
+  std::string_view chunk;
+  const auto read_chunk = [&]() -> Result<> {
+    chunk = {buffer.data(), std::fread(buffer.data(), 1, buffer.size(), stream->get())};
+    return std::ferror(stream->get()) == 0 ? Result<>{} : make_file_error("read", path);
+  };
+
+  KESTREL_RETURN_IF_ERROR(read_chunk());
+  if (chunk.find('\0') != std::string_view::npos) {
+    return make_error("{} is not UTF-8 text; save it as \"CSV UTF-8\"", path.string());
+  }
+  chunk.remove_prefix(chunk.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  const HeaderCandidate header = find_header(chunk, columns);
+  if (!header.missing_names.empty()) {
+    return make_error(
+        "{}: missing column {} (expected a header row delimited by commas, semicolons or tabs)",
+        path.string(), fmt::join(header.missing_names, ", "));
+  }
+  CsvReader reader{path, columns, header, handle_row};
+  while (!chunk.empty()) {
+    KESTREL_RETURN_IF_ERROR(reader.parse_chunk(chunk));
+    KESTREL_RETURN_IF_ERROR(read_chunk());
+  }
+  return reader.parse_chunk({});
+}
+
+}  // namespace kestrel

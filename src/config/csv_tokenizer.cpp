@@ -1,0 +1,49 @@
+#include "config/csv_tokenizer.h"
+
+#include <utility>
+
+namespace kestrel {
+
+CsvTokenizer::CsvTokenizer(char delimiter, RowCallback on_row) : on_row_{std::move(on_row)} {
+  csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
+  csv_set_delim(&parser_, delimiter);
+}
+
+bool CsvTokenizer::parse_chunk(std::string_view chunk) {
+  return csv_parse(&parser_, chunk.data(), chunk.size(), on_cell, on_row_end, this) == chunk.size();
+}
+
+bool CsvTokenizer::finish_input() { return csv_fini(&parser_, on_cell, on_row_end, this) == 0; }
+
+void CsvTokenizer::on_cell(void* data, std::size_t size, void* context) {
+  auto& self = *static_cast<CsvTokenizer*>(context);
+  std::string_view text{static_cast<const char*>(data), size};
+  // libcsv trims unquoted cells only.
+  while (text.starts_with(' ')) {
+    text.remove_prefix(1);
+  }
+  while (text.ends_with(' ')) {
+    text.remove_suffix(1);
+  }
+  if (self.cell_count_ == self.cells_.size()) {
+    self.cells_.emplace_back();
+  }
+  self.cells_[self.cell_count_++] = text;
+  self.has_text_ |= !text.empty();
+}
+
+void CsvTokenizer::on_row_end(int terminator, void* context) {
+  auto& self = *static_cast<CsvTokenizer*>(context);
+  const bool follows_carriage_return = std::exchange(self.previous_terminator_, terminator) == '\r';
+  if (follows_carriage_return && terminator == '\n' && self.cell_count_ == 0) {
+    return;
+  }
+  if (self.has_text_) {
+    self.on_row_(std::span{self.cells_}.first(self.cell_count_));
+  }
+  self.cell_count_ = 0;
+  self.has_text_ = false;
+  ++self.row_number_;
+}
+
+}  // namespace kestrel

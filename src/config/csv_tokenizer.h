@@ -1,0 +1,45 @@
+#pragma once
+
+#include <csv.h>
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace kestrel {
+
+/// Splits CSV text into rows of unquoted, trimmed cells with libcsv, and skips empty rows.
+class CsvTokenizer {
+ public:
+  /// The cells are valid only during the call.
+  using RowCallback = std::function<void(std::span<const std::string>)>;
+
+  CsvTokenizer(char delimiter, RowCallback on_row);
+  ~CsvTokenizer() { csv_free(&parser_); }
+  CsvTokenizer(const CsvTokenizer&) = delete;
+  CsvTokenizer& operator=(const CsvTokenizer&) = delete;
+
+  // Both return false at a misplaced or unterminated quotation mark.
+  [[nodiscard]] bool parse_chunk(std::string_view chunk);
+  [[nodiscard]] bool finish_input();
+
+  /// Returns the number of the current row, from 1. Empty rows count.
+  [[nodiscard]] std::uint64_t get_row_number() const { return row_number_; }
+
+ private:
+  static void on_cell(void* data, std::size_t size, void* context);
+  static void on_row_end(int terminator, void* context);
+
+  csv_parser parser_{};
+  RowCallback on_row_;
+  std::vector<std::string> cells_;  // Reused; only the first cell_count_ belong to the current row.
+  std::size_t cell_count_ = 0;
+  bool has_text_ = false;
+  int previous_terminator_ = 0;
+  std::uint64_t row_number_ = 1;
+};
+
+}  // namespace kestrel

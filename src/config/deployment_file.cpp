@@ -1,0 +1,129 @@
+#include "config/deployment_file.h"
+
+#include "config/settings.h"
+#include "config/toml_settings.h"
+#include "config/validation.h"
+#include "config/whole_file.h"
+
+namespace kestrel {
+namespace {
+
+namespace fs = std::filesystem;
+
+void visit_paths(Deployment& deployment, const std::function<void(fs::path&)>& visit) {
+  visit(deployment.genesis_path);
+  visit(deployment.secrets_path);
+  for (NodeConfig& node : deployment.nodes) {
+    visit(node.data_directory);
+    if (!node.marker_path.empty()) {
+      visit(node.marker_path);
+    }
+  }
+}
+
+/// Reads the tables "[[key]]" into `elements` and removes them from `root`.
+template <typename Element>
+Result<> extract_tables(toml::table& root, std::string_view key, std::vector<Element>& elements,
+                        Settings (*bind_element)(Element&),
+                        std::initializer_list<std::string_view> required_keys) {
+  if (!root[key].is_array_of_tables()) {
+    return make_error("{}: expected one or more [[{}]] tables", *root.source().path, key);
+  }
+  for (const toml::node& table : *root[key].as_array()) {
+    KESTREL_RETURN_IF_ERROR(
+        read_settings(*table.as_table(), bind_element(elements.emplace_back()), required_keys));
+  }
+  root.erase(key);
+  return {};
+}
+
+Result<> read_config(Deployment& deployment) {
+  auto root = load_versioned_table(deployment.config_path);
+  KESTREL_RETURN_IF_ERROR(root);
+  KESTREL_RETURN_IF_ERROR(
+      extract_tables(*root, "hosts", deployment.hosts, bind_host_settings, {"name", "address"}));
+  KESTREL_RETURN_IF_ERROR(extract_tables(*root, "nodes", deployment.nodes, bind_node_settings,
+                                         {"name", "host", "udp_port", "http_port"}));
+  return read_settings(*root, bind_cluster_settings(deployment),
+                       {"genesis_path", "secrets_path", "shared_memory_prefix"});
+}
+
+Result<> read_secrets(Deployment& deployment) {
+  const fs::path& path = deployment.secrets_path;
+  const auto root = load_versioned_table(path);
+  KESTREL_RETURN_IF_ERROR(root);
+  if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
+    return make_error("{} is accessible to all users; restrict it with chmod 600", path.string());
+  }
+  KESTREL_RETURN_IF_ERROR(read_settings(*root, bind_secret_settings(deployment),
+                                        {"cluster_key", "password_key", "admin_token"}));
+  constexpr std::size_t kMinTokenLength = 16;
+  if (deployment.admin_token.size() < kMinTokenLength) {
+    return make_error("{}: admin_token must have at least {} characters", path.string(),
+                      kMinTokenLength);
+  }
+  return {};
+}
+
+void fill_derived_values(Deployment& deployment) {
+  deployment.cluster.engine_count = deployment.count_nodes(Role::kEngine) / kReplicaCount;
+  deployment.cluster.account_service_count = deployment.count_nodes(Role::kAccountService);
+  for (NodeConfig& node : deployment.nodes) {
+    const std::string name = format_node_name(node.id);
+    if (node.data_directory.empty()) {
+      node.data_directory = "data/" + name;
+    }
+    if (node.marker_path.empty() && is_replicated(node.id.role)) {
+      node.marker_path = fs::path{kSharedMemoryDirectory} /
+                         fmt::format("{}-{}.marker", deployment.shared_memory_prefix, name);
+    }
+  }
+  visit_paths(deployment, [&](fs::path& path) { path = deployment.get_directory() / path; });
+}
+
+std::string format_config(Deployment& deployment) {
+  std::string text = format_version_line() + format_settings(bind_cluster_settings(deployment));
+  for (HostConfig& host : deployment.hosts) {
+    text += "\n[[hosts]]\n" + format_settings(bind_host_settings(host));
+  }
+  for (NodeConfig& node : deployment.nodes) {
+    Settings settings = bind_node_settings(node);
+    if (node.id.role != Role::kGateway) {
+      std::erase_if(settings, [](const Setting& setting) { return setting.key == "client_port"; });
+    }
+    text += "\n[[nodes]]\n" + format_settings(settings);
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<Deployment> load_deployment(const fs::path& path) {
+  Deployment deployment;
+  std::error_code ignored_error;
+  const auto config_path = fs::is_directory(path, ignored_error) ? path / kConfigFileName : path;
+  deployment.config_path = fs::absolute(config_path, ignored_error);
+  KESTREL_RETURN_IF_ERROR(read_config(deployment));
+  fill_derived_values(deployment);
+  if (const auto result = validate_deployment(deployment); !result) {
+    return make_error("{}: {}", deployment.config_path.string(), result.error().message);
+  }
+  KESTREL_RETURN_IF_ERROR(read_secrets(deployment));
+  return deployment;
+}
+
+Result<> write_deployment(Deployment deployment) {
+  fill_derived_values(deployment);
+  KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
+  const auto secrets = format_version_line() + format_settings(bind_secret_settings(deployment));
+  KESTREL_RETURN_IF_ERROR(replace_whole_file(deployment.secrets_path, secrets, kPrivateFileMode));
+  visit_paths(deployment, [&](fs::path& path) {
+    const fs::path relative_path = path.lexically_relative(deployment.get_directory());
+    if (!relative_path.empty() && *relative_path.begin() != "..") {
+      path = relative_path;
+    }
+  });
+  return replace_whole_file(deployment.config_path, format_config(deployment), kPublicFileMode);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,218 @@
+#include "config/reference_csv.h"
+
+#include <boost/container_hash/hash.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "config/csv_reader.h"
+#include "core/decimal.h"
+
+namespace kestrel {
+namespace {
+
+enum AccountColumn : std::uint8_t {
+  kAccountId,
+  kBalance,
+  kMaxOrderNotional,
+  kMaxOrderQuantity,
+  kMaxOpenOrders,
+  kMaxMessagesPerSecond,
+  kSelfTradePrevention,
+};
+constexpr std::array<CsvColumn, 7> kAccountColumns{{
+    {"account_id"},
+    {"balance"},
+    {"max_order_notional", false},
+    {"max_order_quantity", false},
+    {"max_open_orders", false},
+    {"max_messages_per_second", false},
+    {"self_trade_prevention", false},
+}};
+constexpr std::array<std::string_view, 3> kSelfTradeModes{"off", "cancel_newest", "cancel_oldest"};
+
+enum InstrumentColumn : std::uint8_t {
+  kSymbol,
+  kTickSize,
+  kReferencePrice,
+  kLowerBand,
+  kUpperBand,
+  kEngine,
+};
+constexpr std::array<CsvColumn, 6> kInstrumentColumns{{
+    {"symbol"},
+    {"tick_size"},
+    {"reference_price"},
+    {"lower_band", false},
+    {"upper_band", false},
+    {"engine", false},
+}};
+
+template <typename Key>
+using RowNumbers = boost::unordered_flat_map<Key, std::uint64_t>;
+
+template <typename Key>
+Result<> check_unique(const CsvRow& row, std::size_t column, Key key, RowNumbers<Key>& rows) {
+  const auto [entry, is_new] = rows.emplace(key, row.get_row_number());
+  if (!is_new) {
+    return row.make_cell_error(
+        column, fmt::format("\"{}\" is also in row {}", row.get_text(column), entry->second));
+  }
+  return {};
+}
+
+Result<> read_amount(const CsvRow& row, std::size_t column, Money& amount) {
+  const auto parsed_amount = row.parse_money(column);
+  KESTREL_RETURN_IF_ERROR(parsed_amount);
+  if (*parsed_amount < Money{}) {
+    return row.make_cell_error(column, fmt::format("\"{}\" is negative", row.get_text(column)));
+  }
+  amount = *parsed_amount;
+  return {};
+}
+
+Result<> read_price(const CsvRow& row, std::size_t column, Price& price) {
+  const auto parsed_price = row.parse_price(column);
+  KESTREL_RETURN_IF_ERROR(parsed_price);
+  if (*parsed_price == Price{}) {
+    return row.make_cell_error(column, "the value must be above 0");
+  }
+  price = *parsed_price;
+  return {};
+}
+
+/// Leaves `value` unchanged if the cell is empty.
+template <typename Integer>
+Result<> read_optional_integer(const CsvRow& row, std::size_t column, std::uint64_t max_value,
+                               Integer& value) {
+  if (row.is_empty(column)) {
+    return {};
+  }
+  return row.parse_integer(column, max_value).map([&](std::uint64_t number) {
+    value = static_cast<Integer>(number);
+  });
+}
+
+Result<> read_limits(const CsvRow& row, AccountLimits& limits) {
+  if (!row.is_empty(kMaxOrderNotional)) {
+    KESTREL_RETURN_IF_ERROR(read_amount(row, kMaxOrderNotional, limits.max_order_notional));
+  }
+  KESTREL_RETURN_IF_ERROR(
+      read_optional_integer(row, kMaxOrderQuantity, UINT32_MAX, limits.max_order_quantity));
+  KESTREL_RETURN_IF_ERROR(
+      read_optional_integer(row, kMaxOpenOrders, UINT32_MAX, limits.max_open_orders));
+  KESTREL_RETURN_IF_ERROR(read_optional_integer(row, kMaxMessagesPerSecond, UINT32_MAX,
+                                                limits.max_messages_per_second));
+  if (row.is_empty(kSelfTradePrevention)) {
+    return {};
+  }
+  return row.parse_choice(kSelfTradePrevention, kSelfTradeModes).map([&](std::size_t index) {
+    limits.self_trade_prevention = static_cast<SelfTradePrevention>(index);
+  });
+}
+
+Result<Symbol> read_symbol(const CsvRow& row) {
+  const std::string_view text = row.get_text(kSymbol);
+  const auto symbol = pad_text<Symbol>(text);
+  const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
+  if (!symbol || text.empty() || !std::ranges::all_of(text, is_visible)) {
+    return row.make_cell_error(
+        kSymbol, fmt::format("\"{}\" is not 1 to 8 ASCII characters without spaces", text));
+  }
+  return *symbol;
+}
+
+Result<> read_bands(const CsvRow& row, Price reference_price, Instrument& instrument) {
+  if (!row.is_empty(kLowerBand)) {
+    KESTREL_RETURN_IF_ERROR(read_price(row, kLowerBand, instrument.lower_band));
+  }
+  if (!row.is_empty(kUpperBand)) {
+    KESTREL_RETURN_IF_ERROR(read_price(row, kUpperBand, instrument.upper_band));
+  }
+  instrument.highest_upper_band = instrument.upper_band;
+  const auto make_band_error = [&](std::size_t column, const char* problem) {
+    return row.make_cell_error(
+        column, fmt::format("{} the band {} to {}", problem, format_price(instrument.lower_band),
+                            format_price(instrument.upper_band)));
+  };
+  if (reference_price < instrument.lower_band || reference_price > instrument.upper_band) {
+    return make_band_error(kReferencePrice, "the price is outside");
+  }
+  const auto upper_band = to_underlying(instrument.upper_band);
+  if (Price{upper_band - upper_band % to_underlying(instrument.tick_size)} <
+      instrument.lower_band) {
+    return make_band_error(kTickSize, "no multiple of the tick size is in");
+  }
+  return {};
+}
+
+Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::size_t engine_count) {
+  const auto symbol = read_symbol(row);
+  KESTREL_RETURN_IF_ERROR(symbol);
+  if (index == to_underlying(kNoInstrument)) {
+    return row.make_cell_error(kSymbol, fmt::format("the limit is {} instruments", index));
+  }
+  Price tick_size{};
+  Price reference_price{};
+  KESTREL_RETURN_IF_ERROR(read_price(row, kTickSize, tick_size));
+  KESTREL_RETURN_IF_ERROR(read_price(row, kReferencePrice, reference_price));
+  Instrument instrument = make_banded_instrument(*symbol, tick_size, reference_price);
+  instrument.id = static_cast<InstrumentId>(index);
+  instrument.engine_id = static_cast<EngineId>(index % engine_count);
+  KESTREL_RETURN_IF_ERROR(read_bands(row, reference_price, instrument));
+  KESTREL_RETURN_IF_ERROR(
+      read_optional_integer(row, kEngine, engine_count - 1, instrument.engine_id));
+  return instrument;
+}
+
+}  // namespace
+
+Result<std::vector<GenesisAccount>> load_accounts(const std::filesystem::path& path) {
+  std::vector<GenesisAccount> accounts;
+  RowNumbers<AccountId> rows_by_id;
+  const auto read_row = [&](const CsvRow& row) -> Result<> {
+    if (accounts.size() == kMaxGenesisAccountCount) {
+      return row.make_cell_error(kAccountId,
+                                 fmt::format("the limit is {} accounts", accounts.size()));
+    }
+    const auto id = row.parse_integer(kAccountId, to_underlying(kNoAccount) - 1);
+    KESTREL_RETURN_IF_ERROR(id);
+    GenesisAccount& account = accounts.emplace_back();
+    account.id = static_cast<AccountId>(*id);
+    KESTREL_RETURN_IF_ERROR(check_unique(row, kAccountId, account.id, rows_by_id));
+    KESTREL_RETURN_IF_ERROR(read_amount(row, kBalance, account.balance));
+    return read_limits(row, account.limits);
+  };
+  KESTREL_RETURN_IF_ERROR(read_csv(path, kAccountColumns, read_row));
+  if (accounts.empty()) {
+    return make_error("{} contains no accounts", path.string());
+  }
+  return accounts;
+}
+
+Result<std::vector<Instrument>> load_instruments(const std::filesystem::path& path,
+                                                 std::size_t engine_count) {
+  std::vector<Instrument> instruments;
+  RowNumbers<Symbol> rows_by_symbol;
+  const auto read_row = [&](const CsvRow& row) -> Result<> {
+    const auto instrument = read_instrument(row, instruments.size(), engine_count);
+    KESTREL_RETURN_IF_ERROR(instrument);
+    instruments.push_back(*instrument);
+    return check_unique(row, kSymbol, instrument->symbol, rows_by_symbol);
+  };
+  KESTREL_RETURN_IF_ERROR(read_csv(path, kInstrumentColumns, read_row));
+  if (instruments.empty()) {
+    return make_error("{} contains no instruments", path.string());
+  }
+  return instruments;
+}
+
+Instrument make_banded_instrument(Symbol symbol, Price tick_size, Price reference_price) {
+  const std::uint32_t reference = to_underlying(reference_price);
+  const Price upper_band = std::min(Price{reference + reference / 10}, kMaxPrice);
+  return {.symbol = symbol,
+          .tick_size = tick_size,
+          .lower_band = Price{reference - reference / 10},
+          .upper_band = upper_band,
+          .highest_upper_band = upper_band};
+}
+
+}  // namespace kestrel

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "core/result.h"
+
+namespace kestrel {
+
+/// Rewrites a formatted number such as "$1,234.50" or "1.234,50" as "1234.50". Fails if it has two
+/// readings, as "1,234" does. "1.234" is ambiguous only if `may_group_with_point`. The caller's
+/// parser checks the digits.
+[[nodiscard]] Result<std::string> normalize_number(std::string_view text,
+                                                   bool may_group_with_point);
+
+}  // namespace kestrel

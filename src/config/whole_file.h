@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "core/result.h"
+
+namespace kestrel {
+
+inline constexpr auto kPrivateFileMode = static_cast<std::filesystem::perms>(0600);
+inline constexpr auto kPublicFileMode = static_cast<std::filesystem::perms>(0644);
+
+using FileStream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+/// Returns "cannot <action> <path>: <description of errno>".
+[[nodiscard]] tl::unexpected<Error> make_file_error(const char* action,
+                                                    const std::filesystem::path& path);
+
+/// `mode` is that of fopen.
+[[nodiscard]] Result<FileStream> open_stream(const std::filesystem::path& path, const char* mode);
+
+[[nodiscard]] Result<std::string> read_whole_file(const std::filesystem::path& path);
+
+/// Writes `contents` durably. After a crash, the file has either the old or the new contents.
+[[nodiscard]] Result<> replace_whole_file(const std::filesystem::path& path,
+                                          std::string_view contents, std::filesystem::perms mode);
+
+}  // namespace kestrel
