@@ -1,0 +1,1 @@
+kestrel_add_library(channel kestrel_replication kestrel_wire)

@@ -1,0 +1,57 @@
+#include "channel/channel_client.h"
+
+namespace kestrel {
+
+ChannelClient::ChannelClient(const NodeContext& context, NodeId group)
+    : sender_{context, group}, nonce_{context.nonce} {}
+
+ChannelClient::Delivery ChannelClient::on_datagram(const Datagram& datagram, MonotonicTime now) {
+  Bytes messages = datagram.payload;
+  const auto header = consume_value<ChannelDatagramHeader>(messages);
+  if (!header) {
+    return {};
+  }
+  flush_deadline_ = {};
+  sender_.on_datagram_header(*header, state_);
+  const SegmentHeader& segment = header->segment;
+  if (segment.type == SegmentType::kSession) {
+    return on_session(segment, now);
+  }
+  if (!state_.is_open() || segment.session != state_.session) {
+    return {};
+  }
+  messages = state_.apply_segment(segment, messages);
+  sender_.on_segment_applied(segment, state_);
+  return {.messages = messages, .commit_time = header->send_time};
+}
+
+void ChannelClient::flush(MonotonicTime now) {
+  flush_deadline_ = now + kTimerInterval;
+  if (state_.is_open()) {
+    sender_.flush(state_, {}, {.monotonic = now});
+  } else if (now >= open_deadline_) {
+    sender_.send_handshake(
+        {.type = SegmentType::kOpen, .session = state_.session, .offset = nonce_}, {});
+    open_deadline_ = now + kProbeInterval;
+  }
+}
+
+ChannelClient::Delivery ChannelClient::on_session(const SegmentHeader& segment, MonotonicTime now) {
+  if (segment.session <= state_.session) {
+    return {};
+  }
+  open_deadline_ = now;
+  if (state_.is_open()) {
+    state_ = {.session = segment.session};
+    nonce_ = nonce_ % UINT64_MAX + 1;  // The next non-zero value.
+    return {.is_reset = true};
+  }
+  state_.session = segment.session;
+  if (segment.offset == nonce_) {
+    state_.nonce = nonce_;
+    sender_.reset_offsets();
+  }
+  return {};
+}
+
+}  // namespace kestrel

@@ -1,0 +1,151 @@
+#include "channel/channel_sender.h"
+
+#include <algorithm>
+
+#include "replication/replica.h"
+
+namespace kestrel {
+namespace {
+
+// Allows 128 MB/s at a 2 ms round trip, and keeps 24 full windows within one socket buffer.
+constexpr std::uint64_t kWindowBytes = 256 << 10;
+
+// A confirmation without messages costs a group one log entry, so it waits for some to carry it.
+constexpr Duration kConfirmationDelay = 2ms;
+
+std::size_t get_max_messages_size(const ClusterConfig& config) {
+  return std::min(Replica::get_max_command_size(config) - sizeof(CommandHeader),
+                  config.get_max_payload_size() - sizeof(ChannelDatagramHeader));
+}
+
+}  // namespace
+
+ChannelSender::ChannelSender(const NodeContext& context, NodeId peer)
+    : transport_{context.transport},
+      rewind_count_{context.metrics.add_counter(
+          "channel_rewinds_total", "Times that a channel resent unconfirmed messages")},
+      peer_{peer},
+      max_messages_size_{get_max_messages_size(context.config)},
+      heartbeat_interval_{context.config.channel.heartbeat_interval} {}
+
+void ChannelSender::on_datagram_header(const ChannelDatagramHeader& header,
+                                       const ChannelState& state) {
+  if (header.view > peer_view_) {
+    peer_view_ = header.view;
+    peer_ = get_replica(peer_, header.leader_index % kReplicaCount);
+    rewind_to(state.outbound.get_begin_offset());
+  }
+  // Segments of an earlier round that were already in flight report the same gap again.
+  if (header.has_gap && header.gap_round == round_ && header.segment.session == state.session) {
+    rewind_to(header.segment.confirmed_offset);
+  }
+}
+
+void ChannelSender::on_segment_applied(const SegmentHeader& segment, const ChannelState& state) {
+  if (segment.offset > state.received_offset) {
+    gap_round_ = segment.round;
+  }
+  if (gap_round_ || segment.type == SegmentType::kProbe ||
+      state.received_offset >= announced_offset_ + kWindowBytes / 4) {
+    confirmation_deadline_ = MonotonicTime::min();
+  }
+}
+
+void ChannelSender::flush(const ChannelState& state, Leadership leadership, ClockReading now) {
+  sent_offset_ = std::max(sent_offset_, state.outbound.get_begin_offset());
+  ChannelDatagramHeader header{.segment = {.round = round_,
+                                           .session = state.session,
+                                           .offset = sent_offset_,
+                                           .confirmed_offset = state.received_offset},
+                               .send_time = now.wall,
+                               .view = leadership.view,
+                               .leader_index = leadership.leader_index,
+                               .has_gap = gap_round_.has_value(),
+                               .gap_round = gap_round_.value_or(0)};
+  send_messages(state, header, now.monotonic);
+  update_deadlines(state, now.monotonic);
+  if (now.monotonic >= std::min(probe_deadline_, heartbeat_deadline_)) {
+    header.segment.type = SegmentType::kProbe;
+    send_to_leader(header, {}, now.monotonic);
+    send_to_backups(header);
+    probe_deadline_ = now.monotonic + kProbeInterval;
+  } else if (now.monotonic >= confirmation_deadline_) {
+    send_to_leader(header, {}, now.monotonic);
+  }
+}
+
+void ChannelSender::send_handshake(const SegmentHeader& segment, Leadership leadership) {
+  const ChannelDatagramHeader header{
+      .segment = segment, .view = leadership.view, .leader_index = leadership.leader_index};
+  transport_.send(peer_, MessageKind::kChannel, to_bytes(header), {});
+  send_to_backups(header);
+}
+
+void ChannelSender::skip_to_end(const ChannelState& state) {
+  sent_offset_ = state.outbound.get_end_offset();
+  announced_offset_ = state.received_offset;
+  confirmation_deadline_ = MonotonicTime::max();
+  gap_round_.reset();
+}
+
+void ChannelSender::reset_offsets() { skip_to_end({}); }
+
+void ChannelSender::rewind_to(std::uint64_t offset) {
+  if (offset < sent_offset_) {
+    sent_offset_ = offset;
+    ++round_;
+    rewind_count_.add();
+  }
+}
+
+void ChannelSender::send_messages(const ChannelState& state, ChannelDatagramHeader& header,
+                                  MonotonicTime now) {
+  const MessageQueue& queue = state.outbound;
+  const std::uint64_t limit =
+      std::min(queue.get_end_offset(), queue.get_begin_offset() + kWindowBytes);
+  while (sent_offset_ < limit) {
+    const Bytes messages = queue.get_messages(sent_offset_, max_messages_size_);
+    send_to_leader(header, messages, now);
+    sent_offset_ += messages.size();
+    header.segment.offset = sent_offset_;
+  }
+}
+
+void ChannelSender::update_deadlines(const ChannelState& state, MonotonicTime now) {
+  if (state.received_offset > announced_offset_) {
+    confirmation_deadline_ = std::min(confirmation_deadline_, now + kConfirmationDelay);
+  }
+  if (probe_deadline_ == MonotonicTime::min()) {
+    return;
+  }
+  if (state.outbound.get_size() == 0) {
+    probe_deadline_ = MonotonicTime::max();
+  } else if (probe_deadline_ == MonotonicTime::max() ||
+             progress_offset_ != state.outbound.get_begin_offset()) {
+    progress_offset_ = state.outbound.get_begin_offset();
+    probe_deadline_ = now + kProbeInterval;
+  }
+}
+
+void ChannelSender::send_to_leader(const ChannelDatagramHeader& header, Bytes messages,
+                                   MonotonicTime now) {
+  transport_.send(peer_, MessageKind::kChannel, to_bytes(header), messages);
+  announced_offset_ = header.segment.confirmed_offset;
+  confirmation_deadline_ = MonotonicTime::max();
+  heartbeat_deadline_ = now + heartbeat_interval_;
+  gap_round_.reset();
+}
+
+// One of them may have become the leader.
+void ChannelSender::send_to_backups(const ChannelDatagramHeader& header) {
+  if (!is_replicated(peer_.role)) {
+    return;
+  }
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (index != peer_.replica_index) {
+      transport_.send(get_replica(peer_, index), MessageKind::kChannel, to_bytes(header), {});
+    }
+  }
+}
+
+}  // namespace kestrel

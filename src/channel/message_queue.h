@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+
+#include "core/bytes.h"
+
+namespace kestrel {
+
+/// Outbound messages that the peer has not confirmed, addressed by byte offset. Its owner bounds
+/// it.
+class MessageQueue {
+ public:
+  template <WireValue Message>
+  void push_message(const Message& message) {
+    if (tail_ + sizeof(Message) > buffer_.size()) [[unlikely]] {
+      reserve_space(sizeof(Message));
+    }
+    std::memcpy(buffer_.data() + tail_, &message, sizeof(Message));
+    tail_ += sizeof(Message);
+  }
+
+  /// Discards the messages below `offset`.
+  void confirm_offset(std::uint64_t offset);
+
+  /// Returns the whole messages from `offset` on that fit in `max_size` bytes.
+  [[nodiscard]] Bytes get_messages(std::uint64_t offset, std::size_t max_size) const;
+
+  [[nodiscard]] std::uint64_t get_begin_offset() const { return begin_offset_; }
+  [[nodiscard]] std::uint64_t get_end_offset() const { return begin_offset_ + get_size(); }
+  [[nodiscard]] std::size_t get_size() const { return tail_ - head_; }
+
+  void save_state(ByteBuffer& checkpoint) const;
+  void load_state(Bytes& checkpoint);
+
+ private:
+  void reserve_space(std::size_t size);
+
+  ByteBuffer buffer_;
+  std::size_t head_ = 0;  // Index of begin_offset_ in buffer_.
+  std::size_t tail_ = 0;
+  std::uint64_t begin_offset_ = 0;
+};
+
+}  // namespace kestrel

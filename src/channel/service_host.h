@@ -1,0 +1,45 @@
+#pragma once
+
+#include "channel/channel_table.h"
+#include "channel/service.h"
+#include "core/node.h"
+#include "replication/replica.h"
+
+namespace kestrel {
+
+/// Runs one replica of a Service: commits each channel datagram as a command, delivers its new
+/// messages, and transmits what the service queues.
+class ServiceHost final : public Node, private StateMachine {
+ public:
+  ServiceHost(const NodeContext& context, Disk& disk, ChannelTable& channels, Service& service);
+
+  void on_datagram(const Datagram& datagram, ClockReading now) override;
+  void on_poll(ClockReading now) override;
+  void on_stop() override { replica_.on_stop(); }
+
+  [[nodiscard]] const Replica& get_replica() const { return replica_; }
+
+ private:
+  void apply_command(Bytes command, WallTime time) override;
+  void save_state(ByteBuffer& checkpoint) const override;
+  void load_state(Bytes checkpoint) override;
+  bool is_checkpoint_releasable() override { return service_.is_checkpoint_releasable(); }
+
+  void on_channel_datagram(const Datagram& datagram, ClockReading now);
+  void on_session_changed(Channel& channel, bool was_open);
+  void announce_leadership();
+  void run_timers(ClockReading now);
+  void close_if_unresponsive(Channel& channel, Duration elapsed, ClockReading now);
+  void flush_channel(Channel& channel, ClockReading now);
+  [[nodiscard]] Leadership get_leadership() const;
+
+  const ChannelConfig& config_;
+  ChannelTable& channels_;
+  Service& service_;
+  Metric& closed_count_;
+  Replica replica_;
+  std::uint32_t announced_view_ = 0;
+  MonotonicTime timer_time_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "channel/service_host.h"
+#include "engine/engine.h"
+
+namespace kestrel {
+
+/// One replica of a matching engine.
+class EngineNode final : public Node {
+ public:
+  EngineNode(const NodeContext& context, Disk& disk)
+      : channels_{context}, engine_{context, channels_}, host_{context, disk, channels_, engine_} {}
+
+  void on_datagram(const Datagram& datagram, ClockReading now) override {
+    host_.on_datagram(datagram, now);
+  }
+  void on_poll(ClockReading now) override { host_.on_poll(now); }
+  void on_stop() override { host_.on_stop(); }
+
+  [[nodiscard]] const Replica& get_replica() const { return host_.get_replica(); }
+
+ private:
+  ChannelTable channels_;
+  Engine engine_;
+  ServiceHost host_;
+};
+
+}  // namespace kestrel
