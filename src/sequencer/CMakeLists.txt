@@ -1,0 +1,1 @@
+kestrel_add_library(sequencer kestrel_channel kestrel_storage kestrel_stream PkgConfig::xxhash)

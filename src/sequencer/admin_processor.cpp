@@ -1,0 +1,231 @@
+#include "sequencer/admin_processor.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "sequencer/admin_validation.h"
+
+namespace kestrel {
+namespace {
+
+// Of replies that wait for engines, and of withdrawals that wait for gateways.
+constexpr std::size_t kMaxPendingCount = 4096;
+
+}  // namespace
+
+AdminProcessor::AdminProcessor(std::size_t engine_count, ExchangeState& state,
+                               ChannelTable& channels)
+    : state_{state}, channels_{channels}, applied_sequences_(engine_count) {}
+
+void AdminProcessor::on_request(NodeId peer, const AdminRequest& request) {
+  if (const RequestStatus status = process_request(peer, request); status != RequestStatus::kOk) {
+    send_refusal(peer, request.request_id, status);
+  }
+}
+
+void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision) {
+  const auto entry =
+      std::ranges::find(pending_withdrawals_, decision.request_id, &PendingWithdrawal::request_id);
+  const bool is_reserved = decision.status == RequestStatus::kOk;
+  // A decision that outlived a channel reset may match the id of a different, later request.
+  if (entry == pending_withdrawals_.end() || entry->gateway != gateway ||
+      entry->event != make_event(EventType::kWithdrawal, decision.account_id,
+                                 Transfer{decision.request_id, decision.amount})) {
+    if (is_reserved) {
+      send_refusal(gateway, decision.request_id, RequestStatus::kUnavailable);
+    }
+    return;
+  }
+  const PendingWithdrawal withdrawal = *entry;
+  pending_withdrawals_.erase(entry);
+  // P1: a later owner knows nothing of a reservation made under an earlier epoch.
+  const bool is_current = decision.epoch == state_.find_ledger(decision.account_id)->epoch;
+  if (is_reserved && is_current) {
+    const Sequence sequence = commit_request(
+        withdrawal.peer, {withdrawal.request_id, withdrawal.request_hash}, withdrawal.event);
+    channels_.send_message(gateway,
+                           AdminReply{.request_id = decision.request_id, .sequence = sequence});
+    return;
+  }
+  send_refusal(withdrawal.peer, decision.request_id,
+               is_current ? decision.status : RequestStatus::kUnavailable);
+  if (is_reserved) {
+    send_refusal(gateway, decision.request_id, RequestStatus::kStaleEpoch);
+  }
+}
+
+void AdminProcessor::on_command_applied(NodeId engine, Sequence sequence) {
+  applied_sequences_.at(engine.index) = sequence;
+  const MarketState market = state_.get_market();
+  if (market.phase == MarketPhase::kClosing && is_applied(market_sequence_, UINT64_MAX)) {
+    state_.publish_event(make_event(EventType::kMarketChanged, kNoAccount,
+                                    MarketState{market.day_number, MarketPhase::kClosed}));
+  }
+  std::erase_if(pending_replies_, [&](const PendingReply& pending) {
+    const bool is_complete = is_applied(pending.reply.sequence, pending.engine_mask);
+    if (is_complete) {
+      channels_.send_message(pending.peer, pending.reply);
+    }
+    return is_complete;
+  });
+}
+
+void AdminProcessor::on_channel_closed(NodeId peer) {
+  std::erase_if(pending_withdrawals_, [&](const PendingWithdrawal& withdrawal) {
+    if (withdrawal.gateway == peer) {
+      send_refusal(withdrawal.peer, withdrawal.request_id, RequestStatus::kUnavailable);
+    }
+    return withdrawal.gateway == peer;
+  });
+}
+
+void AdminProcessor::save_state(ByteBuffer& checkpoint) const {
+  save_fields(checkpoint, applied_sequences_, pending_replies_, pending_withdrawals_,
+              market_sequence_);
+  request_log_.save_state(checkpoint);
+}
+
+void AdminProcessor::load_state(Bytes& checkpoint) {
+  load_fields(checkpoint, applied_sequences_, pending_replies_, pending_withdrawals_,
+              market_sequence_);
+  request_log_.load_state(checkpoint);
+}
+
+// Returns kOk if the reply has been sent or will follow.
+RequestStatus AdminProcessor::process_request(NodeId peer, const AdminRequest& request) {
+  const std::uint64_t request_hash = XXH3_64bits(&request, sizeof(request));
+  if (const CompletedRequest* completed = request_log_.find_request(request.request_id)) {
+    if (completed->request_hash != request_hash) {
+      return RequestStatus::kRequestIdConflict;
+    }
+    reply_when_applied(peer, *completed, true);
+    return RequestStatus::kOk;
+  }
+  const auto pending =
+      std::ranges::find(pending_withdrawals_, request.request_id, &PendingWithdrawal::request_id);
+  if (pending != pending_withdrawals_.end()) {
+    return pending->request_hash == request_hash ? RequestStatus::kOk
+                                                 : RequestStatus::kRequestIdConflict;
+  }
+  const auto event = validate_admin_request(request, state_, applied_sequences_.size());
+  if (!event) {
+    return event.error();
+  }
+  if (event->type == EventType::kWithdrawal) {
+    return begin_withdrawal({*event, request.request_id, request_hash, peer});
+  }
+  commit_request(peer, {request.request_id, request_hash}, *event);
+  return RequestStatus::kOk;
+}
+
+RequestStatus AdminProcessor::begin_withdrawal(PendingWithdrawal withdrawal) {
+  const AccountLedger& ledger = *state_.find_ledger(withdrawal.event.account_id);
+  const std::optional<NodeId> gateway = select_gateway(ledger.owner);
+  if (!gateway || pending_withdrawals_.size() >= kMaxPendingCount) {
+    return RequestStatus::kUnavailable;
+  }
+  withdrawal.gateway = *gateway;
+  pending_withdrawals_.push_back(withdrawal);
+  channels_.send_message(*gateway,
+                         WithdrawalRequest{.account_id = ledger.account_id,
+                                           .epoch = ledger.epoch,
+                                           .request_id = withdrawal.request_id,
+                                           .amount = withdrawal.event.get_body<Transfer>().amount});
+  return RequestStatus::kOk;
+}
+
+// Returns the owner if its channel is open, else any gateway whose channel is.
+std::optional<NodeId> AdminProcessor::select_gateway(GatewayId owner) {
+  std::optional<NodeId> gateway;
+  for (const auto& [peer, channel] : channels_.get_channels()) {
+    if (peer.role == Role::kGateway && channel.state.is_open() &&
+        (!gateway || peer == make_gateway_node(owner))) {
+      gateway = peer;
+    }
+  }
+  return gateway;
+}
+
+Sequence AdminProcessor::commit_request(NodeId peer, CompletedRequest request,
+                                        const StreamEvent& event) {
+  const bool is_market_change = event.type == EventType::kMarketChanged;
+  if (is_market_change && event.get_body<MarketState>().phase == MarketPhase::kOpen) {
+    reset_day();
+  }
+  request.sequence = state_.publish_event(event);
+  request.engine_mask = get_engine_mask(event);
+  if (is_market_change) {
+    market_sequence_ = request.sequence;
+  }
+  EngineCommand command{.event = event};
+  command.event.sequence = request.sequence;
+  for (std::size_t index = 0; index < applied_sequences_.size(); ++index) {
+    if (((request.engine_mask >> index) & 1) != 0) {
+      channels_.send_message(make_engine_node(static_cast<EngineId>(index)), command);
+    }
+  }
+  request_log_.add_request(request);
+  reply_when_applied(peer, request, false);
+  return request.sequence;
+}
+
+// The market is closed: no order rests, and every trade of the previous day is in the stream.
+void AdminProcessor::reset_day() {
+  for (const AccountLedger& ledger : state_.get_ledgers()) {
+    if (ledger.filled != Money{}) {
+      state_.publish_event({.account_id = ledger.account_id, .type = EventType::kFilledReset});
+    }
+  }
+  for (Instrument instrument : state_.get_instruments()) {
+    if (instrument.highest_upper_band != instrument.upper_band) {
+      instrument.highest_upper_band = instrument.upper_band;
+      state_.publish_event(make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
+    }
+  }
+}
+
+std::uint64_t AdminProcessor::get_engine_mask(const StreamEvent& event) const {
+  switch (event.type) {
+    case EventType::kInstrumentChanged:
+      return std::uint64_t{1} << to_underlying(event.get_body<Instrument>().engine_id);
+    case EventType::kMarketChanged:
+    case EventType::kAccountKilled:
+    case EventType::kMassCancelOrdered:
+      return UINT64_MAX >> (kMaxEngineCount - applied_sequences_.size());
+    default:
+      return 0;
+  }
+}
+
+bool AdminProcessor::is_applied(Sequence sequence, std::uint64_t engine_mask) const {
+  for (std::size_t index = 0; index < applied_sequences_.size(); ++index) {
+    if (((engine_mask >> index) & 1) != 0 && applied_sequences_[index] < sequence) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Past kMaxPendingCount the reply is left to a retry: a kill switch is never refused for capacity.
+void AdminProcessor::reply_when_applied(NodeId peer, const CompletedRequest& request,
+                                        bool is_duplicate) {
+  const AdminReply reply{
+      .is_duplicate = is_duplicate, .request_id = request.request_id, .sequence = request.sequence};
+  if (is_applied(request.sequence, request.engine_mask)) {
+    channels_.send_message(peer, reply);
+    return;
+  }
+  const bool is_pending = std::ranges::any_of(pending_replies_, [&](const PendingReply& pending) {
+    return pending.peer == peer && pending.reply.request_id == request.request_id;
+  });
+  if (!is_pending && pending_replies_.size() < kMaxPendingCount) {
+    pending_replies_.push_back({reply, request.engine_mask, peer});
+  }
+}
+
+void AdminProcessor::send_refusal(NodeId peer, RequestId request_id, RequestStatus status) {
+  channels_.send_message(peer, AdminReply{.status = status, .request_id = request_id});
+}
+
+}  // namespace kestrel

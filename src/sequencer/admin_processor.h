@@ -1,0 +1,61 @@
+#pragma once
+
+#include <vector>
+
+#include "channel/channel_table.h"
+#include "sequencer/exchange_state.h"
+#include "sequencer/request_log.h"
+
+namespace kestrel {
+
+/// Applies each administrative request once, and answers when it has taken effect everywhere.
+class AdminProcessor {
+ public:
+  AdminProcessor(std::size_t engine_count, ExchangeState& state, ChannelTable& channels);
+
+  void on_request(NodeId peer, const AdminRequest& request);
+  void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision);
+  void on_command_applied(NodeId engine, Sequence sequence);
+  void on_channel_closed(NodeId peer);
+
+  void save_state(ByteBuffer& checkpoint) const;
+  void load_state(Bytes& checkpoint);
+
+ private:
+  /// Waits for the engines in `engine_mask` to apply the event of `reply`.
+  struct PendingReply {
+    AdminReply reply;
+    std::uint64_t engine_mask = 0;
+    NodeId peer;
+    std::uint32_t padding = 0;
+  };
+
+  /// Waits for `gateway` to reserve the amount.
+  struct PendingWithdrawal {
+    StreamEvent event;
+    RequestId request_id{};
+    std::uint64_t request_hash = 0;
+    NodeId peer;
+    NodeId gateway;
+  };
+
+  RequestStatus process_request(NodeId peer, const AdminRequest& request);
+  RequestStatus begin_withdrawal(PendingWithdrawal withdrawal);
+  [[nodiscard]] std::optional<NodeId> select_gateway(GatewayId owner);
+  Sequence commit_request(NodeId peer, CompletedRequest request, const StreamEvent& event);
+  void reset_day();
+  [[nodiscard]] std::uint64_t get_engine_mask(const StreamEvent& event) const;
+  [[nodiscard]] bool is_applied(Sequence sequence, std::uint64_t engine_mask) const;
+  void reply_when_applied(NodeId peer, const CompletedRequest& request, bool is_duplicate);
+  void send_refusal(NodeId peer, RequestId request_id, RequestStatus status);
+
+  ExchangeState& state_;
+  ChannelTable& channels_;
+  RequestLog request_log_;
+  std::vector<Sequence> applied_sequences_;  // Of each engine's newest command.
+  std::vector<PendingReply> pending_replies_;
+  std::vector<PendingWithdrawal> pending_withdrawals_;
+  Sequence market_sequence_{};  // Of the request that last changed the market phase.
+};
+
+}  // namespace kestrel

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "stream/account_ledger.h"
+#include "wire/stream_event.h"
+
+namespace kestrel {
+
+using EventSink = std::function<void(const StreamEvent&)>;
+
+/// What the trade stream says up to its newest event. publish_event is the only mutator, so this
+/// state cannot differ from a subscriber's replay.
+class ExchangeState {
+ public:
+  ExchangeState(const Genesis& genesis, EventSink sink);
+
+  /// Gives a validated `event` the next sequence, links it into its account's chain, applies it and
+  /// passes it to the sink. Only an epoch change sets `event.owner` itself.
+  Sequence publish_event(StreamEvent event);
+
+  /// The find functions return nullptr for an unknown key.
+  [[nodiscard]] const AccountLedger* find_ledger(AccountId account_id) const;
+  [[nodiscard]] const Instrument* find_instrument(const Symbol& symbol) const;
+  [[nodiscard]] const std::vector<AccountId>* find_login_accounts(const Username& username) const;
+
+  [[nodiscard]] std::span<const AccountLedger> get_ledgers() const { return ledgers_; }
+  [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
+  [[nodiscard]] MarketState get_market() const { return market_; }
+
+  void save_state(ByteBuffer& checkpoint) const;
+  void load_state(Bytes& checkpoint);
+
+ private:
+  void add_ledger(const GenesisAccount& account);
+  void link_account_event(StreamEvent& event);
+  void apply_reference_event(const StreamEvent& event);
+  std::vector<AccountId>& get_changed_login(const Username& username);
+
+  std::uint8_t generation_;
+  EventSink sink_;
+  Sequence last_sequence_;
+  MarketState market_;
+  std::vector<Instrument> instruments_;
+  std::vector<AccountLedger> ledgers_;
+  boost::unordered_flat_map<AccountId, std::uint32_t> ledger_indexes_;
+  // Kept apart so that a checkpoint holds only the logins that differ from the genesis.
+  boost::unordered_flat_map<Username, const std::vector<AccountId>*> genesis_logins_;
+  std::map<Username, std::vector<AccountId>> changed_logins_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "core/serialization.h"
+#include "wire/sequencer_messages.h"
+
+namespace kestrel {
+
+struct CompletedRequest {
+  RequestId request_id{};
+  std::uint64_t request_hash = 0;  // Tells a duplicate from another request with the same id.
+  Sequence sequence{};
+  std::uint64_t engine_mask = 0;  // The engines to which its event was forwarded.
+};
+
+/// Every administrative request that succeeded, so that none applies twice.
+class RequestLog {
+ public:
+  void add_request(const CompletedRequest& request) {
+    indexes_.emplace(request.request_id, requests_.size());
+    requests_.push_back(request);
+  }
+
+  [[nodiscard]] const CompletedRequest* find_request(RequestId request_id) const {
+    const auto entry = indexes_.find(request_id);
+    return entry == indexes_.end() ? nullptr : &requests_[entry->second];
+  }
+
+  void save_state(ByteBuffer& checkpoint) const { save_field(checkpoint, requests_); }
+
+  void load_state(Bytes& checkpoint) {
+    load_field(checkpoint, requests_);
+    indexes_.clear();
+    for (std::size_t index = 0; index < requests_.size(); ++index) {
+      indexes_.emplace(requests_[index].request_id, index);
+    }
+  }
+
+ private:
+  std::vector<CompletedRequest> requests_;
+  boost::unordered_flat_map<RequestId, std::size_t> indexes_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,93 @@
+#include "sequencer/sequencer.h"
+
+namespace kestrel {
+
+Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink)
+    : channels_{channels},
+      state_{context.genesis, std::move(sink)},
+      admin_{context.config.engine_count, state_, channels},
+      report_count_{
+          context.metrics.add_counter("sequencer_trade_reports_total", "Trade reports sequenced")},
+      grant_count_{context.metrics.add_counter("sequencer_epoch_grants_total", "Epochs granted")} {}
+
+void Sequencer::on_messages(NodeId peer, Bytes messages, WallTime /*time*/) {
+  for (Bytes message = consume_message(messages); !message.empty();
+       message = consume_message(messages)) {
+    on_message(peer, message);
+  }
+}
+
+void Sequencer::save_state(ByteBuffer& checkpoint) const {
+  state_.save_state(checkpoint);
+  admin_.save_state(checkpoint);
+}
+
+void Sequencer::load_state(Bytes& checkpoint) {
+  state_.load_state(checkpoint);
+  admin_.load_state(checkpoint);
+}
+
+void Sequencer::on_message(NodeId peer, Bytes message) {
+  switch (get_message_type(message)) {
+    case MessageType::kTrade:
+      return on_trade(load_value<Trade>(message));
+    case MessageType::kAcquireRequest:
+      return channels_.send_message(
+          peer, acquire_account(GatewayId{peer.index}, load_value<AcquireRequest>(message)));
+    case MessageType::kCommandApplied:
+      return admin_.on_command_applied(peer, load_value<CommandApplied>(message).sequence);
+    case MessageType::kWithdrawalDecision:
+      return admin_.on_withdrawal_decision(peer, load_value<WithdrawalDecision>(message));
+    case MessageType::kAdminRequest:
+      return admin_.on_request(peer, load_value<AdminRequest>(message));
+    default:
+      return;
+  }
+}
+
+void Sequencer::on_trade(const Trade& trade) {
+  publish_report(trade, trade.maker, trade.maker_side, Liquidity::kAdded);
+  publish_report(trade, trade.taker, trade.taker_side, Liquidity::kRemoved);
+  report_count_.add(2);
+}
+
+void Sequencer::publish_report(const Trade& trade, const TradeParty& party, Side side,
+                               Liquidity liquidity) {
+  const TradeReport report{.match_number = trade.match_number,
+                           .time = trade.time,
+                           .order_id = party.order_id,
+                           .quantity = trade.quantity,
+                           .price = trade.price,
+                           .reserve_price = party.reserve_price,
+                           .instrument_id = trade.instrument_id,
+                           .side = side,
+                           .liquidity = liquidity};
+  state_.publish_event(make_event(EventType::kTradeReport, party.account_id, report));
+}
+
+// P2: each epoch goes out in exactly one reply, on the session of one gateway process.
+AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireRequest& request) {
+  AcquireReply reply{.status = RequestStatus::kUnknownAccount,
+                     .account_id = request.account_id,
+                     .tag = request.tag};
+  const AccountLedger* ledger = state_.find_ledger(request.account_id);
+  if (ledger == nullptr) {
+    return reply;
+  }
+  if (ledger->is_killed) {
+    reply.status = RequestStatus::kAccountKilled;
+  } else if (request.expected_epoch != Epoch{} && request.expected_epoch != ledger->epoch) {
+    reply.status = RequestStatus::kStaleEpoch;
+  } else {
+    const EpochChange change{Epoch{to_underlying(ledger->epoch) + 1}, ledger->owner};
+    StreamEvent event = make_event(EventType::kEpochGranted, request.account_id, change);
+    event.owner = gateway_id;
+    reply.status = RequestStatus::kOk;
+    reply.grant_sequence = state_.publish_event(event);
+    grant_count_.add();
+  }
+  reply.epoch = ledger->epoch;
+  return reply;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "channel/service.h"
+#include "sequencer/admin_processor.h"
+#include "sequencer/exchange_state.h"
+
+namespace kestrel {
+
+/// The sequencer's replicated logic: it orders all engines' trades into one stream, grants epochs
+/// and applies administrative requests.
+class Sequencer final : public Service {
+ public:
+  Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink);
+
+  void on_messages(NodeId peer, Bytes messages, WallTime time) override;
+  void on_channel_closed(NodeId peer) override { admin_.on_channel_closed(peer); }
+  void save_state(ByteBuffer& checkpoint) const override;
+  void load_state(Bytes& checkpoint) override;
+
+ private:
+  void on_message(NodeId peer, Bytes message);
+  void on_trade(const Trade& trade);
+  void publish_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
+  [[nodiscard]] AcquireReply acquire_account(GatewayId gateway_id, const AcquireRequest& request);
+
+  ChannelTable& channels_;
+  ExchangeState state_;
+  AdminProcessor admin_;
+  Metric& report_count_;
+  Metric& grant_count_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "channel/service_host.h"
+#include "sequencer/sequencer.h"
+#include "sequencer/stream_server.h"
+
+namespace kestrel {
+
+/// One replica of the sequencer: the Sequencer's committed events feed the StreamServer.
+class SequencerNode final : public Node, private Service {
+ public:
+  SequencerNode(const NodeContext& context, Disk& disk);
+
+  void on_datagram(const Datagram& datagram, ClockReading now) override;
+  void on_poll(ClockReading now) override;
+  void on_stop() override;
+
+  [[nodiscard]] const Replica& get_replica() const { return host_.get_replica(); }
+
+ private:
+  void on_messages(NodeId peer, Bytes messages, WallTime time) override;
+  void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
+  void save_state(ByteBuffer& checkpoint) const override;
+  void load_state(Bytes& checkpoint) override;
+  bool is_checkpoint_releasable() override;
+
+  ChannelTable channels_;
+  StreamServer stream_server_;
+  Sequencer sequencer_;
+  ServiceHost host_;
+  mutable Sequence checkpoint_sequence_{};  // Of the newest save_state.
+};
+
+}  // namespace kestrel
