@@ -25,8 +25,8 @@ class CheckpointStore {
   /// `version` is the caller's payload format.
   CheckpointStore(Disk& disk, std::string name, std::uint32_t version);
 
-  /// Returns the newest intact checkpoint, skipping corrupt ones. Blocks, also for a save in
-  /// progress. Call it before the first save, which then also removes the obsolete files.
+  /// Returns the newest intact checkpoint, skipping corrupt ones. Blocks, also for pending
+  /// disk operations. Call it before the first save, which then also removes the obsolete files.
   [[nodiscard]] Result<std::optional<Checkpoint>> load_newest();
 
   /// Starts writing a checkpoint. Returns false, and does nothing, while is_saving().

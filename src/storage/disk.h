@@ -91,12 +91,20 @@ class Disk : public DiskReader {
   virtual DiskOperation sync_file(const MappedFilePointer& file, std::size_t begin, std::size_t end,
                                   SyncMode mode) = 0;
 
+  [[nodiscard]] virtual DiskOperation get_last_operation(DiskQueue queue) const = 0;
   [[nodiscard]] virtual bool is_complete(DiskOperation operation) const = 0;
   /// Cheap enough to call on every poll.
   [[nodiscard]] virtual std::optional<Error> get_error() const = 0;
 
   /// Blocks until `operation` is complete or the disk has failed.
   [[nodiscard]] virtual Result<> wait_for(DiskOperation operation) = 0;
+  /// Blocks until every submitted operation is complete or the disk has failed.
+  [[nodiscard]] Result<> wait_for_all() {
+    for (std::size_t queue = 0; queue < kDiskQueueCount; ++queue) {
+      KESTREL_RETURN_IF_ERROR(wait_for(get_last_operation(static_cast<DiskQueue>(queue))));
+    }
+    return {};
+  }
   /// Maps an existing file for writing. Blocks like DiskReader::map_file.
   [[nodiscard]] virtual Result<MappedFilePointer> map_writable_file(const std::string& name) = 0;
   /// Zeroes a writable mapping from `offset` to its end without reading it. Blocks; for recovery.

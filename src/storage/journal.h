@@ -12,6 +12,7 @@
 namespace kestrel {
 
 class SegmentChain;
+struct SegmentHeader;
 
 struct JournalOptions {
   std::string name = "log";                // Files are "<name>-<number>.segment".
@@ -51,7 +52,7 @@ class Journal {
   [[nodiscard]] Result<JournalRecord> read(std::uint64_t index) const;
 
   /// Removes the records after `last_kept_index`, which must end a record or be first index - 1.
-  /// Blocks for one sync if that removes two or more whole segments.
+  /// Blocks for one sync in the rare case that this removes a whole segment.
   [[nodiscard]] Result<> truncate_suffix(std::uint64_t last_kept_index);
   /// Removes whole segments before `first_kept_index`, oldest first, as long as at least
   /// `retained_bytes` remain. get_first_index can therefore stay below `first_kept_index`, and a
@@ -89,14 +90,17 @@ class Journal {
   Journal(Disk& disk, JournalOptions options);
 
   Result<> recover();
-  void allocate_spare(std::size_t payload_size);
+  Result<> sync_recovered_segments();
+  Result<> remove_unused_files();
+  Result<> remove_segments_after(std::size_t ordinal);
+  DiskOperation remove_segment_file(std::uint64_t number, DiskOperation prerequisite);
   bool prepare_space(std::size_t payload_size);
-  void roll_over();
+  void allocate_spare(std::size_t payload_size);
   void seal_tail();
-  void start_segment(std::uint64_t first_index, bool has_predecessor);
-  Result<> remove_segments_after(std::uint64_t next_index);
+  void start_segment(SegmentHeader header);
   void mark_unsynced(const MappedFilePointer& file, std::size_t begin, std::size_t end);
   void start_sync(SyncMode mode);
+  void collect_sync();
 
   Disk& disk_;
   JournalOptions options_;

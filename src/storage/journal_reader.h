@@ -23,7 +23,8 @@ class JournalReader {
   /// Catches up with the writer. Makes no system call while the writer stays in one segment.
   [[nodiscard]] Result<> refresh();
 
-  /// The range as of the last refresh. The writer may have dropped a prefix of it.
+  /// The range as of the last refresh. A prefix that the writer has dropped stays in it until the
+  /// refresh after a rollover or a failed read.
   [[nodiscard]] std::uint64_t get_first_index() const;
   [[nodiscard]] std::uint64_t get_last_index() const { return get_next_index() - 1; }
   [[nodiscard]] std::uint64_t get_next_index() const;
@@ -37,9 +38,9 @@ class JournalReader {
   JournalReader(DiskReader& disk, std::string name);
 
   DiskReader& disk_;
-  std::string name_;
   std::unique_ptr<SegmentChain> chain_;
   ByteBuffer record_copy_;
+  bool has_failed_lookup_ = false;
 };
 
 }  // namespace kestrel

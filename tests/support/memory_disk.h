@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "core/ids.h"
 #include "storage/disk.h"
 
 namespace kestrel {
@@ -67,6 +68,9 @@ class MemoryDisk final : public Disk {
   PendingFile create_file(const std::string& name, std::size_t size) override;
   DiskOperation sync_file(const MappedFilePointer& file, std::size_t begin, std::size_t end,
                           SyncMode mode) override;
+  [[nodiscard]] DiskOperation get_last_operation(DiskQueue queue) const override {
+    return {queue, queues_[to_underlying(queue)].submitted_count};
+  }
   [[nodiscard]] bool is_complete(DiskOperation operation) const override;
   [[nodiscard]] std::optional<Error> get_error() const override { return error_; }
   Result<> wait_for(DiskOperation operation) override;

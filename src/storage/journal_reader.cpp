@@ -1,0 +1,55 @@
+#include "storage/journal_reader.h"
+
+#include <utility>
+
+#include "storage/segment_chain.h"
+
+namespace kestrel {
+
+JournalReader::JournalReader(DiskReader& disk, std::string name)
+    : disk_{disk},
+      chain_{std::make_unique<SegmentChain>(std::move(name), [&disk](const std::string& file_name) {
+        return disk.map_file(file_name);
+      })} {}
+
+JournalReader::~JournalReader() = default;
+
+Result<std::unique_ptr<JournalReader>> JournalReader::open(DiskReader& disk, std::string name) {
+  std::unique_ptr<JournalReader> reader{new JournalReader{disk, std::move(name)}};
+  KESTREL_RETURN_IF_ERROR(reader->refresh());
+  return reader;
+}
+
+Result<> JournalReader::refresh() {
+  if (!std::exchange(has_failed_lookup_, false) && !chain_->get_segments().empty() &&
+      !chain_->is_tail_stale()) {
+    chain_->scan_tail();
+    return {};
+  }
+  // Loading fails if the writer removes a listed segment, so it repeats while the listing changes.
+  while (true) {
+    const auto old_numbers = chain_->get_name_pattern().list_numbers(disk_);
+    KESTREL_RETURN_IF_ERROR(old_numbers);
+    Result<> result = chain_->load(disk_);
+    if (result || chain_->get_name_pattern().list_numbers(disk_) == *old_numbers) {
+      return result;
+    }
+  }
+}
+
+std::uint64_t JournalReader::get_first_index() const { return chain_->get_first_index(); }
+
+std::uint64_t JournalReader::get_next_index() const { return chain_->get_end().index; }
+
+std::uint64_t JournalReader::get_size_bytes() const { return chain_->get_size_bytes(); }
+
+Result<JournalRecord> JournalReader::read(std::uint64_t index) {
+  const auto location = chain_->find_record(index);
+  has_failed_lookup_ |= !location;
+  KESTREL_RETURN_IF_ERROR(location);
+  // The writer can overwrite the mapping at any time, so the checksum is verified on the copy.
+  record_copy_.assign(location->bytes.begin(), location->bytes.end());
+  return chain_->verify_record(record_copy_, index);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,62 @@
+#include "storage/prefaulter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel {
+namespace {
+
+/// The window holds the appends of one to two periods.
+constexpr Duration kRatePeriod = 250ms;
+/// The kernel's periodic writeback write-protects a window, so one in use is pre-faulted again.
+constexpr Duration kRefreshInterval = 1s;
+/// Bounds the time for which one system call holds the process's memory map lock.
+constexpr std::size_t kChunkSize = 128 << 10;
+
+}  // namespace
+
+void Prefaulter::add_file(const std::shared_ptr<PosixFile>& file) {
+  const std::lock_guard lock{mutex_};
+  windows_.push_back({file});
+}
+
+Result<> Prefaulter::extend_windows(MonotonicTime now) {
+  const std::lock_guard lock{mutex_};
+  if (now >= period_deadline_) {
+    previous_period_bytes_ = std::exchange(period_bytes_, 0);
+    period_deadline_ = now + kRatePeriod;
+  }
+  std::erase_if(windows_, [](const Window& window) { return window.file.expired(); });
+  for (Window& window : windows_) {
+    if (const auto file = window.file.lock()) {
+      KESTREL_RETURN_IF_ERROR(extend_window(window, *file, now));
+    }
+  }
+  return {};
+}
+
+Result<> Prefaulter::extend_window(Window& window, PosixFile& file, MonotonicTime now) {
+  const std::size_t file_size = file.get_bytes().size();
+  const std::size_t offset = file.get_append_offset();
+  const std::size_t previous_offset = std::exchange(window.begin, offset);
+  if (offset >= file_size) {
+    return {};
+  }
+  const bool has_advanced = offset > previous_offset;
+  period_bytes_ += has_advanced ? offset - previous_offset : 0;
+  if (offset < previous_offset || offset > window.end ||
+      (has_advanced && now >= window.refresh_deadline)) {
+    window.end = offset;
+    window.refresh_deadline = now + kRefreshInterval;
+  }
+  const std::size_t window_size =
+      std::clamp(period_bytes_ + previous_period_bytes_, kMinWindowSize, kMaxWindowSize);
+  while (window.end < std::min(offset + window_size, file_size)) {
+    const std::size_t chunk_end = std::min((window.end / kChunkSize + 1) * kChunkSize, file_size);
+    KESTREL_RETURN_IF_ERROR(file.prefault_range(window.end, chunk_end));
+    window.end = chunk_end;
+  }
+  return {};
+}
+
+}  // namespace kestrel

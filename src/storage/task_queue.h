@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace kestrel {
+
+/// A thread that runs tasks in submission order. Its callers bound the number of pending tasks.
+class TaskQueue {
+ public:
+  using Task = std::function<void()>;
+
+  /// `thread_name` has at most 15 characters.
+  explicit TaskQueue(const char* thread_name);
+  ~TaskQueue() { stop(); }
+
+  /// Does not wake the thread, because that is a system call: wake must follow, from any thread.
+  void push_task(Task task);
+  /// Wakes the thread if it has tasks.
+  void wake();
+  /// Runs the remaining tasks and joins the thread.
+  void stop();
+
+ private:
+  void run_tasks();
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::vector<Task> tasks_;
+  std::atomic<bool> has_tasks_{false};
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,328 @@
+#include "support/memory_disk.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kSectorSize = 512;
+
+}  // namespace
+
+/// The page cache's copy of a file and the device's copy. Both come from calloc and only differing
+/// sectors are copied, so the unused part of a segment costs no memory.
+class MemoryDisk::File final : public MappedFile {
+ public:
+  explicit File(std::size_t size)
+      : memory_{static_cast<std::byte*>(std::calloc(2 * size + 1, 1)), &std::free},
+        cached_{memory_.get(), size},
+        durable_{memory_.get() + size, size} {}
+
+  MutableBytes get_bytes() override { return cached_; }
+  void set_append_offset(std::size_t /*offset*/) override {}
+  [[nodiscard]] bool is_name_durable() const { return is_name_durable_; }
+
+  /// Exact to the byte, so that a caller cannot rely on a neighbor's sync by accident.
+  void sync_range(std::size_t begin, std::size_t end) {
+    visit_dirty_sectors(begin, end, [](MutableBytes cached, MutableBytes durable) {
+      std::memcpy(durable.data(), cached.data(), cached.size());
+    });
+    is_name_durable_ = true;
+  }
+
+  void lose_power(const std::function<bool()>& should_keep_sector) {
+    visit_dirty_sectors(0, cached_.size(), [&](MutableBytes cached, MutableBytes durable) {
+      if (!should_keep_sector()) {
+        std::memcpy(cached.data(), durable.data(), cached.size());
+      }
+    });
+    sync_range(0, cached_.size());
+  }
+
+  void flip_bits(std::size_t offset, std::byte mask) {
+    KESTREL_ASSERT(offset < cached_.size(), "offset {} >= size {}", offset, cached_.size());
+    cached_[offset] ^= mask;
+    durable_[offset] ^= mask;
+  }
+
+  /// Returns the offsets of the sectors from `begin` onward that hold a non-zero byte.
+  [[nodiscard]] std::vector<std::size_t> find_written_sectors(std::size_t begin) const {
+    static constexpr std::array<std::byte, kSectorSize> kZeros{};
+    std::vector<std::size_t> offsets;
+    for (std::size_t offset = begin; offset < cached_.size(); offset += kSectorSize) {
+      if (std::memcmp(&cached_[offset], kZeros.data(), get_sector(offset).size()) != 0) {
+        offsets.push_back(offset);
+      }
+    }
+    return offsets;
+  }
+
+  [[nodiscard]] MutableBytes get_sector(std::size_t offset) const {
+    return cached_.subspan(offset, std::min(kSectorSize, cached_.size() - offset));
+  }
+
+ private:
+  template <typename Visitor>
+  void visit_dirty_sectors(std::size_t begin, std::size_t end, Visitor visit) {
+    KESTREL_ASSERT(end <= cached_.size(), "end {} > size {}", end, cached_.size());
+    for (std::size_t offset = begin; offset < end; offset += kSectorSize) {
+      const std::size_t size = std::min(kSectorSize, end - offset);
+      if (std::memcmp(&cached_[offset], &durable_[offset], size) != 0) {
+        visit(cached_.subspan(offset, size), durable_.subspan(offset, size));
+      }
+    }
+  }
+
+  std::unique_ptr<std::byte, void (*)(void*)> memory_;
+  MutableBytes cached_;
+  MutableBytes durable_;
+  bool is_name_durable_ = false;
+};
+
+void MemoryDisk::set_manual_completion(bool is_manual) {
+  is_manual_ = is_manual;
+  if (!is_manual) {
+    complete_all_operations();
+  }
+}
+
+DiskOperation MemoryDisk::submit_task(DiskQueue queue, Task task) {
+  Queue& state = queues_[to_underlying(queue)];
+  state.tasks.push_back(std::move(task));
+  const DiskOperation operation{queue, ++state.submitted_count};
+  if (!is_manual_) {
+    complete_next_operation(queue);
+  }
+  return operation;
+}
+
+bool MemoryDisk::complete_next_operation(DiskQueue queue) {
+  Queue& state = queues_[to_underlying(queue)];
+  if (state.tasks.empty()) {
+    return false;
+  }
+  const Task task = std::move(state.tasks.front());
+  state.tasks.pop_front();
+  if (error_) {
+    return true;
+  }
+  if (const Result<> result = task()) {
+    ++state.completed_count;
+  } else {
+    error_ = result.error();
+  }
+  return true;
+}
+
+bool MemoryDisk::complete_random_operation() {
+  while (get_pending_count() > 0) {
+    if (complete_next_operation(static_cast<DiskQueue>(random_() % kDiskQueueCount))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void MemoryDisk::complete_all_operations() {
+  while (complete_random_operation()) {
+  }
+}
+
+std::size_t MemoryDisk::get_pending_count() const {
+  std::size_t pending_count = 0;
+  for (const Queue& queue : queues_) {
+    pending_count += queue.tasks.size();
+  }
+  return pending_count;
+}
+
+void MemoryDisk::crash_process() {
+  queues_ = {};
+  error_.reset();
+  has_failed_sync_ = false;
+}
+
+void MemoryDisk::lose_power(PowerLossMode mode) {
+  crash_process();
+  erase_marker();
+  const auto should_keep = [&] { return mode == PowerLossMode::kTear && random_() % 4 != 0; };
+  std::erase_if(files_, [&](const auto& entry) {
+    return !entry.second->is_name_durable() && !should_keep();
+  });
+  for (const auto& [name, file] : files_) {
+    file->lose_power(should_keep);
+  }
+}
+
+MemoryDisk::Image MemoryDisk::copy_image() const {
+  Image image;
+  for (const auto& [name, file] : files_) {
+    append_bytes(image[name], file->get_bytes());
+  }
+  return image;
+}
+
+void MemoryDisk::restore_image(const Image& image) {
+  crash_process();
+  files_.clear();
+  for (const auto& [name, content] : image) {
+    store_file(name, content);
+  }
+}
+
+void MemoryDisk::store_file(const std::string& name, Bytes content) {
+  auto file = std::make_shared<File>(content.size());
+  std::copy_n(content.data(), content.size(), file->get_bytes().data());
+  file->sync_range(0, content.size());
+  files_[name] = std::move(file);
+}
+
+void MemoryDisk::corrupt_file(const std::string& name, std::size_t offset) {
+  files_.at(name)->flip_bits(offset, std::byte{1} << (random_() % 8));
+}
+
+std::optional<std::string> MemoryDisk::corrupt_random_file(const std::string& name_part) {
+  std::vector<std::string> names;
+  for (const auto& [name, file] : files_) {
+    if (name.find(name_part) != std::string::npos && !file->find_written_sectors(0).empty()) {
+      names.push_back(name);
+    }
+  }
+  if (names.empty()) {
+    return std::nullopt;
+  }
+  const std::string& name = names[random_() % names.size()];
+  const File& file = *files_.at(name);
+  const std::vector<std::size_t> offsets = file.find_written_sectors(0);
+  const std::size_t offset = offsets[random_() % offsets.size()];
+  corrupt_file(name, offset + random_() % file.get_sector(offset).size());
+  return name;
+}
+
+std::size_t MemoryDisk::get_used_bytes() const {
+  std::size_t used_bytes = 0;
+  for (const auto& [name, file] : files_) {
+    used_bytes += file->get_bytes().size();
+  }
+  return used_bytes;
+}
+
+Result<> MemoryDisk::check_space(const std::string& name) const {
+  if (is_full_) {
+    return make_error("cannot allocate {}: No space left on device", name);
+  }
+  return {};
+}
+
+Result<> MemoryDisk::check_sync() {
+  if (should_fail_sync_) {
+    has_failed_sync_ = true;
+    erase_marker();
+    return make_error("cannot sync: Input/output error");
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> MemoryDisk::list_files() {
+  std::vector<std::string> names;
+  names.reserve(files_.size());
+  for (const auto& [name, file] : files_) {
+    names.push_back(name);
+  }
+  return names;
+}
+
+Result<ByteBuffer> MemoryDisk::read_file_prefix(const std::string& name, std::size_t max_size) {
+  const auto file = map_file(name);
+  KESTREL_RETURN_IF_ERROR(file);
+  const Bytes bytes = (*file)->get_bytes();
+  return ByteBuffer{bytes.begin(), bytes.begin() + std::min(bytes.size(), max_size)};
+}
+
+Result<MappedFilePointer> MemoryDisk::map_file(const std::string& name) {
+  const auto entry = files_.find(name);
+  if (entry == files_.end()) {
+    return make_error("cannot open {}: No such file or directory", name);
+  }
+  return entry->second;
+}
+
+Result<MappedFilePointer> MemoryDisk::map_writable_file(const std::string& name) {
+  return map_file(name);
+}
+
+DiskOperation MemoryDisk::replace_file(const std::string& name, ContentProducer producer,
+                                       DiskQueue queue) {
+  return submit_task(queue, [this, name, producer = std::move(producer)]() -> Result<> {
+    KESTREL_RETURN_IF_ERROR(check_space(name));
+    KESTREL_RETURN_IF_ERROR(check_sync());
+    ByteBuffer content;
+    for (const ByteBuffer& part : producer()) {
+      append_bytes(content, part);
+    }
+    store_file(name, content);
+    return {};
+  });
+}
+
+DiskOperation MemoryDisk::remove_file(const std::string& name, DiskOperation prerequisite) {
+  return submit_task(DiskQueue::kBulk, [this, name, prerequisite]() -> Result<> {
+    KESTREL_RETURN_IF_ERROR(wait_for(prerequisite));
+    files_.erase(name);
+    return {};
+  });
+}
+
+Disk::PendingFile MemoryDisk::create_file(const std::string& name, std::size_t size) {
+  const auto file = std::make_shared<File>(size);
+  const auto add_file = [this, name, file]() -> Result<> {
+    KESTREL_RETURN_IF_ERROR(check_space(name));
+    if (!files_.emplace(name, file).second) {
+      return make_error("cannot open {}: File exists", name);
+    }
+    return {};
+  };
+  return {file, submit_task(DiskQueue::kAllocation, add_file)};
+}
+
+DiskOperation MemoryDisk::sync_file(const MappedFilePointer& file, std::size_t begin,
+                                    std::size_t end, SyncMode /*mode*/) {
+  return submit_task(DiskQueue::kSync, [this, file, begin, end]() -> Result<> {
+    KESTREL_RETURN_IF_ERROR(check_sync());
+    static_cast<File&>(*file).sync_range(begin, end);
+    return {};
+  });
+}
+
+bool MemoryDisk::is_complete(DiskOperation operation) const {
+  return queues_[to_underlying(operation.queue)].completed_count >= operation.number;
+}
+
+Result<> MemoryDisk::wait_for(DiskOperation operation) {
+  while (!is_complete(operation)) {
+    if (error_) {
+      return tl::unexpected{*error_};
+    }
+    const bool has_run = complete_next_operation(operation.queue);
+    KESTREL_ASSERT(has_run, "operation {} was submitted before a crash", operation.number);
+  }
+  return {};
+}
+
+Result<> MemoryDisk::zero_file_suffix(const MappedFilePointer& file, std::size_t offset) {
+  const auto& memory_file = static_cast<File&>(*file);
+  for (const std::size_t sector_offset : memory_file.find_written_sectors(offset)) {
+    std::ranges::fill(memory_file.get_sector(sector_offset), std::byte{0});
+  }
+  return {};
+}
+
+void MemoryDisk::write_marker(Bytes marker) {
+  KESTREL_ASSERT(marker.size() <= kMaxMarkerSize, "marker has {} bytes", marker.size());
+  if (!has_failed_sync_) {
+    marker_.assign(marker.begin(), marker.end());
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,148 @@
+#include "storage/posix_disk.h"
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "storage/checksummed_file.h"
+#include "storage/journal_reader.h"
+#include "storage_test_helpers.h"
+
+namespace kestrel {
+namespace {
+
+using testing::HasSubstr;
+
+class PosixDiskTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(::mkdtemp(directory_.data()), nullptr); }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  [[nodiscard]] std::string get_data_directory() const { return directory_ + "/data/node"; }
+  Result<std::unique_ptr<Disk>> open_disk() {
+    return open_posix_disk(get_data_directory(), directory_ + "/marker");
+  }
+
+  /// Appends records, each followed by a marker that repeats its index, until SIGKILL interrupts.
+  void append_until_killed() {
+    const auto disk = get_value(open_disk());
+    const auto journal = get_value(Journal::open(*disk, options_));
+    const std::uint64_t kill_index = journal->get_last_index() + 3'000;
+    std::atomic<std::uint64_t> index{journal->get_next_index()};
+    const std::jthread kill_thread{[&] {
+      while (index < kill_index) {
+        std::this_thread::yield();
+      }
+      std::raise(SIGKILL);
+    }};
+    for (std::array<std::uint64_t, 15> marker{};; ++index) {
+      append_through(*journal, index);
+      marker.fill(index);
+      disk->write_marker(to_bytes(marker));
+    }
+  }
+
+  /// Prints the error of an allocation that exceeds the file size limit.
+  void exit_after_failed_allocation() {
+    const auto disk = get_value(open_disk());
+    const rlimit limit{4'096, 4'096};
+    std::signal(SIGXFSZ, SIG_IGN);
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    std::cerr << get_error_message(Journal::open(*disk, options_));
+    const auto operation =
+        write_checksummed_file(*disk, "view", 1, make_payload(1), DiskQueue::kUrgent);
+    std::_Exit(!disk->wait_for(operation) && disk->get_error() ? 0 : 1);
+  }
+
+  std::string directory_ = testing::TempDir() + "kestrel-storage-XXXXXX";
+  JournalOptions options_{.segment_bytes = 256 << 10};
+};
+
+TEST_F(PosixDiskTest, LocksTheDirectoryUntilDestroyed) {
+  auto disk = get_value(open_disk());
+  EXPECT_THAT(get_error_message(open_disk()), HasSubstr("is locked by another process"));
+  disk = nullptr;
+  EXPECT_TRUE(open_disk());
+}
+
+TEST_F(PosixDiskTest, DestructorCompletesPendingOperations) {
+  auto disk = get_value(open_disk());
+  disk->remove_file("segment", disk->create_file("segment", 4'096).operation);
+  write_checksummed_file(*disk, "state", 1, make_payload(7), DiskQueue::kBulk);
+  disk = nullptr;
+  const auto reader = get_value(open_posix_disk_reader(get_data_directory()));
+  EXPECT_THAT(get_value(reader->list_files()), testing::ElementsAre("state"));
+  EXPECT_EQ(get_value(read_checksummed_file(*reader, "state", 1)).payload, make_payload(7));
+}
+
+TEST_F(PosixDiskTest, UrgentWriteCompletesWhileABulkWriteIsBlocked) {
+  std::promise<ByteBuffer> bulk_payload;
+  const auto disk = get_value(open_disk());
+  const auto wait_for_payload = [future = bulk_payload.get_future().share()] {
+    return future.get();
+  };
+  const auto bulk = write_checksummed_file(*disk, "state", 1, wait_for_payload, DiskQueue::kBulk);
+  const auto urgent = write_checksummed_file(*disk, "view", 1, make_payload(1), DiskQueue::kUrgent);
+  EXPECT_TRUE(disk->wait_for(urgent));
+  EXPECT_FALSE(disk->is_complete(bulk));
+  bulk_payload.set_value({});
+  EXPECT_TRUE(disk->wait_for(bulk));
+}
+
+TEST_F(PosixDiskTest, FailedAllocationIsAPermanentError) {
+  EXPECT_EXIT(exit_after_failed_allocation(), testing::ExitedWithCode(0),
+              "cannot allocate .*segment");
+}
+
+TEST_F(PosixDiskTest, JournalReachesAnIntactMarkerAfterSigkill) {
+  EXPECT_TRUE(get_value(open_disk())->read_marker().empty());
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_EXIT(append_until_killed(), testing::KilledBySignal(SIGKILL), "");
+    const auto disk = get_value(open_disk());
+    const auto journal = get_value(Journal::open(*disk, options_));
+    const auto marker = load_value<std::array<std::uint64_t, 15>>(disk->read_marker());
+    EXPECT_THAT(marker, testing::Each(marker[0]));
+    EXPECT_THAT(journal->get_last_index(), testing::AnyOf(marker[0], marker[0] + 1));
+    expect_records(*journal, 1, journal->get_last_index());
+  }
+}
+
+TEST_F(PosixDiskTest, TruncationAndResetSurviveReopening) {
+  const auto disk = get_value(open_disk());
+  auto journal = get_value(Journal::open(*disk, options_));
+  append_through(*journal, 7'000);
+  get_value(journal->truncate_suffix(1'500));
+  append_through(*journal, 2'500);
+  journal = nullptr;
+  journal = get_value(Journal::open(*disk, options_));
+  expect_records(*journal, 1, 2'500);
+  get_value(journal->reset(90));
+  append_through(*journal, 95);
+  journal = nullptr;
+  expect_records(*get_value(Journal::open(*disk, options_)), 90, 95);
+}
+
+TEST_F(PosixDiskTest, ReaderTailsAConcurrentWriter) {
+  constexpr std::uint64_t kLastIndex = 20'000;
+  const auto disk = get_value(open_disk());
+  const auto directory = get_value(open_posix_disk_reader(get_data_directory()));
+  const auto reader = get_value(JournalReader::open(*directory, options_.name));
+  const std::jthread writer{[&] {
+    const auto journal = get_value(Journal::open(*disk, options_));
+    for (std::uint64_t index = 100; index <= kLastIndex; index += 100) {
+      append_through(*journal, index);
+      journal->request_background_sync();
+    }
+  }};
+  for (std::uint64_t index = 1; index <= kLastIndex;) {
+    get_value(reader->refresh());
+    for (; index <= reader->get_last_index(); ++index) {
+      ASSERT_EQ(read_payload(*reader, index), make_payload(index));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
