@@ -84,6 +84,10 @@ Result<FaultRules> parse_document(const json& document) {
 
 }  // namespace
 
+bool matches_source(std::string_view name, NodeId node_id) {
+  return name == get_role_name(node_id.role) || name == format_node_name(node_id);
+}
+
 std::string format_fault_rules(const FaultRules& rules) {
   json rules_json = json::array();
   for (const FaultRule& rule : rules.rules) {

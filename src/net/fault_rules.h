@@ -33,6 +33,9 @@ struct FaultRules {
   bool operator==(const FaultRules&) const = default;
 };
 
+/// Returns true if `name` is the name of `node_id` or of its role.
+[[nodiscard]] bool matches_source(std::string_view name, NodeId node_id);
+
 /// The JSON form is {"seed": 1, "rules": [{"kinds": ["stream"], "drop": 0.01}]}.
 [[nodiscard]] std::string format_fault_rules(const FaultRules& rules);
 [[nodiscard]] Result<FaultRules> parse_fault_rules(std::string_view json_text);

@@ -62,6 +62,15 @@ Result<> bind_socket(const FileDescriptor& socket, const SocketAddress& address)
   return {};
 }
 
+Result<> connect_socket(const FileDescriptor& socket, const SocketAddress& address) {
+  const std::string text = format_socket_address(address);
+  if (::connect(socket.get(), address.get_pointer(), sizeof(address.native)) != 0 &&
+      errno != EINPROGRESS) {
+    return make_errno_error("cannot connect to {}", text);
+  }
+  return {};
+}
+
 Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) {
   auto socket = open_socket(SOCK_STREAM);
   KESTREL_RETURN_IF_ERROR(socket);
@@ -79,10 +88,7 @@ Result<FileDescriptor> start_tcp_connection(const SocketAddress& address) {
   auto socket = open_socket(SOCK_STREAM);
   KESTREL_RETURN_IF_ERROR(socket);
   KESTREL_RETURN_IF_ERROR(set_socket_option(*socket, IPPROTO_TCP, TCP_NODELAY, 1));
-  if (::connect(socket->get(), address.get_pointer(), sizeof(address.native)) != 0 &&
-      errno != EINPROGRESS) {
-    return make_errno_error("cannot connect to {}", format_socket_address(address));
-  }
+  KESTREL_RETURN_IF_ERROR(connect_socket(*socket, address));
   return socket;
 }
 

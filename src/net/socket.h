@@ -32,6 +32,7 @@ struct SocketAddress {
 /// Opens an IPv4 socket of `type`. Every socket from this header is non-blocking and close-on-exec.
 [[nodiscard]] Result<FileDescriptor> open_socket(int type);
 [[nodiscard]] Result<> bind_socket(const FileDescriptor& socket, const SocketAddress& address);
+[[nodiscard]] Result<> connect_socket(const FileDescriptor& socket, const SocketAddress& address);
 
 template <typename Value>
 [[nodiscard]] Result<> set_socket_option(const FileDescriptor& socket, int level, int option,

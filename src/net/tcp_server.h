@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/connection.h"
+#include "net/batch_status.h"
+#include "net/epoll.h"
+#include "net/socket.h"
+#include "net/warning_counter.h"
+
+namespace kestrel {
+
+/// Accepts and serves client connections on one thread. It buffers nothing.
+class TcpServer final : public ConnectionTransport {
+ public:
+  static constexpr std::size_t kMaxReadSize = 16 << 10;
+
+  /// Connections beyond `max_connection_count` are closed at once.
+  [[nodiscard]] static Result<std::unique_ptr<TcpServer>> open(const SocketAddress& address,
+                                                               std::size_t max_connection_count,
+                                                               Metrics& metrics);
+
+  std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  void close(ConnectionId connection_id) override;
+
+  /// Delivers one bounded batch of events without blocking. Ready connections take turns, with one
+  /// read each.
+  BatchStatus deliver_events(ConnectionHandler& handler);
+
+  /// The descriptor is readable while there are events to deliver.
+  [[nodiscard]] int get_descriptor() const { return epoll_.get_descriptor(); }
+  [[nodiscard]] SocketAddress get_address() const { return get_local_address(listener_); }
+
+ private:
+  struct Connection {
+    FileDescriptor socket;
+    bool is_write_blocked = false;
+  };
+
+  TcpServer(FileDescriptor listener, Epoll epoll, std::size_t max_connection_count,
+            Metrics& metrics);
+
+  void accept_connections(ConnectionHandler& handler, ClockReading now);
+  Result<ConnectionId> add_connection(FileDescriptor socket);
+  /// Returns the number of bytes read.
+  std::size_t serve_connection(const epoll_event& event, ConnectionHandler& handler,
+                               ClockReading now);
+  Connection& get_open_connection(ConnectionId connection_id);
+  void set_write_blocked(ConnectionId connection_id, bool is_blocked);
+  void set_events(const FileDescriptor& socket, std::uint32_t events, std::uint64_t token);
+
+  FileDescriptor listener_;
+  Epoll epoll_;
+  std::size_t max_connection_count_;
+  std::vector<Connection> connections_;  // Indexed by ConnectionId.
+  std::vector<ConnectionId> free_ids_;
+  std::optional<MonotonicTime> accept_retry_time_;  // Set while the listener is not polled.
+  std::array<epoll_event, 32> events_{};
+  std::array<std::byte, kMaxReadSize> read_buffer_{};
+  Metric& connection_count_;
+  Metric& reads_;
+  Metric& writes_;
+  Metric& short_writes_;
+  WarningCounter accept_errors_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,114 @@
+#include "runtime/node_routes.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "net/event_loop.h"
+#include "runtime/http_server.h"
+
+namespace kestrel {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+
+std::uint64_t read_resident_bytes() {
+  std::uint64_t total_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::ifstream{"/proc/self/statm"} >> total_page_count >> resident_page_count;
+  return resident_page_count * ::sysconf(_SC_PAGESIZE);
+}
+
+nlohmann::json make_status(NodeId node_id, const Metrics& metrics) {
+  nlohmann::json values = nlohmann::json::object();
+  for (const auto& [name, metric] : metrics.get_metrics()) {
+    values[name] = metric.get_value();
+  }
+  return {{"name", format_node_name(node_id)},
+          {"role", get_role_name(node_id.role)},
+          {"state", metrics.get_state()},
+          {"healthy", metrics.is_healthy()},
+          {"pid", ::getpid()},
+          {"resident_bytes", read_resident_bytes()},
+          {"metrics", std::move(values)}};
+}
+
+std::string format_prometheus_metrics(NodeId node_id, const Metrics& metrics) {
+  std::vector<prometheus::MetricFamily> families;
+  const auto add_family = [&](const std::string& name, const char* help, MetricType type,
+                              double value) {
+    prometheus::ClientMetric sample;
+    sample.label = {{"node", format_node_name(node_id)}, {"role", get_role_name(node_id.role)}};
+    sample.counter.value = value;
+    sample.gauge.value = value;
+    const auto family_type = type == MetricType::kCounter ? prometheus::MetricType::Counter
+                                                          : prometheus::MetricType::Gauge;
+    families.push_back({"kestrel_" + name, help, family_type, {sample}});
+  };
+  for (const auto& [name, metric] : metrics.get_metrics()) {
+    add_family(name, metric.get_help(), metric.get_type(), metric.get_value());
+  }
+  add_family("healthy", "1 if GET /health succeeds", MetricType::kGauge, metrics.is_healthy());
+  add_family("resident_bytes", "Resident memory", MetricType::kGauge, read_resident_bytes());
+  add_family("state", "1, with the node's state as a label", MetricType::kGauge, 1);
+  families.back().metric.front().label.push_back({"state", metrics.get_state()});
+  return prometheus::TextSerializer{}.Serialize(families);
+}
+
+/// A misspelled source would match nothing and so inject no fault.
+Result<FaultRules> validate_sources(const Deployment& deployment, const FaultRules& rules) {
+  for (const FaultRule& rule : rules.rules) {
+    for (const std::string& name : rule.sources) {
+      const auto has_name = [&](const NodeConfig& node) { return matches_source(name, node.id); };
+      if (name != get_role_name(Role::kTool) && std::ranges::none_of(deployment.nodes, has_name)) {
+        return make_error("source \"{}\" is neither a node nor a role of this cluster", name);
+      }
+    }
+  }
+  return rules;
+}
+
+}  // namespace
+
+void add_status_routes(httplib::Server& router, NodeId node_id, const Metrics& metrics) {
+  router.Get("/health", [&metrics](const Request&, Response& response) {
+    const bool is_healthy = metrics.is_healthy();
+    set_json_response(response, is_healthy ? 200 : 503,
+                      {{"healthy", is_healthy}, {"state", metrics.get_state()}});
+  });
+  router.Get("/status", [node_id, &metrics](const Request&, Response& response) {
+    set_json_response(response, 200, make_status(node_id, metrics));
+  });
+  router.Get("/metrics", [node_id, &metrics](const Request&, Response& response) {
+    response.set_content(format_prometheus_metrics(node_id, metrics), "text/plain; version=0.0.4");
+  });
+}
+
+void add_fault_route(httplib::Server& router, const Deployment& deployment, EventLoop& loop,
+                     NetworkTransport& transport) {
+  router.Put("/faults", [&](const Request& request, Response& response) {
+    if (!authorize_request(request, deployment.admin_token, response)) {
+      return;
+    }
+    if (!deployment.fault_injection) {
+      set_error_response(response, 403, "the config does not set fault_injection = true");
+      return;
+    }
+    const auto rules = parse_fault_rules(request.body).and_then([&](const FaultRules& parsed) {
+      return validate_sources(deployment, parsed);
+    });
+    if (!rules) {
+      set_error_response(response, 400, rules.error().message);
+    } else if (loop.execute_task([&] { transport.set_fault_rules(*rules); })) {
+      spdlog::warn("fault rules set to {}", format_fault_rules(*rules));
+      set_json_response(response, 200, {{"rule_count", rules->rules.size()}});
+    } else {
+      set_error_response(response, 503, "the node is stopping");
+    }
+  });
+}
+
+}  // namespace kestrel

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "config/deployment.h"
+#include "core/metrics.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace kestrel {
+
+class EventLoop;
+class NetworkTransport;
+
+/// Adds GET /health, /status and /metrics. They never involve the event loop's thread.
+void add_status_routes(httplib::Server& router, NodeId node_id, const Metrics& metrics);
+
+/// Adds PUT /faults. The arguments must outlive the router's threads.
+void add_fault_route(httplib::Server& router, const Deployment& deployment, EventLoop& loop,
+                     NetworkTransport& transport);
+
+}  // namespace kestrel
