@@ -4,7 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <unistd.h>
+#include <sys/socket.h>
 
 #include <cerrno>
 #include <charconv>
@@ -28,26 +28,26 @@ Result<ClientSocket::Address> ClientSocket::resolve_address(const std::string& t
   if (status != 0) {
     return make_error("cannot resolve gateway address '{}': {}", text, gai_strerror(status));
   }
-  Address address{.size = results->ai_addrlen};
-  std::memcpy(&address.storage, results->ai_addr, address.size);
+  Address address{};
+  std::memcpy(&address, results->ai_addr, sizeof(address));
   freeaddrinfo(results);
   return address;
 }
 
 void ClientSocket::connect(std::size_t gateway_index) {
   const Address& address = addresses_.at(gateway_index);
-  const auto* socket_address = reinterpret_cast<const sockaddr*>(&address.storage);
+  const auto* socket_address = reinterpret_cast<const sockaddr*>(&address);
   const int enabled = 1;
-  descriptor_ = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor_ < 0 ||
-      setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) != 0 ||
-      ::connect(descriptor_, socket_address, address.size) != 0) {
+  socket_ = FileDescriptor{socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  if (!socket_.is_open() ||
+      setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) != 0 ||
+      ::connect(socket_.get(), socket_address, sizeof(address)) != 0) {
     record_error(errno);
   }
 }
 
 std::size_t ClientSocket::write(Bytes bytes) {
-  const ssize_t size = send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t size = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (size < 0) {
     record_error(errno);
     return 0;
@@ -56,10 +56,7 @@ std::size_t ClientSocket::write(Bytes bytes) {
 }
 
 void ClientSocket::close() {
-  if (descriptor_ >= 0) {
-    ::close(descriptor_);
-  }
-  descriptor_ = -1;
+  socket_ = {};
   error_number_ = 0;
 }
 
@@ -67,15 +64,15 @@ void ClientSocket::wait_for_event(Duration timeout, bool has_output) const {
   if (error_number_ != 0 || timeout <= 0s) {
     return;
   }
-  pollfd entry{descriptor_, static_cast<short>(has_output ? POLLIN | POLLOUT : POLLIN)};
+  pollfd entry{socket_.get(), static_cast<short>(has_output ? POLLIN | POLLOUT : POLLIN)};
   const timespec interval{timeout / 1s, (timeout % 1s).count()};
   ppoll(&entry, 1, &interval, nullptr);  // A failure is an early return; read reports the state.
 }
 
 Result<Bytes> ClientSocket::read(MutableBytes buffer) {
-  if (descriptor_ >= 0) {
+  if (socket_.is_open()) {
     // Input precedes a write error: it may hold the End of Session packet.
-    const ssize_t size = recv(descriptor_, buffer.data(), buffer.size(), 0);
+    const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (size > 0) {
       return buffer.first(size);
     }

@@ -1,31 +1,27 @@
 #pragma once
 
-#include <sys/socket.h>
+#include <netinet/in.h>
 
 #include <string>
 #include <vector>
 
 #include "client/client_transport.h"
+#include "core/file_descriptor.h"
 #include "core/result.h"
 #include "core/time.h"
 
 namespace kestrel {
 
-/// A ClientTransport on one non-blocking TCP socket.
+/// A ClientTransport on one non-blocking TCP socket. It does not use src/net, so that applications
+/// need none of the libraries of the server.
 class ClientSocket final : public ClientTransport {
  public:
-  struct Address {
-    sockaddr_storage storage{};
-    socklen_t size = 0;
-  };
+  using Address = sockaddr_in;
 
   /// Resolves "host:port" to its first IPv4 address.
   [[nodiscard]] static Result<Address> resolve_address(const std::string& text);
 
   explicit ClientSocket(std::vector<Address> addresses) : addresses_{std::move(addresses)} {}
-  ClientSocket(const ClientSocket&) = delete;
-  ClientSocket& operator=(const ClientSocket&) = delete;
-  ~ClientSocket() override { close(); }
 
   void connect(std::size_t gateway_index) override;
   std::size_t write(Bytes bytes) override;
@@ -42,7 +38,7 @@ class ClientSocket final : public ClientTransport {
   void record_error(int error_number);
 
   std::vector<Address> addresses_;
-  int descriptor_ = -1;
+  FileDescriptor socket_;
   int error_number_ = 0;  // The connection's first failure.
 };
 

@@ -1,0 +1,92 @@
+#include "client/client.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "exchange_model.h"
+
+namespace kestrel {
+namespace {
+
+/// A bound loopback port, which refuses connections until listen is called on it.
+struct LoopbackPort {
+  LoopbackPort() {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof(address);
+    EXPECT_EQ(bind(descriptor.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
+    EXPECT_EQ(getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&address), &size), 0);
+    text = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  }
+
+  FileDescriptor descriptor{socket(AF_INET, SOCK_STREAM, 0)};
+  std::string text;
+};
+
+/// Serves one connection from `exchange` until the client closes it.
+void serve_connection(const LoopbackPort& port, ExchangeModel& exchange) {
+  const FileDescriptor connection{accept(port.descriptor.get(), nullptr, nullptr)};
+  const auto on_packet = [&](const soup::Packet& packet) {
+    if (packet.type == soup::PacketType::kLoginRequest) {
+      soup::append_login_accepted(exchange.session_packets.emplace_back(), {});
+    } else if (packet.type == soup::PacketType::kUnsequencedData) {
+      EXPECT_TRUE(ouch::decode_request(packet.payload,
+                                       [&](const auto& request) { exchange.on_request(request); }));
+    }
+    for (const ByteBuffer& output : std::exchange(exchange.session_packets, {})) {
+      send(connection.get(), output.data(), output.size(), MSG_NOSIGNAL);
+    }
+    return true;
+  };
+  soup::PacketReader reader;
+  std::byte input{};
+  while (recv(connection.get(), &input, 1, 0) == 1) {
+    EXPECT_TRUE(reader.read_packets({&input, 1}, on_packet));
+  }
+}
+
+struct AcceptCounter : ClientListener {
+  void on_accepted(const ouch::Accepted&) override { ++accepted_count; }
+  int accepted_count = 0;
+};
+
+TEST(ClientTest, TradesThroughSecondGatewayWhenFirstRefusesConnection) {
+  const LoopbackPort closed_port;
+  const LoopbackPort open_port;
+  ASSERT_EQ(listen(open_port.descriptor.get(), 1), 0);
+  ExchangeModel exchange;
+  const std::jthread server{[&] { serve_connection(open_port, exchange); }};
+  AcceptCounter listener;
+  const auto client = Client::create({.gateway_addresses = {closed_port.text, open_port.text},
+                                      .silence_timeout = 60s,
+                                      .login_timeout = 60s},
+                                     listener)
+                          .value();
+  EXPECT_TRUE(client->wait_until_ready(30s));
+  shutdown(open_port.descriptor.get(), SHUT_RDWR);  // Ends accept if the client never connected.
+  EXPECT_EQ(client->get_gateway_index(), 1);
+  ASSERT_TRUE(client->enter_order({.quantity = 1}));
+  EXPECT_TRUE(client->wait_until([&] { return listener.accepted_count == 1; }, 30s));
+  client->log_out();
+  EXPECT_EQ(client->wait_until_ready(30s).error().message, "the client has logged out");
+}
+
+TEST(ClientTest, CreateNamesInvalidOption) {
+  const std::pair<ClientOptions, const char*> test_cases[] = {
+      {{}, "gateway_addresses is empty"},
+      {{{"127.0.0.1"}}, "'127.0.0.1' is not host:port"},
+      {{{"127.0.0.1:65536"}}, "is not host:port"},
+      {{.username = "1234567"}, "username '1234567' exceeds 6"},
+      {{.password = "12345678901"}, "password exceeds 10"},
+      {{.account_count = 257}, "account_count 257"},
+  };
+  ClientListener listener;
+  for (const auto& [options, expected_message] : test_cases) {
+    const auto client = Client::create(options, listener);
+    ASSERT_FALSE(client) << expected_message;
+    EXPECT_THAT(client.error().message, testing::HasSubstr(expected_message));
+  }
+}
+
+}  // namespace
+}  // namespace kestrel

@@ -1,0 +1,97 @@
+#include "client_session_fixture.h"
+
+namespace kestrel {
+namespace {
+
+using FailoverTest = ClientSessionFixture;
+using enum soup::PacketType;
+
+TEST_F(FailoverTest, MovesToNextGatewayAfterSilenceTimeout) {
+  complete_login();
+  receive_packet(kServerHeartbeat);
+  EXPECT_EQ(session_.get_poll_deadline(), now_ + kConfig.silence_timeout);
+  advance_time(kConfig.silence_timeout - 1ns);
+  EXPECT_EQ(transport_.gateway_index, 0);
+  advance_time(1ns);
+  EXPECT_EQ(transport_.gateway_index, 1);
+  EXPECT_EQ(transport_.login->session_name, soup::kBlankSessionName);
+}
+
+TEST_F(FailoverTest, SendsHeartbeatEachInterval) {
+  complete_login();
+  transport_.packet_types.clear();
+  now_ += kConfig.heartbeat_interval;
+  receive_packet(kServerHeartbeat);
+  receive_packet(kServerHeartbeat);
+  EXPECT_THAT(transport_.packet_types, testing::ElementsAre(kClientHeartbeat));
+}
+
+TEST_F(FailoverTest, ResumesAfterDisconnectAndStartsNewSessionIfRejected) {
+  complete_login();
+  open_order();
+  drop_connection();
+  EXPECT_EQ(transport_.login->session_name, kSessionName);
+  EXPECT_EQ(transport_.login->sequence_number, 3);
+  receive_packet(kLoginRejected, "S");
+  EXPECT_EQ(transport_.gateway_index, 0);
+  EXPECT_EQ(transport_.login->session_name, soup::kBlankSessionName);
+}
+
+TEST_F(FailoverTest, WaitsRetryIntervalAfterEveryGatewayFails) {
+  advance_time(0s);
+  for (std::size_t index = 0; index < kConfig.gateway_count; ++index) {
+    EXPECT_EQ(transport_.gateway_index, index);
+    drop_connection();
+  }
+  EXPECT_EQ(transport_.gateway_index, std::nullopt);
+  advance_time(kConfig.retry_interval);
+  EXPECT_EQ(transport_.gateway_index, 0);
+}
+
+TEST_F(FailoverTest, StopsOnRejectedCredentials) {
+  advance_time(0s);
+  receive_packet(kLoginRejected, "A");
+  EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kNotAuthorized);
+  EXPECT_EQ(session_.enter_order({}).error(), SubmitError::kStopped);
+}
+
+TEST_F(FailoverTest, ReconnectsAfterEndOfSessionOnlyOnRequest) {
+  complete_login();
+  receive_packet(kEndOfSession);
+  advance_time(1h);
+  EXPECT_EQ(transport_.gateway_index, std::nullopt);
+  EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
+  start_move(2);
+  EXPECT_EQ(transport_.gateway_index, 2);
+  EXPECT_EQ(session_.get_stop_reason(), std::nullopt);
+}
+
+TEST_F(FailoverTest, ReclaimsAccountsOnceForEachAbandonedLogin) {
+  advance_time(0s);
+  advance_time(kConfig.login_timeout);
+  complete_login();
+  receive_packet(kEndOfSession);
+  EXPECT_EQ(transport_.gateway_index, 1);
+  accept_login();
+  receive_packet(kEndOfSession);
+  EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
+}
+
+TEST_F(FailoverTest, MovesOnMalformedReport) {
+  complete_login();
+  receive_packet(kSequencedData, "A");
+  EXPECT_EQ(transport_.gateway_index, 1);
+}
+
+TEST_F(FailoverTest, LogoutFollowsQueuedRequests) {
+  complete_login();
+  transport_.packet_types.clear();
+  enter_order();
+  session_.log_out();
+  advance_time(0s);
+  EXPECT_THAT(transport_.packet_types, testing::ElementsAre(kUnsequencedData, kLogoutRequest));
+  EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kLoggedOut);
+}
+
+}  // namespace
+}  // namespace kestrel
