@@ -1,0 +1,67 @@
+"""One non-blocking TCP connection with an output queue."""
+
+import selectors
+import socket
+
+Address = tuple[str, int]
+
+_READ_SIZE = 64 << 10
+
+
+def resolve_address(text: str) -> Address:
+    """Resolve "host:port" to its first IPv4 address."""
+    host, _, port = text.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 2**16:
+        raise ValueError(f"gateway address {text!r} is not host:port with a port from 1 to 65535")
+    return socket.gethostbyname(host), int(port)
+
+
+class Connection:
+    """Reports every failure from `read_input`, after the input that preceded it."""
+
+    def __init__(self, address: Address) -> None:
+        self.output = bytearray()
+        self.has_written = False
+        self._error: OSError | None = None
+        self._socket = socket.socket()
+        self._socket.setblocking(False)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(self._socket, selectors.EVENT_READ)
+        try:
+            self._socket.connect(address)
+        except OSError as error:
+            self._record_error(error)
+
+    def flush(self) -> None:
+        if not self.output:
+            return
+        try:
+            del self.output[:self._socket.send(self.output)]
+            self.has_written = True
+        except OSError as error:
+            self._record_error(error)
+
+    def read_input(self, timeout: float) -> bytes:
+        """Wait at most `timeout` seconds. Return the available input, or raise OSError."""
+        if self._error is None:
+            write_event = selectors.EVENT_WRITE if self.output else 0
+            self._selector.modify(self._socket, selectors.EVENT_READ | write_event)
+            self._selector.select(timeout)
+        try:
+            if data := self._socket.recv(_READ_SIZE):
+                return data
+            self._record_error(ConnectionError("the gateway closed the connection"))
+        except OSError as error:
+            self._record_error(error)
+        if self._error is not None:
+            raise self._error
+        return b""
+
+    def close(self) -> None:
+        self._selector.close()
+        self._socket.close()
+
+    def _record_error(self, error: OSError) -> None:
+        if self._error is None and not isinstance(error, BlockingIOError):
+            self._error = error

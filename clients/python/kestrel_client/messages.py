@@ -1,0 +1,237 @@
+"""OUCH 5.0 messages. `order_id` is the UserRefNum and `account_index` the UserRefIdx.
+
+Fields that have a size form the fixed part, in wire order. The others are options. Any value that
+fits its field is allowed, so that tests can send invalid ones.
+"""
+
+from dataclasses import dataclass, field
+from typing import ClassVar
+
+# By engine id, the number of Executed reports that an account has ever had. Omitted means 0.
+ExecutionCursor = dict[int, int]
+
+
+def _integer(size: int) -> int:
+    return field(default=0, metadata={"size": size})
+
+
+def _text(size: int, default: str = "") -> str:
+    return field(default=default, metadata={"size": size})
+
+
+@dataclass(frozen=True, kw_only=True)
+class Message:
+    TYPE: ClassVar[bytes]
+    OMITS_EMPTY_APPENDAGE: ClassVar[bool] = False
+    account_index: int = 0
+    extra_options: tuple[tuple[int, bytes], ...] = ()  # (tag, value) pairs that have no field.
+
+
+@dataclass(frozen=True)
+class Request(Message):
+    """A message from client to gateway."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Report(Message):
+    """A message from gateway to client. `timestamp` is in nanoseconds since midnight UTC."""
+
+    timestamp: int = _integer(8)
+
+
+@dataclass(frozen=True)
+class EnterOrder(Request):
+    TYPE = b"O"
+    order_id: int = _integer(4)
+    side: str = _text(1, "B")
+    quantity: int = _integer(4)
+    symbol: str = _text(8)
+    price: int = _integer(8)
+    time_in_force: str = _text(1, "0")
+    display: str = _text(1, "Y")
+    capacity: str = _text(1, "A")
+    sweep: str = _text(1, "N")
+    cross: str = _text(1, "N")
+    client_order_id: str = _text(14)
+
+
+@dataclass(frozen=True)
+class ReplaceOrder(Request):
+    """`quantity` caps the whole chain, executions included."""
+
+    TYPE = b"U"
+    original_order_id: int = _integer(4)
+    order_id: int = _integer(4)
+    quantity: int = _integer(4)
+    price: int = _integer(8)
+    time_in_force: str = _text(1, "0")
+    display: str = _text(1, "Y")
+    sweep: str = _text(1, "N")
+    client_order_id: str = _text(14)
+
+
+@dataclass(frozen=True)
+class CancelOrder(Request):
+    """`quantity` is the open quantity after the cancel."""
+
+    TYPE = b"X"
+    OMITS_EMPTY_APPENDAGE = True
+    order_id: int = _integer(4)
+    quantity: int = _integer(4)
+
+
+@dataclass(frozen=True)
+class ModifyOrder(Request):
+    TYPE = b"M"
+    OMITS_EMPTY_APPENDAGE = True
+    order_id: int = _integer(4)
+    side: str = _text(1, "B")
+    quantity: int = _integer(4)
+
+
+@dataclass(frozen=True)
+class MassCancel(Request):
+    """A blank `symbol` selects every instrument."""
+
+    TYPE = b"C"
+    order_id: int = _integer(4)
+    firm: str = _text(4)
+    symbol: str = _text(8)
+    side_filter: str | None = None
+
+
+@dataclass(frozen=True)
+class DisableOrderEntry(Request):
+    TYPE = b"D"
+    order_id: int = _integer(4)
+    firm: str = _text(4)
+
+
+@dataclass(frozen=True)
+class EnableOrderEntry(Request):
+    TYPE = b"E"
+    order_id: int = _integer(4)
+    firm: str = _text(4)
+
+
+@dataclass(frozen=True)
+class AccountQuery(Request):
+    """`is_restated` requests the fence's cursor; `execution_cursor`, the executions after it."""
+
+    TYPE = b"Q"
+    OMITS_EMPTY_APPENDAGE = True
+    is_restated: bool = False
+    execution_cursor: ExecutionCursor | None = None
+    is_balance_query: bool = False
+
+
+@dataclass(frozen=True)
+class SystemEvent(Report):
+    TYPE = b"S"
+    OMITS_EMPTY_APPENDAGE = True
+    code: str = _text(1, "S")
+
+
+@dataclass(frozen=True)
+class Accepted(Report):
+    """If `is_restated`, `quantity` is the open quantity."""
+
+    TYPE = b"A"
+    order_id: int = _integer(4)
+    side: str = _text(1, "B")
+    quantity: int = _integer(4)
+    symbol: str = _text(8)
+    price: int = _integer(8)
+    time_in_force: str = _text(1, "0")
+    display: str = _text(1, "Y")
+    order_reference: int = _integer(8)
+    capacity: str = _text(1, "A")
+    sweep: str = _text(1, "N")
+    cross: str = _text(1, "N")
+    state: str = _text(1, "L")
+    client_order_id: str = _text(14)
+    is_restated: bool = False
+    executed_quantity: int = 0
+
+
+@dataclass(frozen=True)
+class Replaced(Report):
+    """`quantity` is the open quantity."""
+
+    TYPE = b"U"
+    original_order_id: int = _integer(4)
+    order_id: int = _integer(4)
+    side: str = _text(1, "B")
+    quantity: int = _integer(4)
+    symbol: str = _text(8)
+    price: int = _integer(8)
+    time_in_force: str = _text(1, "0")
+    display: str = _text(1, "Y")
+    order_reference: int = _integer(8)
+    capacity: str = _text(1, "A")
+    sweep: str = _text(1, "N")
+    cross: str = _text(1, "N")
+    state: str = _text(1, "L")
+    client_order_id: str = _text(14)
+
+
+@dataclass(frozen=True)
+class Canceled(Report):
+    """`quantity` is the amount that this report removes."""
+
+    TYPE = b"C"
+    OMITS_EMPTY_APPENDAGE = True
+    order_id: int = _integer(4)
+    quantity: int = _integer(4)
+    reason: str = _text(1, "U")
+
+
+@dataclass(frozen=True)
+class Executed(Report):
+    """`is_restated` marks an execution that the previous session missed."""
+
+    TYPE = b"E"
+    order_id: int = _integer(4)
+    quantity: int = _integer(4)
+    price: int = _integer(8)
+    liquidity: str = _text(1, "A")
+    match_number: int = _integer(8)
+    is_restated: bool = False
+
+
+@dataclass(frozen=True)
+class Rejected(Report):
+    """`reason` is a RejectReason value."""
+
+    TYPE = b"J"
+    OMITS_EMPTY_APPENDAGE = True
+    order_id: int = _integer(4)
+    reason: int = _integer(2)
+    client_order_id: str = _text(14)
+    stream_sequence: int | None = None
+
+
+@dataclass(frozen=True)
+class MassCancelResponse(Report):
+    """Shows receipt, not completion."""
+
+    TYPE = b"X"
+    order_id: int = _integer(4)
+    firm: str = _text(4)
+    symbol: str = _text(8)
+
+
+@dataclass(frozen=True)
+class AccountQueryResponse(Report):
+    """The amounts answer a balance query, as of `stream_sequence`."""
+
+    TYPE = b"Q"
+    OMITS_EMPTY_APPENDAGE = True
+    next_order_id: int = _integer(4)
+    execution_cursor: ExecutionCursor | None = None
+    is_history_unavailable: bool = False
+    balance: int | None = None
+    reserved: int | None = None
+    filled: int | None = None
+    stream_sequence: int | None = None
+    epoch: int | None = None

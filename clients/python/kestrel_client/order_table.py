@@ -1,0 +1,113 @@
+"""One account's open orders and unanswered requests."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+
+from .events import Event, OrderResolution, ResolvedState
+from .messages import (
+    Accepted, Canceled, EnterOrder, Executed, MassCancel, MassCancelResponse, Rejected,
+    Replaced, ReplaceOrder, Report,
+)
+
+NO_CANCEL = 2**32 - 1
+
+
+@dataclass
+class Order:
+    symbol: str = ""
+    side: str = ""
+    open_quantity: int = 0
+    executed_quantity: int = 0  # Of the replace chain.
+    cancel_quantity: int = NO_CANCEL  # The lowest open quantity that a cancel has requested.
+    pending_request: EnterOrder | ReplaceOrder | MassCancel | None = None
+    pending_replace_ids: list[int] = field(default_factory=list)
+
+    def matches_filter(self, request: MassCancel) -> bool:
+        return (not isinstance(self.pending_request, MassCancel)
+                and request.symbol in ("", self.symbol)
+                and request.side_filter in (None, self.side))
+
+
+def make_restated_order(report: Accepted) -> Order:
+    return Order(report.symbol, report.side, report.quantity, report.executed_quantity)
+
+
+class OrderTable:
+    """Applies reports to `orders`, and emits a resolution for each request that gets no reply."""
+
+    def __init__(self, account_index: int, emit_event: Callable[[Event], None]) -> None:
+        self.orders: dict[int, Order] = {}
+        self._account_index = account_index
+        self._emit_event = emit_event
+
+    def insert_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> None:
+        if isinstance(request, EnterOrder):
+            order = Order(request.symbol, request.side, request.quantity)
+        elif isinstance(request, ReplaceOrder):
+            original = self.orders[request.original_order_id]
+            original.pending_replace_ids.append(request.order_id)
+            order = Order(original.symbol, original.side, request.quantity)
+        else:
+            order = Order()
+        order.pending_request = request
+        self.orders[request.order_id] = order
+
+    def apply_report(self, report: Report) -> None:
+        order_id = getattr(report, "order_id", 0)
+        order = self.orders.get(order_id)
+        if order is None:
+            return
+        if isinstance(report, (Accepted, Replaced)):
+            self._clear_pending_request(order)
+            order.open_quantity = report.quantity if report.state == "L" else 0
+            if isinstance(report, Replaced):
+                original = self._close_order(report.original_order_id)
+                order.executed_quantity = original.executed_quantity
+        elif isinstance(report, Executed):
+            order.executed_quantity += report.quantity
+            order.open_quantity -= report.quantity
+        elif isinstance(report, Canceled):
+            order.open_quantity -= report.quantity
+        elif isinstance(report, (Rejected, MassCancelResponse)) and order.pending_request:
+            order.open_quantity = 0
+        if order.open_quantity <= 0:
+            self._close_order(order_id)
+
+    def resolve_orders(self, restated_orders: dict[int, Accepted]) -> None:
+        """Emit the outcome of each entry, and keep only `restated_orders`."""
+        open_orders = {}
+        for order_id, order in sorted(self.orders.items()):
+            request = order.pending_request
+            resolution = OrderResolution(
+                self._account_index, order_id, was_unanswered=request is not None)
+            has_executed = order.executed_quantity > 0
+            if isinstance(request, ReplaceOrder):
+                # The original has a lower id, so it already holds the total of its chain.
+                order.executed_quantity += self.orders[request.original_order_id].executed_quantity
+            if report := restated_orders.get(order_id):
+                open_orders[order_id] = make_restated_order(report)
+                open_orders[order_id].cancel_quantity = order.cancel_quantity
+                resolution = replace(
+                    resolution, state=ResolvedState.OPEN, open_quantity=report.quantity,
+                    executed_quantity=report.executed_quantity, restated_order=report)
+            elif has_executed:
+                resolution = replace(resolution, state=ResolvedState.EXECUTED,
+                                     executed_quantity=order.executed_quantity)
+            self._emit_event(resolution)
+        self.orders = open_orders
+
+    def _clear_pending_request(self, order: Order) -> None:
+        request, order.pending_request = order.pending_request, None
+        if isinstance(request, ReplaceOrder):
+            self.orders[request.original_order_id].pending_replace_ids.remove(request.order_id)
+
+    def _close_order(self, order_id: int) -> Order:
+        """Remove the order and, transitively, its pending replaces, which cannot succeed now."""
+        order = self.orders.pop(order_id)
+        self._clear_pending_request(order)
+        failed_ids = order.pending_replace_ids
+        while failed_ids:
+            failed_id = failed_ids.pop(0)
+            failed_ids += self.orders.pop(failed_id).pending_replace_ids
+            self._emit_event(OrderResolution(self._account_index, failed_id, was_unanswered=True))
+        return order

@@ -1,0 +1,146 @@
+"""Encoder and decoders for the OUCH 5.0 messages in `messages`, for both directions."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import fields
+from typing import Any, NamedTuple, TypeVar
+
+from . import soup
+from .errors import DecodeError
+from .messages import Message, Report, Request
+
+_MessageType = TypeVar("_MessageType", bound=Message)
+
+
+class _Option(NamedTuple):
+    tag: int
+    size: int
+    value_type: type
+
+
+_OPTIONS = {
+    "side_filter": _Option(27, 1, str),
+    "account_index": _Option(28, 1, int),
+    "is_restated": _Option(100, 0, bool),
+    "executed_quantity": _Option(101, 4, int),
+    "execution_cursor": _Option(102, 9, dict),
+    "is_history_unavailable": _Option(103, 0, bool),
+    "is_balance_query": _Option(104, 0, bool),
+    "balance": _Option(105, 8, int),
+    "reserved": _Option(106, 8, int),
+    "filled": _Option(107, 8, int),
+    "stream_sequence": _Option(108, 8, int),
+    "epoch": _Option(109, 8, int),
+}
+_OPTION_NAMES = {option.tag: name for name, option in _OPTIONS.items()}
+_SIGNED_FIELDS = {"balance", "reserved", "filled"}
+_REQUEST_CLASSES = {subclass.TYPE: subclass for subclass in Request.__subclasses__()}
+_REPORT_CLASSES = {subclass.TYPE: subclass for subclass in Report.__subclasses__()}
+
+
+def encode_message(message: Message) -> bytes:
+    """Return `message` without framing. Raise ValueError if a value does not fit its field."""
+    fixed_part = message.TYPE
+    options: list[tuple[int, bytes]] = []
+    for field in fields(message):
+        value = getattr(message, field.name)
+        if size := field.metadata.get("size"):
+            fixed_part += _encode_value(field.name, type(field.default), value, size)
+        elif field.name in _OPTIONS and value != field.default:
+            options += _encode_option(field.name, value)
+    options += message.extra_options
+    if not options and message.OMITS_EMPTY_APPENDAGE:
+        return fixed_part
+    appendage = b"".join(bytes([1 + len(value), tag]) + value for tag, value in options)
+    return fixed_part + len(appendage).to_bytes(2, "big") + appendage
+
+
+def encode_packet(message: Message) -> bytes:
+    """Return `message` as a SoupBinTCP packet: sequenced for a report, else unsequenced."""
+    packet_type = soup.SEQUENCED_DATA if isinstance(message, Report) else soup.UNSEQUENCED_DATA
+    return soup.encode_packet(packet_type, encode_message(message))
+
+
+def decode_request(payload: bytes) -> Request:
+    return _decode_message(payload, _REQUEST_CLASSES)
+
+
+def decode_report(payload: bytes) -> Report:
+    return _decode_message(payload, _REPORT_CLASSES)
+
+
+def _encode_value(name: str, value_type: type, value: int | str, size: int) -> bytes:
+    if not isinstance(value, value_type):
+        raise TypeError(f"{name} {value!r} is not of type {value_type.__name__}")
+    if isinstance(value, str):
+        return soup.encode_text(name, value, size)
+    try:
+        return value.to_bytes(size, "big", signed=name in _SIGNED_FIELDS)
+    except OverflowError:
+        raise ValueError(f"{name} {value} is out of range for its {size}-byte field") from None
+
+
+def _decode_value(name: str, value_type: type, data: bytes) -> int | str:
+    if value_type is str:
+        return soup.decode_text(data)
+    if value_type is bool:
+        return True
+    return int.from_bytes(data, "big", signed=name in _SIGNED_FIELDS)
+
+
+def _encode_option(name: str, value: Any) -> list[tuple[int, bytes]]:
+    tag, size, value_type = _OPTIONS[name]
+    if value_type is bool:
+        return [(tag, b"")]
+    if value_type is dict:
+        # Engine 0 is always present, so that an empty cursor differs from an absent one.
+        counts = sorted({0: 0, **value}.items())
+        return [(tag, bytes([engine_id]) + _encode_value(name, int, count, 8))
+                for engine_id, count in counts]
+    return [(tag, _encode_value(name, value_type, value, size))]
+
+
+def _decode_message(payload: bytes, classes: Mapping[bytes, type[_MessageType]]) -> _MessageType:
+    message_class = classes.get(payload[:1])
+    if message_class is None:
+        raise DecodeError(f"OUCH message type {payload[:1]!r} is unknown")
+    values: dict[str, Any] = {}
+    offset = 1
+    for field in fields(message_class):
+        if size := field.metadata.get("size"):
+            data = payload[offset:offset + size]
+            values[field.name] = _decode_value(field.name, type(field.default), data)
+            offset += size
+    if len(payload) < offset:
+        raise DecodeError(f"{message_class.__name__} has {len(payload)} of {offset} bytes")
+    if len(payload) > offset or not message_class.OMITS_EMPTY_APPENDAGE:
+        values.update(_decode_options(payload[offset:], message_class))
+    return message_class(**values)
+
+
+def _decode_options(appendage: bytes, message_class: type[Message]) -> dict[str, Any]:
+    values: dict[str, Any] = {"extra_options": ()}
+    for tag, data in _split_options(appendage):
+        name = _OPTION_NAMES.get(tag)
+        if name is None or not hasattr(message_class, name):
+            values["extra_options"] += ((tag, data),)
+        elif len(data) != _OPTIONS[name].size:
+            raise DecodeError(f"option {name} has {len(data)} bytes, not {_OPTIONS[name].size}")
+        elif _OPTIONS[name].value_type is dict:
+            cursor = values.setdefault(name, {})
+            if count := int.from_bytes(data[1:], "big"):
+                cursor[data[0]] = count
+        else:
+            values[name] = _decode_value(name, _OPTIONS[name].value_type, data)
+    return values
+
+
+def _split_options(appendage: bytes) -> Iterator[tuple[int, bytes]]:
+    options = appendage[2:]
+    if int.from_bytes(appendage[:2], "big") != len(appendage) - 2:
+        raise DecodeError(f"appendage length differs from the {len(options)} remaining bytes")
+    while options:
+        length = options[0]
+        if not 0 < length < len(options):
+            raise DecodeError(f"option length {length} is 0 or exceeds the appendage")
+        yield options[1], options[2:1 + length]
+        options = options[1 + length:]

@@ -1,0 +1,258 @@
+"""Login, heartbeats, resume and failover. Follows the same rules as the C++ ClientSession."""
+
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from . import ouch, soup
+from .account import Account
+from .connection import Address, Connection
+from .errors import BackPressureError, DecodeError, StoppedError
+from .events import ConnectionClosed, Event, Stopped, StopReason
+from .messages import Accepted, Rejected, Report, Request, SystemEvent
+from .values import RejectReason
+
+
+@dataclass(frozen=True)
+class SessionConfig:
+    """Times are in seconds."""
+
+    silence_timeout: float = 0.3  # Gateways send a heartbeat every 0.1 s.
+    login_timeout: float = 1.0  # From connect to Login Accepted.
+    retry_interval: float = 0.05  # The delay after every gateway has failed in turn.
+    heartbeat_interval: float = 1.0
+    abandoned_login_timeout: float = 30.0  # How long such a login may still take the accounts.
+    max_output_bytes: int = 4 << 20
+
+
+class Session:
+    """Appends to `events` everything that the application must receive."""
+
+    def __init__(self, addresses: Sequence[Address], credentials: tuple[str, str],
+                 account_count: int, config: SessionConfig) -> None:
+        self.events: list[Event] = []
+        self.accounts = [Account(index, self._send_request, self.events.append)
+                         for index in range(account_count)]
+        self.gateway_index = 0
+        self.last_close_cause = "none"
+        self._addresses = addresses
+        self._credentials = credentials
+        self._config = config
+        self._connection: Connection | None = None
+        self._reader = soup.PacketReader()
+        self._position = soup.SessionPosition()
+        self._resumable_gateway_index: int | None = None
+        self._stop_reason: StopReason | None = None
+        self._is_logged_in = False
+        self._failure_count = 0
+        self._deadline = 0.0  # Of the next connect, the login or the silence, by state.
+        self._heartbeat_deadline = 0.0
+        self._login_time = 0.0
+        self._abandoned_login_count = 0
+        self._abandoned_login_deadline = 0.0
+
+    def are_all_accounts_ready(self) -> bool:
+        return all(account.is_ready for account in self.accounts)
+
+    def require_running(self) -> None:
+        if self._stop_reason is not None:
+            raise StoppedError(self._stop_reason.value)
+
+    def require_output_capacity(self) -> None:
+        if self._connection and len(self._connection.output) >= self._config.max_output_bytes:
+            raise BackPressureError(f"{len(self._connection.output)} bytes are unwritten")
+
+    def process_events(self, timeout: float) -> None:
+        """Wait at most `timeout` seconds for input or a timer, and handle it."""
+        self.require_running()
+        now = time.monotonic()
+        if self._connection is None:
+            if now < self._deadline:
+                time.sleep(min(timeout, self._deadline - now))
+            else:
+                self._open_connection()
+            return
+        if self._is_logged_in and now >= self._heartbeat_deadline:
+            self._heartbeat_deadline = now + self._config.heartbeat_interval
+            self._send_packet(soup.encode_packet(soup.CLIENT_HEARTBEAT))
+        if self._is_logged_in:
+            timeout = min(timeout, self._heartbeat_deadline - now)
+        self._transfer_data(self._connection, min(timeout, self._deadline - now))
+        # `now` precedes the read, so a pause of this process does not count as silence.
+        if self._connection is not None and now >= self._deadline:
+            timeout_name = "silence_timeout" if self._is_logged_in else "login_timeout"
+            self._fail_over(f"{timeout_name} expired")
+
+    def move_to_gateway(self, gateway_index: int) -> None:
+        if not 0 <= gateway_index < len(self._addresses):
+            raise IndexError(f"gateway_index {gateway_index} is not below {len(self._addresses)}")
+        self._record_abandoned_login()
+        self._restart_session("the application requested a move")
+        self.gateway_index = gateway_index
+        self._stop_reason = None
+
+    def log_out(self) -> None:
+        if self._stop_reason is None:
+            self._send_packet(soup.encode_packet(soup.LOGOUT_REQUEST))
+            self._record_abandoned_login()
+            self._stop_session(StopReason.LOGGED_OUT)
+
+    def _send_request(self, request: Request) -> None:
+        self._send_packet(ouch.encode_packet(request))
+
+    def _send_packet(self, packet: bytes) -> None:
+        if self._connection is not None and self._is_logged_in:
+            self._connection.output += packet
+            self._connection.flush()
+
+    def _transfer_data(self, connection: Connection, timeout: float) -> None:
+        try:
+            data = connection.read_input(timeout)
+            connection.flush()
+            for packet in self._reader.read_packets(data):
+                self._on_packet(*packet)
+                if self._connection is None:
+                    return
+        except OSError as error:
+            self._on_disconnect(str(error))
+        except DecodeError as error:
+            self._fail_over(str(error))
+            self._resumable_gateway_index = None
+        else:
+            if data and self._is_logged_in:
+                self._deadline = time.monotonic() + self._config.silence_timeout
+
+    def _on_packet(self, packet_type: bytes, payload: bytes) -> None:
+        if packet_type == soup.SEQUENCED_DATA and self._is_logged_in:
+            session_name, sequence_number = self._position
+            self._position = soup.SessionPosition(session_name, sequence_number + 1)
+            self._on_report(ouch.decode_report(payload))
+        elif packet_type == soup.LOGIN_ACCEPTED and not self._is_logged_in:
+            self._on_login_accepted(soup.decode_login_accepted(payload))
+        elif packet_type == soup.LOGIN_REJECTED and not self._is_logged_in:
+            self._on_login_rejected(payload)
+        elif packet_type == soup.END_OF_SESSION:
+            if not self._reclaim_accounts():
+                self._stop_session(StopReason.SESSION_ENDED)
+        elif packet_type not in (soup.SERVER_HEARTBEAT, soup.DEBUG):
+            raise DecodeError(f"unexpected SoupBinTCP packet type {packet_type!r}")
+
+    def _on_login_accepted(self, position: soup.SessionPosition) -> None:
+        is_resumed = self._can_resume()
+        if not (position == self._position if is_resumed else position.sequence_number == 1):
+            raise DecodeError(f"{position} does not match the login request")
+        self._is_logged_in = True
+        self._position = position
+        self._resumable_gateway_index = self.gateway_index
+        self._login_time = time.monotonic()
+        self._heartbeat_deadline = self._login_time + self._config.heartbeat_interval
+        for account in self.accounts:
+            if is_resumed:
+                account.on_session_resume()
+            else:
+                account.on_session_start()
+
+    def _on_login_rejected(self, reason: bytes) -> None:
+        if reason == soup.NOT_AUTHORIZED:
+            self._stop_session(StopReason.NOT_AUTHORIZED)
+        elif self._can_resume():
+            self._restart_session("the session cannot be resumed")
+        else:
+            self._select_next_gateway("the gateway does not accept sessions")
+
+    def _on_report(self, report: Report) -> None:
+        if isinstance(report, SystemEvent):
+            self.events.append(report)
+            return
+        if report.account_index >= len(self.accounts):
+            return  # The login has more accounts than the application uses.
+        account = self.accounts[report.account_index]
+        if isinstance(report, Accepted) and account.is_unfenced:
+            self._restart_session("a reinstated account needs a restatement")
+            return
+        account.on_report(report)
+        if isinstance(report, Rejected) and report.reason == RejectReason.STALE_EPOCH:
+            self._reclaim_accounts()
+
+    def _on_disconnect(self, cause: str) -> None:
+        if self._is_connection_stable():
+            # The gateway may be alive, and a resume is cheaper than a move.
+            self._record_abandoned_login()
+            self._close_connection(cause)
+            self._failure_count = 0
+        else:
+            self._fail_over(cause)
+
+    def _can_resume(self) -> bool:
+        return self._resumable_gateway_index == self.gateway_index
+
+    def _is_connection_stable(self) -> bool:
+        """A connection that ends right after its login counts as a failed attempt."""
+        session_age = time.monotonic() - self._login_time
+        return self._is_logged_in and session_age >= self._config.retry_interval
+
+    def _open_connection(self) -> None:
+        position = self._position if self._can_resume() else soup.SessionPosition()
+        self._connection = Connection(self._addresses[self.gateway_index])
+        self._connection.output += soup.encode_login_request(*self._credentials, position)
+        self._connection.flush()
+        self._reader = soup.PacketReader()
+        self._deadline = time.monotonic() + self._config.login_timeout
+
+    def _close_connection(self, cause: str) -> None:
+        self._deadline = 0.0
+        if self._connection is None:
+            return
+        if self._is_logged_in:
+            for account in self.accounts:
+                # A recovery query may have been lost, and a second could restate executions twice.
+                if not account.is_ready or account.is_unfenced:
+                    self._resumable_gateway_index = None
+                account.on_disconnect()
+        self._is_logged_in = False
+        self._connection.close()
+        self._connection = None
+        self.last_close_cause = cause
+        self.events.append(ConnectionClosed(self.gateway_index, cause))
+
+    def _fail_over(self, cause: str) -> None:
+        self._record_abandoned_login()
+        self._select_next_gateway(cause)
+
+    def _select_next_gateway(self, cause: str) -> None:
+        self._failure_count = 0 if self._is_connection_stable() else self._failure_count + 1
+        self._close_connection(cause)
+        self.gateway_index = (self.gateway_index + 1) % len(self._addresses)
+        if self._failure_count >= len(self._addresses):
+            self._failure_count = 0
+            self._deadline = time.monotonic() + self._config.retry_interval
+
+    def _restart_session(self, cause: str) -> None:
+        self._close_connection(cause)
+        self._resumable_gateway_index = None
+
+    def _stop_session(self, reason: StopReason) -> None:
+        self._close_connection(reason.value)
+        self._stop_reason = reason
+        self.events.append(Stopped(reason))
+
+    def _record_abandoned_login(self) -> None:
+        """A paused gateway may process a login late, and take the next session's accounts."""
+        if self._connection is None or not self._connection.has_written:
+            return
+        if self.are_all_accounts_ready() if self._is_logged_in else self._can_resume():
+            return
+        now = time.monotonic()
+        if now >= self._abandoned_login_deadline:
+            self._abandoned_login_count = 0
+        self._abandoned_login_count += 1
+        self._abandoned_login_deadline = now + self._config.abandoned_login_timeout
+        self._resumable_gateway_index = None
+
+    def _reclaim_accounts(self) -> bool:
+        """Start a new session, at most once for each recently abandoned login."""
+        if self._abandoned_login_count == 0 or time.monotonic() >= self._abandoned_login_deadline:
+            return False
+        self._abandoned_login_count -= 1
+        self._restart_session("an abandoned login took the accounts")
+        return True

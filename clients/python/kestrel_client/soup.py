@@ -1,0 +1,103 @@
+"""SoupBinTCP 3.00 framing and login packets, for both directions."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from .errors import DecodeError
+
+LOGIN_REQUEST = b"L"
+UNSEQUENCED_DATA = b"U"
+CLIENT_HEARTBEAT = b"R"
+LOGOUT_REQUEST = b"O"
+LOGIN_ACCEPTED = b"A"
+LOGIN_REJECTED = b"J"
+SEQUENCED_DATA = b"S"
+SERVER_HEARTBEAT = b"H"
+END_OF_SESSION = b"Z"
+DEBUG = b"+"
+
+# Payloads of LOGIN_REJECTED.
+NOT_AUTHORIZED = b"A"
+SESSION_UNAVAILABLE = b"S"
+
+
+class Packet(NamedTuple):
+    packet_type: bytes
+    payload: bytes
+
+
+class SessionPosition(NamedTuple):
+    """A session and the number of its next sequenced packet. A blank name starts a session."""
+
+    session_name: str = ""
+    sequence_number: int = 1
+
+
+class LoginRequest(NamedTuple):
+    username: str
+    password: str
+    position: SessionPosition
+
+
+def encode_text(name: str, text: str, size: int) -> bytes:
+    """Pad `text` with spaces. The error omits the value, which may be a password."""
+    if len(text) > size:
+        raise ValueError(f"{name} has {len(text)} characters; the limit is {size}")
+    return text.encode("latin-1").ljust(size)
+
+
+def decode_text(data: bytes) -> str:
+    return data.decode("latin-1").rstrip(" ")
+
+
+def encode_packet(packet_type: bytes, payload: bytes = b"") -> bytes:
+    return (1 + len(payload)).to_bytes(2, "big") + packet_type + payload
+
+
+def encode_login_request(
+    username: str, password: str, position: SessionPosition = SessionPosition()
+) -> bytes:
+    credentials = encode_text("username", username, 6) + encode_text("password", password, 10)
+    return encode_packet(LOGIN_REQUEST, credentials + _encode_position(position))
+
+
+def encode_login_accepted(position: SessionPosition) -> bytes:
+    return encode_packet(LOGIN_ACCEPTED, _encode_position(position))
+
+
+def decode_login_request(payload: bytes) -> LoginRequest:
+    position = decode_login_accepted(payload[16:])
+    return LoginRequest(decode_text(payload[:6]), decode_text(payload[6:16]), position)
+
+
+def decode_login_accepted(payload: bytes) -> SessionPosition:
+    digits = payload[10:].strip(b" ") or b"0"
+    if len(payload) != 30 or not digits.isdigit():
+        raise DecodeError(f"invalid session name and sequence number {payload!r}")
+    return SessionPosition(decode_text(payload[:10]).lstrip(" "), int(digits))
+
+
+def _encode_position(position: SessionPosition) -> bytes:
+    return encode_text("position", f"{position.session_name:>10}{position.sequence_number:>20}", 30)
+
+
+class PacketReader:
+    """Splits one TCP byte stream into packets."""
+
+    def __init__(self) -> None:
+        self._buffer = bytearray()
+
+    def read_packets(self, data: bytes) -> Iterator[Packet]:
+        """Append `data` and iterate over complete packets. Unconsumed packets stay buffered."""
+        self._buffer += data
+        return iter(self._pop_packet, None)
+
+    def _pop_packet(self) -> Packet | None:
+        packet_size = 2 + int.from_bytes(self._buffer[:2], "big")
+        if len(self._buffer) < packet_size:
+            return None
+        if packet_size == 2:
+            raise DecodeError("SoupBinTCP packet length is 0")
+        packet = Packet(bytes(self._buffer[2:3]), bytes(self._buffer[3:packet_size]))
+        del self._buffer[:packet_size]
+        return packet

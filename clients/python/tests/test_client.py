@@ -1,0 +1,178 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from mock_gateway import PASSWORD, MockExchange, MockGateway
+
+from kestrel_client import (
+    Accepted, AccountQueryResponse, AccountReady, Canceled, Client, ConnectionClosed, Executed,
+    NotReadyError, OrderResolution, ResolvedState, SessionConfig, Side, Stopped, StoppedError,
+    StopReason, UnknownOrderError,
+)
+
+PACKAGE_DIRECTORY = Path(__file__).resolve().parents[1]
+CONFIG = SessionConfig(silence_timeout=30, login_timeout=30, retry_interval=0)
+
+
+@pytest.fixture
+def exchange():
+    return MockExchange()
+
+
+@pytest.fixture
+def addresses(exchange):
+    with MockGateway(exchange) as first, MockGateway(exchange) as second:
+        first.start_serving()
+        second.start_serving()
+        yield [first.address, second.address]
+
+
+@pytest.fixture
+def client(addresses):
+    with Client(addresses, "USER", PASSWORD, config=CONFIG) as client:
+        client.poll_events()
+        yield client
+
+
+def open_order(client, account_index=0):
+    order_id = client.enter_order("AB", Side.BUY, 100, 5, account_index=account_index)
+    return client.wait_for_event(Accepted, order_id=order_id, account_index=account_index).order_id
+
+
+def test_order_ids_rise_independently_for_each_account(addresses):
+    with Client(addresses, "USER", PASSWORD, account_count=2, config=CONFIG) as client:
+        assert [open_order(client, index) for index in (0, 0, 1)] == [1, 2, 1]
+
+
+def test_resume_replays_missed_reports_and_resends_lost_requests(client, exchange):
+    order_id = open_order(client)
+    exchange.drops_requests = exchange.drops_output = True
+    exchange.execute_order(order_id, 30)
+    client.cancel_order(order_id)
+    lost_id = client.enter_order("AB", Side.BUY, 100, 5)
+    client.query_balance()
+    exchange.drop_connection()
+
+    assert client.wait_for_event(AccountQueryResponse).balance == 7
+    event_types = [type(event) for event in client.poll_events()]
+    assert event_types == [ConnectionClosed, AccountReady, Executed, Canceled, Accepted]
+    assert list(exchange.orders) == [(0, lost_id)]
+    assert exchange.session_count == 1
+
+
+def test_rejected_resume_starts_new_session(client, exchange):
+    order_id = open_order(client)
+    exchange.session_count += 1
+    exchange.drop_connection()
+    assert client.wait_for_event(OrderResolution, order_id=order_id).state is ResolvedState.OPEN
+    assert client.gateway_index == 0
+
+
+def test_silence_moves_session_and_resolves_every_order(addresses, exchange):
+    config = SessionConfig(silence_timeout=1, login_timeout=30)
+    with Client(addresses, "USER", PASSWORD, config=config) as client:
+        open_id, executed_id = open_order(client), open_order(client)
+        exchange.execute_order(open_id, 10)
+        exchange.drops_requests = exchange.drops_output = True
+        exchange.execute_order(open_id, 20)
+        exchange.execute_order(executed_id, 100, engine_id=0)
+        lost_id = client.enter_order("AB", Side.BUY, 100, 5)
+
+        assert client.wait_for_event(ConnectionClosed).cause == "silence_timeout expired"
+        client.wait_until_ready()
+        events = client.poll_events()
+        assert [event.quantity for event in events if isinstance(event, Executed)] == [10, 20, 100]
+        assert [(event.order_id, event.state, event.open_quantity, event.executed_quantity)
+                for event in events if isinstance(event, OrderResolution)] == [
+            (open_id, ResolvedState.OPEN, 70, 30),
+            (executed_id, ResolvedState.EXECUTED, 0, 100),
+            (lost_id, ResolvedState.NOT_LIVE, 0, 0),
+        ]
+        assert client.gateway_index == 1
+        assert client.get_execution_cursor() == {0: 1, 1: 2}
+        assert open_order(client) == lost_id + 1
+
+
+def test_cancels_without_end_marker_and_recovers_after_interruption(client, exchange):
+    order_id = open_order(client)
+    exchange.answers_queries = False
+    client.move_to_gateway(1)
+    exchange.execute_order(order_id, 10)
+    assert client.cancel_orders() == 0
+    for _ in range(1000):
+        assert not any(isinstance(event, Executed) for event in client.poll_events(0.01))
+        if not exchange.orders:
+            break
+    assert not exchange.orders
+    with pytest.raises(NotReadyError):
+        open_order(client)
+
+    exchange.answers_queries = True
+    client.move_to_gateway(0)
+    client.wait_until_ready()
+    assert [event.quantity for event in client.poll_events() if isinstance(event, Executed)] == [10]
+
+
+def test_stored_cursor_recovers_executions_after_restart(client, addresses, exchange):
+    order_id = open_order(client)
+    client.log_out()
+    exchange.execute_order(order_id, 10)
+    restarted_client = Client(addresses, "USER", PASSWORD, config=CONFIG)
+    restarted_client.set_execution_cursor(client.get_execution_cursor())
+    with restarted_client:
+        assert restarted_client.wait_for_event(Executed).is_restated
+
+
+def test_replace_chain_is_resolved_when_original_fills_first(client, exchange):
+    order_id = open_order(client)
+    last_id = client.replace_order(client.replace_order(order_id, 50, 5), 60, 5)
+    exchange.execute_order(order_id, 100)
+    assert client.wait_for_event(OrderResolution, order_id=last_id).state is ResolvedState.NOT_LIVE
+    with pytest.raises(UnknownOrderError):
+        client.replace_order(last_id, 50, 5)
+
+
+def test_stops_when_another_login_takes_accounts(client, addresses, exchange):
+    with Client(addresses, "USER", PASSWORD, config=CONFIG):
+        assert client.wait_for_event(Stopped).reason is StopReason.SESSION_ENDED
+        with pytest.raises(StoppedError):
+            client.wait_until_ready()
+        assert exchange.session_count == 2
+
+
+def test_reclaims_accounts_from_its_own_abandoned_login(addresses, exchange):
+    with MockGateway(exchange) as paused_gateway, Client(
+            [paused_gateway.address, addresses[0]], "USER", PASSWORD,
+            config=SessionConfig(silence_timeout=30)) as client:
+        client.poll_events()
+        paused_gateway.start_serving()
+        client.wait_for_event(AccountReady)
+        assert exchange.session_count == 3
+        assert open_order(client) == 1
+
+
+def test_wrong_password_raises(addresses):
+    with pytest.raises(StoppedError, match="username or password"):
+        Client(addresses, "USER", "wrong").wait_until_ready()
+
+
+@pytest.mark.parametrize("arguments, expected_error", [
+    (("NINECHARS", Side.BUY, 1, 1), "symbol has 9 characters"),
+    (("AB", Side.BUY, -1, 1), "quantity -1"),
+    (("AB", Side.BUY, 1, 1.5), "price 1.5"),
+    (("AB", Side.BUY, 1, "1.5"), "price '1.5'"),
+])
+def test_unencodable_order_uses_no_order_id(client, arguments, expected_error):
+    with pytest.raises((TypeError, ValueError), match=expected_error):
+        client.enter_order(*arguments)
+    assert open_order(client) == 1
+
+
+def test_example_enters_order(addresses):
+    example = PACKAGE_DIRECTORY.parents[1] / "examples" / "enter_order.py"
+    output = subprocess.check_output(
+        [sys.executable, example, "USER", PASSWORD, "AB", "12.5", *addresses],
+        env={**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY)}, text=True, timeout=60)
+    assert output == "order 1 accepted at 12.5000\n"
