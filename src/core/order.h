@@ -53,6 +53,7 @@ enum class RejectReason : std::uint16_t {
   kUnsupportedTimeInForce = 0x108,
   kInvalidCapacity = 0x109,
   kUnsupportedRequest = 0x10A,
+  kInvalidOrderId = 0x10B,  // UserRefNum is 0.
 };
 
 [[nodiscard]] constexpr bool is_buy(Side side) { return side == Side::kBuy; }

@@ -95,6 +95,8 @@ const char* get_reject_reason_name(RejectReason reason) {
       return "invalid_capacity";
     case RejectReason::kUnsupportedRequest:
       return "unsupported_request";
+    case RejectReason::kInvalidOrderId:
+      return "invalid_order_id";
   }
   return "unknown";
 }

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <vector>
+
+#include "gateway/account.h"
+
+namespace kestrel::gateway {
+
+/// Finds accounts by id. It does not own them.
+class AccountTable {
+ public:
+  /// No other account with the same id may be current.
+  void insert(Account& account);
+  /// Leaves `account` visible to find_by_epoch only, so that its last responses still arrive.
+  void retire(Account& account);
+  void erase(Account& account);
+
+  /// Returns the account that has not moved, or null.
+  [[nodiscard]] Account* find_current(AccountId account_id) const {
+    const auto entry = current_.find(account_id);
+    return entry == current_.end() ? nullptr : entry->second;
+  }
+
+  /// Returns the account, moved or not, that has held `epoch`, or null.
+  [[nodiscard]] Account* find_by_epoch(AccountId account_id, Epoch epoch) const {
+    Account* const account = find_current(account_id);
+    return account != nullptr && account->has_held(epoch) ? account
+                                                          : find_retired(account_id, epoch);
+  }
+
+  [[nodiscard]] std::vector<AccountId> get_current_ids() const;
+  [[nodiscard]] std::size_t get_current_count() const { return current_.size(); }
+
+  /// Requests that the next poll looks at everything that waits for `account`.
+  void mark_changed(Account& account) { changed_.add(account); }
+  void drain_changed(auto&& handler) { changed_.drain(handler); }
+
+ private:
+  [[nodiscard]] Account* find_retired(AccountId account_id, Epoch epoch) const;
+
+  boost::unordered_flat_map<AccountId, Account*> current_;
+  std::multimap<AccountId, Account*> retired_;
+  WorkList<Account, ChangedTag> changed_;
+};
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/assert.h"
+#include "core/ids.h"
+
+namespace kestrel::gateway {
+
+/// Counts one account's unanswered engine requests. Each engine answers in order, so a copy of the
+/// counts (the barrier) tells a held order's earlier requests from the cancels that bypass it.
+class PendingRequests {
+ public:
+  void add(EngineId engine_id) {
+    ++total_count_;
+    ++engines_[to_underlying(engine_id)].count;
+  }
+
+  void remove(EngineId engine_id) {
+    EngineCounts& engine = engines_[to_underlying(engine_id)];
+    KESTREL_ASSERT(engine.count > 0, "engine {} answered a request twice", engine_id);
+    --total_count_;
+    --engine.count;
+    if (has_barrier_ && engine.barrier_count > 0) {
+      --engine.barrier_count;
+      --total_barrier_count_;
+    }
+  }
+
+  /// Marks the requests that are pending now, unless a barrier is already set.
+  void set_barrier() {
+    if (has_barrier_) {
+      return;
+    }
+    has_barrier_ = true;
+    total_barrier_count_ = total_count_;
+    for (EngineCounts& engine : engines_) {
+      engine.barrier_count = engine.count;
+    }
+  }
+
+  void clear_barrier() { has_barrier_ = false; }
+
+  [[nodiscard]] bool is_empty() const { return total_count_ == 0; }
+
+  /// Without a barrier, every pending request counts.
+  [[nodiscard]] bool has_requests_before_barrier() const {
+    return (has_barrier_ ? total_barrier_count_ : total_count_) > 0;
+  }
+
+ private:
+  struct EngineCounts {
+    std::uint32_t count = 0;
+    std::uint32_t barrier_count = 0;
+  };
+
+  std::uint32_t total_count_ = 0;
+  std::uint32_t total_barrier_count_ = 0;
+  bool has_barrier_ = false;
+  std::array<EngineCounts, kMaxEngineCount> engines_{};
+};
+
+}  // namespace kestrel::gateway

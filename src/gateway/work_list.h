@@ -1,0 +1,45 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+namespace kestrel::gateway {
+
+/// A base class for membership of the list named by `Tag`. Destruction unlinks the element.
+template <typename Tag>
+using ListHook =
+    boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,
+                                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+/// An allocation-free FIFO set of the elements that have work to do.
+template <typename Element, typename Tag>
+class WorkList {
+ public:
+  void add(Element& element) {
+    if (!static_cast<ListHook<Tag>&>(element).is_linked()) {
+      elements_.push_back(element);
+    }
+  }
+
+  /// Removes each element and passes it to `handler`, which may destroy any element. An element
+  /// that is added again after its turn stays for the next call.
+  void drain(auto&& handler) {
+    if (elements_.empty()) {
+      return;
+    }
+    List batch;
+    batch.swap(elements_);
+    while (!batch.empty()) {
+      Element& element = batch.front();
+      batch.pop_front();
+      handler(element);
+    }
+  }
+
+ private:
+  using List = boost::intrusive::list<Element, boost::intrusive::base_hook<ListHook<Tag>>,
+                                      boost::intrusive::constant_time_size<false>>;
+
+  List elements_;
+};
+
+}  // namespace kestrel::gateway
