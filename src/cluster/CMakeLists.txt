@@ -1,1 +1,2 @@
-kestrel_add_library(cluster kestrel_config nlohmann_json::nlohmann_json PkgConfig::httplib)
+kestrel_add_library(cluster kestrel_config kestrel_net
+                    nlohmann_json::nlohmann_json PkgConfig::httplib)

@@ -2,24 +2,19 @@
 
 #include <arpa/inet.h>
 #include <netdb.h>
-#include <unistd.h>
 
 #include <array>
 #include <random>
+
+#include "net/socket.h"
 
 namespace kestrel {
 namespace {
 
 bool can_bind(const std::string& address, std::uint16_t port, int socket_type) {
-  sockaddr_in endpoint{.sin_family = AF_INET, .sin_port = htons(port)};
-  if (inet_pton(AF_INET, address.c_str(), &endpoint.sin_addr) != 1) {
-    return false;
-  }
-  const int descriptor = socket(AF_INET, socket_type | SOCK_CLOEXEC, 0);
-  const bool is_bound =
-      bind(descriptor, reinterpret_cast<sockaddr*>(&endpoint), sizeof(endpoint)) == 0;
-  close(descriptor);
-  return is_bound;
+  const auto endpoint = parse_socket_address(address, port);
+  const auto probe = open_socket(socket_type);
+  return endpoint && probe && bind_socket(*probe, *endpoint);
 }
 
 bool are_ports_free(const std::string& address, std::size_t first_port, std::size_t port_count) {

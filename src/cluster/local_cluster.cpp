@@ -74,7 +74,8 @@ Result<> LocalCluster::start_all(Duration timeout) const {
 
 Result<> LocalCluster::start_missing_nodes() const {
   if (local_nodes_.empty()) {
-    return make_error("{} puts no node on this host", deployment_.config_path.string());
+    return make_error("{} puts no node on an address of this machine",
+                      deployment_.config_path.string());
   }
   for (const NodeId node_id : local_nodes_) {
     KESTREL_RETURN_IF_ERROR(start_node(node_id));

@@ -138,30 +138,23 @@ std::optional<Process> Process::find(const std::filesystem::path& pid_path) {
   return process;
 }
 
-Process::~Process() {
-  if (descriptor_ >= 0) {
-    close(descriptor_);
-  }
-}
-
 Result<> Process::send_signal(int signal_number) const {
-  if (syscall(SYS_pidfd_send_signal, descriptor_, signal_number, nullptr, 0) != 0 &&
+  if (syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0) != 0 &&
       errno != ESRCH) {
-    return make_error("cannot send signal {} to pid {}: {}", signal_number, pid_,
-                      std::generic_category().message(errno));
+    return make_errno_error("cannot send signal {} to pid {}", signal_number, pid_);
   }
   return {};
 }
 
 bool Process::wait_for_exit(MonotonicTime deadline) const {
-  pollfd entry{.fd = descriptor_, .events = POLLIN};
+  pollfd entry{.fd = descriptor_.get(), .events = POLLIN};
   int ready_count = 0;
   do {
     const Duration timeout = std::max(deadline - read_clocks().monotonic, Duration{});
     ready_count = poll(&entry, 1, static_cast<int>(timeout / 1ms));
   } while (ready_count < 0 && errno == EINTR);
   siginfo_t exit_info{};
-  waitid(P_PIDFD, descriptor_, &exit_info, WEXITED | WNOHANG);
+  waitid(P_PIDFD, descriptor_.get(), &exit_info, WEXITED | WNOHANG);
   return ready_count > 0;
 }
 

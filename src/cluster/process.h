@@ -5,10 +5,9 @@
 #include <filesystem>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
-#include "core/result.h"
+#include "core/file_descriptor.h"
 #include "core/time.h"
 
 namespace kestrel {
@@ -31,10 +30,6 @@ class Process {
   /// Returns the process that holds the lock on `pid_path`. The text of the file is not trusted.
   [[nodiscard]] static std::optional<Process> find(const std::filesystem::path& pid_path);
 
-  Process(Process&& other) noexcept
-      : pid_{other.pid_}, descriptor_{std::exchange(other.descriptor_, -1)} {}
-  ~Process();
-
   [[nodiscard]] pid_t get_pid() const { return pid_; }
   /// Succeeds also if the process has already exited.
   [[nodiscard]] Result<> send_signal(int signal_number) const;
@@ -45,7 +40,7 @@ class Process {
   Process(pid_t pid, int descriptor) : pid_{pid}, descriptor_{descriptor} {}
 
   pid_t pid_;
-  int descriptor_;
+  FileDescriptor descriptor_;
 };
 
 }  // namespace kestrel

@@ -5,8 +5,6 @@
 
 #include <array>
 
-#include "config/whole_file.h"
-
 namespace kestrel {
 
 Result<std::shared_ptr<Watchdog>> Watchdog::start(SpawnOptions options) {
@@ -15,7 +13,7 @@ Result<std::shared_ptr<Watchdog>> Watchdog::start(SpawnOptions options) {
   }
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC) != 0) {
-    return make_file_error("create a pipe for", options.arguments[0]);
+    return make_errno_error("cannot create the pipe of the watchdog");
   }
   const auto [read_descriptor, write_descriptor] = descriptors;
   options.input_descriptor = read_descriptor;
@@ -27,7 +25,7 @@ Result<std::shared_ptr<Watchdog>> Watchdog::start(SpawnOptions options) {
 }
 
 Watchdog::~Watchdog() {
-  close(pipe_descriptor_);
+  pipe_descriptor_ = FileDescriptor{};
   if (process_) {
     std::ignore = process_->wait_for_exit(read_clocks().monotonic + 60s);
   }

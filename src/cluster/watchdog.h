@@ -17,11 +17,9 @@ class Watchdog {
       : pipe_descriptor_{pipe_descriptor}, process_{std::move(process)} {}
   /// Waits until the watchdog process has finished its cleanup.
   ~Watchdog();
-  Watchdog(const Watchdog&) = delete;
-  Watchdog& operator=(const Watchdog&) = delete;
 
  private:
-  int pipe_descriptor_;
+  FileDescriptor pipe_descriptor_;
   std::optional<Process> process_;
 };
 

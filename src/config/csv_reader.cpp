@@ -231,7 +231,8 @@ Result<> read_csv(const std::filesystem::path& path, std::span<const CsvColumn> 
   std::string_view chunk;
   const auto read_chunk = [&]() -> Result<> {
     chunk = {buffer.data(), std::fread(buffer.data(), 1, buffer.size(), stream->get())};
-    return std::ferror(stream->get()) == 0 ? Result<>{} : make_file_error("read", path);
+    return std::ferror(stream->get()) == 0 ? Result<>{}
+                                           : make_errno_error("cannot read {}", path.native());
   };
 
   KESTREL_RETURN_IF_ERROR(read_chunk());

@@ -117,6 +117,15 @@ Result<Symbol> read_symbol(const CsvRow& row) {
     return row.make_cell_error(
         kSymbol, fmt::format("\"{}\" is not 1 to 8 ASCII characters without spaces", text));
   }
+  constexpr std::array<std::string_view, 5> kSummaryLabels{"Total", "Totals", "Subtotal", "Sum",
+                                                           "Average"};
+  if (std::ranges::count(kSummaryLabels, text) > 0) {
+    return row.make_cell_error(
+        kSymbol,
+        fmt::format(
+            "\"{}\" labels a summary row; delete the row, or write the symbol in upper case",
+            text));
+  }
   return *symbol;
 }
 

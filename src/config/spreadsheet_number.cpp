@@ -1,6 +1,7 @@
 #include "config/spreadsheet_number.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <optional>
@@ -66,6 +67,11 @@ std::optional<std::string> read_with_mark(std::string_view text, char decimal_ma
 
 Result<std::string> normalize_number(std::string_view text, bool may_group_with_point) {
   std::string number = remove_decoration(text);
+  if (boost::icontains(number, "e+") || boost::icontains(number, "e-")) {
+    return make_error(
+        "\"{}\" has an exponent, so digits may have been rounded off; format the column as Number",
+        text);
+  }
   const auto point_reading = read_with_mark(number, '.');
   if (point_reading && !may_group_with_point && number.find(',') == std::string::npos) {
     return *point_reading;

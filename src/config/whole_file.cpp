@@ -4,9 +4,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cerrno>
-#include <system_error>
-
 namespace kestrel {
 namespace {
 
@@ -21,22 +18,17 @@ Result<> sync_parent_directory(const std::filesystem::path& path) {
   const auto directory = open_stream(parent, "re");
   KESTREL_RETURN_IF_ERROR(directory);
   if (fsync(fileno(directory->get())) != 0) {
-    return make_file_error("sync", parent);
+    return make_errno_error("cannot sync {}", parent.native());
   }
   return {};
 }
 
 }  // namespace
 
-tl::unexpected<Error> make_file_error(const char* action, const std::filesystem::path& path) {
-  const std::string cause = std::generic_category().message(errno);
-  return make_error("cannot {} {}: {}", action, path.string(), cause);
-}
-
 Result<FileStream> open_stream(const std::filesystem::path& path, const char* mode) {
   FileStream stream{std::fopen(path.c_str(), mode), &std::fclose};
   if (!stream) {
-    return make_file_error("open", path);
+    return make_errno_error("cannot open {}", path.native());
   }
   return stream;
 }
@@ -46,12 +38,12 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
   KESTREL_RETURN_IF_ERROR(stream);
   struct stat status{};
   if (fstat(fileno(stream->get()), &status) != 0) {
-    return make_file_error("inspect", path);
+    return make_errno_error("cannot inspect {}", path.native());
   }
   std::string contents(status.st_size, '\0');
   contents.resize(std::fread(contents.data(), 1, contents.size(), stream->get()));
   if (std::ferror(stream->get()) != 0) {
-    return make_file_error("read", path);
+    return make_errno_error("cannot read {}", path.native());
   }
   return contents;
 }
@@ -61,12 +53,12 @@ Result<> replace_whole_file(const std::filesystem::path& path, std::string_view 
   std::string temporary_path = path.string() + ".XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
   if (descriptor < 0) {
-    return make_file_error("create", path);
+    return make_errno_error("cannot create {}", path.native());
   }
   const FileStream stream{fdopen(descriptor, "w"), &std::fclose};
   if (!write_and_sync(stream.get(), contents, mode) ||
       std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    auto error = make_file_error("write", path);
+    auto error = make_errno_error("cannot write {}", path.native());
     unlink(temporary_path.c_str());
     return error;
   }

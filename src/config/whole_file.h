@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "core/result.h"
+#include "core/file_descriptor.h"
 
 namespace kestrel {
 
@@ -14,10 +14,6 @@ inline constexpr auto kPrivateFileMode = static_cast<std::filesystem::perms>(060
 inline constexpr auto kPublicFileMode = static_cast<std::filesystem::perms>(0644);
 
 using FileStream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
-
-/// Returns "cannot <action> <path>: <description of errno>".
-[[nodiscard]] tl::unexpected<Error> make_file_error(const char* action,
-                                                    const std::filesystem::path& path);
 
 /// `mode` is that of fopen.
 [[nodiscard]] Result<FileStream> open_stream(const std::filesystem::path& path, const char* mode);

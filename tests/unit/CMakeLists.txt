@@ -8,3 +8,7 @@ foreach(component IN LISTS entries)
                         PRIVATE kestrel_${component} kestrel_test_support GTest::gmock_main)
   add_test(NAME ${component}_test COMMAND ${component}_test --gtest_brief=1)
 endforeach()
+
+add_dependencies(cluster_test kestrel)
+target_compile_definitions(cluster_test PRIVATE KESTREL_EXECUTABLE="$<TARGET_FILE:kestrel>"
+                           KESTREL_FAKE_NODE="${CMAKE_CURRENT_SOURCE_DIR}/cluster/fake_node.py")

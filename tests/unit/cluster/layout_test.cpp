@@ -1,0 +1,72 @@
+#include "cluster/layout.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace kestrel {
+namespace {
+
+/// Odd CPU numbers, as a restricted affinity mask might have.
+std::vector<int> make_cpus(int cpu_count) {
+  std::vector<int> cpus(cpu_count);
+  std::ranges::generate(cpus, [cpu = -1]() mutable { return cpu += 2; });
+  return cpus;
+}
+
+Result<Deployment> plan_for_cpus(const ClusterOptions& options, int cpu_count) {
+  return plan_layout(resolve_profile(options).value(), options, make_cpus(cpu_count));
+}
+
+TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
+  const Deployment deployment = plan_for_cpus({.profile = "pinned"}, 32).value();
+  std::vector<int> used_cpus = deployment.background_cpus;
+  std::ranges::copy(deployment.load_generator_cpus, std::back_inserter(used_cpus));
+  for (const NodeConfig& node : deployment.nodes) {
+    if (node.id.role == Role::kGateway || is_replicated(node.id.role)) {
+      EXPECT_EQ(node.idle_mode, IdleMode::kSpin);
+      used_cpus.push_back(node.cpu.value());
+    }
+  }
+  EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(make_cpus(32)));
+  EXPECT_GE(deployment.load_generator_cpus.size(), 4U);
+}
+
+TEST(LayoutTest, FleetSharesCpusButNotWithinAGroup) {
+  const Deployment deployment = plan_for_cpus({.profile = "fleet"}, 32).value();
+  std::set<std::pair<NodeId, int>> group_cpus;
+  for (const NodeConfig& node : deployment.nodes) {
+    if (node.cpu) {
+      EXPECT_EQ(node.idle_mode, IdleMode::kYield);
+      group_cpus.emplace(get_replica(node.id, 0), *node.cpu);
+    }
+  }
+  EXPECT_EQ(group_cpus.size(), 24U + 8 * 3 + 3);
+}
+
+TEST(LayoutTest, SleepsWithLongerTimeoutsIfSmallOrShortOfCpus) {
+  for (const auto& [profile, cpu_count] : {std::pair{"small", 64}, {"fleet", 16}, {"pinned", 1}}) {
+    const Deployment deployment = plan_for_cpus({.profile = profile}, cpu_count).value();
+    EXPECT_GT(deployment.cluster.replication.leader_timeout, ReplicationConfig{}.leader_timeout);
+    for (const NodeConfig& node : deployment.nodes) {
+      EXPECT_EQ(node.idle_mode, IdleMode::kSleep) << profile;
+      EXPECT_EQ(node.cpu, std::nullopt) << profile;
+    }
+  }
+}
+
+TEST(LayoutTest, SeparatesReplicasOnThreeOrMoreHosts) {
+  ClusterOptions options{
+      .profile = "fleet", .hosts = {"a=127.0.1.1", "127.0.1.2"}, .base_port = 9'000};
+  EXPECT_THAT(plan_for_cpus(options, 8).error().message, testing::HasSubstr("its own host"));
+  while (options.hosts.size() < 60) {
+    options.hosts.push_back(fmt::format("127.0.1.{}", options.hosts.size() + 1));
+    const auto deployment = plan_for_cpus(options, 8);
+    ASSERT_TRUE(deployment) << deployment.error().message;
+    EXPECT_NE(deployment->cluster.stream.fanout, StreamFanout::kMulticast);
+    EXPECT_EQ(deployment->find_node("gateway-5")->client_port, 9'005);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel

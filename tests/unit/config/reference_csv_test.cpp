@@ -1,0 +1,139 @@
+#include "config/reference_csv.h"
+
+#include <gmock/gmock.h>
+
+#include "core/decimal.h"
+#include "support/scratch_files.h"
+
+namespace kestrel {
+namespace {
+
+using testing::HasSubstr;
+using TextPair = std::pair<std::string, std::string>;
+
+class ReferenceCsvTest : public ScratchFilesTest {
+ protected:
+  /// Returns "id=balance " for each account, or the error message.
+  std::string describe_accounts(const std::string& contents) const {
+    const auto accounts = load_accounts(write_file("accounts.csv", contents));
+    std::string description = get_error_text(accounts);
+    for (const auto& account : accounts.value_or(std::vector<GenesisAccount>{})) {
+      description += fmt::format("{}={} ", account.id, format_money(account.balance));
+    }
+    return description;
+  }
+
+  Result<std::vector<Instrument>> load_instrument_rows(const std::string& rows) const {
+    const std::string header = "symbol,tick_size,reference_price,lower_band,upper_band,engine\n";
+    return load_instruments(write_file("instruments.csv", header + rows), 2);
+  }
+};
+
+TEST_F(ReferenceCsvTest, ReadsFilesAsSpreadsheetsSaveThem) {
+  for (const char* contents : {
+           "account_id,balance\n7,1234.5\n9,0\n",
+           "\uFEFFaccount_id,balance\r\n7,1234.5\r\n9,0",
+           "account_id,balance\r7,1234.5\r9,0\r",
+           "Balance;Account ID\n1.234,50;7\n0;9\n",
+           "account_id\tname\tbalance\n7\t\t1 234,5\n9\tB\t0\n",
+           "\"Accounts, May\",\n,\n\naccount_id,balance\n\n7.0,\"$1,234.50\"\n,\n 9 ,\" 0 \",,\n",
+           "\"account_id\";\"note\";\"balance\"\n\"7\";\"a\nb\";\"1234.5\"\n9;;0\n",
+       }) {
+    EXPECT_EQ(describe_accounts(contents), "7=1234.5000 9=0.0000 ") << contents;
+  }
+}
+
+TEST_F(ReferenceCsvTest, RefusesOnlyNumbersWithTwoReadings) {
+  const TextPair test_cases[] = {
+      {"account_id,balance\n1,1.234", "1=1.2340"},
+      {"account_id;balance\n1;0.234", "1=0.2340"},
+      {"account_id;balance\n1;1234,567", "1=1234.5670"},
+      {"account_id;balance\n1;1.234.567", "1=1234567.0000"},
+      {"account_id;balance\n1;1.234", "is ambiguous"},
+      {"account_id;balance\n1.000;5", "is ambiguous"},
+      {"account_id,balance\n1,\"1,234\"", "is ambiguous"},
+  };
+  for (const auto& [contents, expected_text] : test_cases) {
+    EXPECT_THAT(describe_accounts(contents), HasSubstr(expected_text)) << contents;
+  }
+}
+
+TEST_F(ReferenceCsvTest, ErrorsNameFileRowAndColumn) {
+  const TextPair test_cases[] = {
+      {"\r\n\r\n1,x", "accounts.csv: row 3, column balance: \"x\" is not a decimal number"},
+      {"\n1,-5", "row 2, column balance: \"-5\" is negative"},
+      {"\n1", "row 2, column balance: the cell is empty"},
+      {"\n1,1E+06", "has an exponent"},
+      {"\n1,\"12,34,5\"", "not a decimal number"},
+      {"\n1,0.12345", "more than 4 decimal places"},
+      {"\n1,5\n1,6", "row 3, column account_id: \"1\" is also in row 2"},
+      {"\n4294967295,5", "not an integer from 0 to 4294967294"},
+      {"\n1.5,5", "not an integer"},
+      {"\n1,1,000", "row 2: found 3 cells but the header has 2"},
+      {"\n1,\"5\n2,6\n", "row 2: a quotation mark is misplaced or not closed"},
+      {",Balance\n1,5,6", "column \"Balance\" appears twice"},
+      {",max_order_qty\n1,5,6", "unknown column \"max_order_qty\""},
+      {"s\n1,5", "missing column balance"},
+      {"\n", "contains no accounts"},
+  };
+  for (const auto& [suffix, expected_error] : test_cases) {
+    EXPECT_THAT(describe_accounts("account_id,balance" + suffix), HasSubstr(expected_error));
+  }
+}
+
+TEST_F(ReferenceCsvTest, ReadsRowsAcrossChunkBoundaries) {
+  std::string contents = "account_id,balance\r\n";
+  std::string expected_description;
+  for (int id = 0; id < 30'000; ++id) {
+    contents += fmt::format("{0},\"{0}.25\"\r\n", id);
+    expected_description += fmt::format("{0}={0}.2500 ", id);
+  }
+  EXPECT_EQ(describe_accounts(contents), expected_description);
+  EXPECT_THAT(describe_accounts(contents + "x,1"), HasSubstr("row 30002,"));
+}
+
+TEST_F(ReferenceCsvTest, ReadsOptionalLimits) {
+  const auto accounts = load_accounts(write_file(
+      "accounts.csv",
+      "account_id,balance,max_order_notional,max_order_quantity,max_open_orders,"
+      "max_messages_per_second,self_trade_prevention\n1,5,2.5,3,4,5,Cancel Oldest\n2,5\n"));
+  EXPECT_EQ(accounts.value().at(0).limits,
+            (AccountLimits{Money{25'000}, 3, 4, 5, SelfTradePrevention::kCancelOldest}));
+  EXPECT_EQ(accounts->at(1).limits, AccountLimits{});
+}
+
+TEST_F(ReferenceCsvTest, DefaultsToTenPercentBandsAndRoundRobinEngines) {
+  const auto make_expected = [](const char* symbol, std::uint16_t id, std::uint8_t engine_id,
+                                Price lower_band, Price upper_band) {
+    return Instrument{*pad_text<Symbol>(symbol),
+                      InstrumentId{id},
+                      EngineId{engine_id},
+                      false,
+                      Price{100},
+                      lower_band,
+                      upper_band,
+                      upper_band};
+  };
+  EXPECT_THAT(load_instrument_rows("A,0.01,100\nB,0.01,190000\nC,0.01,2,1,3,1\n").value(),
+              testing::ElementsAre(make_expected("A", 0, 0, Price{900'000}, Price{1'100'000}),
+                                   make_expected("B", 1, 1, Price{1'710'000'000}, kMaxPrice),
+                                   make_expected("C", 2, 1, Price{10'000}, Price{30'000})));
+}
+
+TEST_F(ReferenceCsvTest, RejectsInvalidInstruments) {
+  const TextPair test_cases[] = {
+      {"ABCDEFGHI,0.01,1", "column symbol"},
+      {"A,0.01,1\nA,0.01,1", "is also in row 2"},
+      {"A,0,1", "column tick_size: the value must be above 0"},
+      {"A,0.01,1\nTotal,0.01,1", "labels a summary row"},
+      {"A,5,2", "no multiple of the tick size"},
+      {"A,0.01,5,6,7", "outside the band 6.0000 to 7.0000"},
+      {"A,0.01,5,,,2", "column engine: \"2\" is not an integer from 0 to 1"},
+  };
+  for (const auto& [rows, expected_error] : test_cases) {
+    EXPECT_THAT(get_error_text(load_instrument_rows(rows)), HasSubstr(expected_error));
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
