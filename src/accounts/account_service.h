@@ -33,6 +33,7 @@ class AccountService final : public Node {
 
  private:
   void load_checkpoint();
+  void install_ledgers(LedgerCopy copy);
   void save_checkpoint();
   void report_checkpoint(MonotonicTime now);
   void update_state(MonotonicTime now);
@@ -45,7 +46,6 @@ class AccountService final : public Node {
                     std::span<const AccountLedger> ledgers);
 
   NodeContext context_;
-  Disk& disk_;
   LedgerTable table_;
   StreamReceiver receiver_;
   CheckpointStore checkpoints_;

@@ -47,6 +47,10 @@ inline constexpr NodeId kAllSubscribers{Role::kSubscribers};
   return {Role::kSequencer, replica_index, 0};
 }
 
+[[nodiscard]] constexpr NodeId make_account_service_node(std::size_t index) {
+  return {Role::kAccountService, 0, static_cast<std::uint16_t>(index)};
+}
+
 /// Returns another member of the replica group of `node_id`. Replica 0 also names the whole group.
 [[nodiscard]] constexpr NodeId get_replica(NodeId node_id, std::uint8_t replica_index) {
   return {node_id.role, replica_index, node_id.index};

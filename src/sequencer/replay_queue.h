@@ -22,6 +22,7 @@ enum class ReplayPriority : std::uint8_t {
 /// requester, and with limited work in one poll. A unit of cost is the work of sending one event.
 class ReplayQueue {
  public:
+  static constexpr std::size_t kCostPerRequest = 64;
   static constexpr std::size_t kMaxCostPerPoll = 4096;
   static constexpr Duration kTimePerCostUnit = 64ns;  // 15.6 million events a second.
   static constexpr Duration kBurstDuration = 2ms;
@@ -42,17 +43,19 @@ class ReplayQueue {
   void serve_requests(Sequence last_sequence, MonotonicTime now);
 
  private:
-  static constexpr std::size_t kPriorityCount = 3;
   struct Requester {
-    MonotonicTime eligible_time = MonotonicTime::min();
-    std::array<std::size_t, kPriorityCount> queued_counts{};
+    MonotonicTime eligible_time;
+    std::size_t queued_count = 0;
+  };
+  struct Queue {
+    std::list<Request> requests;
+    std::map<NodeId, Requester> requesters;
   };
 
-  std::size_t serve_queue(std::size_t priority, std::size_t max_cost, Sequence last_sequence,
+  std::size_t serve_queue(Queue& queue, std::size_t max_cost, Sequence last_sequence,
                           MonotonicTime now);
 
-  std::array<std::list<Request>, kPriorityCount> queues_;
-  std::map<NodeId, Requester> requesters_;
+  std::array<Queue, 3> queues_;  // By priority.
   Metric& served_count_;
   Metric& dropped_count_;
 };

@@ -23,7 +23,7 @@ class ReplayServer {
   bool queue_reference(NodeId source, Bytes payload, MonotonicTime now);
   // These return their cost.
   std::size_t send_retransmit(NodeId destination, const RetransmitRequest& request);
-  std::size_t send_history(NodeId destination, HistoryHeader header,
+  std::size_t send_history(NodeId destination, MonotonicTime request_time,
                            const std::vector<HistoryQuery>& queries);
   std::size_t send_reference(NodeId destination, const ReferenceRequest& request);
 

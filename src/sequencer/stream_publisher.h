@@ -15,22 +15,25 @@ class StreamPublisher {
   /// Includes a gateway in the partitioned fan-out. Owning an account that has an event does too.
   void add_gateway(GatewayId gateway_id);
   void on_poll(MonotonicTime now, bool is_leader);
+  /// Continues after the store's last event. Subscribers repair what they have missed.
+  void restart_stream();
 
  private:
   struct Partition {
     bool is_active = false;
     Sequence sent_sequence{};
-    MonotonicTime send_time;
+    MonotonicTime heartbeat_time;
     std::vector<StreamEvent> events;  // Not sent yet.
   };
 
-  void restart_stream();
-  [[nodiscard]] bool is_due(MonotonicTime send_time, bool has_events, MonotonicTime now) const;
+  EventSpan read_unsent_events(SequenceRange range);
   void publish_whole_stream(MonotonicTime now);
   void send_mold_packet(EventSpan events, MonotonicTime now);
-  void publish_partitions(MonotonicTime now);
+  void route_events(MonotonicTime now);
   void route_event(const StreamEvent& event, MonotonicTime now);
+  void route_reference_event(const StreamEvent& event, MonotonicTime now);
   void queue_event(GatewayId gateway_id, const StreamEvent& event, MonotonicTime now);
+  void flush_partitions(MonotonicTime now);
   void send_partition(GatewayId gateway_id, Sequence last, MonotonicTime now);
 
   const ClusterConfig& config_;
@@ -40,10 +43,11 @@ class StreamPublisher {
   std::size_t partition_capacity_;
   bool is_leader_ = false;
   Sequence sent_sequence_{};
-  MonotonicTime send_time_;
+  MonotonicTime flush_time_;
+  MonotonicTime heartbeat_time_;
   ByteBuffer packet_;
   Sequence routed_sequence_{};
-  MonotonicTime partition_scan_time_;
+  MonotonicTime partition_flush_time_;
   std::vector<Partition> partitions_;  // By gateway.
   std::vector<GatewayId> active_gateway_ids_;
   Metric& packet_count_;

@@ -56,12 +56,14 @@ class TradeStore {
   [[nodiscard]] Sequence get_journaled_sequence() const {
     return Sequence{journal_->get_last_index()};
   }
+  EventSpan read_journal(Sequence first);
   void write_recent_events();
-  void write_events(EventSpan events);
+  void write_backfilled_events(EventSpan events);
+  bool write_events(EventSpan events);
   void run_backfill(MonotonicTime now);
   void maintain_journal();
 
-  NodeContext context_;
+  std::uint64_t retention_bytes_;
   Sequence last_sequence_;
   EventRing recent_events_;
   std::unique_ptr<Journal> journal_;
@@ -74,6 +76,7 @@ class TradeStore {
   Metric& backfilled_count_;
   Metric& stall_count_;
   Metric& read_error_count_;
+  Metric& sequence_gauge_;
   Metric& lag_gauge_;
   Metric& size_gauge_;
 };

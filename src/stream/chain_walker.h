@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
@@ -57,6 +56,7 @@ class ChainWalker {
 
   static void advance_walk(Walk& walk, const StreamEvent& event);
   void run_ready_walks();
+  std::size_t walk_retention(Walk& walk, std::size_t max_count) const;
   void send_requests(MonotonicTime now);
   void on_fetched_event(const StreamEvent& event);
   void on_refusal(const HistoryQuery& query);
@@ -67,7 +67,7 @@ class ChainWalker {
   const EventRing& retention_;
   ReplicaSelector& selector_;
   std::map<WalkId, Walk> walks_;  // Each is in `ready_walk_ids_` or in `requests_`.
-  std::deque<WalkId> ready_walk_ids_;
+  std::vector<WalkId> ready_walk_ids_;
   RequestWindow<WalkId> requests_{256};
   RetryTimer timer_{5ms};
   std::uint64_t walk_count_ = 0;

@@ -10,6 +10,9 @@ namespace kestrel {
 
 using EventSpan = std::span<const StreamEvent>;
 
+/// Returns the suffix of the ascending `events` whose sequences are above `after`.
+[[nodiscard]] EventSpan get_events_after(EventSpan events, Sequence after);
+
 /// The newest `capacity` events, in ascending order. Sequences need not be consecutive.
 class EventRing {
  public:
@@ -21,7 +24,7 @@ class EventRing {
       return;
     }
     events_[oldest_index_] = event;
-    oldest_index_ = wrap_index(oldest_index_ + 1);
+    advance_oldest_index(1);
   }
   void append_events(EventSpan events);
   void clear();
@@ -31,11 +34,8 @@ class EventRing {
   [[nodiscard]] EventSpan find_events(Sequence sequence) const;
 
  private:
-  [[nodiscard]] std::size_t wrap_index(std::size_t index) const {
-    return index < capacity_ ? index : index - capacity_;
-  }
-  [[nodiscard]] Sequence get_sequence(std::size_t offset) const {
-    return events_[wrap_index(oldest_index_ + offset)].sequence;
+  void advance_oldest_index(std::size_t count) {
+    oldest_index_ = oldest_index_ + count == capacity_ ? 0 : oldest_index_ + count;
   }
 
   std::size_t capacity_;

@@ -15,6 +15,9 @@ namespace kestrel {
 /// Rebuilds ledgers from an account service's snapshot and the account's later events.
 class LedgerLoader {
  public:
+  /// A snapshot that is behind by more of the account's events is replaced by a newer one.
+  static constexpr std::size_t kMaxReplayCount = 1 << 19;
+
   LedgerLoader(const NodeContext& context, const PartitionState& partition, ChainWalker& walker,
                StreamListener& listener);
 
@@ -32,9 +35,8 @@ class LedgerLoader {
     Sequence snapshot_sequence{};
     AccountLedger ledger;
     ChainWalker::WalkId walk_id;
-    std::vector<StreamEvent> events;  // Of the current walk, newest first.
-    std::uint32_t attempt_count = 0;
-    std::size_t service_index = 0;  // Of the last attempt.
+    std::vector<StreamEvent> events;           // Of the current walk, newest first.
+    std::optional<std::size_t> service_index;  // Of the last attempt.
   };
 
   void send_requests(MonotonicTime now);

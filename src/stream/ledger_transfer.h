@@ -8,6 +8,7 @@
 #include "stream/account_ledger.h"
 #include "stream/request_window.h"
 #include "stream/retry_timer.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel {
 
@@ -30,6 +31,8 @@ class LedgerTransfer {
   void on_poll(MonotonicTime now);
 
  private:
+  void start_copy(const SnapshotReply& header);
+
   Transport& transport_;
   std::vector<NodeId> sources_;  // The first is in use.
   MonotonicTime source_deadline_;

@@ -49,6 +49,7 @@ class RangeFetcher {
   [[nodiscard]] Sequence get_delivered_sequence() const { return delivered_sequence_; }
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] std::uint64_t get_lag() const { return last_sequence_ - delivered_sequence_; }
+  [[nodiscard]] std::size_t get_buffered_count() const { return buffered_count_; }
   [[nodiscard]] bool has_gap() const { return delivered_sequence_ < last_sequence_; }
   /// Returns whether every replica was asked twice for the next event, and at least one answered
   /// that it does not have it. Requests continue regardless.
@@ -71,11 +72,12 @@ class RangeFetcher {
   };
 
   bool close_gaps(SequenceRange range);
-  void buffer_events(SequenceRange range, EventSpan events);
+  Packet take_first_packet();
   void deliver_events(EventSpan events, Sequence last);
   void deliver_buffered_events();
   void on_refusal(const RangeHeader& header, MonotonicTime now);
   void send_requests(MonotonicTime now);
+  void send_request(Gap& gap, Sequence last, MonotonicTime now);
   [[nodiscard]] Sequence get_repair_limit() const;
 
   Transport& transport_;
@@ -101,6 +103,11 @@ class RangeFetcher {
 
 /// Returns the counter that every decoder of stream datagrams shares.
 [[nodiscard]] Metric& add_malformed_counter(Metrics& metrics);
+
+/// Returns whether `node_id` is sent only its partition, live and in retransmits.
+[[nodiscard]] inline bool is_partitioned(const ClusterConfig& config, NodeId node_id) {
+  return config.stream.fanout == StreamFanout::kPartitioned && node_id.role == Role::kGateway;
+}
 
 /// Returns the sequence before the first event of the generation.
 [[nodiscard]] inline Sequence get_base_sequence(const Genesis& genesis) {

@@ -6,6 +6,9 @@
 
 namespace kestrel {
 
+/// A request that some replica refuses fails after this many attempts: two for each replica.
+inline constexpr std::uint32_t kMaxRefusedAttemptCount = 2 * kReplicaCount;
+
 /// Orders the sequencer's replicas for a request: the backup that answered last, the other backup,
 /// then the leader, whose loop publishes the stream.
 class ReplicaSelector {

@@ -17,11 +17,13 @@ class StreamReceiver {
   void on_datagram(const Datagram& datagram, MonotonicTime now);
   void on_poll(MonotonicTime now);
 
-  /// Returns false during a gap, during silence, and after silence until the leader has confirmed
-  /// its newest sequence: packets that waited in a socket during a pause look like live ones.
+  /// Returns false during a gap and during silence. At a gateway it stays false until the leader
+  /// has confirmed its newest sequence, because packets that waited in a socket during a pause look
+  /// like live ones.
   [[nodiscard]] bool is_current(MonotonicTime now) const {
-    return !fetcher_.has_gap() && now < silence_deadline_ && !is_probing_;
+    return !fetcher_.has_gap() && !is_silent(now) && !is_probing_;
   }
+  [[nodiscard]] bool is_silent(MonotonicTime now) const { return now >= silence_deadline_; }
   [[nodiscard]] bool has_heard_leader() const { return silence_deadline_ != MonotonicTime::min(); }
   [[nodiscard]] RangeFetcher& get_fetcher() { return fetcher_; }
   [[nodiscard]] const RangeFetcher& get_fetcher() const { return fetcher_; }
@@ -29,13 +31,16 @@ class StreamReceiver {
  private:
   void on_live_packet(const Datagram& datagram, MonotonicTime now);
   void on_reply(const Datagram& datagram, MonotonicTime now);
+  void renew_subscription(MonotonicTime now);
   std::optional<SequenceRange> decode_live_packet(Bytes payload);
 
   MonotonicTime silence_deadline_ = MonotonicTime::min();
   bool is_probing_ = false;
   RangeFetcher fetcher_;
   const StreamConfig& config_;
+  bool is_gateway_;
   SequenceRange generation_range_;
+  MonotonicTime subscription_time_;
   MonotonicTime probe_start_time_;
   MonotonicTime probe_deadline_;
   std::vector<StreamEvent> events_;

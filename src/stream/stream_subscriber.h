@@ -58,9 +58,11 @@ class StreamSubscriber {
 
  private:
   void dispatch_events(EventSpan events, Sequence last);
-  void flush_batch();
-  void start_join_if_needed();
+  void flush_reports();
+  void deliver_events(EventSpan events);
+  [[nodiscard]] bool needs_join() const;
   void complete_join(const ReferenceSnapshot& snapshot);
+  void report_reset(EventSpan reference_events);
 
   StreamListener& listener_;
   GatewayId gateway_id_;
@@ -74,7 +76,7 @@ class StreamSubscriber {
   ChainWalker walker_;
   LedgerLoader ledger_loader_;
   ExecutionLoader execution_loader_;
-  std::vector<StreamEvent> batch_;
+  std::vector<StreamEvent> reports_;  // Of this partition, not delivered yet.
   Metric& reset_count_;
 };
 

@@ -36,7 +36,7 @@ inline constexpr std::uint64_t kMaxRetransmitCount = 2048;
 struct RetransmitRequest {
   MonotonicTime request_time;
   SequenceRange range;             // At most kMaxRetransmitCount sequences.
-  Sequence checkpoint_sequence{};  // An account service no longer needs the events through this.
+  Sequence checkpoint_sequence{};  // With an empty range: what an account service has released.
 };
 
 /// MessageKind::kRetransmitReply, kReferenceReply and the partitioned kStream. Followed, in
@@ -77,6 +77,7 @@ struct HistoryHeader {
 };
 
 inline constexpr std::size_t kMaxSnapshotCount = 256;
+inline constexpr std::uint32_t kNoLedgerIndex = UINT32_MAX;
 
 /// MessageKind::kSnapshotRequest: followed by at most kMaxSnapshotCount account ids.
 struct SnapshotRequest {
@@ -96,8 +97,8 @@ struct LedgerPageRequest {
 struct SnapshotReply {
   MonotonicTime request_time;
   Sequence sequence{};
-  std::uint32_t first_index = 0;    // Of the first ledger, in reply to a LedgerPageRequest.
-  std::uint32_t account_count = 0;  // Of the exchange.
+  std::uint32_t first_index = kNoLedgerIndex;  // Set in reply to a LedgerPageRequest.
+  std::uint32_t account_count = 0;             // Of the exchange.
 };
 
 /// Replaces `values` with the array in `bytes`. Returns false if `bytes` ends inside a value.

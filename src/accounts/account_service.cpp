@@ -1,0 +1,202 @@
+#include "accounts/account_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "stream/send_array.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::uint32_t kCheckpointVersion = 1;  // An array of AccountLedger.
+constexpr Duration kReportInterval = 100ms;
+
+}  // namespace
+
+AccountService::AccountService(const NodeContext& context, Disk& disk)
+    : context_{context},
+      table_{context.genesis},
+      receiver_{context, [this](EventSpan events, Sequence) { table_.apply_events(events); }},
+      checkpoints_{disk, "ledgers", kCheckpointVersion},
+      saved_sequence_{get_base_sequence(context.genesis)},
+      snapshot_count_{
+          context.metrics.add_counter("snapshots_served_total", "Account snapshots sent")},
+      checkpoint_count_{
+          context.metrics.add_counter("ledger_checkpoints_total", "Ledger checkpoints started")},
+      transfer_count_{context.metrics.add_counter(
+          "ledger_transfers_total", "Times that the ledgers were copied from a peer")},
+      malformed_count_{add_malformed_counter(context.metrics)} {
+  load_checkpoint();
+}
+
+void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
+  bool is_valid = true;
+  switch (datagram.kind) {
+    case MessageKind::kSnapshotRequest:
+      is_valid = !is_ready_ || send_snapshots(datagram.source, datagram.payload);
+      break;
+    case MessageKind::kLedgerTransfer:
+      is_valid = !is_ready_ || send_page(datagram.source, datagram.payload);
+      break;
+    case MessageKind::kSnapshotReply:
+      on_transfer_reply(datagram, now.monotonic);
+      break;
+    default:
+      receiver_.on_datagram(datagram, now.monotonic);
+  }
+  if (!is_valid) {
+    malformed_count_.add();
+  }
+}
+
+void AccountService::on_poll(ClockReading now) {
+  receiver_.on_poll(now.monotonic);
+  update_state(now.monotonic);
+  run_transfer(now.monotonic);
+  if (get_applied_sequence() - saved_sequence_ >=
+      context_.config.stream.ledger_checkpoint_event_count) {
+    save_checkpoint();
+  }
+  if (context_.config.stream.journal_retention_bytes > 0 && now.monotonic >= report_time_) {
+    report_checkpoint(now.monotonic);
+  }
+}
+
+void AccountService::on_stop() { save_checkpoint(); }
+
+/// The ledgers can be recomputed, so an unusable checkpoint only costs time.
+void AccountService::load_checkpoint() {
+  const auto checkpoint = checkpoints_.load_newest();
+  if (!checkpoint) {
+    spdlog::error("ignoring the ledger checkpoints: {}", checkpoint.error().message);
+    return;
+  }
+  if (!*checkpoint || Sequence{(*checkpoint)->index} <= saved_sequence_) {
+    return;  // There is none of this generation.
+  }
+  saved_sequence_ = Sequence{(*checkpoint)->index};
+  LedgerCopy copy{saved_sequence_, saved_sequence_};
+  const bool is_whole = decode_array((*checkpoint)->payload, copy.ledgers);
+  KESTREL_ASSERT(is_whole, "checkpoint {} ends inside a ledger", saved_sequence_);
+  install_ledgers(std::move(copy));
+}
+
+void AccountService::install_ledgers(LedgerCopy copy) {
+  table_.replace_ledgers(std::move(copy.ledgers));
+  receiver_.get_fetcher().skip_through(copy.first_sequence);
+  consistent_sequence_ = copy.last_sequence;
+  has_initial_state_ = true;
+  is_ready_ = false;
+}
+
+void AccountService::save_checkpoint() {
+  const Sequence sequence = get_applied_sequence();
+  if (sequence == saved_sequence_ || sequence < consistent_sequence_ || checkpoints_.is_saving()) {
+    return;
+  }
+  const Bytes ledgers = std::as_bytes(table_.get_ledgers());
+  checkpoints_.save(to_underlying(sequence), ByteBuffer{ledgers.begin(), ledgers.end()});
+  saved_sequence_ = sequence;
+  checkpoint_count_.add();
+}
+
+/// Releases the journal through the older checkpoint only, in case the newer one is corrupt.
+void AccountService::report_checkpoint(MonotonicTime now) {
+  const RetransmitRequest request{
+      .request_time = now, .checkpoint_sequence = Sequence{checkpoints_.get_fallback_index()}};
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    context_.transport.send(make_sequencer_node(index), MessageKind::kRetransmitRequest,
+                            to_bytes(request), {});
+  }
+  report_time_ = now + kReportInterval;
+}
+
+void AccountService::update_state(MonotonicTime now) {
+  if (!ready_sequence_ && receiver_.has_heard_leader()) {
+    ready_sequence_ = receiver_.get_fetcher().get_last_sequence();
+  }
+  is_ready_ =
+      ready_sequence_ && get_applied_sequence() >= std::max(*ready_sequence_, consistent_sequence_);
+  const bool is_lagging =
+      receiver_.is_silent(now) ||
+      receiver_.get_fetcher().get_lag() > context_.config.stream.retention_event_count;
+  if (!is_ready_) {
+    context_.metrics.set_state("recovering", false);
+  } else {
+    context_.metrics.set_state(is_lagging ? "lagging" : "ready", !is_lagging);
+  }
+}
+
+/// A transfer runs beside the replay, and the first to catch up wins. Two services that start with
+/// empty disks therefore never wait for each other.
+void AccountService::run_transfer(MonotonicTime now) {
+  const bool needs_transfer =
+      (!is_ready_ && !has_initial_state_) || receiver_.get_fetcher().is_gap_unfillable();
+  if (!needs_transfer) {
+    transfer_.reset();
+    return;
+  }
+  if (!transfer_) {
+    transfer_.emplace(context_);
+  }
+  transfer_->on_poll(now);
+}
+
+void AccountService::on_transfer_reply(const Datagram& datagram, MonotonicTime now) {
+  auto copy = transfer_ ? transfer_->on_reply(datagram, now) : std::nullopt;
+  if (!copy) {
+    return;
+  }
+  transfer_.reset();
+  if (copy->first_sequence > get_applied_sequence()) {
+    spdlog::info("copied {} ledgers at sequence {} from {}", copy->ledgers.size(),
+                 copy->first_sequence, format_node_name(datagram.source));
+    install_ledgers(std::move(*copy));
+    transfer_count_.add();
+  }
+}
+
+bool AccountService::send_snapshots(NodeId destination, Bytes payload) {
+  const auto request = consume_value<SnapshotRequest>(payload);
+  if (!request || !decode_array(payload, request_account_ids_) ||
+      request_account_ids_.size() > kMaxSnapshotCount) {
+    return false;
+  }
+  reply_ledgers_.clear();
+  for (const AccountId account_id : request_account_ids_) {
+    reply_ledgers_.push_back(table_.get_ledger(account_id));
+  }
+  send_ledgers(destination, {request->request_time}, reply_ledgers_);
+  return true;
+}
+
+bool AccountService::send_page(NodeId destination, Bytes payload) {
+  const auto request = consume_value<LedgerPageRequest>(payload);
+  if (!request || !payload.empty() || request->ledger_count > kMaxSnapshotCount) {
+    return false;
+  }
+  std::span<const AccountLedger> ledgers = table_.get_ledgers();
+  ledgers = ledgers.subspan(std::min<std::size_t>(request->first_index, ledgers.size()));
+  send_ledgers(destination,
+               {.request_time = request->request_time, .first_index = request->first_index},
+               consume_prefix(ledgers, request->ledger_count));
+  return true;
+}
+
+/// Events are applied on this thread too, so the ledgers and their sequence are one atomic cut.
+void AccountService::send_ledgers(NodeId destination, SnapshotReply header,
+                                  std::span<const AccountLedger> ledgers) {
+  header.sequence = get_applied_sequence();
+  header.account_count = table_.get_ledgers().size();
+  snapshot_count_.add(ledgers.size());
+  do {
+    const auto part =
+        consume_prefix(ledgers, get_array_capacity<SnapshotReply, AccountLedger>(context_.config));
+    context_.transport.send(destination, MessageKind::kSnapshotReply, to_bytes(header),
+                            std::as_bytes(part));
+    if (header.first_index != kNoLedgerIndex) {
+      header.first_index += part.size();
+    }
+  } while (!ledgers.empty());
+}
+
+}  // namespace kestrel

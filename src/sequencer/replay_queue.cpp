@@ -1,0 +1,58 @@
+#include "sequencer/replay_queue.h"
+
+#include <algorithm>
+
+namespace kestrel {
+
+ReplayQueue::ReplayQueue(Metrics& metrics)
+    : served_count_{metrics.add_counter("replay_requests_total",
+                                        "Retransmit, history and reference requests answered")},
+      dropped_count_{metrics.add_counter("replay_requests_dropped_total",
+                                         "Requests that found their queue full or timed out")} {}
+
+void ReplayQueue::add_request(ReplayPriority priority, Request request) {
+  Queue& queue = queues_[to_underlying(priority)];
+  std::size_t& queued_count = queue.requesters[request.source].queued_count;
+  if (queued_count == kMaxQueuedCount) {
+    dropped_count_.add();
+    return;
+  }
+  ++queued_count;
+  queue.requests.push_back(std::move(request));
+}
+
+void ReplayQueue::serve_requests(Sequence last_sequence, MonotonicTime now) {
+  std::size_t cost = 0;
+  for (Queue& queue : queues_) {
+    // Each priority may always send one reply, so a login storm cannot stall an account service.
+    const std::size_t max_cost = kMaxCostPerPoll - std::min(cost, kMaxCostPerPoll - 1);
+    cost += serve_queue(queue, max_cost, last_sequence, now);
+  }
+}
+
+std::size_t ReplayQueue::serve_queue(Queue& queue, std::size_t max_cost, Sequence last_sequence,
+                                     MonotonicTime now) {
+  std::list<Request>& requests = queue.requests;
+  std::size_t total_cost = 0;
+  for (auto request = requests.begin(); request != requests.end() && total_cost < max_cost;) {
+    Requester& requester = queue.requesters[request->source];
+    MonotonicTime& eligible_time = requester.eligible_time;
+    if (now - request->arrival_time > kRequestTimeout) {
+      dropped_count_.add();
+    } else if (request->min_sequence > last_sequence || now < eligible_time) {
+      ++request;
+      continue;
+    } else {
+      const std::size_t cost = kCostPerRequest + request->send_reply();
+      eligible_time = std::max(eligible_time, now - kBurstDuration) +
+                      kTimePerCostUnit * static_cast<std::int64_t>(cost);
+      total_cost += cost;
+      served_count_.add();
+    }
+    --requester.queued_count;
+    request = requests.erase(request);
+  }
+  return total_cost;
+}
+
+}  // namespace kestrel

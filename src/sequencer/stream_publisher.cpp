@@ -1,0 +1,166 @@
+#include "sequencer/stream_publisher.h"
+
+#include <algorithm>
+
+#include "stream/send_array.h"
+#include "wire/mold.h"
+
+namespace kestrel {
+namespace {
+
+// Lengthens publish_interval for a large fleet, to 50,000 partly filled datagrams a second.
+constexpr Duration kMinIntervalPerGateway = 20us;
+
+}  // namespace
+
+StreamPublisher::StreamPublisher(const NodeContext& context, TradeStore& store)
+    : config_{context.config},
+      transport_{context.transport},
+      store_{store},
+      mold_capacity_{get_mold_capacity(config_.get_max_payload_size())},
+      partition_capacity_{get_array_capacity<RangeHeader, StreamEvent>(config_)},
+      partitions_(kMaxGatewayCount),
+      packet_count_{context.metrics.add_counter("stream_published_packets_total",
+                                                "Live stream packets, with heartbeats")} {}
+
+void StreamPublisher::add_gateway(GatewayId gateway_id) {
+  const std::size_t index = to_underlying(gateway_id);
+  if (index < partitions_.size() && !partitions_[index].is_active) {
+    partitions_[index].is_active = true;
+    active_gateway_ids_.push_back(gateway_id);
+  }
+}
+
+void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
+  const bool was_leader = std::exchange(is_leader_, is_leader);
+  if (!is_leader) {
+    return;
+  }
+  if (!was_leader) {
+    restart_stream();
+  }
+  if (config_.stream.fanout == StreamFanout::kPartitioned) {
+    route_events(now);
+    flush_partitions(now);
+  }
+  publish_whole_stream(now);
+}
+
+void StreamPublisher::restart_stream() {
+  sent_sequence_ = store_.get_last_sequence();
+  routed_sequence_ = sent_sequence_;
+  heartbeat_time_ = {};
+  for (Partition& partition : partitions_) {
+    partition = {.is_active = partition.is_active, .sent_sequence = sent_sequence_};
+  }
+}
+
+/// Only a failed disk makes unsent events unreadable. Subscribers then get them from a backup.
+EventSpan StreamPublisher::read_unsent_events(SequenceRange range) {
+  const EventSpan events = store_.read_events(range);
+  if (events.empty()) [[unlikely]] {
+    restart_stream();
+  }
+  return events;
+}
+
+void StreamPublisher::publish_whole_stream(MonotonicTime now) {
+  const Sequence last = store_.get_last_sequence();
+  const std::size_t min_count = now >= flush_time_ ? 1 : mold_capacity_;
+  while (last - sent_sequence_ >= min_count) {
+    const SequenceRange range{sent_sequence_, std::min(last, sent_sequence_ + mold_capacity_)};
+    send_mold_packet(read_unsent_events(range), now);
+    flush_time_ = now + config_.stream.publish_interval;
+  }
+  if (now >= heartbeat_time_) {
+    send_mold_packet({}, now);
+  }
+}
+
+void StreamPublisher::send_mold_packet(EventSpan events, MonotonicTime now) {
+  encode_mold_packet(sent_sequence_, events, packet_);
+  if (config_.stream.fanout == StreamFanout::kPartitioned) {
+    for (std::size_t index = 0; index < config_.account_service_count; ++index) {
+      transport_.send(make_account_service_node(index), MessageKind::kStream, {}, packet_);
+    }
+  } else {
+    transport_.send(kAllSubscribers, MessageKind::kStream, {}, packet_);
+  }
+  sent_sequence_ = sent_sequence_ + events.size();
+  heartbeat_time_ = now + config_.stream.heartbeat_interval;
+  packet_count_.add();
+}
+
+void StreamPublisher::route_events(MonotonicTime now) {
+  const Sequence last = store_.get_last_sequence();
+  while (routed_sequence_ < last) {
+    const EventSpan events = read_unsent_events({routed_sequence_, last});
+    for (const StreamEvent& event : events) {
+      route_event(event, now);
+    }
+    routed_sequence_ = routed_sequence_ + events.size();
+  }
+}
+
+/// Queues `event` for each gateway for which is_in_partition holds.
+void StreamPublisher::route_event(const StreamEvent& event, MonotonicTime now) {
+  if (is_reference_event(event)) [[unlikely]] {
+    route_reference_event(event, now);
+    return;
+  }
+  queue_event(event.owner, event, now);
+  if (const GatewayId previous_owner = get_previous_owner(event); previous_owner != event.owner) {
+    queue_event(previous_owner, event, now);
+  }
+}
+
+void StreamPublisher::route_reference_event(const StreamEvent& event, MonotonicTime now) {
+  for (const GatewayId gateway_id : active_gateway_ids_) {
+    queue_event(gateway_id, event, now);
+  }
+  for (Partition& partition : partitions_) {
+    if (!partition.is_active) {
+      partition.sent_sequence = event.sequence;  // Its first packet must not cover this event.
+    }
+  }
+}
+
+void StreamPublisher::queue_event(GatewayId gateway_id, const StreamEvent& event,
+                                  MonotonicTime now) {
+  if (to_underlying(gateway_id) >= kMaxGatewayCount) {
+    return;
+  }
+  add_gateway(gateway_id);
+  std::vector<StreamEvent>& events = partitions_[to_underlying(gateway_id)].events;
+  events.push_back(event);
+  if (events.size() == partition_capacity_) {
+    send_partition(gateway_id, event.sequence, now);
+  }
+}
+
+void StreamPublisher::flush_partitions(MonotonicTime now) {
+  if (now < partition_flush_time_) {
+    return;
+  }
+  const Duration min_interval = kMinIntervalPerGateway * std::ssize(active_gateway_ids_);
+  partition_flush_time_ = now + std::max(config_.stream.publish_interval, min_interval);
+  for (const GatewayId gateway_id : active_gateway_ids_) {
+    const Partition& partition = partitions_[to_underlying(gateway_id)];
+    if (!partition.events.empty() || now >= partition.heartbeat_time) {
+      send_partition(gateway_id, routed_sequence_, now);
+    }
+  }
+}
+
+void StreamPublisher::send_partition(GatewayId gateway_id, Sequence last, MonotonicTime now) {
+  Partition& partition = partitions_[to_underlying(gateway_id)];
+  const RangeHeader header{.range = {partition.sent_sequence, last}, .last_sequence = last};
+  transport_.send(make_gateway_node(gateway_id), MessageKind::kStream, to_bytes(header),
+                  std::as_bytes(EventSpan{partition.events}));
+  partition.events.clear();
+  partition.sent_sequence = last;
+  partition.heartbeat_time = now + config_.stream.heartbeat_interval;
+  packet_count_.add();
+}
+
+}  // namespace kestrel

@@ -1,0 +1,188 @@
+#include "sequencer/trade_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "stream/send_array.h"
+#include "stream/trade_journal_reader.h"
+
+namespace kestrel {
+namespace {
+
+// Memory holds several times a gateway's retention, so logins with stale snapshots read no file.
+constexpr std::size_t kRetentionMultiple = 4;
+// The replicated log can rebuild unwritten events, so these intervals cost no durability.
+constexpr Duration kWriteInterval = 1ms;
+constexpr Duration kMaintenanceInterval = 100ms;
+
+std::unique_ptr<Journal> open_journal(const NodeContext& context, Disk& disk) {
+  auto journal =
+      Journal::open(disk, {.name = get_trade_journal_name(context.genesis.generation),
+                           .segment_bytes = context.config.replication.segment_bytes,
+                           .initial_index = to_underlying(get_base_sequence(context.genesis) + 1)});
+  KESTREL_ASSERT(journal, "cannot open the trade journal: {}", journal.error().message);
+  return std::move(*journal);
+}
+
+}  // namespace
+
+TradeStore::TradeStore(const NodeContext& context, Disk& disk)
+    : retention_bytes_{context.config.stream.journal_retention_bytes},
+      last_sequence_{get_base_sequence(context.genesis)},
+      recent_events_{std::max<std::size_t>(
+          kRetentionMultiple * context.config.stream.retention_event_count, kMaxRecordEventCount)},
+      journal_{open_journal(context, disk)},
+      backfill_{context, last_sequence_,
+                [this](EventSpan events, Sequence) { write_backfilled_events(events); }},
+      checkpoint_sequences_(context.config.account_service_count),
+      backfilled_count_{context.metrics.add_counter("trade_journal_backfilled_events_total",
+                                                    "Events copied from another replica")},
+      stall_count_{context.metrics.add_counter("trade_journal_stalls_total",
+                                               "Writes that waited for a segment allocation")},
+      read_error_count_{context.metrics.add_counter("trade_journal_read_errors_total",
+                                                    "Reads of a corrupt or unreadable record")},
+      sequence_gauge_{
+          context.metrics.add_gauge("stream_last_sequence", "The newest committed event")},
+      lag_gauge_{context.metrics.add_gauge("trade_journal_lag_events",
+                                           "Committed events that the journal has not synced")},
+      size_gauge_{context.metrics.add_gauge("trade_journal_bytes", "Size of the trade journal")} {}
+
+void TradeStore::set_last_sequence(Sequence last_sequence) {
+  write_recent_events();
+  recent_events_.clear();
+  last_sequence_ = last_sequence;
+}
+
+void TradeStore::set_checkpoint_sequence(std::size_t service_index, Sequence sequence) {
+  if (service_index < checkpoint_sequences_.size()) {
+    checkpoint_sequences_[service_index] = sequence;
+  }
+}
+
+bool TradeStore::sync_through(Sequence sequence) {
+  if (sync_sequence_ < sequence) {
+    write_recent_events();
+    if (get_journaled_sequence() < sequence) {
+      return false;
+    }
+    sync_sequence_ = get_journaled_sequence();
+    journal_->request_sync();
+  }
+  journal_->poll();
+  return journal_->get_synced_index() >= to_underlying(sequence);
+}
+
+void TradeStore::on_backfill_reply(const Datagram& datagram, MonotonicTime now) {
+  backfill_.on_datagram(datagram, now);
+}
+
+void TradeStore::on_poll(MonotonicTime now) {
+  if (now >= write_time_) {
+    write_time_ = now + kWriteInterval;
+    write_recent_events();
+    journal_->poll();
+    sequence_gauge_.set(to_underlying(last_sequence_));
+    if (get_journaled_sequence() < last_sequence_) {
+      backfill_.extend_range(last_sequence_);
+    }
+  }
+  if (backfill_.has_gap()) [[unlikely]] {
+    run_backfill(now);
+  }
+  if (now >= maintenance_time_) {
+    maintenance_time_ = now + kMaintenanceInterval;
+    maintain_journal();
+  }
+}
+
+void TradeStore::on_stop() {
+  write_recent_events();
+  if (const Result<> result = journal_->sync_and_wait(); !result) {
+    spdlog::error("cannot sync the trade journal: {}", result.error().message);
+  }
+}
+
+EventSpan TradeStore::read_events(SequenceRange range) {
+  const Sequence first = range.after + 1;
+  EventSpan events = recent_events_.find_events(first);
+  if (events.empty() && first > get_trimmed_sequence() && first <= get_journaled_sequence()) {
+    events = read_journal(first);
+  }
+  return consume_prefix(events, range.get_count());
+}
+
+EventSpan TradeStore::read_journal(Sequence first) {
+  const auto events = journal_->read(to_underlying(first)).and_then([&](JournalRecord record) {
+    return get_record_events(record, first);
+  });
+  if (events) {
+    return *events;
+  }
+  if (read_error_count_.get_value() == 0) {
+    spdlog::error("cannot read event {} from the trade journal: {}", first, events.error().message);
+  }
+  read_error_count_.add();
+  return {};
+}
+
+void TradeStore::write_recent_events() {
+  while (get_journaled_sequence() < last_sequence_) {
+    const EventSpan events = recent_events_.find_events(get_journaled_sequence() + 1);
+    if (events.empty() || !write_events(events)) {
+      return;
+    }
+  }
+}
+
+void TradeStore::write_backfilled_events(EventSpan events) {
+  events = get_events_after(events, get_journaled_sequence());
+  if (!events.empty() && events.front().sequence == get_journaled_sequence() + 1 &&
+      write_events(events)) {
+    backfilled_count_.add(events.size());
+  }
+}
+
+/// A slow disk blocks the replica, which is back-pressure. Returns false if the disk has failed;
+/// Disk::get_error then stops the node.
+bool TradeStore::write_events(EventSpan events) {
+  while (!events.empty()) {
+    const EventSpan record = consume_prefix(events, kMaxRecordEventCount);
+    while (!journal_->append(std::as_bytes(record), record.size())) {
+      stall_count_.add();
+      if (!journal_->wait_for_space(record.size_bytes())) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+void TradeStore::run_backfill(MonotonicTime now) {
+  // A peer trims only what the retention limit and every account service have released.
+  const Sequence trimmed_sequence = backfill_.get_trimmed_sequence();
+  if (trimmed_sequence > get_journaled_sequence() &&
+      !journal_->reset(to_underlying(trimmed_sequence + 1))) {
+    return;
+  }
+  backfill_.skip_through(get_journaled_sequence());
+  backfill_.on_poll(now);
+}
+
+void TradeStore::maintain_journal() {
+  const Sequence journaled_sequence = get_journaled_sequence();
+  if (std::exchange(maintained_sequence_, journaled_sequence) != journaled_sequence) {
+    journal_->request_background_sync();
+  } else if (!journal_->is_synced()) {
+    journal_->request_sync();
+  }
+  const Sequence synced_sequence{journal_->get_synced_index()};
+  if (retention_bytes_ > 0) {
+    const Sequence released = std::min(std::ranges::min(checkpoint_sequences_), synced_sequence);
+    journal_->drop_prefix(to_underlying(released + 1), retention_bytes_);
+  }
+  lag_gauge_.set(last_sequence_ - std::min(last_sequence_, synced_sequence));
+  size_gauge_.set(journal_->get_size_bytes());
+}
+
+}  // namespace kestrel

@@ -1,0 +1,54 @@
+#include "stream/event_ring.h"
+
+#include <algorithm>
+
+#include "stream/send_array.h"
+
+namespace kestrel {
+namespace {
+
+EventSpan find_suffix(EventSpan events, Sequence sequence) {
+  if (events.empty() || sequence < events.front().sequence || sequence > events.back().sequence) {
+    return {};
+  }
+  const std::size_t index = sequence - events.front().sequence;
+  if (index < events.size() && events[index].sequence == sequence) {
+    return events.subspan(index);
+  }
+  const EventSpan suffix = get_events_after(events, sequence - 1);
+  return suffix.front().sequence == sequence ? suffix : EventSpan{};
+}
+
+}  // namespace
+
+EventSpan get_events_after(EventSpan events, Sequence after) {
+  return {std::ranges::upper_bound(events, after, {}, &StreamEvent::sequence), events.end()};
+}
+
+EventRing::EventRing(std::size_t capacity) : capacity_{std::max<std::size_t>(capacity, 1)} {
+  events_.reserve(capacity_);
+}
+
+void EventRing::append_events(EventSpan events) {
+  const EventSpan added = consume_prefix(events, capacity_ - events_.size());
+  events_.insert(events_.end(), added.begin(), added.end());
+  while (!events.empty()) {
+    const EventSpan part = consume_prefix(events, capacity_ - oldest_index_);
+    std::ranges::copy(part, &events_[oldest_index_]);
+    advance_oldest_index(part.size());
+  }
+}
+
+void EventRing::clear() {
+  events_.clear();
+  oldest_index_ = 0;
+}
+
+EventSpan EventRing::find_events(Sequence sequence) const {
+  const EventSpan events{events_};
+  const bool has_wrapped = oldest_index_ > 0 && sequence >= events.front().sequence;
+  return find_suffix(has_wrapped ? events.first(oldest_index_) : events.subspan(oldest_index_),
+                     sequence);
+}
+
+}  // namespace kestrel

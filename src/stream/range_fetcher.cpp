@@ -1,0 +1,214 @@
+#include "stream/range_fetcher.h"
+
+#include "stream/send_array.h"
+
+namespace kestrel {
+namespace {
+
+// A full window is about 1 MiB of replies: 8 million events a second at a 2 ms round trip.
+constexpr std::size_t kWindowSize = 32;
+constexpr std::uint64_t kRequestSize = 512;
+
+/// Returns a size near kRequestSize that fills whole datagrams.
+std::uint64_t compute_request_size(const NodeContext& context) {
+  if (is_partitioned(context.config, context.node_id)) {
+    return kMaxRetransmitCount;
+  }
+  const std::uint64_t capacity = get_array_capacity<RangeHeader, StreamEvent>(context.config);
+  return std::min(std::max(capacity, kRequestSize / capacity * capacity), kMaxRetransmitCount);
+}
+
+}  // namespace
+
+Metric& add_malformed_counter(Metrics& metrics) {
+  return metrics.add_counter("stream_malformed_total", "Stream datagrams that failed to decode");
+}
+
+RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHandler handler)
+    : transport_{context.transport},
+      handler_{std::move(handler)},
+      request_size_{compute_request_size(context)},
+      delivered_sequence_{after},
+      last_sequence_{after},
+      selector_{context.node_id},
+      request_count_{
+          context.metrics.add_counter("stream_repair_requests_total", "Retransmit requests sent")},
+      retry_count_{context.metrics.add_counter("stream_repair_retries_total",
+                                               "Retransmit requests that repeated an earlier one")},
+      refusal_count_{context.metrics.add_counter("stream_repair_refusals_total",
+                                                 "Replies that a replica lacks the range")},
+      duplicate_count_{context.metrics.add_counter("stream_duplicate_packets_total",
+                                                   "Stream packets without a new sequence")},
+      overflow_count_{context.metrics.add_counter(
+          "stream_buffer_overflows_total", "Out-of-order packets discarded by a full buffer")},
+      malformed_count_{add_malformed_counter(context.metrics)} {}
+
+void RangeFetcher::extend_range(Sequence last) {
+  if (last <= last_sequence_) {
+    return;
+  }
+  Gap gap{.after = last_sequence_};
+  const auto adjacent = gaps_.find(last_sequence_);
+  if (adjacent != gaps_.end() && adjacent->second.attempt_count == 0) {
+    gap = adjacent->second;
+    gaps_.erase(adjacent);
+  }
+  gaps_.emplace(last, gap);
+  last_sequence_ = last;
+}
+
+void RangeFetcher::skip_through(Sequence sequence) {
+  if (sequence <= delivered_sequence_) {
+    return;
+  }
+  extend_range(sequence);
+  close_gaps({delivered_sequence_, sequence});
+  delivered_sequence_ = sequence;
+  while (!packets_.empty() && packets_.begin()->second.last <= sequence) {
+    take_first_packet();
+  }
+}
+
+void RangeFetcher::add_events(SequenceRange range, EventSpan events) {
+  if (range.is_empty()) {
+    extend_range(range.last);
+    return;
+  }
+  if (range.after == last_sequence_ && !has_gap()) [[likely]] {
+    last_sequence_ = range.last;
+    delivered_sequence_ = range.last;
+    handler_(events, range.last);
+    return;
+  }
+  extend_range(range.last);
+  if (buffered_count_ >= kMaxBufferedEventCount && range.after >= get_repair_limit()) {
+    overflow_count_.add();
+  } else if (!close_gaps(range)) {
+    duplicate_count_.add();
+  } else if (range.after > delivered_sequence_) {
+    packets_.emplace(range.after, Packet{range.last, {events.begin(), events.end()}});
+    buffered_count_ += events.size() + 1;
+  } else {
+    deliver_events(events, range.last);
+    deliver_buffered_events();
+  }
+}
+
+void RangeFetcher::request_last_sequence(NodeId replica, MonotonicTime now) {
+  transport_.send(replica, MessageKind::kRetransmitRequest, to_bytes(RetransmitRequest{now}), {});
+}
+
+std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, MonotonicTime now) {
+  if (datagram.kind != MessageKind::kRetransmitReply || datagram.source.role != Role::kSequencer) {
+    return std::nullopt;
+  }
+  const auto header = decode_range_packet(datagram.payload, reply_events_);
+  if (!header) {
+    malformed_count_.add();
+    return std::nullopt;
+  }
+  timer_.on_reply(header->request_time, now);
+  if (header->status != RangeStatus::kOk) {
+    on_refusal(*header, now);
+  } else if (!header->range.is_empty()) {
+    selector_.on_reply(datagram.source);
+    add_events(header->range, reply_events_);
+  }
+  return header;
+}
+
+bool RangeFetcher::is_gap_unfillable() const {
+  if (gaps_.empty()) {
+    return false;
+  }
+  const Gap& gap = gaps_.begin()->second;
+  return gap.was_refused && gap.attempt_count > kMaxRefusedAttemptCount;
+}
+
+/// Removes `range` from the gaps. Returns whether it overlapped one.
+bool RangeFetcher::close_gaps(SequenceRange range) {
+  bool has_overlap = false;
+  auto entry = gaps_.upper_bound(range.after);
+  while (entry != gaps_.end() && entry->second.after < range.last) {
+    has_overlap = true;
+    if (entry->second.after < range.after) {
+      gaps_.emplace_hint(entry, range.after, entry->second);
+    }
+    if (entry->first > range.last) {
+      entry->second.after = range.last;
+    } else {
+      entry = gaps_.erase(entry);
+    }
+  }
+  return has_overlap;
+}
+
+RangeFetcher::Packet RangeFetcher::take_first_packet() {
+  Packet packet = std::move(packets_.extract(packets_.begin()).mapped());
+  buffered_count_ -= packet.events.size() + 1;
+  return packet;
+}
+
+void RangeFetcher::deliver_events(EventSpan events, Sequence last) {
+  if (last > delivered_sequence_) {
+    const EventSpan new_events = get_events_after(events, delivered_sequence_);
+    delivered_sequence_ = last;
+    handler_(new_events, last);
+  }
+}
+
+void RangeFetcher::deliver_buffered_events() {
+  while (!packets_.empty() && packets_.begin()->first <= delivered_sequence_) {
+    const Packet packet = take_first_packet();
+    deliver_events(packet.events, packet.last);
+  }
+}
+
+void RangeFetcher::on_refusal(const RangeHeader& header, MonotonicTime now) {
+  refusal_count_.add();
+  if (header.status == RangeStatus::kTrimmed) {
+    trimmed_sequence_ = std::max(trimmed_sequence_, header.range.last);
+  }
+  const auto entry = gaps_.upper_bound(header.range.after);
+  if (entry == gaps_.end() || entry->second.after > header.range.after) {
+    return;
+  }
+  Gap& gap = entry->second;
+  gap.was_refused = true;
+  if (gap.request_time == header.request_time && gap.attempt_count <= kMaxRefusedAttemptCount) {
+    gap.deadline = now;
+  }
+}
+
+void RangeFetcher::send_requests(MonotonicTime now) {
+  auto entry = gaps_.begin();
+  for (std::size_t count = 0; count < kWindowSize && entry != gaps_.end(); ++count, ++entry) {
+    const Sequence after = entry->second.after;
+    if (after >= get_repair_limit() || now < entry->second.deadline) {
+      continue;
+    }
+    if (entry->first - after > request_size_) {
+      entry->second.after = after + request_size_;
+      entry = gaps_.emplace_hint(entry, after + request_size_, Gap{.after = after});
+    }
+    send_request(entry->second, entry->first, now);
+  }
+}
+
+void RangeFetcher::send_request(Gap& gap, Sequence last, MonotonicTime now) {
+  transport_.send(selector_.select_replica(gap.attempt_count), MessageKind::kRetransmitRequest,
+                  to_bytes(RetransmitRequest{now, {gap.after, last}}), {});
+  request_count_.add();
+  retry_count_.add(gap.attempt_count > 0 ? 1 : 0);
+  gap.request_time = now;
+  gap.deadline = now + timer_.get_timeout(gap.attempt_count);
+  ++gap.attempt_count;
+}
+
+/// Replies below this sequence are buffered even when the buffer is full, and no others are asked
+/// for. That bounds memory while one gap stays open, and a full buffer never blocks repair.
+Sequence RangeFetcher::get_repair_limit() const {
+  return delivered_sequence_ + 4 * kWindowSize * request_size_;
+}
+
+}  // namespace kestrel

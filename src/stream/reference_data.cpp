@@ -1,0 +1,55 @@
+#include "stream/reference_data.h"
+
+#include <algorithm>
+
+namespace kestrel {
+
+ReferenceData::ReferenceData(const Genesis& genesis) {
+  for (const Instrument& instrument : genesis.instruments) {
+    set_instrument(instrument);
+  }
+  for (const Login& login : genesis.logins) {
+    logins_.emplace(login.credential.username, login);
+  }
+}
+
+void ReferenceData::apply_event(const StreamEvent& event) {
+  switch (event.type) {
+    case EventType::kInstrumentChanged:
+      set_instrument(event.get_body<Instrument>());
+      break;
+    case EventType::kCredentialChanged: {
+      const auto credential = event.get_body<Credential>();
+      logins_[credential.username].credential = credential;
+      break;
+    }
+    case EventType::kAccountBound:
+      bind_account(event.get_body<AccountBinding>());
+      break;
+    default:
+      KESTREL_ASSERT(event.type == EventType::kMarketChanged, "event {} has type {}",
+                     event.sequence, event.type);
+      market_state_ = event.get_body<MarketState>();
+  }
+}
+
+const Login* ReferenceData::find_login(Username username) const {
+  const auto entry = logins_.find(username);
+  return entry == logins_.end() ? nullptr : &entry->second;
+}
+
+void ReferenceData::set_instrument(const Instrument& instrument) {
+  const std::size_t index = to_underlying(instrument.id);
+  instruments_.resize(std::max(instruments_.size(), index + 1));
+  instruments_[index] = instrument;
+  instrument_ids_[std::bit_cast<std::uint64_t>(instrument.symbol)] = instrument.id;
+}
+
+void ReferenceData::bind_account(const AccountBinding& binding) {
+  std::vector<AccountId>& account_ids = logins_[binding.username].account_ids;
+  const std::size_t index = binding.user_ref_index;
+  account_ids.resize(std::max(account_ids.size(), index + 1), kNoAccount);
+  account_ids[index] = binding.account_id;
+}
+
+}  // namespace kestrel
