@@ -1,0 +1,144 @@
+#include "replication/applier.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+namespace kestrel::replication {
+namespace {
+
+/// Keeps a replay from delaying heartbeats and votes by more than a few milliseconds.
+constexpr std::size_t kMaxAppliedBytesPerPoll = 1 << 20;
+constexpr std::size_t kMaxRetainedCheckpointIntervals = 4;
+
+}  // namespace
+
+Applier::Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChecker& digests,
+                 StateMachine& state_machine)
+    : group_{group},
+      log_{log},
+      digests_{digests},
+      state_machine_{state_machine},
+      store_{disk, "state", kReplicationFormatVersion},
+      stored_indexes_(kMaxRetainedCheckpointIntervals, 0) {}
+
+Result<LogPosition> Applier::load_checkpoint() {
+  auto checkpoint = store_.load_newest();
+  KESTREL_RETURN_IF_ERROR(checkpoint);
+  group_.metrics.corruptions.add(store_.get_corrupt_count());
+  if (*checkpoint) {
+    image_ = std::make_shared<CheckpointImage>(std::move((*checkpoint)->payload));
+    load_image();
+    stored_indexes_.push_back(applied_position_.index);
+  }
+  return applied_position_;
+}
+
+void Applier::poll() {
+  std::size_t applied_bytes = 0;
+  while (applied_position_.index < log_.get_commit_index() &&
+         applied_bytes < kMaxAppliedBytesPerPoll) {
+    const auto entry = log_.read_entry(applied_position_.index + 1);
+    if (!group_.check_result(entry)) {
+      return;
+    }
+    apply_entry(*entry);
+    applied_bytes += entry->bytes.size();
+  }
+  if (is_checkpoint_in_progress()) {
+    advance_checkpoint();
+  }
+}
+
+void Applier::apply_entry(const LogEntry& entry) {
+  Bytes commands = entry.get_commands();
+  while (const auto command = consume_command(commands)) {
+    state_machine_.apply_command(*command, entry.header.time);
+  }
+  applied_position_ = {entry.header.view, applied_position_.index + 1};
+
+  // The count depends only on the log, so all replicas take checkpoints at the same indexes.
+  bytes_since_checkpoint_ += entry.bytes.size();
+  if (bytes_since_checkpoint_ >= group_.config.checkpoint_interval_bytes) {
+    bytes_since_checkpoint_ = 0;
+    take_checkpoint();
+  }
+}
+
+void Applier::take_checkpoint() {
+  if (is_checkpoint_in_progress()) {
+    group_.metrics.skipped_checkpoints.add();
+    return;
+  }
+  // Reusing the buffer avoids a page fault for every 4 KiB of state.
+  if (image_.use_count() != 1) {
+    image_ = std::make_shared<CheckpointImage>();
+  }
+  image_->bytes.clear();
+  append_value(image_->bytes, applied_position_);
+  state_machine_.save_state(image_->bytes);
+  phase_ = Phase::kAwaitingRelease;
+}
+
+void Applier::install_checkpoint(ByteBuffer bytes) {
+  received_image_ = std::make_shared<CheckpointImage>(std::move(bytes));
+  store_image(received_image_, Phase::kInstalling);
+}
+
+void Applier::store_image(const std::shared_ptr<CheckpointImage>& image, Phase phase) {
+  const std::uint64_t index = image->get_position().index;
+  const bool has_started = store_.save(index, [image] {
+    image->hash = XXH3_64bits(image->bytes.data(), image->bytes.size());
+    return image->bytes;
+  });
+  KESTREL_ASSERT(has_started, "checkpoint {} overlaps another", index);
+  phase_ = phase;
+}
+
+void Applier::advance_checkpoint() {
+  if (phase_ == Phase::kAwaitingRelease) {
+    if (state_machine_.is_checkpoint_releasable()) {
+      store_image(image_, Phase::kStoring);
+    }
+    return;
+  }
+  if (store_.is_saving()) {
+    return;
+  }
+  if (phase_ == Phase::kInstalling) {
+    finish_installation();
+  } else {
+    group_.metrics.checkpoints.add();
+    digests_.on_digest(group_.replica_index,
+                       {.index = image_->get_position().index, .hash = image_->hash});
+  }
+  stored_indexes_.push_back(image_->get_position().index);
+  phase_ = Phase::kIdle;
+}
+
+void Applier::finish_installation() {
+  image_ = std::move(received_image_);
+  const LogPosition position = image_->get_position();
+  // A new leader may have extended the log meanwhile, and those entries were acknowledged.
+  if (!log_.has_position(position)) {
+    group_.check_result(log_.reset_to_checkpoint(position));
+  }
+  log_.advance_commit_index(position.index);
+  if (applied_position_.index < position.index) {
+    load_image();
+    group_.metrics.installed_checkpoints.add();
+    spdlog::info("{}: installed the leader's checkpoint at index {}", group_.name, position.index);
+  }
+}
+
+void Applier::load_image() {
+  state_machine_.load_state(Bytes{image_->bytes}.subspan(sizeof(LogPosition)));
+  applied_position_ = image_->get_position();
+  bytes_since_checkpoint_ = 0;
+}
+
+void Applier::trim_log(std::uint64_t needed_index) {
+  const std::uint64_t fallback_index = stored_indexes_[stored_indexes_.size() - 2];
+  log_.trim_prefix(std::clamp(needed_index, stored_indexes_.front(), fallback_index));
+}
+
+}  // namespace kestrel::replication

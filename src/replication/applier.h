@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <memory>
+
+#include "replication/digest_checker.h"
+#include "replication/replicated_log.h"
+#include "replication/state_machine.h"
+#include "storage/checkpoint_store.h"
+
+namespace kestrel::replication {
+
+/// A checkpoint in memory, shared with the thread that stores it and with transfers to backups.
+struct CheckpointImage {
+  ByteBuffer bytes;        // A LogPosition, then the result of StateMachine::save_state.
+  std::uint64_t hash = 0;  // Written by the thread that stores it.
+
+  [[nodiscard]] LogPosition get_position() const { return load_value<LogPosition>(bytes); }
+};
+
+/// Drives the StateMachine: applies committed entries, and takes, stores and installs checkpoints.
+class Applier {
+ public:
+  Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChecker& digests,
+          StateMachine& state_machine);
+
+  /// Loads the newest intact checkpoint, if any, and returns its position. Blocks.
+  [[nodiscard]] Result<LogPosition> load_checkpoint();
+  /// Applies a bounded amount of the committed log, and advances a checkpoint in progress.
+  void poll();
+
+  [[nodiscard]] std::uint64_t get_applied_index() const { return applied_position_.index; }
+  [[nodiscard]] std::uint64_t get_applied_view() const { return applied_position_.view; }
+
+  [[nodiscard]] bool is_checkpoint_in_progress() const { return phase_ != Phase::kIdle; }
+  /// Stores a checkpoint from the leader, then loads it. No checkpoint may be in progress.
+  void install_checkpoint(ByteBuffer bytes);
+  /// Returns a checkpoint at or after the log's base index, if that is not 0.
+  [[nodiscard]] std::shared_ptr<const CheckpointImage> get_checkpoint() const { return image_; }
+
+  /// Returns the index of the newest checkpoint on disk, or 0.
+  [[nodiscard]] std::uint64_t get_stored_index() const { return stored_indexes_.back(); }
+  /// Trims the log to the older of the two stored checkpoints. Entries after `needed_index` are
+  /// kept for a bounded number of further checkpoints.
+  void trim_log(std::uint64_t needed_index);
+
+ private:
+  enum class Phase : std::uint8_t { kIdle, kAwaitingRelease, kStoring, kInstalling };
+
+  void apply_entry(const LogEntry& entry);
+  void take_checkpoint();
+  void advance_checkpoint();
+  void store_image(const std::shared_ptr<CheckpointImage>& image, Phase phase);
+  void finish_installation();
+  void load_image();
+
+  GroupContext& group_;
+  ReplicatedLog& log_;
+  DigestChecker& digests_;
+  StateMachine& state_machine_;
+  CheckpointStore store_;
+  LogPosition applied_position_;
+  std::uint64_t bytes_since_checkpoint_ = 0;
+  Phase phase_ = Phase::kIdle;
+  std::shared_ptr<CheckpointImage> image_;
+  std::shared_ptr<CheckpointImage> received_image_;
+  boost::circular_buffer<std::uint64_t> stored_indexes_;  // Of the last checkpoints; always full.
+};
+
+}  // namespace kestrel::replication

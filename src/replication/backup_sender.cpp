@@ -1,0 +1,259 @@
+#include "replication/backup_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace kestrel::replication {
+namespace {
+
+/// A lagging backup gets the live traffic's rate plus one byte per this time (200 MB/s), so its
+/// catch-up adds about one datagram to a poll of a busy leader.
+constexpr Duration kCatchUpTimePerByte = 5ns;
+/// Bounds one burst of retransmits.
+constexpr std::size_t kMaxRetransmitBytesPerAck = 256 << 10;
+constexpr Duration kMinProbeTimeout = 250us;
+/// A backup that is silent this long holds back neither log trimming nor a checkpoint buffer.
+constexpr Duration kSilenceTimeout = 5s;
+
+}  // namespace
+
+BackupSender::BackupSender(GroupContext& group, ReplicatedLog& log, const Applier& applier,
+                           std::uint64_t view, std::uint8_t peer_index)
+    : group_{group},
+      log_{log},
+      applier_{applier},
+      view_{view},
+      peer_index_{peer_index},
+      sent_number_{log.get_last_index()},
+      last_poll_time_{group.active_time} {}
+
+void BackupSender::on_ack(const Ack& ack, Bytes gaps) {
+  last_ack_time_ = group_.active_time;
+  if (ack.echoed_send_time != Duration{}) {
+    round_trip_time_ += (group_.active_time - ack.echoed_send_time - round_trip_time_) / 8;
+  }
+  // An ack stays valid if its sender then loses data: it recovers all of this log before it votes.
+  peer_quorum_index_ = std::max(peer_quorum_index_, ack.quorum_index);
+  if (std::exchange(peer_nonce_, ack.nonce) != ack.nonce) {
+    matched_index_ = ack.matched_index;
+    restart_stream(nullptr);
+  }
+  matched_index_ = std::max(matched_index_, ack.matched_index);
+  select_stream();
+
+  if (ack.checkpoint_index != (checkpoint_ ? checkpoint_->get_position().index : 0)) {
+    return;
+  }
+  acknowledge_through(checkpoint_ ? ack.chunk_count : matched_index_);
+  if (ack.is_probe_reply && !gaps.empty()) {
+    if (ack.echoed_send_time <= last_probe_repair_time_) {
+      return;  // The probe is older than the last retransmission of these gaps.
+    }
+    last_probe_repair_time_ = group_.active_time;
+  }
+  retransmit_gaps(gaps);
+}
+
+void BackupSender::poll(std::size_t appended_bytes) {
+  select_stream();
+  send_new_data(appended_bytes);
+  send_probe_if_due();
+}
+
+std::uint64_t BackupSender::get_needed_index() const {
+  if (!is_responsive()) {
+    return UINT64_MAX;
+  }
+  return checkpoint_ ? checkpoint_->get_position().index : matched_index_;
+}
+
+bool BackupSender::is_responsive() const {
+  return peer_nonce_ != 0 && group_.active_time - last_ack_time_ < kSilenceTimeout;
+}
+
+std::size_t BackupSender::get_chunk_size() const {
+  return group_.node.config.get_max_payload_size() - sizeof(Chunk);
+}
+
+std::uint64_t BackupSender::get_last_number() const {
+  return checkpoint_ ? (checkpoint_->bytes.size() - 1) / get_chunk_size() + 1
+                     : log_.get_last_index();
+}
+
+void BackupSender::restart_stream(std::shared_ptr<const CheckpointImage> checkpoint) {
+  checkpoint_ = std::move(checkpoint);
+  acknowledged_number_ = checkpoint_ ? 0 : matched_index_;
+  sent_number_ = acknowledged_number_;
+  window_.release_through(UINT64_MAX);
+}
+
+void BackupSender::select_stream() {
+  if (checkpoint_ && (matched_index_ >= checkpoint_->get_position().index || !is_responsive())) {
+    restart_stream(nullptr);
+  }
+  if (!checkpoint_ && matched_index_ < log_.get_base_index() && is_responsive()) {
+    restart_stream(applier_.get_checkpoint());
+    group_.metrics.checkpoint_transfers.add();
+    spdlog::info("{}: sending the checkpoint at index {} to replica {}, which is at index {}",
+                 group_.name, checkpoint_->get_position().index, peer_index_, matched_index_);
+  }
+}
+
+void BackupSender::acknowledge_through(std::uint64_t number) {
+  if (number > acknowledged_number_) {
+    acknowledged_number_ = number;
+    sent_number_ = std::max(sent_number_, number);
+    window_.release_through(number);
+    reset_probe_timer();
+  }
+}
+
+void BackupSender::reset_probe_timer() {
+  probe_timeout_ = std::max(2 * round_trip_time_, kMinProbeTimeout);
+  probe_time_ = group_.active_time + probe_timeout_;
+}
+
+void BackupSender::retransmit_gaps(Bytes gaps) {
+  std::size_t sent_bytes = 0;
+  while (const auto gap = consume_value<Gap>(gaps)) {
+    Gap range{std::max(gap->previous, acknowledged_number_), std::min(gap->last, sent_number_)};
+    while (range.previous < range.last && sent_bytes < kMaxRetransmitBytesPerAck) {
+      const SentDatagram sent = send_range(range);
+      if (sent.size == 0) {
+        return;
+      }
+      range.previous = sent.last_number;
+      sent_bytes += sent.size;
+      group_.metrics.retransmits.add();
+    }
+  }
+}
+
+void BackupSender::send_new_data(std::size_t appended_bytes) {
+  const Duration elapsed = group_.active_time - std::exchange(last_poll_time_, group_.active_time);
+  credit_bytes_ += static_cast<std::int64_t>(appended_bytes) + elapsed / kCatchUpTimePerByte;
+  const std::uint64_t last_number = get_last_number();
+  while (sent_number_ < last_number && credit_bytes_ > 0 && !window_.is_full()) {
+    const SentDatagram sent = send_range({sent_number_, last_number});
+    if (sent.size == 0) {
+      break;
+    }
+    if (window_.is_empty()) {
+      reset_probe_timer();
+    }
+    window_.add_item(sent.last_number, sent.size);
+    sent_number_ = sent.last_number;
+    credit_bytes_ -= static_cast<std::int64_t>(sent.size);
+  }
+  // Unused credit would allow a burst, and debt must not delay a backup that has caught up.
+  credit_bytes_ = sent_number_ < last_number ? std::min<std::int64_t>(credit_bytes_, 0) : 0;
+}
+
+void BackupSender::send_probe_if_due() {
+  const Duration now = group_.active_time;
+  const bool has_timed_out = !window_.is_empty() && now >= probe_time_;
+  const bool is_heartbeat_due = now - last_send_time_ >= group_.config.heartbeat_interval;
+  // In fsync mode a backup commits only after it learns of the leader's sync.
+  const bool has_new_sync =
+      group_.config.durability == Durability::kFsync && !checkpoint_ &&
+      std::min(log_.get_quorum_index(), sent_number_) > announced_quorum_index_;
+  if (has_timed_out) {
+    probe_timeout_ = std::min(2 * probe_timeout_, group_.config.heartbeat_interval);
+    probe_time_ = now + probe_timeout_;
+    group_.metrics.probes.add();
+  } else if (!is_heartbeat_due && !has_new_sync) {
+    return;
+  }
+  if (checkpoint_) {
+    send_chunk(sent_number_, {});
+  } else {
+    send_prepare(std::max(sent_number_, log_.get_base_index()), 0, {});
+  }
+}
+
+BackupSender::SentDatagram BackupSender::send_range(Gap range) {
+  if (!checkpoint_) {
+    return send_entries(range);
+  }
+  const Bytes remainder = Bytes{checkpoint_->bytes}.subspan(range.previous * get_chunk_size());
+  const Bytes chunk = remainder.first(std::min(remainder.size(), get_chunk_size()));
+  send_chunk(range.previous, chunk);
+  return {range.previous + 1, chunk.size()};
+}
+
+BackupSender::SentDatagram BackupSender::send_entries(Gap range) {
+  const std::size_t max_size = group_.node.config.get_max_payload_size() - sizeof(Prepare);
+  std::uint64_t last_index = range.previous + 1;
+  Bytes entries = read_entry_bytes(last_index);  // A single entry is sent without a copy.
+  packed_entries_.clear();
+  while (!entries.empty() && last_index < range.last) {
+    const Bytes next_entry = read_entry_bytes(last_index + 1);
+    if (next_entry.empty()) {
+      return {};
+    }
+    if (entries.size() + next_entry.size() > max_size) {
+      break;
+    }
+    if (packed_entries_.empty()) {
+      append_bytes(packed_entries_, entries);
+    }
+    append_bytes(packed_entries_, next_entry);
+    entries = packed_entries_;
+    ++last_index;
+  }
+  if (entries.size() > max_size) {
+    group_.check_result<void>(make_error(
+        "log entry {} has {} bytes and does not fit mtu {}; restore the previous mtu until all "
+        "replicas have caught up",
+        last_index, entries.size(), group_.node.config.mtu));
+    return {};
+  }
+  if (!entries.empty()) {
+    send_prepare(range.previous, last_index - range.previous, entries);
+  }
+  return {last_index, entries.size()};
+}
+
+/// Returns no bytes if the entry is trimmed or corrupt.
+Bytes BackupSender::read_entry_bytes(std::uint64_t index) {
+  if (index <= log_.get_base_index()) {
+    return {};
+  }
+  const auto entry = log_.read_entry(index);
+  if (entry) {
+    return entry->bytes;
+  }
+  group_.metrics.corruptions.add();
+  if (index <= applier_.get_stored_index()) {
+    log_.trim_prefix(applier_.get_stored_index());  // The backup gets the checkpoint instead.
+  } else {
+    group_.check_result(entry);
+  }
+  return {};
+}
+
+void BackupSender::send_prepare(std::uint64_t previous_index, std::uint32_t entry_count,
+                                Bytes entries) {
+  announced_quorum_index_ = log_.get_quorum_index();
+  last_send_time_ = group_.active_time;
+  const Prepare prepare{.entry_count = entry_count,
+                        .view = view_,
+                        .send_time = last_send_time_,
+                        .previous = log_.get_position(previous_index),
+                        .commit_index = log_.get_commit_index(),
+                        .quorum_index = announced_quorum_index_};
+  group_.send_message(peer_index_, prepare, entries);
+}
+
+void BackupSender::send_chunk(std::uint64_t previous_number, Bytes chunk) {
+  last_send_time_ = group_.active_time;
+  const Chunk header{.previous_number = static_cast<std::uint32_t>(previous_number),
+                     .view = view_,
+                     .send_time = last_send_time_,
+                     .checkpoint = checkpoint_->get_position(),
+                     .checkpoint_size = checkpoint_->bytes.size()};
+  group_.send_message(peer_index_, header, chunk);
+}
+
+}  // namespace kestrel::replication

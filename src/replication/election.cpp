@@ -1,0 +1,314 @@
+#include "replication/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace kestrel::replication {
+namespace {
+
+/// A leader or candidate waits longer than its backups: its resignation always costs an election.
+constexpr int kOwnerTimeoutFactor = 4;
+/// Processes that are starting stall, and a new group has no traffic that a failover would help.
+constexpr int kNewGroupTimeoutFactor = 20;
+
+bool is_owner_role(ReplicaRole role) {
+  return role == ReplicaRole::kLeader || role == ReplicaRole::kCandidate;
+}
+
+}  // namespace
+
+void Election::on_status(std::uint8_t peer_index, const Status& status) {
+  Peer& peer = peers_[peer_index];
+  peer.nonce = status.nonce;
+  adopt_view(status.view);
+  if (status.echoed_nonce == group_.node.nonce) {
+    peer.status = status;
+    if (!status.is_request) {
+      peer.reply_expiry_time = group_.active_time + timeout_.get_duration();
+    }
+  }
+  const bool is_from_owner =
+      status.view == state_.get_view() && peer_index == get_view_owner(status.view);
+  if (is_from_owner && role_ == ReplicaRole::kBackup) {
+    set_role(is_owner_role(status.role) ? ReplicaRole::kBackup : ReplicaRole::kLeaderless);
+  }
+  if (status.role == ReplicaRole::kStopped) {
+    peer.reply_expiry_time = {};
+  }
+  if (status.is_request) {
+    send_status(peer_index, false);
+  }
+}
+
+bool Election::on_leader_message(std::uint8_t peer_index, std::uint64_t view) {
+  if (view < state_.get_view() && group_.active_time >= next_status_time_) {
+    broadcast_status();  // Deposes the sender.
+  }
+  if (view < state_.get_view() || peer_index != get_view_owner(view)) {
+    return false;
+  }
+  adopt_view(view);
+  set_role(ReplicaRole::kBackup);
+  return true;
+}
+
+bool Election::on_backup_message(std::uint64_t view) {
+  if (role_ != ReplicaRole::kLeader || view != state_.get_view()) {
+    return false;
+  }
+  contact_time_ = group_.active_time;
+  return true;
+}
+
+void Election::poll() {
+  check_timeout();
+  if (!state_.is_voter()) {
+    advance_recovery();
+  }
+  if (role_ == ReplicaRole::kLeaderless && state_.is_synced() && should_stand()) {
+    enter_view(get_next_view(state_.get_view(), group_.replica_index), ReplicaRole::kCandidate);
+  }
+  if (role_ == ReplicaRole::kCandidate && state_.is_synced()) {
+    count_votes();
+  }
+  const bool has_new_vote = !std::exchange(was_synced_, state_.is_synced()) && was_synced_;
+  const bool is_settled =
+      state_.is_voter() && (role_ == ReplicaRole::kLeader || role_ == ReplicaRole::kBackup);
+  if (has_new_vote || (!is_settled && group_.active_time >= next_status_time_)) {
+    broadcast_status();
+  }
+}
+
+void Election::resign_view(const char* reason) {
+  spdlog::warn("{}: resigning view {}: {}", group_.name, state_.get_view(), reason);
+  group_.metrics.resignations.add();
+  set_role(ReplicaRole::kLeaderless);
+}
+
+void Election::leave_group() {
+  set_role(ReplicaRole::kStopped);
+  // Without an echoed nonce this is neither a vote nor a recovery response.
+  group_.broadcast_message(Status{.role = role_, .view = state_.get_view()});
+}
+
+Status Election::make_status() const {
+  return {.role = role_,
+          .integrity = state_.get_integrity(),
+          .is_synced = state_.is_synced(),
+          .view = state_.get_view(),
+          .nonce = group_.node.nonce,
+          .voter_view = state_.get_voter_view(),
+          .last_position = log_.get_last_position()};
+}
+
+void Election::send_status(std::uint8_t peer_index, bool is_request) {
+  Status status = make_status();
+  status.is_request = is_request;
+  status.echoed_nonce = peers_[peer_index].nonce;
+  group_.send_message(peer_index, status);
+}
+
+void Election::broadcast_status() {
+  for (const std::uint8_t peer_index : group_.peer_indexes) {
+    send_status(peer_index, true);
+  }
+  next_status_time_ = group_.active_time + group_.config.heartbeat_interval;
+}
+
+void Election::set_role(ReplicaRole role) {
+  contact_time_ = group_.active_time;
+  if (role != role_) {
+    role_ = role;
+    next_status_time_ = group_.active_time;
+    is_blocked_ = false;
+  }
+}
+
+void Election::enter_view(std::uint64_t view, ReplicaRole role) {
+  if (state_.get_view() != 0) {
+    timeout_.on_view_change(group_.active_time);
+  }
+  state_.enter_view(view);
+  was_synced_ = false;
+  recovery_index_.reset();
+  set_role(role);
+  group_.metrics.view_changes.add();
+}
+
+void Election::adopt_view(std::uint64_t view) {
+  if (view > state_.get_view()) {
+    // An own view that only a peer remembers was led, if at all, before this replica lost data.
+    const bool is_owner = get_view_owner(view) == group_.replica_index;
+    enter_view(view, is_owner ? ReplicaRole::kLeaderless : ReplicaRole::kBackup);
+  }
+}
+
+void Election::check_timeout() {
+  timeout_.poll(group_.active_time);
+  group_.metrics.leader_timeout_ms.set(timeout_.get_duration() / 1ms);
+  int factor = is_owner_role(role_) ? kOwnerTimeoutFactor : 1;
+  if (state_.get_view() == 1 && log_.get_commit_index() == 0) {
+    factor = kNewGroupTimeoutFactor;
+  }
+  const Duration silence = group_.active_time - contact_time_;
+  if (role_ == ReplicaRole::kLeaderless || silence < factor * timeout_.get_duration()) {
+    return;
+  }
+  if (is_owner_role(role_)) {
+    resign_view("no peer answered in time");
+    return;
+  }
+  spdlog::warn("{}: the leader of view {} was silent for {} ms", group_.name, state_.get_view(),
+               silence / 1ms);
+  group_.metrics.leader_timeouts.add();
+  set_role(ReplicaRole::kLeaderless);
+}
+
+const Status* Election::find_connected_status(std::uint8_t peer_index) const {
+  const Peer& peer = peers_[peer_index];
+  return group_.active_time < peer.reply_expiry_time ? &*peer.status : nullptr;
+}
+
+std::optional<GroupStatus> Election::get_group_status() const {
+  GroupStatus statuses;
+  statuses[group_.replica_index] = make_status();
+  for (const std::uint8_t peer_index : group_.peer_indexes) {
+    if (!peers_[peer_index].status) {
+      return std::nullopt;
+    }
+    statuses[peer_index] = *peers_[peer_index].status;
+  }
+  return statuses;
+}
+
+/// The more recent log leads, so no entries move during an election. Equal logs take turns.
+bool Election::is_preferred_to(std::uint8_t peer_index) const {
+  const LogPosition peer_position = peers_[peer_index].status->last_position;
+  if (peer_position != log_.get_last_position()) {
+    return peer_position < log_.get_last_position();
+  }
+  const std::uint64_t view = state_.get_view();
+  return get_next_view(view, group_.replica_index) < get_next_view(view, peer_index);
+}
+
+/// The pre-vote: the view rises only if enough reachable peers have no leader either.
+bool Election::should_stand() {
+  std::size_t supporter_count = 0;
+  std::size_t voter_count = state_.is_voter() ? 1 : 0;
+  for (const std::uint8_t peer_index : group_.peer_indexes) {
+    const Status* status = find_connected_status(peer_index);
+    if (status != nullptr && is_owner_role(status->role) && status->view == state_.get_view()) {
+      return false;
+    }
+    if (status == nullptr || status->role != ReplicaRole::kLeaderless || !status->is_synced) {
+      continue;
+    }
+    const bool is_voter = status->integrity == Integrity::kIntact;
+    if (is_voter && state_.is_voter() && !is_preferred_to(peer_index)) {
+      return false;
+    }
+    ++supporter_count;
+    voter_count += is_voter ? 1 : 0;
+  }
+  // A replica joins a new group only while all views are 0, so the first view waits for all.
+  if (state_.get_view() == 0) {
+    return voter_count == kReplicaCount;
+  }
+  if (voter_count >= 2) {
+    return state_.is_voter();
+  }
+  return supporter_count == 2 && is_restart_safe() && is_preferred_to(group_.peer_indexes[0]) &&
+         is_preferred_to(group_.peer_indexes[1]);
+}
+
+bool Election::is_restart_safe() {
+  const Result<> result = check_group_restart(*get_group_status());
+  if (result) {
+    is_blocked_ = false;
+  } else {
+    set_blocked(result.error());
+  }
+  return result.has_value();
+}
+
+/// A peer that has synced this view accepts no older entries, so its reported log is final.
+void Election::count_votes() {
+  std::size_t vote_count = 0;
+  bool has_quorum = false;
+  bool has_more_recent_voter = false;
+  for (const std::uint8_t peer_index : group_.peer_indexes) {
+    const auto& status = peers_[peer_index].status;
+    if (!status || status->view != state_.get_view() || !status->is_synced) {
+      continue;
+    }
+    const bool is_voter = status->integrity == Integrity::kIntact;
+    if (status->last_position > log_.get_last_position()) {
+      has_more_recent_voter |= is_voter;
+    } else {
+      ++vote_count;
+      has_quorum |= is_voter && state_.is_voter();
+    }
+  }
+  if (!has_quorum && vote_count == 2 && is_restart_safe()) {
+    group_.metrics.group_restarts.add();
+    state_.become_voter();
+    has_quorum = true;
+  }
+  if (has_quorum) {
+    spdlog::info("{}: leading view {} after index {}", group_.name, state_.get_view(),
+                 log_.get_last_index());
+    group_.metrics.elections_won.add();
+    set_role(ReplicaRole::kLeader);
+  } else if (has_more_recent_voter) {
+    resign_view("a peer has a more recent log");
+  }
+}
+
+/// Both peers must answer: either may hold a vote or an ack that this replica has forgotten.
+void Election::advance_recovery() {
+  const auto statuses = get_group_status();
+  if (!statuses) {
+    return;
+  }
+  const std::uint64_t view = state_.get_view();  // At least the view of each status.
+  if (view == 0) {
+    state_.become_voter();
+    return;
+  }
+  const Status& leader = (*statuses)[get_view_owner(view)];
+  if (!recovery_index_ && leader.role == ReplicaRole::kLeader && leader.view == view) {
+    recovery_index_ = leader.last_position.index;
+  }
+  if (!recovery_index_) {
+    return;
+  }
+  if (state_.get_integrity() == Integrity::kEmpty &&
+      std::ranges::count(*statuses, Integrity::kEmpty, &Status::integrity) > 1) {
+    if (role_ == ReplicaRole::kBackup && !is_blocked_) {
+      set_blocked(
+          {fmt::format("two replicas are empty, and may have committed entries in a view "
+                       "after view {}",
+                       view)});
+    }
+    return;
+  }
+  is_blocked_ = is_blocked_ && role_ == ReplicaRole::kLeaderless;
+  // An entry of the current view proves that the log is a prefix of the leader's.
+  const LogPosition durable_position = log_.get_position(log_.get_durable_index());
+  if (durable_position >= LogPosition{view, *recovery_index_}) {
+    spdlog::info("{}: caught up through index {} in view {}; now a voter", group_.name,
+                 durable_position.index, view);
+    group_.metrics.recoveries.add();
+    state_.become_voter();
+  }
+}
+
+void Election::set_blocked(const Error& reason) {
+  if (!std::exchange(is_blocked_, true)) {
+    spdlog::error("{}: the group stays down: {}. See docs/replication.md, \"A blocked group\"",
+                  group_.name, reason.message);
+  }
+}
+
+}  // namespace kestrel::replication

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "replication/leader_timeout.h"
+#include "replication/replicated_log.h"
+#include "replication/restart_rule.h"
+
+namespace kestrel::replication {
+
+/// Decides this replica's view and role, and when it is a voter again after losing data. Replicas
+/// exchange Status messages only while one of them has no leader or is not a voter.
+class Election {
+ public:
+  Election(GroupContext& group, DurableState& state, const ReplicatedLog& log)
+      : group_{group}, state_{state}, log_{log}, timeout_{group.config.leader_timeout} {}
+
+  void on_status(std::uint8_t peer_index, const Status& status);
+  /// These return whether the message belongs to the current view and role.
+  [[nodiscard]] bool on_leader_message(std::uint8_t peer_index, std::uint64_t view);
+  [[nodiscard]] bool on_backup_message(std::uint64_t view);
+  void poll();
+
+  /// Stops leading, or standing for, the current view.
+  void resign_view(const char* reason);
+  /// Tells the peers that this replica has left, so that they need not wait for a timeout.
+  void leave_group();
+
+  [[nodiscard]] ReplicaRole get_role() const { return role_; }
+  /// Returns whether the group stays down because acknowledged entries may be lost.
+  [[nodiscard]] bool is_blocked() const { return is_blocked_; }
+
+ private:
+  struct Peer {
+    std::uint64_t nonce = 0;
+    std::optional<Status> status;  // Sent after this process started.
+    Duration reply_expiry_time{};  // Until then, the link counts as working in both directions.
+  };
+
+  [[nodiscard]] Status make_status() const;
+  void send_status(std::uint8_t peer_index, bool is_request);
+  void broadcast_status();
+  void set_role(ReplicaRole role);
+  void enter_view(std::uint64_t view, ReplicaRole role);
+  void adopt_view(std::uint64_t view);
+  void check_timeout();
+
+  [[nodiscard]] const Status* find_connected_status(std::uint8_t peer_index) const;
+  [[nodiscard]] std::optional<GroupStatus> get_group_status() const;
+  [[nodiscard]] bool is_preferred_to(std::uint8_t peer_index) const;
+  [[nodiscard]] bool should_stand();
+  [[nodiscard]] bool is_restart_safe();
+  void count_votes();
+  void advance_recovery();
+  void set_blocked(const Error& reason);
+
+  GroupContext& group_;
+  DurableState& state_;
+  const ReplicatedLog& log_;
+  LeaderTimeout timeout_;
+  ReplicaRole role_ = ReplicaRole::kLeaderless;
+  std::array<Peer, kReplicaCount> peers_;
+  Duration contact_time_{};  // Of the last message that sustains `role_`.
+  Duration next_status_time_{};
+  bool was_synced_ = true;
+  bool is_blocked_ = false;
+  /// The leader's last index at some time after this process started, in the current view.
+  std::optional<std::uint64_t> recovery_index_;
+};
+
+}  // namespace kestrel::replication

@@ -1,0 +1,104 @@
+#include "replication/leader.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace kestrel::replication {
+namespace {
+
+constexpr Duration kDiskStallTimeout = 500ms;
+
+}  // namespace
+
+Leader::Leader(GroupContext& group, ReplicatedLog& log, const Applier& applier, std::uint64_t view)
+    : group_{group},
+      log_{log},
+      view_{view},
+      senders_{BackupSender{group, log, applier, view, group.peer_indexes[0]},
+               BackupSender{group, log, applier, view, group.peer_indexes[1]}},
+      unrecorded_index_{log.get_last_index()} {
+  open_entry_.reserve(get_max_entry_size(group.node.config));
+  start_entry({});  // Entries of earlier views commit only together with one of this view.
+}
+
+bool Leader::propose(Bytes header, Bytes body, WallTime time) {
+  const auto command_size = static_cast<CommandSize>(header.size() + body.size());
+  const std::size_t entry_size = open_entry_.size() + sizeof(CommandSize) + command_size;
+  if (entry_size > get_max_entry_size(group_.node.config) && !append_open_entry()) {
+    group_.metrics.refused_proposals.add();
+    return false;
+  }
+  if (open_entry_.size() <= sizeof(EntryHeader)) {
+    start_entry(time);
+  }
+  append_value(open_entry_, command_size);
+  append_bytes(open_entry_, header);
+  append_bytes(open_entry_, body);
+  return true;
+}
+
+void Leader::on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps) {
+  senders_[peer_index == group_.peer_indexes[0] ? 0 : 1].on_ack(ack, gaps);
+}
+
+void Leader::poll(WallTime time) {
+  // When traffic stops, an entry without commands tells journal readers that all is committed.
+  if (open_entry_.empty() && unrecorded_index_ && *unrecorded_index_ <= log_.get_commit_index() &&
+      group_.active_time - last_append_time_ >= group_.config.heartbeat_interval) {
+    start_entry(time);
+  }
+  if (!open_entry_.empty()) {
+    append_open_entry();
+  }
+  for (BackupSender& sender : senders_) {
+    sender.poll(appended_bytes_);
+  }
+  appended_bytes_ = 0;
+}
+
+void Leader::update_commit_index() {
+  const auto [lower, higher] =
+      std::minmax({senders_[0].get_quorum_index(), senders_[1].get_quorum_index()});
+  log_.on_quorum(std::clamp(log_.get_quorum_index(), lower, higher));  // The median of the three.
+}
+
+std::uint64_t Leader::get_needed_index() const {
+  return std::min(senders_[0].get_needed_index(), senders_[1].get_needed_index());
+}
+
+bool Leader::is_disk_stalled() const {
+  return stall_start_time_ && group_.active_time - *stall_start_time_ >= kDiskStallTimeout;
+}
+
+void Leader::start_entry(WallTime time) {
+  open_entry_.clear();
+  append_value(open_entry_, EntryHeader{.view = view_, .time = time});
+}
+
+bool Leader::append_open_entry() {
+  uncommitted_entries_.release_through(log_.get_commit_index());
+  if (uncommitted_entries_.is_full()) {
+    return false;
+  }
+  auto header = load_value<EntryHeader>(open_entry_);
+  header.commit_index = log_.get_commit_index();
+  header.size = open_entry_.size();
+  std::memcpy(open_entry_.data(), &header, sizeof(header));
+  if (!log_.append_entry({header, open_entry_})) {
+    stall_start_time_ = stall_start_time_.value_or(group_.active_time);
+    return false;
+  }
+  if (header.size > sizeof(EntryHeader)) {
+    unrecorded_index_ = log_.get_last_index();
+  } else if (unrecorded_index_ <= header.commit_index) {
+    unrecorded_index_.reset();
+  }
+  uncommitted_entries_.add_item(log_.get_last_index(), header.size);
+  appended_bytes_ += header.size;
+  last_append_time_ = group_.active_time;
+  stall_start_time_.reset();
+  open_entry_.clear();
+  return true;
+}
+
+}  // namespace kestrel::replication

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "replication/backup_sender.h"
+
+namespace kestrel::replication {
+
+/// The leader's work in one view: batches proposals into entries, sends and commits them.
+class Leader {
+ public:
+  Leader(GroupContext& group, ReplicatedLog& log, const Applier& applier, std::uint64_t view);
+
+  [[nodiscard]] static std::size_t get_max_entry_size(const ClusterConfig& config) {
+    return config.get_max_payload_size() - sizeof(Prepare);
+  }
+
+  /// Returns false if the uncommitted log is at its limit or the disk is behind.
+  [[nodiscard]] bool propose(Bytes header, Bytes body, WallTime time);
+  void on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps);
+  /// Appends and sends the proposals.
+  void poll(WallTime time);
+  void update_commit_index();
+
+  /// Returns the index after which a backup still needs the log.
+  [[nodiscard]] std::uint64_t get_needed_index() const;
+  /// Returns whether the journal has refused appends for so long that a peer should lead.
+  [[nodiscard]] bool is_disk_stalled() const;
+
+ private:
+  void start_entry(WallTime time);
+  bool append_open_entry();
+
+  GroupContext& group_;
+  ReplicatedLog& log_;
+  std::uint64_t view_;
+  std::array<BackupSender, 2> senders_;  // In the order of GroupContext::peer_indexes.
+  SendWindow uncommitted_entries_;
+  ByteBuffer open_entry_;           // Empty, or the entry that proposals are added to.
+  std::size_t appended_bytes_ = 0;  // Since the last poll.
+  /// The last entry with commands, until a later entry's header records that it is committed.
+  std::optional<std::uint64_t> unrecorded_index_;
+  Duration last_append_time_{};
+  std::optional<Duration> stall_start_time_;
+};
+
+}  // namespace kestrel::replication

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "core/time.h"
+
+namespace kestrel::replication {
+
+/// A timeout that doubles while view changes follow each other closely, so that an overloaded host
+/// does not loop through elections, and halves after each stable period.
+class LeaderTimeout {
+ public:
+  explicit LeaderTimeout(Duration base) : base_{base}, duration_{base} {}
+
+  [[nodiscard]] Duration get_duration() const { return duration_; }
+
+  void on_view_change(Duration now) {
+    if (stable_time_) {
+      duration_ = std::min(2 * duration_, kMaxFactor * base_);
+    }
+    stable_time_ = now + kStablePeriodFactor * duration_;
+  }
+
+  void poll(Duration now) {
+    if (!stable_time_ || now < *stable_time_) {
+      return;
+    }
+    if (duration_ == base_) {
+      stable_time_.reset();
+      return;
+    }
+    duration_ /= 2;
+    stable_time_ = now + kStablePeriodFactor * duration_;
+  }
+
+ private:
+  static constexpr int kMaxFactor = 32;
+  static constexpr int kStablePeriodFactor = 20;
+
+  Duration base_;
+  Duration duration_;
+  std::optional<Duration> stable_time_;  // When the current period ends, if no view changes.
+};
+
+}  // namespace kestrel::replication

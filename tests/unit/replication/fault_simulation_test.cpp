@@ -1,0 +1,188 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "simulated_group.h"
+
+namespace kestrel {
+namespace {
+
+/// Injects random faults, with at most one old, empty or corrupt disk at a time.
+class FaultSimulation {
+ public:
+  explicit FaultSimulation(std::uint64_t seed)
+      : group{seed % 3 == 0 ? Durability::kFsync : Durability::kReplicated, seed},
+        overlap_probability_{std::array{1.0, 0.0, 0.25}[seed % 3]} {}
+
+  void inject_faults() {
+    group.start_missing_replicas();
+    for (int round = 0; round < 60 && !testing::Test::HasFailure(); ++round) {
+      const auto index = static_cast<std::uint8_t>(group.draw_below(kReplicaCount));
+      if (group.draw_chance(0.35)) {
+        inject_data_loss(index);
+      } else {
+        inject_transient_fault(index);
+      }
+      if (group.draw_chance(0.5)) {
+        group.start_missing_replicas();
+      }
+      if (group.draw_chance(0.3)) {
+        repair_faults();
+      }
+      wait_for_next_fault();
+      update_recovered_replicas();
+    }
+  }
+
+  /// Returns false if the group stays down, which only overlapping power losses may cause.
+  bool check_liveness() {
+    repair_faults();
+    group.loss_probability = 0;
+    if (group.run_until_healthy(20s)) {
+      return true;
+    }
+    EXPECT_TRUE(has_overlapping_loss_ &&
+                group.config.replication.durability == Durability::kReplicated);
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      EXPECT_EQ(group.get_state(index), "blocked");
+    }
+    return false;
+  }
+
+  SimulatedGroup group;
+
+ private:
+  void inject_transient_fault(std::uint8_t index) {
+    SimulatedGroup::Host& host = group.hosts[index];
+    const std::function<void()> faults[] = {
+        [&] { group.kill_replica(index); },
+        [&] { group.isolate_replica(index); },
+        [&] { host.is_link_cut[group.draw_below(kReplicaCount)] = true; },
+        [&] { host.is_paused = true; },
+        [&] { host.is_disk_stalled = true; },
+        [&] { host.disk.set_full(true); },
+        [&] { old_images_[index] = host.disk.copy_image(); },
+        [&] {
+          group.loss_probability = group.draw_chance(0.5) ? 0.01 * group.draw_below(30) : 0;
+          group.duplicate_probability = 0.01 * group.draw_below(20);
+          group.jitter = group.draw_below(8) * 1ms;
+        },
+    };
+    faults[group.draw_below(std::size(faults))]();
+  }
+
+  void inject_data_loss(std::uint8_t index) {
+    const bool is_overlapping =
+        std::ranges::count(is_recovering_, true) > (is_recovering_[index] ? 1 : 0);
+    if (is_overlapping && !group.draw_chance(overlap_probability_)) {
+      return;
+    }
+    has_overlapping_loss_ |= is_overlapping;
+    is_recovering_[index] = true;
+    if (bad_disk_index_.value_or(index) == index && group.draw_chance(0.5)) {
+      bad_disk_index_ = index;
+      damage_disk(index);
+    } else if (group.draw_chance(0.4)) {
+      group.stop_replica(index);
+      old_images_[index] = group.hosts[index].disk.copy_image();
+    } else if (group.draw_chance(0.2)) {
+      group.hosts[index].disk.set_sync_failure(true);
+      group.run_for(100ms);
+      group.hosts[index].disk.set_sync_failure(false);
+      group.kill_replica(index);
+    } else {
+      group.cut_power(index,
+                      group.draw_chance(0.5) ? PowerLossMode::kTear : PowerLossMode::kDiscard);
+    }
+  }
+
+  void damage_disk(std::uint8_t index) {
+    MemoryDisk& disk = group.hosts[index].disk;
+    if (group.draw_chance(0.5)) {
+      group.cut_power(index);
+    } else {
+      group.kill_replica(index);
+    }
+    if (group.draw_chance(0.3)) {
+      disk.corrupt_random_file();
+    } else {
+      disk.restore_image(group.draw_chance(0.6) ? old_images_[index] : MemoryDisk::Image{});
+    }
+  }
+
+  /// Some faults are timed to hit a view change.
+  void wait_for_next_fault() {
+    if (group.draw_chance(0.3)) {
+      const std::uint64_t count = group.get_total("view_changes");
+      std::ignore = group.run_until([&] { return group.get_total("view_changes") > count; }, 200ms);
+      group.run_for(group.draw_below(8) * SimulatedGroup::kStep);
+    } else {
+      group.run_for(group.draw_below(group.draw_chance(0.5) ? 20 : 300) * 1ms);
+    }
+  }
+
+  void update_recovered_replicas() {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      if (group.hosts[index].process && group.get_replica(index).is_serving()) {
+        is_recovering_[index] = false;
+        if (bad_disk_index_ == index) {
+          bad_disk_index_.reset();
+        }
+      }
+    }
+  }
+
+  void repair_faults() {
+    group.heal_network();
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      SimulatedGroup::Host& host = group.hosts[index];
+      host.is_paused = false;
+      host.is_disk_stalled = false;
+      host.disk.set_full(false);
+      if (host.disk.get_error()) {
+        group.kill_replica(index);
+      }
+    }
+    group.start_missing_replicas();
+  }
+
+  double overlap_probability_;  // Of a data loss while another replica recovers from one.
+  bool has_overlapping_loss_ = false;
+  std::array<bool, kReplicaCount> is_recovering_{};
+  std::optional<std::uint8_t> bad_disk_index_;
+  std::array<MemoryDisk::Image, kReplicaCount> old_images_;
+};
+
+std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+TEST(FaultSimulationTest, KeepsEveryCommitAndRegainsLiveness) {
+  constexpr std::uint64_t kDefaultSeedCount = 60;
+  const std::uint64_t first_seed = read_environment_number("KESTREL_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_environment_number("KESTREL_SEED_COUNT", kDefaultSeedCount);
+  std::map<std::string, std::uint64_t> totals;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE(fmt::format("KESTREL_FIRST_SEED={} KESTREL_SEED_COUNT=1", seed));
+    FaultSimulation simulation{seed};
+    simulation.inject_faults();
+    ++totals[simulation.check_liveness() ? "live_groups" : "blocked_groups"];
+    ASSERT_FALSE(HasFailure());
+    ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
+    totals["commands"] += simulation.group.history.size();
+    for (const char* name : {"append_stalls", "corruptions", "digest_matches", "elections_won",
+                             "failures", "group_restarts", "installed_checkpoints", "recoveries",
+                             "resignations", "retransmits", "skipped_checkpoints", "truncations"}) {
+      totals[name] += simulation.group.get_total(name);
+    }
+  }
+  for (const auto& [name, total] : totals) {
+    fmt::print("{} {}\n", name, total);
+    EXPECT_TRUE(total > 0 || seed_count < kDefaultSeedCount) << name << " was never reached";
+  }
+}
+
+}  // namespace
+}  // namespace kestrel

@@ -1,0 +1,173 @@
+#include "running_group_test.h"
+
+namespace kestrel {
+namespace {
+
+using testing::Each;
+
+class RecoveryTest : public RunningGroupTest {
+ protected:
+  static constexpr std::array<std::uint8_t, kReplicaCount> kAllReplicas{0, 1, 2};
+
+  void expect_restart() {
+    start_missing_replicas();
+    EXPECT_TRUE(run_until_healthy(1s));
+  }
+
+  void expect_blocked_group() {
+    start_missing_replicas();
+    EXPECT_FALSE(run_until_commit(3s));
+    EXPECT_THAT(get_states(), Each("blocked"));
+  }
+
+  void stop_all_replicas() {
+    for (const std::uint8_t index : kAllReplicas) {
+      stop_replica(index);
+    }
+  }
+
+  void cut_all_power() {
+    for (const std::uint8_t index : kAllReplicas) {
+      cut_power(index, PowerLossMode::kTear);
+    }
+  }
+
+  /// Commits entries that replica 2 lacks. Returns replica 1's cleanly stopped disk from before.
+  MemoryDisk::Image commit_without_replica_2() {
+    stop_replica(1);
+    MemoryDisk::Image image = hosts[1].disk.copy_image();
+    expect_restart();
+    kill_replica(2);
+    run_for(100ms);
+    return image;
+  }
+
+  void expect_wait_for_replica_0() {
+    kill_replica(0);
+    start_replica(1);
+    start_replica(2);
+    EXPECT_FALSE(run_until_commit(2s));
+    expect_restart();
+  }
+};
+
+TEST_F(RecoveryTest, EmptyBackupInstallsACheckpointAndThenVotes) {
+  replace_host(2);
+  expect_restart();
+  EXPECT_EQ(get_total("installed_checkpoints"), 1);
+  kill_replica(0);
+  EXPECT_TRUE(run_until_commit(100ms));
+}
+
+TEST_F(RecoveryTest, OldDiskWithACleanStopRecordDoesNotVote) {
+  replace_host(1, commit_without_replica_2());
+  expect_wait_for_replica_0();
+}
+
+TEST_F(RecoveryTest, OldDiskUnderASurvivingMarkerDoesNotVote) {
+  const MemoryDisk::Image image = commit_without_replica_2();
+  kill_replica(1);
+  hosts[1].disk.restore_image(image);
+  expect_wait_for_replica_0();
+}
+
+TEST_F(RecoveryTest, RecoveringBackupDoesNotCountUntilBothPeersAnswer) {
+  kill_replica(2);
+  cut_power(1);
+  start_replica(1);
+  EXPECT_FALSE(run_until_commit(1s));
+  expect_restart();
+}
+
+TEST_F(RecoveryTest, TwoKilledReplicasRestartWithoutTheThird) {
+  for (const std::uint8_t index : kAllReplicas) {
+    kill_replica(index);
+  }
+  start_replica(1);
+  start_replica(2);
+  EXPECT_TRUE(run_until_commit(100ms));
+}
+
+TEST_F(RecoveryTest, CleanlyStoppedGroupRestartsWithOneEmptyDisk) {
+  stop_all_replicas();
+  replace_host(0);
+  expect_restart();
+}
+
+TEST_F(RecoveryTest, CleanlyStoppedGroupRestartsIfOneReplicaHadLostPowerBefore) {
+  for (const int offset_from_leader : {0, 1}) {
+    cut_power((get_replica(0).get_leader_index() + offset_from_leader) % kReplicaCount);
+    run_for(1s);
+    stop_all_replicas();
+    expect_restart();
+  }
+}
+
+TEST_F(RecoveryTest, IntactLeaderRestoresTwoBackupsThatLostPower) {
+  kill_replica(0);
+  cut_power(1);
+  cut_power(2);
+  expect_restart();
+}
+
+TEST_F(RecoveryTest, GroupStaysDownAfterLeaderAndBackupLosePower) {
+  cut_power(0);
+  cut_power(1);
+  expect_blocked_group();
+}
+
+TEST_F(RecoveryTest, GroupStaysDownWithTwoEmptyDisks) {
+  replace_host(0);
+  replace_host(1);
+  expect_blocked_group();
+}
+
+TEST_F(RecoveryTest, GroupStaysDownAfterTotalPowerLoss) {
+  cut_all_power();
+  expect_blocked_group();
+  stop_all_replicas();
+  expect_blocked_group();
+}
+
+TEST_F(RecoveryTest, FsyncGroupRestartsAfterTotalPowerLoss) {
+  stop_all_replicas();
+  config.replication.durability = Durability::kFsync;
+  expect_restart();
+  run_for(100ms);
+  cut_all_power();
+  expect_restart();
+}
+
+TEST_F(RecoveryTest, GroupRestartsAfterAllDisksWereFull) {
+  for (Host& host : hosts) {
+    host.disk.set_full(true);
+  }
+  run_for(2s);
+  EXPECT_FALSE(run_until_commit(100ms));
+  for (const std::uint8_t index : kAllReplicas) {
+    kill_replica(index);
+    hosts[index].disk.set_full(false);
+  }
+  expect_restart();
+}
+
+TEST_F(RecoveryTest, CorruptNewestCheckpointFallsBackToThePreviousOne) {
+  for (const std::uint8_t index : kAllReplicas) {
+    kill_replica(index);
+    auto names = *hosts[index].disk.list_files();
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(".checkpoint"); });
+    hosts[index].disk.corrupt_file(names.back(), 100);
+  }
+  expect_restart();
+  EXPECT_EQ(get_total("corruptions"), kReplicaCount);
+}
+
+TEST_F(RecoveryTest, DiskOfAnotherReplicaIsRefused) {
+  replace_host(2, hosts[1].disk.copy_image());
+  start_replica(2);
+  run_step();
+  EXPECT_EQ(get_state(2), "failed");
+}
+
+}  // namespace
+}  // namespace kestrel

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <string>
+
+#include "hash_chain.h"
+#include "replication/replica.h"
+#include "support/memory_disk.h"
+#include "support/recording_transport.h"
+
+namespace kestrel {
+
+/// Three replicas on a seeded network, in simulated time.
+class SimulatedGroup {
+ public:
+  static constexpr Duration kStep = 500us;
+
+  struct Process {
+    Process(SimulatedGroup& group, std::uint8_t replica_index);
+
+    Metrics metrics;
+    RecordingTransport transport;
+    HashChain state_machine;
+    Replica replica;
+  };
+
+  struct Host {
+    MemoryDisk disk;
+    std::unique_ptr<Process> process;
+    bool is_paused = false;
+    bool is_disk_stalled = false;
+    std::array<bool, kReplicaCount> is_link_cut{};  // By destination.
+    std::multimap<Duration, std::pair<std::uint8_t, ByteBuffer>> inbox;
+  };
+
+  explicit SimulatedGroup(Durability durability = Durability::kReplicated, std::uint64_t seed = 1);
+
+  void start_replica(std::uint8_t index);
+  void start_missing_replicas();
+  void kill_replica(std::uint8_t index);
+  /// A clean stop, after which the host reboots.
+  void stop_replica(std::uint8_t index);
+  void cut_power(std::uint8_t index, PowerLossMode mode = PowerLossMode::kDiscard);
+  /// Moves the replica to a new host whose disk holds `image`.
+  void replace_host(std::uint8_t index, const MemoryDisk::Image& image = {});
+  void isolate_replica(std::uint8_t index);
+  void heal_network();
+
+  void run_step();
+  void run_for(Duration duration);
+  [[nodiscard]] bool run_until(const std::function<bool()>& predicate, Duration timeout);
+  /// Runs until a command that is proposed from now on commits.
+  [[nodiscard]] bool run_until_commit(Duration timeout);
+  /// Runs until all three serve and have applied a command that is proposed from now on.
+  [[nodiscard]] bool run_until_healthy(Duration timeout = 10s);
+
+  [[nodiscard]] bool draw_chance(double probability);
+  [[nodiscard]] std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
+  [[nodiscard]] Replica& get_replica(std::uint8_t index) { return hosts[index].process->replica; }
+  [[nodiscard]] std::string get_state(std::uint8_t index) const;
+  /// Returns the sum of counter "replication_<name>_total" over all processes so far.
+  [[nodiscard]] std::uint64_t get_total(const std::string& name) const;
+
+  ClusterConfig config;
+  Genesis genesis;
+  CommitHistory history;
+  std::array<Host, kReplicaCount> hosts;
+  double proposal_probability = 0.5;  // Of each further proposal in one step.
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  Duration delay = kStep;
+  Duration jitter{};
+  std::uint64_t datagram_count = 0;
+
+ private:
+  [[nodiscard]] bool run_until_applied_by(std::ptrdiff_t replica_count, Duration timeout);
+  void run_process(std::uint8_t index);
+  void propose_commands(Replica& replica, ClockReading now);
+  void route_datagrams(std::uint8_t source_index);
+
+  std::mt19937_64 random_;
+  Duration time_ = 1s;
+  std::uint64_t proposal_count_ = 0;
+  std::map<std::string, std::uint64_t> totals_of_ended_processes_;
+};
+
+}  // namespace kestrel
