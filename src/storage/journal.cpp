@@ -1,5 +1,7 @@
 #include "storage/journal.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -12,6 +14,16 @@ constexpr std::size_t kInitialSegmentSize = 4 << 20;
 /// A background sync ends on a multiple of this size, at least this far before the journal's end.
 constexpr std::size_t kBackgroundSyncLag = 64 << 10;
 static_assert(kBackgroundSyncLag % kSparseIndexStride == 0);
+
+Result<> warn_if_used(DiskReader& disk, const std::string& file_name) {
+  const auto prefix = disk.read_file_prefix(file_name, kMinSegmentSize);
+  KESTREL_RETURN_IF_ERROR(prefix);
+  if (const auto header = parse_segment_header(*prefix)) {
+    spdlog::warn("removing {} (first index {}): it is not part of the journal's valid prefix",
+                 file_name, header->first_index);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -73,6 +85,7 @@ Result<> Journal::remove_unused_files() {
   DiskOperation last_removal;
   for (const std::uint64_t number : *numbers) {
     if (!std::ranges::binary_search(chain_->get_segments(), number, {}, get_number)) {
+      KESTREL_RETURN_IF_ERROR(warn_if_used(disk_, chain_->get_name_pattern().format_name(number)));
       last_removal = remove_segment_file(number, {});
     }
     spare_number_ = number;

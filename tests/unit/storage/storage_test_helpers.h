@@ -1,12 +1,16 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include <stdexcept>
 
 #include "storage/journal.h"
 
 namespace kestrel {
+
+/// The tests provoke thousands of recovery warnings.
+inline const bool kAreWarningsDisabled = (spdlog::set_level(spdlog::level::err), true);
 
 /// Returns the value of `result`. An error fails the test with its message.
 template <typename Value>
