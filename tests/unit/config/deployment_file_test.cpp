@@ -19,7 +19,8 @@ class DeploymentFileTest : public ScratchFilesTest {
     std::uint16_t port = 1'000;
     for (const Role role :
          {Role::kGateway, Role::kEngine, Role::kSequencer, Role::kAccountService}) {
-      for (std::uint8_t index = 0; index < (is_replicated(role) ? kReplicaCount : 1); ++index) {
+      const std::uint8_t replica_count = is_replicated(role) ? kReplicaCount : 1;
+      for (std::uint8_t index = 0; index < replica_count; ++index) {
         deployment_.nodes.push_back({{role, index}, "a", port, 0, port});
         ++port;
       }
