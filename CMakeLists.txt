@@ -13,6 +13,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 kestrel_add_subdirectories(src)
+include(cmake/install_client.cmake)
 add_subdirectory(examples)
 if(KESTREL_BUILD_TESTS)
   enable_testing()

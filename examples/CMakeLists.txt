@@ -1,2 +1,2 @@
 add_executable(enter_order enter_order.cpp)
-target_link_libraries(enter_order PRIVATE kestrel_client)
+target_link_libraries(enter_order PRIVATE kestrel::client)

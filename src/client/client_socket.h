@@ -12,8 +12,8 @@
 
 namespace kestrel {
 
-/// A ClientTransport on one non-blocking TCP socket. It does not use src/net, so that applications
-/// need none of the libraries of the server.
+/// A ClientTransport on one non-blocking TCP socket. It does not use src/net, which is not
+/// installed with the client library.
 class ClientSocket final : public ClientTransport {
  public:
   using Address = sockaddr_in;

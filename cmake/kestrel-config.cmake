@@ -1,0 +1,10 @@
+include(CMakeFindDependencyMacro)
+find_dependency(Boost 1.81)
+find_dependency(fmt)
+find_dependency(PkgConfig)
+find_dependency(spdlog)
+find_dependency(Threads)
+find_dependency(tl-expected)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+
+include(${CMAKE_CURRENT_LIST_DIR}/kestrel-targets.cmake)
