@@ -1,22 +1,8 @@
 #include "cluster/cpu_placement.h"
 
-#include <sched.h>
-
 #include <algorithm>
 
 namespace kestrel {
-
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t mask{};
-  sched_getaffinity(0, sizeof(mask), &mask);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) {
-      cpus.push_back(cpu);
-    }
-  }
-  return cpus;
-}
 
 bool assign_cpus(Deployment& deployment, std::span<const int> cpus) {
   constexpr std::size_t kMinCpuCount = 8;

@@ -1,14 +1,10 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
 #include "config/deployment.h"
 
 namespace kestrel {
-
-/// Returns the CPUs in the affinity mask of the calling thread, in ascending order.
-[[nodiscard]] std::vector<int> list_allowed_cpus();
 
 /// Divides `cpus` among background threads, order-path nodes and the load generator. A node spins
 /// if it has a CPU to itself and yields otherwise. Returns false, and changes nothing, if there are

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "cluster/cpu_placement.h"
 #include "cluster/initial_data.h"
 #include "cluster/layout.h"
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
+#include "core/cpu_affinity.h"
 #include "core/password.h"
 
 namespace kestrel {
@@ -38,7 +38,7 @@ Result<> prepare_directory(const Deployment& deployment) {
 Result<Deployment> init_cluster(const fs::path& directory, const ClusterOptions& options) {
   const auto profile = resolve_profile(options);
   KESTREL_RETURN_IF_ERROR(profile);
-  auto deployment = plan_layout(*profile, options, list_allowed_cpus());
+  auto deployment = plan_layout(*profile, options, get_thread_affinity());
   KESTREL_RETURN_IF_ERROR(deployment);
   deployment->config_path = fs::absolute(directory / kConfigFileName);
   deployment->cluster_key = generate_secret_key();

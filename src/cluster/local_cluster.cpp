@@ -5,9 +5,9 @@
 #include <fstream>
 #include <thread>
 
-#include "cluster/cpu_placement.h"
 #include "cluster/host_addresses.h"
 #include "cluster/watchdog.h"
+#include "core/cpu_affinity.h"
 
 namespace kestrel {
 namespace {
@@ -59,7 +59,7 @@ Result<LocalCluster> LocalCluster::open(Deployment deployment, const LaunchOptio
     return make_error("cannot find {}: {}", options.executable.string(), error.message());
   }
   cluster.deployment_ = std::move(deployment);
-  cluster.cpus_ = list_allowed_cpus();
+  cluster.cpus_ = get_thread_affinity();
   cluster.local_nodes_ = std::move(*local_nodes);
   if (options.stop_with_parent) {
     KESTREL_RETURN_IF_ERROR(cluster.start_watchdog(options));
