@@ -5,3 +5,6 @@ target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
 
 # One line for each component that has a subcommand.
 target_link_libraries(kestrel PRIVATE kestrel_cluster)
+target_link_libraries(kestrel PRIVATE kestrel_doctor)
+target_link_libraries(kestrel PRIVATE kestrel_runtime kestrel_accounts kestrel_engine
+                                      kestrel_gateway kestrel_sequencer)

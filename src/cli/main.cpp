@@ -2,6 +2,8 @@
 #include <exception>
 
 #include "cli/cluster_command.h"
+#include "cli/doctor_command.h"
+#include "cli/node_command.h"
 
 int main(int argc, char** argv) {
   // A write to a closed socket must return EPIPE instead of ending the process.
@@ -11,6 +13,8 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "kestrel " KESTREL_VERSION);
   app.require_subcommand(1);
   kestrel::add_cluster_command(app);
+  kestrel::add_node_commands(app);
+  kestrel::add_doctor_command(app);
 
   try {
     app.parse(argc, argv);
