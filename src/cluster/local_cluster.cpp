@@ -261,7 +261,7 @@ Result<> LocalCluster::restart_crashed_replicas() const {
     }
   }
   return wait_for_nodes(replicas, kStopTimeout, [](const NodeStatus& status) {
-    return status.state != kUnresponsiveState;
+    return status.state != kUnresponsiveState && status.state != "starting";
   });
 }
 
