@@ -1,0 +1,9 @@
+find_package(benchmark REQUIRED)
+
+# Builds <name>_benchmark.cpp. The other arguments are its dependencies.
+function(kestrel_add_benchmark name)
+  add_executable(${name}_benchmark ${name}_benchmark.cpp)
+  target_link_libraries(${name}_benchmark PRIVATE benchmark::benchmark_main ${ARGN})
+endfunction()
+
+kestrel_add_benchmark(journal kestrel_storage)
