@@ -12,3 +12,6 @@ endforeach()
 add_dependencies(cluster_test kestrel)
 target_compile_definitions(cluster_test PRIVATE KESTREL_EXECUTABLE="$<TARGET_FILE:kestrel>"
                            KESTREL_FAKE_NODE="${CMAKE_CURRENT_SOURCE_DIR}/cluster/fake_node.py")
+
+# These tests join both ends of the trade stream.
+target_link_libraries(stream_test PRIVATE kestrel_accounts kestrel_sequencer)

@@ -1,0 +1,118 @@
+#include "stream_fixture.h"
+
+namespace kestrel {
+namespace {
+
+class AccountServiceTest : public StreamFixture {
+ protected:
+  static constexpr NodeId kServiceNode = make_account_service_node(0);
+  static constexpr std::uint32_t kAccountCount = 1000;
+
+  void SetUp() override {
+    config_.stream.ledger_checkpoint_event_count = 2000;
+    config_.stream.journal_retention_bytes = 1;
+    start_nodes(kAccountCount);
+    commit_batches();
+  }
+
+  void commit_random_trades(int count) {
+    for (int index = 0; index < count; ++index) {
+      commit_trades(AccountId(random_() % kAccountCount), 1);
+    }
+  }
+  void commit_batches() {
+    for (int batch_index = 0; batch_index < 9; ++batch_index) {
+      commit_random_trades(1000);
+      run_for(200ms);
+    }
+  }
+  void restart_service(std::uint64_t expected_transfer_count) {
+    start_service(0);
+    ASSERT_TRUE(run_until_current());
+    expect_exact_ledgers();
+    EXPECT_EQ(get_metric(kServiceNode, "ledger_transfers_total"), expected_transfer_count);
+  }
+  MemoryDisk& get_disk() { return endpoints_[kServiceNode].disk; }
+};
+
+TEST_F(AccountServiceTest, RestartsFromItsCheckpointWithoutItsPeer) {
+  services_[1].reset();
+  restart_service(0);
+}
+
+TEST_F(AccountServiceTest, FallsBackFromCorruptCheckpointWithoutItsPeer) {
+  services_[1].reset();
+  get_disk().corrupt_file(get_disk().list_files().value().back(), 1000);
+  restart_service(0);
+}
+
+TEST_F(AccountServiceTest, CopiesFromPeerWhenJournalNoLongerReachesOldDisk) {
+  const MemoryDisk::Image old_image = get_disk().copy_image();
+  commit_batches();
+  get_disk().restore_image(old_image);
+  restart_service(1);
+}
+
+TEST_F(AccountServiceTest, EmptyDiskCopiesExactStateFromPeerThatKeepsChanging) {
+  get_disk().wipe_files();
+  start_service(0);
+  loss_rate_ = 0.05;
+  std::uint32_t account_count = kAccountCount;
+  ASSERT_TRUE(run_until([&] {
+    commit_random_trades(20);
+    commit_event(make_event(EventType::kAccountCreated, AccountId{account_count++}, Transfer{}));
+    return services_[0]->is_ready();
+  }));
+  expect_exact_ledgers();
+  ASSERT_TRUE(run_until_current());
+  EXPECT_TRUE(std::ranges::equal(services_[0]->get_ledger_table().get_ledgers(),
+                                 services_[1]->get_ledger_table().get_ledgers()));
+  EXPECT_EQ(get_metric(kServiceNode, "ledger_transfers_total"), 1);
+}
+
+TEST_F(AccountServiceTest, AnswersNothingUntilItHasCaughtUp) {
+  services_[1].reset();
+  drop_packets(MessageKind::kRetransmitReply, kServiceNode);
+  start_service(0);
+  gateways_[0]->subscriber.load_ledger(kAccount);
+  const auto is_loaded = [&] { return !gateways_[0]->loaded_ledgers.empty(); };
+  EXPECT_FALSE(run_until(is_loaded));
+  EXPECT_STREQ(endpoints_[kServiceNode].metrics.get_state(), "recovering");
+  should_drop_ = {};
+  EXPECT_TRUE(run_until(is_loaded));
+  EXPECT_STREQ(endpoints_[kServiceNode].metrics.get_state(), "ready");
+}
+
+TEST_F(AccountServiceTest, CatchesUpAtTwiceTheOpeningRateOverSlowLossyNetwork) {
+  services_[0].reset();
+  services_[1].reset();
+  commit_random_trades(200'000);
+  run_for(1ms);
+  start_service(0);
+  latency_ = 1ms;
+  loss_rate_ = 0.01;
+  const auto has_caught_up = [&] {
+    commit_random_trades(120);  // 2.4 million a second.
+    return get_last_sequence() - services_[0]->get_applied_sequence() < 20'000;
+  };
+  EXPECT_TRUE(run_until(has_caught_up, 200ms));
+  expect_exact_ledgers();
+}
+
+TEST_F(AccountServiceTest, ToolPagesThroughAllLedgersOfTheSurvivingService) {
+  services_[1].reset();
+  LedgerTransfer transfer{make_context(kToolNode)};
+  std::optional<LedgerCopy> copy;
+  on_tool_datagram_ = [&](const Datagram& datagram) {
+    copy = copy ? copy : transfer.on_reply(datagram, now_);
+  };
+  ASSERT_TRUE(run_until([&] {
+    transfer.on_poll(now_);
+    return copy.has_value();
+  }));
+  EXPECT_EQ(copy->first_sequence, get_last_sequence());
+  EXPECT_TRUE(std::ranges::equal(copy->ledgers, services_[0]->get_ledger_table().get_ledgers()));
+}
+
+}  // namespace
+}  // namespace kestrel

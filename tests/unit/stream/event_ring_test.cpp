@@ -1,0 +1,34 @@
+#include "stream/event_ring.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+TEST(EventRingTest, FindsExactlyTheNewestEventsOfDenseAndSparseStreams) {
+  constexpr std::size_t kCapacity = 7;
+  for (const std::uint64_t stride : {1, 3}) {
+    EventRing ring{kCapacity};
+    std::uint64_t last = 0;
+    for (std::size_t batch_size = 0; batch_size < 3 * kCapacity; ++batch_size) {
+      std::vector<StreamEvent> batch(batch_size);
+      std::ranges::generate(batch, [&] { return StreamEvent{Sequence{last += stride}}; });
+      ring.append_events(batch);
+      ring.append_event({Sequence{last += stride}});
+      for (std::uint64_t number = 1; number <= last + stride; ++number) {
+        const EventSpan events = ring.find_events(Sequence{number});
+        const bool is_retained =
+            number % stride == 0 && number <= last && number + kCapacity * stride > last;
+        ASSERT_EQ(!events.empty(), is_retained) << number << " of " << last;
+        for (std::size_t index = 0; index < events.size(); ++index) {
+          ASSERT_EQ(events[index].sequence, Sequence{number + index * stride});
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel

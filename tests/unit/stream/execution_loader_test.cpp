@@ -1,0 +1,89 @@
+#include "stream_fixture.h"
+
+namespace kestrel {
+namespace {
+
+MatchNumber make_match_number(std::uint8_t engine_index, std::uint64_t number) {
+  return MatchNumber{get_engine_base(EngineId{engine_index}, 0) + number};
+}
+
+class ExecutionLoaderTest : public StreamFixture {
+ protected:
+  static constexpr std::uint64_t kTag = 9;
+
+  void SetUp() override { start_nodes(); }
+
+  StreamEvent commit_match(std::uint8_t engine_index, std::uint64_t number,
+                           Liquidity liquidity = Liquidity::kRemoved) {
+    return get_event(commit_report(kAccount, make_match_number(engine_index, number), liquidity));
+  }
+  void start_load(const std::vector<ExecutionRange>& ranges) {
+    const Sequence chain_head = gateways_[0]->ledgers.at(kAccount).last_sequence;
+    gateways_[0]->subscriber.load_executions(kTag, kAccount, chain_head, ranges);
+  }
+  bool run_until_loaded() {
+    return run_until([&] { return gateways_[0]->executions.contains(kTag); }, 200ms);
+  }
+};
+
+TEST_F(ExecutionLoaderTest, ReturnsEachEnginesRangeOldestFirstFromBeyondRetention) {
+  commit_match(0, 1);
+  const std::vector expected_reports{commit_match(0, 2), commit_match(1, 7), commit_match(0, 3)};
+  commit_match(0, 4);
+  commit_match(2, 1);
+  commit_trades(kOtherAccount, 2000);
+  log_in(kAccount);
+  start_load(
+      {{make_match_number(0, 3), 2}, {make_match_number(1, 7), 1}, {make_match_number(2, 1), 0}});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+}
+
+TEST_F(ExecutionLoaderTest, WaitsForBothReportsOfSelfTradeThatIsNotYetInTheStream) {
+  commit_match(0, 1);
+  std::vector expected_reports{commit_match(0, 2)};
+  log_in(kAccount);
+  start_load({{make_match_number(0, 3), 3}});
+  EXPECT_FALSE(run_until_loaded());
+  expected_reports.push_back(commit_match(0, 3, Liquidity::kAdded));
+  EXPECT_FALSE(run_until_loaded());
+  expected_reports.push_back(commit_match(0, 3));
+  commit_match(0, 4);
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+}
+
+TEST_F(ExecutionLoaderTest, SurvivesHistoryOutage) {
+  const std::vector expected_reports{commit_match(0, 1)};
+  commit_trades(kOtherAccount, 200);
+  log_in(kAccount);
+  drop_packets(MessageKind::kHistoryReply, kGatewayNode);
+  start_load({{make_match_number(0, 1), 1}});
+  run_for(10s);
+  should_drop_ = {};
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+}
+
+TEST_F(ExecutionLoaderTest, FailsIfCountExceedsTheChainOrTheLimit) {
+  commit_match(0, 1);
+  log_in(kAccount);
+  for (const std::uint64_t count : {std::uint64_t{2}, UINT64_MAX}) {
+    gateways_[0]->executions.clear();
+    start_load({{make_match_number(0, 1), count}});
+    ASSERT_TRUE(run_until_loaded());
+    EXPECT_EQ(gateways_[0]->executions[kTag], std::nullopt);
+  }
+}
+
+TEST_F(ExecutionLoaderTest, CancelledLoadHasNoResult) {
+  log_in(kAccount);
+  start_load({{make_match_number(0, 1), 1}});
+  run_for(5ms);
+  gateways_[0]->subscriber.cancel_execution_load(kTag, kAccount);
+  commit_match(0, 1);
+  EXPECT_FALSE(run_until_loaded());
+}
+
+}  // namespace
+}  // namespace kestrel

@@ -1,0 +1,175 @@
+#include "stream_fixture.h"
+
+namespace kestrel {
+namespace {
+
+class GapRepairTest : public StreamFixture, public testing::WithParamInterface<StreamFanout> {
+ protected:
+  void SetUp() override {
+    config_.stream.fanout = GetParam();
+    start_nodes();
+    log_in(kAccount);
+  }
+
+  /// Commits trades whose live packets gateway 0 never receives.
+  void commit_lost_trades(std::size_t count) {
+    const auto previous_rule = should_drop_;
+    drop_packets(MessageKind::kStream, kGatewayNode);
+    commit_trades(kAccount, count);
+    run_for(2 * config_.stream.publish_interval);
+    should_drop_ = previous_rule;
+  }
+
+  Duration measure_repair() {
+    commit_lost_trades(100);
+    EXPECT_TRUE(run_until([&] { return !is_current(); }));
+    const MonotonicTime start_time = now_;
+    EXPECT_TRUE(run_until([&] { return is_current(); }));
+    return now_ - start_time;
+  }
+
+  std::uint64_t get_retransmitted_count(std::uint8_t replica_index) const {
+    return get_metric(make_sequencer_node(replica_index), "replay_retransmitted_events_total");
+  }
+};
+
+TEST_P(GapRepairTest, HeartbeatRevealsLossOfLastReportAndBackupRepairsIt) {
+  commit_lost_trades(1);
+  ASSERT_TRUE(run_until_current(2 * config_.stream.heartbeat_interval));
+  expect_exact_ledgers();
+  EXPECT_EQ(get_metric(kGatewayNode, "stream_gaps_total"), 1);
+  EXPECT_EQ(get_retransmitted_count(leader_index_), 0);
+  EXPECT_EQ(get_retransmitted_count(1) + get_retransmitted_count(2), 1);
+}
+
+TEST_P(GapRepairTest, ClosesGapInOneRoundTripAndAdaptsItsTimeout) {
+  for (const Duration latency : {50us, 1000us}) {
+    latency_ = latency;
+    for (int repair_index = 0; repair_index < 30; ++repair_index) {
+      EXPECT_EQ(measure_repair(), 2 * latency);
+    }
+    const auto retry_count = get_metric(kGatewayNode, "stream_repair_retries_total");
+    measure_repair();
+    EXPECT_EQ(get_metric(kGatewayNode, "stream_repair_retries_total"), retry_count);
+  }
+}
+
+TEST_P(GapRepairTest, AvoidsDeadBackupAfterOneTimeout) {
+  servers_[1].reset();
+  EXPECT_GT(measure_repair(), 2 * latency_);
+  EXPECT_EQ(measure_repair(), 2 * latency_);
+}
+
+TEST_P(GapRepairTest, LeaderRepairsWhenNoBackupAnswers) {
+  servers_[1].reset();
+  servers_[2].reset();
+  measure_repair();
+  EXPECT_EQ(get_retransmitted_count(leader_index_), 100);
+}
+
+TEST_P(GapRepairTest, PartlyFilledGapStaysOpenThroughOutageAndThenCloses) {
+  int reply_count = 0;
+  should_drop_ = [&](const Packet& packet) {
+    return packet.kind == MessageKind::kRetransmitReply &&
+           packet.payload.size() > sizeof(RangeHeader) && ++reply_count > 1;
+  };
+  commit_lost_trades(100);
+  commit_trades(kAccount, 100);
+  ASSERT_TRUE(run_until([&] { return !is_current(); }));
+  EXPECT_FALSE(run_until([&] { return is_current(); }, 10s));
+  EXPECT_GT(gateways_[0]->subscriber.get_applied_sequence(), Sequence{1});
+  EXPECT_LT(gateways_[0]->subscriber.get_applied_sequence(), Sequence{101});
+  EXPECT_LT(get_metric(kGatewayNode, "stream_repair_requests_total"), 250);
+  expect_exact_ledgers();
+
+  should_drop_ = {};
+  EXPECT_TRUE(run_until_current(2 * RetryTimer::kMaxTimeout));
+  EXPECT_EQ(gateways_[0]->events, events_);
+}
+
+TEST_P(GapRepairTest, SilenceCountsAsGap) {
+  drop_packets(MessageKind::kStream, kGatewayNode);
+  run_for(config_.stream.silence_timeout - 2 * config_.stream.heartbeat_interval);
+  EXPECT_TRUE(is_current());
+  run_for(3 * config_.stream.heartbeat_interval);
+  EXPECT_FALSE(is_current());
+  should_drop_ = {};
+  EXPECT_TRUE(run_until_current());
+}
+
+TEST_P(GapRepairTest, BacklogAfterPauseIsNotCurrentUntilItIsDrained) {
+  get_extra_delay_ = [](const Packet& packet) {
+    return packet.kind == MessageKind::kStream && packet.destination == kGatewayNode ? 2s : 0s;
+  };
+  run_for(1s);
+  commit_trades(kAccount, 10);
+  ASSERT_FALSE(is_current());
+  ASSERT_TRUE(run_until([&] { return is_current(); }));
+  EXPECT_EQ(gateways_[0]->subscriber.get_applied_sequence(), get_last_sequence());
+}
+
+TEST_P(GapRepairTest, NewLeaderPublishesNoHistoryAndSubscribersRepairTheTail) {
+  servers_[0].reset();
+  commit_trades(kAccount, 50);
+  leader_index_ = 1;
+  should_drop_ = [](const Packet& packet) {
+    EXPECT_TRUE(packet.kind != MessageKind::kStream || packet.payload.size() < sizeof(StreamEvent));
+    return false;
+  };
+  EXPECT_TRUE(run_until_current(20ms));
+  EXPECT_EQ(gateways_[0]->events, events_);
+}
+
+TEST_P(GapRepairTest, DeliversExactlyTheGatewaysPartition) {
+  commit_trades(kAccount, 1);       // 2
+  commit_trades(kOtherAccount, 1);  // 3
+  commit_instrument(0, true);       // 4
+  commit_grant(kAccount, 1);        // 5
+  commit_trades(kAccount, 1);       // 6
+  ASSERT_TRUE(run_until_current());
+  EXPECT_EQ(gateways_[0]->events, (std::vector{events_[0], events_[1], events_[3], events_[4]}));
+  EXPECT_EQ(gateways_[1]->events, (std::vector{events_[3], events_[4], events_[5]}));
+  EXPECT_EQ(get_metric(kGatewayNode, "stream_gaps_total"), 0);
+}
+
+TEST_P(GapRepairTest, OnlyPartitionedFanoutOmitsOtherGatewaysEvents) {
+  std::size_t byte_count = 0;
+  should_drop_ = [&](const Packet& packet) {
+    byte_count += packet.destination == kGatewayNode ? packet.payload.size() : 0;
+    return false;
+  };
+  commit_trades(kOtherAccount, 1000);
+  commit_lost_trades(1);
+  commit_trades(kOtherAccount, 1000);
+  ASSERT_TRUE(run_until_current());
+  EXPECT_EQ(byte_count < 1000, GetParam() == StreamFanout::kPartitioned) << byte_count;
+}
+
+INSTANTIATE_TEST_SUITE_P(Fanouts, GapRepairTest,
+                         testing::Values(StreamFanout::kMulticast, StreamFanout::kPartitioned));
+
+using RangeFetcherTest = StreamFixture;
+
+TEST_F(RangeFetcherTest, BoundsItsBufferWhileGapStaysOpen) {
+  RangeFetcher fetcher{make_context(kToolNode), Sequence{}, [](EventSpan, Sequence) {}};
+  std::vector<StreamEvent> events(512);
+  const auto add_packet = [&](std::uint64_t packet_index) {
+    const Sequence after{packet_index * events.size()};
+    for (std::size_t index = 0; index < events.size(); ++index) {
+      events[index].sequence = after + (index + 1);
+    }
+    fetcher.add_events({after, events.back().sequence}, events);
+  };
+  for (std::uint64_t packet_index = 1; packet_index < 4000; ++packet_index) {
+    add_packet(packet_index);
+  }
+  EXPECT_LE(fetcher.get_buffered_count(), RangeFetcher::kMaxBufferedEventCount + events.size());
+  EXPECT_EQ(fetcher.get_delivered_sequence(), Sequence{});
+
+  add_packet(0);
+  EXPECT_EQ(fetcher.get_buffered_count(), 0);
+  EXPECT_EQ(fetcher.get_lag(), 512 * get_metric(kToolNode, "stream_buffer_overflows_total"));
+}
+
+}  // namespace
+}  // namespace kestrel

@@ -1,0 +1,142 @@
+#include "stream/trade_journal_reader.h"
+#include "stream_fixture.h"
+
+namespace kestrel {
+namespace {
+
+class TradeJournalTest : public StreamFixture {
+ protected:
+  static constexpr std::uint8_t kReplicaIndex = 1;
+  static constexpr NodeId kReplicaNode = make_sequencer_node(kReplicaIndex);
+
+  MemoryDisk& get_disk() { return endpoints_[kReplicaNode].disk; }
+
+  void install_leader_checkpoint() {
+    ByteBuffer checkpoint;
+    servers_[leader_index_]->save_state(checkpoint);
+    Bytes remaining = checkpoint;
+    servers_[kReplicaIndex]->load_state(remaining);
+    EXPECT_TRUE(remaining.empty());
+    ByteBuffer copy;
+    servers_[kReplicaIndex]->save_state(copy);
+    EXPECT_EQ(copy, checkpoint);
+  }
+
+  bool run_until_synced() {
+    return run_until([&] { return servers_[kReplicaIndex]->sync_through(get_last_sequence()); });
+  }
+
+  std::vector<StreamEvent> read_journal() {
+    auto reader = TradeJournalReader::open(get_disk(), genesis_.generation).value();
+    std::vector<StreamEvent> events;
+    while (true) {
+      const auto part = reader.read_events(reader.get_first_sequence() + events.size()).value();
+      if (part.empty()) {
+        return events;
+      }
+      events.insert(events.end(), part.begin(), part.end());
+    }
+  }
+};
+
+TEST_F(TradeJournalTest, SyncedEventsSurvivePowerLossAndReplayDoublesNone) {
+  start_nodes();
+  commit_trades(kAccount, 3000);
+  get_disk().set_manual_completion(true);
+  EXPECT_FALSE(run_until_synced());
+  get_disk().complete_all_operations();
+  get_disk().set_manual_completion(false);
+  ASSERT_TRUE(run_until_synced());
+  commit_trades(kAccount, 300);
+  servers_[kReplicaIndex].reset();
+  get_disk().lose_power();
+  start_server(kReplicaIndex);
+  EXPECT_GE(read_journal().size(), 3000);
+
+  for (const StreamEvent& event : events_) {
+    servers_[kReplicaIndex]->append_event(event);
+  }
+  servers_[kReplicaIndex]->on_stop();
+  EXPECT_EQ(read_journal(), events_);
+}
+
+TEST_F(TradeJournalTest, BackfillsHoleAfterCheckpointInstallWhileEventsContinue) {
+  genesis_.generation = 3;
+  start_nodes();
+  commit_trades(kAccount, 1000);
+  servers_[kReplicaIndex].reset();
+  commit_instrument(0, true);
+  commit_trades(kAccount, 30'000);
+  start_server(kReplicaIndex);
+  install_leader_checkpoint();
+  const Sequence checkpoint_sequence = get_last_sequence();
+  EXPECT_FALSE(servers_[kReplicaIndex]->sync_through(checkpoint_sequence));
+  loss_rate_ = 0.05;
+  ASSERT_TRUE(run_until([&] {
+    commit_trades(kOtherAccount, 20);
+    return servers_[kReplicaIndex]->sync_through(checkpoint_sequence + 5000);
+  }));
+  ASSERT_TRUE(run_until_synced());
+  EXPECT_EQ(read_journal(), events_);
+}
+
+TEST_F(TradeJournalTest, TrimsOnlyWhatBothServicesCheckpointedAndBackfillsTheRest) {
+  config_.stream.journal_retention_bytes = 128 << 10;
+  config_.stream.ledger_checkpoint_event_count = 1000;
+  start_nodes();
+  const auto commit_batches = [&] {
+    for (int batch_index = 0; batch_index < 10; ++batch_index) {
+      commit_trades(kAccount, 1000);
+      run_for(200ms);
+    }
+  };
+  services_[1].reset();
+  commit_batches();
+  EXPECT_EQ(read_journal(), events_);
+  start_service(1);
+  commit_batches();
+  EXPECT_LT(read_journal().size(), 4000);
+
+  servers_[kReplicaIndex].reset();
+  get_disk().wipe_files();
+  start_server(kReplicaIndex);
+  install_leader_checkpoint();
+  ASSERT_TRUE(run_until_synced());
+  const std::vector<StreamEvent> events = read_journal();
+  EXPECT_GE(events.size(), 1000);
+  EXPECT_TRUE(std::ranges::equal(events, std::span{events_}.last(events.size())));
+}
+
+TEST_F(TradeJournalTest, ReaderTailsRunningReplica) {
+  start_nodes();
+  auto reader = TradeJournalReader::open(get_disk(), 0).value();
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_TRUE(reader.read_events(get_last_sequence() + 1).value().empty());
+    commit_trades(kAccount, 1000);
+    run_for(2ms);
+    const EventSpan events = reader.read_events(get_last_sequence()).value();
+    EXPECT_TRUE(std::ranges::equal(events, std::span{events_}.last(1)));
+  }
+}
+
+TEST_F(TradeJournalTest, ToolFetchesRangeAroundCorruptRecord) {
+  start_nodes();
+  commit_trades(kAccount, 20'000);
+  ASSERT_TRUE(run_until_synced());
+  get_disk().corrupt_file(get_disk().list_files().value().front(), 5000);
+  std::vector<StreamEvent> fetched_events;
+  RangeFetcher fetcher{make_context(kToolNode), Sequence{}, [&](EventSpan events, Sequence) {
+                         fetched_events.insert(fetched_events.end(), events.begin(), events.end());
+                       }};
+  on_tool_datagram_ = [&](const Datagram& datagram) { fetcher.on_datagram(datagram, now_); };
+  fetcher.extend_range(get_last_sequence());
+  ASSERT_TRUE(run_until([&] {
+    fetcher.on_poll(now_);
+    return !fetcher.has_gap();
+  }));
+  EXPECT_EQ(fetched_events, events_);
+  EXPECT_GT(get_metric(kReplicaNode, "trade_journal_read_errors_total"), 0);
+}
+
+}  // namespace
+}  // namespace kestrel
