@@ -73,12 +73,19 @@ void StreamPublisher::publish_whole_stream(MonotonicTime now) {
     flush_time_ = now + config_.stream.publish_interval;
   }
   if (now >= heartbeat_time_) {
-    send_mold_packet({}, now);
+    send_heartbeat(now);
   }
 }
 
+/// Repeats the last event, because only a message can carry the transport's trailer.
+void StreamPublisher::send_heartbeat(MonotonicTime now) {
+  const EventSpan events = store_.read_events({sent_sequence_ - 1, sent_sequence_});
+  sent_sequence_ = sent_sequence_ - events.size();
+  send_mold_packet(events, now);
+}
+
 void StreamPublisher::send_mold_packet(EventSpan events, MonotonicTime now) {
-  encode_mold_packet(sent_sequence_, events, packet_);
+  encode_mold_packet(sent_sequence_, events, config_.get_max_payload_size(), packet_);
   if (config_.stream.fanout == StreamFanout::kPartitioned) {
     for (std::size_t index = 0; index < config_.account_service_count; ++index) {
       transport_.send(make_account_service_node(index), MessageKind::kStream, {}, packet_);

@@ -7,7 +7,7 @@
 namespace kestrel {
 
 /// Sends the live trade stream while this replica leads. A full datagram leaves at once, a partly
-/// filled one at most once per publish_interval, and an empty one after heartbeat_interval.
+/// filled one at most once per publish_interval, and a heartbeat after heartbeat_interval.
 class StreamPublisher {
  public:
   StreamPublisher(const NodeContext& context, TradeStore& store);
@@ -28,6 +28,7 @@ class StreamPublisher {
 
   EventSpan read_unsent_events(SequenceRange range);
   void publish_whole_stream(MonotonicTime now);
+  void send_heartbeat(MonotonicTime now);
   void send_mold_packet(EventSpan events, MonotonicTime now);
   void route_events(MonotonicTime now);
   void route_event(const StreamEvent& event, MonotonicTime now);

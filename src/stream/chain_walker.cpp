@@ -26,9 +26,11 @@ ChainWalker::ChainWalker(const NodeContext& context, const EventRing& retention,
 
 ChainWalker::WalkId ChainWalker::start_walk(AccountId account_id, SequenceRange range,
                                             EventVisitor visit_event,
-                                            CompletionHandler on_completion) {
+                                            CompletionHandler on_completion,
+                                            std::uint32_t max_attempt_count) {
   const WalkId walk_id{account_id, ++walk_count_};
-  walks_.emplace(walk_id, Walk{range, std::move(visit_event), std::move(on_completion)});
+  walks_.emplace(walk_id,
+                 Walk{range, std::move(visit_event), std::move(on_completion), max_attempt_count});
   ready_walk_ids_.push_back(walk_id);
   return walk_id;
 }
@@ -121,13 +123,21 @@ std::size_t ChainWalker::walk_retention(Walk& walk, std::size_t max_count) const
 
 void ChainWalker::send_requests(MonotonicTime now) {
   std::array<std::vector<HistoryQuery>, kReplicaCount> queries;
+  std::vector<WalkId> failed_walk_ids;
   requests_.send_due_requests(now, timer_.get_timeout(), [&](WalkId walk_id) {
     Walk& walk = walks_.at(walk_id);
+    if (walk.attempt_count == walk.max_attempt_count) {
+      failed_walk_ids.push_back(walk_id);
+      return;
+    }
     const NodeId replica = selector_.select_replica(walk.attempt_count++);
     queries[replica.replica_index].push_back({walk.range, walk_id.account_id, walk.page_size});
     walk.expected_count = walk.page_size;
     query_count_.add();
   });
+  for (const WalkId walk_id : failed_walk_ids) {
+    fail_walk(walk_id);
+  }
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     send_array(transport_, make_sequencer_node(index), MessageKind::kHistoryRequest,
                HistoryHeader{.request_time = now}, queries[index], kMaxHistoryQueryCount);
@@ -151,12 +161,16 @@ void ChainWalker::on_refusal(const HistoryQuery& query) {
   visit_fetching_walks(query.account_id, query.range.last, [&](WalkId walk_id, Walk& walk) {
     if (walk.attempt_count < kMaxRefusedAttemptCount) {
       requests_.add_request(walk_id);
-      return;
+    } else {
+      fail_walk(walk_id);
     }
-    walk.has_failed = true;
-    failure_count_.add();
-    resume_walk(walk_id);
   });
+}
+
+void ChainWalker::fail_walk(WalkId walk_id) {
+  walks_.at(walk_id).has_failed = true;
+  failure_count_.add();
+  resume_walk(walk_id);
 }
 
 void ChainWalker::resume_walk(WalkId walk_id) {

@@ -33,9 +33,10 @@ class ChainWalker {
   ChainWalker(const NodeContext& context, const EventRing& retention, ReplicaSelector& selector);
 
   /// Walks the account's events in `range`, whose `last` is one of them or 0. The callbacks run in
-  /// later calls of on_reply and on_poll.
+  /// later calls of on_reply and on_poll. The walk fails if replicas refuse it, or once
+  /// `max_attempt_count` requests in a row have brought no event.
   WalkId start_walk(AccountId account_id, SequenceRange range, EventVisitor visit_event,
-                    CompletionHandler on_completion);
+                    CompletionHandler on_completion, std::uint32_t max_attempt_count = UINT32_MAX);
   /// Does nothing if the walk has ended.
   void cancel_walk(WalkId walk_id);
 
@@ -48,6 +49,7 @@ class ChainWalker {
     SequenceRange range;  // Not visited yet.
     EventVisitor visit_event;
     CompletionHandler on_completion;
+    std::uint32_t max_attempt_count = 0;
     std::uint32_t page_size = 32;      // Grows, so that only long chains get large replies.
     std::uint32_t expected_count = 0;  // Events left in the requested page.
     std::uint32_t attempt_count = 0;
@@ -60,6 +62,7 @@ class ChainWalker {
   void send_requests(MonotonicTime now);
   void on_fetched_event(const StreamEvent& event);
   void on_refusal(const HistoryQuery& query);
+  void fail_walk(WalkId walk_id);
   void resume_walk(WalkId walk_id);
   void visit_fetching_walks(AccountId account_id, Sequence sequence, auto&& visit_walk);
 

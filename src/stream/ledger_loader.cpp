@@ -9,6 +9,7 @@ namespace kestrel {
 namespace {
 
 constexpr Duration kNewerSnapshotDelay = 5ms;
+constexpr std::uint32_t kMaxHistoryAttemptCount = 4 * kReplicaCount;
 
 }  // namespace
 
@@ -111,7 +112,8 @@ void LedgerLoader::continue_replay(AccountId account_id) {
           load.events.push_back(event);
           return load.events.size() < kMaxReplayCount;
         },
-        [this, account_id](bool is_complete) { on_walk_completion(account_id, is_complete); });
+        [this, account_id](bool is_complete) { on_walk_completion(account_id, is_complete); },
+        kMaxHistoryAttemptCount);
   } else if (chain_head == Sequence{} && load.snapshot_sequence < partition_.join_sequence) {
     // Nothing shows whether the account had events between the snapshot and the join.
     request_newer_snapshot(account_id);

@@ -67,7 +67,10 @@ void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now)
   if (range->after > fetcher_.get_last_sequence()) [[unlikely]] {
     gap_count_.add();
   }
-  fetcher_.add_events(*range, events_);
+  const bool is_heartbeat = events_.size() <= 1 && range->last == fetcher_.get_delivered_sequence();
+  if (!is_heartbeat) {
+    fetcher_.add_events(*range, events_);
+  }
 }
 
 void StreamReceiver::on_reply(const Datagram& datagram, MonotonicTime now) {

@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "core/node.h"
+
 namespace kestrel {
 namespace {
 
@@ -31,7 +33,8 @@ std::byte* write_value(std::byte* output, const Value& value) {
 
 bool is_mold_packet(Bytes payload) { return !payload.empty() && load_value<char>(payload) == 'K'; }
 
-void encode_mold_packet(Sequence after, std::span<const StreamEvent> events, ByteBuffer& packet) {
+void encode_mold_packet(Sequence after, std::span<const StreamEvent> events,
+                        std::size_t max_payload_size, ByteBuffer& packet) {
   packet.resize(kMoldHeaderSize + events.size() * kMoldBlockSize);
   std::byte* output = write_value(packet.data(), make_session(after));
   output = write_value(output, native_to_big(to_underlying(after + 1)));
@@ -39,6 +42,11 @@ void encode_mold_packet(Sequence after, std::span<const StreamEvent> events, Byt
   for (const StreamEvent& event : events) {
     output = write_value(output, native_to_big(kMessageLength));
     output = write_value(output, event);
+  }
+  if (!events.empty()) {
+    const std::uint16_t length =
+        kMessageLength + compute_trailer_size(packet.size(), max_payload_size);
+    write_value(output - kMoldBlockSize, native_to_big(length));
   }
 }
 
@@ -60,7 +68,7 @@ std::optional<SequenceRange> decode_mold_packet(Bytes packet, std::vector<Stream
     std::memcpy(&event, blocks.data() + sizeof(length), sizeof(event));
     blocks = blocks.subspan(kMoldBlockSize);
     range.last = range.last + 1;
-    if (length != kMessageLength || event.sequence != range.last) {
+    if ((length != kMessageLength && !blocks.empty()) || event.sequence != range.last) {
       return std::nullopt;
     }
   }

@@ -9,6 +9,9 @@
 
 // MoldUDP64 downstream packets in which each message is one StreamEvent and the message number is
 // its sequence. The session is "KESTREL" and the generation as three decimal digits.
+//
+// MoldUDP64 allows nothing after the last message, so that message's length includes the trailer
+// that the transport appends. The payloads here exclude the trailer.
 
 namespace kestrel {
 
@@ -23,8 +26,9 @@ inline constexpr std::size_t kMoldBlockSize = 2 + sizeof(StreamEvent);
 /// Distinguishes a MoldUDP64 packet from one that starts with a RangeHeader.
 [[nodiscard]] bool is_mold_packet(Bytes payload);
 
-/// Replaces `packet` with the consecutive `events` that follow `after`. No events make a heartbeat.
-void encode_mold_packet(Sequence after, std::span<const StreamEvent> events, ByteBuffer& packet);
+/// Replaces `packet` with the consecutive `events`, if any, that follow `after`.
+void encode_mold_packet(Sequence after, std::span<const StreamEvent> events,
+                        std::size_t max_payload_size, ByteBuffer& packet);
 
 /// Replaces `events` and returns their range, or std::nullopt if the packet is malformed.
 [[nodiscard]] std::optional<SequenceRange> decode_mold_packet(Bytes packet,

@@ -28,18 +28,29 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
     return now_ - start_time;
   }
 
+  /// A MoldUDP64 heartbeat carries the last of `lost_count` events itself.
+  static std::uint64_t get_missing_count(std::uint64_t lost_count) {
+    return GetParam() == StreamFanout::kPartitioned ? lost_count : lost_count - 1;
+  }
+
   std::uint64_t get_retransmitted_count(std::uint8_t replica_index) const {
     return get_metric(make_sequencer_node(replica_index), "replay_retransmitted_events_total");
   }
 };
 
-TEST_P(GapRepairTest, HeartbeatRevealsLossOfLastReportAndBackupRepairsIt) {
+TEST_P(GapRepairTest, RecoversLastReportBeforeSilence) {
   commit_lost_trades(1);
+  ASSERT_TRUE(run_until_current(2 * config_.stream.heartbeat_interval));
+  EXPECT_EQ(gateways_[0]->events, events_);
+}
+
+TEST_P(GapRepairTest, HeartbeatRevealsTailLossAndBackupRepairsIt) {
+  commit_lost_trades(2);
   ASSERT_TRUE(run_until_current(2 * config_.stream.heartbeat_interval));
   expect_exact_ledgers();
   EXPECT_EQ(get_metric(kGatewayNode, "stream_gaps_total"), 1);
   EXPECT_EQ(get_retransmitted_count(leader_index_), 0);
-  EXPECT_EQ(get_retransmitted_count(1) + get_retransmitted_count(2), 1);
+  EXPECT_EQ(get_retransmitted_count(1) + get_retransmitted_count(2), get_missing_count(2));
 }
 
 TEST_P(GapRepairTest, ClosesGapInOneRoundTripAndAdaptsItsTimeout) {
@@ -64,7 +75,7 @@ TEST_P(GapRepairTest, LeaderRepairsWhenNoBackupAnswers) {
   servers_[1].reset();
   servers_[2].reset();
   measure_repair();
-  EXPECT_EQ(get_retransmitted_count(leader_index_), 100);
+  EXPECT_EQ(get_retransmitted_count(leader_index_), get_missing_count(100));
 }
 
 TEST_P(GapRepairTest, PartlyFilledGapStaysOpenThroughOutageAndThenCloses) {
@@ -113,7 +124,8 @@ TEST_P(GapRepairTest, NewLeaderPublishesNoHistoryAndSubscribersRepairTheTail) {
   commit_trades(kAccount, 50);
   leader_index_ = 1;
   should_drop_ = [](const Packet& packet) {
-    EXPECT_TRUE(packet.kind != MessageKind::kStream || packet.payload.size() < sizeof(StreamEvent));
+    EXPECT_TRUE(packet.kind != MessageKind::kStream ||
+                packet.payload.size() < 2 * sizeof(StreamEvent));
     return false;
   };
   EXPECT_TRUE(run_until_current(20ms));
