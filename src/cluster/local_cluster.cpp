@@ -254,7 +254,7 @@ Result<> LocalCluster::check_no_foreground_nodes() const {
 Result<> LocalCluster::restart_crashed_replicas() const {
   std::vector<NodeId> replicas;
   for (const NodeId node_id : local_nodes_) {
-    if (fs::exists(deployment_.find_node(node_id)->marker_path)) {
+    if (is_replicated(node_id.role) && fs::exists(deployment_.find_node(node_id)->marker_path)) {
       KESTREL_RETURN_IF_ERROR(start_node(node_id));
       std::ignore = signal_node(node_id, SIGCONT);  // wait_for_nodes reports an exit.
       replicas.push_back(node_id);

@@ -35,7 +35,7 @@ struct NodeConfig {
   std::optional<int> cpu;  // Of the event loop thread.
   IdleMode idle_mode = IdleMode::kSleep;
   std::filesystem::path data_directory;  // The node creates it if it stores anything.
-  std::filesystem::path marker_path;     // On tmpfs; replicas only.
+  std::filesystem::path marker_path;     // On tmpfs; replicas and account services only.
 };
 
 /// The contents of cluster.toml and its secrets file. Paths are absolute after loading.

@@ -73,7 +73,8 @@ void fill_derived_values(Deployment& deployment) {
     if (node.data_directory.empty()) {
       node.data_directory = "data/" + name;
     }
-    if (node.marker_path.empty() && is_replicated(node.id.role)) {
+    const bool has_disk = is_replicated(node.id.role) || node.id.role == Role::kAccountService;
+    if (node.marker_path.empty() && has_disk) {
       node.marker_path = fs::path{kSharedMemoryDirectory} /
                          fmt::format("{}-{}.marker", deployment.shared_memory_prefix, name);
     }
