@@ -62,9 +62,14 @@ Result<std::unique_ptr<TcpServer>> NodeRuntime::open_client_server() {
 }
 
 Result<Disk*> NodeRuntime::open_disk() {
-  KESTREL_RETURN_IF_ERROR(call_on_background_cpus([this] {
-    return open_posix_disk(node_config_.data_directory, node_config_.marker_path)
-        .map([this](std::unique_ptr<Disk> disk) { disk_ = std::move(disk); });
+  const std::filesystem::path& directory = node_config_.data_directory;
+  // Only replicas write their marker, so only theirs is on tmpfs.
+  const auto marker_path =
+      is_replicated(node_config_.id.role) ? node_config_.marker_path : directory / "marker";
+  KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {
+    return open_posix_disk(directory, marker_path).map([this](std::unique_ptr<Disk> disk) {
+      disk_ = std::move(disk);
+    });
   }));
   return disk_.get();
 }
