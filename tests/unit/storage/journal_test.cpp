@@ -86,6 +86,30 @@ TEST_F(JournalTest, IdenticalAppendDoesNotRestoreTruncatedSuccessors) {
   expect_records(*journal_, 1, 5);
 }
 
+TEST_F(JournalTest, TornOverwriteDoesNotJoinANewRecordToOldOnes) {
+  append_through(*journal_, 8);
+  MemoryDisk::Image torn_image = disk_.copy_image();
+  get_value(journal_->truncate_suffix(4));
+  ASSERT_TRUE(journal_->append(make_payload(99)));
+  const ByteBuffer new_content = get_value(disk_.read_file(get_segment_name(1)));
+  const std::size_t written_size = sizeof(SegmentHeader) + 5 * get_record_size(100);
+  std::copy_n(new_content.begin(), written_size, torn_image[get_segment_name(1)].begin());
+  disk_.restore_image(torn_image);
+  reopen_journal();
+  EXPECT_EQ(journal_->get_last_index(), 5);
+  EXPECT_EQ(read_payload(*journal_, 5), make_payload(99));
+}
+
+TEST_F(JournalTest, SegmentsThatATruncationRemovesStayRemovedWithoutASync) {
+  append_through(*journal_, 35);
+  get_value(journal_->sync_and_wait());
+  disk_.set_manual_completion(true);
+  get_value(journal_->truncate_suffix(4));
+  disk_.lose_power();
+  reopen_journal();
+  EXPECT_LE(journal_->get_last_index(), 10);
+}
+
 TEST_F(JournalTest, RecoveryPermanentlyDiscardsRecordsAfterCorruption) {
   append_through(*journal_, 25);
   corrupt_payload(2, 3);
