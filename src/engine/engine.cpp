@@ -93,8 +93,9 @@ void Engine::load_state(Bytes& checkpoint) {
 
 void Engine::reject_stale_request(GatewayId gateway_id, const auto& request) {
   stale_request_count_.add();
-  channels_.send_message(make_gateway_node(gateway_id),
-                         make_refusal(request, RejectReason::kStaleEpoch));
+  OrderResponse response = make_refusal(request, RejectReason::kStaleEpoch);
+  response.completed_request = request.type;
+  channels_.send_message(make_gateway_node(gateway_id), response);
 }
 
 // P2: every order request passes this check, after it is committed and in log order.

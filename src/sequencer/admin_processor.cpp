@@ -131,7 +131,8 @@ RequestStatus AdminProcessor::begin_withdrawal(PendingWithdrawal withdrawal) {
                          WithdrawalRequest{.account_id = ledger.account_id,
                                            .epoch = ledger.epoch,
                                            .request_id = withdrawal.request_id,
-                                           .amount = withdrawal.event.get_body<Transfer>().amount});
+                                           .amount = withdrawal.event.get_body<Transfer>().amount,
+                                           .sequence = ledger.last_sequence});
   return RequestStatus::kOk;
 }
 

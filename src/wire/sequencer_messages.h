@@ -93,6 +93,7 @@ struct WithdrawalRequest {
   Epoch epoch{};  // Never zero.
   RequestId request_id{};
   Money amount;
+  Sequence sequence{};  // The account's newest event, which the decision must reflect.
 };
 
 /// The sequencer answers each kOk decision with an AdminReply on the same channel. If that reply is

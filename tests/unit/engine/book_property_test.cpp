@@ -1,0 +1,106 @@
+#include <random>
+
+#include "engine_fixture.h"
+#include "naive_book.h"
+
+namespace kestrel {
+namespace {
+
+class BookPropertyTest : public EngineTest, public testing::WithParamInterface<unsigned> {
+ protected:
+  std::uint32_t draw_below(std::uint32_t limit) { return random_() % limit; }
+
+  EnterRequest draw_order(std::uint32_t order_id) {
+    const std::uint32_t account = draw_below(4);
+    const Side side = draw_below(2) == 0 ? Side::kBuy : Side::kSell;
+    const std::uint32_t price = (is_buy(side) ? 90 : 97) + draw_below(12);
+    EnterRequest order = make_order(account, order_id, side, 1 + draw_below(20), price);
+    order.reserve_price = Price{price + (is_buy(side) ? 0 : draw_below(6))};
+    order.instrument_id = static_cast<InstrumentId>(draw_below(2));
+    order.self_trade_prevention = static_cast<SelfTradePrevention>(draw_below(3));
+    order.time_in_force = draw_below(6) == 0 ? TimeInForce::kImmediateOrCancel : TimeInForce::kDay;
+    return order;
+  }
+
+  void run_step(std::uint32_t order_id) {
+    const EnterRequest order = draw_order(order_id);
+    const auto& orders = naive_book_.get_orders();
+    const std::uint32_t action = draw_below(200);
+    if (action < 130 || orders.empty()) {
+      return compare_outcomes(order);
+    }
+    const EnterRequest target = std::next(orders.begin(), draw_below(orders.size()))->terms;
+    if (action < 165) {
+      compare_outcomes(CancelRequest{.account_id = target.account_id,
+                                     .epoch = kFirstEpoch,
+                                     .order_id = target.order_id,
+                                     .quantity = action % 2 * order.quantity});
+    } else if (action < 199) {
+      compare_outcomes(ReplaceRequest{.account_id = target.account_id,
+                                      .epoch = kFirstEpoch,
+                                      .order_id = order.order_id,
+                                      .original_order_id = target.order_id,
+                                      .quantity = order.quantity,
+                                      .price = order.price,
+                                      .reserve_price = order.price,
+                                      .additional_reserved = Money{5'000}});
+    } else {
+      compare_outcomes(MassCancelRequest{.instrument_id = target.instrument_id,
+                                         .account_id = target.account_id,
+                                         .epoch = kFirstEpoch});
+    }
+  }
+
+  void compare_outcomes(const auto& request) {
+    send_message(request);
+    naive_book_.on_request(request);
+    std::vector<std::string> reports;
+    int completion_count = 0;
+    for (const OrderResponse& response : harness_.take_messages<OrderResponse>(kGatewayA)) {
+      completion_count += response.completed_request == request.type ? 1 : 0;
+      if (response.outcome == Outcome::kExecuted || response.outcome == Outcome::kCanceled) {
+        reports.push_back(NaiveBook::format_report(response.account_id, response.order_id,
+                                                   response.quantity, response.price));
+      }
+    }
+    ASSERT_EQ(completion_count, 1);
+    ASSERT_THAT(reports, testing::UnorderedElementsAreArray(naive_book_.take_reports()));
+  }
+
+  /// Returns, for each account, what its trades consumed and its open orders reserve.
+  std::array<MoneyCounter, 4> compute_expected_net_reserved() {
+    std::array<MoneyCounter, 4> expected{};
+    for (const Trade& trade : harness_.take_messages<Trade>(make_sequencer_node())) {
+      for (const TradeParty& party : {trade.maker, trade.taker}) {
+        expected.at(to_underlying(party.account_id)) +=
+            compute_notional(party.reserve_price, trade.quantity);
+      }
+    }
+    for (const auto& [terms, executed_quantity] : naive_book_.get_orders()) {
+      expected.at(to_underlying(terms.account_id)) += compute_notional(terms.price, terms.quantity);
+    }
+    return expected;
+  }
+
+  std::mt19937 random_{GetParam()};
+  NaiveBook naive_book_;
+};
+
+TEST_P(BookPropertyTest, MatchesNaiveBookAndConservesReservationsAcrossCheckpoints) {
+  for (std::uint32_t order_id = 1; order_id <= 3'000; ++order_id) {
+    ASSERT_NO_FATAL_FAILURE(run_step(order_id)) << "order " << order_id;
+    if (order_id % 250 == 0) {
+      restart_from_checkpoint();
+    }
+  }
+  const auto expected = compute_expected_net_reserved();
+  for (std::uint32_t account = 0; account < expected.size(); ++account) {
+    send_message(FenceRequest{.account_id = AccountId{account}, .epoch = Epoch{3}}, kGatewayB);
+    EXPECT_EQ(harness_.take_messages<FenceReply>(kGatewayB).at(0).net_reserved, expected[account]);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BookPropertyTest, testing::Range(1U, 21U));
+
+}  // namespace
+}  // namespace kestrel

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <string>
+
+#include "engine/engine.h"
+#include "support/service_harness.h"
+
+namespace kestrel {
+
+inline constexpr NodeId kGatewayA = make_gateway_node(GatewayId{0});
+inline constexpr NodeId kGatewayB = make_gateway_node(GatewayId{1});
+inline constexpr Epoch kFirstEpoch{2};
+
+/// An engine with two instruments, and accounts 0 to 3 fenced to kGatewayA.
+class EngineTest : public testing::Test {
+ protected:
+  EngineTest() {
+    harness_.open_channel(kGatewayA);
+    harness_.open_channel(kGatewayB);
+    for (std::uint32_t account = 0; account < 4; ++account) {
+      send_message(FenceRequest{.account_id = AccountId{account}, .epoch = kFirstEpoch});
+    }
+  }
+
+  static EnterRequest make_order(std::uint32_t account, std::uint32_t order_id, Side side,
+                                 Quantity quantity, std::uint32_t price,
+                                 std::uint32_t reserve_price = 0) {
+    return {.side = side,
+            .account_id = AccountId{account},
+            .epoch = kFirstEpoch,
+            .order_id = OrderId{order_id},
+            .quantity = quantity,
+            .price = Price{price},
+            .reserve_price = Price{std::max(price, reserve_price)}};
+  }
+
+  void send_message(const auto& message, NodeId peer = kGatewayA) {
+    engine_->on_messages(peer, to_bytes(message), {});
+  }
+
+  /// Returns each response as "<outcome> <account>/<order id> <quantity> released <amount>".
+  std::vector<std::string> take_responses(NodeId gateway = kGatewayA) {
+    std::vector<std::string> lines;
+    for (const OrderResponse& response : harness_.take_messages<OrderResponse>(gateway)) {
+      lines.push_back(fmt::format("{} {}/{} {} released {}", format_outcome(response),
+                                  response.account_id, response.order_id, response.quantity,
+                                  response.released.units));
+    }
+    return lines;
+  }
+
+  void restart_from_checkpoint() {
+    ByteBuffer checkpoint;
+    engine_->save_state(checkpoint);
+    Bytes bytes = checkpoint;
+    engine_.emplace(harness_.context, harness_.channels).load_state(bytes);
+  }
+
+  ServiceHarness harness_{make_engine_node(EngineId{1}),
+                          {.instruments = {{.id = InstrumentId{0}}, {.id = InstrumentId{1}}}}};
+  std::optional<Engine> engine_{std::in_place, harness_.context, harness_.channels};
+
+ private:
+  static std::string format_outcome(const OrderResponse& response) {
+    switch (response.outcome) {
+      case Outcome::kAccepted:
+        return "accepted";
+      case Outcome::kReplaced:
+        return "replaced";
+      case Outcome::kExecuted:
+        return fmt::format("executed@{}", response.price);
+      case Outcome::kCanceled:
+        return fmt::format("canceled:{}", static_cast<char>(response.code));
+      case Outcome::kRejected:
+        return fmt::format("rejected:{:x}", response.code);
+      default:
+        return "ignored";
+    }
+  }
+};
+
+}  // namespace kestrel

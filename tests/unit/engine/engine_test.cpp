@@ -1,0 +1,117 @@
+#include "engine_fixture.h"
+
+namespace kestrel {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST_F(EngineTest, SellExecutesAboveItsLimitAndReleasesSurplusWhenItRests) {
+  send_message(make_order(0, 1, Side::kBuy, 4, 105));
+  send_message(make_order(1, 1, Side::kSell, 10, 100, 110));
+  EXPECT_THAT(take_responses(),
+              ElementsAre("accepted 0/1 4 released 0", "executed@105 0/1 4 released 0",
+                          "accepted 1/1 10 released 0", "executed@105 1/1 4 released 60"));
+  const auto trades = harness_.take_messages<Trade>(make_sequencer_node());
+  ASSERT_EQ(trades.size(), 1U);
+  EXPECT_EQ(trades[0].taker.reserve_price, Price{110});
+  EXPECT_EQ(get_engine_id(trades[0].match_number), EngineId{1});
+}
+
+TEST_F(EngineTest, CancelsSellInsteadOfExecutingAboveItsReservePrice) {
+  send_message(make_order(0, 1, Side::kBuy, 4, 105));
+  take_responses();
+  send_message(make_order(1, 1, Side::kSell, 10, 100, 104));
+  EXPECT_THAT(take_responses(),
+              ElementsAre("accepted 1/1 10 released 0", "canceled:K 1/1 10 released 1040"));
+}
+
+TEST_F(EngineTest, FenceRestatesOrdersRejectsOldOwnerAndReroutesExecutions) {
+  send_message(make_order(0, 7, Side::kBuy, 4, 100));
+  take_responses();
+  send_message(FenceRequest{.account_id = AccountId{0}, .epoch = Epoch{4}}, kGatewayB);
+  EXPECT_EQ(harness_.peek_messages<OpenOrder>(kGatewayB).at(0).open_quantity, 4U);
+  const FenceReply reply = harness_.take_messages<FenceReply>(kGatewayB).at(0);
+  EXPECT_EQ(reply.net_reserved.units, 400U);
+  EXPECT_EQ(reply.highest_order_id, OrderId{7});
+
+  send_message(make_order(0, 8, Side::kBuy, 1, 100));
+  send_message(FenceRequest{.account_id = AccountId{0}, .epoch = Epoch{3}});
+  EXPECT_THAT(take_responses(),
+              ElementsAre("rejected:103 0/8 0 released 100", "rejected:103 0/0 0 released 0"));
+  send_message(make_order(1, 1, Side::kSell, 9, 100));
+  EXPECT_THAT(take_responses(kGatewayB), ElementsAre("executed@100 0/7 4 released 0"));
+}
+
+TEST_F(EngineTest, ReplaceThatRacedAFillMustStillBeCovered) {
+  send_message(make_order(0, 1, Side::kBuy, 10, 100));
+  send_message(make_order(1, 1, Side::kSell, 6, 100));
+  take_responses();
+  ReplaceRequest replace{.account_id = AccountId{0},
+                         .epoch = kFirstEpoch,
+                         .order_id = OrderId{2},
+                         .original_order_id = OrderId{1},
+                         .quantity = 20,
+                         .price = Price{50},
+                         .reserve_price = Price{50},
+                         .additional_reserved = Money{299}};
+  send_message(replace);
+  replace.order_id = OrderId{3};
+  replace.additional_reserved = Money{300};
+  send_message(replace);
+  replace.order_id = OrderId{4};
+  send_message(replace);
+  EXPECT_THAT(take_responses(),
+              ElementsAre("rejected:15 0/2 0 released 299", "replaced 0/3 14 released 0",
+                          "ignored 0/4 0 released 300"));
+}
+
+TEST_F(EngineTest, OneOrderSweepsTwentyThousand) {
+  for (std::uint32_t order_id = 1; order_id <= 20'000; ++order_id) {
+    send_message(make_order(0, order_id, Side::kSell, 1, 100 + order_id % 500));
+  }
+  send_message(make_order(1, 1, Side::kBuy, 20'000, 600));
+  const auto trades = harness_.take_messages<Trade>(make_sequencer_node());
+  EXPECT_EQ(trades.size(), 20'000U);
+  EXPECT_TRUE(std::ranges::is_sorted(trades, {}, &Trade::price));
+  EXPECT_EQ(harness_.metrics.get_value("engine_open_orders"), 0U);
+}
+
+TEST_F(EngineTest, KillSwitchCancelsAndFencesWithoutTheOwner) {
+  send_message(make_order(0, 1, Side::kBuy, 4, 100));
+  take_responses();
+  send_message(EngineCommand{.event = make_event(EventType::kAccountKilled, AccountId{0},
+                                                 EpochChange{Epoch{3}})},
+               make_sequencer_node());
+  send_message(make_order(0, 2, Side::kBuy, 1, 100));
+  EXPECT_THAT(take_responses(),
+              ElementsAre("canceled:S 0/1 4 released 400", "rejected:103 0/2 0 released 100"));
+  EXPECT_EQ(harness_.take_messages<CommandApplied>(make_sequencer_node()).size(), 1U);
+}
+
+TEST_F(EngineTest, EndOfDayExpiresOrdersAndRejectsNewOnes) {
+  send_message(make_order(0, 1, Side::kBuy, 4, 100));
+  take_responses();
+  send_message(EngineCommand{.event = make_event(EventType::kMarketChanged, kNoAccount,
+                                                 MarketState{1, MarketPhase::kClosing})},
+               make_sequencer_node());
+  restart_from_checkpoint();
+  send_message(make_order(0, 2, Side::kBuy, 1, 100));
+  EXPECT_THAT(take_responses(),
+              ElementsAre("canceled:T 0/1 4 released 400", "rejected:2 0/2 0 released 100"));
+}
+
+TEST_F(EngineTest, ClosedChannelCancelsOnlyAccountsThatAskedForIt) {
+  send_message(make_order(0, 1, Side::kBuy, 4, 100));
+  send_message(make_order(1, 1, Side::kBuy, 5, 100));
+  send_message(
+      FenceRequest{.cancel_on_disconnect = true, .account_id = AccountId{1}, .epoch = Epoch{3}});
+  take_responses();
+  engine_->on_channel_closed(kGatewayB);
+  EXPECT_THAT(take_responses(), IsEmpty());
+  engine_->on_channel_closed(kGatewayA);
+  EXPECT_THAT(take_responses(), ElementsAre("canceled:Z 1/1 5 released 500"));
+}
+
+}  // namespace
+}  // namespace kestrel
