@@ -29,6 +29,10 @@ BackupSender::BackupSender(GroupContext& group, ReplicatedLog& log, const Applie
       last_poll_time_{group.active_time} {}
 
 void BackupSender::on_ack(const Ack& ack, Bytes gaps) {
+  if (ack.nonce != peer_nonce_ && ack.echoed_send_time <= newest_echoed_time_) {
+    return;  // A delayed ack from the backup's previous process.
+  }
+  newest_echoed_time_ = std::max(newest_echoed_time_, ack.echoed_send_time);
   last_ack_time_ = group_.active_time;
   if (ack.echoed_send_time != Duration{}) {
     round_trip_time_ += (group_.active_time - ack.echoed_send_time - round_trip_time_) / 8;

@@ -69,6 +69,7 @@ class BackupSender {
   Duration probe_timeout_{};
   Duration probe_time_{};  // When to probe if the window is still not empty.
   Duration last_ack_time_{};
+  Duration newest_echoed_time_{};
   Duration last_send_time_{};
   Duration last_poll_time_;
   Duration last_probe_repair_time_{};

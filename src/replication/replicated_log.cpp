@@ -29,8 +29,9 @@ Result<> ReplicatedLog::open(Disk& disk, LogPosition checkpoint) {
   if (is_continuous.value_or(false)) {
     return {};
   }
-  return last_index_ == checkpoint.index ? journal_->reset(last_index_ + 1)
-                                         : journal_->truncate_suffix(last_index_);
+  // The journal may be unable to locate a corrupt record, so the cut is at the last valid one.
+  return last_index_ == checkpoint.index ? reset_to_checkpoint(checkpoint)
+                                         : truncate_suffix(last_index_ - 1);
 }
 
 /// Indexes the entries after `checkpoint`. Returns false if the journal ends before it or conflicts

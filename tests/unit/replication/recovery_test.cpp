@@ -162,6 +162,19 @@ TEST_F(RecoveryTest, CorruptNewestCheckpointFallsBackToThePreviousOne) {
   EXPECT_EQ(get_total("corruptions"), kReplicaCount);
 }
 
+TEST_F(RecoveryTest, CorruptJournalIsRepairedWhicheverByteOfARecordIsWrong) {
+  config.replication.checkpoint_interval_bytes = UINT64_MAX;
+  run_for(1s);
+  for (std::size_t offset = 1'000; offset < 1'300; ++offset) {
+    kill_replica(2);
+    auto names = *hosts[2].disk.list_files();
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(".segment"); });
+    hosts[2].disk.corrupt_file(names[names.size() - 4], offset);
+    expect_restart();
+  }
+  EXPECT_GT(get_total("corruptions"), 0);
+}
+
 TEST_F(RecoveryTest, DiskOfAnotherReplicaIsRefused) {
   replace_host(2, hosts[1].disk.copy_image());
   start_replica(2);
