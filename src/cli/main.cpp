@@ -4,6 +4,7 @@
 #include "cli/cluster_command.h"
 #include "cli/doctor_command.h"
 #include "cli/node_command.h"
+#include "cli/verify_command.h"
 
 int main(int argc, char** argv) {
   // A write to a closed socket must return EPIPE instead of ending the process.
@@ -13,6 +14,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "kestrel " KESTREL_VERSION);
   app.require_subcommand(1);
   kestrel::add_cluster_command(app);
+  kestrel::add_verify_command(app);
   kestrel::add_node_commands(app);
   kestrel::add_doctor_command(app);
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/core.h>
+
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
@@ -63,6 +65,14 @@ struct CheckResult {
 
   void add_violation(Violation violation);
   void merge_result(const CheckResult& other);
+
+  template <typename... Arguments>
+  [[gnu::cold, gnu::noinline]] void add_violation(Promise promise, AccountId account_id,
+                                                  OrderId order_id,
+                                                  fmt::format_string<Arguments...> format,
+                                                  Arguments... arguments) {
+    add_violation({promise, account_id, order_id, fmt::format(format, std::move(arguments)...)});
+  }
 };
 
 /// Returns "P1" to "P5", "protocol" or "wrong_refusal".

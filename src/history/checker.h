@@ -30,6 +30,10 @@ class Checker {
   /// Publishes the router's batch and applies all batches. No other thread may use the checker.
   void drain_logs();
 
+  /// Returns true if a client has seen something that the logs have yet to show. Scans all orders.
+  /// No other thread may use the checker.
+  [[nodiscard]] bool is_awaiting_logs() const;
+
   /// Runs the checks that need the whole history. Call once, after the logs have been fed to their
   /// committed end and all other threads have stopped. Fails only if recording failed.
   [[nodiscard]] Result<CheckResult> finish_checks();

@@ -39,7 +39,7 @@ class CheckerShard {
   /// and would make a correct refusal look wrong.
   void on_withdrawal_request(AccountId account_id, Money amount);
 
-  /// Declares that trading has ended: no order, cancel or withdrawal is in flight or will follow.
+  /// Declares that trading has ended: no request or withdrawal is in flight, and none will follow.
   /// Query each balance afterwards: `reserved` must then equal the open orders exactly, and the
   /// account must have received every execution.
   void on_quiescence();
@@ -54,6 +54,7 @@ class CheckerShard {
   friend class Checker;
   struct State;
 
+  [[nodiscard]] bool is_awaiting_logs() const;
   void finish_checks();
 
   std::unique_ptr<State> state_;

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "core/bytes.h"
+#include "core/ids.h"
 #include "core/result.h"
 
 // The container format of a recorded history. See docs/history-format.md.
@@ -16,8 +17,8 @@ inline constexpr std::uint32_t kHistoryVersion = 1;
 enum class RecordType : std::uint16_t {
   kEnd = 1,
   // In the log file.
-  kConfig = 16,
-  kAccount,
+  kAccount = 16,
+  kConfig,
   kStreamEvent,
   kEngineRecord,
   kSourceError,
@@ -30,6 +31,17 @@ enum class RecordType : std::uint16_t {
   kWithdrawalRequest,
   kQuiescence,
   kBatchApplied,
+};
+
+/// The payload of kConfig: the scalar fields of CheckerConfig. Flags are 0 or 1.
+struct ConfigRecord {
+  Sequence start_sequence{};
+  std::uint16_t shard_count = 0;
+  std::uint16_t engine_count = 0;
+  std::uint8_t starts_at_genesis = 0;
+  std::uint8_t has_stream = 0;
+  std::uint8_t has_engine_logs = 0;
+  std::uint8_t has_other_clients = 0;
 };
 
 struct Record {

@@ -11,8 +11,9 @@
 namespace kestrel::history {
 
 enum class EngineRecordType : std::uint8_t {
-  kOrder = 1,  // An enter or replace request.
-  kFence,      // A gateway's fence, or the kill switch.
+  kEnter = 1,
+  kReplace,
+  kFence,  // A gateway's fence, or the kill switch.
 };
 
 /// What the checker needs of one request in an engine's committed log.

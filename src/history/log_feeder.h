@@ -9,8 +9,6 @@
 
 namespace kestrel::history {
 
-class LogReader;
-
 /// Feeds a checker from a running cluster, on a thread of its own.
 ///
 ///   auto config = make_checker_config(genesis, engine_count);  // Then assign the shards.
@@ -30,6 +28,7 @@ class LogFeeder {
                                                                CheckerConfig& config);
   ~LogFeeder();
 
+  /// First replays the stream of a used cluster, so no other thread may use `checker` yet.
   /// `checker` must live until finish_feeding returns or the feeder is destroyed.
   void start_feeding(Checker& checker);
 
@@ -38,11 +37,19 @@ class LogFeeder {
   void finish_feeding();
 
  private:
+  struct Feed;
+
   LogFeeder();
 
-  bool poll_readers();
+  [[nodiscard]] Result<> open_stream(const Deployment& deployment, const Genesis& genesis,
+                                     CheckerConfig& config);
+  /// Polls each log once. Sleeps briefly and returns false unless more records are ready.
+  bool feed_or_sleep();
+  /// Reports and removes each feed that has been unhealthy for `timeout`.
+  void remove_failed_feeds(MonotonicTime now, Duration timeout);
 
-  std::vector<std::unique_ptr<LogReader>> readers_;
+  std::vector<Feed> feeds_;
+  Sequence initial_sequence_{};  // The end of the stream when the feeder was opened.
   Checker* checker_ = nullptr;
   std::jthread thread_;
 };

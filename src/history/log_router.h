@@ -59,6 +59,8 @@ class LogRouter {
   std::vector<LogQueue> queues_;
   std::size_t unpublished_count_ = 0;
   Sequence stream_sequence_;
+  Sequence split_match_sequence_;  // The counterpart of this report may precede the history.
+  bool has_other_clients_;
   std::array<MatchState, 256> matches_{};  // Indexed by EngineId.
   CheckResult result_;
   HistoryWriter writer_;

@@ -28,6 +28,7 @@ class TradeJournalReader {
 
   /// Returns the oldest event in the journal when it was opened or last read to its end.
   [[nodiscard]] Sequence get_first_sequence() const { return Sequence{reader_->get_first_index()}; }
+  [[nodiscard]] Sequence get_last_sequence() const { return Sequence{reader_->get_last_index()}; }
 
  private:
   explicit TradeJournalReader(std::unique_ptr<JournalReader> reader) : reader_{std::move(reader)} {}

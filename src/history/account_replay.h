@@ -1,0 +1,109 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "wire/stream_event.h"
+
+namespace kestrel::history {
+
+/// The latest trade reports of one shard, linked backwards by account. It lets a replay go back to
+/// a sequence that a lagging gateway names.
+class TradeRing {
+ public:
+  /// Locates an account's trade report. Both fields are 0 if there is none.
+  struct Link {
+    Sequence sequence{};
+    std::uint64_t index = 0;
+  };
+
+  struct Entry {
+    Link previous;
+    OrderId order_id{};
+    Quantity quantity = 0;
+    Price price{};
+    Price reserve_price{};
+  };
+
+  /// `capacity` is a power of two. Memory is touched only as the ring fills.
+  explicit TradeRing(std::size_t capacity) : capacity_{capacity} { entries_.reserve(capacity); }
+
+  /// Returns the index of the entry.
+  std::uint64_t append_entry(const Entry& entry);
+  /// Returns nullptr if the entry has been overwritten.
+  [[nodiscard]] const Entry* find_entry(std::uint64_t index) const;
+
+ private:
+  std::size_t capacity_;
+  std::uint64_t entry_count_ = 0;
+  std::vector<Entry> entries_;
+};
+
+/// The checker's own replay of one account's stream events.
+///
+/// The *traded value* sums all trade reports of the history and is never reset. The *limit* is the
+/// highest permitted sum of traded value and open orders. A day roll raises it, as a deposit does,
+/// so exposure can be compared with it without knowing to which day an execution belongs.
+class AccountReplay {
+ public:
+  struct Amounts {
+    Money balance;
+    Money filled;
+
+    bool operator==(const Amounts&) const = default;
+  };
+
+  /// Sums over the trade reports after some sequence.
+  struct LaterTrades {
+    Money value;
+    Money surplus;  // Reserved in excess of `value`.
+  };
+
+  void apply_trade(Sequence sequence, const TradeReport& report, TradeRing& ring);
+  /// A negative `amount` is a withdrawal.
+  void apply_transfer(Sequence sequence, Money amount);
+  void reset_filled(Sequence sequence);
+
+  /// Until the amounts at the start of the history are set, they count as 0.
+  void set_baseline(Amounts amounts);
+  [[nodiscard]] bool has_baseline() const { return has_baseline_; }
+
+  /// Returns std::nullopt if `ring` no longer reaches back to `sequence`. Only orders with an id
+  /// below `end_order_id` count toward the surplus.
+  [[nodiscard]] std::optional<LaterTrades> sum_trades_after(
+      Sequence sequence, const TradeRing& ring, OrderId end_order_id = OrderId{UINT32_MAX}) const;
+
+  [[nodiscard]] Amounts get_amounts(Sequence sequence, const LaterTrades& later_trades) const;
+  [[nodiscard]] Money get_traded_value() const { return traded_value_; }
+  [[nodiscard]] Money get_latest_limit() const { return latest_limit_; }
+  /// Returns the highest limit at any sequence from `first` through `last`.
+  [[nodiscard]] Money get_highest_limit(Sequence first, Sequence last) const;
+  /// Returns the sum of the withdrawals through `sequence`.
+  [[nodiscard]] Money get_withdrawn_amount(Sequence sequence) const;
+
+ private:
+  /// Totals since the start of the history. They hold from `first_sequence` to the next period.
+  struct Period {
+    Sequence first_sequence{};
+    Money net_deposits;
+    Money withdrawn_amount;
+    std::optional<Money> traded_value_at_reset;
+  };
+
+  [[nodiscard]] std::vector<Period>::const_iterator find_period(Sequence sequence) const;
+  [[nodiscard]] Amounts compute_amounts(const Period& period, Money traded_value) const;
+  [[nodiscard]] Money compute_limit(const Period& period) const;
+  void append_period(Sequence sequence, Period period);
+
+  Money traded_value_;
+  Money latest_limit_;
+  TradeRing::Link last_trade_;
+  bool has_baseline_ = false;
+  Amounts baseline_;
+  std::vector<Period> periods_{Period{}};
+};
+
+inline constexpr Sequence kMaxSequence{UINT64_MAX};
+
+}  // namespace kestrel::history

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "core/money.h"
+#include "core/order.h"
+#include "history/check_result.h"
+
+namespace kestrel::history {
+
+/// One side of a match, as a client or the stream reported it.
+struct Execution {
+  MatchNumber match_number{};
+  AccountId account_id{};
+  OrderId order_id{};
+  Quantity quantity = 0;
+  Price price{};
+  Liquidity liquidity{};
+  bool is_from_stream = false;
+  bool precedes_quiescence = false;
+  Price buy_limit{};  // 0 for a sell, or if the order is unknown.
+
+  [[nodiscard]] Money get_value() const { return compute_notional(price, quantity); }
+
+  /// Returns the exposure that a buy frees by executing below its limit.
+  [[nodiscard]] Money get_price_improvement() const {
+    return buy_limit > price ? compute_notional(buy_limit, quantity) - get_value() : Money{};
+  }
+};
+
+/// P3: pairs each Executed report with its trade report, whichever comes first, and compares them.
+class ExecutionMatcher {
+ public:
+  enum class Outcome : std::uint8_t {
+    kFirst,  // The other source has yet to report the execution.
+    kPaired,
+    kDuplicate,  // Or the stream has passed its match number without it.
+  };
+
+  /// On kPaired, replaces `execution` with the other source's report.
+  Outcome add_execution(Execution& execution, CheckResult& result);
+
+  /// Returns the executions that only one source has reported, by match number.
+  [[nodiscard]] std::vector<Execution> list_unpaired_executions() const;
+
+ private:
+  boost::unordered_flat_map<std::uint64_t, Execution> unpaired_executions_;
+  std::array<std::uint64_t, 256> last_stream_keys_{};  // Indexed by EngineId.
+};
+
+}  // namespace kestrel::history

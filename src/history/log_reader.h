@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "config/deployment.h"
+#include "history/log_router.h"
+
+namespace kestrel::history {
+
+/// Reads one committed log of a running cluster, from whichever replica has it.
+class LogReader {
+ public:
+  virtual ~LogReader() = default;
+
+  [[nodiscard]] virtual LogSource get_source() const = 0;
+
+  /// Feeds a bounded number of records to `router`. Returns true if more may be ready.
+  virtual bool poll_log(LogRouter& router, MonotonicTime now) = 0;
+
+  /// Returns an error while the reader cannot tell whether more records exist, or cannot get them.
+  [[nodiscard]] virtual Result<> check_health(MonotonicTime now) const = 0;
+};
+
+class StreamReader : public LogReader {
+ public:
+  [[nodiscard]] LogSource get_source() const final { return LogSource::kStream; }
+
+  /// Returns the newest sequence that any replica has. Call before the first poll_log.
+  [[nodiscard]] virtual Result<Sequence> find_last_sequence() = 0;
+  virtual void start_after(Sequence sequence) = 0;
+};
+
+// These need all replicas of the group on this host.
+[[nodiscard]] std::unique_ptr<StreamReader> make_journal_stream_reader(const Deployment& deployment,
+                                                                       std::uint8_t generation);
+/// Starts at the current end of the log.
+[[nodiscard]] Result<std::unique_ptr<LogReader>> open_engine_log_reader(
+    const Deployment& deployment, EngineId engine_id);
+
+[[nodiscard]] Result<std::unique_ptr<StreamReader>> open_network_stream_reader(
+    const Deployment& deployment, const Genesis& genesis);
+
+}  // namespace kestrel::history

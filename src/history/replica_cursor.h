@@ -1,0 +1,109 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <optional>
+
+#include "config/deployment.h"
+#include "storage/posix_disk.h"
+
+namespace kestrel::history {
+
+/// Keeps a `Journal` open on one replica of a group, and changes replica when it stops growing. A
+/// replica that was killed or lost its files looks idle, and one that was rebuilt has new files, so
+/// each change opens the directory anew.
+template <typename Journal>
+class ReplicaCursor {
+ public:
+  using OpenFunction = std::function<Result<Journal>(DiskReader&)>;
+
+  ReplicaCursor(const Deployment& deployment, NodeId group, OpenFunction open_journal)
+      : open_journal_{std::move(open_journal)} {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      directories_[index] = deployment.find_node(get_replica(group, index))->data_directory;
+    }
+  }
+
+  /// Repeats poll_journal until it fails. Returns true if it stopped at `max_count` instead.
+  bool poll_records(MonotonicTime now, std::size_t max_count, auto&& read_record) {
+    while (max_count > 0 && poll_journal(now, read_record)) {
+      --max_count;
+    }
+    return max_count == 0;
+  }
+
+  /// Calls `read_record(journal)`, which returns a Result<bool> that is true if it read a record.
+  bool poll_journal(MonotonicTime now, auto&& read_record) {
+    const Result<bool> has_records =
+        open_replica().and_then([&] { return read_record(*journal_); });
+    if (has_records) {
+      statuses_[replica_index_] = {};
+    } else {
+      statuses_[replica_index_] = make_error(
+          "cannot read {}: {}", directories_[replica_index_].string(), has_records.error().message);
+    }
+    if (has_records.value_or(false)) {
+      statuses_ = {};
+      idle_timeout_ = kMinIdleTimeout;
+      deadline_ = now + idle_timeout_;
+      return true;
+    }
+    if (!has_records || now >= deadline_) {
+      select_next_replica();
+      deadline_ = now + idle_timeout_;
+      idle_timeout_ = std::min(2 * idle_timeout_, kMaxIdleTimeout);
+    }
+    return false;
+  }
+
+  /// Calls `visit_journal(journal)`, which returns a Result<>, for every replica.
+  [[nodiscard]] Result<> visit_replicas(auto&& visit_journal) {
+    for (std::size_t count = 0; count < kReplicaCount; ++count) {
+      deadline_ = {};
+      poll_journal(MonotonicTime{}, [&](Journal& journal) {
+        return visit_journal(journal).map([] { return false; });
+      });
+    }
+    return check_health();
+  }
+
+  /// Any two replicas together have every committed record, so one may fail.
+  [[nodiscard]] Result<> check_health() const {
+    const auto has_failed = [](const Result<>& status) { return !status; };
+    return std::ranges::count_if(statuses_, has_failed) > 1
+               ? *std::ranges::find_if(statuses_, has_failed)
+               : Result<>{};
+  }
+
+ private:
+  static constexpr Duration kMinIdleTimeout = 50ms;
+  static constexpr Duration kMaxIdleTimeout = 400ms;
+
+  Result<> open_replica() {
+    if (journal_) {
+      return {};
+    }
+    auto disk = open_posix_disk_reader(directories_[replica_index_]);
+    KESTREL_RETURN_IF_ERROR(disk);
+    disk_ = std::move(*disk);
+    return open_journal_(*disk_).map(
+        [this](Journal&& journal) { journal_.emplace(std::move(journal)); });
+  }
+
+  void select_next_replica() {
+    journal_.reset();
+    replica_index_ = (replica_index_ + 1) % kReplicaCount;
+  }
+
+  OpenFunction open_journal_;
+  std::array<std::filesystem::path, kReplicaCount> directories_;
+  std::array<Result<>, kReplicaCount> statuses_;  // Since the last record.
+  std::size_t replica_index_ = 0;
+  std::unique_ptr<DiskReader> disk_;
+  std::optional<Journal> journal_;
+  Duration idle_timeout_ = kMinIdleTimeout;
+  MonotonicTime deadline_;
+};
+
+}  // namespace kestrel::history

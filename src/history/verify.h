@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/result.h"
+#include "history/check_result.h"
+
+namespace kestrel::history {
+
+/// Runs the checker over a recorded history. The result equals that of the run that recorded it.
+/// Fails if a file is missing, truncated, damaged or of another version.
+[[nodiscard]] Result<CheckResult> verify_history(const std::filesystem::path& directory);
+
+}  // namespace kestrel::history
