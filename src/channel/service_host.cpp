@@ -31,6 +31,9 @@ void ServiceHost::on_poll(ClockReading now) {
   if (now.monotonic >= timer_time_ + kTimerInterval) {
     run_timers(now);
   }
+}
+
+void ServiceHost::on_flush(ClockReading now) {
   channels_.drain_dirty_channels([&](Channel& channel) { flush_channel(channel, now); });
 }
 

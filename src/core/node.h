@@ -63,6 +63,10 @@ class Node {
   /// input, and about once a millisecond without input. Must be cheap when there is no work.
   virtual void on_poll(ClockReading now) = 0;
 
+  /// Follows each on_poll, with a new wall clock reading, for output that is stamped with a time
+  /// after the work of that poll.
+  virtual void on_flush(ClockReading /*now*/) {}
+
   /// Called once before a clean stop. The runtime then completes pending disk operations.
   virtual void on_stop() {}
 };

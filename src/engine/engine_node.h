@@ -15,6 +15,7 @@ class EngineNode final : public Node {
     host_.on_datagram(datagram, now);
   }
   void on_poll(ClockReading now) override { host_.on_poll(now); }
+  void on_flush(ClockReading now) override { host_.on_flush(now); }
   void on_stop() override { host_.on_stop(); }
 
   [[nodiscard]] const Replica& get_replica() const { return host_.get_replica(); }

@@ -103,6 +103,7 @@ void EventLoop::poll_node() {
     stalls_.add();
   }
   node_->on_poll(now);
+  node_->on_flush({now.monotonic, std::chrono::system_clock::now()});
   transport_.flush();
 }
 

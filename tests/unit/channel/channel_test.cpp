@@ -57,6 +57,7 @@ class ChannelTest : public testing::TestWithParam<unsigned> {
     for (const auto& member : members_) {
       if (member) {
         member->host.on_poll(now_);
+        member->host.on_flush(now_);
         collect_datagrams(member->harness);
       }
     }
