@@ -1,0 +1,116 @@
+#include "scenario.h"
+#include "wire/sequencer_messages.h"
+
+namespace kestrel::history {
+namespace {
+
+TEST_P(Scenario, StaleOrderThatIsRejectedPasses) {
+  log_in();
+  send_order(1, {});
+  log_in();
+  log_order(1, Epoch{1});
+  expect_findings({});
+}
+
+TEST_P(Scenario, AckUnderAFencedEpochIsCaught) {
+  log_in();
+  send_order(1, {});
+  epoch_ = Epoch{2};
+  log_fence(0);
+  log_order(1, Epoch{1});
+  receive_ack(1);
+  expect_findings(
+      {{Promise::kSingleOwner, "epoch 1 of gateway 1, but engine 0 was fenced at epoch 2"}});
+}
+
+TEST_P(Scenario, SpendingWithoutEveryFenceIsCaught) {
+  log_in();
+  fenced_engine_count_ = 1;
+  log_in();
+  accept_order(1, {});
+  expect_findings(
+      {{Promise::kSingleOwner, "epoch 2 has spent, but engine 1 is fenced only at epoch 1"}});
+}
+
+TEST_P(Scenario, OldEpochThatSpendsAfterTheNewOneIsCaught) {
+  log_in();
+  const SessionId old_session_id = session_id_;
+  fenced_engine_count_ = 1;
+  log_in(1);
+  accept_order(1, {});
+  checker_->drain_logs();
+  session_id_ = old_session_id;
+  send_order(2, {.engine_index = 1});
+  log_order(2, Epoch{1});
+  receive_ack(2);
+  log_fence(1);
+  expect_findings({{Promise::kSingleOwner, "epoch 2 had spent"}});
+}
+
+TEST_P(Scenario, AckAfterTheKillSwitchIsCaught) {
+  log_in();
+  const EngineCommand command{
+      .event = make_event(EventType::kAccountKilled, kAccount, EpochChange{Epoch{2}})};
+  log_message(0, Epoch{2}, to_bytes(command));
+  accept_order(1, {});
+  expect_findings({{Promise::kSingleOwner, "fenced at epoch 2"}});
+}
+
+TEST_P(Scenario, EpochGrantedTwiceIsCaught) {
+  log_in();
+  publish_event(make_event(EventType::kEpochGranted, kAccount, EpochChange{epoch_}));
+  expect_findings({{Promise::kSingleOwner, "epoch 1 is granted"}});
+}
+
+TEST_P(Scenario, AckMissingFromTheLogIsCaughtLongAfterItsCancel) {
+  log_in();
+  send_order(1, {});
+  receive_ack(1);
+  receive_cancel(1, 1);
+  for (std::uint32_t id = 2; id < 100; ++id) {
+    accept_order(id, {});
+    receive_cancel(id, 1);
+  }
+  checker_->drain_logs();
+  EXPECT_TRUE(checker_->is_awaiting_logs());
+  expect_findings({{Promise::kDurableAck, "order 1: acked"}});
+}
+
+TEST_P(Scenario, LoggedOrderWithOtherTermsIsCaught) {
+  log_in();
+  send_order(1, {5, 10});
+  receive_ack(1);
+  orders_[1].price = 11;
+  log_order(1, epoch_);
+  expect_findings({{Promise::kDurableAck, "in no engine's committed log"}});
+}
+
+TEST_P(Scenario, LoggedOrderThatWasRefusedForAGapIsCaught) {
+  log_in();
+  send_order(1, {});
+  log_order(1, epoch_);
+  receive_reject(1, RejectReason::kStreamGap);
+  expect_findings({{Promise::kGapRefusal, "order 1"}});
+}
+
+TEST_P(Scenario, ResendThatEntersTheLogTwiceIsCaught) {
+  log_in();
+  accept_order(1, {});
+  send_order(1, {});
+  log_order(1, epoch_);
+  expect_findings({{Promise::kProtocol, "entered a second time"}});
+}
+
+TEST_P(Scenario, FailedSourceIsAnErrorButNoViolation) {
+  log_in();
+  send_order(1, {});
+  receive_ack(1);
+  checker_->get_router().on_source_error(LogSource::kEngineLogs, "entry 5 was trimmed");
+  const CheckResult result = expect_findings({});
+  EXPECT_FALSE(result.are_engine_logs_checked);
+  EXPECT_TRUE(result.is_stream_checked);
+  EXPECT_EQ(result.source_errors, std::vector<std::string>{"entry 5 was trimmed"});
+}
+
+}  // namespace
+}  // namespace kestrel::history

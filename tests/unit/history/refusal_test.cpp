@@ -1,0 +1,107 @@
+#include "scenario.h"
+
+namespace kestrel::history {
+namespace {
+
+TEST_P(Scenario, RefusalIsWrongOnlyIfTheOrderFitted) {
+  log_in();
+  accept_order(1, {9, 100});
+  refuse_order(2, {1, 101});
+  refuse_order(3, {1, 100, Side::kSell});
+  const CheckResult result = expect_findings(
+      {{Promise::kNoWrongRefusal, "order 3: required 0.0100, and 0.0100 was available"}});
+  EXPECT_EQ(result.violation_count, 0);
+}
+
+TEST_P(Scenario, EarlierCancelIsCreditedEvenIfAnsweredLater) {
+  log_in();
+  accept_order(1, {10, 100});
+  send_cancel(1);
+  for (std::uint32_t id = 2; id < 52; ++id) {
+    refuse_order(id, {10, 100});
+  }
+  receive_cancel(1, 10);
+  EXPECT_EQ(checker_->finish_checks().value().wrong_refusal_count, 50);
+}
+
+TEST_P(Scenario, EarlierImmediateOrderIsCredited) {
+  log_in();
+  send_order(1, {10, 100, Side::kBuy, TimeInForce::kImmediateOrCancel});
+  log_order(1, epoch_);
+  refuse_order(2, {10, 100});
+  receive_ack(1);
+  receive_cancel(1, 10, CancelReason::kImmediateOrCancel);
+  expect_findings({{Promise::kNoWrongRefusal, "order 2"}});
+}
+
+TEST_P(Scenario, EarlierUnansweredOrderJustifiesARefusal) {
+  log_in();
+  send_order(1, {10, 100});
+  log_order(1, epoch_);
+  refuse_order(2, {});
+  receive_ack(1);
+  EXPECT_EQ(expect_findings({}).counts.skipped_check_count, 0);
+}
+
+TEST_P(Scenario, RefusalAfterAnOrderInDoubtIsNotJudged) {
+  log_in();
+  send_order(1, {10, 100});
+  refuse_order(2, {});
+  log_in();
+  EXPECT_EQ(expect_findings({}).counts.skipped_check_count, 1);
+}
+
+TEST_P(Scenario, LaterAndUnsolicitedCancelsAreNotCredited) {
+  log_in();
+  accept_order(1, {5, 100});
+  accept_order(2, {5, 100});
+  refuse_order(3, {});
+  send_cancel(1);
+  receive_cancel(1, 5);
+  receive_cancel(2, 5, CancelReason::kSupervisory);
+  expect_findings({});
+}
+
+TEST_P(Scenario, ExecutionCountsAtItsReservePriceUntilItsSequence) {
+  log_in();
+  accept_order(1, {5, 100, Side::kSell});
+  execute_trade(make_trade(1, 5, 100, 200));
+  refuse_order(2, {}, sequence_ - 1);
+  refuse_order(3, {5, 100});
+  expect_findings({{Promise::kNoWrongRefusal, "order 3"}});
+}
+
+TEST_P(Scenario, DepositCountsFromItsSequence) {
+  log_in();
+  publish_transfer(EventType::kDeposit, 1);
+  refuse_order(1, {1, 1'001}, sequence_ - 1);
+  refuse_order(2, {1, 1'001});
+  expect_findings({{Promise::kNoWrongRefusal, "order 2"}});
+}
+
+TEST_P(Scenario, OnlyAConcurrentWithdrawalJustifiesARefusal) {
+  log_in();
+  refuse_order(1, {10, 100});
+  receive_balance(kBalance, 0, 0);
+  refuse_order(2, {10, 100});
+  publish_transfer(EventType::kWithdrawal, 1);
+  expect_findings({{Promise::kNoWrongRefusal, "order 1"}});
+}
+
+TEST_P(Scenario, UncommittedWithdrawalJustifiesARefusal) {
+  log_in();
+  get_shard().on_withdrawal_request(kAccount, Money{1});
+  refuse_order(1, {10, 100});
+  expect_findings({});
+}
+
+TEST_P(Scenario, ReplaceRequiresOnlyItsIncrease) {
+  log_in();
+  accept_order(1, {1, 900});
+  refuse_order(2, {.price = 1'001, .original_id = 1});
+  refuse_order(3, {.price = 1'000, .original_id = 1});
+  expect_findings({{Promise::kNoWrongRefusal, "order 3"}});
+}
+
+}  // namespace
+}  // namespace kestrel::history

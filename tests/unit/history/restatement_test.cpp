@@ -1,0 +1,149 @@
+#include "scenario.h"
+
+namespace kestrel::history {
+namespace {
+
+TEST_P(Scenario, OrderMissingFromARestatementIsCaught) {
+  log_in();
+  accept_order(1, {5, 10});
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 1: restated with open quantity 0; 5 more"}});
+}
+
+TEST_P(Scenario, RestatementBelowAPartialCancelIsCaught) {
+  log_in();
+  accept_order(1, {5, 10});
+  send_cancel(1, 3);
+  start_session();
+  restate_order(1, 2);
+  end_restatement();
+  expect_findings({{Promise::kDurableAck, "1 more"}});
+}
+
+TEST_P(Scenario, RestatementThatUndoesACancelIsCaught) {
+  log_in();
+  accept_order(1, {5, 10});
+  receive_cancel(1, 2);
+  start_session();
+  restate_order(1, 5);
+  end_restatement();
+  expect_findings({{Promise::kDurableAck, "at most 3"}});
+}
+
+TEST_P(Scenario, RequestsInDoubtExplainMissingOrders) {
+  log_in();
+  accept_order(1, {});
+  feed_message(ouch::MassCancel{OrderId{2}});
+  accept_order(3, {});
+  send_cancel(3);
+  accept_order(4, {});
+  accept_order(5, {.time_in_force = TimeInForce::kImmediateOrCancel});
+  accept_order(6, {});
+  send_order(7, {.original_id = 4});
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 6"}});
+}
+
+TEST_P(Scenario, OnlyTheLastSellOfAnEngineMayHaveExceededItsReservePrice) {
+  log_in();
+  accept_order(1, {.side = Side::kSell});
+  accept_order(2, {.side = Side::kSell});
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 1"}});
+}
+
+TEST_P(Scenario, KillSwitchExplainsOnlyEarlierOrders) {
+  log_in();
+  accept_order(1, {});
+  epoch_ = Epoch{2};
+  publish_event(make_event(EventType::kAccountKilled, kAccount, EpochChange{epoch_}));
+  publish_event({.account_id = kAccount, .type = EventType::kAccountReinstated});
+  log_in();
+  checker_->drain_logs();
+  accept_order(2, {});
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 2"}});
+}
+
+TEST_P(Scenario, CancelOnDisconnectExplainsMissingOrders) {
+  config_.accounts[0].has_automatic_cancels = true;
+  reset_checker();
+  log_in();
+  accept_order(1, {});
+  log_in();
+  EXPECT_EQ(expect_findings({}).counts.restatement_count, 2);
+}
+
+TEST_P(Scenario, EndOfDayExplainsMissingOrders) {
+  log_in();
+  accept_order(1, {});
+  publish_event(
+      make_event(EventType::kMarketChanged, kNoAccount, MarketState{1, MarketPhase::kClosing}));
+  log_in();
+  expect_findings({});
+}
+
+TEST_P(Scenario, LiveReportsDuringARestatementFollowIt) {
+  log_in();
+  accept_order(1, {5, 10});
+  const TradeReport missed_trade = make_trade(1, 1, 10);
+  publish_trade(missed_trade);
+  start_session();
+  restate_order(1, 4);
+  execute_trade(make_trade(1, 3, 10));
+  receive_execution(missed_trade, /*is_restated=*/true);
+  end_restatement();
+  get_shard().on_quiescence();
+  receive_balance(kBalance, 10, 40);
+  EXPECT_EQ(expect_findings({}).counts.matched_execution_count, 2);
+}
+
+TEST_P(Scenario, UnfinishedRestatementIsRepeated) {
+  log_in();
+  accept_order(1, {});
+  const TradeReport trade = make_trade(1, 1, 1);
+  publish_trade(trade);
+  start_session();
+  receive_execution(trade, /*is_restated=*/true);
+  get_shard().on_session_end(session_id_);
+  start_session();
+  receive_execution(trade, /*is_restated=*/true);
+  end_restatement();
+  EXPECT_EQ(expect_findings({}).counts.matched_execution_count, 1);
+}
+
+TEST_P(Scenario, DisplacedClientMayReadItsReportsLate) {
+  log_in();
+  const SessionId old_session_id = session_id_;
+  accept_order(1, {5, 100});
+  send_order(2, {5, 100});
+  log_order(2, epoch_);
+  const TradeReport trade = make_trade(1, 5, 100);
+  publish_trade(trade);
+  start_session(1);
+  restate_order(2, 5);
+  end_restatement();
+  session_id_ = old_session_id;
+  receive_ack(2);
+  receive_execution(trade);
+  EXPECT_EQ(expect_findings({}).counts.logged_ack_count, 2);
+}
+
+TEST_P(Scenario, TwoClientsMaySendTheSameId) {
+  log_in();
+  const SessionId old_session_id = session_id_;
+  log_in(1);
+  const SessionId new_session_id = std::exchange(session_id_, old_session_id);
+  send_order(1, {2, 20});
+  session_id_ = new_session_id;
+  send_order(1, {3, 30});
+  session_id_ = old_session_id;
+  receive_reject(1, RejectReason::kStaleEpoch);
+  session_id_ = new_session_id;
+  log_order(1, epoch_);
+  receive_ack(1);
+  EXPECT_EQ(expect_findings({}).counts.logged_ack_count, 1);
+}
+
+}  // namespace
+}  // namespace kestrel::history

@@ -1,0 +1,187 @@
+#include "scenario.h"
+
+namespace kestrel::history {
+namespace {
+
+TEST_P(Scenario, AnswerIsComparedAtItsOwnSequence) {
+  log_in();
+  accept_order(1, {10, 100});
+  execute_trade(make_trade(1, 1, 100));
+  const Sequence first_trade_sequence = sequence_;
+  execute_trade(make_trade(1, 2, 100));
+  publish_transfer(EventType::kDeposit, 5);
+  receive_balance(kBalance, 1'000, 0, first_trade_sequence - 1);
+  receive_balance(kBalance, 900, 100, first_trade_sequence);
+  receive_balance(kBalance + 5, 700, 300);
+  EXPECT_EQ(expect_findings({}).counts.balance_answer_count, 3);
+}
+
+TEST_P(Scenario, AnswersThatSkipOrDoubleATradeAreCaught) {
+  log_in();
+  accept_order(1, {1, 1});
+  execute_trade(make_trade(1, 1, 1));
+  receive_balance(kBalance, 0, 0);
+  receive_balance(kBalance, 0, 2);
+  expect_findings({{Promise::kExactBalance, "filled 0.0000; the replay has 0.1000 and 0.0001"},
+                   {Promise::kExactBalance, "filled 0.0002"}});
+}
+
+TEST_P(Scenario, AnswerThatSkipsAWithdrawalIsCaught) {
+  log_in();
+  publish_transfer(EventType::kWithdrawal, 1);
+  receive_balance(kBalance, 0, 0);
+  expect_findings({{Promise::kExactBalance, "the replay has 0.0999"}});
+}
+
+TEST_P(Scenario, AnswerBeyondTheCommittedStreamIsCaught) {
+  log_in();
+  receive_balance(kBalance, 0, 0, sequence_ + 1);
+  expect_findings({{Promise::kExactBalance, "the committed stream ends at 1"}});
+}
+
+TEST_P(Scenario, AnswerBeforeItsGrantIsCaught) {
+  log_in();
+  log_in();
+  receive_balance(kBalance, 0, 0, sequence_ - 1);
+  expect_findings({{Promise::kGapRefusal, "before its grant"}});
+}
+
+TEST_P(Scenario, GapInTheStreamIsCaught) {
+  log_in();
+  sequence_ = sequence_ + 1;
+  publish_transfer(EventType::kDeposit, 1);
+  expect_findings({{Promise::kExactBalance, "stream sequence 3 follows 1"}});
+}
+
+TEST_P(Scenario, BrokenAccountChainIsCaught) {
+  log_in();
+  last_sequences_.clear();
+  publish_transfer(EventType::kDeposit, 1);
+  expect_findings({{Promise::kExactBalance, "previous_sequence 0"}});
+}
+
+TEST_P(Scenario, MatchWithOneReportIsCaught) {
+  orders_[1] = {};
+  publish_event(make_event(EventType::kTradeReport, kAccount, make_trade(1, 1, 1)));
+  expect_findings({{Promise::kExactBalance, "only one report"}});
+}
+
+TEST_P(Scenario, MatchWithTwoBuyersIsCaught) {
+  orders_[1] = {};
+  const StreamEvent event = make_event(EventType::kTradeReport, kAccount, make_trade(1, 1, 1));
+  publish_event(event);
+  publish_event(event);
+  expect_findings({{Promise::kExactBalance, "disagree"}});
+}
+
+TEST_P(Scenario, DoubledAndSkippedMatchesAreCaught) {
+  orders_[1] = {};
+  const TradeReport trade = make_trade(1, 1, 1);
+  publish_trade(trade);
+  publish_trade(trade);
+  ++match_count_;
+  publish_trade(make_trade(1, 1, 1));
+  expect_findings({{Promise::kExactBalance, "match 1 at sequence 3 follows match 1"},
+                   {Promise::kExactBalance, "match 3 at sequence 5 follows match 1"}});
+}
+
+TEST_P(Scenario, ExecutionDeliveredTwiceIsCaught) {
+  log_in();
+  accept_order(1, {5, 1});
+  const TradeReport trade = make_trade(1, 1, 1);
+  execute_trade(trade);
+  receive_execution(trade);
+  expect_findings({{Promise::kExactBalance, "more often than the stream"}});
+}
+
+TEST_P(Scenario, ExecutionThatDiffersFromItsReportIsCaught) {
+  log_in();
+  accept_order(1, {5, 1});
+  TradeReport trade = make_trade(1, 1, 1);
+  publish_trade(trade);
+  trade.quantity = 2;
+  receive_execution(trade);
+  expect_findings({{Promise::kExactBalance, "match 1 differs"}});
+}
+
+TEST_P(Scenario, ExecutionWithoutAReportIsCaught) {
+  log_in();
+  accept_order(1, {});
+  receive_execution(make_trade(1, 1, 1));
+  expect_findings({{Promise::kExactBalance, "has no trade report"}});
+}
+
+TEST_P(Scenario, UndeliveredExecutionIsCaught) {
+  log_in();
+  accept_order(1, {});
+  publish_trade(make_trade(1, 1, 1));
+  get_shard().on_quiescence();
+  receive_balance(kBalance, 0, 1);
+  expect_findings({{Promise::kExactBalance, "never reached the client"},
+                   {Promise::kExactBalance, "final reserved"}});
+}
+
+TEST_P(Scenario, OtherClientsMayTradeAfterQuiescence) {
+  config_.has_other_clients = true;
+  reset_checker();
+  log_in();
+  accept_order(1, {});
+  get_shard().on_quiescence();
+  publish_trade(make_trade(1, 1, 1));
+  receive_balance(kBalance, 0, 1);
+  EXPECT_EQ(expect_findings({}).counts.skipped_check_count, 1);
+}
+
+TEST_P(Scenario, FinalReservedIncludesTradesThatTheGatewayHasNotRead) {
+  log_in();
+  accept_order(1, {5, 100, Side::kSell});
+  execute_trade(make_trade(1, 2, 105, 110));
+  get_shard().on_quiescence();
+  receive_balance(kBalance, 520, 0, sequence_ - 1);
+  EXPECT_EQ(expect_findings({}).counts.final_reserved_count, 1);
+}
+
+TEST_P(Scenario, LeakedReservationIsCaught) {
+  log_in();
+  accept_order(1, {5, 100});
+  get_shard().on_quiescence();
+  receive_balance(kBalance, 501, 0);
+  expect_findings({{Promise::kExactBalance, "final reserved is 0.0501"}});
+}
+
+TEST_P(Scenario, UsedClusterTakesItsBaselineFromTheFirstAnswer) {
+  config_.starts_at_genesis = false;
+  config_.start_sequence = Sequence{500};
+  reset_checker();
+  last_sequences_[kAccount] = Sequence{400};
+  orders_[9] = {3, 100};
+  start_session();
+  restate_order(9, 3);
+  end_restatement();
+  receive_balance(2'000, 300, 700);
+  execute_trade(make_trade(9, 1, 100));
+  accept_order(10, {10, 100});
+  receive_balance(2'000, 1'200, 800);
+  accept_order(11, {1, 1});
+  const CheckResult result = expect_findings({{Promise::kExposure, "order 11"}});
+  EXPECT_EQ(result.counts.balance_answer_count, 1);
+  EXPECT_FALSE(result.starts_at_genesis);
+}
+
+TEST_P(Scenario, ClientsAloneCanBeChecked) {
+  config_.has_stream = false;
+  config_.has_engine_logs = false;
+  reset_checker();
+  log_in();
+  publish_transfer(EventType::kDeposit, 1'000);
+  accept_order(1, {20, 100});
+  execute_trade(make_trade(1, 1, 100));
+  get_shard().on_quiescence();
+  receive_balance(2'000, 1'900, 100);
+  const CheckResult result = expect_findings({});
+  EXPECT_EQ(result.counts.final_reserved_count, 1);
+  EXPECT_FALSE(result.is_stream_checked);
+}
+
+}  // namespace
+}  // namespace kestrel::history
