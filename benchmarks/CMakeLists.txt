@@ -7,3 +7,4 @@ function(kestrel_add_benchmark name)
 endfunction()
 
 kestrel_add_benchmark(journal kestrel_storage)
+kestrel_add_benchmark(history kestrel_history)
