@@ -46,6 +46,8 @@ void Applier::poll() {
   }
   if (is_checkpoint_in_progress()) {
     advance_checkpoint();
+  } else if (unusable_index_ > stored_indexes_.back() && unusable_index_ <= get_applied_index()) {
+    take_checkpoint();
   }
 }
 
@@ -57,9 +59,9 @@ void Applier::apply_entry(const LogEntry& entry) {
   applied_position_ = {entry.header.view, applied_position_.index + 1};
 
   // The count depends only on the log, so all replicas take checkpoints at the same indexes.
-  bytes_since_checkpoint_ += entry.bytes.size();
-  if (bytes_since_checkpoint_ >= group_.config.checkpoint_interval_bytes) {
-    bytes_since_checkpoint_ = 0;
+  interval_bytes_ += entry.bytes.size();
+  if (interval_bytes_ >= group_.config.checkpoint_interval_bytes) {
+    interval_bytes_ = 0;
     take_checkpoint();
   }
 }
@@ -74,7 +76,7 @@ void Applier::take_checkpoint() {
     image_ = std::make_shared<CheckpointImage>();
   }
   image_->bytes.clear();
-  append_value(image_->bytes, applied_position_);
+  append_value(image_->bytes, CheckpointHeader{applied_position_, interval_bytes_});
   state_machine_.save_state(image_->bytes);
   phase_ = Phase::kAwaitingRelease;
 }
@@ -131,14 +133,17 @@ void Applier::finish_installation() {
 }
 
 void Applier::load_image() {
-  state_machine_.load_state(Bytes{image_->bytes}.subspan(sizeof(LogPosition)));
+  state_machine_.load_state(Bytes{image_->bytes}.subspan(sizeof(CheckpointHeader)));
   applied_position_ = image_->get_position();
-  bytes_since_checkpoint_ = 0;
+  interval_bytes_ = load_value<CheckpointHeader>(image_->bytes).interval_bytes;
 }
 
 void Applier::trim_log(std::uint64_t needed_index) {
   const std::uint64_t fallback_index = stored_indexes_[stored_indexes_.size() - 2];
   log_.trim_prefix(std::clamp(needed_index, stored_indexes_.front(), fallback_index));
+  if (unusable_index_ <= stored_indexes_.back()) {
+    log_.trim_prefix(unusable_index_);
+  }
 }
 
 }  // namespace kestrel::replication

@@ -10,12 +10,19 @@
 
 namespace kestrel::replication {
 
+struct CheckpointHeader {
+  LogPosition position;
+  std::uint64_t interval_bytes = 0;  // Applied since the last scheduled checkpoint.
+};
+
 /// A checkpoint in memory, shared with the thread that stores it and with transfers to backups.
 struct CheckpointImage {
-  ByteBuffer bytes;        // A LogPosition, then the result of StateMachine::save_state.
+  ByteBuffer bytes;        // A CheckpointHeader, then the result of StateMachine::save_state.
   std::uint64_t hash = 0;  // Written by the thread that stores it.
 
-  [[nodiscard]] LogPosition get_position() const { return load_value<LogPosition>(bytes); }
+  [[nodiscard]] LogPosition get_position() const {
+    return load_value<CheckpointHeader>(bytes).position;
+  }
 };
 
 /// Drives the StateMachine: applies committed entries, and takes, stores and installs checkpoints.
@@ -38,8 +45,10 @@ class Applier {
   /// Returns a checkpoint at or after the log's base index, if that is not 0.
   [[nodiscard]] std::shared_ptr<const CheckpointImage> get_checkpoint() const { return image_; }
 
-  /// Returns the index of the newest checkpoint on disk, or 0.
-  [[nodiscard]] std::uint64_t get_stored_index() const { return stored_indexes_.back(); }
+  /// Makes trim_log release committed entry `index`, with an extra checkpoint if necessary.
+  void replace_log_prefix(std::uint64_t index) {
+    unusable_index_ = std::max(unusable_index_, index);
+  }
   /// Trims the log to the older of the two stored checkpoints. Entries after `needed_index` are
   /// kept for a bounded number of further checkpoints.
   void trim_log(std::uint64_t needed_index);
@@ -60,7 +69,8 @@ class Applier {
   StateMachine& state_machine_;
   CheckpointStore store_;
   LogPosition applied_position_;
-  std::uint64_t bytes_since_checkpoint_ = 0;
+  std::uint64_t interval_bytes_ = 0;
+  std::uint64_t unusable_index_ = 0;
   Phase phase_ = Phase::kIdle;
   std::shared_ptr<CheckpointImage> image_;
   std::shared_ptr<CheckpointImage> received_image_;

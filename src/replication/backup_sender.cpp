@@ -18,7 +18,7 @@ constexpr Duration kSilenceTimeout = 5s;
 
 }  // namespace
 
-BackupSender::BackupSender(GroupContext& group, ReplicatedLog& log, const Applier& applier,
+BackupSender::BackupSender(GroupContext& group, ReplicatedLog& log, Applier& applier,
                            std::uint64_t view, std::uint8_t peer_index)
     : group_{group},
       log_{log},
@@ -187,7 +187,7 @@ BackupSender::SentDatagram BackupSender::send_range(Gap range) {
 }
 
 BackupSender::SentDatagram BackupSender::send_entries(Gap range) {
-  const std::size_t max_size = group_.node.config.get_max_payload_size() - sizeof(Prepare);
+  const std::size_t max_size = get_max_entry_size(group_.node.config);
   std::uint64_t last_index = range.previous + 1;
   Bytes entries = read_entry_bytes(last_index);  // A single entry is sent without a copy.
   packed_entries_.clear();
@@ -206,31 +206,29 @@ BackupSender::SentDatagram BackupSender::send_entries(Gap range) {
     entries = packed_entries_;
     ++last_index;
   }
-  if (entries.size() > max_size) {
-    group_.check_result<void>(make_error(
-        "log entry {} has {} bytes and does not fit mtu {}; restore the previous mtu until all "
-        "replicas have caught up",
-        last_index, entries.size(), group_.node.config.mtu));
-    return {};
-  }
   if (!entries.empty()) {
     send_prepare(range.previous, last_index - range.previous, entries);
   }
   return {last_index, entries.size()};
 }
 
-/// Returns no bytes if the entry is trimmed or corrupt.
+/// Returns no bytes if the entry cannot be sent. The backup then gets a checkpoint instead.
 Bytes BackupSender::read_entry_bytes(std::uint64_t index) {
   if (index <= log_.get_base_index()) {
     return {};
   }
-  const auto entry = log_.read_entry(index);
-  if (entry) {
+  auto entry = log_.read_entry(index);
+  if (!entry) {
+    group_.metrics.corruptions.add();
+  } else if (entry->bytes.size() > get_max_entry_size(group_.node.config)) {
+    entry =
+        make_error("log entry {} has {} bytes and does not fit mtu {}; restore the previous mtu",
+                   index, entry->bytes.size(), group_.node.config.mtu);
+  } else {
     return entry->bytes;
   }
-  group_.metrics.corruptions.add();
-  if (index <= applier_.get_stored_index()) {
-    log_.trim_prefix(applier_.get_stored_index());  // The backup gets the checkpoint instead.
+  if (index <= log_.get_commit_index()) {
+    applier_.replace_log_prefix(index);
   } else {
     group_.check_result(entry);
   }

@@ -11,7 +11,7 @@ namespace kestrel::replication {
 /// of a checkpoint while the backup needs trimmed entries. A "number" is an index or chunk number.
 class BackupSender {
  public:
-  BackupSender(GroupContext& group, ReplicatedLog& log, const Applier& applier, std::uint64_t view,
+  BackupSender(GroupContext& group, ReplicatedLog& log, Applier& applier, std::uint64_t view,
                std::uint8_t peer_index);
 
   /// Retransmits `gaps` at once.
@@ -49,7 +49,7 @@ class BackupSender {
 
   GroupContext& group_;
   ReplicatedLog& log_;
-  const Applier& applier_;
+  Applier& applier_;
   std::uint64_t view_;
   std::uint8_t peer_index_;
 

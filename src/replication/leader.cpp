@@ -10,7 +10,7 @@ constexpr Duration kDiskStallTimeout = 500ms;
 
 }  // namespace
 
-Leader::Leader(GroupContext& group, ReplicatedLog& log, const Applier& applier, std::uint64_t view)
+Leader::Leader(GroupContext& group, ReplicatedLog& log, Applier& applier, std::uint64_t view)
     : group_{group},
       log_{log},
       view_{view},

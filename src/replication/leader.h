@@ -10,11 +10,7 @@ namespace kestrel::replication {
 /// The leader's work in one view: batches proposals into entries, sends and commits them.
 class Leader {
  public:
-  Leader(GroupContext& group, ReplicatedLog& log, const Applier& applier, std::uint64_t view);
-
-  [[nodiscard]] static std::size_t get_max_entry_size(const ClusterConfig& config) {
-    return config.get_max_payload_size() - sizeof(Prepare);
-  }
+  Leader(GroupContext& group, ReplicatedLog& log, Applier& applier, std::uint64_t view);
 
   /// Returns false if the uncommitted log is at its limit or the disk is behind.
   [[nodiscard]] bool propose(Bytes header, Bytes body, WallTime time);

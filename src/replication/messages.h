@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/cluster_config.h"
 #include "core/node_id.h"
 #include "replication/log_entry.h"
 
@@ -44,6 +45,10 @@ struct Prepare {
   std::uint64_t commit_index = 0;
   std::uint64_t quorum_index = 0;  // The leader's copy counts toward a commit through this index.
 };
+
+[[nodiscard]] inline std::size_t get_max_entry_size(const ClusterConfig& config) {
+  return config.get_max_payload_size() - sizeof(Prepare);
+}
 
 /// Leader to backup; chunk `previous_number` + 1 of a checkpoint follows. Empty, it is a probe.
 struct Chunk {

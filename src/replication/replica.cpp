@@ -10,7 +10,7 @@ Replica::Replica(const NodeContext& context, Disk& disk, StateMachine& state_mac
     : group_{context}, disk_{disk}, applier_{group_, disk, log_, digests_, state_machine} {}
 
 std::size_t Replica::get_max_command_size(const ClusterConfig& config) {
-  return Leader::get_max_entry_size(config) - sizeof(EntryHeader) - sizeof(CommandSize);
+  return get_max_entry_size(config) - sizeof(EntryHeader) - sizeof(CommandSize);
 }
 
 bool Replica::is_serving() const {

@@ -175,6 +175,18 @@ TEST_F(RecoveryTest, CorruptJournalIsRepairedWhicheverByteOfARecordIsWrong) {
   EXPECT_GT(get_total("corruptions"), 0);
 }
 
+TEST_F(RecoveryTest, EntriesThatExceedAReducedMtuAreReplacedByACheckpoint) {
+  config.replication.checkpoint_interval_bytes = UINT64_MAX;
+  run_for(1s);
+  proposal_probability = 0;
+  run_for(100ms);
+  stop_all_replicas();
+  config.mtu = 1'280;
+  proposal_probability = 0.5;
+  replace_host(2);
+  expect_restart();
+}
+
 TEST_F(RecoveryTest, DiskOfAnotherReplicaIsRefused) {
   replace_host(2, hosts[1].disk.copy_image());
   start_replica(2);
