@@ -39,7 +39,7 @@ namespace detail {
 
 inline constexpr std::size_t kAppendageLengthSize = 2;
 
-DecodeResult<> read_options(Bytes options, auto& message) {
+[[gnu::always_inline]] inline DecodeResult<> read_options(Bytes options, auto& message) {
   while (!options.empty()) {
     const auto length = std::to_integer<std::size_t>(options[0]);
     if (length == 0 || length >= options.size()) [[unlikely]] {
@@ -61,11 +61,12 @@ DecodeResult<> decode_message(Bytes bytes, auto& handler) {
   }
   Bytes appendage = bytes.subspan(Layout<Message>::kFixedSize);
   if (!appendage.empty() || Layout<Message>::kAppendage == Appendage::kRequired) {
-    const auto length = consume_value<std::uint16_t>(appendage);
-    if (!length) [[unlikely]] {
+    if (appendage.size() < kAppendageLengthSize) [[unlikely]] {
       return tl::unexpected{DecodeError::kTruncatedMessage};
     }
-    if (convert_byte_order(*length) != appendage.size()) [[unlikely]] {
+    const auto length = boost::endian::big_to_native(load_value<std::uint16_t>(appendage));
+    appendage = appendage.subspan(kAppendageLengthSize);
+    if (length != appendage.size()) [[unlikely]] {
       return tl::unexpected{DecodeError::kAppendageLengthMismatch};
     }
   }

@@ -4,7 +4,6 @@
 #include <cstring>
 #include <tuple>
 
-#include "core/bytes.h"
 #include "wire/ouch_messages.h"
 
 /// The fixed part of each OUCH message. One field list drives both the encoder and the decoder, and
@@ -136,33 +135,41 @@ struct Layout<AccountQueryResponse> : LayoutConstants<'Q', 13, Appendage::kOmitt
   }
 };
 
-/// Converts between host and network byte order, in either direction.
 template <typename Field>
-Field convert_byte_order(Field field) {
-  if constexpr (std::is_same_v<Field, Money>) {
-    return Money{boost::endian::native_to_big(field.units)};
-  } else if constexpr (std::is_scalar_v<Field>) {
-    return boost::endian::native_to_big(field);
-  } else {
-    return field;
-  }
-}
-
-template <typename Field>
+  requires std::is_scalar_v<Field>
 void write_field(std::byte*& output, Field field) {
-  field = convert_byte_order(field);
+  boost::endian::native_to_big_inplace(field);
   std::memcpy(output, &field, sizeof(Field));
   output += sizeof(Field);
 }
 
 template <typename Field>
+  requires std::is_scalar_v<Field>
 void read_field(const std::byte*& input, Field& field) {
-  field = convert_byte_order(load_value<Field>(Bytes{input, sizeof(Field)}));
+  std::memcpy(&field, input, sizeof(Field));
+  boost::endian::big_to_native_inplace(field);
   input += sizeof(Field);
 }
 
+// Text is passed by reference: GCC splits a copy of the array into single bytes.
+
+template <std::size_t Size>
+void write_field(std::byte*& output, const PaddedText<Size>& field) {
+  std::memcpy(output, field.data(), Size);
+  output += Size;
+}
+
+template <std::size_t Size>
+void read_field(const std::byte*& input, PaddedText<Size>& field) {
+  std::memcpy(field.data(), input, Size);
+  input += Size;
+}
+
+inline void write_field(std::byte*& output, Money field) { write_field(output, field.units); }
+inline void read_field(const std::byte*& input, Money& field) { read_field(input, field.units); }
+
 template <typename Message>
-void write_fixed_part(std::byte* output, const Message& message) {
+[[gnu::flatten]] inline void write_fixed_part(std::byte* output, const Message& message) {
   write_field(output, Layout<Message>::kType);
   std::apply(
       [output](const auto&... fields) mutable {
@@ -173,7 +180,7 @@ void write_fixed_part(std::byte* output, const Message& message) {
 }
 
 template <typename Message>
-void read_fixed_part(const std::byte* input, Message& message) {
+[[gnu::flatten]] inline void read_fixed_part(const std::byte* input, Message& message) {
   ++input;  // Skips the type byte.
   std::apply([input](auto&... fields) mutable { (read_field(input, fields), ...); },
              Layout<Message>::get_fields(message));

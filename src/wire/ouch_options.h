@@ -91,7 +91,8 @@ bool read_option(Bytes value, Value& member) {
   if (value.size() != sizeof(Value)) {
     return false;
   }
-  member = convert_byte_order(load_value<Value>(value));
+  const std::byte* input = value.data();
+  read_field(input, member);
   return true;
 }
 
@@ -112,7 +113,7 @@ inline bool read_option(Bytes value, std::optional<ExecutionCursor>& cursor) {
 }
 
 /// Stores one option in `message`. Returns false if `value` is invalid for a supported `tag`.
-bool apply_option(auto& message, OptionTag tag, Bytes value) {
+[[gnu::flatten]] inline bool apply_option(auto& message, OptionTag tag, Bytes value) {
   bool is_supported = false;
   bool is_valid = true;
   visit_options(message, [&](OptionTag member_tag, auto& member) {
