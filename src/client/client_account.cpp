@@ -170,6 +170,9 @@ void ClientAccount::apply_report(const ouch::Executed& report) {
 }
 
 void ClientAccount::apply_report(const ouch::Rejected& report) {
+  if (report.order_id == OrderId{} && pending_balance_query_count_ > 0) {
+    --pending_balance_query_count_;  // A query has no order id.
+  }
   erase_pending_request(report.order_id);
   listener_.on_rejected(report);
   resolve_failed_replaces();

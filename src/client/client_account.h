@@ -16,8 +16,9 @@ namespace kestrel {
 /// documents the requests. Recovery in a new session is in client_account_recovery.cpp.
 class ClientAccount {
  public:
-  ClientAccount(std::uint8_t account_index, RequestWriter& writer, ClientListener& listener)
-      : writer_{writer}, listener_{listener}, account_index_{account_index} {}
+  ClientAccount(std::uint8_t account_index, ClientOrderPool& order_pool, RequestWriter& writer,
+                ClientListener& listener)
+      : orders_{order_pool}, writer_{writer}, listener_{listener}, account_index_{account_index} {}
 
   SubmitResult<OrderId> submit_request(ouch::EnterOrder request);
   SubmitResult<OrderId> submit_request(ouch::ReplaceOrder request);

@@ -5,12 +5,21 @@
 
 namespace kestrel {
 
-void ClientOrderTable::insert_order(ClientOrder order) {
-  if (order.state == ClientOrder::State::kPendingReplace) {
-    OrderId& first_replace_id = orders_.at(order.original_order_id).first_replace_id;
-    order.next_replace_id = std::exchange(first_replace_id, order.terms.order_id);
+void ClientOrderTable::insert_order(const ClientOrder& order) {
+  if (pool_.free_indexes.empty()) {
+    pool_.free_indexes.push_back(pool_.orders.size());
+    pool_.orders.emplace_back();
   }
-  orders_.try_emplace(order.terms.order_id, order);
+  const std::uint32_t index = pool_.free_indexes.back();
+  if (!pool_indexes_.try_emplace(order.terms.order_id, index).second) {
+    return;
+  }
+  pool_.free_indexes.pop_back();
+  pool_.orders[index] = order;
+  if (order.state == ClientOrder::State::kPendingReplace) {
+    OrderId& first_replace_id = get_order(order.original_order_id).first_replace_id;
+    pool_.orders[index].next_replace_id = std::exchange(first_replace_id, order.terms.order_id);
+  }
 }
 
 void ClientOrderTable::confirm_order(ClientOrder& order) {
@@ -23,24 +32,32 @@ void ClientOrderTable::erase_order(ClientOrder& order,
   unlink_replace(order);
   const auto erase_one_order = [&](const ClientOrder& erased_order) {
     for (OrderId replace_id = erased_order.first_replace_id; replace_id != OrderId{};) {
-      const ClientOrder& replace = orders_.at(replace_id);
+      const ClientOrder& replace = get_order(replace_id);
       failed_replaces.push_back(replace.terms);
       replace_id = replace.next_replace_id;
     }
-    orders_.erase(OrderId{erased_order.terms.order_id});
+    pool_indexes_.erase(erased_order.terms.order_id);
+    pool_.free_indexes.push_back(&erased_order - pool_.orders.data());
   };
   std::size_t next_index = failed_replaces.size();
   erase_one_order(order);
   while (next_index < failed_replaces.size()) {
-    erase_one_order(orders_.at(failed_replaces[next_index++].order_id));
+    erase_one_order(get_order(failed_replaces[next_index++].order_id));
   }
+}
+
+void ClientOrderTable::clear() {
+  for (const auto& [order_id, index] : pool_indexes_) {
+    pool_.free_indexes.push_back(index);
+  }
+  pool_indexes_.clear();
 }
 
 std::vector<ClientOrder*> ClientOrderTable::get_sorted_orders() {
   std::vector<ClientOrder*> sorted_orders;
-  sorted_orders.reserve(orders_.size());
-  for (auto& [order_id, order] : orders_) {
-    sorted_orders.push_back(&order);
+  sorted_orders.reserve(pool_indexes_.size());
+  for (const auto& [order_id, index] : pool_indexes_) {
+    sorted_orders.push_back(&pool_.orders[index]);
   }
   std::ranges::sort(sorted_orders, {}, [](const auto* order) { return order->terms.order_id; });
   return sorted_orders;
@@ -50,9 +67,9 @@ void ClientOrderTable::unlink_replace(ClientOrder& order) {
   if (order.state != ClientOrder::State::kPendingReplace) {
     return;
   }
-  OrderId* link = &orders_.at(order.original_order_id).first_replace_id;
+  OrderId* link = &get_order(order.original_order_id).first_replace_id;
   while (*link != order.terms.order_id) {
-    link = &orders_.at(*link).next_replace_id;
+    link = &get_order(*link).next_replace_id;
   }
   *link = order.next_replace_id;
 }

@@ -24,16 +24,25 @@ struct ClientOrder {
   [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
 };
 
-/// One account's orders. Insertion invalidates pointers to them.
+/// Storage for the orders of all accounts of a session. The entry freed last is reused first,
+/// while it is still in the cache.
+struct ClientOrderPool {
+  std::vector<ClientOrder> orders;
+  std::vector<std::uint32_t> free_indexes;
+};
+
+/// One account's orders. An insertion into any table of the pool invalidates pointers to them.
 class ClientOrderTable {
  public:
+  explicit ClientOrderTable(ClientOrderPool& pool) : pool_{pool} {}
+
   [[nodiscard]] ClientOrder* find_order(OrderId order_id) {
-    const auto entry = orders_.find(order_id);
-    return entry == orders_.end() ? nullptr : &entry->second;
+    const auto entry = pool_indexes_.find(order_id);
+    return entry == pool_indexes_.end() ? nullptr : &pool_.orders[entry->second];
   }
 
   /// Keeps an existing entry with the same id. The original of a pending replace must be present.
-  void insert_order(ClientOrder order);
+  void insert_order(const ClientOrder& order);
 
   /// Marks `order` as open, and removes it from its original order's pending replaces.
   void confirm_order(ClientOrder& order);
@@ -42,15 +51,17 @@ class ClientOrderTable {
   /// the terms of those replaces to `failed_replaces`.
   void erase_order(ClientOrder& order, std::vector<ouch::EnterOrder>& failed_replaces);
 
-  void clear() { orders_.clear(); }
+  void clear();
 
   [[nodiscard]] std::vector<ClientOrder*> get_sorted_orders();
-  [[nodiscard]] std::size_t get_order_count() const { return orders_.size(); }
+  [[nodiscard]] std::size_t get_order_count() const { return pool_indexes_.size(); }
 
  private:
+  ClientOrder& get_order(OrderId order_id) { return pool_.orders[pool_indexes_.at(order_id)]; }
   void unlink_replace(ClientOrder& order);
 
-  boost::unordered_flat_map<OrderId, ClientOrder> orders_;
+  boost::unordered_flat_map<OrderId, std::uint32_t> pool_indexes_;
+  ClientOrderPool& pool_;
 };
 
 }  // namespace kestrel

@@ -21,7 +21,7 @@ ClientSession::ClientSession(const ClientSessionConfig& config, ClientTransport&
                  "account_count {}", config.account_count);
   accounts_.reserve(config.account_count);
   for (std::size_t index = 0; index < config.account_count; ++index) {
-    accounts_.emplace_back(index, writer_, listener);
+    accounts_.emplace_back(index, order_pool_, writer_, listener);
   }
 }
 

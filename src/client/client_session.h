@@ -137,6 +137,7 @@ class ClientSession {
   ClientTap* tap_;
   RequestWriter writer_;
   soup::PacketReader reader_;
+  ClientOrderPool order_pool_;
   std::vector<ClientAccount> accounts_;
 
   State state_ = State::kDisconnected;

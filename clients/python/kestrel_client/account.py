@@ -8,7 +8,7 @@ from .errors import NotReadyError, UnknownOrderError
 from .events import AccountReady, Event, RecoveryOutcome
 from .messages import (
     Accepted, AccountQuery, AccountQueryResponse, CancelOrder, EnterOrder, Executed,
-    ExecutionCursor, MassCancel, ReplaceOrder, Report, Request,
+    ExecutionCursor, MassCancel, Rejected, ReplaceOrder, Report, Request,
 )
 from .order_table import OrderTable, make_restated_order
 
@@ -124,7 +124,8 @@ class Account:
         self._send_request(CancelOrder(order_id, quantity, account_index=self._index))
 
     def _apply_report(self, report: Report) -> None:
-        if isinstance(report, AccountQueryResponse):
+        is_query_reject = isinstance(report, Rejected) and report.order_id == 0
+        if isinstance(report, AccountQueryResponse) or is_query_reject:
             if self._pending_balance_query_count == 0:
                 return  # A resent query may be answered twice.
             self._pending_balance_query_count -= 1

@@ -48,6 +48,7 @@ class RejectReason(IntEnum):
     UNSUPPORTED_TIME_IN_FORCE = 0x108
     INVALID_CAPACITY = 0x109
     UNSUPPORTED_REQUEST = 0x10A
+    INVALID_ORDER_ID = 0x10B
 
 
 def parse_price(amount: str | Decimal) -> int:

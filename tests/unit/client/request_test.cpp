@@ -72,5 +72,14 @@ TEST_F(RequestTest, ResumeResendsOnlyUnansweredRequests) {
   EXPECT_EQ(take_events(), (Events{"ready", "balance"}));
 }
 
+TEST_F(RequestTest, ResumeDoesNotResendRejectedBalanceQuery) {
+  complete_login();
+  ASSERT_TRUE(session_.query_balance());
+  receive_report(ouch::Rejected{.reason = RejectReason::kOverloaded});
+  drop_connection();
+  accept_login();
+  EXPECT_EQ(take_requests(), Requests{});
+}
+
 }  // namespace
 }  // namespace kestrel
