@@ -85,10 +85,10 @@ void UdpSender::set_tool_address(NodeId tool, const SocketAddress& address) {
 }
 
 void UdpSender::send(const OutboundDatagram& datagram) {
-  // The segments of a burst must have equal sizes, so a nearly full packet is padded.
-  const std::size_t size = datagram.get_packet_size();
-  const bool is_nearly_full = max_packet_size_ - size <= UINT8_MAX;
-  const MutableBytes packet{packet_buffer_.data(), is_nearly_full ? max_packet_size_ : size};
+  const std::size_t payload_size = datagram.header.size() + datagram.body.size();
+  const std::size_t trailer_size =
+      compute_trailer_size(payload_size, max_packet_size_ - sizeof(PacketTrailer));
+  const MutableBytes packet{packet_buffer_.data(), payload_size + trailer_size};
   codec_.encode(datagram, packet);
   codec_.sign(packet);
   if (datagram.destination != kAllSubscribers) {
