@@ -8,3 +8,4 @@ endfunction()
 
 kestrel_add_benchmark(journal kestrel_storage)
 kestrel_add_benchmark(history kestrel_history)
+kestrel_add_benchmark(client kestrel_client)
