@@ -1,0 +1,138 @@
+// Cost per event of each stage of the trade stream, without sockets or authentication.
+
+#include <benchmark/benchmark.h>
+
+#include <cmath>
+#include <random>
+
+#include "accounts/ledger_table.h"
+#include "sequencer/stream_server.h"
+#include "stream/stream_subscriber.h"
+#include "support/memory_disk.h"
+#include "wire/mold.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kBatchSize = 300;  // One publish_interval at 1.2 million events a second.
+constexpr int kBatchCount = 20'000;
+
+class NullTransport final : public Transport {
+ public:
+  void send(NodeId, MessageKind, Bytes, Bytes) override {}
+};
+
+class NullListener final : public StreamListener {
+ public:
+  void on_events(EventSpan) override {}
+  void on_stream_reset() override {}
+  void on_ledger_loaded(const AccountLedger&) override {}
+  void on_executions_loaded(std::uint64_t, AccountId, std::optional<EventSpan>) override {}
+};
+
+/// Trade reports of Zipf-distributed accounts, 1,667 to a gateway.
+class Workload {
+ public:
+  explicit Workload(std::uint32_t gateway_count)
+      : gateway_count_{gateway_count}, chain_heads_(gateway_count * 1667) {
+    for (std::uint32_t id = 0; id < chain_heads_.size(); ++id) {
+      genesis_.accounts.push_back({AccountId{id}});
+    }
+  }
+
+  NodeContext make_context(NodeId node_id, StreamFanout fanout = StreamFanout::kMulticast) {
+    config_.stream.fanout = fanout;
+    return {node_id, 1, config_, genesis_, transport_, metrics_};
+  }
+
+  /// Times `process_batch` only.
+  void run_batches(benchmark::State& state, auto&& prepare_batch, auto&& process_batch) {
+    for ([[maybe_unused]] auto iteration : state) {
+      std::ranges::generate(events_, [&] { return make_report(); });
+      prepare_batch(EventSpan{events_});
+      const auto start_time = std::chrono::steady_clock::now();
+      process_batch(EventSpan{events_});
+      const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+      state.SetIterationTime(elapsed.count());
+    }
+    state.counters["per_event"] = {
+        kBatchSize, benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
+  }
+
+  [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
+
+ private:
+  StreamEvent make_report() {
+    const double exponent = std::uniform_real_distribution{}(random_);
+    const auto id = static_cast<std::uint32_t>(std::pow(chain_heads_.size(), exponent)) - 1;
+    StreamEvent event = make_event(EventType::kTradeReport, AccountId{id},
+                                   TradeReport{.quantity = 1, .price = Price{1}});
+    last_sequence_ = last_sequence_ + 1;
+    event.sequence = last_sequence_;
+    event.previous_sequence = std::exchange(chain_heads_[id], last_sequence_);
+    event.owner = GatewayId(id % gateway_count_);
+    return event;
+  }
+
+  std::uint32_t gateway_count_;
+  std::vector<Sequence> chain_heads_;
+  Sequence last_sequence_{};
+  std::vector<StreamEvent> events_{kBatchSize};
+  std::mt19937_64 random_{std::random_device{}()};
+  ClusterConfig config_;
+  Genesis genesis_;
+  NullTransport transport_;
+  Metrics metrics_;
+};
+
+void receive_at_gateway(benchmark::State& state) {
+  Workload workload{24};
+  NullListener listener;
+  StreamSubscriber subscriber{workload.make_context(make_gateway_node(GatewayId{8})), listener};
+  ByteBuffer packet;
+  workload.run_batches(
+      state,
+      [&](EventSpan events) { encode_mold_packet(events[0].sequence - 1, events, 32'000, packet); },
+      [&](EventSpan) {
+        subscriber.on_datagram({make_sequencer_node(), MessageKind::kStream, packet}, {});
+      });
+  KESTREL_ASSERT(subscriber.get_applied_sequence() == workload.get_last_sequence(),
+                 "the subscriber stopped at {}", subscriber.get_applied_sequence());
+}
+BENCHMARK(receive_at_gateway)->UseManualTime()->Iterations(kBatchCount);
+
+void apply_at_account_service(benchmark::State& state) {
+  Workload workload(state.range(0));
+  LedgerTable table{workload.make_context({}).genesis};
+  workload.run_batches(
+      state, [](EventSpan) {}, [&](EventSpan events) { table.apply_events(events); });
+}
+BENCHMARK(apply_at_account_service)
+    ->ArgName("gateways")
+    ->Arg(24)
+    ->Arg(240)
+    ->UseManualTime()
+    ->Iterations(kBatchCount);
+
+/// Excludes the journal append, which journal_benchmark measures.
+void publish_at_sequencer(benchmark::State& state) {
+  Workload workload{100};
+  const auto fanout = state.range(0) ? StreamFanout::kPartitioned : StreamFanout::kMulticast;
+  MemoryDisk disk;
+  StreamServer server{workload.make_context(make_sequencer_node(), fanout), disk};
+  MonotonicTime now;
+  const auto append_events = [&](EventSpan events) {
+    for (const StreamEvent& event : events) {
+      server.append_event(event);
+    }
+  };
+  workload.run_batches(state, append_events, [&](EventSpan) { server.on_poll(now, true); });
+}
+BENCHMARK(publish_at_sequencer)
+    ->ArgName("partitioned")
+    ->DenseRange(0, 1)
+    ->UseManualTime()
+    ->Iterations(kBatchCount);
+
+}  // namespace
+}  // namespace kestrel
