@@ -1,8 +1,14 @@
 #include "accounts/ledger_table.h"
 
+#include "stream/send_array.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
+namespace {
+
+constexpr std::size_t kPrefetchCount = 64;  // Events whose cache misses overlap.
+
+}  // namespace
 
 LedgerTable::LedgerTable(const Genesis& genesis) : generation_{genesis.generation} {
   for (const GenesisAccount& account : genesis.accounts) {
@@ -19,19 +25,31 @@ void LedgerTable::replace_ledgers(std::vector<AccountLedger> ledgers) {
 }
 
 void LedgerTable::apply_events(EventSpan events) {
-  for (const StreamEvent& event : events) {
-    if (is_reference_event(event)) [[unlikely]] {
-      continue;
+  while (!events.empty()) {
+    const EventSpan batch = consume_prefix(events, kPrefetchCount);
+    for (const StreamEvent& event : batch) {
+      if (const auto entry = indexes_.find(event.account_id); entry != indexes_.end()) {
+        __builtin_prefetch(&ledgers_[entry->second].filled);
+        __builtin_prefetch(&ledgers_[entry->second].last_sequence);
+      }
     }
-    const auto entry = indexes_.find(event.account_id);
-    const bool exists = entry != indexes_.end();
-    KESTREL_ASSERT(exists || event.type == EventType::kAccountCreated,
-                   "event {} is for unknown account {}", event.sequence, event.account_id);
-    AccountLedger& ledger = exists ? ledgers_[entry->second] : add_ledger({event.account_id});
-    const bool is_applied = event.sequence <= ledger.last_sequence || apply_event(ledger, event);
-    KESTREL_ASSERT(is_applied, "event {} of account {} follows {}, but its ledger is at {}",
-                   event.sequence, event.account_id, event.previous_sequence, ledger.last_sequence);
+    for (const StreamEvent& event : batch) {
+      if (!is_reference_event(event)) [[likely]] {
+        apply_account_event(event);
+      }
+    }
   }
+}
+
+void LedgerTable::apply_account_event(const StreamEvent& event) {
+  const auto entry = indexes_.find(event.account_id);
+  const bool exists = entry != indexes_.end();
+  KESTREL_ASSERT(exists || event.type == EventType::kAccountCreated,
+                 "event {} is for unknown account {}", event.sequence, event.account_id);
+  AccountLedger& ledger = exists ? ledgers_[entry->second] : add_ledger({event.account_id});
+  const bool is_applied = event.sequence <= ledger.last_sequence || apply_event(ledger, event);
+  KESTREL_ASSERT(is_applied, "event {} of account {} follows {}, but its ledger is at {}",
+                 event.sequence, event.account_id, event.previous_sequence, ledger.last_sequence);
 }
 
 AccountLedger LedgerTable::get_ledger(AccountId account_id) const {

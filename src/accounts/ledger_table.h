@@ -24,6 +24,7 @@ class LedgerTable {
   [[nodiscard]] std::span<const AccountLedger> get_ledgers() const { return ledgers_; }
 
  private:
+  void apply_account_event(const StreamEvent& event);
   AccountLedger& add_ledger(const GenesisAccount& account);
 
   std::uint8_t generation_;

@@ -140,6 +140,8 @@ void StreamPublisher::queue_event(GatewayId gateway_id, const StreamEvent& event
   add_gateway(gateway_id);
   std::vector<StreamEvent>& events = partitions_[to_underlying(gateway_id)].events;
   events.push_back(event);
+  // The hardware prefetcher cannot follow a hundred interleaved buffers.
+  __builtin_prefetch(events.data() + std::min(events.size() + 1, events.capacity()), 1);
   if (events.size() == partition_capacity_) {
     send_partition(gateway_id, event.sequence, now);
   }

@@ -1,11 +1,23 @@
 #include "stream/event_ring.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 
 #include "stream/send_array.h"
 
 namespace kestrel {
 namespace {
+
+/// Retained events are rarely read, so they should not evict the order path's data from the cache.
+void copy_without_caching(EventSpan events, StreamEvent* destination) {
+  static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ % sizeof(__m128i) == 0);
+  const auto* input = reinterpret_cast<const __m128i*>(events.data());
+  auto* output = reinterpret_cast<__m128i*>(destination);
+  for (std::size_t index = 0; index < events.size_bytes() / sizeof(__m128i); ++index) {
+    _mm_stream_si128(output + index, _mm_loadu_si128(input + index));
+  }
+}
 
 EventSpan find_suffix(EventSpan events, Sequence sequence) {
   if (events.empty() || sequence < events.front().sequence || sequence > events.back().sequence) {
@@ -34,7 +46,7 @@ void EventRing::append_events(EventSpan events) {
   events_.insert(events_.end(), added.begin(), added.end());
   while (!events.empty()) {
     const EventSpan part = consume_prefix(events, capacity_ - oldest_index_);
-    std::ranges::copy(part, &events_[oldest_index_]);
+    copy_without_caching(part, &events_[oldest_index_]);
     advance_oldest_index(part.size());
   }
 }
@@ -42,6 +54,11 @@ void EventRing::append_events(EventSpan events) {
 void EventRing::clear() {
   events_.clear();
   oldest_index_ = 0;
+}
+
+void EventRing::prefault_memory() {
+  events_.resize(capacity_);
+  clear();
 }
 
 EventSpan EventRing::find_events(Sequence sequence) const {

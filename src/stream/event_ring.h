@@ -28,6 +28,8 @@ class EventRing {
   }
   void append_events(EventSpan events);
   void clear();
+  /// Takes the page faults of an empty ring now, instead of during its first appends.
+  void prefault_memory();
 
   /// Returns the event `sequence` and those that follow it in memory, or an empty span. Takes
   /// constant time if the sequences are consecutive, and a binary search otherwise.

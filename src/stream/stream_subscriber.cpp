@@ -17,7 +17,9 @@ StreamSubscriber::StreamSubscriber(const NodeContext& context, StreamListener& l
       ledger_loader_{context, partition_, walker_, listener},
       execution_loader_{partition_, walker_, listener},
       reset_count_{context.metrics.add_counter(
-          "stream_resets_total", "Gaps that were skipped by rejoining the live stream")} {}
+          "stream_resets_total", "Gaps that were skipped by rejoining the live stream")} {
+  retention_.prefault_memory();
+}
 
 void StreamSubscriber::on_datagram(const Datagram& datagram, MonotonicTime now) {
   switch (datagram.kind) {
