@@ -114,7 +114,7 @@ struct alignas(64) Account : ListHook<ChangedTag>, ListHook<HoldingTag>, ListHoo
   AccountState state = AccountState::kAcquiring;
   std::uint8_t account_index;
   bool has_ledger = false;  // Whether `ledger` is exact at the stream's applied sequence.
-  
+
   Session* session;  // Null if the account was acquired for a withdrawal.
   Epoch epoch{};     // The latest grant; 0 before the first.
   OrderId highest_order_id{};

@@ -124,6 +124,7 @@ void AccountQueries::answer_oldest_query(Account& account, bool is_history_unava
                                       .is_history_unavailable = is_history_unavailable};
   if (request.is_restated && account.state == AccountState::kActive) {
     response.execution_cursor = make_fence_cursor(account);
+    response.epoch = account.epoch;
   } else if (request.is_restated) {
     account.is_cursor_missing = true;
   }

@@ -14,7 +14,8 @@ bool CancelRouter::cancel_order(Account& account, OrderId order_id, Quantity qua
   return true;
 }
 
-void CancelRouter::cancel_known_orders(Account& account, OrderFilter filter, EngineSet engines, OrderId end_order_id) {
+void CancelRouter::cancel_known_orders(Account& account, OrderFilter filter, EngineSet engines,
+                                       OrderId end_order_id) {
   for (auto& [order_id, order] : account.orders) {
     if (order_id < end_order_id && engines[to_underlying(order.engine_id)] &&
         filter.matches_order(order)) {
@@ -38,8 +39,10 @@ void CancelRouter::start_mass_cancel(Account& account, const ouch::MassCancel& r
     confirm_mass_cancel(account, request);
     return;
   }
-  send_mass_cancel(account, {.instrument_id = filter.instrument_id, .order_id = request.order_id, .side = filter.side},
-                   engines);
+  send_mass_cancel(
+      account,
+      {.instrument_id = filter.instrument_id, .order_id = request.order_id, .side = filter.side},
+      engines);
   account.mass_cancels[request.order_id] = {request, engines.count()};
 }
 

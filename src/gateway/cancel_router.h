@@ -25,13 +25,14 @@ class CancelRouter {
   bool cancel_order(Account& account, OrderId order_id, Quantity quantity,
                     CancelReason reason = CancelReason::kUser);
 
-  /// Cancels, one by one, the known orders at `engines` that match `filter` and precede `end_order_id`.
+  /// Cancels, one by one, the known orders at `engines` that match `filter` and precede
+  /// `end_order_id`.
   void cancel_known_orders(Account& account, OrderFilter filter, EngineSet engines,
                            OrderId end_order_id);
 
   /// Cancels at `engines`, and answers the client once they have committed that.
-  void start_mass_cancel(Account& account, const ouch::MassCancel& request,
-                         OrderFilter filter, EngineSet engines);
+  void start_mass_cancel(Account& account, const ouch::MassCancel& request, OrderFilter filter,
+                         EngineSet engines);
 
   /// Cancels every order of an account that holds an epoch, for cancel-on-disconnect.
   void cancel_all_orders(Account& account);

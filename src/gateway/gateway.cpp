@@ -204,9 +204,8 @@ void Gateway::on_reference_event(const StreamEvent& event) {
   } else if (event.type == EventType::kMarketChanged &&
              event.get_body<MarketState>().phase != MarketPhase::kClosing) {
     const bool is_open = event.get_body<MarketState>().phase == MarketPhase::kOpen;
-    const ouch::SystemEvent report{
-        context_.get_timestamp(),
-        is_open ? ouch::EventCode::kStartOfDay : ouch::EventCode::kEndOfDay};
+    const ouch::SystemEvent report{context_.get_timestamp(), is_open ? ouch::EventCode::kStartOfDay
+                                                                     : ouch::EventCode::kEndOfDay};
     sessions_.visit_sessions([&](Session& session) { session.send_report(report); });
   }
 }

@@ -133,9 +133,9 @@ std::optional<RejectReason> HoldQueues::check_expiry(const Account& account,
     return std::nullopt;
   }
   if (reason == HoldReason::kKillCheck) {
- return RejectReason::kAccountKilled;
-}
- if (context_.gap_start_time) {
+    return RejectReason::kAccountKilled;
+  }
+  if (context_.gap_start_time) {
     return RejectReason::kStreamGap;
   }
   return is_full ? RejectReason::kOverloaded : RejectReason::kUnavailable;

@@ -32,7 +32,8 @@ OrderRouter::OrderRouter(GatewayContext& context, const ReferenceData& reference
       gap_reject_count_{context.node.metrics.add_counter(
           "gateway_stream_gap_rejects_total", "Requests rejected because of a stream gap")} {}
 
-std::optional<HoldReason> OrderRouter::check_availability(Account& account, const auto& request, MonotonicTime arrival_time) {
+std::optional<HoldReason> OrderRouter::check_availability(Account& account, const auto& request,
+                                                          MonotonicTime arrival_time) {
   if (request.order_id <= account.highest_order_id) [[unlikely]] {
     return HoldReason::kNone;  // OUCH ignores a resend.
   }
@@ -41,7 +42,9 @@ std::optional<HoldReason> OrderRouter::check_availability(Account& account, cons
     return context_.gap_start_time ? std::optional{HoldReason::kStreamGap} : std::nullopt;
   }
   if (account.state == AccountState::kKilled) {
-    return account.was_killed_at(arrival_time) ? reject_request(account, request, RejectReason::kAccountKilled) : HoldReason::kKillCheck;
+    return account.was_killed_at(arrival_time)
+               ? reject_request(account, request, RejectReason::kAccountKilled)
+               : HoldReason::kKillCheck;
   }
   if (account.state == AccountState::kMoved) {
     return reject_request(account, request, RejectReason::kStaleEpoch);
@@ -93,7 +96,8 @@ HoldReason OrderRouter::route_request(Account& account, const ouch::EnterOrder& 
   if (compute_notional(terms.price, terms.quantity) > ledger.balance - ledger.filled) {
     return reject_request(account, request, RejectReason::kInsufficientBalance);  // No hold helps.
   }
-  if (ledger.limits.max_open_orders != 0 && account.orders.size() >= ledger.limits.max_open_orders) {
+  if (ledger.limits.max_open_orders != 0 &&
+      account.orders.size() >= ledger.limits.max_open_orders) {
     return hold_or_reject(account, request, RejectReason::kOpenOrderLimit);
   }
   const auto reservation = compute_reservation(terms, instrument->highest_upper_band,

@@ -14,7 +14,7 @@ namespace kestrel::gateway {
 enum class HoldReason : std::uint8_t {
   kNone,       // The request was sent, rejected or ignored.
   kLogin,      // The account's grant, fence replies or ledger.
-  kKillCheck, // The sequencer's confirmation that the account is still killed.
+  kKillCheck,  // The sequencer's confirmation that the account is still killed.
   kStreamGap,  // Repair of the trade stream.
   kReleases,   // The answers to the account's earlier requests, which may release enough.
 };
@@ -52,7 +52,8 @@ class OrderRouter {
  private:
   /// Returns std::nullopt if the request is new and the account may spend. Otherwise it returns the
   /// result for route_request.
-  std::optional<HoldReason> check_availability(Account& account, const auto& request, MonotonicTime arrival_time);
+  std::optional<HoldReason> check_availability(Account& account, const auto& request,
+                                               MonotonicTime arrival_time);
   [[nodiscard]] std::optional<RejectReason> check_rules(const Account& account,
                                                         const OrderTerms& terms,
                                                         const Instrument& instrument) const;

@@ -20,8 +20,8 @@ Ownership::Ownership(GatewayContext& context, StreamSubscriber& stream, HoldQueu
       stream_{stream},
       holds_{holds},
       cancels_{cancels},
-      takeover_count_{context.node.metrics.add_counter("gateway_takeovers_total",
-                                                       "Account logins completed")},
+      takeover_count_{
+          context.node.metrics.add_counter("gateway_takeovers_total", "Account logins completed")},
       reacquire_count_{context.node.metrics.add_counter(
           "gateway_reacquires_total", "Conditional logins started to recover an account")},
       move_count_{context.node.metrics.add_counter("gateway_accounts_moved_total",
@@ -96,8 +96,8 @@ void Ownership::on_epoch_event(Account& account, const StreamEvent& event) {
   if (account.expected_epoch == Epoch{} || epoch <= account.expected_epoch) {
     return;
   }
-  // The stream can overtake an acquire reply, so the event may be this account's own grant or follow
-  // it. The reply and the ledger load then settle the state.
+  // The stream can overtake an acquire reply, so the event may be this account's own grant or
+  // follow it. The reply and the ledger load then settle the state.
   const bool precedes_own_grant = epoch == get_next_epoch(account.expected_epoch) &&
                                   make_gateway_node(event.owner) != context_.node.node_id;
   if (account.acquire_tag == 0 || precedes_own_grant) {
@@ -140,7 +140,8 @@ void Ownership::start_fencing(Account& account, const AcquireReply& grant) {
   account.first_epoch = is_first_grant ? grant.epoch : account.first_epoch;
   account.epoch = grant.epoch;
   account.expected_epoch = grant.epoch;
-  // Each earlier order is in a fence reply. Each earlier withdrawal precedes the grant or has failed.
+  // Each earlier order is in a fence reply. Each earlier withdrawal precedes the grant or has
+  // failed.
   account.exposure = {};
   account.reserved_withdrawals.clear();
   account.unfenced_engines = context_.all_engines;

@@ -56,7 +56,8 @@ bool ReportLog::seek_to(std::uint64_t sequence_number) {
 
 bool ReportLog::is_overflowing() const {
   const bool is_memory_exhausted = memory_.allocated_bytes > memory_.backlog_limit_bytes;
-  return backlog_bytes_ > (is_memory_exhausted ? kSmallBacklogBytes : window_bytes_ + exempt_bytes_);
+  return backlog_bytes_ >
+         (is_memory_exhausted ? kSmallBacklogBytes : window_bytes_ + exempt_bytes_);
 }
 
 void ReportLog::start_block(std::size_t min_capacity) {

@@ -98,7 +98,8 @@ void RequestDispatcher::on_account_changed(Account& account) {
 
 void RequestDispatcher::attach_accounts(Session& session, const Login& login) {
   for (std::size_t index = session.accounts.size(); index < login.account_ids.size(); ++index) {
-    session.accounts.push_back(std::make_unique<Account>(login.account_ids[index], &session, index));
+    session.accounts.push_back(
+        std::make_unique<Account>(login.account_ids[index], &session, index));
     ownership_.acquire_account(*session.accounts.back());
   }
 }

@@ -10,7 +10,8 @@
 namespace kestrel::gateway {
 
 [[nodiscard]] constexpr bool is_valid_side(Side side) {
-  return side == Side::kBuy || side == Side::kSell || side == Side::kSellShort || side == Side::kSellShortExempt;
+  return side == Side::kBuy || side == Side::kSell || side == Side::kSellShort ||
+         side == Side::kSellShortExempt;
 }
 
 /// Checks the fields that Enter Order and Replace Order share.

@@ -29,11 +29,11 @@ struct Session : ListHook<DirtyTag> {
   void mark_dirty() { dirty_sessions.add(*this); }
 
   void send_report(const auto& report) {
-reports.append_report(report);
-mark_dirty();
-}
+    reports.append_report(report);
+    mark_dirty();
+  }
 
-void request_close(SessionState closing_state) {
+  void request_close(SessionState closing_state) {
     state = std::max(state, closing_state);
     mark_dirty();
   }

@@ -14,8 +14,8 @@ struct Reservation {
 };
 
 /// Returns the reservation of a new order, or std::nullopt if `available` does not cover its limit
-/// price. A sell can execute above its limit, so it reserves at `highest_upper_band`, or else at the
-/// highest price that `available` covers.
+/// price. A sell can execute above its limit, so it reserves at `highest_upper_band`, or else at
+/// the highest price that `available` covers.
 [[nodiscard]] inline std::optional<Reservation> compute_reservation(const OrderTerms& terms,
                                                                     Price highest_upper_band,
                                                                     Money available) {

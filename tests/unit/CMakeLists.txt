@@ -15,3 +15,6 @@ target_compile_definitions(cluster_test PRIVATE KESTREL_EXECUTABLE="$<TARGET_FIL
 
 # These tests join both ends of the trade stream.
 target_link_libraries(stream_test PRIVATE kestrel_accounts kestrel_sequencer)
+
+# The gateway's peers in its tests are the real nodes.
+target_link_libraries(gateway_test PRIVATE kestrel_accounts kestrel_engine kestrel_sequencer)

@@ -1,0 +1,155 @@
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+StreamEvent make_withdrawal(std::int64_t units) {
+  return make_event(EventType::kWithdrawal, kAccountId, Transfer{.amount = Money{units}});
+}
+
+using WithdrawalTest = GatewayTest;
+
+TEST_F(WithdrawalTest, TakesOnlyTheUnreservedBalance) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 6));
+  EXPECT_EQ(execute_admin_request(make_withdrawal(401)), RequestStatus::kInsufficientBalance);
+  EXPECT_EQ(execute_admin_request(make_withdrawal(400)), RequestStatus::kOk);
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 600 reserved 600 filled 0"));
+}
+
+TEST_F(WithdrawalTest, StaysReservedUntilItsStreamEventArrives) {
+  TestClient client = start_session();
+  get_cluster().set_delay_filter(select_stream(kGateway0));
+  EXPECT_EQ(execute_admin_request(make_withdrawal(1000)), RequestStatus::kOk);
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)),
+              ElementsAre("rejected 1 insufficient_balance"));
+}
+
+TEST_F(WithdrawalTest, WaitsForAnEarlierDeposit) {
+  start_session();
+  get_cluster().set_delay_filter(select_stream(kGateway0));
+  change_account(EventType::kDeposit, Transfer{.amount = Money{500}});
+  const RequestId request_id = get_cluster().send_admin_request(make_withdrawal(1500));
+  get_cluster().run_for(20ms);
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(20ms);
+  EXPECT_EQ(get_cluster().get_admin_status(request_id), RequestStatus::kOk);
+}
+
+TEST_F(WithdrawalTest, AcquiresUnownedAccountAndCountsItsOrders) {
+  config.gateway.resume_timeout = 10ms;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 6));
+  client.disconnect();
+  get_cluster().run_for(20ms);
+  ASSERT_EQ(get_metric("gateway_accounts"), 0);
+  EXPECT_EQ(execute_admin_request(make_withdrawal(401)), RequestStatus::kInsufficientBalance);
+  EXPECT_EQ(execute_admin_request(make_withdrawal(400)), RequestStatus::kOk);
+  get_cluster().run_for(config.gateway.login_timeout);
+  EXPECT_EQ(get_metric("gateway_accounts"), 0);
+}
+
+using KillSwitchTest = GatewayTest;
+
+TEST_F(KillSwitchTest, SessionSurvivesKillAndResumesAfterReinstatement) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 10));
+  change_account(EventType::kAccountKilled, EpochChange{});
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1), kBalanceQuery),
+              ElementsAre("canceled 1 10 S", "rejected 2 account_killed",
+                          "balance 1000 reserved 0 filled 0"));
+  change_account(EventType::kAccountReinstated, EpochChange{});
+  EXPECT_THAT(client.execute_requests(make_buy(3, 10)), ElementsAre("accepted 3 10"));
+}
+
+TEST_F(KillSwitchTest, SessionSurvivesKillThatReachesTheEngineFirst) {
+  TestClient client = start_session();
+  get_cluster().set_delay_filter(select_stream(kGateway0));
+  change_account(EventType::kAccountKilled, EpochChange{});
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("rejected 1 stale_epoch"));
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1)), ElementsAre("rejected 2 account_killed"));
+}
+
+TEST_F(KillSwitchTest, ReinstatedAccountIsNotTakenFromLaterOwner) {
+  TestClient old_owner = start_session();
+  change_account(EventType::kAccountKilled, EpochChange{});
+  change_account(EventType::kAccountReinstated, EpochChange{});
+  TestClient new_owner = start_session("TRADER", 1);
+  EXPECT_THAT(old_owner.receive_packets(1s), ElementsAre("Z", "closed"));
+  EXPECT_THAT(new_owner.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(KillSwitchTest, SessionThatGotNoCursorIsClosedOnReinstatement) {
+  change_account(EventType::kAccountKilled, EpochChange{});
+  TestClient client = start_session();
+  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{.is_restated = true}),
+              ElementsAre("next 1"));
+  EXPECT_FALSE(client.get_last_report<ouch::AccountQueryResponse>().execution_cursor);
+  change_account(EventType::kAccountReinstated, EpochChange{});
+  EXPECT_THAT(client.receive_packets(1s), ElementsAre("closed"));
+}
+
+using IntradayChangeTest = GatewayTest;
+
+TEST_F(IntradayChangeTest, EachLimitHasItsOwnRejectReason) {
+  TestClient client = start_session();
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_order_notional = Money{200},
+                                                          .max_order_quantity = 2,
+                                                          .max_open_orders = 1});
+  EXPECT_THAT(
+      client.execute_requests(make_buy(1, 3), make_buy(2, 2, 102), make_buy(3, 2), make_buy(4, 1)),
+      ElementsAre("rejected 1 order_quantity_limit", "rejected 2 order_notional_limit",
+                  "accepted 3 2", "rejected 4 open_order_limit"));
+  EXPECT_THAT(client.execute_requests(make_replace(3, 5, 1), make_cancel(5), make_buy(6, 1)),
+              ElementsAre("replaced 3>5 1", "canceled 5 1 U", "accepted 6 1"));
+
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 1});
+  EXPECT_THAT(client.execute_requests(make_buy(7, 1), make_buy(8, 1), make_cancel(7)),
+              ElementsAre("rejected 8 message_rate_limit", "accepted 7 1", "canceled 7 1 U"));
+
+  change_account(EventType::kSymbolRestricted, SymbolRestriction{InstrumentId{0}});
+  EXPECT_THAT(client.execute_requests(make_buy(9, 1)), ElementsAre("rejected 9 restricted_symbol"));
+}
+
+TEST_F(IntradayChangeTest, NewInstrumentTradesUntilItIsHalted) {
+  TestClient client = start_session();
+  Instrument instrument = genesis.instruments[1];
+  instrument.symbol = *pad_text<Symbol>("NEW");
+  change_reference_data(EventType::kInstrumentChanged, instrument, InstrumentChange::kAdd);
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1, 100, instrument.symbol)),
+              ElementsAre("accepted 1 1"));
+  instrument.is_halted = true;
+  change_reference_data(EventType::kInstrumentChanged, instrument, InstrumentChange::kSetHalted);
+  EXPECT_THAT(client.execute_requests(make_replace(1, 2, 2), make_cancel(1)),
+              ElementsAre("rejected 2 halted", "canceled 1 1 U"));
+}
+
+TEST_F(IntradayChangeTest, DayRollExpiresOrdersAndResetsFilled) {
+  start_session("LARGE").execute_requests(make_sell(1, 4));
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 10));
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1)),
+              ElementsAre("canceled 1 6 T", "event E", "rejected 2 market_closed"));
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  EXPECT_THAT(client.execute_requests(make_buy(3, 10)), ElementsAre("event S", "accepted 3 10"));
+}
+
+TEST_F(IntradayChangeTest, NewLoginGainsAccountsAndEndsWhenDisabled) {
+  Credential credential = make_credential("NEW");
+  change_reference_data(EventType::kCredentialChanged, credential);
+  TestClient client = start_session("NEW");
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)),
+              ElementsAre("rejected 1 account_not_authorized"));
+  change_reference_data(EventType::kAccountBound,
+                        AccountBinding{.username = credential.username, .account_id = kAccountId});
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+  credential.is_enabled = false;
+  change_reference_data(EventType::kCredentialChanged, credential);
+  EXPECT_THAT(client.receive_packets(), ElementsAre("Z", "closed"));
+  EXPECT_THAT(connect_client(make_login("NEW")).receive_packets(), ElementsAre("JA", "closed"));
+}
+
+}  // namespace
+}  // namespace kestrel::gateway

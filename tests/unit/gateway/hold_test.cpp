@@ -1,0 +1,101 @@
+#include "gateway/hold_queues.h"
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using HoldTest = GatewayTest;
+
+TEST_F(HoldTest, CancelAndResubmitAtFullBalanceIsNeverRefused) {
+  EXPECT_THAT(start_session().execute_requests(make_buy(1, 10), make_cancel(1),
+                                               make_buy(2, 10, 100, kEngine1Symbol), make_cancel(2),
+                                               make_buy(3, 10)),
+              ElementsAre("accepted 1 10", "canceled 1 10 U", "accepted 2 10", "canceled 2 10 U",
+                          "accepted 3 10"));
+}
+
+TEST_F(HoldTest, OrderWaitsForTheRemainderOfAnImmediateOrder) {
+  ouch::EnterOrder immediate_order = make_buy(1, 10);
+  immediate_order.time_in_force = TimeInForce::kImmediateOrCancel;
+  EXPECT_THAT(start_session().execute_requests(immediate_order, make_buy(2, 10)),
+              ElementsAre("accepted 1 10", "canceled 1 10 I", "accepted 2 10"));
+}
+
+TEST_F(HoldTest, TimeoutRejectsTheHeldOrderAndReleasesNothing) {
+  TestClient client = start_session();
+  TestClient other_client = start_session("LARGE");
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
+  EXPECT_THAT(
+      client.execute_requests(make_buy(1, 10), make_cancel(1), make_buy(2, 1, 100, kEngine1Symbol)),
+      IsEmpty());
+  EXPECT_THAT(other_client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol)),
+              ElementsAre("accepted 1 1"));
+  EXPECT_THAT(client.receive_packets(config.gateway.hold_timeout),
+              ElementsAre("rejected 2 unavailable"));
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000 reserved 1000 filled 0"));
+}
+
+TEST_F(HoldTest, LaterCancelDoesNotProlongTheHold) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol));
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 1));
+  EXPECT_THAT(client.execute_requests(make_buy(2, 9), make_buy(3, 5), make_cancel(1)),
+              ElementsAre("accepted 2 9", "rejected 3 insufficient_balance"));
+}
+
+TEST_F(HoldTest, OrderHeldByGapIsDecidedOnTheRepairedLedger) {
+  TestClient client = start_session();
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  change_account(EventType::kDeposit, Transfer{.amount = Money{1000}});
+  get_cluster().set_drop_filter(
+      [](NodeId, NodeId, MessageKind kind) { return kind == MessageKind::kRetransmitReply; });
+  get_cluster().run_for(20ms);
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1), make_buy(2, 19)), IsEmpty());
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("accepted 1 1", "accepted 2 19"));
+}
+
+TEST_F(HoldTest, SilentStreamRefusesOrdersButNotCancels) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1), make_buy(2, 1));
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  get_cluster().run_for(config.stream.silence_timeout);
+  EXPECT_THAT(client.execute_requests(make_buy(3, 1), make_cancel(1), ouch::MassCancel{OrderId{4}}),
+              ElementsAre("canceled 1 1 U", "canceled 2 1 U"));
+  EXPECT_THAT(client.receive_packets(config.gateway.gap_timeout),
+              ElementsAre("rejected 3 stream_gap", "mass canceled 4"));
+  EXPECT_STREQ(get_cluster().get_gateway(0).metrics.get_state(), "stream-gap");
+
+  get_cluster().set_drop_filter({});
+  client.send_requests(make_buy(5, 1));
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("accepted 5 1"));
+}
+
+TEST_F(HoldTest, FullQueueRejectsItsOldestRequest) {
+  TestClient client = start_session();
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
+  for (std::uint32_t order_id = 1; order_id <= 1 + kMaxHeldRequestsPerAccount; ++order_id) {
+    client.send_requests(make_buy(order_id, 10));
+  }
+  EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 2 overloaded"));
+}
+
+TEST_F(HoldTest, SlowLoginDoesNotUseUpTheHoldTimeout) {
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 1));
+  TestClient client = start_session();
+  client.send_requests(make_buy(1, 10), make_cancel(1), make_buy(2, 10));
+  EXPECT_THAT(client.receive_packets(2 * config.gateway.hold_timeout), IsEmpty());
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(client.receive_packets(100ms),
+              ElementsAre("accepted 1 10", "canceled 1 10 U", "accepted 2 10"));
+}
+
+TEST_F(HoldTest, CancelDoesNotAffectAnOrderThatArrivesAfterIt) {
+  TestClient client = connect_client(make_login("TRADER"));
+  EXPECT_THAT(client.execute_requests(make_cancel(1), make_buy(1, 1)),
+              ElementsAre("login 1", "event S", "accepted 1 1"));
+}
+
+}  // namespace
+}  // namespace kestrel::gateway

@@ -1,0 +1,213 @@
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using OrderTest = GatewayTest;
+
+TEST_F(OrderTest, TradeUpdatesBothAccounts) {
+  TestClient buyer = start_session();
+  TestClient seller = start_session("LARGE", 1);
+  EXPECT_THAT(buyer.execute_requests(make_buy(1, 5)), ElementsAre("accepted 1 5"));
+  EXPECT_THAT(seller.execute_requests(make_sell(1, 2, 90)),
+              ElementsAre("accepted 1 2", "executed 1 2@100"));
+  EXPECT_THAT(buyer.execute_requests(kBalanceQuery),
+              ElementsAre("executed 1 2@100", "balance 1000 reserved 300 filled 200"));
+  EXPECT_THAT(seller.execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000000000 reserved 0 filled 200"));
+}
+
+TEST_F(OrderTest, AcceptedEchoesTheRequest) {
+  TestClient client = start_session("BROKER");
+  ouch::EnterOrder order = make_sell(7, 3, 104, kEngine1Symbol);
+  order.display = 'N';
+  order.capacity = 'R';
+  order.client_order_id = *pad_text<ClientOrderId>("REFERENCE");
+  order.account_index = 1;
+  client.execute_requests(order);
+  const auto report = client.get_last_report<ouch::Accepted>();
+  const ouch::Accepted expected{.timestamp = report.timestamp,
+                                .order_id = OrderId{7},
+                                .side = Side::kSell,
+                                .quantity = 3,
+                                .symbol = kEngine1Symbol,
+                                .price = 104,
+                                .display = 'N',
+                                .order_reference = get_engine_base(EngineId{1}, 0) + 1,
+                                .capacity = 'R',
+                                .client_order_id = order.client_order_id,
+                                .account_index = 1};
+  EXPECT_EQ(report, expected);
+}
+
+TEST_F(OrderTest, PipelinedOrdersMayUseExactlyTheBalance) {
+  genesis.accounts[0].balance = Money{1089};
+  TestClient client = start_session();
+  EXPECT_THAT(client.execute_requests(make_buy(1, 4), make_sell(2, 6, 100, kEngine1Symbol),
+                                      make_buy(3, 1, 90)),
+              ElementsAre("accepted 1 4", "accepted 2 6", "rejected 3 insufficient_balance"));
+  EXPECT_EQ(client.get_last_report<ouch::Rejected>().stream_sequence, Sequence{1});
+  change_account(EventType::kDeposit, Transfer{.amount = Money{1}});
+  EXPECT_THAT(client.execute_requests(make_buy(4, 1, 90)), ElementsAre("accepted 4 1"));
+}
+
+TEST_F(OrderTest, SellDoesNotExecuteAboveWhatTheAccountCanAfford) {
+  start_session("LARGE").execute_requests(make_buy(1, 10, 110));
+  EXPECT_THAT(start_session().execute_requests(make_sell(1, 10, 90)),
+              ElementsAre("accepted 1 10", "canceled 1 10 K"));
+}
+
+TEST_F(OrderTest, InvalidEnterGetsSpecificRejectAndReservesNothing) {
+  using Order = ouch::EnterOrder;
+  struct TestCase {
+    void (*modify_order)(Order&);
+    RejectReason expected_reason;
+  };
+  using enum RejectReason;
+  const TestCase test_cases[] = {
+      {[](Order& order) { order.order_id = {}; }, kInvalidOrderId},
+      {[](Order& order) { order.side = Side{'?'}; }, kInvalidSide},
+      {[](Order& order) { order.quantity = 0; }, kInvalidQuantity},
+      {[](Order& order) { order.quantity = kMaxQuantity; }, kInsufficientBalance},
+      {[](Order& order) { order.quantity = kMaxQuantity + 1; }, kInvalidQuantity},
+      {[](Order& order) { order.symbol = ouch::kBlankSymbol; }, kUnknownSymbol},
+      {[](Order& order) { order.price = 0; }, kInvalidPrice},
+      {[](Order& order) { order.price += 1ULL << 32; }, kInvalidPrice},
+      {[](Order& order) { order.price = 101; }, kInvalidTick},
+      {[](Order& order) { order.price = 88; }, kOutsidePriceBand},
+      {[](Order& order) { order.price = 112; }, kOutsidePriceBand},
+      {[](Order& order) { order.time_in_force = TimeInForce{'5'}; }, kUnsupportedTimeInForce},
+      {[](Order& order) { order.display = '?'; }, kInvalidDisplay},
+      {[](Order& order) { order.capacity = '?'; }, kInvalidCapacity},
+      {[](Order& order) { order.sweep = 'Y'; }, kSweepNotAllowed},
+      {[](Order& order) { order.cross = 'O'; }, kInvalidCross},
+      {[](Order& order) { order.account_index = 1; }, kAccountNotAuthorized},
+  };
+  TestClient client = start_session();
+  std::uint32_t order_id = 0;
+  for (const auto& [modify_order, expected_reason] : test_cases) {
+    Order order = make_buy(++order_id, 1);
+    modify_order(order);
+    ASSERT_THAT(client.execute_requests(order), ElementsAre(StartsWith("rejected"))) << order_id;
+    EXPECT_EQ(client.get_last_report<ouch::Rejected>().reason, expected_reason) << order_id;
+  }
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000 reserved 0 filled 0"));
+}
+
+TEST_F(OrderTest, UnsupportedRequestsAreRejected) {
+  EXPECT_THAT(
+      start_session().execute_requests(ouch::DisableOrderEntry{OrderId{1}},
+                                       ouch::ModifyOrder{OrderId{5}}, ouch::AccountQuery{}),
+      ElementsAre("rejected 1 unsupported_request", "rejected 5 unsupported_request", "next 2"));
+}
+
+TEST_F(OrderTest, ResentRequestsGetNoReply) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1), make_replace(1, 2, 2), make_buy(3, 0));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1), make_replace(1, 2, 2), make_buy(3, 1),
+                                      ouch::MassCancel{OrderId{3}}),
+              IsEmpty());
+}
+
+TEST_F(OrderTest, CancelDoesNotReachAnotherAccountsOrder) {
+  TestClient client = start_session("BROKER");
+  client.execute_requests(make_buy(1, 1));
+  EXPECT_THAT(
+      client.execute_requests(ouch::CancelOrder{.order_id = OrderId{1}, .account_index = 1}),
+      IsEmpty());
+}
+
+TEST_F(OrderTest, ReplacesAndCancelsMayBePipelined) {
+  TestClient client = start_session();
+  EXPECT_THAT(client.execute_requests(make_sell(1, 5), make_cancel(1, 2), make_replace(1, 2, 4),
+                                      make_replace(2, 3, 10), make_cancel(3, 1)),
+              ElementsAre("accepted 1 5", "canceled 1 3 U", "replaced 1>2 4", "replaced 2>3 10",
+                          "canceled 3 9 U"));
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000 reserved 100 filled 0"));
+}
+
+TEST_F(OrderTest, ReplaceCountsExecutionsThatRaceIt) {
+  TestClient client = start_session();
+  TestClient seller = start_session("LARGE", 1);
+  client.execute_requests(make_buy(1, 5));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  client.send_requests(make_replace(1, 2, 8, 90));
+  seller.execute_requests(make_sell(1, 4));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("executed 1 4@100", "replaced 1>2 4"));
+  EXPECT_THAT(client.execute_requests(make_replace(2, 3, 10)), ElementsAre("replaced 2>3 6"));
+  EXPECT_THAT(client.execute_requests(make_replace(3, 4, 3)), ElementsAre("replaced 3>4 0"));
+  EXPECT_EQ(client.get_last_report<ouch::Replaced>().state, ouch::OrderState::kDead);
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000 reserved 0 filled 400"));
+}
+
+TEST_F(OrderTest, ReplaceOfFilledOrderLeavesItsNumberFree) {
+  start_session("LARGE").execute_requests(make_sell(1, 1));
+  TestClient client = start_session();
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1), make_replace(1, 2, 10)),
+              ElementsAre("accepted 1 1", "executed 1 1@100"));
+  EXPECT_THAT(client.execute_requests(make_buy(2, 9)), ElementsAre("accepted 2 9"));
+}
+
+TEST_F(OrderTest, UnaffordableReplaceKeepsTheOrderAndMalformedReplaceCancelsIt) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 10));
+  EXPECT_THAT(client.execute_requests(make_replace(1, 2, 11)),
+              ElementsAre("rejected 2 insufficient_balance"));
+  EXPECT_THAT(client.execute_requests(make_replace(1, 3, 0), ouch::AccountQuery{}),
+              ElementsAre("next 3", "canceled 1 10 Z"));
+}
+
+TEST_F(OrderTest, MassCancelFiltersBySymbolAndSide) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1), make_sell(2, 1, 110),
+                          make_buy(3, 1, 100, kEngine1Symbol));
+  EXPECT_THAT(
+      client.execute_requests(ouch::MassCancel{.order_id = OrderId{4}, .symbol = kEngine1Symbol}),
+      ElementsAre("canceled 3 1 U", "mass canceled 4"));
+  EXPECT_THAT(
+      client.execute_requests(ouch::MassCancel{.order_id = OrderId{5}, .side_filter = Side::kSell}),
+      ElementsAre("canceled 2 1 U", "mass canceled 5"));
+  EXPECT_THAT(
+      client.execute_requests(ouch::MassCancel{.order_id = OrderId{6}, .side_filter = Side{}}),
+      ElementsAre("rejected 6 invalid_side"));
+  EXPECT_THAT(client.execute_requests(ouch::MassCancel{OrderId{7}}),
+              ElementsAre("canceled 1 1 U", "mass canceled 7"));
+}
+
+TEST_F(OrderTest, TradingContinuesWithoutAccountServices) {
+  config.gateway.reconcile_interval = 50ms;
+  TestClient client = start_session();
+  get_cluster().set_drop_filter(
+      [](NodeId source, NodeId, MessageKind) { return source.role == Role::kAccountService; });
+  get_cluster().run_for(2s);
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(OrderTest, OverloadedEngineRefusesOrdersAndMergesCancels) {
+  TestClient client = start_session("LARGE");
+  client.execute_requests(make_buy(1, 1000), make_sell(2, 1, 110));
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
+  for (std::uint32_t order_id = 3; order_id <= 80'000; ++order_id) {
+    client.send_requests(make_buy(order_id, 1));
+  }
+  EXPECT_THAT(client.receive_packets(), testing::Contains("rejected 80000 overloaded"));
+  EXPECT_THAT(client.execute_requests(make_buy(80'001, 1, 100, kEngine1Symbol)),
+              ElementsAre("accepted 80001 1"));
+  for (Quantity quantity = 999; quantity > 0; --quantity) {
+    client.send_requests(make_cancel(1, quantity));
+  }
+  client.send_requests(ouch::MassCancel{.order_id = OrderId{80'002}, .side_filter = Side::kSell});
+
+  get_cluster().set_drop_filter({});
+  Packets packets = client.receive_packets(1s);
+  std::erase_if(packets, [](const std::string& packet) { return packet.starts_with("accepted"); });
+  EXPECT_THAT(packets, ElementsAre("mass canceled 80002", "canceled 1 1 U", "canceled 2 1 U",
+                                   "canceled 1 998 U"));
+}
+
+}  // namespace
+}  // namespace kestrel::gateway

@@ -1,0 +1,124 @@
+#include "unit/gateway/test_cluster.h"
+
+#include "accounts/account_service.h"
+#include "engine/engine_node.h"
+#include "gateway/gateway.h"
+#include "sequencer/sequencer_node.h"
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr Duration kStepDuration = 100us;
+
+}  // namespace
+
+std::size_t TestSockets::write(ConnectionId connection_id, Bytes bytes) {
+  TestSocket& socket = sockets.at(to_underlying(connection_id));
+  KESTREL_ASSERT(!socket.is_closed, "write to closed connection {}", connection_id);
+  const std::size_t byte_count = std::min(bytes.size(), socket.capacity - socket.received.size());
+  if (socket.is_recording) {
+    append_bytes(socket.received, bytes.first(byte_count));
+  }
+  ++socket.write_count;
+  return byte_count;
+}
+
+void TestSockets::close(ConnectionId connection_id) {
+  sockets.at(to_underlying(connection_id)).is_closed = true;
+}
+
+TestCluster::TestCluster(const ClusterConfig& config, Genesis genesis)
+    : config_{config}, genesis_{std::move(genesis)} {
+  for (std::uint16_t index = 0; index < 2; ++index) {
+    Process& gateway = add_process(make_gateway_node(GatewayId{index}));
+    gateway.node = std::make_unique<Gateway>(*gateway.context, gateway.connections);
+    Process& service = add_process({Role::kAccountService, 0, index});
+    service.node = std::make_unique<AccountService>(*service.context, service.disk);
+  }
+  for (std::uint8_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+    Process& sequencer = add_process(make_sequencer_node(replica_index));
+    sequencer.node = std::make_unique<SequencerNode>(*sequencer.context, sequencer.disk);
+    for (std::size_t index = 0; index < config_.engine_count; ++index) {
+      Process& engine = add_process(make_engine_node(static_cast<EngineId>(index), replica_index));
+      engine.node = std::make_unique<EngineNode>(*engine.context, engine.disk);
+    }
+  }
+  admin_channel_.emplace(*add_process({Role::kAdmin}).context, make_sequencer_node());
+}
+
+void TestCluster::run_for(Duration duration) {
+  for (const auto end_time = now_.monotonic + duration; now_.monotonic < end_time;) {
+    run_step();
+  }
+}
+
+void TestCluster::set_delay_filter(DatagramFilter filter) {
+  delay_filter_ = std::move(filter);
+  for (const Packet& packet : std::exchange(delayed_packets_, {})) {
+    route_packet(packet);
+  }
+}
+
+RequestId TestCluster::send_admin_request(const StreamEvent& event, InstrumentChange change) {
+  const RequestId request_id{++admin_request_count_};
+  admin_channel_->send_message(
+      AdminRequest{.instrument_change = change, .request_id = request_id, .event = event});
+  return request_id;
+}
+
+std::optional<RequestStatus> TestCluster::get_admin_status(RequestId request_id) const {
+  const auto entry = admin_statuses_.find(request_id);
+  return entry == admin_statuses_.end() ? std::nullopt : std::optional{entry->second};
+}
+
+TestCluster::Process& TestCluster::add_process(NodeId node_id) {
+  Process& process = processes_[node_id];
+  process.context.emplace(NodeContext{node_id, processes_.size() << 32, config_, genesis_,
+                                      process.transport, process.metrics});
+  return process;
+}
+
+void TestCluster::run_step() {
+  now_.monotonic += kStepDuration;
+  now_.wall += kStepDuration;
+  admin_channel_->on_poll(now_.monotonic);
+  for (auto& [node_id, process] : processes_) {
+    if (process.node) {
+      process.node->on_poll(now_);
+    }
+    for (RecordedDatagram& datagram : process.transport.take_datagrams()) {
+      if (payload_editor_) {
+        payload_editor_(datagram.kind, datagram.payload);
+      }
+      route_packet({node_id, std::move(datagram)});
+    }
+  }
+}
+
+void TestCluster::route_packet(const Packet& packet) {
+  const auto& [destination, kind, payload] = packet.datagram;
+  if (destination == kAllSubscribers) {
+    for (const auto& [node_id, process] : processes_) {
+      if (node_id.role == Role::kGateway || node_id.role == Role::kAccountService) {
+        route_packet({packet.source, {node_id, kind, payload}});
+      }
+    }
+  } else if (drop_filter_ && drop_filter_(packet.source, destination, kind)) {
+    return;
+  } else if (delay_filter_ && delay_filter_(packet.source, destination, kind)) {
+    delayed_packets_.push_back(packet);
+  } else if (destination.role == Role::kAdmin) {
+    on_admin_datagram({packet.source, kind, payload});
+  } else {
+    processes_.at(destination).node->on_datagram({packet.source, kind, payload}, now_);
+  }
+}
+
+void TestCluster::on_admin_datagram(const Datagram& datagram) {
+  Bytes messages = admin_channel_->on_datagram(datagram, now_.monotonic).messages;
+  while (const auto reply = consume_value<AdminReply>(messages)) {
+    admin_statuses_[reply->request_id] = reply->status;
+  }
+}
+
+}  // namespace kestrel::gateway
