@@ -10,3 +10,7 @@ kestrel_add_benchmark(journal kestrel_storage)
 kestrel_add_benchmark(history kestrel_history)
 kestrel_add_benchmark(client kestrel_client)
 kestrel_add_benchmark(stream kestrel_accounts kestrel_sequencer kestrel_test_support)
+kestrel_add_benchmark(risk kestrel_gateway)
+kestrel_add_benchmark(gateway kestrel_accounts kestrel_engine kestrel_gateway kestrel_sequencer
+                      kestrel_test_support)
+target_sources(gateway_benchmark PRIVATE ../tests/unit/gateway/test_cluster.cpp)
