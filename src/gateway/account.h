@@ -2,13 +2,13 @@
 
 #include <bitset>
 #include <boost/circular_buffer.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <list>
 #include <map>
 #include <variant>
 #include <vector>
 
+#include "gateway/order_table.h"
 #include "gateway/pending_requests.h"
 #include "gateway/work_list.h"
 #include "risk/exposure.h"
@@ -29,26 +29,6 @@ enum class AccountState : std::uint8_t {
   kActive,     // The only state in which the gateway approves a spend.
   kKilled,     // The sequencer holds the epoch until reinstatement.
   kMoved,      // Another session owns the account. Final.
-};
-
-/// An order that is open at an engine or on its way there.
-struct Order {
-  InstrumentId instrument_id{};
-  EngineId engine_id{};
-  Side side{};
-  TimeInForce time_in_force = TimeInForce::kDay;
-  bool has_pending_cancel = false;
-  bool has_unsent_cancel = false;  // To be sent when the pending cancel is answered.
-  Price price{};
-  Quantity open_quantity = 0;
-  Quantity executed_quantity = 0;           // Of the whole replace chain.
-  Quantity cancel_quantity = kMaxQuantity;  // The lowest open quantity that a cancel requested.
-  OrderAttributes attributes;
-
-  /// Returns an upper bound on the open quantity once the requested cancels have applied.
-  [[nodiscard]] Quantity get_uncanceled_quantity() const {
-    return std::min(open_quantity, cancel_quantity);
-  }
 };
 
 /// A request that takes an order id but that Kestrel does not implement.
@@ -110,6 +90,14 @@ struct alignas(64) Account : ListHook<ChangedTag>, ListHook<HoldingTag>, ListHoo
     return state == AccountState::kKilled && arrival_time <= kill_confirmation_time;
   }
 
+  /// Starts loading the cache lines that an order or a response touches.
+  void prefetch_fields() const {
+    prefetch_line(&id);
+    prefetch_line(&orders);
+    prefetch_line(&ledger);
+    prefetch_line(&pending_requests);
+  }
+
   AccountId id;
   AccountState state = AccountState::kAcquiring;
   std::uint8_t account_index;
@@ -118,12 +106,13 @@ struct alignas(64) Account : ListHook<ChangedTag>, ListHook<HoldingTag>, ListHoo
   Session* session;  // Null if the account was acquired for a withdrawal.
   Epoch epoch{};     // The latest grant; 0 before the first.
   OrderId highest_order_id{};
-  AccountLedger ledger;
+  bool has_held_requests = false;  // Saves the order path a cache line of `holds`.
   Exposure exposure;
-  boost::unordered_flat_map<OrderId, Order> orders;
-  AccountHolds holds;
-  PendingRequests pending_requests;
+  OrderTable orders;
+  alignas(64) AccountLedger ledger;
+  alignas(64) PendingRequests pending_requests;
 
+  AccountHolds holds;
   RateLimiter rate_limiter;
   Epoch first_epoch{};
   Epoch expected_epoch{};  // Condition of the next acquire: `epoch`, or the kill that followed it.

@@ -6,22 +6,22 @@ namespace kestrel::gateway {
 
 bool CancelRouter::cancel_order(Account& account, OrderId order_id, Quantity quantity,
                                 CancelReason reason) {
-  const auto entry = account.orders.find(order_id);
-  if (entry == account.orders.end()) {
+  Order* const order = account.orders.find_order(order_id);
+  if (order == nullptr) {
     return false;
   }
-  reduce_order(account, order_id, entry->second, quantity, reason);
+  reduce_order(account, *order, quantity, reason);
   return true;
 }
 
 void CancelRouter::cancel_known_orders(Account& account, OrderFilter filter, EngineSet engines,
                                        OrderId end_order_id) {
-  for (auto& [order_id, order] : account.orders) {
-    if (order_id < end_order_id && engines[to_underlying(order.engine_id)] &&
+  account.orders.visit_orders([&](Order& order) {
+    if (order.id < end_order_id && engines[to_underlying(order.engine_id)] &&
         filter.matches_order(order)) {
-      reduce_order(account, order_id, order, 0, CancelReason::kUser);
+      reduce_order(account, order, 0, CancelReason::kUser);
     }
-  }
+  });
 }
 
 void CancelRouter::start_mass_cancel(Account& account, const ouch::MassCancel& request,
@@ -50,10 +50,10 @@ void CancelRouter::cancel_all_orders(Account& account) {
   send_mass_cancel(account, {.reason = CancelReason::kSystem}, context_.all_engines);
 }
 
-void CancelRouter::on_cancel_answered(Account& account, OrderId order_id, Order& order) {
+void CancelRouter::on_cancel_answered(Account& account, Order& order) {
   order.has_pending_cancel = false;
   if (order.has_unsent_cancel) {
-    send_cancel(account, order_id, order, CancelReason::kUser);
+    send_cancel(account, order, CancelReason::kUser);
   }
 }
 
@@ -72,7 +72,7 @@ void CancelRouter::on_mass_cancel_answered(Account& account, OrderId order_id, b
   }
 }
 
-void CancelRouter::reduce_order(Account& account, OrderId order_id, Order& order, Quantity quantity,
+void CancelRouter::reduce_order(Account& account, Order& order, Quantity quantity,
                                 CancelReason reason) {
   if (quantity >= order.get_uncanceled_quantity()) {
     return;
@@ -82,16 +82,15 @@ void CancelRouter::reduce_order(Account& account, OrderId order_id, Order& order
     order.has_unsent_cancel = true;
     return;
   }
-  send_cancel(account, order_id, order, reason);
+  send_cancel(account, order, reason);
 }
 
-void CancelRouter::send_cancel(Account& account, OrderId order_id, Order& order,
-                               CancelReason reason) {
+void CancelRouter::send_cancel(Account& account, Order& order, CancelReason reason) {
   order.has_pending_cancel = true;
   order.has_unsent_cancel = false;
   context_.send_request(
       account, order.engine_id,
-      CancelRequest{.reason = reason, .order_id = order_id, .quantity = order.cancel_quantity});
+      CancelRequest{.reason = reason, .order_id = order.id, .quantity = order.cancel_quantity});
 }
 
 void CancelRouter::confirm_mass_cancel(const Account& account, const ouch::MassCancel& request) {

@@ -37,13 +37,12 @@ class CancelRouter {
   /// Cancels every order of an account that holds an epoch, for cancel-on-disconnect.
   void cancel_all_orders(Account& account);
 
-  void on_cancel_answered(Account& account, OrderId order_id, Order& order);
+  void on_cancel_answered(Account& account, Order& order);
   void on_mass_cancel_answered(Account& account, OrderId order_id, bool is_stale);
 
  private:
-  void reduce_order(Account& account, OrderId order_id, Order& order, Quantity quantity,
-                    CancelReason reason);
-  void send_cancel(Account& account, OrderId order_id, Order& order, CancelReason reason);
+  void reduce_order(Account& account, Order& order, Quantity quantity, CancelReason reason);
+  void send_cancel(Account& account, Order& order, CancelReason reason);
   void confirm_mass_cancel(const Account& account, const ouch::MassCancel& request);
   void send_mass_cancel(Account& account, const MassCancelRequest& request, EngineSet engines);
 

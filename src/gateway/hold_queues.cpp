@@ -92,6 +92,7 @@ void HoldQueues::hold_request(Account& account, const HeldRequest& held) {
     holds.requests.set_capacity(std::max(kMinQueueCapacity, 2 * holds.requests.capacity()));
   }
   holds.requests.push_back(held);
+  account.has_held_requests = true;
   holds.highest_order_id = std::max(holds.highest_order_id, get_order_id(held));
   ++held_request_count_;
   hold_count_.add();
@@ -163,6 +164,7 @@ void HoldQueues::pop_oldest_request(Account& account) {
   if (!holds.requests.empty()) {
     return;
   }
+  account.has_held_requests = false;
   holds.highest_order_id = {};
   if (holds.requests.capacity() > kMaxIdleQueueCapacity) {
     holds.requests.set_capacity(kMaxIdleQueueCapacity);

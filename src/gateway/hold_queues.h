@@ -19,7 +19,7 @@ class HoldQueues {
   template <typename Request>
   void submit_request(Account& account, const Request& request) {
     const MonotonicTime now = context_.now.monotonic;
-    if (!account.holds.requests.empty() ||
+    if (account.has_held_requests ||
         router_.route_request(account, request, now) != HoldReason::kNone) [[unlikely]] {
       hold_request(account, {request, now});
     }

@@ -1,14 +1,16 @@
 #include "gateway/order_reporter.h"
 
+#include <boost/container/static_vector.hpp>
+#include <utility>
+
 #include "gateway/session.h"
 
 namespace kestrel::gateway {
 
 template <typename Report>
-Report OrderReporter::make_order_report(OrderId order_id, const Order& order,
-                                        std::uint64_t order_reference) const {
+Report OrderReporter::make_order_report(const Order& order, std::uint64_t order_reference) const {
   return {.timestamp = timestamp_,
-          .order_id = order_id,
+          .order_id = order.id,
           .side = order.side,
           .quantity = order.open_quantity,
           .symbol = reference_data_.find_instrument(order.instrument_id)->symbol,
@@ -21,16 +23,36 @@ Report OrderReporter::make_order_report(OrderId order_id, const Order& order,
           .client_order_id = order.attributes.client_order_id};
 }
 
+void OrderReporter::prefetch_responses(Bytes messages) const {
+  boost::container::static_vector<std::pair<const Account*, OrderId>, kPrefetchBatchSize> orders;
+  for (std::size_t count = 0; count < kPrefetchBatchSize; ++count) {
+    const auto response = consume_value<OrderResponse>(messages);
+    if (!response || response->type != MessageType::kOrderResponse) {
+      break;
+    }
+    if (const Account* const account = context_.accounts.find_current(response->account_id)) {
+      account->prefetch_fields();
+      orders.emplace_back(account, response->order_id);
+    }
+  }
+  for (const auto& [account, order_id] : orders) {
+    account->orders.prefetch_order(order_id);
+  }
+}
+
 void OrderReporter::on_response(Account& account, EngineId engine_id,
                                 const OrderResponse& response) {
   // A release under an earlier epoch is already part of the current epoch's fence reply.
   if (response.epoch == account.epoch) [[likely]] {
     account.exposure.release(response.released);
   }
-  if (const auto entry = account.orders.find(response.order_id); entry != account.orders.end()) {
-    update_order(account, entry->second, response);
-    if (entry->second.open_quantity == 0) {
-      account.orders.erase(entry);
+  if (Order* const order = account.orders.find_order(response.order_id)) {
+    update_order(account, *order, response);
+    if (order->open_quantity == 0) {
+      account.orders.erase_order(response.order_id);
+    }
+    if (response.outcome == Outcome::kReplaced) {
+      account.orders.erase_order(response.original_order_id);
     }
   }
   if (response.completed_request != MessageType{}) {
@@ -49,16 +71,16 @@ void OrderReporter::on_open_order(Account& account, EngineId engine_id,
     account.session->request_close(SessionState::kAborted);
     return;
   }
-  const Order order{.instrument_id = open_order.instrument_id,
+  const Order order{.id = open_order.order_id,
+                    .instrument_id = open_order.instrument_id,
                     .engine_id = engine_id,
                     .side = open_order.side,
                     .price = open_order.price,
                     .open_quantity = open_order.open_quantity,
                     .executed_quantity = open_order.executed_quantity,
                     .attributes = open_order.attributes};
-  account.orders.emplace(open_order.order_id, order);
-  auto report =
-      make_order_report<ouch::Accepted>(open_order.order_id, order, open_order.order_reference);
+  account.orders.insert_order(order);
+  auto report = make_order_report<ouch::Accepted>(order, open_order.order_reference);
   report.executed_quantity = order.executed_quantity;
   send_restated_report(account, report);
 }
@@ -67,8 +89,7 @@ inline void OrderReporter::update_order(Account& account, Order& order,
                                         const OrderResponse& response) {
   switch (response.outcome) {
     case Outcome::kAccepted:
-      send_report(account,
-                  make_order_report<ouch::Accepted>(response.order_id, order, response.reference));
+      send_report(account, make_order_report<ouch::Accepted>(order, response.reference));
       break;
     case Outcome::kReplaced:
       on_replaced(account, order, response);
@@ -96,17 +117,16 @@ inline void OrderReporter::update_order(Account& account, Order& order,
       break;
   }
   if (response.completed_request == MessageType::kCancelRequest) {
-    cancels_.on_cancel_answered(account, response.order_id, order);
+    cancels_.on_cancel_answered(account, order);
   }
 }
 
 void OrderReporter::on_replaced(Account& account, Order& order, const OrderResponse& response) {
   order.executed_quantity += order.open_quantity - response.quantity;  // Raced the replace.
   order.open_quantity = response.quantity;
-  auto report = make_order_report<ouch::Replaced>(response.order_id, order, response.reference);
+  auto report = make_order_report<ouch::Replaced>(order, response.reference);
   report.original_order_id = response.original_order_id;
   send_report(account, report);
-  account.orders.erase(response.original_order_id);  // Erasure moves no other element.
 }
 
 void OrderReporter::on_refused(Account& account, Order& order, const OrderResponse& response) {
@@ -136,7 +156,7 @@ inline void OrderReporter::complete_request(Account& account, EngineId engine_id
     cancels_.on_mass_cancel_answered(account, response.order_id,
                                      response.outcome == Outcome::kRejected);
   }
-  if (!account.holds.requests.empty() || account.state == AccountState::kMoved) [[unlikely]] {
+  if (account.has_held_requests || account.state == AccountState::kMoved) [[unlikely]] {
     context_.accounts.mark_changed(account);
   }
 }

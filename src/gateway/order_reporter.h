@@ -16,6 +16,9 @@ class OrderReporter {
   /// Sets the timestamp of the reports that follow.
   void set_commit_time(WallTime commit_time) { timestamp_ = ouch::to_timestamp(commit_time); }
 
+  /// Starts loading the accounts and orders of the next batch of responses in `messages`.
+  void prefetch_responses(Bytes messages) const;
+
   /// `account` has held the epoch of `response`.
   void on_response(Account& account, EngineId engine_id, const OrderResponse& response);
 
@@ -30,8 +33,7 @@ class OrderReporter {
 
   /// Fills the fields that Accepted and Replaced share.
   template <typename Report>
-  [[nodiscard]] Report make_order_report(OrderId order_id, const Order& order,
-                                         std::uint64_t order_reference) const;
+  [[nodiscard]] Report make_order_report(const Order& order, std::uint64_t order_reference) const;
 
   GatewayContext& context_;
   const ReferenceData& reference_data_;

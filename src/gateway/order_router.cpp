@@ -8,7 +8,8 @@ namespace {
 
 Order make_replacement(const Order& original, const ouch::ReplaceOrder& request) {
   const Quantity executed_quantity = std::min(original.executed_quantity, request.quantity);
-  return {.instrument_id = original.instrument_id,
+  return {.id = request.order_id,
+          .instrument_id = original.instrument_id,
           .engine_id = original.engine_id,
           .side = original.side,
           .time_in_force = request.time_in_force,
@@ -97,7 +98,7 @@ HoldReason OrderRouter::route_request(Account& account, const ouch::EnterOrder& 
     return reject_request(account, request, RejectReason::kInsufficientBalance);  // No hold helps.
   }
   if (ledger.limits.max_open_orders != 0 &&
-      account.orders.size() >= ledger.limits.max_open_orders) {
+      account.orders.get_order_count() >= ledger.limits.max_open_orders) {
     return hold_or_reject(account, request, RejectReason::kOpenOrderLimit);
   }
   const auto reservation = compute_reservation(terms, instrument->highest_upper_band,
@@ -117,16 +118,15 @@ HoldReason OrderRouter::route_request(Account& account, const ouch::ReplaceOrder
   if (const auto result = check_availability(account, request, arrival_time)) {
     return *result;
   }
-  const auto entry = account.orders.find(request.original_order_id);
-  if (entry == account.orders.end() || entry->second.get_uncanceled_quantity() == 0) {
+  const Order* const original = account.orders.find_order(request.original_order_id);
+  if (original == nullptr || original->get_uncanceled_quantity() == 0) {
     return HoldReason::kNone;  // OUCH ignores the replace of an order that is gone.
   }
   if (validate_terms(request)) {
     cancels_.cancel_order(account, request.original_order_id, 0, CancelReason::kSystem);
     return HoldReason::kNone;
   }
-  const Order& original = entry->second;
-  const Order order = make_replacement(original, request);
+  const Order order = make_replacement(*original, request);
   const Instrument& instrument = *reference_data_.find_instrument(order.instrument_id);
   if (const auto reason =
           check_rules(account, {order.side, order.price, request.quantity}, instrument)) {
@@ -134,7 +134,7 @@ HoldReason OrderRouter::route_request(Account& account, const ouch::ReplaceOrder
   }
   const AccountLedger& ledger = account.ledger;
   const auto reservation = compute_replace_reservation(
-      {original.side, original.price, original.get_uncanceled_quantity()},
+      {original->side, original->price, original->get_uncanceled_quantity()},
       {order.side, order.price, order.open_quantity}, instrument.highest_upper_band,
       account.exposure.get_available(ledger));
   if (!reservation) {
@@ -186,14 +186,15 @@ void OrderRouter::apply_held_mass_cancel(Account& account, const ouch::MassCance
 
 void OrderRouter::approve_enter(Account& account, const ouch::EnterOrder& request,
                                 const Instrument& instrument, const Reservation& reservation) {
-  const Order order{.instrument_id = instrument.id,
+  const Order order{.id = request.order_id,
+                    .instrument_id = instrument.id,
                     .engine_id = instrument.engine_id,
                     .side = request.side,
                     .time_in_force = request.time_in_force,
                     .price = static_cast<Price>(request.price),
                     .open_quantity = request.quantity,
                     .attributes = {request.client_order_id, request.display, request.capacity}};
-  record_approval(account, request.order_id, order, reservation.amount);
+  record_approval(account, order, reservation.amount);
   const EnterRequest message{.side = order.side,
                              .time_in_force = order.time_in_force,
                              .self_trade_prevention = account.ledger.limits.self_trade_prevention,
@@ -208,7 +209,7 @@ void OrderRouter::approve_enter(Account& account, const ouch::EnterOrder& reques
 
 void OrderRouter::approve_replace(Account& account, const ouch::ReplaceOrder& request,
                                   const Order& order, const Reservation& reservation) {
-  record_approval(account, request.order_id, order, reservation.amount);
+  record_approval(account, order, reservation.amount);
   const ReplaceRequest message{.time_in_force = order.time_in_force,
                                .self_trade_prevention = account.ledger.limits.self_trade_prevention,
                                .order_id = request.order_id,
@@ -222,11 +223,10 @@ void OrderRouter::approve_replace(Account& account, const ouch::ReplaceOrder& re
 }
 
 // P1: the exposure includes an order before any engine can see it.
-inline void OrderRouter::record_approval(Account& account, OrderId order_id, const Order& order,
-                                         Money amount) {
+inline void OrderRouter::record_approval(Account& account, const Order& order, Money amount) {
   account.exposure.reserve(amount);
-  account.highest_order_id = order_id;
-  account.orders.emplace(order_id, order);
+  account.highest_order_id = order.id;
+  account.orders.insert_order(order);
   approved_count_.add();
 }
 

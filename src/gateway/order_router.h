@@ -64,7 +64,7 @@ class OrderRouter {
                      const Instrument& instrument, const Reservation& reservation);
   void approve_replace(Account& account, const ouch::ReplaceOrder& request, const Order& order,
                        const Reservation& reservation);
-  void record_approval(Account& account, OrderId order_id, const Order& order, Money amount);
+  void record_approval(Account& account, const Order& order, Money amount);
   void send_reject(Account& account, OrderId order_id, const ClientOrderId& client_order_id,
                    RejectReason reason);
 

@@ -110,7 +110,7 @@ void Ownership::probe_killed_accounts() {
     if (account.state != AccountState::kKilled) {
       return;
     }
-    if (!account.holds.requests.empty() || !account.queries.empty() ||
+    if (account.has_held_requests || !account.queries.empty() ||
         context_.now.monotonic >= account.acquire_time + kIdleKillProbeInterval) {
       send_acquire_request(account);  // A kAccountKilled reply adds it to the list again.
     } else {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "core/assert.h"
 #include "core/ids.h"
@@ -14,16 +15,16 @@ class PendingRequests {
  public:
   void add(EngineId engine_id) {
     ++total_count_;
-    ++engines_[to_underlying(engine_id)].count;
+    ++counts_[to_underlying(engine_id)];
   }
 
   void remove(EngineId engine_id) {
-    EngineCounts& engine = engines_[to_underlying(engine_id)];
-    KESTREL_ASSERT(engine.count > 0, "engine {} answered a request twice", engine_id);
+    const std::size_t index = to_underlying(engine_id);
+    KESTREL_ASSERT(counts_[index] > 0, "engine {} answered a request twice", engine_id);
     --total_count_;
-    --engine.count;
-    if (has_barrier_ && engine.barrier_count > 0) {
-      --engine.barrier_count;
+    --counts_[index];
+    if (has_barrier_ && barrier_counts_[index] > 0) {
+      --barrier_counts_[index];
       --total_barrier_count_;
     }
   }
@@ -35,9 +36,7 @@ class PendingRequests {
     }
     has_barrier_ = true;
     total_barrier_count_ = total_count_;
-    for (EngineCounts& engine : engines_) {
-      engine.barrier_count = engine.count;
-    }
+    barrier_counts_.assign(counts_.begin(), counts_.end());
   }
 
   void clear_barrier() { has_barrier_ = false; }
@@ -50,15 +49,11 @@ class PendingRequests {
   }
 
  private:
-  struct EngineCounts {
-    std::uint32_t count = 0;
-    std::uint32_t barrier_count = 0;
-  };
-
   std::uint32_t total_count_ = 0;
   std::uint32_t total_barrier_count_ = 0;
   bool has_barrier_ = false;
-  std::array<EngineCounts, kMaxEngineCount> engines_{};
+  std::array<std::uint32_t, kMaxEngineCount> counts_{};
+  std::vector<std::uint32_t> barrier_counts_;
 };
 
 }  // namespace kestrel::gateway

@@ -6,6 +6,13 @@
 namespace kestrel::gateway {
 namespace {
 
+void prefetch_orders(const Account& account, const auto& request) {
+  account.orders.prefetch_order(request.order_id);
+  if constexpr (requires { request.original_order_id; }) {
+    account.orders.prefetch_order(request.original_order_id);
+  }
+}
+
 /// Returns whether the client will get no further report for `account`.
 bool is_finished(const std::unique_ptr<Account>& account) {
   return account->state == AccountState::kMoved && account->pending_requests.is_empty();
@@ -29,6 +36,7 @@ void RequestDispatcher::reject_request(Session& session, const auto& request, Re
 template <typename Request>
 void RequestDispatcher::dispatch_request(Session& session, const Request& request) {
   if (request.account_index >= session.accounts.size()) [[unlikely]] {
+    flush_requests();
     attach_accounts(session, *reference_data_.find_login(session.username));
     if (request.account_index >= session.accounts.size()) {
       reject_request(session, request, RejectReason::kAccountNotAuthorized);
@@ -36,14 +44,32 @@ void RequestDispatcher::dispatch_request(Session& session, const Request& reques
     }
   }
   Account& account = *session.accounts[request.account_index];
+  if constexpr (std::constructible_from<decltype(BatchedRequest::request), Request>) {
+    batch_request(account, request);
+  } else {
+    flush_requests();
+    submit_request(account, request);
+  }
+}
+
+void RequestDispatcher::batch_request(Account& account, const auto& request) {
+  account.prefetch_fields();
+  batch_.push_back({&account, request});
+  if (batch_.size() == kPrefetchBatchSize) {
+    flush_requests();
+  }
+}
+
+template <typename Request>
+void RequestDispatcher::submit_request(Account& account, const Request& request) {
   if constexpr (std::same_as<Request, ouch::CancelOrder>) {
     holds_.submit_cancel(account, request);
   } else if constexpr (std::same_as<Request, ouch::AccountQuery>) {
     queries_.submit_query(account, request);
   } else if constexpr (std::same_as<Request, ouch::ModifyOrder>) {
-    reject_request(session, request, RejectReason::kUnsupportedRequest);
+    reject_request(*account.session, request, RejectReason::kUnsupportedRequest);
   } else if (request.order_id == OrderId{}) [[unlikely]] {
-    reject_request(session, request, RejectReason::kInvalidOrderId);
+    reject_request(*account.session, request, RejectReason::kInvalidOrderId);
   } else if constexpr (std::same_as<Request, ouch::DisableOrderEntry> ||
                        std::same_as<Request, ouch::EnableOrderEntry>) {
     holds_.submit_request(account, UnsupportedRequest{request.order_id});
@@ -65,7 +91,20 @@ ouch::DecodeResult<> RequestDispatcher::on_request(Session& session, Bytes messa
                               [&](const auto& request) { dispatch_request(session, request); });
 }
 
+void RequestDispatcher::flush_requests() {
+  for (const BatchedRequest& entry : batch_) {
+    std::visit([&](const auto& request) { prefetch_orders(*entry.account, request); },
+               entry.request);
+  }
+  for (const BatchedRequest& entry : batch_) {
+    std::visit([&](const auto& request) { submit_request(*entry.account, request); },
+               entry.request);
+  }
+  batch_.clear();
+}
+
 void RequestDispatcher::on_session_disconnected(Session& session) {
+  flush_requests();
   if (!session.cancel_on_disconnect) {
     return;
   }

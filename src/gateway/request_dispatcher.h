@@ -1,5 +1,8 @@
 #pragma once
 
+#include <variant>
+#include <vector>
+
 #include "gateway/account_queries.h"
 #include "gateway/cancel_router.h"
 #include "gateway/hold_queues.h"
@@ -24,6 +27,7 @@ class RequestDispatcher final : public SessionListener {
 
   void on_session_started(Session& session, const Login& login) override;
   ouch::DecodeResult<> on_request(Session& session, Bytes message) override;
+  void flush_requests() override;
   void on_session_disconnected(Session& session) override;
   void on_session_ended(Session& session) override;
 
@@ -31,8 +35,16 @@ class RequestDispatcher final : public SessionListener {
   void on_account_changed(Account& account);
 
  private:
+  struct BatchedRequest {
+    Account* account;
+    std::variant<ouch::EnterOrder, ouch::CancelOrder, ouch::ReplaceOrder> request;
+  };
+
   template <typename Request>
   void dispatch_request(Session& session, const Request& request);
+  void batch_request(Account& account, const auto& request);
+  template <typename Request>
+  void submit_request(Account& account, const Request& request);
   /// Acquires the accounts of `login` that `session` does not have yet.
   void attach_accounts(Session& session, const Login& login);
   /// Rejects a request that cannot use up an order id.
@@ -44,6 +56,7 @@ class RequestDispatcher final : public SessionListener {
   HoldQueues& holds_;
   CancelRouter& cancels_;
   AccountQueries& queries_;
+  std::vector<BatchedRequest> batch_;
 };
 
 }  // namespace kestrel::gateway

@@ -56,6 +56,7 @@ void SessionServer::on_data(ConnectionId connection_id, Bytes bytes) {
   }
   const auto result = connection.reader.read_packets(
       bytes, [&](const soup::Packet& packet) { return on_packet(connection, packet); });
+  listener_.flush_requests();
   if (!result) [[unlikely]] {
     close_with_error(connection, soup::get_error_message(result.error()));
   }

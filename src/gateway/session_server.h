@@ -22,6 +22,8 @@ class SessionListener {
   virtual void on_session_started(Session& session, const Login& login) = 0;
   /// `message` is one OUCH request. An error closes the connection.
   virtual ouch::DecodeResult<> on_request(Session& session, Bytes message) = 0;
+  /// Follows the requests of one read, which the listener may have buffered until now.
+  virtual void flush_requests() = 0;
   virtual void on_session_disconnected(Session& session) = 0;
   /// The session and its accounts are destroyed after this call.
   virtual void on_session_ended(Session& session) = 0;

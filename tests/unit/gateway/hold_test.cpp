@@ -47,10 +47,13 @@ TEST_F(HoldTest, LaterCancelDoesNotProlongTheHold) {
 TEST_F(HoldTest, OrderHeldByGapIsDecidedOnTheRepairedLedger) {
   TestClient client = start_session();
   get_cluster().set_drop_filter(select_stream(kGateway0));
-  change_account(EventType::kDeposit, Transfer{.amount = Money{1000}});
+  // Two events are lost, because a heartbeat repeats the last one.
+  change_account(EventType::kDeposit, Transfer{.amount = Money{500}});
+  change_account(EventType::kDeposit, Transfer{.amount = Money{500}});
   get_cluster().set_drop_filter(
       [](NodeId, NodeId, MessageKind kind) { return kind == MessageKind::kRetransmitReply; });
   get_cluster().run_for(20ms);
+  ASSERT_EQ(get_metric("gateway_stream_gap"), 1);
   EXPECT_THAT(client.execute_requests(make_buy(1, 1), make_buy(2, 19)), IsEmpty());
   get_cluster().set_drop_filter({});
   EXPECT_THAT(client.receive_packets(100ms), ElementsAre("accepted 1 1", "accepted 2 19"));
