@@ -1,0 +1,1 @@
+"""Helpers for tests with real node processes."""

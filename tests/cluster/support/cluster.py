@@ -1,0 +1,142 @@
+"""Controls a cluster through the `kestrel` command, signals and the nodes' HTTP endpoints."""
+
+import csv
+import http.client
+import json
+import os
+import pathlib
+import select
+import signal
+import subprocess
+import tomllib
+
+from .waiting import TIMEOUT_SECONDS, wait_until
+
+REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[3]
+BUILD_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("KESTREL_BUILD_DIRECTORY", "build/release")
+KESTREL = BUILD_DIRECTORY / "kestrel"
+
+
+def run_kestrel(*arguments, expected_exit_code=0):
+    """Run `kestrel` and return its CompletedProcess, with text output."""
+    result = subprocess.run([KESTREL, *map(str, arguments)], capture_output=True, text=True,
+                            timeout=3 * TIMEOUT_SECONDS)
+    assert result.returncode == expected_exit_code, result.stdout + result.stderr
+    return result
+
+
+class Node:
+    def __init__(self, cluster, config, address):
+        self.name = config["name"]
+        self.http_address = f"{address}:{config['http_port']}"
+        self.udp_address = (address, config["udp_port"])
+        self.client_address = f"{address}:{config.get('client_port')}"
+        self.data_directory = cluster.directory / "data" / self.name
+        self.log_path = cluster.directory / "logs" / f"{self.name}.log"
+        self._cluster = cluster
+
+    def send_request(self, method, path, body=None, token=None):
+        """Return the HTTP status and body text. `token` defaults to the admin token."""
+        headers = {"Authorization": f"Bearer {token or self._cluster.admin_token}"}
+        connection = http.client.HTTPConnection(self.http_address, timeout=TIMEOUT_SECONDS)
+        try:
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+        finally:
+            connection.close()
+
+    def fetch_status(self):
+        return json.loads(self.send_request("GET", "/status")[1])
+
+    def fetch_metric(self, name):
+        return self.fetch_status()["metrics"][name]
+
+    def wait_for_metric(self, name, minimum=1):
+        wait_until(lambda: self.fetch_metric(name) >= minimum, f"{self.name} {name} >= {minimum}")
+
+    def set_fault_rules(self, *rules):
+        """Replace the rules for inbound datagrams. No argument clears them."""
+        status, text = self.send_request("PUT", "/faults", json.dumps({"seed": 1, "rules": rules}))
+        assert status == 200, text
+
+    def read_log_messages(self):
+        complete_lines = self.log_path.read_text().split("\n")[:-1]
+        return [json.loads(line)["message"] for line in complete_lines]
+
+    def wait_for_log_message(self, text):
+        """Return the first message that contains `text`."""
+        return wait_until(lambda: [line for line in self.read_log_messages() if text in line],
+                          f"{self.name} to log {text!r}")[0]
+
+    def read_pid(self):
+        return int((self._cluster.directory / "run" / f"{self.name}.pid").read_text())
+
+    def send_signal(self, signal_number):
+        os.kill(self.read_pid(), signal_number)
+
+    def pause(self):
+        self.send_signal(signal.SIGSTOP)
+        status_path = pathlib.Path(f"/proc/{self.read_pid()}/status")
+        wait_until(lambda: "State:\tT" in status_path.read_text(), f"{self.name} to pause")
+
+    def resume(self):
+        self.send_signal(signal.SIGCONT)
+
+    def kill(self):
+        kill_nodes([self])
+
+
+def kill_nodes(nodes, signal_number=signal.SIGKILL):
+    """Signal all `nodes`, then wait until they have exited."""
+    descriptors = [os.pidfd_open(node.read_pid()) for node in nodes]
+    for descriptor in descriptors:
+        signal.pidfd_send_signal(descriptor, signal_number)
+    for descriptor in descriptors:
+        assert select.select([descriptor], [], [], TIMEOUT_SECONDS)[0], "a node did not exit"
+        os.close(descriptor)
+
+
+class Cluster:
+    """An initialized cluster directory."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.config_path = directory / "cluster.toml"
+        self.config = tomllib.loads(self.config_path.read_text())
+        self.admin_token = tomllib.loads((directory / "secrets.toml").read_text())["admin_token"]
+        with open(directory / "credentials.csv", newline="") as file:
+            self.passwords = {row["username"]: row["password"] for row in csv.DictReader(file)}
+        addresses = {host["name"]: host["address"] for host in self.config["hosts"]}
+        self.nodes = {config["name"]: Node(self, config, addresses[config["host"]])
+                      for config in self.config["nodes"]}
+        self.gateways = self.get_nodes("gateway")
+        self.gateway_addresses = [gateway.client_address for gateway in self.gateways]
+
+    def get_nodes(self, prefix):
+        """Return the nodes of a role ("engine") or of a group ("engine-0")."""
+        return [node for name, node in self.nodes.items() if name.startswith(f"{prefix}-")]
+
+    def run_command(self, subcommand, *options):
+        return run_kestrel("cluster", subcommand, self.directory, *options).stdout
+
+    def start_nodes(self, timeout=TIMEOUT_SECONDS):
+        """Start the nodes that are not running. Unless `timeout` is 0, wait for their health."""
+        self.run_command("up", "--timeout", timeout)
+
+    def fetch_running_nodes(self):
+        """Return the entries of `cluster status --json` that have a process."""
+        nodes = json.loads(self.run_command("status", "--json"))["nodes"]
+        return [node for node in nodes if node["pid"]]
+
+    def find_leader(self, group):
+        """Wait for the only leader of `group`, such as "sequencer" or "engine-0"."""
+        def find_only_leader():
+            names = [node["name"] for node in self.fetch_running_nodes()
+                     if node["name"].startswith(f"{group}-") and node["state"] == "leader"]
+            return len(names) == 1 and self.nodes[names[0]]
+
+        return wait_until(find_only_leader, f"a leader of {group}")
+
+    def list_shared_memory_files(self):
+        return list(pathlib.Path("/dev/shm").glob(f"{self.config['shared_memory_prefix']}*"))
