@@ -9,3 +9,4 @@ target_link_libraries(kestrel PRIVATE kestrel_doctor)
 target_link_libraries(kestrel PRIVATE kestrel_runtime kestrel_accounts kestrel_engine
                                       kestrel_gateway kestrel_sequencer)
 target_link_libraries(kestrel PRIVATE kestrel_history)
+target_link_libraries(kestrel PRIVATE kestrel_bench)

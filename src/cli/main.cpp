@@ -1,6 +1,7 @@
 #include <csignal>
 #include <exception>
 
+#include "cli/bench_command.h"
 #include "cli/cluster_command.h"
 #include "cli/doctor_command.h"
 #include "cli/node_command.h"
@@ -14,6 +15,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "kestrel " KESTREL_VERSION);
   app.require_subcommand(1);
   kestrel::add_cluster_command(app);
+  kestrel::add_bench_command(app);
   kestrel::add_verify_command(app);
   kestrel::add_node_commands(app);
   kestrel::add_doctor_command(app);

@@ -45,7 +45,7 @@ class ClientAccount {
   [[nodiscard]] bool is_recovered() const { return state_ == State::kActive; }
   [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
   [[nodiscard]] OrderId get_next_order_id() const { return next_order_id_; }
-  [[nodiscard]] std::size_t get_order_count() const { return orders_.get_order_count(); }
+  [[nodiscard]] const ClientOrderTable& get_orders() const { return orders_; }
   [[nodiscard]] std::optional<ouch::ExecutionCursor> get_execution_cursor() const;
   void set_execution_cursor(const ouch::ExecutionCursor& cursor);
 

@@ -63,6 +63,16 @@ std::vector<ClientOrder*> ClientOrderTable::get_sorted_orders() {
   return sorted_orders;
 }
 
+std::size_t ClientOrderTable::count_unanswered_requests() const {
+  std::size_t count = 0;
+  for (const auto& [order_id, index] : pool_indexes_) {
+    const ClientOrder& order = pool_.orders[index];
+    count += order.state != ClientOrder::State::kOpen ? 1 : 0;
+    count += order.has_pending_cancel() ? 1 : 0;
+  }
+  return count;
+}
+
 void ClientOrderTable::unlink_replace(ClientOrder& order) {
   if (order.state != ClientOrder::State::kPendingReplace) {
     return;

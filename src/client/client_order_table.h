@@ -55,6 +55,9 @@ class ClientOrderTable {
 
   [[nodiscard]] std::vector<ClientOrder*> get_sorted_orders();
   [[nodiscard]] std::size_t get_order_count() const { return pool_indexes_.size(); }
+  [[nodiscard]] bool has_order(OrderId order_id) const { return pool_indexes_.contains(order_id); }
+  /// Counts numbered requests without a reply, and cancels that have yet to take effect.
+  [[nodiscard]] std::size_t count_unanswered_requests() const;
 
  private:
   ClientOrder& get_order(OrderId order_id) { return pool_.orders[pool_indexes_.at(order_id)]; }

@@ -91,7 +91,10 @@ class ClientSession {
   }
   /// Counts open orders and unanswered numbered requests.
   [[nodiscard]] std::size_t get_order_count(std::uint8_t account_index) const {
-    return accounts_.at(account_index).get_order_count();
+    return get_orders(account_index).get_order_count();
+  }
+  [[nodiscard]] const ClientOrderTable& get_orders(std::uint8_t account_index) const {
+    return accounts_.at(account_index).get_orders();
   }
 
   /// Covers exactly the executions delivered so far, also inside on_executed. Absent until the

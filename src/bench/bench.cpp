@@ -1,0 +1,167 @@
+#include "bench/bench.h"
+
+#include <cstdlib>
+
+#include "cluster/init.h"
+#include "cluster/profile.h"
+#include "config/genesis_file.h"
+#include "config/reference_csv.h"
+#include "core/cpu_affinity.h"
+
+namespace kestrel::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kFirstFaultDelay = 1s;  // After the warm-up.
+constexpr Duration kHealthTimeout = 10s;
+
+/// The user's settings follow these, and so override them.
+std::vector<std::string> choose_settings(const BenchOptions& options) {
+  constexpr double kLongRunRequestCount = 50e6;
+  constexpr std::uint64_t kJournalRetentionBytes = 2'000'000'000;
+  constexpr double kReportsPerOrder = 0.4;
+  constexpr Duration kRetentionTime = 200ms;
+  std::vector<std::string> settings;
+  const WorkloadConfig& workload = options.workload;
+  if (workload.rates.estimate_request_count(workload.end_time) > kLongRunRequestCount) {
+    settings.push_back(fmt::format("stream.journal_retention_bytes={}", kJournalRetentionBytes));
+  }
+  if (!options.faults.empty()) {
+    settings.emplace_back("fault_injection=true");
+  }
+  if (!options.faults.empty() && options.trace_directory.empty()) {
+    // The default retains 200 ms at the opening rate. At a lower rate it would cover every fault.
+    const auto event_count = static_cast<std::uint64_t>(
+        std::ceil(workload.rates.rate * kReportsPerOrder * to_seconds(kRetentionTime)));
+    settings.push_back(fmt::format("stream.retention_event_count={}",
+                                   std::min(event_count, StreamConfig{}.retention_event_count)));
+  }
+  return settings;
+}
+
+Result<> add_workload_data(const WorkloadConfig& workload, ClusterOptions& cluster) {
+  const auto profile = resolve_profile(cluster);
+  KESTREL_RETURN_IF_ERROR(profile);
+  auto instruments = cluster.instruments_path.empty()
+                         ? generate_instruments(profile->instrument_count, workload.seed)
+                         : load_instruments(cluster.instruments_path, profile->engine_count);
+  KESTREL_RETURN_IF_ERROR(instruments);
+  cluster.accounts = generate_accounts(workload, profile->account_count, *instruments);
+  cluster.instruments = std::move(*instruments);
+  return {};
+}
+
+Result<> check_cluster_is_running(const LocalCluster& cluster) {
+  for (const NodeStatus& status : cluster.fetch_statuses()) {
+    if (status.node_id.role == Role::kGateway && status.pid) {
+      return {};
+    }
+  }
+  return make_error("no gateway of {} is running; start it with `kestrel cluster up`",
+                    cluster.get_deployment().config_path.string());
+}
+
+/// Runs `run.plan` and `fault_rounds` on `cluster`, and completes `run`.
+Result<> run_load(const LocalCluster& cluster, const Genesis& genesis,
+                  std::span<const FaultRound> fault_rounds, RunRecord& run) {
+  const BenchOptions& options = run.options;
+  LoadPlan& plan = run.plan;
+  if (!run.deployment.background_cpus.empty()) {
+    KESTREL_RETURN_IF_ERROR(set_thread_affinity(run.deployment.background_cpus));
+  }
+  fmt::print(stderr, "logging in {} accounts on {} sessions\n", plan.account_count,
+             plan.session_count);
+  const MonotonicTime login_time = std::chrono::steady_clock::now();
+  LoadGenerator load;
+  KESTREL_RETURN_IF_ERROR(load.log_in(plan.threads, options, run.deployment, genesis));
+  run.login_duration = std::chrono::steady_clock::now() - login_time;
+
+  fmt::print(stderr, "sending orders for {:.1f} s\n", to_seconds(plan.end_time));
+  const bool is_extensible = !fault_rounds.empty() && options.trace_directory.empty();
+  load.start_load(is_extensible ? kNever : plan.end_time);
+  ClusterMonitor monitor{cluster, options.warmup};
+  const RunTime fault_time =
+      options.warmup + std::min(kFirstFaultDelay, (plan.end_time - options.warmup) / 3);
+  wait_for(fault_time - load.get_run_time());
+  run.faults = run_faults(fault_rounds, cluster, load, options.workload.seed);
+  if (is_extensible) {
+    plan.end_time = std::max(plan.end_time, load.get_run_time());
+  }
+  load.finish_load(plan.end_time);
+  run.nodes = monitor.finish_sampling();
+  return load.collect_result().map([&](LoadResult result) { run.load = std::move(result); });
+}
+
+Result<RunRecord> run_on_deployment(const BenchOptions& options, const Deployment& deployment,
+                                    std::span<const FaultRound> fault_rounds) {
+  if (!fault_rounds.empty() && !deployment.fault_injection) {
+    return make_error(
+        "--fault kills nodes and deletes their files, so {} must set fault_injection = true",
+        deployment.config_path.string());
+  }
+  const bool owns_cluster = options.config_path.empty();
+  const auto cluster = LocalCluster::open(
+      deployment,
+      {.stop_with_parent = owns_cluster, .remove_directory = options.cluster_directory.empty()});
+  KESTREL_RETURN_IF_ERROR(cluster);
+  const auto genesis = load_genesis(deployment.genesis_path);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  auto plan = plan_load(options, deployment, *genesis);
+  KESTREL_RETURN_IF_ERROR(plan);
+  KESTREL_RETURN_IF_ERROR(owns_cluster ? cluster->start_all() : check_cluster_is_running(*cluster));
+
+  install_interrupt_handler();
+  RunRecord run{.options = options, .deployment = deployment, .plan = std::move(*plan)};
+  KESTREL_RETURN_IF_ERROR(run_load(*cluster, *genesis, fault_rounds, run));
+  // The operator of a running cluster may stop nodes on purpose.
+  if (owns_cluster) {
+    cluster->wait_until_healthy(kHealthTimeout)
+        .and_then(
+            [&] { return options.cluster_directory.empty() ? Result<>{} : cluster->stop_all(); })
+        .or_else([&](const Error& error) { run.cluster_error = error; });
+  }
+  return run;
+}
+
+Result<Deployment> prepare_deployment(const BenchOptions& options) {
+  if (!options.config_path.empty()) {
+    return load_deployment(options.config_path);
+  }
+  if (!options.cluster_directory.empty()) {
+    return init_bench_cluster(options, options.cluster_directory);
+  }
+  std::string directory = fs::temp_directory_path() / "kestrel-bench-XXXXXX";
+  if (::mkdtemp(directory.data()) == nullptr) {
+    return make_errno_error("cannot create {}", directory);
+  }
+  return init_bench_cluster(options, directory).or_else([&](const Error& /*error*/) {
+    fs::remove_all(directory);
+  });
+}
+
+}  // namespace
+
+Result<Deployment> init_bench_cluster(const BenchOptions& options, const fs::path& directory) {
+  ClusterOptions cluster = options.cluster;
+  cluster.use_random_loopback |= !cluster.base_port;
+  cluster.settings = choose_settings(options);
+  std::ranges::copy(options.cluster.settings, std::back_inserter(cluster.settings));
+  if (options.trace_directory.empty()) {
+    KESTREL_RETURN_IF_ERROR(add_workload_data(options.workload, cluster));
+  } else {
+    cluster.accounts_path = options.trace_directory / "accounts.csv";
+    cluster.instruments_path = options.trace_directory / "instruments.csv";
+  }
+  return init_cluster(directory, cluster);
+}
+
+Result<RunRecord> run_bench(const BenchOptions& options) {
+  const auto fault_rounds = plan_faults(options.faults, options.workload.seed);
+  KESTREL_RETURN_IF_ERROR(fault_rounds);
+  const auto deployment = prepare_deployment(options);
+  KESTREL_RETURN_IF_ERROR(deployment);
+  return run_on_deployment(options, *deployment, *fault_rounds);
+}
+
+}  // namespace kestrel::bench

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "bench/bench_options.h"
+
+namespace kestrel::bench {
+
+enum class Phase : std::uint8_t {
+  kNone,
+  kLogin,  // Complete when every account has logged in and reported its balance.
+  kLoad,   // Complete when every request has been generated.
+  kDrain,  // Complete when every request has its outcome.
+  kAudit,  // Complete when every account has reported its final balance.
+  kStop,
+};
+
+/// Written by the parent process and read by all load threads.
+struct LoadControl {
+  std::atomic<Phase> phase{Phase::kLogin};
+  ClockReading start_time;  // Set before Phase::kLoad.
+  bool is_drained = false;  // Set before Phase::kAudit.
+  std::atomic<RunTime> end_time{kNever};
+  /// Each increment of `move_count` moves every `move_stride`th session to its next gateway.
+  std::atomic<std::size_t> move_stride{1};
+  std::atomic<std::size_t> move_count{0};
+};
+
+/// Written by one load thread and read by the parent process.
+struct alignas(64) ThreadProgress {
+  std::atomic<Phase> completed_phase{Phase::kNone};
+  /// The LoadControl::move_count that has been applied, or SIZE_MAX while an account is not ready.
+  std::atomic<std::size_t> ready_move_count{SIZE_MAX};
+};
+
+/// Mapped by the parent process and by every load process.
+struct SharedLoadState {
+  LoadControl control;
+  std::array<ThreadProgress, kMaxThreadCount> threads;
+};
+
+}  // namespace kestrel::bench

@@ -1,0 +1,166 @@
+#include "bench/load_plan.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "bench/trace.h"
+#include "bench/workload.h"
+#include "core/cpu_affinity.h"
+
+namespace kestrel::bench {
+namespace {
+
+using AccountShares = boost::unordered_flat_map<AccountId, double>;
+
+Result<std::vector<LoginPlan>> select_logins(const BenchOptions& options,
+                                             const Deployment& deployment) {
+  const std::filesystem::path path = deployment.get_directory() / kCredentialsFileName;
+  auto credentials = load_credentials(path);
+  KESTREL_RETURN_IF_ERROR(credentials);
+  std::erase_if(*credentials, [&](const ClientCredential& credential) {
+    return credential.is_broker() != (options.session_mode == SessionMode::kBroker);
+  });
+  const auto [shard_index, shard_count] = options.shard;
+  const std::size_t gateway_count = deployment.count_nodes(Role::kGateway);
+  std::vector<LoginPlan> logins;
+  for (std::size_t index = credentials->size() * shard_index / shard_count;
+       index < credentials->size() * (shard_index + 1) / shard_count; ++index) {
+    logins.push_back({std::move((*credentials)[index]), index % gateway_count});
+  }
+  if (logins.empty()) {
+    return make_error("{} has {} logins of the selected kind, which leaves none for shard {}/{}",
+                      path.string(), credentials->size(), shard_index, shard_count);
+  }
+  return logins;
+}
+
+AccountShares make_equal_shares(std::span<const LoginPlan> logins) {
+  AccountShares shares;
+  for (const LoginPlan& login : logins) {
+    const auto& account_ids = login.credential.account_ids;
+    for (const AccountId account_id : account_ids) {
+      shares[account_id] = 1 / static_cast<double>(logins.size() * account_ids.size());
+    }
+  }
+  return shares;
+}
+
+/// Returns the largest share.
+double assign_workload_shares(const WorkloadConfig& config, const Genesis& genesis,
+                              AccountShares& shares) {
+  std::vector<AccountId> account_ids;
+  std::vector<Money> balances;
+  for (const GenesisAccount& account : genesis.accounts) {
+    if (shares.contains(account.id)) {
+      account_ids.push_back(account.id);
+      balances.push_back(account.balance - account.filled);
+    }
+  }
+  double top_share = 0;
+  const std::vector<double> values = draw_account_shares(config, balances, genesis.instruments);
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    shares[account_ids[index]] = values[index];
+    top_share = std::max(top_share, values[index]);
+  }
+  return top_share;
+}
+
+std::vector<ThreadPlan> create_threads(const BenchOptions& options, const Deployment& deployment,
+                                       std::size_t login_count) {
+  constexpr double kRatePerThread = 150'000;
+  constexpr std::size_t kLoginsPerThread = 5'000;
+  const std::vector<int>& cpus = deployment.load_generator_cpus;
+  const std::size_t count_for_rate =
+      std::min(static_cast<std::size_t>(options.workload.rates.rate / kRatePerThread),
+               get_thread_affinity().size() / 2);
+  const std::size_t default_count =
+      cpus.empty() ? 1 + std::max(count_for_rate, login_count / kLoginsPerThread) : cpus.size();
+  std::vector<ThreadPlan> threads(
+      std::min({options.thread_count.value_or(default_count), login_count, kMaxThreadCount}));
+  for (std::size_t index = 0; threads.size() <= cpus.size() && index < threads.size(); ++index) {
+    threads[index].cpu = cpus[index];
+  }
+  return threads;
+}
+
+/// Assigns each login, the most expensive first, to the least loaded thread. A login costs its
+/// share of the requests plus an equal share of the system calls.
+void distribute_logins(std::span<LoginPlan> logins, const AccountShares& shares,
+                       std::span<ThreadPlan> threads) {
+  std::vector<std::pair<double, std::size_t>> costs;
+  for (std::size_t index = 0; index < logins.size(); ++index) {
+    double cost = 1 / static_cast<double>(logins.size());
+    for (const AccountId account_id : logins[index].credential.account_ids) {
+      cost += shares.at(account_id);
+    }
+    costs.emplace_back(cost, index);
+  }
+  std::ranges::sort(costs, std::greater{});
+  std::vector<double> loads(threads.size());
+  for (const auto& [cost, login_index] : costs) {
+    const auto load = std::ranges::min_element(loads);
+    *load += cost;
+    threads[load - loads.begin()].logins.push_back(std::move(logins[login_index]));
+  }
+}
+
+void attach_workloads(const WorkloadConfig& config, const Genesis& genesis,
+                      const AccountShares& shares, LoadPlan& plan) {
+  for (ThreadPlan& thread : plan.threads) {
+    const std::vector<AccountId> account_ids = list_account_ids(thread);
+    std::vector<double> slot_shares(account_ids.size());
+    std::ranges::transform(account_ids, slot_shares.begin(),
+                           [&](AccountId account_id) { return shares.at(account_id); });
+    // An account id is unique to its thread, also among several generators.
+    thread.source = std::make_unique<Workload>(config, genesis.instruments, slot_shares,
+                                               to_underlying(account_ids.front()));
+  }
+  plan.end_time = config.end_time;
+}
+
+Result<> attach_trace(const std::filesystem::path& directory, const Genesis& genesis,
+                      LoadPlan& plan) {
+  std::vector<std::vector<AccountId>> account_ids(plan.threads.size());
+  std::ranges::transform(plan.threads, account_ids.begin(), list_account_ids);
+  auto trace = load_trace(directory / "orders.csv", genesis.accounts, account_ids);
+  KESTREL_RETURN_IF_ERROR(trace);
+  for (std::size_t index = 0; index < plan.threads.size(); ++index) {
+    plan.threads[index].source = std::move(trace->sources[index]);
+  }
+  plan.end_time = trace->end_time;
+  return {};
+}
+
+}  // namespace
+
+std::vector<AccountId> list_account_ids(const ThreadPlan& thread) {
+  std::vector<AccountId> account_ids;
+  for (const LoginPlan& login : thread.logins) {
+    std::ranges::copy(login.credential.account_ids, std::back_inserter(account_ids));
+  }
+  return account_ids;
+}
+
+Result<LoadPlan> plan_load(const BenchOptions& options, const Deployment& deployment,
+                           const Genesis& genesis) {
+  auto logins = select_logins(options, deployment);
+  KESTREL_RETURN_IF_ERROR(logins);
+  AccountShares shares = make_equal_shares(*logins);
+  LoadPlan plan{.threads = create_threads(options, deployment, logins->size()),
+                .session_count = logins->size(),
+                .account_count = shares.size()};
+  if (options.trace_directory.empty()) {
+    plan.top_account_share = assign_workload_shares(options.workload, genesis, shares);
+    distribute_logins(*logins, shares, plan.threads);
+    attach_workloads(options.workload, genesis, shares, plan);
+  } else {
+    distribute_logins(*logins, shares, plan.threads);
+    KESTREL_RETURN_IF_ERROR(attach_trace(options.trace_directory, genesis, plan));
+  }
+  if (plan.end_time <= options.warmup) {
+    return make_error("--warmup is {} s, but the requests end after {} s",
+                      to_seconds(options.warmup), to_seconds(plan.end_time));
+  }
+  return plan;
+}
+
+}  // namespace kestrel::bench

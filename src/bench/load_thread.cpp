@@ -1,0 +1,191 @@
+#include "bench/load_thread.h"
+
+#include <poll.h>
+
+namespace kestrel::bench {
+namespace {
+
+constexpr Duration kTickInterval = 1ms;
+constexpr std::size_t kMaxTimersPerTick = 256;
+constexpr std::size_t kMaxBatchSize = 2'048;  // Of requests and of socket events.
+constexpr std::size_t kInputBufferSize = 256 << 10;
+constexpr std::uint64_t kRequestsPerBalanceQuery = 500;
+
+}  // namespace
+
+LoadThread::LoadThread(ThreadPlan plan, SessionContext context, const LoadControl& control,
+                       ThreadProgress& progress, const BenchOptions& options)
+    : control_{control},
+      progress_{progress},
+      context_{std::move(context)},
+      source_{std::move(plan.source)},
+      is_polling_{plan.cpu.has_value()},
+      batch_delay_{options.batch_delay},
+      flush_queue_(plan.logins.size()),
+      is_flush_queued_(plan.logins.size()),
+      events_(kMaxBatchSize),
+      input_buffer_(kInputBufferSize) {
+  context_.statistics.gateways.resize(context_.sockets.gateway_addresses.size());
+  for (const auto& [credential, gateway_index] : plan.logins) {
+    const auto session_index = static_cast<std::uint32_t>(sessions_.size());
+    sessions_.push_back(
+        std::make_unique<LoadSession>(context_, session_index, credential, gateway_index));
+    for (std::uint32_t index = 0; index < credential.account_ids.size(); ++index) {
+      accounts_.push_back({session_index, index});
+    }
+  }
+}
+
+void LoadThread::run_loop() {
+  while (phase_ != Phase::kStop) {
+    context_.now = std::chrono::steady_clock::now();
+    if (context_.now >= next_tick_time_) {
+      on_tick();
+    }
+    if (phase_ == Phase::kLoad) {
+      submit_due_requests();
+    }
+    flush_sessions();
+    const bool had_events = receive_reports();
+    const bool had_logs = context_.checker.poll_logs();
+    if (!is_polling_ && !had_events && !had_logs) {
+      sleep_until_event();
+    }
+  }
+  context_.statistics.unanswered_count = count_unanswered_requests();
+  context_.statistics.send_call_count = context_.sockets.send_call_count;
+  sessions_.clear();
+}
+
+OrderId LoadThread::get_next_order_id(AccountSlot slot) const {
+  const AccountAddress address = accounts_[slot];
+  return sessions_[address.session_index]->get_client().get_next_order_id(address.account_index);
+}
+
+bool LoadThread::is_order_closed(AccountSlot slot, OrderId order_id) const {
+  const AccountAddress address = accounts_[slot];
+  const ClientSession& client = sessions_[address.session_index]->get_client();
+  return !client.get_orders(address.account_index).has_order(order_id) &&
+         order_id < get_next_order_id(slot);
+}
+
+void LoadThread::submit_due_requests() {
+  const RunTime due_time = std::min(context_.get_run_time(), control_.end_time.load());
+  for (std::size_t count = 0; count < kMaxBatchSize && source_->get_next_time() < due_time;
+       ++count) {
+    const ScheduledRequest request = source_->take_request(*this);
+    const AccountAddress address = accounts_[request.account_slot];
+    LoadSession& session = *sessions_[address.session_index];
+    session.submit_request(address.account_index, request);
+    if (++request_count_ % kRequestsPerBalanceQuery == 0) {
+      session.sample_balance(address.account_index);
+    }
+    queue_flush(address.session_index);
+  }
+}
+
+void LoadThread::queue_flush(std::uint32_t session_index) {
+  if (!is_flush_queued_[session_index]) {
+    is_flush_queued_[session_index] = true;
+    flush_queue_.push_back({session_index, context_.now + batch_delay_});
+  }
+}
+
+void LoadThread::flush_sessions() {
+  while (!flush_queue_.empty() && flush_queue_.front().time <= context_.now) {
+    const std::uint32_t session_index = flush_queue_.front().session_index;
+    flush_queue_.pop_front();
+    is_flush_queued_[session_index] = false;
+    sessions_[session_index]->flush_output();
+  }
+}
+
+bool LoadThread::receive_reports() {
+  const std::span<epoll_event> events = context_.sockets.epoll.wait(events_);
+  for (const epoll_event& event : events) {
+    sessions_[event.data.u64]->on_socket_event(event.events, input_buffer_);
+  }
+  return !events.empty();
+}
+
+void LoadThread::sleep_until_event() {
+  context_.now = std::chrono::steady_clock::now();
+  Duration timeout = next_tick_time_ - context_.now;
+  if (phase_ == Phase::kLoad && !is_phase_complete()) {
+    timeout = std::min(timeout, source_->get_next_time() - context_.get_run_time());
+  }
+  if (!flush_queue_.empty()) {
+    timeout = std::min(timeout, flush_queue_.front().time - context_.now);
+  }
+  if (timeout > 0s) {
+    pollfd descriptor{.fd = context_.sockets.epoll.get_descriptor(), .events = POLLIN};
+    const timespec native_timeout{.tv_nsec = timeout.count()};
+    ::ppoll(&descriptor, 1, &native_timeout, nullptr);
+  }
+}
+
+void LoadThread::on_tick() {
+  if (const Phase phase = control_.phase; phase != phase_) {
+    enter_phase(phase);
+  }
+  if (move_count_ != control_.move_count) {
+    move_sessions();
+  }
+  for (std::size_t count = std::min(sessions_.size(), kMaxTimersPerTick); count > 0; --count) {
+    timer_index_ = (timer_index_ + 1) % sessions_.size();
+    sessions_[timer_index_]->run_timers(input_buffer_);
+  }
+  progress_.ready_move_count = context_.unready_account_count == 0 ? move_count_ : SIZE_MAX;
+  if (progress_.completed_phase != phase_ && is_phase_complete()) {
+    progress_.completed_phase = phase_;
+  }
+  next_tick_time_ = std::chrono::steady_clock::now() + kTickInterval;
+}
+
+void LoadThread::enter_phase(Phase phase) {
+  phase_ = phase;
+  if (phase == Phase::kLoad) {
+    context_.start_time = control_.start_time;
+    source_->on_start(*this);
+  }
+  if (phase == Phase::kAudit && control_.is_drained) {
+    context_.checker.on_quiescence();
+  }
+  if (phase == Phase::kLogin || phase == Phase::kAudit) {
+    for (std::uint32_t index = 0; index < sessions_.size(); ++index) {
+      sessions_[index]->start_audit();
+      queue_flush(index);
+    }
+  }
+}
+
+void LoadThread::move_sessions() {
+  ++move_count_;
+  const std::size_t stride = std::min(control_.move_stride.load(), sessions_.size());
+  for (std::size_t index = move_count_ % stride; index < sessions_.size(); index += stride) {
+    sessions_[index]->move_to_next_gateway();
+    sessions_[index]->run_timers(input_buffer_);
+  }
+}
+
+bool LoadThread::is_phase_complete() const {
+  switch (phase_) {
+    case Phase::kLoad:
+      return source_->get_next_time() >= control_.end_time.load();
+    case Phase::kDrain:
+      return count_unanswered_requests() == 0 && context_.unready_account_count == 0;
+    default:
+      return context_.unaudited_account_count == 0 && context_.unready_account_count == 0;
+  }
+}
+
+std::size_t LoadThread::count_unanswered_requests() const {
+  std::size_t count = context_.backlog_count;
+  for (const AccountAddress address : accounts_) {
+    const ClientSession& client = sessions_[address.session_index]->get_client();
+    count += client.get_orders(address.account_index).count_unanswered_requests();
+  }
+  return count;
+}
+
+}  // namespace kestrel::bench

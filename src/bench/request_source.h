@@ -1,0 +1,50 @@
+#pragma once
+
+#include "bench/run_time.h"
+#include "core/money.h"
+#include "core/order.h"
+#include "core/padded_text.h"
+
+namespace kestrel::bench {
+
+enum class Action : std::uint8_t { kNew, kCancel, kReplace };
+
+/// Numbers the accounts of one load thread from 0, in the order of its logins.
+using AccountSlot = std::uint32_t;
+
+struct ScheduledRequest {
+  RunTime time{};
+  Symbol symbol{};
+  AccountSlot account_slot = 0;
+  OrderId order_id{};
+  OrderId original_order_id{};  // Of a replace.
+  Price price{};
+  Quantity quantity = 0;
+  Action action = Action::kNew;
+  Side side = Side::kBuy;
+  TimeInForce time_in_force = TimeInForce::kDay;
+};
+
+/// What the clients of a load thread know about their orders.
+class OrderView {
+ public:
+  virtual ~OrderView() = default;
+
+  [[nodiscard]] virtual OrderId get_next_order_id(AccountSlot slot) const = 0;
+  /// False while the order is queued, unanswered or open.
+  [[nodiscard]] virtual bool is_order_closed(AccountSlot slot, OrderId order_id) const = 0;
+};
+
+/// The requests of one load thread, in time order.
+class RequestSource {
+ public:
+  virtual ~RequestSource() = default;
+
+  /// Called once, after all accounts have logged in.
+  virtual void on_start(const OrderView& /*orders*/) {}
+  /// Returns the time of the next request, or kNever after the last one.
+  [[nodiscard]] virtual RunTime get_next_time() const = 0;
+  virtual ScheduledRequest take_request(const OrderView& orders) = 0;
+};
+
+}  // namespace kestrel::bench

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "bench/run_time.h"
+#include "wire/ouch_messages.h"
+
+namespace kestrel::bench {
+
+/// Travels in a request's ClOrdID, which replies echo, so that timing needs no table of orders.
+struct RequestTag {
+  RunTime scheduled_time{};  // Below kMaxRunTime.
+  std::uint32_t serial_number = 0;
+
+  bool operator==(const RequestTag&) const = default;
+};
+
+inline constexpr RunTime kMaxRunTime = 72h;  // Fits in kTimeDigitCount digits.
+inline constexpr std::size_t kTimeDigitCount = 8;
+
+/// Writes base-64 digits, least significant first, as the characters from '0' to 'o'.
+[[nodiscard]] inline ClientOrderId encode_tag(RequestTag tag) {
+  ClientOrderId text;
+  std::uint64_t value = tag.scheduled_time.count();
+#pragma GCC unroll 14
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    value = index == kTimeDigitCount ? tag.serial_number : value;
+    text[index] = static_cast<char>('0' + value % 64);
+    value /= 64;
+  }
+  return text;
+}
+
+[[nodiscard]] inline RequestTag decode_tag(const ClientOrderId& text) {
+  const auto decode_digits = [&](std::size_t begin_index, std::size_t end_index) {
+    std::int64_t value = 0;
+#pragma GCC unroll 8
+    for (std::size_t index = end_index; index > begin_index; --index) {
+      value = value * 64 + (text[index - 1] - '0');
+    }
+    return value;
+  };
+  return {RunTime{decode_digits(0, kTimeDigitCount)},
+          static_cast<std::uint32_t>(decode_digits(kTimeDigitCount, text.size()))};
+}
+
+/// The wall clock just before the send call of each recent request.
+class SendTimeLog {
+ public:
+  static constexpr std::uint32_t kCapacity = 1 << 16;
+
+  [[nodiscard]] std::uint32_t allocate_serial_number() {
+    send_times_[next_serial_number_ % kCapacity] = {};
+    return next_serial_number_++;
+  }
+
+  void set_send_time(std::uint32_t serial_number, WallTime time) {
+    if (is_retained(serial_number)) {
+      send_times_[serial_number % kCapacity] = time;
+    }
+  }
+
+  /// Returns std::nullopt if no time was set, and after kCapacity later requests.
+  [[nodiscard]] std::optional<WallTime> find_send_time(std::uint32_t serial_number) const {
+    const WallTime time = send_times_[serial_number % kCapacity];
+    return is_retained(serial_number) && time != WallTime{} ? std::optional{time} : std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] bool is_retained(std::uint32_t serial_number) const {
+    return next_serial_number_ - serial_number <= kCapacity;
+  }
+
+  std::vector<WallTime> send_times_{kCapacity};
+  std::uint32_t next_serial_number_ = 0;
+};
+
+/// Returns the time from `start_time` to the nearest instant whose time of day is `timestamp`.
+[[nodiscard]] inline Duration compute_time_until(WallTime start_time, ouch::Timestamp timestamp) {
+  const Duration difference{static_cast<std::int64_t>(timestamp - ouch::to_timestamp(start_time))};
+  return (difference + 36h) % 24h - 12h;
+}
+
+}  // namespace kestrel::bench

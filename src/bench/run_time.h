@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+
+#include "core/time.h"
+
+namespace kestrel::bench {
+
+/// The time since the load started, warm-up included.
+using RunTime = Duration;
+
+inline constexpr RunTime kNever = RunTime::max();
+
+[[nodiscard]] constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>{duration}.count();
+}
+
+[[nodiscard]] constexpr Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>{seconds});
+}
+
+/// Makes SIGINT and SIGTERM end the waits below, so that faults are undone before exit.
+void install_interrupt_handler();
+[[nodiscard]] bool is_interrupted();
+
+/// Polls `condition`. Returns false after `timeout` or an interrupt.
+bool wait_until(const std::function<bool()>& condition, Duration timeout,
+                Duration poll_interval = 10ms);
+
+/// Sleeps for `duration` or until an interrupt.
+void wait_for(Duration duration);
+
+}  // namespace kestrel::bench

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace kestrel::bench {
+
+/// SplitMix64, whose output for a seed is the same with every standard library.
+class Random {
+ public:
+  /// Different values of `stream_index` give independent sequences for one `seed`.
+  explicit Random(std::uint64_t seed, std::uint64_t stream_index = 0)
+      : state_{mix_bits(mix_bits(seed) + stream_index)} {}
+
+  std::uint64_t draw_bits() { return mix_bits(state_ += 0x9E3779B97F4A7C15); }
+  /// Returns a value below `count`, which is at most 2^32.
+  std::uint32_t draw_index(std::size_t count) { return ((draw_bits() >> 32) * count) >> 32; }
+  /// Returns a value in [0, 1).
+  double draw_fraction() { return static_cast<double>(draw_bits() >> 11) * 0x1p-53; }
+
+ private:
+  static constexpr std::uint64_t mix_bits(std::uint64_t bits) {
+    bits = (bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9;
+    bits = (bits ^ (bits >> 27)) * 0x94D049BB133111EB;
+    return bits ^ (bits >> 31);
+  }
+
+  std::uint64_t state_;
+};
+
+/// Draws an index with a probability proportional to its weight, in constant time (Vose's method).
+class AliasTable {
+ public:
+  /// The sum of `weights` must be positive.
+  explicit AliasTable(std::span<const double> weights);
+
+  std::uint32_t draw_index(Random& random) const {
+    const std::uint64_t bits = random.draw_bits();
+    const std::uint32_t index = ((bits >> 32) * entries_.size()) >> 32;
+    const Entry entry = entries_[index];
+    return static_cast<std::uint32_t>(bits) < entry.threshold ? index : entry.alias_index;
+  }
+
+ private:
+  struct Entry {
+    std::uint32_t threshold = 0;
+    std::uint32_t alias_index = 0;
+  };
+
+  std::vector<Entry> entries_;
+};
+
+[[nodiscard]] double sum_weights(std::span<const double> weights);
+
+/// Scales `weights` to a sum of 1.
+void normalize_weights(std::span<double> weights);
+
+/// Returns `count` Zipf probabilities (exponent 1) in random order. A positive `top_share` replaces
+/// the probability of the first rank.
+[[nodiscard]] std::vector<double> draw_zipf_shares(std::size_t count, double top_share,
+                                                   Random random);
+
+}  // namespace kestrel::bench
