@@ -62,6 +62,19 @@ class alignas(64) AccountChecker {
   void on_withdrawal_request(Money amount) { refusal_check_.on_withdrawal_request(amount); }
   void allow_automatic_cancels() { restatement_check_.allow_automatic_cancels(); }
 
+  // GCC deletes a call to a function that only prefetches, unless it is inlined first.
+  [[gnu::always_inline]] void prefetch_account() const {
+    for (std::size_t offset = 0; offset < sizeof(*this); offset += alignof(AccountChecker)) {
+      __builtin_prefetch(reinterpret_cast<const std::byte*>(this) + offset);
+    }
+  }
+
+  /// Reads the account, so it is best called some time after prefetch_account.
+  [[gnu::always_inline]] void prefetch_order(OrderId order_id) const {
+    state_.orders.prefetch_order(order_id);
+    engine_log_check_.prefetch_fences();
+  }
+
   [[nodiscard]] const AccountState& get_state() const { return state_; }
 
  private:
@@ -71,7 +84,7 @@ class alignas(64) AccountChecker {
   /// Returns false if the same source has reported `execution` before.
   [[nodiscard]] bool pair_execution(Execution execution);
 
-  void add_request(std::uint32_t session_index, Order order);
+  void add_request(std::uint32_t session_index, Order& order);
 
   /// Returns the order that `report` opens in the view, or nullptr if there is none.
   [[nodiscard]] Order* acknowledge_order(std::uint32_t session_index, const auto& report);

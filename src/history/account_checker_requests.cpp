@@ -51,7 +51,7 @@ void AccountChecker::on_request(std::uint32_t session_index, const ouch::CancelO
 
 void AccountChecker::on_mass_cancel() { state_.mass_cancel_request_index = ++state_.request_count; }
 
-void AccountChecker::add_request(std::uint32_t session_index, Order order) {
+void AccountChecker::add_request(std::uint32_t session_index, Order& order) {
   if (order.id <= state_.highest_accepted_id) {
     return;  // Every gateway must take it for a resend.
   }

@@ -15,6 +15,8 @@ class AccountSession {
  public:
   AccountSession(AccountChecker& account, std::uint32_t session_index);
 
+  [[nodiscard]] const AccountChecker& get_account() const { return *account_; }
+
   template <typename Request>
   void on_request(const Request& request) {
     constexpr bool kIsEnter = std::is_same_v<Request, ouch::EnterOrder>;

@@ -3,7 +3,7 @@
 #include <bit>
 #include <deque>
 
-#include "history/account_session.h"
+#include "history/message_batch.h"
 #include "wire/ouch.h"
 
 namespace kestrel::history {
@@ -20,6 +20,9 @@ struct CheckerShard::State {
   boost::unordered_flat_map<AccountId, AccountChecker*> accounts_by_id;
   std::vector<std::vector<AccountSession>> sessions;  // Indexed by SessionId and UserRefIdx.
 
+  MessageBatch messages;                         // Must be applied before any other input.
+  std::vector<AccountChecker*> record_accounts;  // Scratch space of apply_engine_records.
+
   /// Creates the account from `config` if it is new.
   AccountChecker& get_account(const AccountConfig& config) {
     AccountChecker*& account = accounts_by_id[config.id];
@@ -32,6 +35,30 @@ struct CheckerShard::State {
   AccountSession* find_session(SessionId session_id, std::uint8_t account_index) {
     std::vector<AccountSession>& session = sessions.at(to_underlying(session_id));
     return account_index < session.size() ? &session[account_index] : nullptr;
+  }
+
+  void apply_engine_records(std::span<const EngineRecord> records) {
+    record_accounts.clear();
+    for (const EngineRecord& record : records) {
+      record_accounts.emplace_back(&get_account({record.account_id}))->prefetch_account();
+    }
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      record_accounts[index]->prefetch_order(records[index].order_id);
+    }
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      record_accounts[index]->on_engine_record(records[index]);
+    }
+  }
+
+  void apply_events(std::span<const StreamEvent> events) {
+    for (const StreamEvent& event : events) {
+      if (event.type == EventType::kTradeReport) {
+        get_account({event.account_id}).prefetch_account();
+      }
+    }
+    for (const StreamEvent& event : events) {
+      apply_event(event);
+    }
   }
 
   void apply_event(const StreamEvent& event) {
@@ -71,6 +98,7 @@ CheckerShard::~CheckerShard() = default;
 
 SessionId CheckerShard::on_session_start(std::uint32_t client_id,
                                          std::span<const AccountId> account_ids) {
+  apply_messages();
   writer_.write_record({RecordType::kSessionStart, client_id, std::as_bytes(account_ids)});
   const auto session_index = static_cast<std::uint32_t>(state_->sessions.size());
   std::vector<AccountSession>& session = state_->sessions.emplace_back();
@@ -83,6 +111,7 @@ SessionId CheckerShard::on_session_start(std::uint32_t client_id,
 }
 
 void CheckerShard::on_session_end(SessionId session_id) {
+  apply_messages();
   writer_.write_record({RecordType::kSessionEnd, to_underlying(session_id)});
   state_->sessions.at(to_underlying(session_id)) = std::vector<AccountSession>{};
 }
@@ -93,7 +122,7 @@ void CheckerShard::on_request(SessionId session_id, Bytes message) {
   // A malformed request changes nothing at a gateway either.
   std::ignore = ouch::decode_request(message, [&](const auto& request) {
     if (AccountSession* session = state_->find_session(session_id, request.account_index)) {
-      session->on_request(request);
+      state_->messages.add_message(*session, request);
     }
   });
 }
@@ -107,7 +136,7 @@ void CheckerShard::on_report(SessionId session_id, Bytes message) {
       constexpr bool kMayEchoIndex = std::is_same_v<Report, ouch::Rejected> ||
                                      std::is_same_v<Report, ouch::AccountQueryResponse>;
       if (AccountSession* session = state_->find_session(session_id, report.account_index)) {
-        session->on_report(report);
+        state_->messages.add_message(*session, report);
       } else if (!kMayEchoIndex) {
         result.add_violation(Promise::kProtocol, kNoAccount, {},
                              "session {} has a report for unknown UserRefIdx {}",
@@ -123,12 +152,14 @@ void CheckerShard::on_report(SessionId session_id, Bytes message) {
 }
 
 void CheckerShard::on_withdrawal_request(AccountId account_id, Money amount) {
+  apply_messages();
   writer_.write_record(
       {RecordType::kWithdrawalRequest, to_underlying(account_id), to_bytes(amount)});
   state_->get_account({account_id}).on_withdrawal_request(amount);
 }
 
 void CheckerShard::on_quiescence() {
+  apply_messages();
   writer_.write_record({RecordType::kQuiescence});
   state_->shard.is_quiescent = true;
 }
@@ -138,19 +169,18 @@ bool CheckerShard::poll_logs() {
   if (!batch) {
     return false;
   }
+  apply_messages();
   writer_.write_record({RecordType::kBatchApplied});
-  for (const EngineRecord& record : batch->engine_records) {
-    state_->get_account({record.account_id}).on_engine_record(record);
-  }
-  for (const StreamEvent& event : batch->stream_events) {
-    state_->apply_event(event);
-  }
+  state_->apply_engine_records(batch->engine_records);
+  state_->apply_events(batch->stream_events);
   ShardState& shard = state_->shard;
   shard.stream_sequence = batch->stream_sequence;
   shard.result.is_stream_checked &= batch->has_stream;
   shard.result.are_engine_logs_checked &= batch->has_engine_logs;
   return true;
 }
+
+void CheckerShard::apply_messages() { state_->messages.apply_messages(); }
 
 const CheckResult& CheckerShard::get_result() const { return state_->shard.result; }
 

@@ -47,13 +47,14 @@ class CheckerShard {
   /// Applies one batch of log records. Returns false, after one atomic load, if there is none.
   bool poll_logs();
 
-  /// Returns the findings so far. Some violations appear only in Checker::finish_checks.
+  /// Returns the findings as of the latest log batch. Some appear only in Checker::finish_checks.
   [[nodiscard]] const CheckResult& get_result() const;
 
  private:
   friend class Checker;
   struct State;
 
+  void apply_messages();
   [[nodiscard]] bool is_awaiting_logs() const;
   void finish_checks();
 

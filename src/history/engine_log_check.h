@@ -18,6 +18,8 @@ class EngineLogCheck {
   [[nodiscard]] bool is_awaiting_logs(const AccountState& account) const;
   void finish_checks(const AccountState& account) const;
 
+  [[gnu::always_inline]] void prefetch_fences() const { __builtin_prefetch(fences_.data()); }
+
  private:
   struct Fence {
     Epoch epoch{};

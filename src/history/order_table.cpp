@@ -4,6 +4,7 @@ namespace kestrel::history {
 
 Order& OrderTable::insert_order(const Order& order) {
   if (ids_.empty() || order.id > ids_.back()) {
+    last_id_ = order.id;
     ids_.push_back(order.id);
     return orders_.emplace_back(order);
   }

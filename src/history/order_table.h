@@ -16,7 +16,7 @@ using RequestIndex = std::uint32_t;
 enum class OrderState : std::uint8_t { kUnanswered, kOpen, kClosed };
 
 /// An enter or replace request, and the order that it became.
-struct Order {
+struct alignas(64) Order {
   OrderId id{};
   OrderId original_id{};  // 0 unless the request is a replace.
   Quantity quantity = 0;  // As requested.
@@ -60,6 +60,15 @@ class OrderTable {
     return *entry == id ? &orders_[entry - ids_.begin()] : nullptr;
   }
 
+  /// Prefetches where `id` is or will be appended, if it is recent.
+  [[gnu::always_inline]] void prefetch_order(OrderId id) const {
+    const std::size_t index = ids_.size() - 1 + to_underlying(id) - to_underlying(last_id_);
+    if (index < std::min(ids_.capacity(), orders_.capacity())) {
+      __builtin_prefetch(ids_.data() + index);
+      __builtin_prefetch(orders_.data() + index);
+    }
+  }
+
   /// `order.id` must be absent. Invalidates pointers to other orders.
   Order& insert_order(const Order& order);
 
@@ -78,6 +87,7 @@ class OrderTable {
  private:
   std::vector<OrderId> ids_;  // Parallel to orders_, so that a search reads few cache lines.
   std::vector<Order> orders_;
+  OrderId last_id_{};  // Copy of ids_.back(), for prefetching.
 };
 
 }  // namespace kestrel::history
