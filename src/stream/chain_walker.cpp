@@ -150,7 +150,7 @@ void ChainWalker::on_fetched_event(const StreamEvent& event) {
     walk.attempt_count = 0;
     if (walk.range.is_empty()) {
       resume_walk(walk_id);
-    } else if (walk.expected_count > 0 && --walk.expected_count == 0) {
+    } else if (--walk.expected_count == 0) {
       walk.page_size = std::min(walk.page_size * 4, kMaxHistoryEventCount);
       requests_.add_request(walk_id);
     }

@@ -50,8 +50,8 @@ class ChainWalker {
     EventVisitor visit_event;
     CompletionHandler on_completion;
     std::uint32_t max_attempt_count = 0;
-    std::uint32_t page_size = 32;      // Grows, so that only long chains get large replies.
-    std::uint32_t expected_count = 0;  // Events left in the requested page.
+    std::uint32_t page_size = 32;              // Grows, so that only long chains get large replies.
+    std::uint32_t expected_count = page_size;  // Events left in the requested page.
     std::uint32_t attempt_count = 0;
     bool has_failed = false;
   };
