@@ -9,6 +9,7 @@ namespace {
 /// Keeps a replay from delaying heartbeats and votes by more than a few milliseconds.
 constexpr std::size_t kMaxAppliedBytesPerPoll = 1 << 20;
 constexpr std::size_t kMaxRetainedCheckpointIntervals = 4;
+constexpr Duration kPageInInterval = 100us;
 
 }  // namespace
 
@@ -48,6 +49,8 @@ void Applier::poll() {
     advance_checkpoint();
   } else if (unusable_index_ > stored_indexes_.back() && unusable_index_ <= get_applied_index()) {
     take_checkpoint();
+  } else if (group_.active_time >= next_prepare_time_) {
+    prepare_buffer();
   }
 }
 
@@ -66,6 +69,17 @@ void Applier::apply_entry(const LogEntry& entry) {
   }
 }
 
+void Applier::prepare_buffer() {
+  next_prepare_time_ = group_.active_time + kPageInInterval;
+  const std::size_t size =
+      std::max(state_machine_.estimate_state_size(), image_ ? image_->bytes.size() : 0);
+  const std::size_t required_size = size + size / 8;
+  const std::size_t reusable_size = image_.use_count() == 1 ? image_->bytes.capacity() : 0;
+  if (required_size > reusable_size) {
+    spare_buffer_.grow_toward(required_size);
+  }
+}
+
 void Applier::take_checkpoint() {
   if (is_checkpoint_in_progress()) {
     group_.metrics.skipped_checkpoints.add();
@@ -75,6 +89,7 @@ void Applier::take_checkpoint() {
   if (image_.use_count() != 1) {
     image_ = std::make_shared<CheckpointImage>();
   }
+  spare_buffer_.replace_if_larger(image_->bytes);
   image_->bytes.clear();
   append_value(image_->bytes, CheckpointHeader{applied_position_, interval_bytes_});
   state_machine_.save_state(image_->bytes);

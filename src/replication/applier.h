@@ -5,6 +5,7 @@
 
 #include "replication/digest_checker.h"
 #include "replication/replicated_log.h"
+#include "replication/spare_buffer.h"
 #include "replication/state_machine.h"
 #include "storage/checkpoint_store.h"
 
@@ -57,6 +58,7 @@ class Applier {
   enum class Phase : std::uint8_t { kIdle, kAwaitingRelease, kStoring, kInstalling };
 
   void apply_entry(const LogEntry& entry);
+  void prepare_buffer();
   void take_checkpoint();
   void advance_checkpoint();
   void store_image(const std::shared_ptr<CheckpointImage>& image, Phase phase);
@@ -74,6 +76,8 @@ class Applier {
   Phase phase_ = Phase::kIdle;
   std::shared_ptr<CheckpointImage> image_;
   std::shared_ptr<CheckpointImage> received_image_;
+  SpareBuffer spare_buffer_;
+  Duration next_prepare_time_{};
   boost::circular_buffer<std::uint64_t> stored_indexes_;  // Of the last checkpoints; always full.
 };
 

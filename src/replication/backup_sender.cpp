@@ -7,9 +7,13 @@
 namespace kestrel::replication {
 namespace {
 
-/// A lagging backup gets the live traffic's rate plus one byte per this time (200 MB/s), so its
-/// catch-up adds about one datagram to a poll of a busy leader.
+/// A lagging backup gets the live traffic's rate plus one byte per this time (200 MB/s).
 constexpr Duration kCatchUpTimePerByte = 5ns;
+/// Pacing charges this for each datagram's system call, which dominates at a small MTU.
+constexpr std::int64_t kDatagramCostBytes = 4 << 10;
+/// The most time that one poll converts to credit. Without a limit, long polls lengthen the next.
+constexpr Duration kMaxBusyCreditTime = 100us;
+constexpr Duration kMaxIdleCreditTime = 1ms;
 /// Bounds one burst of retransmits.
 constexpr std::size_t kMaxRetransmitBytesPerAck = 256 << 10;
 constexpr Duration kMinProbeTimeout = 250us;
@@ -59,9 +63,14 @@ void BackupSender::on_ack(const Ack& ack, Bytes gaps) {
   retransmit_gaps(gaps);
 }
 
-void BackupSender::poll(std::size_t appended_bytes) {
+void BackupSender::on_entry_appended(std::size_t size) {
+  credit_bytes_ += static_cast<std::int64_t>(size) + kDatagramCostBytes;
+  has_new_entries_ = true;
+}
+
+void BackupSender::poll() {
   select_stream();
-  send_new_data(appended_bytes);
+  send_new_data();
   send_probe_if_due();
 }
 
@@ -134,9 +143,11 @@ void BackupSender::retransmit_gaps(Bytes gaps) {
   }
 }
 
-void BackupSender::send_new_data(std::size_t appended_bytes) {
+void BackupSender::send_new_data() {
   const Duration elapsed = group_.active_time - std::exchange(last_poll_time_, group_.active_time);
-  credit_bytes_ += static_cast<std::int64_t>(appended_bytes) + elapsed / kCatchUpTimePerByte;
+  const bool is_busy = std::exchange(has_new_entries_, false);
+  credit_bytes_ +=
+      std::min(elapsed, is_busy ? kMaxBusyCreditTime : kMaxIdleCreditTime) / kCatchUpTimePerByte;
   const std::uint64_t last_number = get_last_number();
   while (sent_number_ < last_number && credit_bytes_ > 0 && !window_.is_full()) {
     const SentDatagram sent = send_range({sent_number_, last_number});
@@ -148,7 +159,7 @@ void BackupSender::send_new_data(std::size_t appended_bytes) {
     }
     window_.add_item(sent.last_number, sent.size);
     sent_number_ = sent.last_number;
-    credit_bytes_ -= static_cast<std::int64_t>(sent.size);
+    credit_bytes_ -= static_cast<std::int64_t>(sent.size) + kDatagramCostBytes;
   }
   // Unused credit would allow a burst, and debt must not delay a backup that has caught up.
   credit_bytes_ = sent_number_ < last_number ? std::min<std::int64_t>(credit_bytes_, 0) : 0;

@@ -16,8 +16,9 @@ class BackupSender {
 
   /// Retransmits `gaps` at once.
   void on_ack(const Ack& ack, Bytes gaps);
-  /// Sends what the window and the pacing allow. The log grew by `appended_bytes` since last time.
-  void poll(std::size_t appended_bytes);
+  /// Sends what the window and the pacing allow.
+  void poll();
+  void on_entry_appended(std::size_t size);
 
   [[nodiscard]] std::uint64_t get_quorum_index() const { return peer_quorum_index_; }
   /// Returns the index after which the backup needs the log, or UINT64_MAX if it is silent.
@@ -37,7 +38,7 @@ class BackupSender {
   void acknowledge_through(std::uint64_t number);
   void reset_probe_timer();
   void retransmit_gaps(Bytes gaps);
-  void send_new_data(std::size_t appended_bytes);
+  void send_new_data();
   void send_probe_if_due();
 
   /// Sends one datagram with as much of `range` as fits.
@@ -63,6 +64,7 @@ class BackupSender {
   std::uint64_t acknowledged_number_ = 0;
   SendWindow window_;
   std::int64_t credit_bytes_ = 0;
+  bool has_new_entries_ = false;
   ByteBuffer packed_entries_;
 
   Duration round_trip_time_ = 1ms;

@@ -7,6 +7,8 @@ namespace kestrel::replication {
 namespace {
 
 constexpr Duration kDiskStallTimeout = 500ms;
+/// The leader's successor is sent to first, unless it lags the other backup by this many entries.
+constexpr std::uint64_t kLagTolerance = 16;
 
 }  // namespace
 
@@ -50,10 +52,10 @@ void Leader::poll(WallTime time) {
   if (!open_entry_.empty()) {
     append_open_entry();
   }
-  for (BackupSender& sender : senders_) {
-    sender.poll(appended_bytes_);
-  }
-  appended_bytes_ = 0;
+  const std::size_t first =
+      senders_[1].get_quorum_index() > senders_[0].get_quorum_index() + kLagTolerance ? 1 : 0;
+  senders_[first].poll();
+  senders_[1 - first].poll();
 }
 
 void Leader::update_commit_index() {
@@ -94,7 +96,9 @@ bool Leader::append_open_entry() {
     unrecorded_index_.reset();
   }
   uncommitted_entries_.add_item(log_.get_last_index(), header.size);
-  appended_bytes_ += header.size;
+  for (BackupSender& sender : senders_) {
+    sender.on_entry_appended(header.size);
+  }
   last_append_time_ = group_.active_time;
   stall_start_time_.reset();
   open_entry_.clear();

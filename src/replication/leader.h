@@ -33,8 +33,7 @@ class Leader {
   std::uint64_t view_;
   std::array<BackupSender, 2> senders_;  // In the order of GroupContext::peer_indexes.
   SendWindow uncommitted_entries_;
-  ByteBuffer open_entry_;           // Empty, or the entry that proposals are added to.
-  std::size_t appended_bytes_ = 0;  // Since the last poll.
+  ByteBuffer open_entry_;  // Empty, or the entry that proposals are added to.
   /// The last entry with commands, until a later entry's header records that it is committed.
   std::optional<std::uint64_t> unrecorded_index_;
   Duration last_append_time_{};

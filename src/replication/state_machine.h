@@ -18,6 +18,10 @@ class StateMachine {
   /// the same bytes, so a hash of them is the state digest.
   virtual void save_state(ByteBuffer& checkpoint) const = 0;
 
+  /// Returns roughly the size of save_state's output, so that its buffer is paged in beforehand.
+  /// Called every 100 us.
+  [[nodiscard]] virtual std::size_t estimate_state_size() const { return 0; }
+
   /// Polled after save_state: the checkpoint is stored, and the journal before it is trimmed, only
   /// once this returns true. An implementation syncs what a replay could otherwise have rebuilt.
   [[nodiscard]] virtual bool is_checkpoint_releasable() { return true; }
