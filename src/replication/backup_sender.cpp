@@ -68,9 +68,9 @@ void BackupSender::on_entry_appended(std::size_t size) {
   has_new_entries_ = true;
 }
 
-void BackupSender::poll() {
+void BackupSender::poll(bool is_group_committing) {
   select_stream();
-  send_new_data();
+  send_new_data(is_group_committing);
   send_probe_if_due();
 }
 
@@ -143,11 +143,11 @@ void BackupSender::retransmit_gaps(Bytes gaps) {
   }
 }
 
-void BackupSender::send_new_data() {
+void BackupSender::send_new_data(bool is_group_committing) {
   const Duration elapsed = group_.active_time - std::exchange(last_poll_time_, group_.active_time);
   const bool is_busy = std::exchange(has_new_entries_, false);
-  credit_bytes_ +=
-      std::min(elapsed, is_busy ? kMaxBusyCreditTime : kMaxIdleCreditTime) / kCatchUpTimePerByte;
+  const Duration paced_time = std::min(elapsed, is_busy ? kMaxBusyCreditTime : kMaxIdleCreditTime);
+  credit_bytes_ += (is_group_committing ? paced_time : kMaxIdleCreditTime) / kCatchUpTimePerByte;
   const std::uint64_t last_number = get_last_number();
   while (sent_number_ < last_number && credit_bytes_ > 0 && !window_.is_full()) {
     const SentDatagram sent = send_range({sent_number_, last_number});

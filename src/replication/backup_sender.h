@@ -16,8 +16,9 @@ class BackupSender {
 
   /// Retransmits `gaps` at once.
   void on_ack(const Ack& ack, Bytes gaps);
-  /// Sends what the window and the pacing allow.
-  void poll();
+  /// Sends what the window and the pacing allow. Pacing protects the latency of commits, so
+  /// it is off while there are none: they may be waiting for this backup.
+  void poll(bool is_group_committing);
   void on_entry_appended(std::size_t size);
 
   [[nodiscard]] std::uint64_t get_quorum_index() const { return peer_quorum_index_; }
@@ -38,7 +39,7 @@ class BackupSender {
   void acknowledge_through(std::uint64_t number);
   void reset_probe_timer();
   void retransmit_gaps(Bytes gaps);
-  void send_new_data();
+  void send_new_data(bool is_group_committing);
   void send_probe_if_due();
 
   /// Sends one datagram with as much of `range` as fits.

@@ -54,14 +54,20 @@ void Leader::poll(WallTime time) {
   }
   const std::size_t first =
       senders_[1].get_quorum_index() > senders_[0].get_quorum_index() + kLagTolerance ? 1 : 0;
-  senders_[first].poll();
-  senders_[1 - first].poll();
+  const bool is_committing =
+      group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
+  senders_[first].poll(is_committing);
+  senders_[1 - first].poll(is_committing);
 }
 
 void Leader::update_commit_index() {
   const auto [lower, higher] =
       std::minmax({senders_[0].get_quorum_index(), senders_[1].get_quorum_index()});
+  const std::uint64_t previous_commit_index = log_.get_commit_index();
   log_.on_quorum(std::clamp(log_.get_quorum_index(), lower, higher));  // The median of the three.
+  if (log_.get_commit_index() > previous_commit_index) {
+    last_commit_time_ = group_.active_time;
+  }
 }
 
 std::uint64_t Leader::get_needed_index() const {

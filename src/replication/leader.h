@@ -37,6 +37,7 @@ class Leader {
   /// The last entry with commands, until a later entry's header records that it is committed.
   std::optional<std::uint64_t> unrecorded_index_;
   Duration last_append_time_{};
+  Duration last_commit_time_{};
   std::optional<Duration> stall_start_time_;
 };
 
