@@ -151,7 +151,9 @@ void HoldQueues::reject_oldest_request(Account& account, RejectReason reason) {
 void HoldQueues::pop_oldest_request(Account& account) {
   AccountHolds& holds = account.holds;
   const auto entry = holds.deferred_cancels.find(get_order_id(holds.requests.front()));
-  if (entry != holds.deferred_cancels.end() && account.unrestated_engines.none()) {
+  // An ignored replace leaves its number, and so the cancel, to a later request.
+  if (entry != holds.deferred_cancels.end() && entry->first <= account.highest_order_id &&
+      account.unrestated_engines.none()) {
     if (entry->second.follows_held_request) {
       cancels_.cancel_order(account, entry->first, entry->second.quantity);
     }

@@ -94,6 +94,12 @@ TEST_F(HoldTest, SlowLoginDoesNotUseUpTheHoldTimeout) {
               ElementsAre("accepted 1 10", "canceled 1 10 U", "accepted 2 10"));
 }
 
+TEST_F(HoldTest, CancelReachesHeldOrderThatReusesTheNumberOfAnIgnoredReplace) {
+  TestClient client = connect_client(make_login("TRADER"));
+  EXPECT_THAT(client.execute_requests(make_replace(1, 2, 1), make_buy(2, 1), make_cancel(2)),
+              ElementsAre("login 1", "event S", "accepted 2 1", "canceled 2 1 U"));
+}
+
 TEST_F(HoldTest, CancelDoesNotAffectAnOrderThatArrivesAfterIt) {
   TestClient client = connect_client(make_login("TRADER"));
   EXPECT_THAT(client.execute_requests(make_cancel(1), make_buy(1, 1)),
