@@ -21,6 +21,9 @@ class Service {
   virtual void save_state(ByteBuffer& checkpoint) const = 0;
   virtual void load_state(Bytes& checkpoint) = 0;
 
+  /// See StateMachine::estimate_state_size.
+  [[nodiscard]] virtual std::size_t estimate_state_size() const { return 0; }
+
   /// Returns whether everything that the last saved state relies on is durable.
   virtual bool is_checkpoint_releasable() { return true; }
 };

@@ -18,6 +18,9 @@ class Engine final : public Service {
   void on_channel_closed(NodeId peer) override;
   void save_state(ByteBuffer& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
+  [[nodiscard]] std::size_t estimate_state_size() const override {
+    return orders_.get_slot_bytes();
+  }
 
  private:
   void on_gateway_message(GatewayId gateway_id, Bytes message);

@@ -64,6 +64,7 @@ class OrderStore {
 
   [[nodiscard]] std::size_t get_order_count() const { return indexes_.size(); }
 
+  [[nodiscard]] std::size_t get_slot_bytes() const { return slots_.size() * sizeof(Slot); }
   void save_state(ByteBuffer& checkpoint) const;
   void load_state(Bytes& checkpoint);
 
