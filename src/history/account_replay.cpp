@@ -68,7 +68,7 @@ AccountReplay::Amounts AccountReplay::get_amounts(Sequence sequence,
 Money AccountReplay::get_highest_limit(Sequence first, Sequence last) const {
   auto period = find_period(first);
   Money limit = compute_limit(*period);
-  while (++period != periods_.end() && period->first_sequence <= last) {
+  for (++period; period != periods_.end() && period->first_sequence <= last; ++period) {
     limit = std::max(limit, compute_limit(*period));
   }
   return limit;
