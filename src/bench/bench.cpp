@@ -62,6 +62,13 @@ Result<> check_cluster_is_running(const LocalCluster& cluster) {
                     cluster.get_deployment().config_path.string());
 }
 
+/// Fails if a node has exited or is unhealthy. The nodes of a temporary cluster need no clean stop:
+/// destroying `cluster` kills them.
+Result<> stop_cluster(const LocalCluster& cluster, const BenchOptions& options) {
+  KESTREL_RETURN_IF_ERROR(cluster.wait_until_healthy(kHealthTimeout));
+  return options.cluster_directory.empty() ? Result<>{} : cluster.stop_all();
+}
+
 /// Runs `run.plan` and `fault_rounds` on `cluster`, and completes `run`.
 Result<> run_load(const LocalCluster& cluster, const Genesis& genesis,
                   std::span<const FaultRound> fault_rounds, RunRecord& run) {
@@ -115,11 +122,9 @@ Result<RunRecord> run_on_deployment(const BenchOptions& options, const Deploymen
   RunRecord run{.options = options, .deployment = deployment, .plan = std::move(*plan)};
   KESTREL_RETURN_IF_ERROR(run_load(*cluster, *genesis, fault_rounds, run));
   // The operator of a running cluster may stop nodes on purpose.
-  if (owns_cluster) {
-    cluster->wait_until_healthy(kHealthTimeout)
-        .and_then(
-            [&] { return options.cluster_directory.empty() ? Result<>{} : cluster->stop_all(); })
-        .or_else([&](const Error& error) { run.cluster_error = error; });
+  if (const Result<> result = owns_cluster ? stop_cluster(*cluster, options) : Result<>{};
+      !result) {
+    run.cluster_error = result.error();
   }
   return run;
 }

@@ -3,9 +3,9 @@
 #include <httplib.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "bench/cluster_monitor.h"
-#include "config/whole_file.h"
 
 namespace kestrel::bench {
 namespace {
@@ -14,8 +14,10 @@ constexpr Duration kConfirmationTimeout = 30s;
 constexpr Duration kPollInterval = 50ms;
 
 bool is_process_stopped(std::optional<pid_t> pid) {
-  const auto status = read_whole_file(fmt::format("/proc/{}/status", pid.value_or(0)));
-  return status && status->find("State:\tT") != std::string::npos;
+  std::ifstream file{fmt::format("/proc/{}/status", pid.value_or(0))};
+  std::string status;
+  std::getline(file, status, '\0');
+  return status.find("State:\tT") != std::string::npos;
 }
 
 Result<> put_fault_rules(const Deployment& deployment, NodeId node_id, const FaultRules& rules) {

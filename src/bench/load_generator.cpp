@@ -53,7 +53,9 @@ Result<> LoadGenerator::log_in(std::span<ThreadPlan> plans, const BenchOptions& 
     KESTREL_RETURN_IF_ERROR(processes_.emplace_back().start_task(task));
   }
   if (!run_phase(Phase::kLogin, kLoginTimeout)) {
-    return make_error("not every account logged in (timeout: {} s)", kLoginTimeout / 1s);
+    return is_interrupted()
+               ? make_error("interrupted")
+               : make_error("not every account logged in (timeout: {} s)", kLoginTimeout / 1s);
   }
   return {};
 }
