@@ -1,0 +1,153 @@
+"""Tests the loads, figures and process handling of `kestrel bench`."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import pathlib
+import select
+import signal
+import subprocess
+
+import pytest
+
+from support.bench import SHORT_LOAD, run_bench
+from support.cluster import KESTREL, Cluster, run_kestrel
+from support.waiting import TIMEOUT_SECONDS, wait_until
+
+
+def list_child_pids(parent_pid):
+    pids = []
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):  # The process has exited.
+            if f"PPid:\t{parent_pid}\n" in pathlib.Path("/proc", name, "status").read_text():
+                pids.append(int(name))
+    return pids
+
+
+@pytest.fixture
+def start_bench(tmp_path):
+    """Return a function that starts a run and returns its process and cluster once it trades."""
+    processes = []
+
+    def start_process(*arguments):
+        process = subprocess.Popen([KESTREL, "bench", *arguments], text=True,
+                                   stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                                   env={**os.environ, "TMPDIR": str(tmp_path)})
+        processes.append(process)
+        assert any(line.startswith("sending orders") for line in process.stderr)
+        return process, Cluster(next(tmp_path.iterdir()))
+
+    yield start_process
+    for process in processes:
+        process.kill()
+        process.communicate()
+
+
+def test_builtin_workload_has_the_documented_mix(transport):
+    report = run_bench("--transport", transport, "--rate", 4000, "--duration", 3, "--warmup", 1,
+                       "--seed", 1, "--threads", 2)
+    sent_count = report["sent_count"]
+    assert report["transport"] == transport
+    assert sent_count == pytest.approx(12_000, rel=0.05)
+    assert sent_count == sum(second["sent_count"] for second in report["seconds"])
+    assert report["sent_by_action"]["new"] >= 0.6 * sent_count
+    assert report["trade_report_count"] >= 0.4 * sent_count
+    assert report["accepted_share"] >= 0.95
+    assert report["rejected_by_reason"]["insufficient_balance"] > 0
+    assert 0 < report["accept_latency_us"]["p50"] <= report["round_trip_us"]["p50"]
+    assert not report["sustained"]
+    assert "shorter than 60 s" in report["not_sustained_because"]
+
+
+def test_text_report_shows_both_latencies():
+    output = run_kestrel("bench", *SHORT_LOAD, "--surge", "4000:0.2:0.2",
+                         "--fault", "gateway-crash").stdout
+    for text in ("accept us", "round trip us", "gateway-crash: fired", "goodput"):
+        assert text in output
+
+
+def test_surge_raises_the_offered_rate():
+    report = run_bench("--rate", 2000, "--duration", 3, "--warmup", 0, "--surge", "8000:1:1",
+                       "--seed", 1)
+    sent_counts = [second["sent_count"] for second in report["seconds"]]
+    assert sent_counts == pytest.approx([2000, 8000, 2000], rel=0.1)
+    assert report["surge"]["offered_per_second"] == sent_counts[1]
+
+
+def test_sessions_above_the_descriptor_limit_use_several_processes(start_cluster, tmp_path):
+    cluster = start_cluster(options=["--account-count", 1000])
+    history_directory = tmp_path / "history"
+    output = subprocess.check_output(
+        ["prlimit", "--nofile=900", KESTREL, "bench", *map(str, SHORT_LOAD), "--json",
+         "--config", cluster.config_path, "--sessions", "per-account", "--threads", "4",
+         "--history", history_directory], timeout=3 * TIMEOUT_SECONDS)
+    report = json.loads(output)
+    assert report["session_count"] == report["check"]["final_reserved_count"] == 1000
+    for index in range(4):
+        run_kestrel("verify", history_directory / f"process-{index}")
+
+
+def test_shards_divide_a_running_cluster_that_has_traded(start_cluster):
+    cluster = start_cluster()
+    arguments = (*SHORT_LOAD, "--config", cluster.config_path)
+    account_count = run_bench(*arguments)["account_count"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        reports = executor.map(lambda shard: run_bench(*arguments, "--shard", shard),
+                               ["0/2", "1/2"])
+        assert [report["account_count"] for report in reports] == [account_count // 2] * 2
+    assert len(cluster.fetch_running_nodes()) == len(cluster.nodes)
+
+
+def test_running_cluster_must_be_up_and_allow_faults(init_cluster):
+    arguments = ("bench", "--config", init_cluster().config_path)
+    assert "kestrel cluster up" in run_kestrel(*arguments, expected_exit_code=1).stderr
+    result = run_kestrel(*arguments, "--fault", "engine-crash", expected_exit_code=1)
+    assert "fault_injection = true" in result.stderr
+
+
+def test_init_writes_a_cluster_without_starting_it(tmp_path):
+    run_kestrel("bench", "--init", tmp_path, "--rate", 1e6, "--duration", 600)
+    cluster = Cluster(tmp_path)
+    assert cluster.config["stream"]["journal_retention_bytes"] > 0
+    assert not cluster.fetch_running_nodes()
+
+
+def test_unexpected_node_exit_fails_the_run(start_bench):
+    process, cluster = start_bench("--duration", "1", "--warmup", "0")
+    process.send_signal(signal.SIGSTOP)
+    cluster.nodes["account-service-1"].kill()
+    process.send_signal(signal.SIGCONT)
+    assert "account-service-1 exited" in process.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert process.returncode == 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_nothing_outlives_an_interrupted_run(start_bench, signal_number):
+    process, cluster = start_bench("--duration", "600", "--transport", "shm")
+    pids = list_child_pids(process.pid)
+    assert len(pids) > len(cluster.nodes)
+    descriptors = [os.pidfd_open(pid) for pid in pids]
+    cluster.gateways[0].pause()
+
+    process.send_signal(signal_number)
+    assert process.wait(TIMEOUT_SECONDS) != 0
+    for descriptor in descriptors:
+        assert select.select([descriptor], [], [], TIMEOUT_SECONDS)[0]
+        os.close(descriptor)
+    wait_until(lambda: not cluster.directory.exists(), "the removal of the cluster directory")
+    assert not cluster.list_shared_memory_files()
+
+
+@pytest.mark.parametrize("arguments, expected_message", [
+    ("--fault disk-fire", 'unknown fault "disk-fire"'),
+    ("--fault engine-crash+backup-crash", "backup-crash needs nodes"),
+    ("--workload flat", 'unknown workload "flat"'),
+    ("--rate 0", "--rate must be from 1"),
+    ("--duration nan", "--duration must be from"),
+    ("--surge 9000:1", "RATE:START:SECONDS"),
+    ("--surge 9000:9:2", "SECONDS of --surge"),
+    ("--config missing --shard 2/2", "--shard 2/2"),
+])
+def test_invalid_option_names_the_cause(arguments, expected_message):
+    assert expected_message in run_kestrel("bench", *arguments.split(), expected_exit_code=1).stderr

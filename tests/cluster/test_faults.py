@@ -1,0 +1,57 @@
+"""Injects faults under load. The tests assert correctness and recovery, never speed."""
+
+import json
+
+import pytest
+
+from support.bench import SHORT_LOAD, run_bench, sum_metric
+from support.cluster import run_kestrel
+
+# Each fault, with a counter that the recovery from it must raise.
+RECOVERY_METRICS = {
+    "gateway-pause": "gateway_accounts_moved_total",
+    "gateway-crash": None,
+    "engine-crash": "replication_recoveries_total",
+    "engine-pause": "replication_leader_timeouts_total",
+    "backup-crash": "replication_recoveries_total",
+    "sequencer-crash": "replication_recoveries_total",
+    "sequencer-pause": "replication_leader_timeouts_total",
+    "sequencer-backup-crash": "replication_recoveries_total",
+    "account-service-crash": None,
+    "stale-snapshot": "stream_history_queries_total",
+    "login-storm": "stream_history_queries_total",
+    "datagram-loss": "channel_rewinds_total",
+    "stream-loss": "replay_retransmitted_events_total",
+    "retransmit-outage": "gateway_stream_gap_rejects_total",
+    "partition": "replication_leader_timeouts_total",
+    "partition-one-way": None,
+    "cluster-crash": "replication_elections_won_total",
+}
+
+
+def run_faults(transport, history_directory, seed, fault_name):
+    report = run_bench(*SHORT_LOAD, "--transport", transport, "--seed", seed,
+                       "--fault", fault_name, "--history", history_directory)
+    assert sum(second["accepted_count"] for second in report["seconds"][-2:]) > 0
+    assert json.loads(run_kestrel("verify", history_directory, "--json").stdout) == report["check"]
+    return report
+
+
+@pytest.mark.parametrize("fault_name", RECOVERY_METRICS)
+def test_single_fault_keeps_the_promises(transport, tmp_path, fault_name):
+    report = run_faults(transport, tmp_path, 1, fault_name)
+    assert [fault["name"] for fault in report["faults"]] == [fault_name]
+    if metric_name := RECOVERY_METRICS[fault_name]:
+        assert sum_metric(report, metric_name) > 0
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_random_faults_keep_the_promises(transport, tmp_path, seed):
+    assert len(run_faults(transport, tmp_path, seed, "random")["faults"]) >= 3
+
+
+def test_recovery_time_includes_detection():
+    report = run_bench(*SHORT_LOAD, "--fault", "engine-crash",
+                       "--set", "replication.leader_timeout=1s")
+    assert report["faults"][0]["recovery_ms"] > 900
+    assert report["view_change_count"] >= 1
