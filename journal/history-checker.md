@@ -29,6 +29,10 @@ is wrong for two reasons that the client library showed: live reports of one eng
 restatement of another, and an unfinished restatement is repeated by the next session, which would look like
 doubled executions. The checker now buffers until the end marker, as a client does.
 
+Random trading with about 100 moves a second on a real cluster found one false P4 alarm, in 5 of 16 runs. The
+checker took a partial cancel in doubt as a floor on the open quantity, but missed executions may follow the
+cancel. It now subtracts them from that floor.
+
 ## Cost
 
 `history_benchmark` feeds one shard and the router on one thread, with Zipf-skewed accounts. An item is a

@@ -42,6 +42,10 @@ void AccountChecker::apply_restated_execution(const ouch::Executed& report) {
   if (!execution) {
     return;
   }
+  if (order != nullptr) {
+    // The execution may have followed a partial cancel whose report was lost.
+    order->cancel_quantity -= std::min(order->cancel_quantity, report.quantity);
+  }
   if (order != nullptr && order->state == OrderState::kUnanswered) {
     mark_acked(*order);
     order->executed_quantity += report.quantity;

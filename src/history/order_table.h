@@ -23,7 +23,7 @@ struct alignas(64) Order {
   Price price{};
   Quantity open_quantity = 0;
   Quantity executed_quantity = 0;         // Of the replace chain.
-  Quantity cancel_quantity = UINT32_MAX;  // The lowest open quantity that a cancel requested.
+  Quantity cancel_quantity = UINT32_MAX;  // The lowest open quantity that a cancel explains.
   RequestIndex request_index = 0;
   RequestIndex cancel_request_index = 0;  // Of the cancel that set cancel_quantity.
   std::uint32_t session_index = 0;        // Of the latest sender.

@@ -20,6 +20,24 @@ TEST_P(Scenario, RestatementBelowAPartialCancelIsCaught) {
   expect_findings({{Promise::kDurableAck, "1 more"}});
 }
 
+TEST_P(Scenario, MissedExecutionMayFollowAPartialCancelInDoubt) {
+  log_in();
+  accept_order(1, {9, 10});
+  send_cancel(1, 6);
+  accept_order(2, {9, 10});
+  send_cancel(2, 6);
+  const std::array trades{make_trade(1, 2, 10), make_trade(2, 2, 10)};
+  start_session();
+  restate_order(1, 4);
+  restate_order(2, 3);
+  for (const TradeReport& trade : trades) {
+    publish_trade(trade);
+    receive_execution(trade, /*is_restated=*/true);
+  }
+  end_restatement();
+  expect_findings({{Promise::kDurableAck, "order 2: restated with open quantity 3; 1 more"}});
+}
+
 TEST_P(Scenario, RestatementThatUndoesACancelIsCaught) {
   log_in();
   accept_order(1, {5, 10});
