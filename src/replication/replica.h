@@ -44,6 +44,8 @@ class Replica {
     return replication::get_view_owner(get_view());
   }
   [[nodiscard]] std::uint64_t get_view() const { return state_.get_view(); }
+  /// For inspection by the simulator.
+  [[nodiscard]] const replication::ReplicatedLog& get_log() const { return log_; }
 
  private:
   [[nodiscard]] bool is_stopped() const;

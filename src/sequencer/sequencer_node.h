@@ -17,6 +17,8 @@ class SequencerNode final : public Node, private Service {
   void on_stop() override;
 
   [[nodiscard]] const Replica& get_replica() const { return host_.get_replica(); }
+  /// For inspection by the simulator.
+  StreamServer& get_stream_server() { return stream_server_; }
 
  private:
   void on_messages(NodeId peer, Bytes messages, WallTime time) override;

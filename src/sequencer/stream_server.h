@@ -36,6 +36,8 @@ class StreamServer {
   [[nodiscard]] bool sync_through(Sequence sequence) { return store_.sync_through(sequence); }
 
   [[nodiscard]] Sequence get_last_sequence() const { return store_.get_last_sequence(); }
+  /// See TradeStore::read_events.
+  EventSpan read_events(SequenceRange range) { return store_.read_events(range); }
 
  private:
   TradeStore store_;

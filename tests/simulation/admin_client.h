@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "channel/channel_client.h"
+#include "core/result.h"
+#include "history/checker_shard.h"
+#include "simulation/ground_truth.h"
+#include "wire/sequencer_messages.h"
+
+namespace kestrel::simulation {
+
+/// An administrator's tool. It outlives the admin node's process, and resends a request under the
+/// same id whenever its outcome is in doubt. It checks each reply against the stream.
+class AdminClient {
+ public:
+  using SuccessHandler = std::function<void()>;
+
+  AdminClient(GroundTruth& truth, history::CheckerShard& history)
+      : truth_{truth}, history_{history} {}
+
+  /// Returns a new process of the admin node.
+  std::unique_ptr<Node> create_node(const NodeContext& context);
+
+  /// Assigns `request.request_id`. `on_success` runs at most once.
+  void submit_request(AdminRequest request, SuccessHandler on_success = {});
+  template <WireValue Body>
+  void submit_event(EventType type, AccountId account_id, const Body& body,
+                    SuccessHandler on_success = {}) {
+    submit_request({.event = make_event(type, account_id, body)}, std::move(on_success));
+  }
+  void submit_transfer(EventType type, AccountId account_id, std::int64_t amount,
+                       SuccessHandler on_success = {});
+  void submit_instrument(InstrumentChange change, const Instrument& instrument);
+  /// Resends the newest request if it is unanswered, or else any request that has succeeded.
+  void submit_duplicate();
+
+  [[nodiscard]] Result<> check_all_answered() const;
+
+ private:
+  class AdminNode;
+
+  struct Request {
+    AdminRequest message;
+    SuccessHandler on_success;
+    bool is_answered = false;
+    std::optional<Sequence> sequence;  // Set once it has succeeded.
+  };
+
+  void queue_request(const AdminRequest& request);
+  void resend_unanswered_requests();
+  void on_reply(const AdminReply& reply);
+  void check_success(const Request& request, Sequence sequence) const;
+
+  GroundTruth& truth_;
+  history::CheckerShard& history_;
+  std::map<RequestId, Request> requests_;
+  std::vector<AdminRequest> unsent_requests_;
+};
+
+}  // namespace kestrel::simulation

@@ -1,0 +1,175 @@
+#include "simulation/administrator.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::simulation {
+
+using enum EventType;
+
+Administrator::Administrator(GroundTruth& truth, AdminClient& client, LoginHandler on_new_login)
+    : truth_{truth},
+      scenario_{truth.environment.scenario},
+      random_{truth.environment.random},
+      client_{client},
+      on_new_login_{std::move(on_new_login)},
+      actions_(30, &Administrator::deposit_money) {
+  constexpr std::pair<Action, std::size_t> kWeights[] = {
+      {&Administrator::withdraw_money, 15}, {&Administrator::resend_request, 6},
+      {&Administrator::change_limits, 2},   {&Administrator::restrict_symbol, 1},
+      {&Administrator::kill_account, 2},    {&Administrator::cancel_orders, 2},
+      {&Administrator::halt_instrument, 1}, {&Administrator::change_bands, 2},
+      {&Administrator::add_instrument, 1},  {&Administrator::add_account, 1},
+      {&Administrator::disable_login, 1},   {&Administrator::close_market, 1},
+  };
+  for (const auto& [action, weight] : kWeights) {
+    actions_.insert(actions_.end(), random_.draw_chance(0.5) ? weight : 0, action);
+  }
+}
+
+void Administrator::schedule_actions(Duration end_time) {
+  Scheduler& scheduler = truth_.environment.scheduler;
+  Duration delay{};
+  while ((delay += random_.draw_duration(2 * scenario_.admin_interval)) <
+         end_time - scheduler.get_time()) {
+    scheduler.schedule_task(delay, [this] {
+      if (random_.draw_chance(0.2)) {
+        lift_restrictions();
+      }
+      (this->*random_.draw_element(actions_))();
+    });
+  }
+}
+
+bool Administrator::lift_restrictions() {
+  const std::vector<AdminRequest> requests = list_lifting_requests();
+  for (const AdminRequest& request : requests) {
+    client_.submit_request(request);
+  }
+  return !requests.empty();
+}
+
+/// Deposits only what keeps an account trading, so that it stays near its limit.
+void Administrator::deposit_money() {
+  const AccountId account_id = draw_account_id();
+  const TrueAccount& account = truth_.accounts[account_id];
+  const std::int64_t shortfall =
+      scenario_.typical_balance - (account.get_ledger().balance - account.executed_value);
+  if (shortfall > scenario_.typical_balance / 2 && pending_deposits_.insert(account_id).second) {
+    client_.submit_transfer(kDeposit, account_id, random_.draw_between(1, shortfall),
+                            [this, account_id] { pending_deposits_.erase(account_id); });
+  }
+}
+
+void Administrator::withdraw_money() {
+  const AccountId account_id = draw_account_id();
+  const std::int64_t available = truth_.accounts[account_id].get_available();
+  const std::int64_t amount =
+      random_.draw_value({available / 8, available / 2, available, available + 1});
+  client_.submit_transfer(kWithdrawal, account_id, amount);
+}
+
+void Administrator::change_limits() {
+  const AccountLimits limits{
+      .max_order_notional = Money{random_.draw_value({0U, 4 * kMidPrice})},
+      .max_order_quantity = random_.draw_value({0U, 6U}),
+      .max_open_orders = random_.draw_value({0U, 2U}),
+      .max_messages_per_second = random_.draw_value({0U, 3U}),
+      .self_trade_prevention = static_cast<SelfTradePrevention>(random_.draw_below(3))};
+  client_.submit_event(kLimitsChanged, draw_account_id(), limits);
+}
+
+void Administrator::restrict_symbol() {
+  const SymbolRestriction restriction{random_.draw_element(truth_.instruments).id};
+  client_.submit_event(kSymbolRestricted, draw_account_id(), restriction);
+}
+
+void Administrator::kill_account() {
+  client_.submit_request({.event = {.account_id = draw_account_id(), .type = kAccountKilled}});
+}
+
+void Administrator::cancel_orders() {
+  const MassCancelOrder order{random_.draw_value({kNoInstrument, InstrumentId{0}})};
+  client_.submit_event(kMassCancelOrdered, draw_account_id(), order);
+}
+
+void Administrator::halt_instrument() {
+  Instrument instrument = random_.draw_element(truth_.instruments);
+  instrument.is_halted = true;
+  client_.submit_instrument(InstrumentChange::kSetHalted, instrument);
+}
+
+/// The bands always include kMidPrice.
+void Administrator::change_bands() {
+  Instrument instrument = random_.draw_element(truth_.instruments);
+  instrument.lower_band = Price{kMidPrice - kTickSize * random_.draw_between(2, 12)};
+  instrument.upper_band = Price{kMidPrice + kTickSize * random_.draw_between(2, 12)};
+  client_.submit_instrument(InstrumentChange::kSetBands, instrument);
+}
+
+void Administrator::add_instrument() {
+  const std::size_t index = scenario_.genesis.instruments.size() + random_.draw_below(3);
+  client_.submit_instrument(InstrumentChange::kAdd,
+                            make_instrument(index, scenario_.config.engine_count));
+}
+
+void Administrator::add_account() {
+  if (new_account_count_ > scenario_.primary_login_count / 2) {
+    return;
+  }
+  const std::uint32_t number = 10'000 + ++new_account_count_;
+  const Login login{make_credential(scenario_.config, number, random_.draw_chance(0.25)),
+                    {AccountId{number}}};
+  client_.submit_transfer(kAccountCreated, AccountId{number}, scenario_.typical_balance);
+  client_.submit_event(kCredentialChanged, kNoAccount, login.credential);
+  client_.submit_event(
+      kAccountBound, kNoAccount,
+      AccountBinding{.username = login.credential.username, .account_id = AccountId{number}},
+      [this, login] { on_new_login_(login); });
+}
+
+void Administrator::disable_login() {
+  Credential credential = random_.draw_element(truth_.credentials).second;
+  credential.is_enabled = false;
+  client_.submit_event(kCredentialChanged, kNoAccount, credential);
+}
+
+void Administrator::close_market() {
+  client_.submit_event(kMarketChanged, kNoAccount, MarketState{.phase = MarketPhase::kClosing});
+}
+
+std::vector<AdminRequest> Administrator::list_lifting_requests() const {
+  std::vector<AdminRequest> requests;
+  const auto add_request = [&](EventType type, AccountId account_id, const auto& body) {
+    requests.push_back({.instrument_change = InstrumentChange::kSetHalted,
+                        .event = make_event(type, account_id, body)});
+  };
+  for (const auto& [account_id, account] : truth_.accounts) {
+    if (account.get_ledger().is_killed) {
+      requests.push_back({.event = {.account_id = account_id, .type = kAccountReinstated}});
+    }
+    const AccountLimits no_limits{.self_trade_prevention = account.limits.self_trade_prevention};
+    if (account.limits != no_limits) {
+      add_request(kLimitsChanged, account_id, no_limits);
+    }
+    for (const InstrumentId instrument_id : account.restricted_instruments) {
+      add_request(kSymbolRestricted, account_id, SymbolRestriction{instrument_id, false});
+    }
+  }
+  for (const Instrument& instrument : truth_.instruments) {
+    if (instrument.is_halted) {
+      add_request(kInstrumentChanged, kNoAccount, Instrument{.symbol = instrument.symbol});
+    }
+  }
+  for (const auto& [username, credential] : truth_.credentials) {
+    if (Credential enabled = credential; !std::exchange(enabled.is_enabled, true)) {
+      add_request(kCredentialChanged, kNoAccount, enabled);
+    }
+  }
+  if (truth_.market_phase != MarketPhase::kOpen) {
+    add_request(kMarketChanged, kNoAccount, MarketState{.phase = MarketPhase::kOpen});
+  }
+  return requests;
+}
+
+}  // namespace kestrel::simulation

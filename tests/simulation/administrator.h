@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "simulation/admin_client.h"
+
+namespace kestrel::simulation {
+
+/// The risk desk: takes random administrative actions of the kinds that the seed enables.
+class Administrator {
+ public:
+  using LoginHandler = std::function<void(const Login&)>;
+
+  /// `on_new_login` gets each login that is created, once it has an account.
+  Administrator(GroundTruth& truth, AdminClient& client, LoginHandler on_new_login);
+
+  void schedule_actions(Duration end_time);
+  /// Requests the removal of every halt, limit, kill and other obstacle to trading. Returns false
+  /// if there is none.
+  bool lift_restrictions();
+
+ private:
+  using Action = void (Administrator::*)();
+
+  void deposit_money();
+  void withdraw_money();
+  void resend_request() { client_.submit_duplicate(); }
+  void change_limits();
+  void restrict_symbol();
+  void kill_account();
+  void cancel_orders();
+  void halt_instrument();
+  void change_bands();
+  void add_instrument();
+  void add_account();
+  void disable_login();
+  void close_market();
+
+  [[nodiscard]] std::vector<AdminRequest> list_lifting_requests() const;
+  AccountId draw_account_id() { return random_.draw_element(truth_.accounts).first; }
+
+  GroundTruth& truth_;
+  const Scenario& scenario_;
+  Random& random_;
+  AdminClient& client_;
+  LoginHandler on_new_login_;
+  std::vector<Action> actions_;  // Each appears as many times as its weight.
+  std::uint32_t new_account_count_ = 0;
+  std::set<AccountId> pending_deposits_;
+};
+
+}  // namespace kestrel::simulation

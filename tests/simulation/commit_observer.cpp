@@ -1,0 +1,101 @@
+#include "simulation/commit_observer.h"
+
+#include <algorithm>
+
+namespace kestrel::simulation {
+
+CommitObserver::CommitObserver(GroundTruth& truth, history::Checker& history)
+    : truth_{truth},
+      checks_{truth.environment.checks},
+      history_{history},
+      stream_{truth},
+      groups_(truth.environment.scenario.config.engine_count + 1) {
+  for (std::size_t index = 0; index + 1 < groups_.size(); ++index) {
+    engines_.emplace_back(truth, static_cast<EngineId>(index));
+  }
+}
+
+void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLog& log,
+                                 Cursor& cursor) {
+  const bool is_engine = node_id.role == Role::kEngine;
+  Group& group = is_engine ? groups_[node_id.index] : groups_.back();
+  LogPosition& highest_position = group.highest_positions[node_id.replica_index];
+  highest_position = std::max(highest_position, log.get_last_position());
+
+  cursor.index = std::max(cursor.index, log.get_base_index());
+  while (cursor.index < log.get_commit_index()) {
+    const auto entry = log.read_entry(cursor.index + 1);
+    if (!entry) {
+      return;  // The replica cannot apply the entry either.
+    }
+    const std::uint64_t index = ++cursor.index;
+    const std::uint64_t hash = XXH3_64bits(entry->bytes.data(), entry->bytes.size());
+    if (index <= group.entry_hashes.size()) {
+      checks_.require(hash == group.entry_hashes[index - 1], Check::kDurableAck,
+                      "{} {} replica {} replaced the committed entry {}",
+                      get_role_name(node_id.role), node_id.index, node_id.replica_index, index);
+      continue;
+    }
+    group.entry_hashes.push_back(hash);
+    KESTREL_ASSERT(index == group.entry_hashes.size(), "entries before {} were not observed",
+                   index);
+    check_quorum(node_id, group, {entry->header.view, index});
+    if (is_engine) {
+      apply_engine_entry(static_cast<EngineId>(node_id.index), group.reader, *entry);
+    }
+  }
+}
+
+void CommitObserver::observe_stream(StreamServer& server, Cursor& cursor) {
+  const Sequence last_sequence = server.get_last_sequence();
+  cursor.sequence = std::max(cursor.sequence, truth_.base_sequence);
+  while (cursor.sequence < last_sequence) {
+    const EventSpan events = server.read_events({cursor.sequence, last_sequence});
+    if (events.empty() && cursor.sequence >= truth_.get_last_sequence()) {
+      return;  // The replica's disk has failed, so it cannot publish these events either.
+    }
+    // A replica lacks older events after trimming or a checkpoint transfer.
+    cursor.sequence = events.empty() ? truth_.get_last_sequence() : cursor.sequence + events.size();
+    for (const StreamEvent& event : events) {
+      observe_event(event);
+    }
+  }
+}
+
+void CommitObserver::check_quorum(NodeId node_id, const Group& group, LogPosition position) const {
+  const auto copy_count = std::ranges::count_if(
+      group.highest_positions, [&](LogPosition highest) { return highest >= position; });
+  checks_.require(
+      copy_count >= 2, Check::kDurableAck, "{} {} committed entry {} of view {} with only {} copy",
+      get_role_name(node_id.role), node_id.index, position.index, position.view, copy_count);
+}
+
+void CommitObserver::apply_engine_entry(EngineId engine_id, CommandReader& reader,
+                                        const LogEntry& entry) {
+  ModelEngine& engine = engines_[to_underlying(engine_id)];
+  Bytes commands = entry.get_commands();
+  while (const auto command = consume_command(commands)) {
+    CommandReader::Delivery delivery = reader.read_command(*command);
+    if (delivery.is_closed) {
+      engine.on_channel_closed(delivery.peer);
+    }
+    history_.get_router().on_engine_messages(engine_id, delivery.peer, delivery.messages);
+    while (!delivery.messages.empty()) {
+      engine.on_message(delivery.peer, consume_message(delivery.messages));
+    }
+  }
+}
+
+void CommitObserver::observe_event(const StreamEvent& event) {
+  if (const StreamEvent* const expected = truth_.find_event(event.sequence)) {
+    checks_.require(event == *expected, Check::kExactBalance,
+                    "sequence {} has two different events", event.sequence);
+    return;
+  }
+  checks_.require(event.sequence == truth_.get_last_sequence() + 1, Check::kExactBalance,
+                  "event {} follows event {}", event.sequence, truth_.get_last_sequence());
+  history_.get_router().on_stream_event(event);
+  stream_.on_event(event);
+}
+
+}  // namespace kestrel::simulation

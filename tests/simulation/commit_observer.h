@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "channel/command_reader.h"
+#include "history/checker.h"
+#include "replication/replicated_log.h"
+#include "sequencer/stream_server.h"
+#include "simulation/model_engine.h"
+#include "simulation/stream_model.h"
+
+namespace kestrel::simulation {
+
+/// Reads what each replica has committed, in the step in which it commits. It checks that replicas
+/// never disagree (P4), and passes each new command and event to the models and to `history`.
+class CommitObserver {
+ public:
+  /// How far one replica process has been read.
+  struct Cursor {
+    std::uint64_t index = 0;
+    Sequence sequence{};
+  };
+
+  CommitObserver(GroundTruth& truth, history::Checker& history);
+
+  void observe_log(NodeId node_id, const replication::ReplicatedLog& log, Cursor& cursor);
+  void observe_stream(StreamServer& server, Cursor& cursor);
+
+ private:
+  struct Group {
+    std::vector<std::uint64_t> entry_hashes;  // Of the committed entries from index 1.
+    std::array<LogPosition, kReplicaCount> highest_positions;  // That each replica has ever stored.
+    CommandReader reader;
+  };
+
+  void check_quorum(NodeId node_id, const Group& group, LogPosition position) const;
+  void apply_engine_entry(EngineId engine_id, CommandReader& reader, const LogEntry& entry);
+  void observe_event(const StreamEvent& event);
+
+  GroundTruth& truth_;
+  const Checks& checks_;
+  history::Checker& history_;
+  StreamModel stream_;
+  std::vector<ModelEngine> engines_;
+  std::vector<Group> groups_;  // The engines, then the sequencer.
+};
+
+}  // namespace kestrel::simulation

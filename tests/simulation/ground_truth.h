@@ -1,0 +1,112 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "core/node_id.h"
+#include "core/order.h"
+#include "simulation/environment.h"
+#include "wire/stream_event.h"
+
+namespace kestrel::simulation {
+
+// Amounts are plain integers: the ground truth uses no arithmetic of the production code.
+
+/// An order that an engine has committed and accepted.
+struct TrueOrder {
+  AccountId account_id{};
+  OrderId order_id{};
+  ClientOrderId client_order_id{};  // Unique within a run.
+  InstrumentId instrument_id{};
+  Side side{};
+  std::int64_t price = 0;
+  Quantity accepted_quantity = 0;
+  Quantity open_quantity = 0;
+  Quantity canceled_quantity = 0;
+  Quantity chain_executed_quantity = 0;  // Includes the orders that it replaced.
+};
+
+/// One side of a match.
+struct TrueExecution {
+  AccountId account_id{};
+  OrderId order_id{};
+  MatchNumber match_number{};
+  Quantity quantity = 0;
+  std::int64_t price = 0;
+
+  auto operator<=>(const TrueExecution&) const = default;
+};
+
+/// What the stream says about an account from `sequence` until its next event.
+struct TrueLedger {
+  Sequence sequence{};
+  std::int64_t balance = 0;
+  std::int64_t filled = 0;
+  Epoch epoch{};
+  bool is_killed = false;
+};
+
+struct TrueAccount {
+  struct ExposureSample {
+    Duration time{};
+    std::int64_t exposure = 0;
+  };
+
+  /// Returns the open orders plus the day's executions, whether or not the stream has them yet.
+  [[nodiscard]] std::int64_t get_exposure() const { return open_value + executed_value; }
+  [[nodiscard]] std::int64_t get_available() const { return get_ledger().balance - get_exposure(); }
+  [[nodiscard]] std::int64_t find_lowest_exposure_since(Duration time) const;
+  [[nodiscard]] const TrueLedger& get_ledger() const { return ledgers.back(); }
+  [[nodiscard]] const TrueLedger& find_ledger_at(Sequence sequence) const;
+  [[nodiscard]] const TrueOrder* find_order(OrderId order_id) const;
+
+  // From the engines' logs.
+  std::map<OrderId, TrueOrder> orders;
+  std::set<TrueExecution> executions;
+  std::int64_t open_value = 0;
+  std::int64_t executed_value = 0;
+  std::vector<ExposureSample> exposure_samples{ExposureSample{}};
+  std::map<EngineId, Epoch> fence_epochs;
+
+  // From the stream.
+  std::vector<TrueLedger> ledgers{TrueLedger{}};
+  std::map<Epoch, GatewayId> owners;
+  AccountLimits limits;
+  std::set<InstrumentId> restricted_instruments;
+};
+
+/// The state of the exchange according to its committed logs. ModelEngine and StreamModel write
+/// it; the checks on what clients see read it.
+struct GroundTruth {
+  explicit GroundTruth(Environment& run_environment);
+
+  /// P1. Call after each change. `surplus` is reserved in addition to the account's exposure.
+  void check_exposure(AccountId account_id, std::int64_t surplus = 0);
+  /// P2. Call when an order or a withdrawal that `gateway_id` approved under `epoch` commits.
+  void check_single_owner(AccountId account_id, Epoch epoch, GatewayId gateway_id);
+  /// P3. `source` has reported these amounts as of `sequence`.
+  void check_amounts(const char* source, AccountId account_id, Sequence sequence, Money balance,
+                     Money filled);
+
+  [[nodiscard]] Sequence get_last_sequence() const { return base_sequence + events.size(); }
+  [[nodiscard]] const StreamEvent* find_event(Sequence sequence) const;
+
+  Environment& environment;
+  const Sequence base_sequence;
+  std::map<AccountId, TrueAccount> accounts;
+  std::vector<Instrument> instruments;
+  std::map<Username, Credential> credentials;
+  MarketPhase market_phase = MarketPhase::kOpen;
+  std::vector<StreamEvent> events;
+
+  /// By engine: executions that the stream has yet to report, oldest first.
+  std::vector<std::deque<TrueExecution>> unreported_executions;
+  /// By engine: the newest sequencer command that it has committed.
+  std::vector<Sequence> command_sequences;
+  /// Orders that a client was told are not live. No engine may accept one afterwards.
+  std::set<ClientOrderId> closed_orders;
+};
+
+}  // namespace kestrel::simulation

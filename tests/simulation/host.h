@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "core/node_context.h"
+#include "simulation/network.h"
+#include "simulation/poller.h"
+#include "support/memory_disk.h"
+
+namespace kestrel::simulation {
+
+/// One simulated machine: a disk, clocks and a socket buffer, and at most one node process.
+class Host final : private Transport {
+ public:
+  using NodeFactory = std::function<std::unique_ptr<Node>(Host&, const NodeContext&)>;
+
+  Host(Environment& environment, Network& network, NodeId node_id, NodeFactory factory);
+
+  void start_process();
+  /// As SIGKILL: pending disk operations are canceled.
+  void kill_process();
+  /// As SIGTERM.
+  void stop_process();
+
+  void set_disk_stalled(bool is_stalled) { is_disk_stalled_ = is_stalled; }
+  /// `monotonic_step` is not negative.
+  void step_clocks(Duration monotonic_step, Duration wall_step);
+
+  [[nodiscard]] NodeId get_node_id() const { return node_id_; }
+  [[nodiscard]] std::string get_name() const { return format_node_name(node_id_); }
+  [[nodiscard]] bool is_healthy() const { return node_ && metrics_->is_healthy(); }
+  [[nodiscard]] std::string_view get_state() const {
+    return node_ ? metrics_->get_state() : "down";
+  }
+  MemoryDisk& get_disk() { return disk_; }
+  Poller& get_poller() { return poller_; }
+
+ private:
+  void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
+  void on_packet(PacketPointer packet);
+  void run_step();
+  void schedule_disk_completion();
+  void collect_counters();
+
+  Environment& environment_;
+  Network& network_;
+  NodeId node_id_;
+  NodeFactory factory_;
+  MemoryDisk disk_;
+  Poller poller_;
+  ClockReading clock_origin_;
+  std::deque<PacketPointer> socket_buffer_;
+  bool is_disk_stalled_ = false;
+  bool is_disk_busy_ = false;
+  std::unique_ptr<Metrics> metrics_;
+  std::optional<NodeContext> context_;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace kestrel::simulation

@@ -1,0 +1,192 @@
+#include "simulation/liveness.h"
+
+#include <spdlog/spdlog.h>
+#include <algorithm>
+#include <functional>
+
+namespace kestrel::simulation {
+namespace {
+
+constexpr Duration kStepTimeout = 20s;
+
+class LivenessCheck {
+ public:
+  LivenessCheck(SimulatedCluster& cluster, Administrator& administrator)
+      : cluster_{cluster},
+        administrator_{administrator},
+        scheduler_{cluster.environment.scheduler} {}
+
+  Result<> wait_for_nodes() {
+    return wait_until("recover", [this]() -> Result<> {
+      const auto host = std::ranges::find(cluster_.hosts, false, &Host::is_healthy);
+      if (host == cluster_.hosts.end() || has_blocked_group()) {
+        return {};
+      }
+      return make_error("{} is in state {}", host->get_name(), host->get_state());
+    });
+  }
+
+  [[nodiscard]] bool has_blocked_group() const {
+    return std::ranges::any_of(cluster_.hosts, [this](const Host& host) {
+      return host.get_state() == "blocked" &&
+             cluster_.groups_beyond_failure_model.contains(get_replica(host.get_node_id(), 0));
+    });
+  }
+
+  Result<> run_steps() {
+    KESTREL_RETURN_IF_ERROR(lift_restrictions());
+    KESTREL_RETURN_IF_ERROR(wait_until_settled("finish the requests"));
+    KESTREL_RETURN_IF_ERROR(cancel_all_orders());
+    KESTREL_RETURN_IF_ERROR(set_available_balances(2 * kMidPrice));
+    KESTREL_RETURN_IF_ERROR(trade_available_balances());
+    cluster_.history.drain_logs();
+    cluster_.history.get_shard(0).on_quiescence();
+    return wait_until_settled("query the final balances");
+  }
+
+ private:
+  Result<> lift_restrictions() {
+    return wait_until("lift the restrictions", [this]() -> Result<> {
+      KESTREL_RETURN_IF_ERROR(cluster_.admin.check_all_answered());
+      if (administrator_.lift_restrictions()) {
+        return make_error("a restriction remains");
+      }
+      return {};
+    });
+  }
+
+  /// A client with cancel-on-disconnect only logs out.
+  Result<> cancel_all_orders() {
+    for (TradingClient& client : cluster_.primary_clients) {
+      if (client.has_cancel_on_disconnect()) {
+        client.log_out();
+        continue;
+      }
+      for (std::size_t index = 0; index < client.get_views().size(); ++index) {
+        client.cancel_orders({.account_index = static_cast<std::uint8_t>(index)});
+      }
+    }
+    KESTREL_RETURN_IF_ERROR(wait_until("cancel every order", [this] {
+      return check_accounts("open order value", &TrueAccount::open_value, 0);
+    }));
+    for (TradingClient& client : cluster_.primary_clients) {
+      if (client.has_cancel_on_disconnect()) {
+        client.log_in();
+      }
+    }
+    return wait_until_settled("release every reservation");
+  }
+
+  Result<> set_available_balances(std::int64_t amount) {
+    for (const auto& [account_id, account] : cluster_.truth.accounts) {
+      cluster_.admin.submit_event(EventType::kLimitsChanged, account_id, AccountLimits{});
+      cluster_.admin.submit_transfer(EventType::kDeposit, account_id, amount + 1);
+      cluster_.admin.submit_transfer(EventType::kWithdrawal, account_id,
+                                     account.get_available() + 1);
+    }
+    KESTREL_RETURN_IF_ERROR(wait_until_settled("deposit and withdraw"));
+    return check_accounts("available balance after the withdrawal", &TrueAccount::get_available,
+                          amount);
+  }
+
+  /// Two pipelined orders that sum exactly to the available balance must both execute.
+  Result<> trade_available_balances() {
+    for (TradingClient& client : cluster_.primary_clients) {
+      for (std::size_t index = 0; index < client.get_views().size(); ++index) {
+        const Symbol symbol =
+            cluster_.environment.random.draw_element(cluster_.truth.instruments).symbol;
+        for (const Side side : {Side::kSell, Side::kBuy}) {
+          client.enter_order({.side = side,
+                              .quantity = 1,
+                              .symbol = symbol,
+                              .price = kMidPrice,
+                              .account_index = static_cast<std::uint8_t>(index)});
+        }
+      }
+    }
+    KESTREL_RETURN_IF_ERROR(wait_until_settled("trade"));
+    KESTREL_RETURN_IF_ERROR(
+        check_accounts("available balance after trading", &TrueAccount::get_available, 0));
+    return check_accounts("open order value after trading", &TrueAccount::open_value, 0);
+  }
+
+  /// Waits until every client and gateway agrees exactly with the ground truth.
+  Result<> wait_until_settled(const char* step) {
+    const Duration start_time = scheduler_.get_time();
+    return wait_until(step, [&] {
+      Result<> result = cluster_.admin.check_all_answered();
+      for (TradingClient& client : cluster_.primary_clients) {
+        const Result<> client_result = poll_client(client, start_time);
+        result = result ? client_result : result;
+      }
+      return result;
+    });
+  }
+
+  /// Queries each balance again until its answer is exact.
+  static Result<> poll_client(TradingClient& client, Duration start_time) {
+    const std::vector<ClientView>& views = client.get_views();
+    for (std::size_t index = 0; index < views.size(); ++index) {
+      if (!views[index].has_pending_query() && !views[index].check_balance_exact(start_time)) {
+        client.query_balance(index);
+      }
+    }
+    if (!client.is_ready()) {
+      return make_error("the client of account {} is not logged in",
+                        views.front().get_account_id());
+    }
+    for (const ClientView& view : views) {
+      KESTREL_RETURN_IF_ERROR(view.check_balance_exact(start_time));
+      KESTREL_RETURN_IF_ERROR(view.check_settled());
+    }
+    return {};
+  }
+
+  Result<> check_accounts(const char* name,
+                          const std::function<std::int64_t(const TrueAccount&)>& get_amount,
+                          std::int64_t expected_amount) const {
+    for (const auto& [account_id, account] : cluster_.truth.accounts) {
+      if (get_amount(account) != expected_amount) {
+        return make_error("the {} of account {} is {}; expected {}", name, account_id,
+                          get_amount(account), expected_amount);
+      }
+    }
+    return {};
+  }
+
+  Result<> wait_until(const char* step, const std::function<Result<>()>& check_condition) {
+    spdlog::debug("liveness step: {}", step);
+    const Duration start_time = scheduler_.get_time();
+    for (Result<> result = check_condition(); !result; result = check_condition()) {
+      const Duration elapsed = scheduler_.get_time() - start_time;
+      if (elapsed >= kStepTimeout) {
+        return make_error("failed to {} within {} s: {}", step, kStepTimeout / 1s,
+                          result.error().message);
+      }
+      scheduler_.run_for(3ms + elapsed / 8);
+    }
+    return {};
+  }
+
+  SimulatedCluster& cluster_;
+  Administrator& administrator_;
+  Scheduler& scheduler_;
+};
+
+}  // namespace
+
+bool check_liveness(SimulatedCluster& cluster, Administrator& administrator) {
+  LivenessCheck check{cluster, administrator};
+  Result<> result = check.wait_for_nodes();
+  if (result && !check.has_blocked_group()) {
+    result = check.run_steps();
+  }
+  if (check.has_blocked_group()) {
+    ++cluster.environment.coverage["sim_runs_with_blocked_group"];
+    return false;
+  }
+  return cluster.environment.checks.require(result.has_value(), Check::kLiveness, "{}",
+                                            result ? "" : result.error().message);
+}
+
+}  // namespace kestrel::simulation

@@ -1,0 +1,255 @@
+#include "simulation/model_engine.h"
+
+#include <spdlog/spdlog.h>
+#include <algorithm>
+
+#include "wire/sequencer_messages.h"
+
+namespace kestrel::simulation {
+
+ModelEngine::ModelEngine(GroundTruth& truth, EngineId engine_id)
+    : truth_{truth},
+      engine_id_{engine_id},
+      last_match_number_{
+          get_engine_base(engine_id, truth.environment.scenario.genesis.generation)} {
+  for (const Instrument& instrument : truth.instruments) {
+    trading_instruments_.insert(instrument.id);
+  }
+}
+
+template <typename Request>
+void ModelEngine::admit_request(GatewayId gateway_id, Bytes message) {
+  const auto request = load_value<Request>(message);
+  const Fence& fence = fences_[request.account_id];
+  spdlog::debug("engine {} commits request type {}: account {} order {} epoch {} (fence {})",
+                engine_id_, request.type, request.account_id, request.order_id, request.epoch,
+                fence.epoch);
+  if (request.epoch == fence.epoch && gateway_id == fence.owner) {
+    on_request(request);
+  }
+}
+
+void ModelEngine::on_message(NodeId peer, Bytes message) {
+  const GatewayId gateway_id{peer.index};
+  switch (get_message_type(message)) {
+    case MessageType::kEnterRequest:
+      return admit_request<EnterRequest>(gateway_id, message);
+    case MessageType::kReplaceRequest:
+      return admit_request<ReplaceRequest>(gateway_id, message);
+    case MessageType::kCancelRequest:
+      return admit_request<CancelRequest>(gateway_id, message);
+    case MessageType::kMassCancelRequest:
+      return admit_request<MassCancelRequest>(gateway_id, message);
+    case MessageType::kFenceRequest: {
+      const auto request = load_value<FenceRequest>(message);
+      return raise_fence(request.account_id,
+                         {request.epoch, gateway_id, request.cancel_on_disconnect});
+    }
+    case MessageType::kEngineCommand:
+      return on_command(load_value<EngineCommand>(message).event);
+    default:
+      KESTREL_ASSERT(false, "the model lacks message type {}", get_message_type(message));
+  }
+}
+
+void ModelEngine::on_channel_closed(NodeId peer) {
+  spdlog::debug("engine {} closes the channel of {}", engine_id_, format_node_name(peer));
+  const std::size_t order_count = resting_orders_.size();
+  cancel_orders([&](const TrueOrder& order) {
+    const Fence& fence = fences_[order.account_id];
+    return fence.cancel_on_disconnect && make_gateway_node(fence.owner) == peer;
+  });
+  truth_.environment.coverage["sim_orders_canceled_by_channel_close"] +=
+      order_count - resting_orders_.size();
+}
+
+void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
+  terms.account_id = request.account_id;
+  terms.order_id = request.order_id;
+  terms.client_order_id = request.attributes.client_order_id;
+  terms.price = to_underlying(request.price);
+  const Checks& checks = truth_.environment.checks;
+  const auto [entry, is_new] =
+      truth_.accounts[terms.account_id].orders.emplace(terms.order_id, terms);
+  if (!checks.require(is_new, Check::kProtocol, "order {} of account {} was accepted twice",
+                      terms.order_id, terms.account_id)) {
+    return;
+  }
+  checks.require(!truth_.closed_orders.contains(terms.client_order_id), Check::kProtocol,
+                 "order {} of account {} was accepted after it was reported as not live",
+                 terms.order_id, terms.account_id);
+  truth_.check_single_owner(terms.account_id, request.epoch, fences_[terms.account_id].owner);
+
+  TrueOrder& order = entry->second;
+  const std::int64_t reserve_price = to_underlying(request.reserve_price);
+  set_open_quantity(order, order.accepted_quantity);
+  truth_.check_exposure(order.account_id, (reserve_price - order.price) * order.open_quantity);
+  const bool may_rest = match_order(order, reserve_price, request.self_trade_prevention);
+  if (!may_rest || request.time_in_force != TimeInForce::kDay) {
+    cancel_order(order);
+  } else if (order.open_quantity > 0) {
+    resting_orders_.push_back(&order);
+  }
+}
+
+void ModelEngine::on_request(const EnterRequest& request) {
+  if (is_trading(request.instrument_id)) {
+    accept_order({.instrument_id = request.instrument_id,
+                  .side = request.side,
+                  .accepted_quantity = request.quantity},
+                 request);
+  }
+}
+
+void ModelEngine::on_request(const ReplaceRequest& request) {
+  TrueOrder* const original = find_resting_order(request.account_id, request.original_order_id);
+  if (original == nullptr || !is_trading(original->instrument_id)) {
+    return;
+  }
+  const Quantity quantity =
+      request.quantity - std::min(request.quantity, original->chain_executed_quantity);
+  const std::int64_t required = std::int64_t{to_underlying(request.reserve_price)} * quantity;
+  if (required > original->price * original->open_quantity + request.additional_reserved.units) {
+    ++truth_.environment.coverage["sim_uncovered_replaces"];
+    return;
+  }
+  set_open_quantity(*original, 0);
+  accept_order({.instrument_id = original->instrument_id,
+                .side = original->side,
+                .accepted_quantity = quantity,
+                .chain_executed_quantity = original->chain_executed_quantity},
+               request);
+}
+
+void ModelEngine::on_request(const CancelRequest& request) {
+  if (TrueOrder* const order = find_resting_order(request.account_id, request.order_id)) {
+    cancel_order(*order, std::min(request.quantity, order->open_quantity));
+  }
+}
+
+void ModelEngine::on_request(const MassCancelRequest& request) {
+  cancel_account_orders(request.account_id, request.instrument_id, request.side);
+}
+
+void ModelEngine::on_command(const StreamEvent& event) {
+  truth_.command_sequences[to_underlying(engine_id_)] = event.sequence;
+  if (event.type == EventType::kInstrumentChanged) {
+    const auto instrument = event.get_body<Instrument>();
+    trading_instruments_.erase(instrument.id);
+    if (!instrument.is_halted) {
+      trading_instruments_.insert(instrument.id);
+    }
+  } else if (event.type == EventType::kMarketChanged) {
+    is_market_open_ = event.get_body<MarketState>().phase == MarketPhase::kOpen;
+    cancel_orders([this](const TrueOrder&) { return !is_market_open_; });
+  } else if (event.type == EventType::kAccountKilled) {
+    cancel_account_orders(event.account_id, kNoInstrument);
+    raise_fence(event.account_id, {event.get_body<EpochChange>().epoch});
+  } else if (event.type == EventType::kMassCancelOrdered) {
+    cancel_account_orders(event.account_id, event.get_body<MassCancelOrder>().instrument_id);
+  }
+}
+
+void ModelEngine::raise_fence(AccountId account_id, const Fence& fence) {
+  spdlog::debug("engine {} commits a fence: account {} epoch {} gateway {}", engine_id_, account_id,
+                fence.epoch, fence.owner);
+  if (fence.epoch > fences_[account_id].epoch) {
+    fences_[account_id] = fence;
+    truth_.accounts[account_id].fence_epochs[engine_id_] = fence.epoch;
+  }
+}
+
+bool ModelEngine::match_order(TrueOrder& taker, std::int64_t reserve_price,
+                              SelfTradePrevention prevention) {
+  while (TrueOrder* const maker = taker.open_quantity > 0 ? find_best_maker(taker) : nullptr) {
+    const bool is_self_trade = maker->account_id == taker.account_id;
+    if (is_self_trade && prevention == SelfTradePrevention::kCancelOldest) {
+      cancel_order(*maker);
+      continue;
+    }
+    if ((is_self_trade && prevention == SelfTradePrevention::kCancelNewest) ||
+        maker->price > reserve_price) {
+      return false;
+    }
+    if (maker->price > taker.price) {
+      ++truth_.environment.coverage["sim_sells_above_limit"];
+    }
+    ++last_match_number_;
+    const Quantity quantity = std::min(maker->open_quantity, taker.open_quantity);
+    execute_order(*maker, quantity, maker->price);
+    execute_order(taker, quantity, maker->price);
+  }
+  return true;
+}
+
+void ModelEngine::execute_order(TrueOrder& order, Quantity quantity, std::int64_t price) {
+  const TrueExecution execution{order.account_id, order.order_id, MatchNumber{last_match_number_},
+                                quantity, price};
+  TrueAccount& account = truth_.accounts[order.account_id];
+  account.executions.insert(execution);
+  account.executed_value += price * quantity;
+  truth_.unreported_executions[to_underlying(engine_id_)].push_back(execution);
+  order.chain_executed_quantity += quantity;
+  set_open_quantity(order, order.open_quantity - quantity);
+}
+
+void ModelEngine::cancel_order(TrueOrder& order, Quantity remaining_quantity) {
+  order.canceled_quantity += order.open_quantity - remaining_quantity;
+  set_open_quantity(order, remaining_quantity);
+}
+
+void ModelEngine::cancel_orders(const std::function<bool(const TrueOrder&)>& is_selected) {
+  const std::vector<TrueOrder*> orders = resting_orders_;  // A cancel erases from the original.
+  for (TrueOrder* const order : orders) {
+    if (is_selected(*order)) {
+      cancel_order(*order);
+    }
+  }
+}
+
+void ModelEngine::cancel_account_orders(AccountId account_id, InstrumentId instrument_id,
+                                        Side side) {
+  cancel_orders([&](const TrueOrder& order) {
+    return order.account_id == account_id &&
+           (instrument_id == kNoInstrument || instrument_id == order.instrument_id) &&
+           (side == Side{} || side == order.side);
+  });
+}
+
+void ModelEngine::set_open_quantity(TrueOrder& order, Quantity quantity) {
+  truth_.accounts[order.account_id].open_value +=
+      order.price * quantity - order.price * order.open_quantity;
+  order.open_quantity = quantity;
+  if (quantity == 0) {
+    std::erase(resting_orders_, &order);
+  }
+  truth_.check_exposure(order.account_id);
+}
+
+bool ModelEngine::is_trading(InstrumentId instrument_id) const {
+  return is_market_open_ && trading_instruments_.contains(instrument_id);
+}
+
+TrueOrder* ModelEngine::find_resting_order(AccountId account_id, OrderId order_id) const {
+  const auto entry = std::ranges::find_if(resting_orders_, [&](const TrueOrder* order) {
+    return order->account_id == account_id && order->order_id == order_id;
+  });
+  return entry == resting_orders_.end() ? nullptr : *entry;
+}
+
+TrueOrder* ModelEngine::find_best_maker(const TrueOrder& taker) const {
+  const auto get_improvement = [&](const TrueOrder* maker) {
+    return is_buy(taker.side) ? taker.price - maker->price : maker->price - taker.price;
+  };
+  TrueOrder* best = nullptr;
+  for (TrueOrder* const maker : resting_orders_) {
+    const bool is_match = maker->instrument_id == taker.instrument_id &&
+                          is_buy(maker->side) != is_buy(taker.side) && get_improvement(maker) >= 0;
+    if (is_match && (best == nullptr || get_improvement(maker) > get_improvement(best))) {
+      best = maker;
+    }
+  }
+  return best;
+}
+
+}  // namespace kestrel::simulation

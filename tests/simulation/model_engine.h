@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "simulation/ground_truth.h"
+#include "wire/order_messages.h"
+
+namespace kestrel::simulation {
+
+/// A naive second implementation of an engine. It turns one engine's committed input into the true
+/// orders and executions, and checks P1 and P2 at each accept.
+class ModelEngine {
+ public:
+  ModelEngine(GroundTruth& truth, EngineId engine_id);
+
+  void on_message(NodeId peer, Bytes message);
+  void on_channel_closed(NodeId peer);
+
+ private:
+  struct Fence {
+    Epoch epoch{};
+    GatewayId owner = kNoGateway;
+    bool cancel_on_disconnect = false;
+  };
+
+  template <typename Request>
+  void admit_request(GatewayId gateway_id, Bytes message);
+  void on_request(const EnterRequest& request);
+  void on_request(const ReplaceRequest& request);
+  void on_request(const CancelRequest& request);
+  void on_request(const MassCancelRequest& request);
+  void on_command(const StreamEvent& event);
+  void raise_fence(AccountId account_id, const Fence& fence);
+
+  void accept_order(TrueOrder terms, const auto& request);
+  /// Returns false if the remainder of `taker` must not rest.
+  bool match_order(TrueOrder& taker, std::int64_t reserve_price, SelfTradePrevention prevention);
+  void execute_order(TrueOrder& order, Quantity quantity, std::int64_t price);
+  void cancel_order(TrueOrder& order, Quantity remaining_quantity = 0);
+  void cancel_orders(const std::function<bool(const TrueOrder&)>& is_selected);
+  void cancel_account_orders(AccountId account_id, InstrumentId instrument_id, Side side = {});
+  void set_open_quantity(TrueOrder& order, Quantity quantity);
+
+  [[nodiscard]] bool is_trading(InstrumentId instrument_id) const;
+  [[nodiscard]] TrueOrder* find_resting_order(AccountId account_id, OrderId order_id) const;
+  [[nodiscard]] TrueOrder* find_best_maker(const TrueOrder& taker) const;
+
+  GroundTruth& truth_;
+  EngineId engine_id_;
+  std::uint64_t last_match_number_;
+  bool is_market_open_ = true;
+  std::set<InstrumentId> trading_instruments_;
+  std::map<AccountId, Fence> fences_;
+  std::vector<TrueOrder*> resting_orders_;  // Oldest first.
+};
+
+}  // namespace kestrel::simulation

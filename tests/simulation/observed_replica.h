@@ -1,0 +1,36 @@
+#pragma once
+
+#include "core/node_context.h"
+#include "simulation/commit_observer.h"
+
+namespace kestrel::simulation {
+
+/// An EngineNode or a SequencerNode whose commits are observed before any output arrives anywhere.
+template <typename ReplicaNode>
+class ObservedReplica final : public Node {
+ public:
+  ObservedReplica(const NodeContext& context, Disk& disk, CommitObserver& observer)
+      : node_{context, disk}, node_id_{context.node_id}, observer_{observer} {}
+
+  void on_datagram(const Datagram& datagram, ClockReading now) override {
+    node_.on_datagram(datagram, now);
+  }
+  void on_poll(ClockReading now) override { node_.on_poll(now); }
+  void on_stop() override { node_.on_stop(); }
+
+  void on_flush(ClockReading now) override {
+    node_.on_flush(now);
+    observer_.observe_log(node_id_, node_.get_replica().get_log(), cursor_);
+    if constexpr (requires { node_.get_stream_server(); }) {
+      observer_.observe_stream(node_.get_stream_server(), cursor_);
+    }
+  }
+
+ private:
+  ReplicaNode node_;
+  NodeId node_id_;
+  CommitObserver& observer_;
+  CommitObserver::Cursor cursor_;
+};
+
+}  // namespace kestrel::simulation

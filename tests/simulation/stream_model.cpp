@@ -1,0 +1,128 @@
+#include "simulation/stream_model.h"
+
+#include <spdlog/spdlog.h>
+#include <algorithm>
+
+namespace kestrel::simulation {
+
+void StreamModel::on_event(const StreamEvent& event) {
+  spdlog::debug("stream event {}: type {} account {} owner {}", event.sequence, event.type,
+                event.account_id, event.owner);
+  truth_.events.push_back(event);
+  if (event.account_id == kNoAccount) {
+    on_reference_event(event);
+    return;
+  }
+  TrueAccount& account = truth_.accounts[event.account_id];
+  account.ledgers.push_back(account.get_ledger());
+  account.ledgers.back().sequence = event.sequence;
+  on_account_event(event, account, account.ledgers.back());
+  truth_.check_exposure(event.account_id);
+}
+
+void StreamModel::on_reference_event(const StreamEvent& event) {
+  if (event.type == EventType::kInstrumentChanged) {
+    const auto instrument = event.get_body<Instrument>();
+    const std::size_t index = to_underlying(instrument.id);
+    truth_.instruments.resize(std::max(truth_.instruments.size(), index + 1));
+    truth_.instruments[index] = instrument;
+  } else if (event.type == EventType::kCredentialChanged) {
+    const auto credential = event.get_body<Credential>();
+    truth_.credentials[credential.username] = credential;
+  } else if (event.type == EventType::kMarketChanged) {
+    truth_.market_phase = event.get_body<MarketState>().phase;
+    check_day_boundary();
+  }
+}
+
+void StreamModel::on_account_event(const StreamEvent& event, TrueAccount& account,
+                                   TrueLedger& ledger) {
+  switch (event.type) {
+    case EventType::kTradeReport:
+      on_trade_report(event, ledger);
+      break;
+    case EventType::kAccountCreated:
+    case EventType::kDeposit:
+    case EventType::kWithdrawal:
+      on_transfer(event, ledger);
+      break;
+    case EventType::kEpochGranted:
+    case EventType::kAccountKilled:
+      on_epoch_change(event, account, ledger);
+      break;
+    case EventType::kAccountReinstated:
+      ledger.is_killed = false;
+      break;
+    case EventType::kLimitsChanged:
+      account.limits = event.get_body<AccountLimits>();
+      break;
+    case EventType::kSymbolRestricted:
+      if (const auto restriction = event.get_body<SymbolRestriction>(); restriction.is_restricted) {
+        account.restricted_instruments.insert(restriction.instrument_id);
+      } else {
+        account.restricted_instruments.erase(restriction.instrument_id);
+      }
+      break;
+    case EventType::kFilledReset:
+      checks_.require(truth_.market_phase == MarketPhase::kClosed, Check::kExposure,
+                      "event {} resets account {} during a trading day", event.sequence,
+                      event.account_id);
+      account.executed_value -= std::exchange(ledger.filled, 0);
+      break;
+    default:
+      break;
+  }
+}
+
+void StreamModel::on_trade_report(const StreamEvent& event, TrueLedger& ledger) {
+  const auto report = event.get_body<TradeReport>();
+  const TrueExecution execution{event.account_id, report.order_id, report.match_number,
+                                report.quantity, to_underlying(report.price)};
+  auto& expected =
+      truth_.unreported_executions.at(to_underlying(get_engine_id(report.match_number)));
+  if (checks_.require(
+          !expected.empty() && expected.front() == execution, Check::kExactBalance,
+          "event {} (match {}, account {}, order {}) is not its engine's next execution",
+          event.sequence, report.match_number, event.account_id, report.order_id)) {
+    expected.pop_front();
+  }
+  ledger.filled += execution.price * execution.quantity;
+}
+
+void StreamModel::on_transfer(const StreamEvent& event, TrueLedger& ledger) {
+  const auto transfer = event.get_body<Transfer>();
+  checks_.require(transfer_ids_.insert(transfer.request_id).second, Check::kExactBalance,
+                  "event {} applies request {} again", event.sequence, transfer.request_id);
+  if (event.type == EventType::kWithdrawal) {
+    truth_.check_single_owner(event.account_id, ledger.epoch, event.owner);
+    ledger.balance -= transfer.amount.units;
+  } else {
+    ledger.balance += transfer.amount.units;
+  }
+}
+
+void StreamModel::on_epoch_change(const StreamEvent& event, TrueAccount& account,
+                                  TrueLedger& ledger) {
+  const Epoch epoch = event.get_body<EpochChange>().epoch;
+  const bool is_kill = event.type == EventType::kAccountKilled;
+  checks_.require(epoch > ledger.epoch, Check::kSingleOwner,
+                  "account {} got epoch {} after epoch {}", event.account_id, epoch, ledger.epoch);
+  checks_.require(is_kill || !ledger.is_killed, Check::kProtocol,
+                  "event {} grants the killed account {}", event.sequence, event.account_id);
+  ledger.epoch = epoch;
+  ledger.is_killed = is_kill;
+  account.owners[epoch] = event.owner;
+}
+
+void StreamModel::check_day_boundary() {
+  if (truth_.market_phase != MarketPhase::kOpen) {
+    return;
+  }
+  ++truth_.environment.coverage["sim_day_rolls"];
+  for (const auto& [account_id, account] : truth_.accounts) {
+    checks_.require(account.get_exposure() == 0, Check::kExactBalance,
+                    "account {} starts a day with exposure {}", account_id, account.get_exposure());
+  }
+}
+
+}  // namespace kestrel::simulation

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/ground_truth.h"
+
+namespace kestrel::simulation {
+
+/// Checks each committed stream event against the model engines, and derives the true ledgers.
+class StreamModel {
+ public:
+  explicit StreamModel(GroundTruth& truth) : truth_{truth}, checks_{truth.environment.checks} {}
+
+  /// Takes each event once, in sequence order.
+  void on_event(const StreamEvent& event);
+
+ private:
+  void on_reference_event(const StreamEvent& event);
+  void on_account_event(const StreamEvent& event, TrueAccount& account, TrueLedger& ledger);
+  void on_trade_report(const StreamEvent& event, TrueLedger& ledger);
+  void on_transfer(const StreamEvent& event, TrueLedger& ledger);
+  void on_epoch_change(const StreamEvent& event, TrueAccount& account, TrueLedger& ledger);
+  void check_day_boundary();
+
+  GroundTruth& truth_;
+  const Checks& checks_;
+  std::set<RequestId> transfer_ids_;
+};
+
+}  // namespace kestrel::simulation

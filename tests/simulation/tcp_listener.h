@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "core/connection.h"
+#include "simulation/tcp_connection.h"
+
+namespace kestrel::simulation {
+
+/// The client port of one gateway host, and the server side of its connections.
+class TcpListener final : public ConnectionTransport {
+ public:
+  /// Connections are refused until a process listens.
+  void start_listening(Poller& poller) { poller_ = &poller; }
+  /// Closes every connection, as the exit of a process does.
+  void stop_listening();
+
+  void add_connection(const TcpConnectionPointer& connection);
+  void deliver_events(ConnectionHandler& handler, ClockReading now);
+  [[nodiscard]] std::vector<TcpConnectionPointer> list_connections() const;
+
+  std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  void close(ConnectionId connection_id) override;
+
+ private:
+  ConnectionId accept_connection(const TcpConnectionPointer& connection);
+  void deliver_connection_events(ConnectionId connection_id, ConnectionHandler& handler,
+                                 ClockReading now);
+
+  Poller* poller_ = nullptr;
+  std::vector<TcpConnectionPointer> backlog_;
+  std::vector<TcpConnectionPointer> connections_;  // Indexed by ConnectionId; null if it is free.
+};
+
+}  // namespace kestrel::simulation
