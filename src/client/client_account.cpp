@@ -149,6 +149,9 @@ void ClientAccount::apply_report(const ouch::Replaced& report) {
 }
 
 void ClientAccount::apply_report(const ouch::Canceled& report) {
+  if (is_unfenced()) {
+    return;  // The application has not seen the order's restatement. The next session resolves it.
+  }
   if (ClientOrder* order = orders_.find_order(report.order_id)) {
     reduce_order(*order, report.quantity);
   }
@@ -172,6 +175,9 @@ void ClientAccount::apply_report(const ouch::Executed& report) {
 void ClientAccount::apply_report(const ouch::Rejected& report) {
   if (report.order_id == OrderId{} && pending_balance_query_count_ > 0) {
     --pending_balance_query_count_;  // A query has no order id.
+  }
+  if (is_resolved(report.order_id)) {
+    return;  // A replace whose original order closed first already has its outcome.
   }
   erase_pending_request(report.order_id);
   listener_.on_rejected(report);
@@ -199,6 +205,11 @@ void ClientAccount::reduce_order(ClientOrder& order, Quantity quantity) {
   } else {
     orders_.erase_order(order, failed_replaces_);
   }
+}
+
+bool ClientAccount::is_resolved(OrderId order_id) {
+  return order_id != OrderId{} && order_id < next_order_id_ &&
+         orders_.find_order(order_id) == nullptr;
 }
 
 void ClientAccount::erase_pending_request(OrderId order_id) {

@@ -77,6 +77,7 @@ class ClientAccount {
   void apply_report(const ouch::MassCancelResponse& report);
   void confirm_order(ClientOrder& order, ouch::OrderState state, Quantity open_quantity);
   void reduce_order(ClientOrder& order, Quantity quantity);
+  [[nodiscard]] bool is_resolved(OrderId order_id);
   void erase_pending_request(OrderId order_id);
   void count_execution(const ouch::Executed& report);
   void resolve_failed_replaces();

@@ -7,7 +7,7 @@ from . import ouch
 from .errors import NotReadyError, UnknownOrderError
 from .events import AccountReady, Event, RecoveryOutcome
 from .messages import (
-    Accepted, AccountQuery, AccountQueryResponse, CancelOrder, EnterOrder, Executed,
+    Accepted, AccountQuery, AccountQueryResponse, Canceled, CancelOrder, EnterOrder, Executed,
     ExecutionCursor, MassCancel, Rejected, ReplaceOrder, Report, Request,
 )
 from .order_table import OrderTable, make_restated_order
@@ -134,8 +134,15 @@ class Account:
                 return  # Its offset from the cursor is unknown. The next session restates it.
             engine_id = report.match_number >> _ENGINE_ID_SHIFT
             self.execution_cursor[engine_id] = self.execution_cursor.get(engine_id, 0) + 1
+        elif isinstance(report, Canceled) and self.is_unfenced:
+            return  # The application has not seen the restatement. The next session resolves it.
+        elif isinstance(report, Rejected) and self._is_resolved(report.order_id):
+            return  # A replace whose original order closed first already has its outcome.
         self._emit_event(report)
         self._table.apply_report(report)
+
+    def _is_resolved(self, order_id: int) -> bool:
+        return order_id < self.next_order_id and order_id not in self._table.orders
 
     def _send_pending_cancel(self, report: Accepted) -> None:
         """Cancel at once: the end marker waits for every engine, and one may be down."""

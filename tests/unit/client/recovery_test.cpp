@@ -96,6 +96,14 @@ TEST_F(RecoveryTest, ReportsUnavailableHistory) {
   EXPECT_EQ(session_.get_execution_cursor(0), ouch::ExecutionCursor{9});
 }
 
+TEST_F(RecoveryTest, UnfencedAccountDropsCancelOfUndeliveredRestatement) {
+  accept_login();
+  restate_order(OrderId{5}, 100);
+  receive_report(ouch::AccountQueryResponse{});
+  receive_report(ouch::Canceled{.order_id = OrderId{5}, .quantity = 100});
+  EXPECT_EQ(take_events(), Events{"not_fenced"});
+}
+
 TEST_F(RecoveryTest, UnfencedAccountResolvesOrdersOnlyAfterReinstatement) {
   complete_login({0, 4});
   open_order();

@@ -41,6 +41,15 @@ TEST_F(RequestTest, ResolvesReplaceChainWhenOriginalFillsFirst) {
   EXPECT_EQ(session_.get_order_count(0), 0);
 }
 
+TEST_F(RequestTest, DropsRejectOfResolvedReplace) {
+  complete_login();
+  const OrderId order_id = enter_order();
+  const OrderId replace_id = session_.replace_order({order_id}).value();
+  receive_report(ouch::Rejected{.order_id = order_id});
+  receive_report(ouch::Rejected{.order_id = replace_id});
+  EXPECT_EQ(take_events(), (Events{"rejected 1", "resolved 2 not_live 0/0"}));
+}
+
 TEST_F(RequestTest, ResolvesOtherReplacesWhenOneSucceeds) {
   complete_login();
   const OrderId order_id = open_order();
