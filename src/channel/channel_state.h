@@ -21,4 +21,10 @@ struct ChannelState {
   [[nodiscard]] Bytes apply_segment(const SegmentHeader& segment, Bytes messages);
 };
 
+/// Returns a group's end of a new channel to `peer`. Both ends of a channel between groups are
+/// durable, so its one session is always open.
+inline ChannelState make_initial_channel_state(NodeId peer) {
+  return {.nonce = is_replicated(peer.role) ? 1U : 0U};
+}
+
 }  // namespace kestrel

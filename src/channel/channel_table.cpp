@@ -31,8 +31,7 @@ void ChannelTable::load_state(Bytes& checkpoint) {
 Channel& ChannelTable::create_channel(NodeId peer) {
   Channel& channel =
       channels_.try_emplace(peer, Channel{peer, ChannelSender{context_, peer}}).first->second;
-  // Both ends of a channel between groups are durable, so its one session is always open.
-  channel.state.nonce = is_replicated(peer.role) ? 1 : 0;
+  channel.state = make_initial_channel_state(peer);
   index_[to_underlying(peer.role)][peer.index] = &channel;
   return channel;
 }

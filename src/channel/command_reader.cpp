@@ -10,7 +10,9 @@ CommandReader::Delivery CommandReader::read_command(Bytes command) {
   const SegmentHeader& segment = header->segment;
   const auto [entry, is_new] = states_.try_emplace(header->peer);
   ChannelState& state = entry->second;
-  if (is_new && segment.type != SegmentType::kOpen) {
+  if (is_new && !has_skipped_entries_) {
+    state = make_initial_channel_state(header->peer);
+  } else if (is_new && segment.type != SegmentType::kOpen) {
     state = {.session = segment.session, .nonce = 1, .received_offset = segment.offset};
   } else if (segment.session > state.session) {
     // Only a reader that started late can be behind a session that a client has learned.

@@ -15,11 +15,15 @@ class CommandReader {
     bool is_closed = false;  // The command ended the peer's session.
   };
 
-  /// Takes the commands in log order. The result is exact from the start of the log. A reader that
-  /// starts later assumes that the first segment of each peer was delivered.
+  /// `first_index` is the log entry of the first command. From entry 1 the result is exact. A
+  /// reader that starts later assumes that the first segment of each peer was delivered.
+  explicit CommandReader(std::uint64_t first_index) : has_skipped_entries_{first_index > 1} {}
+
+  /// Takes the commands in log order.
   [[nodiscard]] Delivery read_command(Bytes command);
 
  private:
+  bool has_skipped_entries_;
   std::map<NodeId, ChannelState> states_;
 };
 

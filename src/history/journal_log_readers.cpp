@@ -86,9 +86,12 @@ class EngineLogReader final : public LogReader {
     if (!*entry) {
       return false;
     }
+    if (!command_reader_) {
+      command_reader_.emplace(next_index_);
+    }
     Bytes commands = (*entry)->get_commands();
     while (const auto command = consume_command(commands)) {
-      const CommandReader::Delivery delivery = command_reader_.read_command(*command);
+      const CommandReader::Delivery delivery = command_reader_->read_command(*command);
       if (router != nullptr) {
         router->on_engine_messages(engine_id_, delivery.peer, delivery.messages);
       }
@@ -99,7 +102,7 @@ class EngineLogReader final : public LogReader {
 
   EngineId engine_id_;
   ReplicaCursor<CommittedLogReader> cursor_;
-  CommandReader command_reader_;
+  std::optional<CommandReader> command_reader_;
   std::uint64_t next_index_ = 1;
 };
 

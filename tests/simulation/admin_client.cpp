@@ -9,7 +9,9 @@ namespace kestrel::simulation {
 class AdminClient::AdminNode final : public Node {
  public:
   AdminNode(const NodeContext& context, AdminClient& client)
-      : client_{client}, channel_{context, make_sequencer_node()} {}
+      : client_{client}, channel_{context, make_sequencer_node()} {
+    context.metrics.set_state("ready", true);
+  }
 
   void on_datagram(const Datagram& datagram, ClockReading now) override {
     ChannelClient::Delivery delivery = channel_.on_datagram(datagram, now.monotonic);

@@ -32,7 +32,7 @@ class CommitObserver {
   struct Group {
     std::vector<std::uint64_t> entry_hashes;  // Of the committed entries from index 1.
     std::array<LogPosition, kReplicaCount> highest_positions;  // That each replica has ever stored.
-    CommandReader reader;
+    CommandReader reader{1};
   };
 
   void check_quorum(NodeId node_id, const Group& group, LogPosition position) const;

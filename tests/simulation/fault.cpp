@@ -27,7 +27,8 @@ void inject_fault(Environment& environment, const Fault& fault, Duration duratio
   if (Repair repair = fault.inject(duration)) {
     spdlog::debug("fault {} for {} us", fault.name, duration / 1us);
     ++environment.coverage[fmt::format("fault_{}", fault.name)];
-    environment.scheduler.schedule_task(duration, std::move(repair));
+    // The copy of `fault` owns state to which `repair` refers.
+    environment.scheduler.schedule_task(duration, [fault, repair] { repair(); });
   }
 }
 
