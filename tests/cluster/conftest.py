@@ -1,10 +1,27 @@
 """Fixtures for tests with real node processes. Each cluster has its own loopback address."""
 
+import functools
+import shutil
+import subprocess
+
 import pytest
 
 pytest.register_assert_rewrite("support")
 
-from support.cluster import Cluster, run_kestrel  # noqa: E402
+from kestrel_client import format_price  # noqa: E402
+from support.cluster import KESTREL, Cluster, run_kestrel  # noqa: E402
+from support.session import BALANCE, LARGE_ACCOUNT_IDS  # noqa: E402
+
+# No result may depend on the host's speed, so a test of one of these timeouts sets it itself.
+LONG_TIMEOUTS = [f"{name}=600s" for name in [
+    "channel.timeout", "gateway.client_timeout", "gateway.gap_timeout", "gateway.hold_timeout",
+    "gateway.login_timeout", "gateway.resume_timeout", "gateway.reconcile_interval"]]
+
+
+def create_running_cluster(create_cluster, *settings, **keyword_arguments):
+    cluster = create_cluster(*settings, **keyword_arguments)
+    cluster.start_nodes()
+    return cluster
 
 
 @pytest.fixture(params=["udp", "shm"])
@@ -20,6 +37,7 @@ def init_cluster(request, tmp_path):
     `cluster init`. A test that uses the `transport` fixture runs once on each transport.
     """
     clusters = []
+    watchdogs = []  # Each kills its cluster when its input ends, even if pytest is killed.
 
     def create_cluster(*settings, options=()):
         directory = tmp_path / f"cluster-{len(clusters)}"
@@ -30,19 +48,38 @@ def init_cluster(request, tmp_path):
         run_kestrel("cluster", "init", directory, *options,
                     *(f"--set={setting}" for setting in settings))
         clusters.append(Cluster(directory))
+        watchdogs.append(subprocess.Popen([KESTREL, "cluster", "watchdog", directory],
+                                          stdin=subprocess.PIPE, start_new_session=True))
         return clusters[-1]
 
     yield create_cluster
-    for cluster in clusters:
+    for cluster, watchdog in zip(clusters, watchdogs):
+        watchdog.communicate()
         cluster.run_command("down", "--force")
+        shutil.rmtree(cluster.directory / "data", ignore_errors=True)  # The logs remain.
 
 
 @pytest.fixture
 def start_cluster(init_cluster):
     """Like `init_cluster`, but the returned cluster is running and healthy."""
-    def create_running_cluster(*settings, **keyword_arguments):
-        cluster = init_cluster(*settings, **keyword_arguments)
-        cluster.start_nodes()
-        return cluster
+    return functools.partial(create_running_cluster, init_cluster)
 
-    return create_running_cluster
+
+@pytest.fixture
+def init_exchange(init_cluster, tmp_path):
+    """Like `init_cluster`, with fault injection, LONG_TIMEOUTS and accounts 1 to 100."""
+    def create_exchange(*settings, options=(), balance=BALANCE):
+        balances = dict.fromkeys(range(1, 101), balance) | dict.fromkeys(LARGE_ACCOUNT_IDS, 10**16)
+        rows = [f"{account_id},{format_price(units)}" for account_id, units in balances.items()]
+        accounts_path = tmp_path / "accounts.csv"
+        accounts_path.write_text("\n".join(["account_id,balance", *rows]))
+        return init_cluster("fault_injection=true", f"replication.segment_bytes={4 << 20}",
+                            *LONG_TIMEOUTS, *settings,
+                            options=["--accounts", accounts_path, *options])
+
+    return create_exchange
+
+
+@pytest.fixture
+def start_exchange(init_exchange):
+    return functools.partial(create_running_cluster, init_exchange)

@@ -15,6 +15,7 @@ from .waiting import TIMEOUT_SECONDS, wait_until
 REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[3]
 BUILD_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("KESTREL_BUILD_DIRECTORY", "build/release")
 KESTREL = BUILD_DIRECTORY / "kestrel"
+STREAM_KINDS = ["stream", "retransmit_reply"]  # The datagrams that advance a node's trade stream.
 
 
 def run_kestrel(*arguments, expected_exit_code=0):
@@ -116,6 +117,13 @@ class Cluster:
     def get_nodes(self, prefix):
         """Return the nodes of a role ("engine") or of a group ("engine-0")."""
         return [node for name, node in self.nodes.items() if name.startswith(f"{prefix}-")]
+
+    def set_fault_rules(self, prefix, *rules):
+        for node in self.get_nodes(prefix):
+            node.set_fault_rules(*rules)
+
+    def fetch_metrics(self, prefix, name):
+        return [node.fetch_metric(name) for node in self.get_nodes(prefix)]
 
     def run_command(self, subcommand, *options):
         return run_kestrel("cluster", subcommand, self.directory, *options).stdout

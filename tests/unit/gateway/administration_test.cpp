@@ -1,3 +1,5 @@
+#include <set>
+
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -24,6 +26,27 @@ TEST_F(WithdrawalTest, StaysReservedUntilItsStreamEventArrives) {
   EXPECT_EQ(execute_admin_request(make_withdrawal(1000)), RequestStatus::kOk);
   EXPECT_THAT(client.execute_requests(make_buy(1, 1)),
               ElementsAre("rejected 1 insufficient_balance"));
+}
+
+TEST_F(WithdrawalTest, EitherItOrARacingOrderGetsTheBalanceAtEveryOffset) {
+  TestClient client = start_session();
+  std::set<RequestStatus> statuses;
+  for (std::uint32_t order_id = 1; order_id <= 30; ++order_id) {
+    const RequestId request_id = get_cluster().send_admin_request(make_withdrawal(1000));
+    get_cluster().run_for((order_id - 1) * 100us);
+    const Packets packets = client.execute_requests(make_buy(order_id, 10));
+    const RequestStatus status = get_cluster().get_admin_status(request_id).value();
+    statuses.insert(status);
+    if (status == RequestStatus::kOk) {
+      EXPECT_THAT(packets, ElementsAre(testing::EndsWith("insufficient_balance")));
+      change_account(EventType::kDeposit, Transfer{.amount = Money{1000}});
+    } else {
+      EXPECT_THAT(packets, ElementsAre(StartsWith("accepted")));
+      client.execute_requests(make_cancel(order_id));
+    }
+  }
+  EXPECT_THAT(statuses,
+              UnorderedElementsAre(RequestStatus::kOk, RequestStatus::kInsufficientBalance));
 }
 
 TEST_F(WithdrawalTest, WaitsForAnEarlierDeposit) {

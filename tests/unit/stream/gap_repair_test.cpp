@@ -98,6 +98,31 @@ TEST_P(GapRepairTest, PartlyFilledGapStaysOpenThroughOutageAndThenCloses) {
   EXPECT_EQ(gateways_[0]->events, events_);
 }
 
+TEST_P(GapRepairTest, ResumesWhenEverySourceRestartsInMidReply) {
+  std::size_t reply_count = 0;
+  should_drop_ = [&](const Packet& packet) {
+    return packet.kind == MessageKind::kRetransmitReply &&
+           packet.payload.size() > sizeof(RangeHeader) && ++reply_count > 2;
+  };
+  commit_lost_trades(1000);
+  ASSERT_TRUE(run_until([&] { return reply_count > 2; }));
+  for (auto& server : servers_) {
+    server.reset();
+  }
+  should_drop_ = {};
+  EXPECT_FALSE(run_until([&] { return is_current(); }, 1s));
+  EXPECT_GT(gateways_[0]->subscriber.get_applied_sequence(), Sequence{1});
+
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    start_server(index);
+    for (const StreamEvent& event : events_) {  // A restarted replica applies its log again.
+      servers_[index]->append_event(event);
+    }
+  }
+  EXPECT_TRUE(run_until_current());
+  EXPECT_EQ(gateways_[0]->events, events_);
+}
+
 TEST_P(GapRepairTest, SilenceCountsAsGap) {
   drop_packets(MessageKind::kStream, kGatewayNode);
   run_for(config_.stream.silence_timeout - 2 * config_.stream.heartbeat_interval);

@@ -1,0 +1,2 @@
+add_executable(failover_client failover_client.cpp)
+target_link_libraries(failover_client PRIVATE kestrel::client)

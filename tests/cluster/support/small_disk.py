@@ -1,0 +1,43 @@
+"""A size-limited tmpfs in a private mount namespace."""
+
+import errno
+import pathlib
+import subprocess
+
+import pytest
+
+from .cluster import KESTREL
+
+
+class SmallDisk:
+    """Covers `directory` for the nodes that `start_nodes` starts. It ends with its last process."""
+
+    def __init__(self, cluster, directory):
+        directory.mkdir(parents=True, exist_ok=True)
+        script = 'mount -t tmpfs -o size=64m tmpfs "$0" && echo mounted && exec cat'
+        self._process = subprocess.Popen(
+            ["unshare", "--map-root-user", "--mount", "sh", "-c", script, directory],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self._process.stdout.readline() == b"mounted\n", "cannot mount a private tmpfs"
+        self._filler_path = pathlib.Path(f"/proc/{self._process.pid}/root{directory}/filler")
+        self._cluster = cluster
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self._process.communicate()
+
+    def start_nodes(self):
+        subprocess.check_call(["nsenter", f"--target={self._process.pid}", "--user", "--mount",
+                               "--preserve-credentials", KESTREL, "cluster", "up",
+                               self._cluster.directory])
+
+    def fill_free_space(self):
+        with open(self._filler_path, "wb", buffering=0) as file, pytest.raises(OSError) as error:
+            while True:
+                file.write(bytes(1 << 20))
+        assert error.value.errno == errno.ENOSPC
+
+    def release_space(self):
+        self._filler_path.unlink()
