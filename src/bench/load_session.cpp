@@ -165,8 +165,9 @@ void LoadSession::on_accepted(const ouch::Accepted& report) {
     return;  // Not a tag of this run. The checker reports the message.
   }
   // The scheduled time precedes the send time, so the substitute can only overstate the latency.
-  const WallTime send_time = context_.sockets.send_times.find_send_time(serial_number)
-                                 .value_or(context_.start_time->wall + scheduled_time);
+  const WallTime scheduled_wall_time = context_.start_time->wall + scheduled_time;
+  const WallTime send_time =
+      context_.sockets.send_times.find_send_time(serial_number).value_or(scheduled_wall_time);
   const Duration accept_latency = compute_time_until(send_time, report.timestamp);
   const Duration round_trip = now - scheduled_time;
   const auto record_latencies = [&](Latencies& latencies) {
@@ -183,6 +184,7 @@ void LoadSession::on_accepted(const ouch::Accepted& report) {
   record_latencies(is_interrupted ? period.interrupted : period.uninterrupted);
   if (scheduled_time >= context_.warmup) {
     record_latencies(statistics.gateways[client_.get_gateway_index()]);
+    statistics.send_delay.record_latency(send_time - scheduled_wall_time);
   }
 }
 

@@ -72,6 +72,7 @@ void LoadStatistics::merge_statistics(const LoadStatistics& other) {
   for (std::size_t index = 0; index < other.gateways.size(); ++index) {
     gateways[index].merge_latencies(other.gateways[index]);
   }
+  send_delay.merge_histogram(other.send_delay);
   last_activity_time = std::max(last_activity_time, other.last_activity_time);
   unanswered_count += other.unanswered_count;
   reused_order_id_count += other.reused_order_id_count;

@@ -52,6 +52,7 @@ struct LoadStatistics {
 
   std::vector<PeriodStatistics> periods;
   std::vector<Latencies> gateways;  // Indexed by gateway; excludes the warm-up.
+  LatencyHistogram send_delay;      // From scheduled time to send call; excludes the warm-up.
   RunTime last_activity_time{};     // Of the last request or ack.
   std::uint64_t unanswered_count = 0;
   std::uint64_t reused_order_id_count = 0;

@@ -115,6 +115,7 @@ class ReportBuilder {
     report_["orders_per_second"] = compute_rate(total_.count_sent_requests(), duration);
     report_["trade_reports_per_second"] = compute_rate(total_.execution_count, duration);
     report_.update(describe_latencies(latencies));
+    report_["send_delay_us"] = describe_histogram(statistics_.send_delay);
     const double share = compute_ratio(latencies.accept.count_samples_below(kLatencyGoal),
                                        latencies.accept.count_samples());
     report_["share_under_20us"] = is_single_machine_ ? Report(share) : Report{};

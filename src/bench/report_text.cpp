@@ -68,6 +68,7 @@ std::string format_latencies(const Report& report) {
   const Report& second = report["worst_second"];
   const Report& gateway = report["worst_gateway"];
   return text + format_line("round trip us", "{}", format_members(report["round_trip_us"])) +
+         format_line("send delay us", "{}", format_members(report["send_delay_us"])) +
          format_line("worst second", "{}: {}", get_number(second, "second"), format_p99(second)) +
          format_line("worst gateway", "{}: {}", get_number(gateway, "gateway"),
                      format_p99(gateway));
