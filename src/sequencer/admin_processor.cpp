@@ -16,11 +16,19 @@ constexpr std::size_t kMaxPendingCount = 4096;
 
 AdminProcessor::AdminProcessor(std::size_t engine_count, ExchangeState& state,
                                ChannelTable& channels)
-    : state_{state}, channels_{channels}, applied_sequences_(engine_count) {}
+    : state_{state},
+      channels_{channels},
+      applied_sequences_(engine_count),
+      sent_sequences_(engine_count) {}
 
 void AdminProcessor::on_request(NodeId peer, const AdminRequest& request) {
-  if (const RequestStatus status = process_request(peer, request); status != RequestStatus::kOk) {
-    send_refusal(peer, request.request_id, status);
+  std::vector<AdminRequest>& batch = partial_batches_[peer];
+  if (batch.size() <= kMaxAdminBatchSize) {  // One excess request suffices for the refusal.
+    batch.push_back(request);
+  }
+  if (!request.is_continued) {
+    on_batch(peer, batch);
+    partial_batches_.erase(peer);
   }
 }
 
@@ -41,18 +49,21 @@ void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDeci
   pending_withdrawals_.erase(entry);
   // P1: a later owner knows nothing of a reservation made under an earlier epoch.
   const bool is_current = decision.epoch == state_.find_ledger(decision.account_id)->epoch;
-  if (is_reserved && is_current) {
-    const Sequence sequence = commit_request(
-        withdrawal.peer, {withdrawal.request_id, withdrawal.request_hash}, withdrawal.event);
-    channels_.send_message(gateway,
-                           AdminReply{.request_id = decision.request_id, .sequence = sequence});
+  if (!is_current || decision.status == RequestStatus::kUnavailable) {
+    send_refusal(withdrawal.peer, decision.request_id, RequestStatus::kUnavailable);
+    if (is_reserved) {
+      send_refusal(gateway, decision.request_id, RequestStatus::kStaleEpoch);
+    }
     return;
   }
-  send_refusal(withdrawal.peer, decision.request_id,
-               is_current ? decision.status : RequestStatus::kUnavailable);
+  CompletedRequest request{.request_id = withdrawal.request_id,
+                           .request_hash = withdrawal.request_hash,
+                           .status = decision.status};
   if (is_reserved) {
-    send_refusal(gateway, decision.request_id, RequestStatus::kStaleEpoch);
+    commit_event(request, withdrawal.event);
+    reply_when_applied(gateway, request, false);
   }
+  complete_request(withdrawal.peer, request);
 }
 
 void AdminProcessor::on_command_applied(NodeId engine, Sequence sequence) {
@@ -72,6 +83,7 @@ void AdminProcessor::on_command_applied(NodeId engine, Sequence sequence) {
 }
 
 void AdminProcessor::on_channel_closed(NodeId peer) {
+  partial_batches_.erase(peer);
   std::erase_if(pending_withdrawals_, [&](const PendingWithdrawal& withdrawal) {
     if (withdrawal.gateway == peer) {
       send_refusal(withdrawal.peer, withdrawal.request_id, RequestStatus::kUnavailable);
@@ -81,49 +93,88 @@ void AdminProcessor::on_channel_closed(NodeId peer) {
 }
 
 void AdminProcessor::save_state(ByteBuffer& checkpoint) const {
-  save_fields(checkpoint, applied_sequences_, pending_replies_, pending_withdrawals_,
-              market_sequence_);
+  save_fields(checkpoint, applied_sequences_, sent_sequences_, pending_replies_,
+              pending_withdrawals_, market_sequence_, std::uint64_t{partial_batches_.size()});
+  for (const auto& [peer, batch] : partial_batches_) {
+    save_fields(checkpoint, peer, batch);
+  }
   request_log_.save_state(checkpoint);
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
-  load_fields(checkpoint, applied_sequences_, pending_replies_, pending_withdrawals_,
-              market_sequence_);
+  std::uint64_t batch_count = 0;
+  load_fields(checkpoint, applied_sequences_, sent_sequences_, pending_replies_,
+              pending_withdrawals_, market_sequence_, batch_count);
+  partial_batches_.clear();
+  while (partial_batches_.size() < batch_count) {
+    NodeId peer;
+    load_field(checkpoint, peer);
+    load_field(checkpoint, partial_batches_[peer]);
+  }
   request_log_.load_state(checkpoint);
 }
 
-// Returns kOk if the reply has been sent or will follow.
-RequestStatus AdminProcessor::process_request(NodeId peer, const AdminRequest& request) {
-  const std::uint64_t request_hash = XXH3_64bits(&request, sizeof(request));
+void AdminProcessor::on_batch(NodeId peer, Batch batch) {
+  CompletedRequest request{batch.back().request_id, XXH3_64bits(batch.data(), batch.size_bytes())};
+  if (answer_duplicate(peer, request)) {
+    return;
+  }
+  const auto refusal = batch.size() > 1
+                           ? validate_admin_batch(batch, state_, applied_sequences_.size())
+                           : std::nullopt;
+  if (refusal) {
+    request.status = refusal->status;
+    request.refused_index = refusal->index;
+    complete_request(peer, request);
+  } else {
+    apply_batch(peer, request, batch);
+  }
+}
+
+// Returns false if the id of `request` is new.
+bool AdminProcessor::answer_duplicate(NodeId peer, const CompletedRequest& request) {
   if (const CompletedRequest* completed = request_log_.find_request(request.request_id)) {
-    if (completed->request_hash != request_hash) {
-      return RequestStatus::kRequestIdConflict;
+    if (completed->request_hash == request.request_hash) {
+      reply_when_applied(peer, *completed, true);
+    } else {
+      send_refusal(peer, request.request_id, RequestStatus::kRequestIdConflict);
     }
-    reply_when_applied(peer, *completed, true);
-    return RequestStatus::kOk;
+    return true;
   }
   const auto pending =
       std::ranges::find(pending_withdrawals_, request.request_id, &PendingWithdrawal::request_id);
-  if (pending != pending_withdrawals_.end()) {
-    return pending->request_hash == request_hash ? RequestStatus::kOk
-                                                 : RequestStatus::kRequestIdConflict;
+  if (pending == pending_withdrawals_.end()) {
+    return false;
   }
-  const auto event = validate_admin_request(request, state_, applied_sequences_.size());
-  if (!event) {
-    return event.error();
+  if (pending->request_hash != request.request_hash) {
+    send_refusal(peer, request.request_id, RequestStatus::kRequestIdConflict);
+  } else if (pending->peer != peer) {  // The outcome goes to the first peer only.
+    send_refusal(peer, request.request_id, RequestStatus::kUnavailable);
   }
-  if (event->type == EventType::kWithdrawal) {
-    return begin_withdrawal({*event, request.request_id, request_hash, peer});
-  }
-  commit_request(peer, {request.request_id, request_hash}, *event);
-  return RequestStatus::kOk;
+  return true;
 }
 
-RequestStatus AdminProcessor::begin_withdrawal(PendingWithdrawal withdrawal) {
+// Only a batch of one request can be refused here, or be a withdrawal.
+void AdminProcessor::apply_batch(NodeId peer, CompletedRequest request, Batch batch) {
+  for (const AdminRequest& part : batch) {
+    const auto event = validate_admin_request(part, state_, applied_sequences_.size());
+    if (!event) {
+      KESTREL_ASSERT(batch.size() == 1, "the dry run missed status {}", event.error());
+      request.status = event.error();
+    } else if (event->type == EventType::kWithdrawal) {
+      return begin_withdrawal({*event, request.request_id, request.request_hash, peer});
+    } else {
+      commit_event(request, *event);
+    }
+  }
+  complete_request(peer, request);
+}
+
+void AdminProcessor::begin_withdrawal(PendingWithdrawal withdrawal) {
   const AccountLedger& ledger = *state_.find_ledger(withdrawal.event.account_id);
   const std::optional<NodeId> gateway = select_gateway(ledger.owner);
   if (!gateway || pending_withdrawals_.size() >= kMaxPendingCount) {
-    return RequestStatus::kUnavailable;
+    return send_refusal(withdrawal.peer, withdrawal.request_id, RequestStatus::kUnavailable);
   }
   withdrawal.gateway = *gateway;
   pending_withdrawals_.push_back(withdrawal);
@@ -133,7 +184,6 @@ RequestStatus AdminProcessor::begin_withdrawal(PendingWithdrawal withdrawal) {
                                            .request_id = withdrawal.request_id,
                                            .amount = withdrawal.event.get_body<Transfer>().amount,
                                            .sequence = ledger.last_sequence});
-  return RequestStatus::kOk;
 }
 
 // Returns the owner if its channel is open, else any gateway whose channel is.
@@ -148,27 +198,30 @@ std::optional<NodeId> AdminProcessor::select_gateway(GatewayId owner) {
   return gateway;
 }
 
-Sequence AdminProcessor::commit_request(NodeId peer, CompletedRequest request,
-                                        const StreamEvent& event) {
+void AdminProcessor::commit_event(CompletedRequest& request, const StreamEvent& event) {
   const bool is_market_change = event.type == EventType::kMarketChanged;
   if (is_market_change && event.get_body<MarketState>().phase == MarketPhase::kOpen) {
     reset_day();
   }
   request.sequence = state_.publish_event(event);
-  request.engine_mask = get_engine_mask(event);
+  const std::uint64_t engine_mask = get_engine_mask(event);
+  request.engine_mask |= engine_mask;
   if (is_market_change) {
     market_sequence_ = request.sequence;
   }
   EngineCommand command{.event = event};
   command.event.sequence = request.sequence;
   for (std::size_t index = 0; index < applied_sequences_.size(); ++index) {
-    if (((request.engine_mask >> index) & 1) != 0) {
+    if (((engine_mask >> index) & 1) != 0) {
+      sent_sequences_[index] = request.sequence;
       channels_.send_message(make_engine_node(static_cast<EngineId>(index)), command);
     }
   }
+}
+
+void AdminProcessor::complete_request(NodeId peer, const CompletedRequest& request) {
   request_log_.add_request(request);
   reply_when_applied(peer, request, false);
-  return request.sequence;
 }
 
 // The market is closed: no order rests, and every trade of the previous day is in the stream.
@@ -201,7 +254,8 @@ std::uint64_t AdminProcessor::get_engine_mask(const StreamEvent& event) const {
 
 bool AdminProcessor::is_applied(Sequence sequence, std::uint64_t engine_mask) const {
   for (std::size_t index = 0; index < applied_sequences_.size(); ++index) {
-    if (((engine_mask >> index) & 1) != 0 && applied_sequences_[index] < sequence) {
+    if (((engine_mask >> index) & 1) != 0 &&
+        applied_sequences_[index] < std::min(sequence, sent_sequences_[index])) {
       return false;
     }
   }
@@ -211,8 +265,11 @@ bool AdminProcessor::is_applied(Sequence sequence, std::uint64_t engine_mask) co
 // Past kMaxPendingCount the reply is left to a retry: a kill switch is never refused for capacity.
 void AdminProcessor::reply_when_applied(NodeId peer, const CompletedRequest& request,
                                         bool is_duplicate) {
-  const AdminReply reply{
-      .is_duplicate = is_duplicate, .request_id = request.request_id, .sequence = request.sequence};
+  const AdminReply reply{.status = request.status,
+                         .is_duplicate = is_duplicate,
+                         .refused_index = request.refused_index,
+                         .request_id = request.request_id,
+                         .sequence = request.sequence};
   if (is_applied(request.sequence, request.engine_mask)) {
     channels_.send_message(peer, reply);
     return;

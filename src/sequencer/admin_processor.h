@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "channel/channel_table.h"
@@ -39,10 +40,15 @@ class AdminProcessor {
     NodeId gateway;
   };
 
-  RequestStatus process_request(NodeId peer, const AdminRequest& request);
-  RequestStatus begin_withdrawal(PendingWithdrawal withdrawal);
+  using Batch = std::span<const AdminRequest>;
+
+  void on_batch(NodeId peer, Batch batch);
+  bool answer_duplicate(NodeId peer, const CompletedRequest& request);
+  void apply_batch(NodeId peer, CompletedRequest request, Batch batch);
+  void begin_withdrawal(PendingWithdrawal withdrawal);
   [[nodiscard]] std::optional<NodeId> select_gateway(GatewayId owner);
-  Sequence commit_request(NodeId peer, CompletedRequest request, const StreamEvent& event);
+  void commit_event(CompletedRequest& request, const StreamEvent& event);
+  void complete_request(NodeId peer, const CompletedRequest& request);
   void reset_day();
   [[nodiscard]] std::uint64_t get_engine_mask(const StreamEvent& event) const;
   [[nodiscard]] bool is_applied(Sequence sequence, std::uint64_t engine_mask) const;
@@ -52,7 +58,9 @@ class AdminProcessor {
   ExchangeState& state_;
   ChannelTable& channels_;
   RequestLog request_log_;
-  std::vector<Sequence> applied_sequences_;  // Of each engine's newest command.
+  std::vector<Sequence> applied_sequences_;                      // Of each engine's newest command.
+  std::vector<Sequence> sent_sequences_;                         // Likewise.
+  std::map<NodeId, std::vector<AdminRequest>> partial_batches_;  // By peer.
   std::vector<PendingReply> pending_replies_;
   std::vector<PendingWithdrawal> pending_withdrawals_;
   Sequence market_sequence_{};  // Of the request that last changed the market phase.

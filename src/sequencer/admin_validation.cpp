@@ -65,17 +65,32 @@ RequestStatus check_account_event(const StreamEvent& event, const ExchangeState&
   }
 }
 
-RequestStatus complete_account_event(StreamEvent& event, RequestId request_id,
+AccountLimits merge_limits(AccountLimits limits, const AccountLimits& current, KeptFields kept) {
+  const auto keep_field = [&](std::uint8_t field, auto member) {
+    limits.*member = (kept.mask & field) != 0 ? current.*member : limits.*member;
+  };
+  keep_field(KeptFields::kMaxOrderNotional, &AccountLimits::max_order_notional);
+  keep_field(KeptFields::kMaxOrderQuantity, &AccountLimits::max_order_quantity);
+  keep_field(KeptFields::kMaxOpenOrders, &AccountLimits::max_open_orders);
+  keep_field(KeptFields::kMaxMessagesPerSecond, &AccountLimits::max_messages_per_second);
+  keep_field(KeptFields::kSelfTradePrevention, &AccountLimits::self_trade_prevention);
+  return limits;
+}
+
+RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& request,
                                      const ExchangeState& state) {
   if (const RequestStatus status = check_account_event(event, state); status != kOk) {
     return status;
   }
-  if (event.type == EventType::kAccountKilled) {
+  if (event.type == EventType::kLimitsChanged) {
+    event.set_body(merge_limits(event.get_body<AccountLimits>(),
+                                state.find_ledger(event.account_id)->limits, request.kept_fields));
+  } else if (event.type == EventType::kAccountKilled) {
     const AccountLedger& ledger = *state.find_ledger(event.account_id);
     event.set_body(EpochChange{Epoch{to_underlying(ledger.epoch) + 1}, ledger.owner});
   } else if (event.type == EventType::kAccountCreated || event.type == EventType::kDeposit ||
              event.type == EventType::kWithdrawal) {
-    event.set_body(Transfer{request_id, event.get_body<Transfer>().amount});
+    event.set_body(Transfer{request.request_id, event.get_body<Transfer>().amount});
   }
   return kOk;
 }
@@ -119,21 +134,43 @@ RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
   return is_valid_instrument(instrument, engine_count) ? kOk : kInvalidArgument;
 }
 
+RequestStatus complete_credential(StreamEvent& event, const AdminRequest& request,
+                                  const ExchangeState& state) {
+  auto credential = event.get_body<Credential>();
+  if (trim_text(credential.username).empty()) {
+    return kInvalidArgument;
+  }
+  const Login* login = state.find_login(credential.username);
+  if (login == nullptr) {
+    return request.kept_fields.mask == 0 ? kOk : kUnknownLogin;
+  }
+  const auto keep_field = [&](std::uint8_t field, auto member) {
+    if ((request.kept_fields.mask & field) != 0) {
+      credential.*member = login->credential.*member;
+    }
+  };
+  keep_field(KeptFields::kIsEnabled, &Credential::is_enabled);
+  keep_field(KeptFields::kCancelOnDisconnect, &Credential::cancel_on_disconnect);
+  keep_field(KeptFields::kPasswordHash, &Credential::password_hash);
+  event.set_body(credential);
+  return request.is_new_login ? kLoginExists : kOk;
+}
+
 RequestStatus complete_binding(StreamEvent& event, const ExchangeState& state) {
   auto binding = event.get_body<AccountBinding>();
-  const std::vector<AccountId>* account_ids = state.find_login_accounts(binding.username);
-  if (account_ids == nullptr) {
+  const Login* login = state.find_login(binding.username);
+  if (login == nullptr) {
     return kUnknownLogin;
   }
   if (state.find_ledger(binding.account_id) == nullptr) {
     return kUnknownAccount;
   }
-  if (std::ranges::count(*account_ids, binding.account_id) != 0) {
-    return kAccountExists;
+  if (std::ranges::count(login->account_ids, binding.account_id) != 0) {
+    return kAccountAlreadyBound;
   }
-  binding.user_ref_index = static_cast<std::uint16_t>(account_ids->size());
+  binding.user_ref_index = static_cast<std::uint16_t>(login->account_ids.size());
   event.set_body(binding);
-  return account_ids->size() < kMaxAccountsPerLogin ? kOk : kCapacityExceeded;
+  return login->account_ids.size() < kMaxAccountsPerLogin ? kOk : kCapacityExceeded;
 }
 
 RequestStatus complete_market_change(StreamEvent& event, MarketState market) {
@@ -152,13 +189,13 @@ RequestStatus complete_market_change(StreamEvent& event, MarketState market) {
 RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
                              const ExchangeState& state, std::size_t engine_count) {
   if (event.account_id != kNoAccount) {
-    return complete_account_event(event, request.request_id, state);
+    return complete_account_event(event, request, state);
   }
   switch (event.type) {
     case EventType::kInstrumentChanged:
       return complete_instrument(event, request.instrument_change, state, engine_count);
     case EventType::kCredentialChanged:
-      return trim_text(event.get_body<Credential>().username).empty() ? kInvalidArgument : kOk;
+      return complete_credential(event, request, state);
     case EventType::kAccountBound:
       return complete_binding(event, state);
     case EventType::kMarketChanged:
@@ -166,6 +203,13 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
     default:
       return kInvalidArgument;
   }
+}
+
+// Publishing one of these events is all that its request does to the state.
+bool is_batchable(EventType type) {
+  return type == EventType::kAccountCreated || type == EventType::kLimitsChanged ||
+         type == EventType::kInstrumentChanged || type == EventType::kCredentialChanged ||
+         type == EventType::kAccountBound;
 }
 
 }  // namespace
@@ -181,6 +225,23 @@ tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminReque
     return tl::unexpected{status};
   }
   return event;
+}
+
+std::optional<BatchRefusal> validate_admin_batch(std::span<const AdminRequest> batch,
+                                                 const ExchangeState& state,
+                                                 std::size_t engine_count) {
+  ExchangeState copy = state.copy_for_dry_run(batch);
+  for (std::uint32_t index = 0; index < batch.size(); ++index) {
+    if (!is_batchable(batch[index].event.type) || index == kMaxAdminBatchSize) {
+      return BatchRefusal{kInvalidArgument, index};
+    }
+    const auto event = validate_admin_request(batch[index], copy, engine_count);
+    if (!event) {
+      return BatchRefusal{event.error(), index};
+    }
+    copy.publish_event(*event);
+  }
+  return std::nullopt;
 }
 
 }  // namespace kestrel

@@ -11,4 +11,14 @@ namespace kestrel {
 [[nodiscard]] tl::expected<StreamEvent, RequestStatus> validate_admin_request(
     const AdminRequest& request, const ExchangeState& state, std::size_t engine_count);
 
+struct BatchRefusal {
+  RequestStatus status{};
+  std::uint32_t index = 0;
+};
+
+/// Returns the first request of `batch` that would be refused after those before it had applied.
+[[nodiscard]] std::optional<BatchRefusal> validate_admin_batch(std::span<const AdminRequest> batch,
+                                                               const ExchangeState& state,
+                                                               std::size_t engine_count);
+
 }  // namespace kestrel

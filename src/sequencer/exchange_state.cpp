@@ -12,10 +12,13 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
       last_sequence_{get_generation_base(genesis.generation)},
       instruments_{genesis.instruments} {
   for (const GenesisAccount& account : genesis.accounts) {
-    add_ledger(account);
+    add_ledger(make_ledger(account, generation_));
+  }
+  for (const Instrument& instrument : instruments_) {
+    instrument_ids_.emplace(instrument.symbol, instrument.id);
   }
   for (const Login& login : genesis.logins) {
-    genesis_logins_.emplace(login.credential.username, &login.account_ids);
+    genesis_logins_.emplace(login.credential.username, &login);
   }
 }
 
@@ -31,17 +34,35 @@ Sequence ExchangeState::publish_event(StreamEvent event) {
   return event.sequence;
 }
 
+ExchangeState ExchangeState::copy_for_dry_run(std::span<const AdminRequest> batch) const {
+  ExchangeState copy{{generation_, instruments_}, [](const StreamEvent&) {}};
+  copy.last_sequence_ = last_sequence_;
+  copy.market_ = market_;
+  copy.ledgers_.reserve(batch.size());
+  for (const AdminRequest& request : batch) {
+    const StreamEvent& event = request.event;
+    copy.copy_ledger(*this, event.account_id);
+    if (event.type == EventType::kCredentialChanged) {
+      copy.copy_login(*this, event.get_body<Credential>().username);
+    } else if (event.type == EventType::kAccountBound) {
+      copy.copy_login(*this, event.get_body<AccountBinding>().username);
+      copy.copy_ledger(*this, event.get_body<AccountBinding>().account_id);
+    }
+  }
+  return copy;
+}
+
 const AccountLedger* ExchangeState::find_ledger(AccountId account_id) const {
   const auto entry = ledger_indexes_.find(account_id);
   return entry == ledger_indexes_.end() ? nullptr : &ledgers_[entry->second];
 }
 
 const Instrument* ExchangeState::find_instrument(const Symbol& symbol) const {
-  const auto instrument = std::ranges::find(instruments_, symbol, &Instrument::symbol);
-  return instrument == instruments_.end() ? nullptr : &*instrument;
+  const auto entry = instrument_ids_.find(symbol);
+  return entry == instrument_ids_.end() ? nullptr : &instruments_[to_underlying(entry->second)];
 }
 
-const std::vector<AccountId>* ExchangeState::find_login_accounts(const Username& username) const {
+const Login* ExchangeState::find_login(const Username& username) const {
   if (const auto login = changed_logins_.find(username); login != changed_logins_.end()) {
     return &login->second;
   }
@@ -52,8 +73,8 @@ const std::vector<AccountId>* ExchangeState::find_login_accounts(const Username&
 void ExchangeState::save_state(ByteBuffer& checkpoint) const {
   save_fields(checkpoint, last_sequence_, market_, instruments_, ledgers_);
   save_field(checkpoint, std::uint64_t{changed_logins_.size()});
-  for (const auto& [username, account_ids] : changed_logins_) {
-    save_fields(checkpoint, username, account_ids);
+  for (const auto& [username, login] : changed_logins_) {
+    save_fields(checkpoint, login.credential, login.account_ids);
   }
 }
 
@@ -62,9 +83,13 @@ void ExchangeState::load_state(Bytes& checkpoint) {
   load_fields(checkpoint, last_sequence_, market_, instruments_, ledgers_, login_count);
   changed_logins_.clear();
   while (changed_logins_.size() < login_count) {
-    Username username{};
-    load_field(checkpoint, username);
-    load_field(checkpoint, changed_logins_[username]);
+    Login login;
+    load_fields(checkpoint, login.credential, login.account_ids);
+    changed_logins_.emplace(login.credential.username, login);
+  }
+  instrument_ids_.clear();
+  for (const Instrument& instrument : instruments_) {
+    instrument_ids_.emplace(instrument.symbol, instrument.id);
   }
   ledger_indexes_.clear();
   for (std::uint32_t index = 0; index < ledgers_.size(); ++index) {
@@ -72,14 +97,27 @@ void ExchangeState::load_state(Bytes& checkpoint) {
   }
 }
 
-void ExchangeState::add_ledger(const GenesisAccount& account) {
-  ledger_indexes_.emplace(account.id, static_cast<std::uint32_t>(ledgers_.size()));
-  ledgers_.push_back(make_ledger(account, generation_));
+void ExchangeState::add_ledger(const AccountLedger& ledger) {
+  ledger_indexes_.emplace(ledger.account_id, static_cast<std::uint32_t>(ledgers_.size()));
+  ledgers_.push_back(ledger);
+}
+
+void ExchangeState::copy_ledger(const ExchangeState& source, AccountId account_id) {
+  const AccountLedger* ledger = source.find_ledger(account_id);
+  if (ledger != nullptr && find_ledger(account_id) == nullptr) {
+    add_ledger(*ledger);
+  }
+}
+
+void ExchangeState::copy_login(const ExchangeState& source, const Username& username) {
+  if (const Login* login = source.find_login(username)) {
+    changed_logins_.try_emplace(username, *login);
+  }
 }
 
 void ExchangeState::link_account_event(StreamEvent& event) {
   if (event.type == EventType::kAccountCreated) [[unlikely]] {
-    add_ledger({.id = event.account_id});
+    add_ledger(make_ledger({.id = event.account_id}, generation_));
   }
   AccountLedger& ledger = ledgers_[ledger_indexes_.at(event.account_id)];
   event.previous_sequence = ledger.last_sequence;
@@ -96,21 +134,21 @@ void ExchangeState::apply_reference_event(const StreamEvent& event) {
     const std::size_t index = to_underlying(instrument.id);
     instruments_.resize(std::max(instruments_.size(), index + 1));
     instruments_[index] = instrument;
+    instrument_ids_.emplace(instrument.symbol, instrument.id);
   } else if (event.type == EventType::kCredentialChanged) {
-    get_changed_login(event.get_body<Credential>().username);
+    const auto credential = event.get_body<Credential>();
+    get_changed_login(credential.username).credential = credential;
   } else if (event.type == EventType::kAccountBound) {
     const auto binding = event.get_body<AccountBinding>();
-    get_changed_login(binding.username).push_back(binding.account_id);
+    get_changed_login(binding.username).account_ids.push_back(binding.account_id);
   } else {
     market_ = event.get_body<MarketState>();
   }
 }
 
-std::vector<AccountId>& ExchangeState::get_changed_login(const Username& username) {
-  const std::vector<AccountId>* account_ids = find_login_accounts(username);
-  return changed_logins_
-      .try_emplace(username, account_ids != nullptr ? *account_ids : std::vector<AccountId>{})
-      .first->second;
+Login& ExchangeState::get_changed_login(const Username& username) {
+  copy_login(*this, username);
+  return changed_logins_[username];
 }
 
 }  // namespace kestrel

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "stream/account_ledger.h"
-#include "wire/stream_event.h"
+#include "wire/sequencer_messages.h"
 
 namespace kestrel {
 
@@ -23,10 +23,14 @@ class ExchangeState {
   /// passes it to the sink. Only an epoch change sets `event.owner` itself.
   Sequence publish_event(StreamEvent event);
 
+  /// Returns a state on which `batch` can be tried without publishing anything. It has only the
+  /// accounts and logins that `batch` names.
+  [[nodiscard]] ExchangeState copy_for_dry_run(std::span<const AdminRequest> batch) const;
+
   /// The find functions return nullptr for an unknown key.
   [[nodiscard]] const AccountLedger* find_ledger(AccountId account_id) const;
   [[nodiscard]] const Instrument* find_instrument(const Symbol& symbol) const;
-  [[nodiscard]] const std::vector<AccountId>* find_login_accounts(const Username& username) const;
+  [[nodiscard]] const Login* find_login(const Username& username) const;
 
   [[nodiscard]] std::span<const AccountLedger> get_ledgers() const { return ledgers_; }
   [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
@@ -36,21 +40,24 @@ class ExchangeState {
   void load_state(Bytes& checkpoint);
 
  private:
-  void add_ledger(const GenesisAccount& account);
+  void add_ledger(const AccountLedger& ledger);
+  void copy_ledger(const ExchangeState& source, AccountId account_id);
+  void copy_login(const ExchangeState& source, const Username& username);
   void link_account_event(StreamEvent& event);
   void apply_reference_event(const StreamEvent& event);
-  std::vector<AccountId>& get_changed_login(const Username& username);
+  Login& get_changed_login(const Username& username);
 
   std::uint8_t generation_;
   EventSink sink_;
   Sequence last_sequence_;
   MarketState market_;
   std::vector<Instrument> instruments_;
+  boost::unordered_flat_map<Symbol, InstrumentId> instrument_ids_;
   std::vector<AccountLedger> ledgers_;
   boost::unordered_flat_map<AccountId, std::uint32_t> ledger_indexes_;
   // Kept apart so that a checkpoint holds only the logins that differ from the genesis.
-  boost::unordered_flat_map<Username, const std::vector<AccountId>*> genesis_logins_;
-  std::map<Username, std::vector<AccountId>> changed_logins_;
+  boost::unordered_flat_map<Username, const Login*> genesis_logins_;
+  std::map<Username, Login> changed_logins_;
 };
 
 }  // namespace kestrel

@@ -13,9 +13,13 @@ struct CompletedRequest {
   std::uint64_t request_hash = 0;  // Tells a duplicate from another request with the same id.
   Sequence sequence{};
   std::uint64_t engine_mask = 0;  // The engines to which its event was forwarded.
+  std::uint32_t refused_index = 0;
+  RequestStatus status = RequestStatus::kOk;
+  std::array<std::uint8_t, 3> padding{};
 };
 
-/// Every administrative request that succeeded, so that none applies twice.
+/// The outcome of every administrative request, so that none applies twice, and no delayed copy
+/// applies after the requester has been told of a refusal.
 class RequestLog {
  public:
   void add_request(const CompletedRequest& request) {

@@ -34,6 +34,10 @@ const char* describe_status(RequestStatus status) {
       return "the request id was already used for a different request";
     case RequestStatus::kUnavailable:
       return "the account is unavailable; retry with the same request id";
+    case RequestStatus::kLoginExists:
+      return "the login already exists";
+    case RequestStatus::kAccountAlreadyBound:
+      return "the login already has the account";
   }
   return "unknown status";
 }

@@ -60,6 +60,8 @@ enum class RequestStatus : std::uint8_t {
   kWrongMarketPhase,
   kRequestIdConflict,  // The id was used for a different request.
   kUnavailable,        // Nothing was committed. Retry with the same id.
+  kLoginExists,
+  kAccountAlreadyBound,
 };
 
 /// Returns a description of `status` for error messages.
@@ -112,8 +114,28 @@ struct WithdrawalDecision {
 /// Which part of an existing instrument a kInstrumentChanged request replaces.
 enum class InstrumentChange : std::uint8_t { kAdd, kSetHalted, kSetBands };
 
-/// Asks the sequencer to validate, complete and publish `event`. A request that succeeded applies
-/// once: its duplicates get the original sequence.
+/// The fields of AccountLimits or of a Credential that a request leaves at their current values.
+struct KeptFields {
+  static constexpr std::uint8_t kMaxOrderNotional = 1 << 0;
+  static constexpr std::uint8_t kMaxOrderQuantity = 1 << 1;
+  static constexpr std::uint8_t kMaxOpenOrders = 1 << 2;
+  static constexpr std::uint8_t kMaxMessagesPerSecond = 1 << 3;
+  static constexpr std::uint8_t kSelfTradePrevention = 1 << 4;
+  static constexpr std::uint8_t kIsEnabled = 1 << 5;
+  static constexpr std::uint8_t kCancelOnDisconnect = 1 << 6;
+  static constexpr std::uint8_t kPasswordHash = 1 << 7;
+
+  std::uint8_t mask = 0;
+};
+
+/// Bounds the time for which one batch occupies the sequencer.
+inline constexpr std::size_t kMaxAdminBatchSize = 100'000;
+
+/// Asks the sequencer to validate, complete and publish `event`. Every outcome but kUnavailable is
+/// final for `request_id`: a duplicate gets the original status and sequence.
+///
+/// Consecutive requests with one id form a batch, which applies entirely or not at all. Only
+/// accounts, limits, instruments, credentials and bindings can be batched.
 ///
 /// kInstrumentChanged selects by symbol; the sequencer sets `id` and `highest_upper_band`.
 /// kAccountBound appends the account to the login; the sequencer sets `user_ref_index`.
@@ -121,7 +143,10 @@ enum class InstrumentChange : std::uint8_t { kAdd, kSetHalted, kSetBands };
 struct AdminRequest {
   MessageType type = MessageType::kAdminRequest;
   InstrumentChange instrument_change{};
-  std::array<std::uint8_t, 6> padding{};
+  KeptFields kept_fields;
+  bool is_new_login = false;  // kCredentialChanged fails if the login exists.
+  bool is_continued = false;  // The next request belongs to the same batch.
+  std::array<std::uint8_t, 3> padding{};
   RequestId request_id{};
   StreamEvent event;
 };
@@ -131,7 +156,8 @@ struct AdminReply {
   MessageType type = MessageType::kAdminReply;
   RequestStatus status{};
   bool is_duplicate = false;
-  std::array<std::uint8_t, 5> padding{};
+  std::uint8_t padding = 0;
+  std::uint32_t refused_index = 0;  // Within the batch.
   RequestId request_id{};
   Sequence sequence{};
 };

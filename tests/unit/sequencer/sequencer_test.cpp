@@ -38,6 +38,14 @@ class SequencerTest : public testing::Test {
     send_message(kAdmin, AdminRequest{.request_id = RequestId{request_id}, .event = event});
   }
 
+  void send_batch(std::uint64_t request_id, const std::vector<StreamEvent>& events) {
+    for (const StreamEvent& event : events) {
+      send_message(kAdmin, AdminRequest{.is_continued = &event != &events.back(),
+                                        .request_id = RequestId{request_id},
+                                        .event = event});
+    }
+  }
+
   void send_transfer(std::uint64_t request_id, EventType type, Money amount) {
     send_request(request_id, make_event(type, kAccount, Transfer{.amount = amount}));
   }
@@ -92,7 +100,7 @@ TEST_F(SequencerTest, DepositAppliesOnceAndItsIdCannotBeReused) {
 
 TEST_F(SequencerTest, RefusesAmountsOutOfRange) {
   for (const std::int64_t units : {std::int64_t{0}, std::int64_t{-1}, INT64_MAX}) {
-    send_transfer(1, EventType::kDeposit, Money{units});
+    send_transfer(units, EventType::kDeposit, Money{units});
     EXPECT_EQ(take_reply().status, RequestStatus::kInvalidArgument) << units;
   }
   send_transfer(1, EventType::kDeposit, kMaxBalance);
@@ -137,7 +145,7 @@ TEST_F(SequencerTest, DayRollResetsFilledOnlyAfterEveryEnginesLastTrade) {
   send_message(make_engine_node(EngineId{1}),
                Trade{.quantity = 1, .price = Price{5}, .maker = {kAccount}, .taker = {kAccount}});
   confirm_commands(1);
-  send_request(2, start_day);
+  send_request(3, start_day);
 
   std::vector<EventType> types(events_.size());
   std::ranges::transform(events_, types.begin(), &StreamEvent::type);
@@ -145,6 +153,56 @@ TEST_F(SequencerTest, DayRollResetsFilledOnlyAfterEveryEnginesLastTrade) {
   EXPECT_THAT(types, testing::ElementsAre(kMarketChanged, kTradeReport, kTradeReport,
                                           kMarketChanged, kFilledReset, kMarketChanged));
   EXPECT_EQ(events_.back().get_body<MarketState>().day_number, 2U);
+}
+
+StreamEvent make_creation(std::uint32_t account_id) {
+  return make_event(EventType::kAccountCreated, AccountId{account_id}, Transfer{});
+}
+
+TEST_F(SequencerTest, DelayedCopyOfARefusedWithdrawalStaysRefused) {
+  acquire_account(kGatewayA);
+  send_transfer(1, EventType::kWithdrawal, Money{2'000});
+  WithdrawalDecision decision = take_withdrawal(kGatewayA);
+  decision.status = RequestStatus::kInsufficientBalance;
+  send_message(kGatewayA, decision);
+  EXPECT_EQ(take_reply().status, RequestStatus::kInsufficientBalance);
+  send_transfer(2, EventType::kDeposit, Money{2'000});
+  EXPECT_EQ(take_reply().status, RequestStatus::kOk);
+  send_transfer(1, EventType::kWithdrawal, Money{2'000});
+  EXPECT_EQ(take_reply().status, RequestStatus::kInsufficientBalance);
+}
+
+TEST_F(SequencerTest, BatchAppliesEntirelyOrNotAtAll) {
+  send_batch(1, {make_creation(8), make_creation(9), make_creation(7)});
+  const AdminReply refusal = take_reply();
+  EXPECT_EQ(refusal.status, RequestStatus::kAccountExists);
+  EXPECT_EQ(refusal.refused_index, 2U);
+  send_batch(2, {make_creation(8), make_creation(8)});
+  EXPECT_EQ(take_reply().refused_index, 1U);
+  EXPECT_TRUE(events_.empty());
+
+  for (const bool is_duplicate : {false, true}) {
+    send_batch(3, {make_creation(8), make_creation(9)});
+    EXPECT_EQ(take_reply().is_duplicate, is_duplicate);
+    EXPECT_EQ(events_.size(), 2U);
+  }
+}
+
+TEST_F(SequencerTest, ClosedChannelDiscardsItsPartialBatch) {
+  send_message(kAdmin, AdminRequest{.is_continued = true, .event = make_creation(8)});
+  sequencer_->on_channel_closed(kAdmin);
+  send_batch(1, {make_creation(9)});
+  ASSERT_EQ(events_.size(), 1U);
+  EXPECT_EQ(events_[0].account_id, AccountId{9});
+}
+
+TEST_F(SequencerTest, LimitChangeLeavesTheKeptFields) {
+  send_request(1, make_event(EventType::kLimitsChanged, kAccount, AccountLimits{Money{1}, 2, 3}));
+  send_message(kAdmin, AdminRequest{.kept_fields = {KeptFields::kMaxOrderQuantity},
+                                    .request_id = RequestId{2},
+                                    .event = make_event(EventType::kLimitsChanged, kAccount,
+                                                        AccountLimits{Money{5}})});
+  EXPECT_EQ(events_.back().get_body<AccountLimits>(), (AccountLimits{Money{5}, 2, 0}));
 }
 
 }  // namespace
