@@ -223,9 +223,11 @@ tl::unexpected<Error> CsvRow::make_cell_error(std::size_t column, std::string_vi
                     message);
 }
 
-Result<> read_csv(const std::filesystem::path& path, std::span<const CsvColumn> columns,
+Result<> read_csv(const CsvSource& source, std::span<const CsvColumn> columns,
                   const CsvRowHandler& handle_row) {
-  const auto stream = open_stream(path, "re");
+  const auto& path = source.path;
+  const auto stream =
+      source.contents ? open_memory_stream(*source.contents) : open_stream(path, "re");
   KESTREL_RETURN_IF_ERROR(stream);
   std::string buffer(kChunkSize, '\0');
   std::string_view chunk;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -52,13 +53,21 @@ class CsvRow {
   char delimiter_ = ',';
 };
 
+/// A file, or an upload that is already in memory.
+struct CsvSource {
+  CsvSource(std::filesystem::path file_path, std::optional<std::string_view> file_contents = {})
+      : path{std::move(file_path)}, contents{file_contents} {}
+
+  std::filesystem::path path;  // With `contents`, it only names the source in errors.
+  std::optional<std::string_view> contents;
+};
+
 using CsvRowHandler = std::function<Result<>(const CsvRow&)>;
 
 /// Streams a UTF-8 file as spreadsheets save it: with or without a byte order mark, any line
 /// ending, comma, semicolon or tab delimiters, title rows above the header, and empty rows. Stops
 /// at the first error, which may be one from `handle_row`.
-[[nodiscard]] Result<> read_csv(const std::filesystem::path& path,
-                                std::span<const CsvColumn> columns,
+[[nodiscard]] Result<> read_csv(const CsvSource& source, std::span<const CsvColumn> columns,
                                 const CsvRowHandler& handle_row);
 
 }  // namespace kestrel

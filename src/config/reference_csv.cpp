@@ -27,7 +27,6 @@ constexpr std::array<CsvColumn, 7> kAccountColumns{{
     {"max_messages_per_second", false},
     {"self_trade_prevention", false},
 }};
-constexpr std::array<std::string_view, 3> kSelfTradeModes{"off", "cancel_newest", "cancel_oldest"};
 
 enum InstrumentColumn : std::uint8_t {
   kSymbol,
@@ -111,11 +110,9 @@ Result<> read_limits(const CsvRow& row, AccountLimits& limits) {
 
 Result<Symbol> read_symbol(const CsvRow& row) {
   const std::string_view text = row.get_text(kSymbol);
-  const auto symbol = pad_text<Symbol>(text);
-  const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
-  if (!symbol || text.empty() || !std::ranges::all_of(text, is_visible)) {
-    return row.make_cell_error(
-        kSymbol, fmt::format("\"{}\" is not 1 to 8 ASCII characters without spaces", text));
+  const auto symbol = parse_symbol(text);
+  if (!symbol) {
+    return row.make_cell_error(kSymbol, symbol.error().message);
   }
   constexpr std::array<std::string_view, 5> kSummaryLabels{"Total", "Totals", "Subtotal", "Sum",
                                                            "Average"};
@@ -174,7 +171,8 @@ Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::si
 
 }  // namespace
 
-Result<std::vector<GenesisAccount>> load_accounts(const std::filesystem::path& path) {
+Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source,
+                                                  const CsvRowHandler& on_valid_row) {
   std::vector<GenesisAccount> accounts;
   RowNumbers<AccountId> rows_by_id;
   const auto read_row = [&](const CsvRow& row) -> Result<> {
@@ -188,30 +186,41 @@ Result<std::vector<GenesisAccount>> load_accounts(const std::filesystem::path& p
     account.id = static_cast<AccountId>(*id);
     KESTREL_RETURN_IF_ERROR(check_unique(row, kAccountId, account.id, rows_by_id));
     KESTREL_RETURN_IF_ERROR(read_amount(row, kBalance, account.balance));
-    return read_limits(row, account.limits);
+    KESTREL_RETURN_IF_ERROR(read_limits(row, account.limits));
+    return on_valid_row ? on_valid_row(row) : Result<>{};
   };
-  KESTREL_RETURN_IF_ERROR(read_csv(path, kAccountColumns, read_row));
+  KESTREL_RETURN_IF_ERROR(read_csv(source, kAccountColumns, read_row));
   if (accounts.empty()) {
-    return make_error("{} contains no accounts", path.string());
+    return make_error("{} contains no accounts", source.path.string());
   }
   return accounts;
 }
 
-Result<std::vector<Instrument>> load_instruments(const std::filesystem::path& path,
-                                                 std::size_t engine_count) {
+Result<std::vector<Instrument>> load_instruments(const CsvSource& source, std::size_t engine_count,
+                                                 const CsvRowHandler& on_valid_row) {
   std::vector<Instrument> instruments;
   RowNumbers<Symbol> rows_by_symbol;
   const auto read_row = [&](const CsvRow& row) -> Result<> {
     const auto instrument = read_instrument(row, instruments.size(), engine_count);
     KESTREL_RETURN_IF_ERROR(instrument);
     instruments.push_back(*instrument);
-    return check_unique(row, kSymbol, instrument->symbol, rows_by_symbol);
+    KESTREL_RETURN_IF_ERROR(check_unique(row, kSymbol, instrument->symbol, rows_by_symbol));
+    return on_valid_row ? on_valid_row(row) : Result<>{};
   };
-  KESTREL_RETURN_IF_ERROR(read_csv(path, kInstrumentColumns, read_row));
+  KESTREL_RETURN_IF_ERROR(read_csv(source, kInstrumentColumns, read_row));
   if (instruments.empty()) {
-    return make_error("{} contains no instruments", path.string());
+    return make_error("{} contains no instruments", source.path.string());
   }
   return instruments;
+}
+
+Result<Symbol> parse_symbol(std::string_view text) {
+  const auto symbol = pad_text<Symbol>(text);
+  const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
+  if (!symbol || text.empty() || !std::ranges::all_of(text, is_visible)) {
+    return make_error("\"{}\" is not 1 to 8 ASCII characters without spaces", text);
+  }
+  return *symbol;
 }
 
 Instrument make_banded_instrument(Symbol symbol, Price tick_size, Price reference_price) {

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "config/csv_reader.h"
 #include "core/reference_data.h"
 #include "core/result.h"
 
@@ -10,12 +11,20 @@ namespace kestrel {
 
 inline constexpr std::size_t kMaxGenesisAccountCount = 999'999;
 
-/// Reads accounts.csv, in file order. docs/configuration.md lists the columns.
-[[nodiscard]] Result<std::vector<GenesisAccount>> load_accounts(const std::filesystem::path& path);
+/// Indexed by SelfTradePrevention.
+inline constexpr std::array<std::string_view, 3> kSelfTradeModes{"off", "cancel_newest",
+                                                                 "cancel_oldest"};
+
+/// Reads accounts.csv, in file order. docs/configuration.md lists the columns. `on_valid_row`, if
+/// set, is called once for each account.
+[[nodiscard]] Result<std::vector<GenesisAccount>> load_accounts(
+    const CsvSource& source, const CsvRowHandler& on_valid_row = {});
 
 /// Reads instruments.csv. Ids follow file order; rows without an engine are assigned round-robin.
-[[nodiscard]] Result<std::vector<Instrument>> load_instruments(const std::filesystem::path& path,
-                                                               std::size_t engine_count);
+[[nodiscard]] Result<std::vector<Instrument>> load_instruments(
+    const CsvSource& source, std::size_t engine_count, const CsvRowHandler& on_valid_row = {});
+
+[[nodiscard]] Result<Symbol> parse_symbol(std::string_view text);
 
 /// Returns an instrument with id 0 on engine 0 and bands 10% each way from `reference_price`.
 [[nodiscard]] Instrument make_banded_instrument(Symbol symbol, Price tick_size,

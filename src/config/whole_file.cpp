@@ -33,6 +33,15 @@ Result<FileStream> open_stream(const std::filesystem::path& path, const char* mo
   return stream;
 }
 
+Result<FileStream> open_memory_stream(std::string_view contents) {
+  FileStream stream{fmemopen(const_cast<char*>(contents.data()), contents.size(), "r"),
+                    &std::fclose};
+  if (!stream) {
+    return make_errno_error("cannot open a stream on {} bytes of memory", contents.size());
+  }
+  return stream;
+}
+
 Result<std::string> read_whole_file(const std::filesystem::path& path) {
   const auto stream = open_stream(path, "re");
   KESTREL_RETURN_IF_ERROR(stream);

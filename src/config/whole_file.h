@@ -18,6 +18,9 @@ using FileStream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 /// `mode` is that of fopen.
 [[nodiscard]] Result<FileStream> open_stream(const std::filesystem::path& path, const char* mode);
 
+/// Returns a read-only stream. `contents` must outlive it.
+[[nodiscard]] Result<FileStream> open_memory_stream(std::string_view contents);
+
 [[nodiscard]] Result<std::string> read_whole_file(const std::filesystem::path& path);
 
 /// Writes `contents` durably. After a crash, the file has either the old or the new contents.

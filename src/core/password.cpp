@@ -27,11 +27,10 @@ bool verify_password(const SecretKey& key, const Credential& credential, Passwor
   return sodium_memcmp(hash.data(), credential.password_hash.data(), hash.size()) == 0;
 }
 
-Password generate_password() {
+Password make_password(const SecretKey& random_bytes) {
   // 32 characters, so that a random byte selects one without bias.
   constexpr std::string_view kAlphabet = "ABCDEFGHJKLMNPQRSTUVWXYZ23456789";
   constexpr std::size_t kLeadingLetterCount = 16;
-  const SecretKey random_bytes = generate_secret_key();
   Password password{};
   for (std::size_t index = 0; index < password.size(); ++index) {
     // A leading letter keeps a spreadsheet from converting the password to a number.
@@ -40,6 +39,8 @@ Password generate_password() {
   }
   return password;
 }
+
+Password generate_password() { return make_password(generate_secret_key()); }
 
 SecretKey generate_secret_key() {
   static const int init_status = sodium_init();

@@ -14,6 +14,9 @@ namespace kestrel {
 [[nodiscard]] bool verify_password(const SecretKey& key, const Credential& credential,
                                    Password password);
 
+/// Maps uniformly distributed bytes to a password.
+[[nodiscard]] Password make_password(const SecretKey& random_bytes);
+
 // These read the kernel's random source, so state machines must not call them.
 [[nodiscard]] Password generate_password();
 [[nodiscard]] SecretKey generate_secret_key();
