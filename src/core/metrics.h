@@ -5,6 +5,8 @@
 #include <map>
 #include <string>
 
+#include "core/histogram_metric.h"
+
 namespace kestrel {
 
 enum class MetricType : std::uint8_t { kCounter, kGauge };
@@ -38,6 +40,9 @@ class Metrics {
   Metric& add_gauge(const std::string& name, const char* help) {
     return metrics_.try_emplace(name, MetricType::kGauge, help).first->second;
   }
+  HistogramMetric& add_histogram(const std::string& name, const char* help) {
+    return histograms_.try_emplace(name, help).first->second;
+  }
 
   /// `state` is a string literal such as "leader", "backup", "recovering" or "ready".
   void set_state(const char* state, bool is_healthy) {
@@ -48,12 +53,16 @@ class Metrics {
   [[nodiscard]] const char* get_state() const { return state_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_healthy() const { return is_healthy_.load(std::memory_order_relaxed); }
   [[nodiscard]] const std::map<std::string, Metric>& get_metrics() const { return metrics_; }
+  [[nodiscard]] const std::map<std::string, HistogramMetric>& get_histograms() const {
+    return histograms_;
+  }
   [[nodiscard]] std::uint64_t get_value(const std::string& name) const {
     return metrics_.at(name).get_value();
   }
 
  private:
   std::map<std::string, Metric> metrics_;
+  std::map<std::string, HistogramMetric> histograms_;
   std::atomic<const char*> state_{"starting"};
   std::atomic<bool> is_healthy_{false};
 };

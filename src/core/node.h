@@ -23,7 +23,9 @@ enum class MessageKind : std::uint8_t {
   kReferenceReply,
   kSnapshotRequest,  // Account snapshots, from an account service.
   kSnapshotReply,
-  kLedgerTransfer,  // Between account services.
+  kLedgerTransfer,   // Between account services.
+  kExposureRequest,  // Accounts as a gateway sees them.
+  kExposureReply,
 };
 
 struct Datagram {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <concepts>
 
+#include "gateway/exposure_queries.h"
+
 namespace kestrel {
 namespace {
 
@@ -42,7 +44,9 @@ Gateway::Gateway(const NodeContext& context, ConnectionTransport& connection_tra
 
 void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
   set_time(now);
-  if (datagram.kind != MessageKind::kChannel) {
+  if (datagram.kind == MessageKind::kExposureRequest) [[unlikely]] {
+    gateway::answer_exposure_request(context_, datagram);
+  } else if (datagram.kind != MessageKind::kChannel) {
     stream_.on_datagram(datagram, now.monotonic);
     update_stream_status();
   } else if (datagram.source.role == Role::kSequencer) {

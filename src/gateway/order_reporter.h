@@ -11,7 +11,12 @@ namespace kestrel::gateway {
 class OrderReporter {
  public:
   OrderReporter(GatewayContext& context, const ReferenceData& reference_data, CancelRouter& cancels)
-      : context_{context}, reference_data_{reference_data}, cancels_{cancels} {}
+      : context_{context},
+        reference_data_{reference_data},
+        cancels_{cancels},
+        latency_{context.node.metrics.add_histogram(
+            "gateway_order_latency_microseconds",
+            "From reading a new order to receiving its engine's accept, holds included")} {}
 
   /// Sets the timestamp of the reports that follow.
   void set_commit_time(WallTime commit_time) { timestamp_ = ouch::to_timestamp(commit_time); }
@@ -38,6 +43,7 @@ class OrderReporter {
   GatewayContext& context_;
   const ReferenceData& reference_data_;
   CancelRouter& cancels_;
+  HistogramMetric& latency_;
   ouch::Timestamp timestamp_ = 0;
 };
 

@@ -109,7 +109,7 @@ HoldReason OrderRouter::route_request(Account& account, const ouch::EnterOrder& 
   if (!account.rate_limiter.try_acquire(ledger.limits.max_messages_per_second, arrival_time)) {
     return reject_request(account, request, RejectReason::kMessageRateLimit);
   }
-  approve_enter(account, request, *instrument, *reservation);
+  approve_enter(account, request, *instrument, *reservation, arrival_time);
   return HoldReason::kNone;
 }
 
@@ -185,7 +185,8 @@ void OrderRouter::apply_held_mass_cancel(Account& account, const ouch::MassCance
 }
 
 void OrderRouter::approve_enter(Account& account, const ouch::EnterOrder& request,
-                                const Instrument& instrument, const Reservation& reservation) {
+                                const Instrument& instrument, const Reservation& reservation,
+                                MonotonicTime arrival_time) {
   const Order order{.id = request.order_id,
                     .instrument_id = instrument.id,
                     .engine_id = instrument.engine_id,
@@ -193,7 +194,8 @@ void OrderRouter::approve_enter(Account& account, const ouch::EnterOrder& reques
                     .time_in_force = request.time_in_force,
                     .price = static_cast<Price>(request.price),
                     .open_quantity = request.quantity,
-                    .attributes = {request.client_order_id, request.display, request.capacity}};
+                    .attributes = {request.client_order_id, request.display, request.capacity},
+                    .arrival_time_us = to_wrapping_microseconds(arrival_time)};
   record_approval(account, order, reservation.amount);
   const EnterRequest message{.side = order.side,
                              .time_in_force = order.time_in_force,

@@ -61,7 +61,8 @@ class OrderRouter {
   HoldReason hold_or_reject(Account& account, const auto& request, RejectReason reason);
 
   void approve_enter(Account& account, const ouch::EnterOrder& request,
-                     const Instrument& instrument, const Reservation& reservation);
+                     const Instrument& instrument, const Reservation& reservation,
+                     MonotonicTime arrival_time);
   void approve_replace(Account& account, const ouch::ReplaceOrder& request, const Order& order,
                        const Reservation& reservation);
   void record_approval(Account& account, const Order& order, Money amount);

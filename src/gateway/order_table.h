@@ -23,6 +23,7 @@ struct Order {
   Quantity executed_quantity = 0;           // Of the whole replace chain.
   Quantity cancel_quantity = kMaxQuantity;  // The lowest open quantity that a cancel requested.
   OrderAttributes attributes;
+  std::uint32_t arrival_time_us = 0;  // Monotonic, modulo 2^32; only for the latency metric.
 
   /// Returns an upper bound on the open quantity once the requested cancels have applied.
   [[nodiscard]] Quantity get_uncanceled_quantity() const {

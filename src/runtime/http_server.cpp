@@ -23,6 +23,11 @@ HttpServer::HttpServer(std::size_t thread_count) {
   server_.set_read_timeout(kRequestTimeoutSeconds);
   server_.set_payload_max_length(kMaxRequestBodyBytes);
   server_.set_tcp_nodelay(true);
+  // The library has no other switch for compression, and its Brotli level costs 1 s a megabyte.
+  server_.set_pre_routing_handler([](const httplib::Request& request, httplib::Response&) {
+    const_cast<httplib::Request&>(request).headers.erase("Accept-Encoding");
+    return httplib::Server::HandlerResponse::Unhandled;
+  });
   // Replaces the library's SO_REUSEPORT, with which two nodes could share a port unnoticed.
   server_.set_socket_options([this](int socket) {
     listener_ = socket;

@@ -27,13 +27,34 @@ nlohmann::json make_status(NodeId node_id, const Metrics& metrics) {
   for (const auto& [name, metric] : metrics.get_metrics()) {
     values[name] = metric.get_value();
   }
+  nlohmann::json histograms = nlohmann::json::object();
+  for (const auto& [name, histogram] : metrics.get_histograms()) {
+    for (std::size_t index = 0; index < HistogramMetric::kBucketCount; ++index) {
+      histograms[name]["upper_bounds"].push_back(HistogramMetric::get_upper_bound(index));
+      histograms[name]["counts"].push_back(histogram.get_count(index));
+    }
+  }
   return {{"name", format_node_name(node_id)},
           {"role", get_role_name(node_id.role)},
           {"state", metrics.get_state()},
           {"healthy", metrics.is_healthy()},
           {"pid", ::getpid()},
           {"resident_bytes", read_resident_bytes()},
-          {"metrics", std::move(values)}};
+          {"monotonic_us", read_clocks().monotonic.time_since_epoch() / 1us},
+          {"metrics", std::move(values)},
+          {"histograms", std::move(histograms)}};
+}
+
+prometheus::ClientMetric::Histogram make_prometheus_histogram(const HistogramMetric& histogram) {
+  prometheus::ClientMetric::Histogram result;
+  for (std::size_t index = 0; index < HistogramMetric::kBucketCount; ++index) {
+    result.sample_count += histogram.get_count(index);
+    result.bucket.push_back(
+        {result.sample_count, static_cast<double>(HistogramMetric::get_upper_bound(index))});
+  }
+  result.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
+  result.sample_sum = histogram.get_sum();
+  return result;
 }
 
 std::string format_prometheus_metrics(NodeId node_id, const Metrics& metrics) {
@@ -50,6 +71,11 @@ std::string format_prometheus_metrics(NodeId node_id, const Metrics& metrics) {
   };
   for (const auto& [name, metric] : metrics.get_metrics()) {
     add_family(name, metric.get_help(), metric.get_type(), metric.get_value());
+  }
+  for (const auto& [name, histogram] : metrics.get_histograms()) {
+    add_family(name, histogram.get_help(), MetricType::kGauge, 0);
+    families.back().type = prometheus::MetricType::Histogram;
+    families.back().metric.front().histogram = make_prometheus_histogram(histogram);
   }
   add_family("healthy", "1 if GET /health succeeds", MetricType::kGauge, metrics.is_healthy());
   add_family("resident_bytes", "Resident memory", MetricType::kGauge, read_resident_bytes());

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/money.h"
+#include "core/time.h"
+
+// Datagrams with which an admin node reads accounts as a gateway sees them.
+
+namespace kestrel {
+
+/// A reply fits the smallest MTU, and delays the gateway's orders by a few microseconds at most.
+inline constexpr std::size_t kMaxExposureCount = 24;
+
+/// MessageKind::kExposureRequest: followed by at most kMaxExposureCount account ids.
+struct ExposureRequest {
+  std::uint64_t tag = 0;  // Echoed.
+};
+
+/// MessageKind::kExposureReply: followed by an AccountExposure, as of `sequence`, for each
+/// requested account that is active at the gateway.
+struct ExposureReply {
+  std::uint64_t tag = 0;
+  Sequence sequence{};
+  bool has_stream_gap = false;
+  std::array<std::uint8_t, 7> padding{};
+};
+
+struct AccountExposure {
+  AccountId account_id{};
+  std::uint32_t open_order_count = 0;
+  Epoch epoch{};
+  Money balance;
+  Money reserved;
+  Money filled;
+};
+
+}  // namespace kestrel
