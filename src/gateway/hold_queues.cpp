@@ -8,6 +8,9 @@ namespace kestrel::gateway {
 namespace {
 
 constexpr Duration kExpiryInterval = 2ms;
+// Per interval. A scan that outlasts the interval would run in every poll, delay the stream, and
+// prolong the gap that caused the holds.
+constexpr std::size_t kMaxExpiryAccountCount = 512;
 constexpr std::size_t kMinQueueCapacity = 4;
 constexpr std::size_t kMaxIdleQueueCapacity = 32;
 // A session that exceeds both limits is closed, because OUCH cannot reject a cancel.
@@ -58,7 +61,8 @@ void HoldQueues::retry_all_accounts() {
 void HoldQueues::run_timers() {
   if (held_request_count_ > 0 && context_.now.monotonic >= timer_deadline_) {
     timer_deadline_ = context_.now.monotonic + kExpiryInterval;
-    retry_all_accounts();
+    holding_accounts_.drain([this](Account& account) { retry_account(account); },
+                            kMaxExpiryAccountCount);
   }
 }
 

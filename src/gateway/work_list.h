@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <cstdint>
 
 namespace kestrel::gateway {
 
@@ -21,18 +22,20 @@ class WorkList {
   }
 
   /// Removes each element and passes it to `handler`, which may destroy any element. An element
-  /// that is added again after its turn stays for the next call.
-  void drain(auto&& handler) {
+  /// that is added again after its turn stays for the next call. Elements beyond `max_count` come
+  /// first in the next call.
+  void drain(auto&& handler, std::size_t max_count = SIZE_MAX) {
     if (elements_.empty()) {
       return;
     }
     List batch;
     batch.swap(elements_);
-    while (!batch.empty()) {
+    for (; !batch.empty() && max_count > 0; --max_count) {
       Element& element = batch.front();
       batch.pop_front();
       handler(element);
     }
+    elements_.splice(elements_.begin(), batch);
   }
 
  private:
