@@ -149,8 +149,9 @@ class ClientSession {
   std::optional<ClientStopReason> stop_reason_;
   std::optional<std::size_t> requested_gateway_index_;
   std::size_t gateway_index_;
-  std::size_t failure_count_ = 0;  // Connections lost since the last delay or stable session.
-  MonotonicTime deadline_{};       // Of the next connect, the login or the silence, by state.
+  std::size_t failure_count_ = 0;            // Consecutive failed connections.
+  std::size_t preferred_gateway_index_ = 0;  // Of the first of those.
+  MonotonicTime deadline_{};  // Of the next connect, the login or the silence, by state.
   MonotonicTime login_time_{};
   MonotonicTime heartbeat_deadline_{};
 

@@ -72,6 +72,7 @@ void ClientSession::run_requested_transition(MonotonicTime now) {
     record_abandoned_login(now);
     restart_session("the application requested a move", now);
     gateway_index_ = *gateway_index;
+    failure_count_ = 0;
     stop_reason_.reset();
   }
 }
@@ -111,15 +112,25 @@ void ClientSession::close_connection(std::string_view cause) {
 }
 
 void ClientSession::fail_over(std::string_view cause, MonotonicTime now) {
-  failure_count_ = is_connection_stable(now) ? 0 : failure_count_ + 1;
+  const bool was_stable = is_connection_stable(now);
   record_abandoned_login(now);
   close_connection(cause);
-  gateway_index_ = (gateway_index_ + 1) % config_.gateway_count;
-  deadline_ = now;
-  if (failure_count_ >= config_.gateway_count) {
+  const std::size_t gateway_count = config_.gateway_count;
+  if (was_stable || failure_count_ == 0) {
     failure_count_ = 0;
-    deadline_ += config_.retry_interval;
+    preferred_gateway_index_ = gateway_index_;
   }
+  std::size_t offset = ++failure_count_;
+  deadline_ = now;
+  if (failure_count_ >= gateway_count) {
+    // Each further round tries the preferred gateway and one other. Trying them all would send
+    // every client to the first gateway that restarts.
+    const std::size_t retry_index = failure_count_ - gateway_count;
+    const bool starts_round = retry_index % 2 == 0 || gateway_count == 1;
+    offset = starts_round ? 0 : 1 + retry_index / 2 % (gateway_count - 1);
+    deadline_ += starts_round ? config_.retry_interval : 0s;
+  }
+  gateway_index_ = (preferred_gateway_index_ + offset) % gateway_count;
 }
 
 void ClientSession::restart_session(std::string_view cause, MonotonicTime now) {

@@ -45,6 +45,7 @@ class Session:
         self._stop_reason: StopReason | None = None
         self._is_logged_in = False
         self._failure_count = 0
+        self._preferred_gateway_index = 0
         self._deadline = 0.0  # Of the next connect, the login or the silence, by state.
         self._heartbeat_deadline = 0.0
         self._login_time = 0.0
@@ -89,6 +90,7 @@ class Session:
         self._record_abandoned_login()
         self._restart_session("the application requested a move")
         self.gateway_index = gateway_index
+        self._failure_count = 0
         self._stop_reason = None
 
     def log_out(self) -> None:
@@ -220,12 +222,23 @@ class Session:
         self._select_next_gateway(cause)
 
     def _select_next_gateway(self, cause: str) -> None:
-        self._failure_count = 0 if self._is_connection_stable() else self._failure_count + 1
-        self._close_connection(cause)
-        self.gateway_index = (self.gateway_index + 1) % len(self._addresses)
-        if self._failure_count >= len(self._addresses):
+        if self._is_connection_stable() or self._failure_count == 0:
             self._failure_count = 0
+            self._preferred_gateway_index = self.gateway_index
+        self._close_connection(cause)
+        self._failure_count += 1
+        gateway_count = len(self._addresses)
+        # After all have failed, each round tries the preferred gateway and one other. Trying them
+        # all would send every client to the first gateway that restarts.
+        retry_index = self._failure_count - gateway_count
+        if retry_index < 0:
+            offset = self._failure_count
+        elif retry_index % 2 == 0 or gateway_count == 1:
+            offset = 0
             self._deadline = time.monotonic() + self._config.retry_interval
+        else:
+            offset = 1 + retry_index // 2 % (gateway_count - 1)
+        self.gateway_index = (self._preferred_gateway_index + offset) % gateway_count
 
     def _restart_session(self, cause: str) -> None:
         self._close_connection(cause)

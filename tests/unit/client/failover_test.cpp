@@ -48,6 +48,18 @@ TEST_F(FailoverTest, WaitsRetryIntervalAfterEveryGatewayFails) {
   EXPECT_EQ(transport_.gateway_index, 0);
 }
 
+TEST_F(FailoverTest, TriesOneOtherGatewayEachRoundDuringAnOutage) {
+  const std::vector<std::vector<std::size_t>> expected_rounds{{0, 1, 2}, {0, 1}, {0, 2}, {0, 1}};
+  for (const std::vector<std::size_t>& expected_indexes : expected_rounds) {
+    advance_time(kConfig.retry_interval);
+    for (const std::size_t expected_index : expected_indexes) {
+      EXPECT_EQ(transport_.gateway_index, expected_index);
+      drop_connection();
+    }
+    EXPECT_EQ(transport_.gateway_index, std::nullopt);
+  }
+}
+
 TEST_F(FailoverTest, StopsOnRejectedCredentials) {
   advance_time(0s);
   receive_packet(kLoginRejected, "A");
