@@ -121,7 +121,7 @@ void ClientAccount::send_balance_query() {
 void ClientAccount::on_report(const ouch::AccountQueryResponse& report) {
   if (state_ == State::kRecovering) {
     finish_recovery(report);
-  } else if (pending_balance_query_count_ > 0) {  // A resent query may be answered twice.
+  } else if (pending_balance_query_count_ > 0) {
     --pending_balance_query_count_;
     listener_.on_balance(report);
   }

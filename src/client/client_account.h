@@ -43,6 +43,11 @@ class ClientAccount {
 
   [[nodiscard]] bool is_ready() const { return is_recovered() || is_unfenced(); }
   [[nodiscard]] bool is_recovered() const { return state_ == State::kActive; }
+  /// An unanswered query has no id, so it cannot be resent: a second answer would restate
+  /// executions twice, or be taken for the answer to a later balance query.
+  [[nodiscard]] bool is_resumable() const {
+    return is_recovered() && pending_balance_query_count_ == 0;
+  }
   [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
   [[nodiscard]] OrderId get_next_order_id() const { return next_order_id_; }
   [[nodiscard]] const ClientOrderTable& get_orders() const { return orders_; }

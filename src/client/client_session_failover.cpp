@@ -95,8 +95,7 @@ void ClientSession::close_connection(std::string_view cause) {
     return;
   }
   if (state_ == State::kLoggedIn) {
-    // A recovery query may have been lost, and a second one could restate executions twice.
-    if (!std::ranges::all_of(accounts_, &ClientAccount::is_recovered)) {
+    if (!std::ranges::all_of(accounts_, &ClientAccount::is_resumable)) {
       resumable_gateway_index_.reset();
     }
     std::ranges::for_each(accounts_, &ClientAccount::on_disconnect);

@@ -41,6 +41,10 @@ class Account:
         self._deferred_mass_cancels: set[MassCancel] = set()
         self._pending_balance_query_count = 0
 
+    def is_resumable(self) -> bool:
+        """An unanswered query has no id, so a second answer to it could not be recognized."""
+        return self.is_ready and not self.is_unfenced and self._pending_balance_query_count == 0
+
     def submit_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> int:
         """Send a numbered request and return its id. An `order_id` of 0 selects the next one."""
         self._require_ready()
@@ -127,7 +131,7 @@ class Account:
         is_query_reject = isinstance(report, Rejected) and report.order_id == 0
         if isinstance(report, AccountQueryResponse) or is_query_reject:
             if self._pending_balance_query_count == 0:
-                return  # A resent query may be answered twice.
+                return
             self._pending_balance_query_count -= 1
         elif isinstance(report, Executed):
             if self.is_unfenced or self.execution_cursor is None:

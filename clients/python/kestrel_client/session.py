@@ -207,8 +207,7 @@ class Session:
             return
         if self._is_logged_in:
             for account in self.accounts:
-                # A recovery query may have been lost, and a second could restate executions twice.
-                if not account.is_ready or account.is_unfenced:
+                if not account.is_resumable():
                     self._resumable_gateway_index = None
                 account.on_disconnect()
         self._is_logged_in = False

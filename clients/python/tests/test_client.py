@@ -52,14 +52,21 @@ def test_resume_replays_missed_reports_and_resends_lost_requests(client, exchang
     exchange.execute_order(order_id, 30)
     client.cancel_order(order_id)
     lost_id = client.enter_order("AB", Side.BUY, 100, 5)
-    client.query_balance()
     exchange.drop_connection()
 
-    assert client.wait_for_event(AccountQueryResponse).balance == 7
+    client.wait_for_event(Accepted, order_id=lost_id)
     event_types = [type(event) for event in client.poll_events()]
-    assert event_types == [ConnectionClosed, AccountReady, Executed, Canceled, Accepted]
+    assert event_types == [ConnectionClosed, AccountReady, Executed, Canceled]
     assert list(exchange.orders) == [(0, lost_id)]
     assert exchange.session_count == 1
+
+
+def test_unanswered_balance_query_is_repeated_in_new_session(client, exchange):
+    exchange.drops_output = True
+    client.query_balance()
+    exchange.drop_connection()
+    assert client.wait_for_event(AccountQueryResponse).balance == 7
+    assert exchange.session_count == 2
 
 
 def test_rejected_resume_starts_new_session(client, exchange):

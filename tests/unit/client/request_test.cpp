@@ -71,12 +71,23 @@ TEST_F(RequestTest, ResumeResendsOnlyUnansweredRequests) {
   ASSERT_TRUE(
       session_.replace_order({.original_order_id = enter_order(), .quantity = 5, .price = 6}));
   ASSERT_TRUE(session_.cancel_orders({.side_filter = Side::kSell}));
-  ASSERT_TRUE(session_.query_balance());
   const Requests expected_requests = take_requests();
   drop_connection();
   accept_login();
   EXPECT_EQ(take_requests(), expected_requests);
-  receive_report(ouch::AccountQueryResponse{.balance = Money{1}});
+}
+
+TEST_F(RequestTest, UnansweredBalanceQueryIsRepeatedInANewSession) {
+  complete_login();
+  ASSERT_TRUE(session_.query_balance());
+  const Requests expected_requests = take_requests();
+  drop_connection();
+  EXPECT_EQ(transport_.login->session_name, soup::kBlankSessionName);
+
+  accept_login();
+  take_requests();
+  receive_end_marker();
+  EXPECT_EQ(take_requests(), expected_requests);
   receive_report(ouch::AccountQueryResponse{.balance = Money{1}});
   EXPECT_EQ(take_events(), (Events{"ready", "balance"}));
 }
