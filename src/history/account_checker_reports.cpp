@@ -8,7 +8,8 @@ namespace kestrel::history {
 Order* AccountChecker::acknowledge_order(std::uint32_t session_index, const auto& report) {
   Order* order = state_.orders.find_order(report.order_id);
   if (session_index != view_session_index_) {
-    if (order != nullptr) {
+    // A later session may have sent a different request under the same id.
+    if (order != nullptr && order->session_index == session_index) {
       mark_acked(*order);
     }
     return nullptr;

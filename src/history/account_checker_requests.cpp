@@ -43,7 +43,9 @@ void AccountChecker::on_request(std::uint32_t session_index, const ouch::CancelO
   Order* order = state_.orders.find_order(request.order_id);
   if (order != nullptr && request.quantity < order->cancel_quantity) {
     order->cancel_quantity = request.quantity;
-    order->cancel_request_index = ++state_.request_count;
+    // The cancel of a displaced session may be rejected by epoch, and is then never credited.
+    order->cancel_request_index =
+        session_index == view_session_index_ ? ++state_.request_count : UINT32_MAX;
   } else if (order == nullptr && session_index != view_session_index_) {
     on_mass_cancel();  // The order may yet be restated.
   }

@@ -101,6 +101,19 @@ TEST_P(Scenario, ResendThatEntersTheLogTwiceIsCaught) {
   expect_findings({{Promise::kProtocol, "entered a second time"}});
 }
 
+TEST_P(Scenario, LateAckDoesNotApplyToAnotherSessionsRequest) {
+  log_in();
+  send_order(1, {9, 100});
+  log_order(1, epoch_);
+  const SessionId first_session_id = session_id_;
+  log_in(1);
+  send_order(1, {2, 50});
+  session_id_ = first_session_id;
+  orders_[1] = {9, 100};
+  receive_ack(1);
+  expect_findings({});
+}
+
 TEST_P(Scenario, FailedSourceIsAnErrorButNoViolation) {
   log_in();
   send_order(1, {});

@@ -24,6 +24,22 @@ TEST_P(Scenario, EarlierCancelIsCreditedEvenIfAnsweredLater) {
   EXPECT_EQ(checker_->finish_checks().value().wrong_refusal_count, 50);
 }
 
+TEST_P(Scenario, CancelOfADisplacedSessionIsNotCredited) {
+  log_in();
+  accept_order(1, {10, 100});
+  SessionId other_session_id = session_id_;
+  start_session(1);
+  restate_order(1, 10);
+  end_restatement();
+  std::swap(session_id_, other_session_id);
+  send_cancel(1);
+  std::swap(session_id_, other_session_id);
+  refuse_order(2, {});
+  send_cancel(1);
+  receive_cancel(1, 10);
+  expect_findings({});
+}
+
 TEST_P(Scenario, EarlierImmediateOrderIsCredited) {
   log_in();
   send_order(1, {10, 100, Side::kBuy, TimeInForce::kImmediateOrCancel});
