@@ -26,6 +26,9 @@ class Service {
 
   /// Returns whether everything that the last saved state relies on is durable.
   virtual bool is_checkpoint_releasable() { return true; }
+
+  /// See StateMachine::is_backfilling.
+  virtual bool is_backfilling() const { return false; }
 };
 
 }  // namespace kestrel

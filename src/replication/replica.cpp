@@ -7,7 +7,10 @@ namespace kestrel {
 using namespace replication;
 
 Replica::Replica(const NodeContext& context, Disk& disk, StateMachine& state_machine)
-    : group_{context}, disk_{disk}, applier_{group_, disk, log_, digests_, state_machine} {}
+    : group_{context},
+      disk_{disk},
+      state_machine_{state_machine},
+      applier_{group_, disk, log_, digests_, state_machine} {}
 
 std::size_t Replica::get_max_command_size(const ClusterConfig& config) {
   return get_max_entry_size(config) - sizeof(EntryHeader) - sizeof(CommandSize);
@@ -197,9 +200,10 @@ void Replica::leave_group() {
 }
 
 void Replica::publish_state() {
+  const bool is_backfilling = state_machine_.is_backfilling();
   const char* state = "electing";
   if (is_serving()) {
-    state = leader_ ? "leader" : "backup";
+    state = leader_ ? "leader" : (is_backfilling ? "recovering" : "backup");
   } else if (is_stopped()) {
     state = group_.failure ? "failed" : "stopped";
   } else if (election_.is_blocked()) {
@@ -207,7 +211,7 @@ void Replica::publish_state() {
   } else if (!state_.is_voter() || election_.get_role() == ReplicaRole::kBackup) {
     state = "recovering";
   }
-  group_.node.metrics.set_state(state, is_serving());
+  group_.node.metrics.set_state(state, is_serving() && !is_backfilling);
   group_.metrics.view.set(get_view());
   group_.metrics.commit_index.set(log_.get_commit_index());
 }

@@ -61,6 +61,7 @@ class Replica {
 
   replication::GroupContext group_;
   Disk& disk_;
+  const StateMachine& state_machine_;
   replication::DurableState state_{group_, disk_};
   replication::ReplicatedLog log_{group_, state_};
   replication::DigestChecker digests_{group_};

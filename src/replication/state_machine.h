@@ -26,6 +26,10 @@ class StateMachine {
   /// once this returns true. An implementation syncs what a replay could otherwise have rebuilt.
   [[nodiscard]] virtual bool is_checkpoint_releasable() { return true; }
 
+  /// Returns whether data outside the checkpoint is still being copied from the peers. The replica
+  /// votes meanwhile, but does not report itself healthy.
+  virtual bool is_backfilling() const { return false; }
+
   /// Replaces the whole state with a checksum-verified result of save_state.
   virtual void load_state(Bytes checkpoint) = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
 
 #include "stream/send_array.h"
 
@@ -105,20 +106,23 @@ std::size_t ReplayServer::send_retransmit(NodeId destination, const RetransmitRe
 std::size_t ReplayServer::send_history(NodeId destination, MonotonicTime request_time,
                                        const std::vector<HistoryQuery>& queries) {
   events_.clear();
-  std::vector<HistoryQuery> refused_queries;
+  std::map<RangeStatus, std::vector<HistoryQuery>> refusals;
   for (HistoryQuery query : queries) {
     if (!collect_chain(query)) {
-      refused_queries.push_back(query);
+      const bool is_trimmed = query.range.last <= store_.get_trimmed_sequence();
+      refusals[is_trimmed ? RangeStatus::kTrimmed : RangeStatus::kUnavailable].push_back(query);
+      refusal_count_.add();
     }
   }
   HistoryHeader header{.request_time = request_time};
   send_array(transport_, destination, MessageKind::kHistoryReply, header, events_,
              get_array_capacity<HistoryHeader, StreamEvent>(config_));
-  header.status = RangeStatus::kUnavailable;
-  send_array(transport_, destination, MessageKind::kHistoryReply, header, refused_queries,
-             kMaxHistoryQueryCount);
+  for (const auto& [status, refused_queries] : refusals) {
+    header.status = status;
+    send_array(transport_, destination, MessageKind::kHistoryReply, header, refused_queries,
+               kMaxHistoryQueryCount);
+  }
   history_count_.add(events_.size());
-  refusal_count_.add(refused_queries.size());
   return events_.size() * kCostPerChainEvent;
 }
 

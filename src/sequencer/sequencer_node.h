@@ -26,6 +26,7 @@ class SequencerNode final : public Node, private Service {
   void save_state(ByteBuffer& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
   bool is_checkpoint_releasable() override;
+  bool is_backfilling() const override { return stream_server_.is_backfilling(); }
 
   ChannelTable channels_;
   StreamServer stream_server_;

@@ -36,6 +36,7 @@ class StreamServer {
   [[nodiscard]] bool sync_through(Sequence sequence) { return store_.sync_through(sequence); }
 
   [[nodiscard]] Sequence get_last_sequence() const { return store_.get_last_sequence(); }
+  [[nodiscard]] bool is_backfilling() const { return store_.is_backfilling(); }
   /// See TradeStore::read_events.
   EventSpan read_events(SequenceRange range) { return store_.read_events(range); }
 

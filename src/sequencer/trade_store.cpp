@@ -52,6 +52,7 @@ void TradeStore::set_last_sequence(Sequence last_sequence) {
   write_recent_events();
   recent_events_.clear();
   last_sequence_ = last_sequence;
+  loaded_sequence_ = last_sequence;
 }
 
 void TradeStore::set_checkpoint_sequence(std::size_t service_index, Sequence sequence) {

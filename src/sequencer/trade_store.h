@@ -42,6 +42,12 @@ class TradeStore {
   void on_stop();
 
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
+  /// Returns true until the journal durably reaches the last loaded checkpoint. The replicated log
+  /// cannot rebuild the events before that, so until then only the other replicas have them.
+  [[nodiscard]] bool is_backfilling() const {
+    return journal_->get_synced_index() < to_underlying(loaded_sequence_);
+  }
+
   /// Returns the sequence before the journal's first.
   [[nodiscard]] Sequence get_trimmed_sequence() const {
     return Sequence{journal_->get_first_index() - 1};
@@ -65,6 +71,7 @@ class TradeStore {
 
   std::uint64_t retention_bytes_;
   Sequence last_sequence_;
+  Sequence loaded_sequence_{};  // The argument of the last set_last_sequence.
   EventRing recent_events_;
   std::unique_ptr<Journal> journal_;
   RangeFetcher backfill_;

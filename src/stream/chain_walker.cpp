@@ -69,7 +69,7 @@ void ChainWalker::on_reply(const Datagram& datagram, MonotonicTime now) {
     }
   }
   for (const HistoryQuery& query : refused_queries) {
-    on_refusal(query);
+    on_refusal(query, header->status);
   }
 }
 
@@ -157,11 +157,13 @@ void ChainWalker::on_fetched_event(const StreamEvent& event) {
   });
 }
 
-void ChainWalker::on_refusal(const HistoryQuery& query) {
+/// Only trimming is final. A replica that is backfilling, or a peer that is down, may still supply
+/// an unavailable event, so that request is repeated after its timeout.
+void ChainWalker::on_refusal(const HistoryQuery& query, RangeStatus status) {
   visit_fetching_walks(query.account_id, query.range.last, [&](WalkId walk_id, Walk& walk) {
     if (walk.attempt_count < kMaxRefusedAttemptCount) {
       requests_.add_request(walk_id);
-    } else {
+    } else if (status == RangeStatus::kTrimmed) {
       fail_walk(walk_id);
     }
   });

@@ -33,7 +33,7 @@ class ChainWalker {
   ChainWalker(const NodeContext& context, const EventRing& retention, ReplicaSelector& selector);
 
   /// Walks the account's events in `range`, whose `last` is one of them or 0. The callbacks run in
-  /// later calls of on_reply and on_poll. The walk fails if replicas refuse it, or once
+  /// later calls of on_reply and on_poll. The walk fails at a trimmed event, or once
   /// `max_attempt_count` requests in a row have brought no event.
   WalkId start_walk(AccountId account_id, SequenceRange range, EventVisitor visit_event,
                     CompletionHandler on_completion, std::uint32_t max_attempt_count = UINT32_MAX);
@@ -61,7 +61,7 @@ class ChainWalker {
   std::size_t walk_retention(Walk& walk, std::size_t max_count) const;
   void send_requests(MonotonicTime now);
   void on_fetched_event(const StreamEvent& event);
-  void on_refusal(const HistoryQuery& query);
+  void on_refusal(const HistoryQuery& query, RangeStatus status);
   void fail_walk(WalkId walk_id);
   void resume_walk(WalkId walk_id);
   void visit_fetching_walks(AccountId account_id, Sequence sequence, auto&& visit_walk);

@@ -36,6 +36,7 @@ class HashChain final : public StateMachine {
   }
 
   bool is_checkpoint_releasable() override { return is_releasable; }
+  bool is_backfilling() const override { return has_pending_backfill; }
 
   void load_state(Bytes checkpoint) override {
     command_count_ = *consume_value<std::uint64_t>(checkpoint);
@@ -50,6 +51,7 @@ class HashChain final : public StateMachine {
   [[nodiscard]] WallTime get_last_time() const { return last_time_; }
 
   bool is_releasable = true;
+  bool has_pending_backfill = false;
   bool has_diverged = false;
 
  private:

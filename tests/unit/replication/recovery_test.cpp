@@ -187,6 +187,14 @@ TEST_F(RecoveryTest, EntriesThatExceedAReducedMtuAreReplacedByACheckpoint) {
   expect_restart();
 }
 
+TEST_F(RecoveryTest, BackfillingReplicaVotesButIsNotHealthy) {
+  hosts[1].process->state_machine.has_pending_backfill = true;
+  kill_replica(2);
+  ASSERT_TRUE(run_until_commit(1s));
+  EXPECT_EQ(get_state(1), "recovering");
+  EXPECT_FALSE(hosts[1].process->metrics.is_healthy());
+}
+
 TEST_F(RecoveryTest, DiskOfAnotherReplicaIsRefused) {
   replace_host(2, hosts[1].disk.copy_image());
   start_replica(2);

@@ -65,6 +65,30 @@ TEST_F(ExecutionLoaderTest, SurvivesHistoryOutage) {
   EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
 }
 
+TEST_F(ExecutionLoaderTest, SurvivesRefusalsOfABackfillingReplica) {
+  const std::vector expected_reports{commit_match(0, 1)};
+  commit_trades(kOtherAccount, 200);
+  log_in(kAccount);
+  constexpr NodeId kEmptyReplica = make_sequencer_node(1);
+  servers_[1].reset();
+  endpoints_[kEmptyReplica].disk.wipe_files();
+  start_server(1);
+  ByteBuffer checkpoint;
+  servers_[0]->save_state(checkpoint);
+  Bytes checkpoint_bytes = checkpoint;
+  servers_[1]->load_state(checkpoint_bytes);
+  should_drop_ = [&](const Packet& packet) {
+    return packet.destination.role == Role::kSequencer && packet.destination != kEmptyReplica;
+  };
+
+  start_load({{make_match_number(0, 1), 1}});
+  run_for(1s);
+  ASSERT_GT(get_metric(kEmptyReplica, "replay_refusals_total"), 0);
+  should_drop_ = {};
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+}
+
 TEST_F(ExecutionLoaderTest, FailsIfCountExceedsTheChainOrTheLimit) {
   commit_match(0, 1);
   log_in(kAccount);

@@ -71,11 +71,13 @@ TEST_F(TradeJournalTest, BackfillsHoleAfterCheckpointInstallWhileEventsContinue)
   install_leader_checkpoint();
   const Sequence checkpoint_sequence = get_last_sequence();
   EXPECT_FALSE(servers_[kReplicaIndex]->sync_through(checkpoint_sequence));
+  EXPECT_TRUE(servers_[kReplicaIndex]->is_backfilling());
   loss_rate_ = 0.05;
   ASSERT_TRUE(run_until([&] {
     commit_trades(kOtherAccount, 20);
     return servers_[kReplicaIndex]->sync_through(checkpoint_sequence + 5000);
   }));
+  EXPECT_FALSE(servers_[kReplicaIndex]->is_backfilling());
   ASSERT_TRUE(run_until_synced());
   EXPECT_EQ(read_journal(), events_);
 }
