@@ -11,7 +11,8 @@ OrderGenerator::OrderGenerator(GroundTruth& truth, TradingClient& client, Durati
       end_time_{end_time},
       aggressive_probability_{random_.draw_value({0.03, 0.2, 0.5})},
       cancel_probability_{random_.draw_value({0.1, 0.35})},
-      replace_probability_{random_.draw_value({0.0, 0.15, 0.4})} {
+      replace_probability_{random_.draw_value({0.0, 0.15, 0.4})},
+      query_probability_{random_.draw_value({0.002, 0.15})} {
   schedule_burst();
 }
 
@@ -36,7 +37,7 @@ void OrderGenerator::send_request() {
   const OrderId order_id = orders.empty() ? OrderId{} : random_.draw_element(orders).first;
   const bool has_order =
       !orders.empty() && orders.at(order_id).client_order_id != ouch::kBlankClientOrderId;
-  if (random_.draw_chance(0.12)) {
+  if (random_.draw_chance(query_probability_)) {
     client_.query_balance(account_index);
   } else if (random_.draw_chance(0.015)) {
     cancel_orders(account_index);

@@ -29,6 +29,7 @@ class OrderGenerator {
   double aggressive_probability_;
   double cancel_probability_;
   double replace_probability_;
+  double query_probability_;
 };
 
 }  // namespace kestrel::simulation
