@@ -10,3 +10,4 @@ target_link_libraries(kestrel PRIVATE kestrel_runtime kestrel_accounts kestrel_e
                                       kestrel_gateway kestrel_sequencer)
 target_link_libraries(kestrel PRIVATE kestrel_history)
 target_link_libraries(kestrel PRIVATE kestrel_bench)
+target_link_libraries(kestrel PRIVATE kestrel_admin kestrel_inspection)

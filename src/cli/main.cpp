@@ -1,9 +1,11 @@
 #include <csignal>
 #include <exception>
 
+#include "cli/admin_command.h"
 #include "cli/bench_command.h"
 #include "cli/cluster_command.h"
 #include "cli/doctor_command.h"
+#include "cli/journal_command.h"
 #include "cli/node_command.h"
 #include "cli/verify_command.h"
 
@@ -17,6 +19,8 @@ int main(int argc, char** argv) {
   kestrel::add_cluster_command(app);
   kestrel::add_bench_command(app);
   kestrel::add_verify_command(app);
+  kestrel::add_admin_commands(app);
+  kestrel::add_journal_command(app);
   kestrel::add_node_commands(app);
   kestrel::add_doctor_command(app);
 

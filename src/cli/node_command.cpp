@@ -1,6 +1,7 @@
 #include "cli/node_command.h"
 
 #include "accounts/account_service.h"
+#include "admin/admin_process.h"
 #include "engine/engine_node.h"
 #include "gateway/gateway.h"
 #include "runtime/node_runtime.h"
@@ -49,6 +50,7 @@ void add_node_commands(CLI::App& app) {
   add_node_command(app, {Role::kEngine}, run_node_with_disk<EngineNode>);
   add_node_command(app, {Role::kSequencer}, run_node_with_disk<SequencerNode>);
   add_node_command(app, {Role::kAccountService}, run_node_with_disk<AccountService>);
+  add_node_command(app, admin::make_node_options(), admin::run_admin_node);
 }
 
 }  // namespace kestrel

@@ -15,6 +15,7 @@ struct ClusterOptions {
   std::string profile = "small";
   std::optional<std::size_t> gateway_count;
   std::optional<std::size_t> engine_count;
+  std::optional<std::size_t> admin_count;
   std::optional<std::size_t> account_count;
   std::vector<std::string> hosts;  // Each is "NAME", "ADDRESS" or "NAME=ADDRESS".
   std::optional<std::uint16_t> base_port;

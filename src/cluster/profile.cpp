@@ -8,6 +8,7 @@
 namespace kestrel {
 namespace {
 
+constexpr std::size_t kMaxAdminCount = 8;
 constexpr std::array<Profile, 4> kProfiles{{
     // Name, gateways, engines, accounts, instruments, broker logins, polling.
     {"small", 2, 2, 100, 8, 4, false},
@@ -38,6 +39,11 @@ Result<Profile> resolve_profile(const ClusterOptions& options) {
       override_count("--gateways", options.gateway_count, kMaxGatewayCount, profile.gateway_count));
   KESTREL_RETURN_IF_ERROR(
       override_count("--engines", options.engine_count, kMaxEngineCount, profile.engine_count));
+  if (options.hosts.size() > 1) {
+    profile.admin_count = 2;  // The kill switch must survive the loss of a host.
+  }
+  KESTREL_RETURN_IF_ERROR(
+      override_count("--admins", options.admin_count, kMaxAdminCount, profile.admin_count));
   KESTREL_RETURN_IF_ERROR(override_count("--account-count", options.account_count,
                                          kMaxGenesisAccountCount, profile.account_count));
   return profile;

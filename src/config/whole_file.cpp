@@ -7,9 +7,8 @@
 namespace kestrel {
 namespace {
 
-bool write_and_sync(std::FILE* stream, std::string_view contents, std::filesystem::perms mode) {
-  return stream != nullptr && fchmod(fileno(stream), static_cast<mode_t>(mode)) == 0 &&
-         std::fwrite(contents.data(), 1, contents.size(), stream) == contents.size() &&
+bool write_and_sync(std::FILE* stream, std::string_view contents) {
+  return std::fwrite(contents.data(), 1, contents.size(), stream) == contents.size() &&
          std::fflush(stream) == 0 && fsync(fileno(stream)) == 0;
 }
 
@@ -57,6 +56,29 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
   return contents;
 }
 
+Result<std::string> read_file_range(const std::filesystem::path& path, std::uint64_t begin,
+                                    std::uint64_t end) {
+  const auto stream = open_stream(path, "re");
+  KESTREL_RETURN_IF_ERROR(stream);
+  std::string contents(end - begin, '\0');
+  if (fseeko(stream->get(), begin, SEEK_SET) != 0 ||
+      std::fread(contents.data(), 1, contents.size(), stream->get()) != contents.size()) {
+    return make_error("cannot read bytes {} to {} of {}", begin, end, path.native());
+  }
+  return contents;
+}
+
+Result<> replace_file_suffix(const std::filesystem::path& path, std::uint64_t offset,
+                             std::string_view contents) {
+  const auto stream = open_stream(path, "r+e");
+  KESTREL_RETURN_IF_ERROR(stream);
+  if (ftruncate(fileno(stream->get()), offset) != 0 ||
+      fseeko(stream->get(), offset, SEEK_SET) != 0 || !write_and_sync(stream->get(), contents)) {
+    return make_errno_error("cannot write {}", path.native());
+  }
+  return {};
+}
+
 Result<> replace_whole_file(const std::filesystem::path& path, std::string_view contents,
                             std::filesystem::perms mode) {
   std::string temporary_path = path.string() + ".XXXXXX";
@@ -65,7 +87,8 @@ Result<> replace_whole_file(const std::filesystem::path& path, std::string_view 
     return make_errno_error("cannot create {}", path.native());
   }
   const FileStream stream{fdopen(descriptor, "w"), &std::fclose};
-  if (!write_and_sync(stream.get(), contents, mode) ||
+  if (!stream || fchmod(descriptor, static_cast<mode_t>(mode)) != 0 ||
+      !write_and_sync(stream.get(), contents) ||
       std::rename(temporary_path.c_str(), path.c_str()) != 0) {
     auto error = make_errno_error("cannot write {}", path.native());
     unlink(temporary_path.c_str());

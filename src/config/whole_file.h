@@ -23,6 +23,14 @@ using FileStream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 [[nodiscard]] Result<std::string> read_whole_file(const std::filesystem::path& path);
 
+/// Returns bytes [`begin`, `end`), or an error if the file is shorter.
+[[nodiscard]] Result<std::string> read_file_range(const std::filesystem::path& path,
+                                                  std::uint64_t begin, std::uint64_t end);
+
+/// Durably replaces everything from `offset` on in an existing file. A crash can leave a prefix.
+[[nodiscard]] Result<> replace_file_suffix(const std::filesystem::path& path, std::uint64_t offset,
+                                           std::string_view contents);
+
 /// Writes `contents` durably. After a crash, the file has either the old or the new contents.
 [[nodiscard]] Result<> replace_whole_file(const std::filesystem::path& path,
                                           std::string_view contents, std::filesystem::perms mode);

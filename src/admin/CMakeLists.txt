@@ -1,0 +1,12 @@
+kestrel_add_library(admin kestrel_inspection kestrel_runtime PkgConfig::xxhash)
+
+# The console is one page, compiled into the binary.
+set(console_files console/page.html console/style.css console/charts.js console/console.js)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${console_files})
+foreach(console_file IN LISTS console_files)
+  cmake_path(GET console_file STEM name)
+  file(READ ${console_file} ${name}_source)
+endforeach()
+string(CONFIGURE "${page_source}" page @ONLY)
+file(CONFIGURE OUTPUT generated/console_page.inc CONTENT "R\"page(@page@)page\"\n" @ONLY)
+target_include_directories(kestrel_admin PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)

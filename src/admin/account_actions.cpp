@@ -1,0 +1,128 @@
+#include "admin/handlers.h"
+#include "admin/import_file.h"
+#include "config/reference_csv.h"
+
+namespace kestrel::admin {
+namespace {
+
+ApiResult<Json> submit_event(Call& call, const StreamEvent& event, KeptFields kept_fields = {}) {
+  return call.submit_request({.kept_fields = kept_fields, .event = event},
+                             fmt::format("account {}", event.account_id));
+}
+
+ApiResult<Json> submit_transfer(Call& call, EventType type) {
+  if (!call.find_value<std::string>("request_id")) {
+    return make_api_error(kInvalidArgument, "missing parameter \"request_id\"");
+  }
+  const auto amount = call.get_value<Money>("amount");
+  if (amount == Money{}) {
+    return make_api_error(kInvalidArgument, "amount: the value must be above 0");
+  }
+  return submit_event(call, make_event(type, call.get_account_id(), Transfer{.amount = amount}));
+}
+
+/// Returns kNoInstrument if the call has no symbol.
+ApiResult<InstrumentId> resolve_symbol(Call& call) {
+  InstrumentId instrument_id = kNoInstrument;
+  const auto symbol = call.find_value<Symbol>("symbol");
+  if (!symbol) {
+    return instrument_id;
+  }
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    if (const Instrument* instrument = data.find_instrument(*symbol)) {
+      instrument_id = instrument->id;
+    }
+  }));
+  if (instrument_id == kNoInstrument) {
+    return make_api_error(kUnknownInstrument, "instrument {} does not exist", trim_text(*symbol));
+  }
+  return instrument_id;
+}
+
+ApiResult<Json> set_restriction(Call& call, bool is_restricted) {
+  return resolve_symbol(call).and_then([&](InstrumentId instrument_id) {
+    return submit_event(call, make_event(EventType::kSymbolRestricted, call.get_account_id(),
+                                         SymbolRestriction{instrument_id, is_restricted}));
+  });
+}
+
+}  // namespace
+
+ApiResult<Json> create_account(Call& call) {
+  const Transfer opening{.amount = call.find_value<Money>("balance").value_or(Money{})};
+  return submit_event(call, make_event(EventType::kAccountCreated, call.get_account_id(), opening));
+}
+
+ApiResult<Json> import_accounts(Call& call) {
+  ImportFile file{call};
+  const auto accounts = load_accounts(file.get_source(), file.make_row_recorder());
+  if (!accounts) {
+    return make_api_error(kInvalidArgument, "{}", accounts.error().message);
+  }
+  std::vector<AdminRequest> batch;
+  for (const GenesisAccount& account : *accounts) {
+    batch.push_back({.event = make_event(EventType::kAccountCreated, account.id,
+                                         Transfer{.amount = account.balance})});
+    if (account.limits != AccountLimits{}) {
+      batch.push_back({.event = make_event(EventType::kLimitsChanged, account.id, account.limits)});
+    }
+  }
+  auto result = call.submit_batch(batch, [&](std::size_t index) {
+    const auto account =
+        std::ranges::find(*accounts, batch.at(index).event.account_id, &GenesisAccount::id);
+    return file.format_location(account - accounts->begin(), "account_id");
+  });
+  KESTREL_RETURN_IF_ERROR(result);
+  (*result)["row_count"] = accounts->size();
+  return result;
+}
+
+ApiResult<Json> deposit_amount(Call& call) { return submit_transfer(call, EventType::kDeposit); }
+
+ApiResult<Json> withdraw_amount(Call& call) {
+  return submit_transfer(call, EventType::kWithdrawal);
+}
+
+ApiResult<Json> set_limits(Call& call) {
+  constexpr int kLimitCount = 5;
+  AccountLimits limits;
+  KeptFields kept;
+  call.set_or_keep<Money>("max_order_notional", limits.max_order_notional, kept,
+                          KeptFields::kMaxOrderNotional);
+  call.set_or_keep<std::uint32_t>("max_order_quantity", limits.max_order_quantity, kept,
+                                  KeptFields::kMaxOrderQuantity);
+  call.set_or_keep<std::uint32_t>("max_open_orders", limits.max_open_orders, kept,
+                                  KeptFields::kMaxOpenOrders);
+  call.set_or_keep<std::uint32_t>("max_messages_per_second", limits.max_messages_per_second, kept,
+                                  KeptFields::kMaxMessagesPerSecond);
+  call.set_or_keep<ChoiceIndex>("self_trade_prevention", limits.self_trade_prevention, kept,
+                                KeptFields::kSelfTradePrevention);
+  if (std::popcount(kept.mask) == kLimitCount) {
+    return make_api_error(kInvalidArgument, "expected at least one limit to change");
+  }
+  return submit_event(call, make_event(EventType::kLimitsChanged, call.get_account_id(), limits),
+                      kept);
+}
+
+ApiResult<Json> restrict_symbol(Call& call) { return set_restriction(call, true); }
+
+ApiResult<Json> unrestrict_symbol(Call& call) { return set_restriction(call, false); }
+
+ApiResult<Json> kill_account(Call& call) {
+  return submit_event(call,
+                      {.account_id = call.get_account_id(), .type = EventType::kAccountKilled});
+}
+
+ApiResult<Json> reinstate_account(Call& call) {
+  return submit_event(call,
+                      {.account_id = call.get_account_id(), .type = EventType::kAccountReinstated});
+}
+
+ApiResult<Json> cancel_orders(Call& call) {
+  return resolve_symbol(call).and_then([&](InstrumentId instrument_id) {
+    return submit_event(call, make_event(EventType::kMassCancelOrdered, call.get_account_id(),
+                                         MassCancelOrder{instrument_id}));
+  });
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,166 @@
+#include "admin/balance_rollback.h"
+#include "admin/call.h"
+#include "admin/handlers.h"
+#include "core/decimal.h"
+#include "stream/range_fetcher.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr std::uint32_t kDefaultEventCount = 20;
+constexpr std::uint32_t kMaxEventCount = 10'000;
+
+Json describe_view(const GatewayView& view) {
+  const AccountExposure& exposure = view.exposure;
+  return {{"gateway", describe_gateway(view.gateway_id)},
+          {"state", view.header.has_stream_gap ? "stream_gap" : "active"},
+          {"balance", format_money(exposure.balance)},
+          {"reserved", format_money(exposure.reserved)},
+          {"filled", format_money(exposure.filled)},
+          {"available", format_money(exposure.balance - exposure.reserved - exposure.filled)},
+          {"open_order_count", exposure.open_order_count},
+          {"epoch", exposure.epoch},
+          {"sequence", view.header.sequence}};
+}
+
+Json fetch_owner_view(ClusterReader& reader, const AccountLedger& ledger) {
+  GatewayViews result;
+  if (ledger.owner != kNoGateway) {
+    result = reader.fetch_views({{ledger.owner, {ledger.account_id}}}, ledger.last_sequence);
+  }
+  if (!result.views.empty()) {
+    return describe_view(result.views.front());
+  }
+  return {{"gateway", describe_gateway(ledger.owner)},
+          {"state", result.unresponsive_gateways.empty() ? "inactive" : "unresponsive"}};
+}
+
+Money get_initial_filled(const Genesis& genesis, AccountId account_id) {
+  const auto account = std::ranges::find(genesis.accounts, account_id, &GenesisAccount::id);
+  return account == genesis.accounts.end() ? Money{} : account->filled;
+}
+
+/// Gives events of all types the same three fields.
+Json describe_history_row(const StreamEvent& event, const ReferenceData& data) {
+  const Json fields = describe_event(event);
+  Json details = Json::object();
+  for (const auto& [key, value] : fields.items()) {
+    if (key == "instrument_id") {
+      details["symbol"] = trim_text(data.find_instrument(value.get<InstrumentId>())->symbol);
+    } else if (key != "type" && key != "account_id" && !key.ends_with("sequence")) {
+      details[key] = value;
+    }
+  }
+  return {{"sequence", event.sequence}, {"type", fields["type"]}, {"details", std::move(details)}};
+}
+
+}  // namespace
+
+ApiResult<Json> show_account(Call& call) {
+  const auto snapshot = call.fetch_ledger();
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  const AccountLedger& ledger = snapshot->ledger;
+  Json symbols = Json::array();
+  const auto add_symbols = [&](const ReferenceData& data) {
+    for (const auto id : std::span{ledger.restricted_instruments}.first(ledger.restricted_count)) {
+      symbols.push_back(trim_text(data.find_instrument(id)->symbol));
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
+      call.get_reader(), ledger.last_sequence, add_symbols));
+  return Json{{"account_id", ledger.account_id},
+              {"sequence", snapshot->sequence},
+              {"balance", format_money(ledger.balance)},
+              {"filled", format_money(ledger.filled)},
+              {"killed", ledger.is_killed},
+              {"epoch", ledger.epoch},
+              {"restricted_symbols", std::move(symbols)},
+              {"limits", describe_limits(ledger.limits)},
+              {"owner", fetch_owner_view(call.get_reader(), ledger)}};
+}
+
+ApiResult<Json> show_exposure(Call& call) {
+  const auto gateway_name = call.find_value<std::string>("gateway");
+  const auto deployment = call.get_cluster().load_current_deployment();
+  std::map<GatewayId, AccountIds> account_ids;
+  for (const NodeConfig& node : deployment->nodes) {
+    if (node.id.role == Role::kGateway &&
+        (!gateway_name || gateway_name == format_node_name(node.id))) {
+      account_ids[GatewayId{node.id.index}] = {call.get_account_id()};
+    }
+  }
+  if (account_ids.empty()) {
+    return make_api_error(kInvalidArgument, "gateway: the cluster has no gateway \"{}\"",
+                          gateway_name.value_or(""));
+  }
+  const auto sequence = call.begin_read();
+  KESTREL_RETURN_IF_ERROR(sequence);
+  const auto [views, unresponsive_gateways] = call.get_reader().fetch_views(account_ids, *sequence);
+  Json result{{"account_id", call.get_account_id()},
+              {"unresponsive_gateways", Json::array()},
+              {"views", Json::array()}};
+  std::ranges::transform(unresponsive_gateways, std::back_inserter(result["unresponsive_gateways"]),
+                         describe_gateway);
+  std::ranges::transform(views, std::back_inserter(result["views"]), describe_view);
+  return result;
+}
+
+ApiResult<Json> show_balance(Call& call) {
+  const auto snapshot = call.fetch_ledger();
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  const AccountLedger& ledger = snapshot->ledger;
+  const Genesis& genesis = call.get_cluster().get_genesis();
+  const Sequence sequence = call.find_value<Sequence>("sequence").value_or(snapshot->sequence);
+  if (sequence < get_base_sequence(genesis) || sequence > snapshot->sequence) {
+    return make_api_error(kInvalidArgument,
+                          "sequence: {} is outside the stream, which spans {} to {}", sequence,
+                          get_base_sequence(genesis), snapshot->sequence);
+  }
+  BalanceRollback rollback{ledger, get_initial_filled(genesis, ledger.account_id), sequence};
+  if (ledger.last_sequence > sequence) {
+    const auto visit_event = [&](const StreamEvent& event) { return rollback.visit_event(event); };
+    KESTREL_RETURN_IF_ERROR(call.get_reader().walk_chain(
+        ledger.account_id, {.last = ledger.last_sequence}, visit_event));
+  }
+  if (!rollback.did_account_exist()) {
+    return make_api_error(kUnknownAccount, "account {} was created after sequence {}",
+                          ledger.account_id, sequence);
+  }
+  return Json{{"account_id", ledger.account_id},
+              {"sequence", sequence},
+              {"balance", format_money(rollback.get_balance())},
+              {"filled", format_money(rollback.get_filled())}};
+}
+
+ApiResult<Json> list_account_events(Call& call) {
+  const auto limit = call.find_value<std::uint32_t>("limit").value_or(kDefaultEventCount);
+  if (limit == 0 || limit > kMaxEventCount) {
+    return make_api_error(kInvalidArgument, "limit: {} is not from 1 to {}", limit, kMaxEventCount);
+  }
+  const auto snapshot = call.fetch_ledger();
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  const Sequence last_sequence = snapshot->ledger.last_sequence;
+  std::vector<StreamEvent> events;
+  const auto walk_result = call.get_reader().walk_chain(
+      call.get_account_id(), {.last = last_sequence}, [&](const StreamEvent& event) {
+        events.push_back(event);
+        return events.size() < limit;
+      });
+  const bool is_trimmed =
+      !walk_result && walk_result.error().kind.http_status == kNotRetained.http_status;
+  if (!is_trimmed) {
+    KESTREL_RETURN_IF_ERROR(walk_result);
+  }
+  Json rows = Json::array();
+  const auto add_rows = [&](const ReferenceData& data) {
+    for (const StreamEvent& event : events) {
+      rows.push_back(describe_history_row(event, data));
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(
+      call.get_cluster().visit_reference_data(call.get_reader(), last_sequence, add_rows));
+  return Json{
+      {"account_id", call.get_account_id()}, {"trimmed", is_trimmed}, {"events", std::move(rows)}};
+}
+
+}  // namespace kestrel::admin

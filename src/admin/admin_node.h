@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+
+#include "channel/channel_client.h"
+#include "wire/sequencer_messages.h"
+
+namespace kestrel::admin {
+
+/// The admin role's state machine: it sends requests to the sequencer and matches their replies.
+/// The sequencer deduplicates them, so any number of admin nodes can run.
+class AdminNode final : public Node {
+ public:
+  using ReplyHandler = std::function<void(const AdminReply&)>;
+
+  static constexpr std::size_t kMaxPendingCount = 1024;
+  static constexpr std::size_t kMaxUnconfirmedBytes = 32 << 20;
+
+  explicit AdminNode(const NodeContext& context);
+
+  /// Sends `batch` as one atomic request, and calls `on_reply` once. After kUnavailable the caller
+  /// retries with the same id, because an earlier attempt may have applied.
+  void submit_batch(RequestId request_id, std::span<const AdminRequest> batch,
+                    ReplyHandler on_reply);
+
+  void on_datagram(const Datagram& datagram, ClockReading now) override;
+  void on_poll(ClockReading now) override;
+  void on_stop() override { fail_pending_requests(); }
+
+ private:
+  struct PendingRequest {
+    std::uint64_t batch_hash = 0;
+    ReplyHandler on_reply;
+  };
+
+  void complete_request(const AdminReply& reply);
+  void fail_pending_requests();
+
+  Metrics& metrics_;
+  ChannelClient channel_;
+  // A reply names only its id, so concurrent requests with one id share one transmission.
+  std::multimap<RequestId, PendingRequest> pending_requests_;
+  Metric& request_count_;
+  Metric& refusal_count_;
+  Metric& reset_count_;
+};
+
+}  // namespace kestrel::admin

@@ -1,0 +1,56 @@
+#include "admin/admin_process.h"
+
+#include <fmt/chrono.h>
+
+#include <thread>
+
+#include "admin/api_server.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr const char* kConsolePage =
+#include "console_page.inc"
+    ;
+
+void serve_console(const httplib::Request& /*request*/, httplib::Response& response) {
+  response.set_header("Content-Security-Policy",
+                      "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; "
+                      "img-src data:; connect-src *; form-action 'none'; frame-ancestors 'none'; "
+                      "require-trusted-types-for 'script'");
+  response.set_content(kConsolePage, "text/html; charset=utf-8");
+}
+
+std::string make_audit_file_name(const NodeContext& context) {
+  return fmt::format("{:%Y%m%dT%H%M%S}Z-{}-{:016x}.jsonl", fmt::gmtime(std::time(nullptr)),
+                     format_node_name(context.node_id), context.nonce);
+}
+
+}  // namespace
+
+NodeOptions make_node_options() {
+  return {.role = Role::kAdmin, .http_thread_count = ApiServer::kThreadCount};
+}
+
+Result<> run_admin_node(NodeRuntime& runtime) {
+  const NodeContext& context = runtime.get_context();
+  KESTREL_RETURN_IF_ERROR(runtime.open_disk());  // Durably creates and locks the data directory.
+  const auto store =
+      AuditStore::open(runtime.get_node_config().data_directory, make_audit_file_name(context));
+  KESTREL_RETURN_IF_ERROR(store);
+  AdminNode node{context};
+  ClusterAccess cluster{runtime.get_deployment(), context.genesis, runtime.get_event_loop(), node};
+  AuditMirror audit{**store, cluster, context.node_id};
+  ApiServer api{cluster, audit, context.node_id};
+  api.add_routes(runtime.get_http_router());
+  audit.add_routes(runtime.get_http_router());
+  runtime.get_http_router().Get("/", serve_console);
+  std::jthread mirror_thread;
+  KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
+    mirror_thread = std::jthread{std::bind_front(&AuditMirror::run_until_stopped, &audit)};
+    return Result<>{};
+  }));
+  return runtime.run(node);
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "core/result.h"
+
+namespace kestrel::admin {
+
+/// A status below 500 is a refusal: nothing changed. Other requests may be retried at any node.
+struct ErrorKind {
+  int http_status = 0;
+  const char* code = "";
+};
+
+inline constexpr ErrorKind kInvalidArgument{400, "invalid_argument"};
+inline constexpr ErrorKind kUnknownAccount{404, "unknown_account"};
+inline constexpr ErrorKind kUnknownInstrument{404, "unknown_instrument"};
+inline constexpr ErrorKind kUnknownLogin{404, "unknown_login"};
+inline constexpr ErrorKind kNotRetained{410, "not_retained"};
+inline constexpr ErrorKind kUnavailable{503, "unavailable"};
+inline constexpr ErrorKind kOutcomeUnknown{504, "outcome_unknown"};
+
+struct ApiError {
+  ErrorKind kind;
+  std::string message;
+};
+
+template <typename Value = void>
+using ApiResult = tl::expected<Value, ApiError>;
+
+template <typename... Values>
+[[nodiscard]] tl::unexpected<ApiError> make_api_error(ErrorKind kind,
+                                                      fmt::format_string<Values...> format,
+                                                      Values&&... values) {
+  return tl::unexpected{ApiError{kind, fmt::format(format, std::forward<Values>(values)...)}};
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,80 @@
+#include "admin/audit_mirror.h"
+
+#include <condition_variable>
+
+#include "admin/arguments.h"
+#include "admin/node_http.h"
+#include "runtime/http_server.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr const char* kSizesPath = "/internal/v1/audit-sizes";
+constexpr const char* kLinesPath = "/internal/v1/audit-lines";
+constexpr Duration kCopyInterval = 250ms;
+constexpr Duration kPeerTimeout = 1s;
+
+}  // namespace
+
+void AuditMirror::add_routes(httplib::Server& router) {
+  const std::string& token = cluster_.get_initial_deployment().admin_token;
+  router.Get(kSizesPath, [&](const httplib::Request& request, httplib::Response& response) {
+    if (authorize_request(request, token, response)) {
+      set_json_response(response, 200, store_.get_file_sizes());
+    }
+  });
+  router.Get(kLinesPath, [&](const httplib::Request& request, httplib::Response& response) {
+    if (!authorize_request(request, token, response)) {
+      return;
+    }
+    const auto offset = parse_unsigned(request.get_param_value("offset"));
+    if (const auto lines = store_.read_lines(request.get_param_value("file"), offset.value_or(0))) {
+      response.set_content(*lines, "application/jsonl");
+    } else {
+      set_error_response(response, 404, lines.error().message);
+    }
+  });
+}
+
+std::vector<std::string> AuditMirror::copy_from_peers() {
+  const auto deployment = cluster_.load_current_deployment();
+  std::vector<std::string> failed_names;
+  for (const NodeConfig& node : deployment->nodes) {
+    if (node.id.role == Role::kAdmin && node.id != node_id_ && !copy_from_peer(*deployment, node)) {
+      failed_names.push_back(format_node_name(node.id));
+    }
+  }
+  return failed_names;
+}
+
+void AuditMirror::run_until_stopped(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock{mutex};
+  std::condition_variable_any condition;
+  do {
+    copy_from_peers();
+  } while (!condition.wait_for(lock, stop_token, kCopyInterval,
+                               [&] { return stop_token.stop_requested(); }));
+}
+
+Result<> AuditMirror::copy_from_peer(const Deployment& deployment, const NodeConfig& peer) {
+  const auto body = fetch_from_node(deployment, peer, kSizesPath, kPeerTimeout);
+  KESTREL_RETURN_IF_ERROR(body);
+  const Json peer_sizes = Json::parse(*body, nullptr, false);
+  if (!peer_sizes.is_object() || !std::ranges::all_of(peer_sizes, &Json::is_number_unsigned)) {
+    return make_error("{} sent invalid audit file sizes", format_node_name(peer.id));
+  }
+  AuditStore::FileSizes sizes = store_.get_file_sizes();
+  for (const auto& [file_name, peer_size] : peer_sizes.items()) {
+    for (std::uint64_t offset = sizes[file_name]; offset < peer_size.get<std::uint64_t>();) {
+      const std::string target = fmt::format("{}?file={}&offset={}", kLinesPath, file_name, offset);
+      const auto lines = fetch_from_node(deployment, peer, target, kPeerTimeout);
+      KESTREL_RETURN_IF_ERROR(lines);
+      KESTREL_RETURN_IF_ERROR(store_.copy_lines(file_name, offset, *lines));
+      offset += lines->size();
+    }
+  }
+  return {};
+}
+
+}  // namespace kestrel::admin

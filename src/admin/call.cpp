@@ -1,0 +1,87 @@
+#include "admin/call.h"
+
+#include <xxhash.h>
+
+namespace kestrel::admin {
+namespace {
+
+ErrorKind get_error_kind(RequestStatus status) {
+  constexpr int kConflict = 409;
+  switch (status) {
+    case RequestStatus::kUnknownAccount:
+      return kUnknownAccount;
+    case RequestStatus::kUnknownInstrument:
+      return kUnknownInstrument;
+    case RequestStatus::kUnknownLogin:
+      return kUnknownLogin;
+    case RequestStatus::kAccountExists:
+    case RequestStatus::kInstrumentExists:
+    case RequestStatus::kLoginExists:
+    case RequestStatus::kAccountAlreadyBound:
+      return {kConflict, "already_exists"};
+    case RequestStatus::kAccountKilled:
+      return {kConflict, "account_killed"};
+    case RequestStatus::kInsufficientBalance:
+      return {kConflict, "insufficient_balance"};
+    case RequestStatus::kBalanceTooLarge:
+    case RequestStatus::kCapacityExceeded:
+      return {kConflict, "capacity_exceeded"};
+    case RequestStatus::kWrongMarketPhase:
+      return {kConflict, "wrong_market_phase"};
+    case RequestStatus::kRequestIdConflict:
+      return {kConflict, "request_id_conflict"};
+    default:
+      return kInvalidArgument;
+  }
+}
+
+}  // namespace
+
+ApiResult<Json> Call::submit_batch(std::span<const AdminRequest> batch,
+                                   const SubjectFormatter& format_subject) {
+  if (batch.size() > kMaxAdminBatchSize) {
+    return make_api_error(kInvalidArgument,
+                          "{}: the limit is {} changes in one import; split the file",
+                          format_subject(kMaxAdminBatchSize), kMaxAdminBatchSize);
+  }
+  const auto request_id = get_value<std::string>("request_id");
+  const auto reply = cluster_.submit_batch(compute_request_key(request_id), batch);
+  KESTREL_RETURN_IF_ERROR(reply);
+  if (reply->status != RequestStatus::kOk) {
+    return make_api_error(get_error_kind(reply->status), "{}: {}{}",
+                          format_subject(reply->refused_index), describe_status(reply->status),
+                          reply->is_duplicate ? " (the earlier outcome of this request id)" : "");
+  }
+  return Json{{"request_id", request_id},
+              {"sequence", reply->sequence},
+              {"duplicate", reply->is_duplicate}};
+}
+
+ApiResult<Json> Call::submit_request(const AdminRequest& request, const std::string& subject) {
+  return submit_batch({&request, 1}, [&](std::size_t) { return subject; });
+}
+
+ApiResult<Sequence> Call::begin_read() {
+  if (!reader_) {
+    auto reader = cluster_.acquire_reader();
+    KESTREL_RETURN_IF_ERROR(reader);
+    reader_ = std::move(*reader);
+  }
+  return reader_->fetch_last_sequence();
+}
+
+ApiResult<LedgerSnapshot> Call::fetch_ledger() {
+  return begin_read().and_then(
+      [&](Sequence sequence) { return reader_->fetch_ledger(get_account_id(), sequence); });
+}
+
+ApiResult<> Call::visit_reference_data(const std::function<void(const ReferenceData&)>& visit) {
+  return begin_read().and_then(
+      [&](Sequence sequence) { return cluster_.visit_reference_data(*reader_, sequence, visit); });
+}
+
+RequestId compute_request_key(std::string_view request_id) {
+  return RequestId{XXH3_64bits(request_id.data(), request_id.size())};
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "admin/arguments.h"
+#include "admin/cluster_access.h"
+
+namespace kestrel::admin {
+
+class AuditMirror;
+
+/// One API request, as its handler sees it.
+class Call : public Arguments {
+ public:
+  /// Names the request at an index of a batch, for the error message.
+  using SubjectFormatter = std::function<std::string(std::size_t index)>;
+
+  Call(Arguments arguments, std::string_view body, ClusterAccess& cluster, AuditMirror& audit)
+      : Arguments{std::move(arguments)}, body_{body}, cluster_{cluster}, audit_{audit} {}
+
+  [[nodiscard]] AccountId get_account_id() const { return get_value<AccountId>("account_id"); }
+  [[nodiscard]] std::string_view get_body() const { return body_; }
+  [[nodiscard]] ClusterAccess& get_cluster() const { return cluster_; }
+  [[nodiscard]] AuditMirror& get_audit() const { return audit_; }
+
+  /// Applies `batch` atomically. Returns {request_id, sequence, duplicate}.
+  [[nodiscard]] ApiResult<Json> submit_batch(std::span<const AdminRequest> batch,
+                                             const SubjectFormatter& format_subject);
+  [[nodiscard]] ApiResult<Json> submit_request(const AdminRequest& request,
+                                               const std::string& subject);
+
+  /// Returns the stream's newest sequence, which this call's reads then have to reflect.
+  [[nodiscard]] ApiResult<Sequence> begin_read();
+  /// Valid once begin_read has succeeded.
+  [[nodiscard]] ClusterReader& get_reader() const { return *reader_; }
+
+  // These include begin_read.
+  [[nodiscard]] ApiResult<LedgerSnapshot> fetch_ledger();
+  [[nodiscard]] ApiResult<> visit_reference_data(
+      const std::function<void(const ReferenceData&)>& visit);
+
+  /// Sets `field` if the argument `name` is present, and otherwise marks it as kept.
+  template <typename Value, typename Field>
+  void set_or_keep(const std::string& name, Field& field, KeptFields& kept_fields,
+                   std::uint8_t field_mask) const {
+    if (const auto value = find_value<Value>(name)) {
+      field = static_cast<Field>(*value);
+    } else {
+      kept_fields.mask |= field_mask;
+    }
+  }
+
+ private:
+  std::string_view body_;
+  ClusterAccess& cluster_;
+  AuditMirror& audit_;
+  std::shared_ptr<ClusterReader> reader_;
+};
+
+/// Returns the key under which the sequencer and the journals know the caller's `request_id`.
+[[nodiscard]] RequestId compute_request_key(std::string_view request_id);
+
+}  // namespace kestrel::admin

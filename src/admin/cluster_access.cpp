@@ -1,0 +1,104 @@
+#include "admin/cluster_access.h"
+
+#include <thread>
+
+#include "config/genesis_file.h"
+#include "net/event_loop.h"
+#include "stream/range_fetcher.h"
+
+namespace kestrel::admin {
+
+ClusterAccess::ClusterAccess(const Deployment& deployment, const Genesis& genesis, EventLoop& loop,
+                             AdminNode& node)
+    : initial_deployment_{deployment},
+      genesis_{genesis},
+      fingerprint_{compute_fingerprint(genesis, deployment.cluster.engine_count)},
+      loop_{loop},
+      node_{node},
+      deployment_{std::make_shared<Deployment>(deployment)},
+      reference_data_{genesis},
+      reference_sequence_{get_base_sequence(genesis)} {}
+
+ApiResult<std::shared_ptr<ClusterReader>> ClusterAccess::acquire_reader() {
+  const auto deployment = load_current_deployment();
+  const auto release_reader = [this, deployment](ClusterReader* pointer) {
+    std::unique_ptr<ClusterReader> reader{pointer};
+    const std::lock_guard lock{deployment_mutex_};
+    if (deployment == deployment_) {
+      idle_readers_.push_back(std::move(reader));
+    }
+  };
+  std::unique_ptr<ClusterReader> reader;
+  if (const std::lock_guard lock{deployment_mutex_}; !idle_readers_.empty()) {
+    reader = std::move(idle_readers_.back());
+    idle_readers_.pop_back();
+  }
+  if (!reader) {
+    auto endpoint = ToolEndpoint::open(*deployment, fingerprint_);
+    if (!endpoint) {
+      return make_api_error(kUnavailable, "{}", endpoint.error().message);
+    }
+    reader = std::make_unique<ClusterReader>(initial_deployment_.cluster, genesis_,
+                                             std::move(*endpoint));
+  }
+  return std::shared_ptr<ClusterReader>{reader.release(), release_reader};
+}
+
+ApiResult<AdminReply> ClusterAccess::submit_batch(RequestId request_id,
+                                                  std::span<const AdminRequest> batch) {
+  constexpr Duration kRetryInterval = 20ms;
+  const MonotonicTime deadline = read_clocks().monotonic + kSubmitTimeout;
+  while (read_clocks().monotonic < deadline) {
+    const auto promise = std::make_shared<std::promise<AdminReply>>();
+    std::future<AdminReply> future = promise->get_future();
+    const bool is_submitted = loop_.execute_task([&] {
+      node_.submit_batch(request_id, batch,
+                         [promise](const AdminReply& reply) { promise->set_value(reply); });
+    });
+    if (!is_submitted || future.wait_until(deadline) != std::future_status::ready) {
+      break;
+    }
+    if (const AdminReply reply = future.get(); reply.status != RequestStatus::kUnavailable) {
+      return reply;
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  return make_api_error(kOutcomeUnknown,
+                        "the sequencer, an engine or the account's gateway has not confirmed the "
+                        "request, which may still apply");
+}
+
+ApiResult<> ClusterAccess::visit_reference_data(
+    ClusterReader& reader, Sequence min_sequence,
+    const std::function<void(const ReferenceData&)>& visit) {
+  std::unique_lock lock{reference_mutex_};
+  if (const Sequence after = reference_sequence_; after < min_sequence) {
+    lock.unlock();
+    const auto snapshot = reader.fetch_reference_events(after, min_sequence);
+    KESTREL_RETURN_IF_ERROR(snapshot);
+    lock.lock();
+    for (const StreamEvent& event : get_events_after(snapshot->events, reference_sequence_)) {
+      reference_data_.apply_event(event);
+    }
+    reference_sequence_ = std::max(reference_sequence_, snapshot->sequence);
+  }
+  visit(reference_data_);
+  return {};
+}
+
+std::shared_ptr<const Deployment> ClusterAccess::load_current_deployment() {
+  const std::filesystem::path& path = initial_deployment_.config_path;
+  std::error_code error;
+  const auto config_time = std::filesystem::last_write_time(path, error);
+  const std::lock_guard lock{deployment_mutex_};
+  if (std::exchange(config_time_, config_time) != config_time) {
+    // An unreadable or invalid file leaves the previous contents in use.
+    if (auto deployment = load_deployment(path)) {
+      deployment_ = std::make_shared<Deployment>(std::move(*deployment));
+      idle_readers_.clear();
+    }
+  }
+  return deployment_;
+}
+
+}  // namespace kestrel::admin

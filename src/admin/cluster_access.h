@@ -1,0 +1,58 @@
+#pragma once
+
+#include <mutex>
+
+#include "admin/admin_node.h"
+#include "admin/cluster_reader.h"
+#include "stream/reference_data.h"
+
+namespace kestrel {
+class EventLoop;
+}
+
+namespace kestrel::admin {
+
+/// Connects HTTP threads to the cluster. All methods are thread-safe.
+class ClusterAccess {
+ public:
+  /// An attempt that is unanswered this long has an unknown outcome.
+  static constexpr Duration kSubmitTimeout = 8s;
+
+  ClusterAccess(const Deployment& deployment, const Genesis& genesis, EventLoop& loop,
+                AdminNode& node);
+
+  /// The reader returns to a pool when the pointer is released.
+  [[nodiscard]] ApiResult<std::shared_ptr<ClusterReader>> acquire_reader();
+
+  /// Returns the sequencer's final reply. Retries while the status is kUnavailable.
+  [[nodiscard]] ApiResult<AdminReply> submit_batch(RequestId request_id,
+                                                   std::span<const AdminRequest> batch);
+
+  /// Calls `visit` with reference data that reflects at least `min_sequence`.
+  [[nodiscard]] ApiResult<> visit_reference_data(
+      ClusterReader& reader, Sequence min_sequence,
+      const std::function<void(const ReferenceData&)>& visit);
+
+  /// Returns the config file's current contents, so that added nodes appear without a restart.
+  [[nodiscard]] std::shared_ptr<const Deployment> load_current_deployment();
+  [[nodiscard]] const Deployment& get_initial_deployment() const { return initial_deployment_; }
+  [[nodiscard]] const Genesis& get_genesis() const { return genesis_; }
+
+ private:
+  const Deployment& initial_deployment_;
+  const Genesis& genesis_;
+  const std::uint64_t fingerprint_;
+  EventLoop& loop_;
+  AdminNode& node_;
+
+  std::mutex deployment_mutex_;  // Guards the next three members.
+  std::filesystem::file_time_type config_time_;
+  std::shared_ptr<const Deployment> deployment_;
+  std::vector<std::unique_ptr<ClusterReader>> idle_readers_;  // At most one for each HTTP thread.
+
+  std::mutex reference_mutex_;  // Guards the next two members.
+  ReferenceData reference_data_;
+  Sequence reference_sequence_;
+};
+
+}  // namespace kestrel::admin

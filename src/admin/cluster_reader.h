@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "admin/api_result.h"
+#include "net/tool_endpoint.h"
+#include "stream/chain_walker.h"
+#include "stream/ledger_transfer.h"
+#include "stream/reference_loader.h"
+#include "wire/exposure_messages.h"
+
+namespace kestrel::admin {
+
+struct LedgerSnapshot {
+  Sequence sequence{};  // At which `ledger` is exact.
+  AccountLedger ledger;
+};
+
+struct GatewayView {
+  GatewayId gateway_id{};
+  ExposureReply header;
+  AccountExposure exposure;
+};
+
+struct GatewayViews {
+  std::vector<GatewayView> views;
+  std::vector<GatewayId> unresponsive_gateways;
+};
+
+/// Blocking reads of the cluster's state, for one thread at a time. It has its own socket, so a
+/// bulk read never delays a kill switch. A read fails once it makes no progress for 3 s.
+class ClusterReader {
+ public:
+  ClusterReader(const ClusterConfig& config, const Genesis& genesis,
+                std::unique_ptr<ToolEndpoint> endpoint);
+
+  /// Returns the newest sequence that the responding sequencer replicas have.
+  [[nodiscard]] ApiResult<Sequence> fetch_last_sequence();
+  [[nodiscard]] ApiResult<ReferenceSnapshot> fetch_reference_events(Sequence after,
+                                                                    Sequence min_sequence);
+  [[nodiscard]] ApiResult<LedgerSnapshot> fetch_ledger(AccountId account_id, Sequence min_sequence);
+  [[nodiscard]] ApiResult<LedgerCopy> fetch_all_ledgers(Sequence min_sequence);
+
+  /// Asks each gateway for its accounts, with one request in flight for each gateway. Only a view
+  /// with a stream gap can be older than `min_sequence`.
+  [[nodiscard]] GatewayViews fetch_views(
+      const std::map<GatewayId, std::vector<AccountId>>& account_ids, Sequence min_sequence);
+
+  /// Visits the stream's events in `range`, oldest first.
+  [[nodiscard]] ApiResult<> visit_range(SequenceRange range,
+                                        const std::function<void(EventSpan)>& visit_events);
+  /// Visits the account's events in `range`, newest first. `range.last` is one of them, or 0.
+  [[nodiscard]] ApiResult<> walk_chain(AccountId account_id, SequenceRange range,
+                                       const ChainWalker::EventVisitor& visit_event);
+
+ private:
+  enum class Progress : std::uint8_t { kNone, kPartial, kComplete };
+
+  /// Alternates between `poll` and `on_datagram` until one of them sets `progress_` to kComplete.
+  ApiResult<> run_exchange(const char* source_name, const std::function<void(MonotonicTime)>& poll,
+                           MessageKind reply_kind,
+                           const std::function<void(const Datagram&, MonotonicTime)>& on_datagram);
+
+  std::unique_ptr<ToolEndpoint> endpoint_;
+  Metrics metrics_;
+  NodeContext context_;
+  ReplicaSelector selector_;
+  Progress progress_{};
+  std::size_t service_index_ = 0;  // Of the account service that answered last.
+  std::uint64_t last_tag_;
+};
+
+}  // namespace kestrel::admin

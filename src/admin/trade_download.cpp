@@ -1,0 +1,150 @@
+#include "admin/trade_download.h"
+
+#include <sys/file.h>
+
+#include <thread>
+
+#include "admin/progress_reporter.h"
+#include "admin/trade_formatter.h"
+#include "config/whole_file.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr std::uint64_t kTailSize = 4096;  // Holds several rows.
+constexpr Duration kFollowInterval = 10ms;
+
+/// Standard output, or a file that can be resumed.
+class ExportOutput {
+ public:
+  explicit ExportOutput(TradeFormat format) : is_csv_{format == TradeFormat::kCsv} {}
+
+  Result<> open_file(const DownloadOptions& options) {
+    path_ = options.output_path;
+    if (!options.should_resume && std::filesystem::exists(path_)) {
+      return make_error("{} exists; pass --resume to continue it", path_.native());
+    }
+    auto stream = open_stream(path_, "ae");
+    KESTREL_RETURN_IF_ERROR(stream);
+    stream_ = std::move(*stream);
+    if (::flock(fileno(stream_.get()), LOCK_EX | LOCK_NB) != 0) {
+      return make_errno_error("cannot lock {}, which another export may be writing",
+                              path_.native());
+    }
+    return recover_file();
+  }
+
+  /// Returns the sequence of the last row that the file had when it was opened.
+  [[nodiscard]] std::optional<std::uint64_t> get_resume_sequence() const {
+    return resume_sequence_;
+  }
+
+  Result<> write_page(std::string_view page) {
+    if (is_csv_ && std::exchange(has_header_, true) && page.starts_with(kTradeCsvHeader)) {
+      page.remove_prefix(kTradeCsvHeader.size());
+    }
+    const bool is_written = std::fwrite(page.data(), 1, page.size(), stream_.get()) == page.size();
+    return is_written && std::fflush(stream_.get()) == 0
+               ? Result<>{}
+               : make_errno_error("cannot write the export");
+  }
+
+  Result<> sync_file() {
+    return path_.empty() || ::fdatasync(fileno(stream_.get())) == 0
+               ? Result<>{}
+               : make_errno_error("cannot sync {}", path_.native());
+  }
+
+ private:
+  /// Removes a partial last row, once the file is known to be an export in this format.
+  Result<> recover_file() {
+    const std::uint64_t size = std::filesystem::file_size(path_);
+    const std::string_view signature = is_csv_ ? kTradeCsvHeader : kTradeJsonPrefix;
+    const auto head = read_file_range(path_, 0, std::min(size, signature.size()));
+    KESTREL_RETURN_IF_ERROR(head);
+    const std::uint64_t tail_offset = size - std::min(size, kTailSize);
+    const auto tail = read_file_range(path_, tail_offset, size);
+    KESTREL_RETURN_IF_ERROR(tail);
+    const std::size_t lines_size = tail->rfind('\n') + 1;
+    const std::uint64_t valid_size = tail_offset + lines_size;
+    const bool has_rows = valid_size > (is_csv_ ? kTradeCsvHeader.size() : 0);
+    resume_sequence_ = parse_last_sequence(std::string_view{*tail}.substr(0, lines_size));
+    if (!signature.starts_with(*head) || (has_rows && !resume_sequence_)) {
+      return make_error("{} is not a trade export in the requested format", path_.native());
+    }
+    std::filesystem::resize_file(path_, valid_size);
+    has_header_ = valid_size > 0;
+    return {};
+  }
+
+  static std::optional<std::uint64_t> parse_last_sequence(std::string_view lines) {
+    std::string_view line = lines.substr(lines.rfind('\n', lines.size() - 2) + 1);
+    line.remove_prefix(line.starts_with(kTradeJsonPrefix) ? kTradeJsonPrefix.size() : 0);
+    return parse_unsigned(line.substr(0, line.find(',')));
+  }
+
+  bool is_csv_;
+  bool has_header_ = false;
+  std::filesystem::path path_;
+  FileStream stream_{stdout, &std::fflush};
+  std::optional<std::uint64_t> resume_sequence_;
+};
+
+Result<TradePage> fetch_page(ApiClient& client, const Endpoint& endpoint, const Json& values) {
+  auto response = client.call_endpoint(endpoint, values);
+  KESTREL_RETURN_IF_ERROR(response);
+  const auto last_sequence = parse_unsigned(response->get_header_value(kLastSequenceHeader));
+  const auto end_sequence = parse_unsigned(response->get_header_value(kEndSequenceHeader));
+  if (response->status != 200 || !last_sequence || !end_sequence) {
+    return make_error("{}", get_error_message(*response));
+  }
+  return TradePage{.rows = std::move(response->body),
+                   .last_sequence = Sequence{*last_sequence},
+                   .end_sequence = Sequence{*end_sequence}};
+}
+
+}  // namespace
+
+Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json values,
+                         const DownloadOptions& options) {
+  const auto arguments = Arguments::parse(endpoint.parameters, values);
+  if (!arguments) {
+    return make_error("{}", arguments.error().message);
+  }
+  ExportOutput output{static_cast<TradeFormat>(
+      arguments->find_value<ChoiceIndex>("format").value_or(ChoiceIndex{}))};
+  if (!options.output_path.empty()) {
+    KESTREL_RETURN_IF_ERROR(output.open_file(options));
+  }
+  if (const auto sequence = output.get_resume_sequence()) {
+    values["after"] = *sequence;
+  }
+  const bool should_follow = arguments->find_value<bool>("follow").value_or(false);
+  std::optional<Sequence> through = arguments->find_value<Sequence>("through");
+  ProgressReporter progress;
+  while (true) {
+    const auto page = fetch_page(client, endpoint, values);
+    KESTREL_RETURN_IF_ERROR(page);
+    if (!should_follow) {
+      through = through.value_or(page->end_sequence);
+      values["through"] = *through;
+      if (*through > page->end_sequence) {
+        return make_error("through: {} is after the newest sequence, {}", *through,
+                          page->end_sequence);
+      }
+    }
+    KESTREL_RETURN_IF_ERROR(output.write_page(page->rows));
+    if (through && page->last_sequence >= *through) {
+      return output.sync_file();
+    }
+    values["after"] = page->last_sequence;
+    if (page->last_sequence == page->end_sequence) {
+      std::this_thread::sleep_for(kFollowInterval);
+    } else {
+      progress.report_progress(fmt::format("exported through sequence {} of {}",
+                                           page->last_sequence, page->end_sequence));
+    }
+  }
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,154 @@
+#include "cli/admin_command.h"
+
+#include <pwd.h>
+
+#include "admin/request_id.h"
+#include "admin/trade_download.h"
+#include "config/whole_file.h"
+#include "inspection/text_output.h"
+
+namespace kestrel {
+namespace {
+
+using admin::ApiClient;
+using admin::Endpoint;
+using admin::EndpointKind;
+
+struct CommandOptions {
+  admin::ClientOptions client;
+  admin::DownloadOptions download;
+  Json values = Json::object();  // As typed: the admin node validates them, and records refusals.
+  bool is_json = false;
+};
+
+void add_client_options(CLI::App& command, admin::ClientOptions& options) {
+  command.add_option("--config", options.config_path, "cluster.toml, or its directory")
+      ->envname("KESTREL_CONFIG");
+  command
+      .add_option("--url", options.urls,
+                  "Admin nodes, separated by commas; the token is in KESTREL_ADMIN_TOKEN")
+      ->envname("KESTREL_ADMIN_URL")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--timeout", options.timeout_seconds, "Seconds for which to retry")
+      ->capture_default_str()
+      ->check(CLI::Range(0.1, 86'400.0));
+  if (const char* token = std::getenv("KESTREL_ADMIN_TOKEN")) {
+    options.token = token;
+  }
+}
+
+/// A required parameter is positional. Any other is an option, with hyphens for underscores.
+void add_parameter(CLI::App& command, const admin::Parameter& parameter, Json& values) {
+  std::string name = parameter.name;
+  if (!parameter.is_required) {
+    std::ranges::replace(name, '_', '-');
+    name = fmt::format("--{}", name);
+  }
+  const auto set_value = [&](const auto& value) { values[parameter.name] = value; };
+  if (parameter.name == "follow") {
+    command.add_flag_callback(name, [set_value] { set_value(true); }, parameter.help);
+  } else if (std::holds_alternative<admin::AccountIds>(parameter.prototype)) {
+    command.add_option_function<std::vector<std::string>>(name, set_value, parameter.help)
+        ->required();
+  } else {
+    command.add_option_function<std::string>(name, set_value, parameter.help)
+        ->required(parameter.is_required);
+  }
+}
+
+Result<std::string> read_upload(Json& values) {
+  const std::filesystem::path path = values.at("file").get<std::string>();
+  values["file"] = path.filename().string();
+  std::error_code error;
+  if (const auto size = std::filesystem::file_size(path, error);
+      !error && size > admin::kMaxUploadBytes) {
+    return make_error("{} has {} bytes; the limit is {}", path.native(), size,
+                      admin::kMaxUploadBytes);
+  }
+  return read_whole_file(path);
+}
+
+void add_action_defaults(Json& values) {
+  values.emplace("request_id", admin::generate_request_id());
+  if (const passwd* user = ::getpwuid(::getuid())) {
+    values.emplace("operator", user->pw_name);
+  }
+}
+
+Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
+  auto client = ApiClient::create(options.client);
+  KESTREL_RETURN_IF_ERROR(client);
+  Json values = options.values;
+  if (std::holds_alternative<Endpoint::PageHandler>(endpoint.handler)) {
+    return admin::download_trades(*client, endpoint, values, options.download);
+  }
+  const auto upload = endpoint.kind == EndpointKind::kUpload ? read_upload(values) : std::string{};
+  KESTREL_RETURN_IF_ERROR(upload);
+  if (endpoint.kind != EndpointKind::kQuery) {
+    add_action_defaults(values);
+  }
+  const auto response = client->call_endpoint(endpoint, values, *upload);
+  if (!response && endpoint.kind != EndpointKind::kQuery) {
+    constexpr int kUnknownOutcomeExitCode = 2;
+    fmt::print(stderr,
+               "error: {}\nThe outcome is unknown. Repeat the command with --request-id {}\n",
+               response.error().message, format_json(values["request_id"]));
+    throw CLI::RuntimeError{kUnknownOutcomeExitCode};
+  }
+  KESTREL_RETURN_IF_ERROR(response);
+  if (options.is_json) {
+    fmt::print("{}", response->body);
+  } else if (response->status == 200) {
+    fmt::print("{}", format_report(Json::parse(response->body)));
+  }
+  return response->status == 200 ? Result<>{}
+                                 : make_error("{}", admin::get_error_message(*response));
+}
+
+void add_endpoint_command(CLI::App& group_command, const Endpoint& endpoint) {
+  const auto options = std::make_shared<CommandOptions>();
+  auto& command = *group_command.add_subcommand(endpoint.name, endpoint.help);
+  for (const admin::Parameter& parameter : endpoint.parameters) {
+    add_parameter(command, parameter, options->values);
+  }
+  if (std::holds_alternative<Endpoint::PageHandler>(endpoint.handler)) {
+    auto* output = command.add_option("--output", options->download.output_path,
+                                      "File to write (default: standard output)");
+    command
+        .add_flag("--resume", options->download.should_resume,
+                  "Continue after the file's last whole row")
+        ->needs(output);
+  } else {
+    command.add_flag("--json", options->is_json, "Print the API's response");
+  }
+  add_client_options(command, options->client);
+  set_action(command, [&endpoint, options] { return run_endpoint(endpoint, *options); });
+}
+
+void add_console_command(CLI::App& app) {
+  const auto options = std::make_shared<admin::ClientOptions>();
+  auto& command =
+      *app.add_subcommand("console", "Print the web console's address, with the admin token");
+  add_client_options(command, *options);
+  set_action(command, [options] {
+    return ApiClient::create(*options)
+        .and_then([](ApiClient client) { return client.find_console_url(); })
+        .map([](const std::string& url) { fmt::print("{}\n", url); });
+  });
+}
+
+}  // namespace
+
+void add_admin_commands(CLI::App& app) {
+  for (const admin::EndpointGroup& group : admin::get_endpoint_groups()) {
+    auto& group_command = *app.add_subcommand(group.name, group.help);
+    group_command.require_subcommand(1);
+    for (const Endpoint& endpoint : group.endpoints) {
+      add_endpoint_command(group_command, endpoint);
+    }
+  }
+  add_console_command(app);
+}
+
+}  // namespace kestrel

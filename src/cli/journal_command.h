@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace kestrel {
+
+/// Adds `kestrel journal summary|log|trades`.
+void add_journal_command(CLI::App& app);
+
+}  // namespace kestrel

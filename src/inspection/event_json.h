@@ -1,0 +1,32 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "wire/stream_event.h"
+
+// Amounts, prices and match numbers are strings, because a double cannot hold every value.
+
+namespace kestrel {
+
+using Json = nlohmann::ordered_json;
+
+/// Returns one line without a line ending. Invalid UTF-8 becomes U+FFFD.
+[[nodiscard]] std::string format_json(const Json& value);
+
+/// Returns RFC 3339 in UTC with nanoseconds, so that text order is time order.
+[[nodiscard]] std::string format_time(WallTime time);
+[[nodiscard]] std::string format_request_key(RequestId request_id);
+[[nodiscard]] std::string_view get_side_name(Side side);
+[[nodiscard]] std::string_view get_liquidity_name(Liquidity liquidity);
+
+/// Returns the node name, or null for kNoGateway.
+[[nodiscard]] Json describe_gateway(GatewayId gateway_id);
+[[nodiscard]] Json describe_limits(const AccountLimits& limits);
+[[nodiscard]] Json describe_instrument(const Instrument& instrument);
+/// Omits the password hash.
+[[nodiscard]] Json describe_credential(const Credential& credential);
+[[nodiscard]] Json describe_market(MarketState market);
+[[nodiscard]] Json describe_event(const StreamEvent& event);
+
+}  // namespace kestrel

@@ -1,0 +1,169 @@
+#include "inspection/journal_inspection.h"
+
+#include "channel/command_reader.h"
+#include "inspection/message_json.h"
+#include "replication/committed_log_reader.h"
+#include "stream/trade_journal_reader.h"
+#include "wire/message_type.h"
+
+namespace kestrel {
+namespace {
+
+/// Returns the replicated log's name, then the trade journals' from oldest to newest.
+Result<std::vector<std::string>> list_journals(DiskReader& disk) {
+  const auto file_names = disk.list_files();
+  KESTREL_RETURN_IF_ERROR(file_names);
+  std::vector<std::string> names{kLogJournalName};
+  for (unsigned generation = 0; generation <= UINT8_MAX; ++generation) {
+    names.push_back(get_trade_journal_name(generation));
+  }
+  std::erase_if(names, [&](const std::string& name) {
+    return std::ranges::none_of(*file_names, [prefix = name + "-"](const std::string& file_name) {
+      return file_name.starts_with(prefix);
+    });
+  });
+  if (names.empty()) {
+    return make_error(
+        "no journal found; expected the data directory of an engine or sequencer replica");
+  }
+  return names;
+}
+
+Result<> verify_records(JournalReader& journal, const std::string& name) {
+  const std::uint64_t last_index = journal.get_last_index();
+  for (std::uint64_t index = journal.get_first_index(); index <= last_index;) {
+    const auto record = journal.read(index);
+    if (!record) {
+      return make_error("journal {}, index {}: {}", name, index, record.error().message);
+    }
+    index = record->get_next_index();
+  }
+  return {};
+}
+
+bool mentions_account(const Json& row, AccountId account_id) {
+  for (const auto& [key, value] : row.items()) {
+    if (value.is_object() ? mentions_account(value, account_id)
+                          : key.ends_with("account_id") && value == to_underlying(account_id)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::vector<Json> describe_delivery(std::uint64_t index, const EntryHeader& header,
+                                    CommandReader::Delivery delivery) {
+  const Json position{{"index", index},
+                      {"view", header.view},
+                      {"time", format_time(header.time)},
+                      {"peer", format_node_name(delivery.peer)}};
+  std::vector<Json> rows;
+  if (delivery.is_closed) {
+    rows.emplace_back(position)["type"] = "channel_closed";
+  }
+  for (Bytes message = consume_message(delivery.messages); !message.empty();
+       message = consume_message(delivery.messages)) {
+    rows.emplace_back(position).update(describe_message(message));
+  }
+  return rows;
+}
+
+Result<> visit_selected_rows(const std::vector<Json>& rows, const JournalSelection& selection,
+                             const RowVisitor& visit_row) {
+  for (const Json& row : rows) {
+    if (!selection.account_id || mentions_account(row, *selection.account_id)) {
+      KESTREL_RETURN_IF_ERROR(visit_row(row));
+    }
+  }
+  return {};
+}
+
+/// Returns the first and last selected index. A running replica's later appends are excluded.
+Result<std::pair<std::uint64_t, std::uint64_t>> resolve_range(const JournalReader& journal,
+                                                              const JournalSelection& selection) {
+  const std::uint64_t first = selection.first.value_or(journal.get_first_index());
+  if (first < journal.get_first_index()) {
+    return make_error("the journal starts at {}, after the requested {}", journal.get_first_index(),
+                      first);
+  }
+  return std::pair{first, std::min(selection.last, journal.get_last_index())};
+}
+
+}  // namespace
+
+Result<Json> summarize_journals(DiskReader& disk, bool should_verify) {
+  const auto names = list_journals(disk);
+  KESTREL_RETURN_IF_ERROR(names);
+  Json journals = Json::array();
+  for (const std::string& name : *names) {
+    const auto journal = JournalReader::open(disk, name);
+    KESTREL_RETURN_IF_ERROR(journal);
+    if (should_verify) {
+      KESTREL_RETURN_IF_ERROR(verify_records(**journal, name));
+    }
+    journals.push_back({{"name", name},
+                        {"first", (*journal)->get_first_index()},
+                        {"last", (*journal)->get_last_index()},
+                        {"size_bytes", (*journal)->get_size_bytes()},
+                        {"verified", should_verify}});
+  }
+  return Json{{"journals", std::move(journals)}};
+}
+
+Result<> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
+                            const RowVisitor& visit_row) {
+  KESTREL_RETURN_IF_ERROR(list_journals(disk));
+  const auto range = JournalReader::open(disk, kLogJournalName).and_then([&](const auto& journal) {
+    return resolve_range(*journal, selection);
+  });
+  KESTREL_RETURN_IF_ERROR(range);
+  auto log = CommittedLogReader::open(disk);
+  KESTREL_RETURN_IF_ERROR(log);
+  // Entries before the selection are decoded too: they determine which segments are duplicates.
+  log->seek_to_index(log->get_first_index());
+  CommandReader command_reader{log->get_first_index()};
+  for (std::uint64_t index = log->get_next_index(); index <= range->second; ++index) {
+    const auto entry = log->read_next_entry();
+    KESTREL_RETURN_IF_ERROR(entry);
+    if (!*entry) {
+      break;
+    }
+    Bytes commands = (*entry)->get_commands();
+    while (const auto command = consume_command(commands)) {
+      const auto delivery = command_reader.read_command(*command);
+      if (index >= range->first) {
+        KESTREL_RETURN_IF_ERROR(visit_selected_rows(
+            describe_delivery(index, (*entry)->header, delivery), selection, visit_row));
+      }
+    }
+  }
+  return {};
+}
+
+Result<> visit_stream_events(DiskReader& disk, const JournalSelection& selection,
+                             const RowVisitor& visit_row) {
+  const auto names = list_journals(disk);
+  KESTREL_RETURN_IF_ERROR(names);
+  if (names->back() == kLogJournalName) {
+    return make_error("no trade journal found; expected the data directory of a sequencer replica");
+  }
+  const auto journal = JournalReader::open(disk, names->back());
+  KESTREL_RETURN_IF_ERROR(journal);
+  const auto range = resolve_range(**journal, selection);
+  KESTREL_RETURN_IF_ERROR(range);
+  for (auto [index, last] = *range; index <= last;) {
+    const auto record = (*journal)->read(index);
+    KESTREL_RETURN_IF_ERROR(record);
+    const auto events = get_record_events(*record, Sequence{index});
+    KESTREL_RETURN_IF_ERROR(events);
+    for (const StreamEvent& event : events->first(std::min(events->size(), last - index + 1))) {
+      if (event.account_id == selection.account_id.value_or(event.account_id)) {
+        KESTREL_RETURN_IF_ERROR(visit_row(describe_event(event)));
+      }
+    }
+    index += events->size();
+  }
+  return {};
+}
+
+}  // namespace kestrel

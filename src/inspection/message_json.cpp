@@ -1,0 +1,116 @@
+#include "inspection/message_json.h"
+
+#include "core/decimal.h"
+#include "wire/order_messages.h"
+#include "wire/sequencer_messages.h"
+
+namespace kestrel {
+namespace {
+
+Json describe_fenced_request(const char* type_name, const auto& request, const Json& fields) {
+  Json result{{"type", type_name}, {"account_id", request.account_id}, {"epoch", request.epoch}};
+  result.update(fields);
+  return result;
+}
+
+Json describe_order(const char* type_name, const auto& request) {
+  return describe_fenced_request(
+      type_name, request,
+      {{"order_id", request.order_id},
+       {"quantity", request.quantity},
+       {"price", format_price(request.price)},
+       {"reserve_price", format_price(request.reserve_price)},
+       {"time_in_force", request.time_in_force == TimeInForce::kDay ? "day" : "ioc"}});
+}
+
+Json describe_fields(const EnterRequest& request) {
+  Json result = describe_order("enter", request);
+  result["side"] = get_side_name(request.side);
+  result["instrument_id"] = request.instrument_id;
+  return result;
+}
+
+Json describe_fields(const ReplaceRequest& request) {
+  Json result = describe_order("replace", request);
+  result["original_order_id"] = request.original_order_id;
+  result["additional_reserved"] = format_money(request.additional_reserved);
+  return result;
+}
+
+Json describe_fields(const CancelRequest& request) {
+  return describe_fenced_request("cancel", request,
+                                 {{"order_id", request.order_id}, {"quantity", request.quantity}});
+}
+
+Json describe_fields(const MassCancelRequest& request) {
+  return describe_fenced_request(
+      "mass_cancel", request,
+      {{"instrument_id", request.instrument_id}, {"side", get_side_name(request.side)}});
+}
+
+Json describe_fields(const FenceRequest& request) {
+  return describe_fenced_request("fence", request,
+                                 {{"cancel_on_disconnect", request.cancel_on_disconnect}});
+}
+
+Json describe_fields(const Trade& trade) {
+  return {{"type", "trade"},
+          {"match_number", std::to_string(to_underlying(trade.match_number))},
+          {"instrument_id", trade.instrument_id},
+          {"quantity", trade.quantity},
+          {"price", format_price(trade.price)},
+          {"maker_account_id", trade.maker.account_id},
+          {"maker_order_id", trade.maker.order_id},
+          {"taker_account_id", trade.taker.account_id},
+          {"taker_order_id", trade.taker.order_id},
+          {"taker_side", get_side_name(trade.taker_side)}};
+}
+
+Json describe_fields(const CommandApplied& message) {
+  return {{"type", "command_applied"}, {"sequence", message.sequence}};
+}
+
+Json describe_fields(const EngineCommand& command) {
+  return {{"type", "engine_command"}, {"event", describe_event(command.event)}};
+}
+
+Json describe_fields(const AcquireRequest& request) {
+  return {{"type", "acquire"},
+          {"account_id", request.account_id},
+          {"expected_epoch", request.expected_epoch}};
+}
+
+Json describe_fields(const WithdrawalDecision& decision) {
+  return describe_fenced_request("withdrawal_decision", decision,
+                                 {{"request_key", format_request_key(decision.request_id)},
+                                  {"amount", format_money(decision.amount)},
+                                  {"status", describe_status(decision.status)}});
+}
+
+Json describe_fields(const AdminRequest& request) {
+  return {{"type", "admin_request"},
+          {"request_key", format_request_key(request.request_id)},
+          {"event", describe_event(request.event)}};
+}
+
+template <typename Message, typename... OtherMessages>
+Json describe_one_of(Bytes message) {
+  if (get_message_type(message) == Message{}.type) {
+    return describe_fields(load_value<Message>(message));
+  }
+  if constexpr (sizeof...(OtherMessages) > 0) {
+    return describe_one_of<OtherMessages...>(message);
+  } else {
+    return {{"type", "unknown"}, {"code", get_message_type(message)}};
+  }
+}
+
+}  // namespace
+
+Json describe_message(Bytes message) {
+  return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, MassCancelRequest,
+                         FenceRequest, Trade, CommandApplied, EngineCommand, AcquireRequest,
+                         WithdrawalDecision, AdminRequest>(message);
+}
+
+}  // namespace kestrel
