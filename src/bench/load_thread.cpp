@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kTickInterval = 1ms;
 constexpr std::size_t kMaxTimersPerTick = 256;
-constexpr std::size_t kMaxBatchSize = 2'048;  // Of requests and of socket events.
+constexpr std::uint64_t kTicksPerPhaseCheck = 25;  // The check of Phase::kDrain scans all orders.
+constexpr std::size_t kMaxBatchSize = 2'048;       // Of requests and of socket events.
 constexpr std::size_t kInputBufferSize = 256 << 10;
 constexpr std::uint64_t kRequestsPerBalanceQuery = 500;
 
@@ -136,7 +137,8 @@ void LoadThread::on_tick() {
     sessions_[timer_index_]->run_timers(input_buffer_);
   }
   progress_.ready_move_count = context_.unready_account_count == 0 ? move_count_ : SIZE_MAX;
-  if (progress_.completed_phase != phase_ && is_phase_complete()) {
+  if (++tick_count_ % kTicksPerPhaseCheck == 0 && progress_.completed_phase != phase_ &&
+      is_phase_complete()) {
     progress_.completed_phase = phase_;
   }
   next_tick_time_ = std::chrono::steady_clock::now() + kTickInterval;

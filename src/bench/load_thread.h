@@ -63,6 +63,7 @@ class LoadThread final : private OrderView {
 
   Phase phase_ = Phase::kNone;
   MonotonicTime next_tick_time_{};
+  std::uint64_t tick_count_ = 0;
   std::size_t timer_index_ = 0;
   std::size_t move_count_ = 0;
   std::uint64_t request_count_ = 0;
