@@ -36,6 +36,10 @@ ApiResult<Json> read_query_values(const Request& request) {
 }
 
 ApiResult<Json> read_body_values(const Request& request) {
+  if (request.target.find('?') != std::string::npos) {
+    return make_api_error(kInvalidArgument,
+                          "arguments belong in the body, not in the query string");
+  }
   // Copying and serializing JSON recurses, so nesting is bounded too.
   constexpr int kMaxDepth = 2;
   bool is_valid = request.body.size() <= kMaxJsonBodyBytes;

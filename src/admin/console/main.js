@@ -1,0 +1,102 @@
+// Routing by URL fragment, sign-in and polling.
+
+let pageController = new AbortController();
+const pollErrors = new Map();
+
+function renderHealth(nodes) {
+  const healthyCount = nodes.filter((node) => node.healthy).length;
+  renderInto("health", makeBadge(`${healthyCount} of ${nodes.length} nodes healthy`,
+    healthyCount === nodes.length ? "ok" : "error"));
+}
+
+const HEADER_POLLS = [
+  {
+    intervalMs: 2000,
+    elementIds: ["market"],
+    fetchData: () => fetchQuery("day/show"),
+    renderData: ({day_number: dayNumber, phase}) => renderInto("market",
+      makeBadge(`Day ${dayNumber}: ${phase}`, phase === "open" ? "ok" : "warning")),
+  },
+  {
+    intervalMs: 2000,
+    elementIds: ["health"],
+    fetchData: () => fetchNodes(false),
+    renderData: renderHealth,
+  },
+];
+
+function renderPollErrors() {
+  const banner = getElement("connection-error");
+  banner.hidden = pollErrors.size === 0;
+  banner.textContent = `Cannot update: ${[...new Set(pollErrors.values())].join("; ")}`;
+}
+
+async function refreshPoll(poll, signal) {
+  const {data, error} = await poll.fetchData().then((data) => ({data}), (error) => ({error}));
+  if (signal.aborted) {
+    return;
+  }
+  if (error?.status === 401) {
+    sessionStorage.removeItem("token");
+    getElement("login-error").textContent = "The token was not accepted.";
+    showPage();
+    return;
+  }
+  poll.elementIds.forEach((id) => getElement(id).classList.toggle("stale", Boolean(error)));
+  if (error) {
+    pollErrors.set(poll, error.message);
+  } else {
+    pollErrors.delete(poll);
+    poll.renderData(data);
+  }
+  renderPollErrors();
+}
+
+async function runPoll(poll, signal) {
+  while (!signal.aborted) {
+    await refreshPoll(poll, signal).catch(console.error);
+    await new Promise((resolve) => setTimeout(resolve, poll.intervalMs));
+  }
+}
+
+function selectPage(pageId, polls) {
+  pageController.abort();
+  pageController = new AbortController();
+  pollErrors.clear();
+  renderPollErrors();
+  getElement("confirmation").close();
+  getElement("search").hidden = pageId === "login";
+  document.querySelectorAll("main").forEach((page) => page.hidden = page.id !== pageId);
+  polls.forEach((poll) => runPoll(poll, pageController.signal));
+}
+
+function showPage() {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  if (fragment.has("token")) {
+    sessionStorage.setItem("token", fragment.get("token"));
+    fragment.delete("token");
+    history.replaceState(null, "", `#${fragment}`);
+  }
+  if (!sessionStorage.getItem("token")) {
+    selectPage("login", []);
+  } else if (fragment.has("account")) {
+    resetAccountPage(fragment.get("account"));
+    selectPage("account", [...HEADER_POLLS, ...makeAccountPolls(fragment.get("account"))]);
+  } else {
+    selectPage("overview", [...HEADER_POLLS, ...makeOverviewPolls()]);
+  }
+}
+
+getElement("login-form").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", event.target.token.value);
+  event.target.reset();
+  showPage();
+};
+getElement("search").onsubmit = (event) => {
+  event.preventDefault();
+  location.hash = `account=${event.target.account.value}`;
+  event.target.reset();
+};
+addEventListener("hashchange", showPage);
+showPage();

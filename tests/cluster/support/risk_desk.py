@@ -1,0 +1,62 @@
+"""Runs the risk desk's commands against a cluster."""
+
+import csv
+import io
+import json
+import subprocess
+
+from .cluster import KESTREL, run_kestrel
+from .waiting import TIMEOUT_SECONDS, wait_until
+
+
+class RiskDesk:
+    """`command` is a string of space-separated arguments; `arguments` follow it unsplit."""
+
+    def __init__(self, cluster):
+        self._cluster = cluster
+
+    def run_command(self, command, *arguments, expected_exit_code=0):
+        return run_kestrel(*self._make_arguments(command, arguments),
+                           expected_exit_code=expected_exit_code)
+
+    def start_command(self, command, *arguments):
+        return subprocess.Popen([KESTREL, *self._make_arguments(command, arguments)],
+                                stdout=subprocess.PIPE, text=True)
+
+    def fetch_json(self, command, *arguments):
+        return json.loads(self.run_command(command, *arguments, "--json").stdout)
+
+    def apply_action(self, command, *arguments):
+        """Run an action, and wait until every running gateway has applied its event."""
+        result = self.fetch_json(command, *arguments)
+        for node in self._cluster.fetch_running_nodes():
+            if node["role"] == "gateway":
+                self._cluster.nodes[node["name"]].wait_for_metric("stream_applied_sequence",
+                                                                  result["sequence"])
+        return result
+
+    def expect_refusal(self, expected_code, command, *arguments):
+        """Return the error message."""
+        result = self.run_command(command, *arguments, "--json", expected_exit_code=1)
+        body = json.loads(result.stdout)
+        assert body["code"] == expected_code
+        return body["error"]
+
+    def fetch_gateway_view(self, account_id):
+        """Wait until the account is active at a gateway."""
+        return wait_until(lambda: self.fetch_json("account exposure", account_id)["views"])[0]
+
+    def fetch_last_sequence(self):
+        return self.fetch_json("day show")["sequence"]
+
+    def fetch_audit_records(self, *arguments):
+        return self.fetch_json("audit list", *arguments)["records"]
+
+    def export_trades(self, *arguments):
+        text = self.run_command("trades export", *arguments).stdout
+        return list(csv.DictReader(io.StringIO(text)))
+
+    def _make_arguments(self, command, arguments):
+        timeout = [] if "--timeout" in command else [f"--timeout={TIMEOUT_SECONDS}"]
+        return [*command.split(), *map(str, arguments), f"--config={self._cluster.directory}",
+                *timeout]
