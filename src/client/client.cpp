@@ -33,6 +33,8 @@ Result<ClientSessionConfig> make_session_config(const ClientOptions& options) {
                              .login_timeout = options.login_timeout};
 }
 
+}  // namespace
+
 const char* get_stop_message(ClientStopReason reason) {
   switch (reason) {
     case ClientStopReason::kLoggedOut:
@@ -45,20 +47,14 @@ const char* get_stop_message(ClientStopReason reason) {
   return "the session has stopped";
 }
 
-}  // namespace
-
 Result<std::unique_ptr<Client>> Client::create(const ClientOptions& options,
                                                ClientListener& listener, ClientTap* tap) {
   const Result<ClientSessionConfig> config = make_session_config(options);
   KESTREL_RETURN_IF_ERROR(config);
-  std::vector<ClientSocket::Address> addresses;
-  for (const std::string& text : options.gateway_addresses) {
-    const Result<ClientSocket::Address> address = ClientSocket::resolve_address(text);
-    KESTREL_RETURN_IF_ERROR(address);
-    addresses.push_back(*address);
-  }
+  auto addresses = ClientSocket::resolve_addresses(options.gateway_addresses);
+  KESTREL_RETURN_IF_ERROR(addresses);
   return std::unique_ptr<Client>{
-      new Client{*config, std::make_unique<ClientSocket>(std::move(addresses)), listener, tap}};
+      new Client{*config, std::make_unique<ClientSocket>(std::move(*addresses)), listener, tap}};
 }
 
 Client::Client(const ClientSessionConfig& config, std::unique_ptr<ClientSocket> socket,

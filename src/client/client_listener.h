@@ -37,6 +37,8 @@ enum class ClientStopReason : std::uint8_t {
   kSessionEnded,  // Another login has taken the accounts.
 };
 
+[[nodiscard]] const char* get_stop_message(ClientStopReason reason);
+
 /// Receives each report exactly once, across resumes and moves. A callback may submit requests and
 /// call move_to_gateway or log_out; it must not poll or destroy the session.
 class ClientListener {

@@ -34,6 +34,17 @@ Result<ClientSocket::Address> ClientSocket::resolve_address(const std::string& t
   return address;
 }
 
+Result<std::vector<ClientSocket::Address>> ClientSocket::resolve_addresses(
+    const std::vector<std::string>& texts) {
+  std::vector<Address> addresses;
+  for (const std::string& text : texts) {
+    const Result<Address> address = resolve_address(text);
+    KESTREL_RETURN_IF_ERROR(address);
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
 void ClientSocket::connect(std::size_t gateway_index) {
   const Address& address = addresses_.at(gateway_index);
   const auto* socket_address = reinterpret_cast<const sockaddr*>(&address);
@@ -64,7 +75,7 @@ void ClientSocket::wait_for_event(Duration timeout, bool has_output) const {
   if (error_number_ != 0 || timeout <= 0s) {
     return;
   }
-  pollfd entry{socket_.get(), static_cast<short>(has_output ? POLLIN | POLLOUT : POLLIN)};
+  pollfd entry = get_poll_entry(has_output);
   const timespec interval{timeout / 1s, (timeout % 1s).count()};
   ppoll(&entry, 1, &interval, nullptr);  // A failure is an early return; read reports the state.
 }

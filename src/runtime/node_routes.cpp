@@ -22,7 +22,7 @@ std::uint64_t read_resident_bytes() {
   return resident_page_count * ::sysconf(_SC_PAGESIZE);
 }
 
-nlohmann::json make_status(NodeId node_id, const Metrics& metrics) {
+nlohmann::json make_status(const ProcessLabels& labels, const Metrics& metrics) {
   nlohmann::json values = nlohmann::json::object();
   for (const auto& [name, metric] : metrics.get_metrics()) {
     values[name] = metric.get_value();
@@ -34,8 +34,8 @@ nlohmann::json make_status(NodeId node_id, const Metrics& metrics) {
       histograms[name]["counts"].push_back(histogram.get_count(index));
     }
   }
-  return {{"name", format_node_name(node_id)},
-          {"role", get_role_name(node_id.role)},
+  return {{"name", labels.name},
+          {"role", labels.role},
           {"state", metrics.get_state()},
           {"healthy", metrics.is_healthy()},
           {"pid", ::getpid()},
@@ -57,12 +57,12 @@ prometheus::ClientMetric::Histogram make_prometheus_histogram(const HistogramMet
   return result;
 }
 
-std::string format_prometheus_metrics(NodeId node_id, const Metrics& metrics) {
+std::string format_prometheus_metrics(const ProcessLabels& labels, const Metrics& metrics) {
   std::vector<prometheus::MetricFamily> families;
   const auto add_family = [&](const std::string& name, const char* help, MetricType type,
                               double value) {
     prometheus::ClientMetric sample;
-    sample.label = {{"node", format_node_name(node_id)}, {"role", get_role_name(node_id.role)}};
+    sample.label = {{"node", labels.name}, {"role", labels.role}};
     sample.counter.value = value;
     sample.gauge.value = value;
     const auto family_type = type == MetricType::kCounter ? prometheus::MetricType::Counter
@@ -99,17 +99,18 @@ Result<FaultRules> validate_sources(const Deployment& deployment, const FaultRul
 
 }  // namespace
 
-void add_status_routes(httplib::Server& router, NodeId node_id, const Metrics& metrics) {
+void add_status_routes(httplib::Server& router, const ProcessLabels& labels,
+                       const Metrics& metrics) {
   router.Get("/health", [&metrics](const Request&, Response& response) {
     const bool is_healthy = metrics.is_healthy();
     set_json_response(response, is_healthy ? 200 : 503,
                       {{"healthy", is_healthy}, {"state", metrics.get_state()}});
   });
-  router.Get("/status", [node_id, &metrics](const Request&, Response& response) {
-    set_json_response(response, 200, make_status(node_id, metrics));
+  router.Get("/status", [labels, &metrics](const Request&, Response& response) {
+    set_json_response(response, 200, make_status(labels, metrics));
   });
-  router.Get("/metrics", [node_id, &metrics](const Request&, Response& response) {
-    response.set_content(format_prometheus_metrics(node_id, metrics), "text/plain; version=0.0.4");
+  router.Get("/metrics", [labels, &metrics](const Request&, Response& response) {
+    response.set_content(format_prometheus_metrics(labels, metrics), "text/plain; version=0.0.4");
   });
 }
 

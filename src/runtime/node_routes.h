@@ -12,8 +12,14 @@ namespace kestrel {
 class EventLoop;
 class NetworkTransport;
 
+struct ProcessLabels {
+  std::string name;
+  std::string role;
+};
+
 /// Adds GET /health, /status and /metrics. They never involve the event loop's thread.
-void add_status_routes(httplib::Server& router, NodeId node_id, const Metrics& metrics);
+void add_status_routes(httplib::Server& router, const ProcessLabels& labels,
+                       const Metrics& metrics);
 
 /// Adds PUT /faults. The arguments must outlive the router's threads.
 void add_fault_route(httplib::Server& router, const Deployment& deployment, EventLoop& loop,

@@ -82,7 +82,9 @@ Result<> NodeRuntime::call_on_background_cpus(const std::function<Result<>()>& f
 }
 
 Result<> NodeRuntime::run(Node& node) {
-  add_status_routes(get_http_router(), node_config_.id, metrics_);
+  add_status_routes(get_http_router(),
+                    {format_node_name(node_config_.id), get_role_name(node_config_.id.role)},
+                    metrics_);
   add_fault_route(get_http_router(), deployment_, *loop_, *transport_);
   const std::string& address = deployment_.get_address(node_config_);
   std::thread signal_thread;

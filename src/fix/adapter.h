@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "core/connection.h"
+#include "fix/connection.h"
+
+namespace kestrel::fix {
+
+/// Serves FIX connections on one thread. Each round is one database transaction, and its output to
+/// clients and gateways leaves only after the commit. See docs/fix.md.
+class Adapter final : public ConnectionHandler {
+ public:
+  Adapter(AdapterContext& context, ConnectionTransport& transport)
+      : context_{context}, transport_{transport} {}
+
+  void on_connect(ConnectionId connection_id, ClockReading now) override;
+  void on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) override;
+  void on_writable(ConnectionId /*connection_id*/) override {}  // Every round writes.
+  void on_disconnect(ConnectionId connection_id, ClockReading now) override;
+
+  /// Waits for an event on `server_descriptor` or a gateway socket, or for the next timer tick.
+  void wait_for_event(int server_descriptor);
+  /// Processes input, commits and writes output. After a failure, the process must exit.
+  [[nodiscard]] Result<> finish_round();
+  void close_connections(const std::string& reason);
+
+ private:
+  void poll_connection(Connection& connection);
+  void start_session(Connection& connection, const LogonCredentials& credentials);
+  void activate_session(Session& session);
+  void flush_connection(ConnectionId connection_id, Connection& connection);
+  void update_metrics();
+  std::vector<Connection*> find_connections(std::string_view username);
+
+  AdapterContext& context_;
+  ConnectionTransport& transport_;
+  std::map<ConnectionId, Connection> connections_;
+};
+
+}  // namespace kestrel::fix

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "client/client_socket.h"
+#include "core/metrics.h"
+#include "fix/database.h"
+
+namespace kestrel::fix {
+
+/// What all connections of an adapter share.
+struct AdapterContext {
+  Database& database;
+  std::vector<ClientSocket::Address> gateway_addresses;  // In failover order.
+  Metrics& metrics;
+  ClockReading now = read_clocks();  // Read before the input of each round.
+
+  Metric& session_count = metrics.add_gauge("fix_sessions", "Authenticated FIX connections");
+  Metric& unready_session_count =
+      metrics.add_gauge("fix_unready_sessions", "FIX sessions without a ready gateway session");
+  Metric& logon_refusals = metrics.add_counter("fix_logon_refusals_total", "Logons refused");
+  Metric& requests = metrics.add_counter("fix_requests_total", "Application messages received");
+  Metric& reports = metrics.add_counter("fix_reports_total", "Application messages created");
+  Metric& recoveries =
+      metrics.add_counter("fix_recoveries_total", "Gateway sessions started by logon or failover");
+};
+
+}  // namespace kestrel::fix

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "fix/request_parser.h"
+
+// Builds outbound application messages. OrderTracker adds ExecID and TransactTime where absent.
+
+namespace kestrel::fix {
+
+/// Values of ExecType (150).
+enum class ExecType : char {
+  kNew = '0',
+  kDoneForDay = '3',
+  kCanceled = '4',
+  kReplaced = '5',
+  kRejected = '8',
+  kExpired = 'C',
+  kRestated = 'D',
+  kTrade = 'F',
+  kOrderStatus = 'I',
+};
+
+/// Values of CxlRejReason (102).
+enum class CancelRejectCode : std::uint8_t {
+  kTooLate = 0,
+  kUnknownOrder = 1,
+  kAlreadyPending = 3,
+  kDuplicateClOrdId = 6,
+  kOther = 99,
+};
+
+struct CancelRejection {
+  CancelRejectCode code;
+  std::string text;
+};
+
+/// Describes `order`. An entry of `fields` overrides the field with the same tag.
+[[nodiscard]] Message make_execution_report(const Order& order, ExecType type, Message fields = {});
+[[nodiscard]] Message make_trade_report(const Order& order, const ouch::Executed& execution,
+                                        WallTime now);
+[[nodiscard]] Message make_restatement(const Order& order, const std::string& text);
+[[nodiscard]] Message make_order_reject(const Order& order, const OrderRejection& rejection);
+/// Answers a NewOrderSingle or OrderStatusRequest that has no stored order.
+[[nodiscard]] Message make_order_reject(const Message& request, const OrderRejection& rejection);
+
+/// Answers a cancel or replace `request`. `order` is absent if it is unknown.
+[[nodiscard]] Message make_cancel_reject(const Message& request, const std::optional<Order>& order,
+                                         const CancelRejection& rejection);
+
+[[nodiscard]] Message make_news(const std::string& headline, const std::string& text);
+
+[[nodiscard]] std::string format_timestamp(WallTime time);
+[[nodiscard]] const char* get_cancel_reason_name(CancelReason reason);
+
+}  // namespace kestrel::fix

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "fix/adapter_context.h"
+#include "fix/logon.h"
+#include "fix/request_handler.h"
+
+namespace kestrel::fix {
+
+/// Joins one FIX session to one OUCH session with the same credentials. It writes nothing to the
+/// database before `start_engine`, and nothing to a socket outside `flush_gateway_output`.
+class Session final : SessionListener, ClientTransport, ClientTap {
+ public:
+  /// Appends FIX output to `output`.
+  Session(AdapterContext& context, const LogonCredentials& credentials, std::string& output);
+
+  /// Call once, if `is_authenticated` and no other Session of this login has an engine.
+  void start_engine() {
+    engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
+  }
+  [[nodiscard]] SessionEngine* get_engine() { return engine_ ? &*engine_ : nullptr; }
+
+  /// Reads from the gateway and runs the OUCH session's timers.
+  void poll_gateway();
+  /// Must precede each commit.
+  void save_state();
+  /// Must directly follow a commit.
+  void flush_gateway_output();
+
+  [[nodiscard]] const std::string& get_username() const { return store_.get_username(); }
+  [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
+  [[nodiscard]] bool is_ready() const { return client_.is_account_ready(0); }
+  [[nodiscard]] bool is_disconnected() const { return is_disconnected_; }
+  [[nodiscard]] auto get_stop_reason() const { return client_.get_stop_reason(); }
+  [[nodiscard]] pollfd get_poll_entry() const {
+    return socket_.get_poll_entry(client_.get_output_size() > 0);
+  }
+
+ private:
+  void on_fix_request(const Message& request) override;
+  void on_fix_output(const std::string& text) override { output_ += text; }
+  void on_fix_disconnect() override { is_disconnected_ = true; }
+
+  void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
+  std::size_t write(Bytes bytes) override { return is_flushing_ ? socket_.write(bytes) : 0; }
+  void close() override { socket_.close(); }
+
+  void on_session_start(std::size_t gateway_index, const soup::LoginAccepted& login,
+                        bool is_resumed) override;
+  void on_session_end() override {}
+  void on_request(Bytes /*message*/) override {}
+  void on_report(Bytes /*message*/) override {}
+
+  void send_report(const Message& report);
+
+  AdapterContext& context_;
+  std::string& output_;
+  LoginStore store_;
+  OrderTracker tracker_;
+  ClientSocket socket_;
+  ClientSession client_;
+  RequestHandler request_handler_;
+  std::optional<SessionEngine> engine_;
+  bool is_authenticated_ = false;
+  bool is_disconnected_ = false;
+  bool is_flushing_ = false;
+  bool must_resend_cancels_ = false;
+};
+
+}  // namespace kestrel::fix

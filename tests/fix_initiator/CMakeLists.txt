@@ -1,0 +1,2 @@
+add_executable(fix_initiator fix_initiator.cpp)
+kestrel_use_quickfix(fix_initiator)
