@@ -10,6 +10,7 @@ pytest.register_assert_rewrite("support")
 
 from kestrel_client import format_price  # noqa: E402
 from support.cluster import KESTREL, Cluster, run_kestrel  # noqa: E402
+from support.fix import Adapter  # noqa: E402
 from support.session import BALANCE, LARGE_ACCOUNT_IDS  # noqa: E402
 
 # No result may depend on the host's speed, so a test of one of these timeouts sets it itself.
@@ -83,3 +84,10 @@ def init_exchange(init_cluster, tmp_path):
 @pytest.fixture
 def start_exchange(init_exchange):
     return functools.partial(create_running_cluster, init_exchange)
+
+
+@pytest.fixture
+def fix_adapter(start_exchange):
+    adapter = Adapter(start_exchange())
+    yield adapter
+    adapter.close()

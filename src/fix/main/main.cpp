@@ -83,7 +83,9 @@ void add_options(CLI::App& app, Options& options) {
 
 int main(int argc, char** argv) {
   using namespace kestrel::fix;
+  // A failed write must return an error instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   for (const int signal_number : {SIGINT, SIGTERM}) {
     std::signal(signal_number, [](int) { is_stop_requested = true; });
   }
