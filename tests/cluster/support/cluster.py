@@ -18,12 +18,16 @@ KESTREL = BUILD_DIRECTORY / "kestrel"
 STREAM_KINDS = ["stream", "retransmit_reply"]  # The datagrams that advance a node's trade stream.
 
 
-def run_kestrel(*arguments, expected_exit_code=0):
-    """Run `kestrel` and return its CompletedProcess, with text output."""
-    result = subprocess.run([KESTREL, *map(str, arguments)], capture_output=True, text=True,
-                            timeout=3 * TIMEOUT_SECONDS)
+def run_program(*arguments, expected_exit_code=0, **options):
+    """Return the CompletedProcess, with text output. `options` are those of subprocess.run."""
+    result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True,
+                            timeout=3 * TIMEOUT_SECONDS, **options)
     assert result.returncode == expected_exit_code, result.stdout + result.stderr
     return result
+
+
+def run_kestrel(*arguments, **options):
+    return run_program(KESTREL, *arguments, **options)
 
 
 class Node:
