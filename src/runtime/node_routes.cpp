@@ -45,15 +45,16 @@ nlohmann::json make_status(const ProcessLabels& labels, const Metrics& metrics) 
           {"histograms", std::move(histograms)}};
 }
 
-prometheus::ClientMetric::Histogram make_prometheus_histogram(const HistogramMetric& histogram) {
+prometheus::ClientMetric::Histogram make_prometheus_histogram(const HistogramMetric& histogram,
+                                                              double divisor) {
   prometheus::ClientMetric::Histogram result;
   for (std::size_t index = 0; index < HistogramMetric::kBucketCount; ++index) {
     result.sample_count += histogram.get_count(index);
     result.bucket.push_back(
-        {result.sample_count, static_cast<double>(HistogramMetric::get_upper_bound(index))});
+        {result.sample_count, HistogramMetric::get_upper_bound(index) / divisor});
   }
   result.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
-  result.sample_sum = histogram.get_sum();
+  result.sample_sum = histogram.get_sum() / divisor;
   return result;
 }
 
@@ -73,9 +74,14 @@ std::string format_prometheus_metrics(const ProcessLabels& labels, const Metrics
     add_family(name, metric.get_help(), metric.get_type(), metric.get_value());
   }
   for (const auto& [name, histogram] : metrics.get_histograms()) {
-    add_family(name, histogram.get_help(), MetricType::kGauge, 0);
+    // Prometheus measures durations in seconds.
+    const std::size_t unit_offset = name.rfind("_microseconds");
+    const bool is_duration = unit_offset != std::string::npos;
+    add_family(is_duration ? name.substr(0, unit_offset) + "_seconds" : name, histogram.get_help(),
+               MetricType::kGauge, 0);
     families.back().type = prometheus::MetricType::Histogram;
-    families.back().metric.front().histogram = make_prometheus_histogram(histogram);
+    families.back().metric.front().histogram =
+        make_prometheus_histogram(histogram, is_duration ? 1e6 : 1);
   }
   add_family("healthy", "1 if GET /health succeeds", MetricType::kGauge, metrics.is_healthy());
   add_family("resident_bytes", "Resident memory", MetricType::kGauge, read_resident_bytes());

@@ -1,0 +1,126 @@
+# Example rules; see docs/monitoring.md. They assume one cluster, scraped as the job "kestrel".
+groups:
+  - name: kestrel-availability
+    rules:
+      - record: kestrel:replica_state
+        expr: label_replace(kestrel_state{role=~"engine|sequencer"}, "group", "$1", "node", "(.+)-.")
+      - alert: KestrelNodeDown
+        expr: up{job="kestrel"} == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: KestrelNodeUnhealthy
+        expr: kestrel_healthy == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has been unhealthy for a minute"
+      - alert: KestrelNodeReceivesNothing
+        expr: increase(kestrel_loop_batches_total[30s]) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has a hung event loop or no reachable peer"
+      - alert: KestrelReplicaNeedsOperator
+        expr: kestrel_state{state=~"blocked|failed"}
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} is {{ $labels.state }}"
+      - alert: KestrelGroupHasNoLeader
+        expr: >-
+          count by (group) (kestrel:replica_state)
+          unless on (group) kestrel:replica_state{state="leader"}
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} has no leader"
+      - alert: KestrelGroupDegraded
+        expr: count by (group) (kestrel:replica_state{state=~"leader|backup"}) < 3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} has {{ $value }} of 3 replicas"
+      - alert: KestrelFrequentLeaderChanges
+        expr: increase(kestrel_replication_view_changes_total[5m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} had over 5 view changes in 5 minutes"
+      - alert: KestrelFixSessionWithoutGateway
+        expr: kestrel_fix_unready_sessions > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has sessions that cannot trade"
+
+  - name: kestrel-integrity
+    rules:
+      - alert: KestrelLedgerMismatch
+        expr: increase(kestrel_gateway_ledger_mismatches_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} found a balance that differs from the stream"
+      - alert: KestrelReplicaDivergence
+        expr: increase(kestrel_replication_digest_mismatches_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has a state digest that differs from a peer's"
+      - alert: KestrelStorageCorruption
+        expr: >-
+          kestrel_replication_corruptions_total > 0
+          or kestrel_trade_journal_read_errors_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has read corrupt data since it started"
+      - alert: KestrelExecutionHistoryUnavailable
+        expr: increase(kestrel_gateway_history_unavailable_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} could not restate a client's executions"
+      - alert: KestrelRefusedPackets
+        expr: >-
+          increase(kestrel_packets_unauthenticated_total[5m])
+          + increase(kestrel_packets_incompatible_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} receives packets with another key, version or genesis"
+
+  - name: kestrel-load
+    rules:
+      - alert: KestrelOrdersRejectedForStreamGap
+        expr: increase(kestrel_gateway_stream_gap_rejects_total[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} rejects orders because balances are unknown"
+      - alert: KestrelSlowOrders
+        expr: histogram_quantile(0.99, rate(kestrel_gateway_order_latency_seconds_bucket[1m])) > 0.001
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has a p99 order latency of {{ $value | humanizeDuration }}"
+      - alert: KestrelStreamLag
+        expr: kestrel_stream_lag_events > 240000
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is {{ $value }} events behind the stream"
+      - alert: KestrelDiskBehind
+        expr: >-
+          kestrel_replication_unsynced_bytes > 256 * 1024 * 1024
+          or increase(kestrel_replication_append_stalls_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} writes faster than its disk syncs"
+      - alert: KestrelReceiveDrops
+        expr: increase(kestrel_udp_receive_drops_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} overflows its UDP receive buffer"
+      - alert: KestrelEventLoopStalls
+        expr: increase(kestrel_loop_stalls_total[1m]) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} repeatedly stalls for over 10 ms"

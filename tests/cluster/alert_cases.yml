@@ -1,0 +1,38 @@
+# Input of `promtool test rules`.
+rule_files: [../../config/prometheus/alerts.yml]
+evaluation_interval: 5s
+tests:
+  - name: one group loses its leader while another is healthy
+    interval: 5s
+    input_series:
+      - {series: 'kestrel_state{node="engine-10-0",role="engine",state="leader"}', values: 1x12 stale}
+      - {series: 'kestrel_state{node="engine-10-1",role="engine",state="backup"}', values: 1x40}
+      - {series: 'kestrel_state{node="engine-10-2",role="engine",state="backup"}', values: 1x40}
+      - {series: 'kestrel_state{node="sequencer-0",role="sequencer",state="leader"}', values: 1x40}
+      - {series: 'kestrel_state{node="sequencer-1",role="sequencer",state="backup"}', values: 1x40}
+      - {series: 'kestrel_state{node="sequencer-2",role="sequencer",state="backup"}', values: 1x40}
+      - {series: 'kestrel_state{node="gateway-0",role="gateway",state="ready"}', values: 1x40}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: KestrelGroupHasNoLeader, exp_alerts: []}
+      - eval_time: 3m
+        alertname: KestrelGroupHasNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, group: engine-10}
+            exp_annotations: {summary: engine-10 has no leader}
+      - eval_time: 3m
+        alertname: KestrelGroupDegraded
+        exp_alerts:
+          - exp_labels: {severity: warning, group: engine-10}
+            exp_annotations: {summary: engine-10 has 2 of 3 replicas}
+
+  - name: corruption that was found before the first scrape
+    interval: 5s
+    input_series:
+      - {series: 'kestrel_replication_corruptions_total{node="engine-0-0"}', values: 1x12}
+      - {series: 'kestrel_replication_corruptions_total{node="engine-0-1"}', values: 0x12}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: KestrelStorageCorruption
+        exp_alerts:
+          - exp_labels: {severity: critical, node: engine-0-0}
+            exp_annotations: {summary: engine-0-0 has read corrupt data since it started}
