@@ -6,7 +6,7 @@ set(header_directory ${CMAKE_INSTALL_INCLUDEDIR}/kestrel)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/kestrel)
 
 add_library(kestrel::client ALIAS kestrel_client)
-foreach(component IN ITEMS core wire client)
+foreach(component IN LISTS client_components)
   set_target_properties(kestrel_${component} PROPERTIES EXPORT_NAME ${component})
   target_compile_features(kestrel_${component} INTERFACE cxx_std_20)
   install(TARGETS kestrel_${component} EXPORT kestrel-targets

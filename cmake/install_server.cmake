@@ -1,0 +1,19 @@
+# Installs the executables, the manual and the example configuration, and defines the .deb.
+include(GNUInstallDirs)
+
+install(TARGETS kestrel kestrel-fix)
+install(DIRECTORY config/ DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
+install(DIRECTORY docs examples TYPE DOC PATTERN __pycache__ EXCLUDE)
+
+if(PROJECT_IS_TOP_LEVEL)
+  set(CPACK_GENERATOR DEB)
+  set(CPACK_PACKAGE_CONTACT "Kestrel developers")
+  set(CPACK_STRIP_FILES ON)
+  set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+  set(CPACK_DEBIAN_PACKAGE_SECTION net)
+  set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+  # What find_package(kestrel) needs. A host that only runs nodes does not.
+  set(CPACK_DEBIAN_PACKAGE_SUGGESTS
+      "libboost1.81-dev, libexpected-dev, libfmt-dev, libsodium-dev, libspdlog-dev, pkg-config")
+  include(CPack)
+endif()
