@@ -185,8 +185,9 @@ bool check_liveness(SimulatedCluster& cluster, Administrator& administrator) {
     ++cluster.environment.coverage["sim_runs_with_blocked_group"];
     return false;
   }
-  return cluster.environment.checks.require(result.has_value(), Check::kLiveness, "{}",
-                                            result ? "" : result.error().message);
+  cluster.environment.checks.require(result.has_value(), Check::kLiveness, "{}",
+                                     result ? "" : result.error().message);
+  return true;
 }
 
 }  // namespace kestrel::simulation

@@ -9,8 +9,7 @@ namespace kestrel::simulation {
 /// its outcome, canceling everything returns `reserved` to zero, and every account can trade
 /// exactly its available balance.
 ///
-/// Returns false if the run ended early: a group that exceeded the failure model reports that it
-/// is blocked, or a step timed out while the liveness check is disabled.
+/// Returns false if a group that exceeded the failure model reports that it is blocked.
 bool check_liveness(SimulatedCluster& cluster, Administrator& administrator);
 
 }  // namespace kestrel::simulation

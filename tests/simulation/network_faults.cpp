@@ -156,8 +156,7 @@ std::vector<Fault> list_network_faults(SimulatedCluster& cluster) {
     };
     return Fault{name, inject, min_duration};
   };
-  return {make_fault("loss", draw_loss, 20ms),
-          make_fault("duplication", draw_duplication, 50ms),
+  return {make_fault("loss", draw_loss, 20ms), make_fault("duplication", draw_duplication, 50ms),
           make_fault("corruption", draw_corruption, 5ms),
           make_fault("reordering", draw_reordering, 20ms),
           make_fault("partition", draw_partition, 10ms),
@@ -166,6 +165,9 @@ std::vector<Fault> list_network_faults(SimulatedCluster& cluster) {
           make_fault("slow_channel", draw_slow_channel, 50ms),
           make_fault("slow_stream", draw_slow_stream, 50ms),
           make_fault("silent_stream", draw_silent_stream, 20ms),
+          // Long enough for the journals to be trimmed past the gateway.
+          make_fault("stream_outage", draw_silent_stream,
+                     cluster.environment.scenario.fault_phase_duration / 2),
           make_fault("unfillable_gap", draw_unfillable_gap, 20ms),
           make_fault("stale_snapshots", draw_stale_snapshots, 200ms)};
 }

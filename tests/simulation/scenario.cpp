@@ -12,7 +12,7 @@ void draw_replication_config(Random& random, ClusterConfig& config) {
   ReplicationConfig& replication = config.replication;
   replication.durability = random.draw_value({Durability::kReplicated, Durability::kFsync});
   replication.leader_timeout = random.draw_value({25ms, 50ms});
-  replication.segment_bytes = config.mtu + random.draw_value({18 << 10, 64 << 10});
+  replication.segment_bytes = config.mtu + random.draw_value({18 << 10, 18 << 10, 64 << 10});
   replication.checkpoint_interval_bytes =
       random.draw_value({4 << 10, 16 << 10, 64 << 10, 256 << 20});
   config.channel.timeout = random.draw_value({300ms, 1000ms, 5000ms});
@@ -26,7 +26,7 @@ void draw_stream_config(Random& random, StreamConfig& stream) {
   stream.silence_timeout = random.draw_value({40ms, 150ms});
   stream.retention_event_count = random.draw_value({1, 16, 128, 4096});
   stream.journal_retention_bytes = random.draw_value({0, 0, 1});
-  stream.ledger_checkpoint_event_count = random.draw_value({8, 100, 4'000'000});
+  stream.ledger_checkpoint_event_count = random.draw_value({8, 8, 100, 4'000'000});
 }
 
 void draw_gateway_config(Random& random, GatewayConfig& gateway) {
@@ -92,6 +92,7 @@ void enlarge_scenario(Scenario& scenario) {
   scenario.config.engine_count = 32;
   scenario.primary_login_count = 200;
   scenario.config.replication.checkpoint_interval_bytes *= 16;
+  scenario.fault_phase_duration = std::min<Duration>(scenario.fault_phase_duration, 1s);
   scenario.request_interval *= 4;
   scenario.fault_interval /= 4;
   scenario.admin_interval /= 4;

@@ -18,8 +18,6 @@ struct RunResult {
   std::optional<std::string> failure;  // Of the first check that failed.
   std::uint64_t traffic_digest = 0;    // Of every transmitted byte and its time.
   Coverage coverage;
-
-  bool operator==(const RunResult&) const = default;
 };
 
 /// Runs a whole cluster through a phase with faults and a phase without. The result is a function

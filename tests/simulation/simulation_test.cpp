@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+#include <algorithm>
+
+#include "core/cpu_affinity.h"
+#include "simulation/sweep.h"
+
+namespace kestrel::simulation {
+namespace {
+
+/// Paths that only a fault or a race reaches. Every "fault_" counter is required as well.
+constexpr const char* kRequiredCounters[] = {
+    "channel_rewinds_total",
+    "channel_sessions_closed_total",
+    "engine_stale_epoch_rejects_total",
+    "gateway_accounts_killed_total",
+    "gateway_accounts_moved_total",
+    "gateway_channel_resets_total",
+    "gateway_hold_expiries_total",
+    "gateway_reacquires_total",
+    "gateway_reconciliations_total",
+    "gateway_restated_executions_total",
+    "gateway_resumes_total",
+    "gateway_slow_readers_total",
+    "gateway_stream_gap_rejects_total",
+    "gateway_withdrawals_refused_total",
+    "history_balance_answers",
+    "history_balance_rejects",
+    "history_final_reserved_checks",
+    "history_logged_acks",
+    "history_matched_executions",
+    "ledger_transfers_total",
+    "replay_history_events_total",
+    "replay_refusals_total",
+    "replication_append_stalls_total",
+    "replication_corruptions_total",
+    "replication_digest_matches_total",
+    "replication_failures_total",
+    "replication_group_restarts_total",
+    "replication_installed_checkpoints_total",
+    "replication_leader_timeouts_total",
+    "replication_recoveries_total",
+    "replication_resignations_total",
+    "replication_retransmits_total",
+    "replication_skipped_checkpoints_total",
+    "replication_truncations_total",
+    "sim_admin_duplicates",
+    "sim_cancels_with_reason_K",
+    "sim_datagrams_corrupted",
+    "sim_day_rolls",
+    "sim_orders_canceled_by_channel_close",
+    "sim_rejects_halted",
+    "sim_rejects_message_rate_limit",
+    "sim_rejects_open_order_limit",
+    "sim_rejects_stale_epoch",
+    "sim_requests_resolved_without_reply",
+    "sim_runs_with_blocked_group",
+    "sim_sells_above_limit",
+    "sim_uncovered_replaces",
+    "snapshot_replayed_events_total",
+    "snapshots_ahead_total",
+    "snapshots_discarded_total",
+    "stream_gaps_total",
+    "stream_repair_retries_total",
+    "stream_silences_total",
+    "trade_journal_backfilled_events_total",
+};
+
+std::size_t get_job_count() { return std::min<std::size_t>(get_thread_affinity().size(), 8); }
+
+void expect_no_failures(const SweepResult& result) {
+  for (const auto& [seed, failure] : result.failures) {
+    ADD_FAILURE() << "seed " << seed << ": " << failure;
+  }
+}
+
+TEST(SimulationTest, FixedSeedsPassAndReachTheRarePaths) {
+  SweepResult result = run_sweep({.last_seed = 1000, .job_count = get_job_count()});
+  expect_no_failures(result);
+  for (const char* name : kRequiredCounters) {
+    EXPECT_GT(result.coverage[name], 0) << name;
+  }
+  for (const auto& [name, count] : result.coverage) {
+    EXPECT_TRUE(count > 0 || !name.starts_with("fault_")) << name;
+  }
+}
+
+TEST(SimulationTest, LargeTopologyPasses) {
+  expect_no_failures(run_sweep({.run = {.is_large = true}}));
+}
+
+TEST(SimulationTest, ResultDependsOnlyOnTheSeed) {
+  // The second sweep has other heap addresses, threads and interleavings.
+  const SweepResult serial = run_sweep({.last_seed = 20});
+  const SweepResult parallel = run_sweep({.last_seed = 20, .job_count = 4});
+  EXPECT_EQ(serial.traffic_digest, parallel.traffic_digest);
+  EXPECT_EQ(serial.coverage, parallel.coverage);
+  EXPECT_NE(run_simulation(1).traffic_digest, run_simulation(2).traffic_digest);
+}
+
+}  // namespace
+
+}  // namespace kestrel::simulation
