@@ -146,7 +146,7 @@ void Election::adopt_view(std::uint64_t view) {
 
 void Election::check_timeout() {
   timeout_.poll(group_.active_time);
-  group_.metrics.leader_timeout_ms.set(timeout_.get_duration() / 1ms);
+  group_.metrics.leader_timeout_microseconds.set(timeout_.get_duration() / 1us);
   int factor = is_owner_role(role_) ? kOwnerTimeoutFactor : 1;
   if (state_.get_view() == 1 && log_.get_commit_index() == 0) {
     factor = kNewGroupTimeoutFactor;

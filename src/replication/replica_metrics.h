@@ -12,8 +12,8 @@ struct ReplicaMetrics {
       registry.add_gauge("replication_commit_index", "Highest log index known to be committed");
   Metric& unsynced_bytes = registry.add_gauge(
       "replication_unsynced_bytes", "Journal bytes appended since the last completed sync");
-  Metric& leader_timeout_ms =
-      registry.add_gauge("replication_leader_timeout_ms", "Leader timeout, including backoff");
+  Metric& leader_timeout_microseconds = registry.add_gauge(
+      "replication_leader_timeout_microseconds", "Leader timeout, including backoff");
 
   Metric& view_changes = registry.add_counter("replication_view_changes_total", "Views entered");
   Metric& leader_timeouts = registry.add_counter(

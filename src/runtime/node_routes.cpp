@@ -45,6 +45,20 @@ nlohmann::json make_status(const ProcessLabels& labels, const Metrics& metrics) 
           {"histograms", std::move(histograms)}};
 }
 
+struct BaseUnitMetric {
+  std::string name;
+  double divisor = 1;
+};
+
+/// Metrics are integers, but Prometheus expects durations in seconds.
+BaseUnitMetric convert_to_base_unit(const std::string& name) {
+  constexpr std::string_view kSuffix = "_microseconds";
+  if (!name.ends_with(kSuffix)) {
+    return {name};
+  }
+  return {name.substr(0, name.size() - kSuffix.size()) + "_seconds", 1e6};
+}
+
 prometheus::ClientMetric::Histogram make_prometheus_histogram(const HistogramMetric& histogram,
                                                               double divisor) {
   prometheus::ClientMetric::Histogram result;
@@ -62,26 +76,23 @@ std::string format_prometheus_metrics(const ProcessLabels& labels, const Metrics
   std::vector<prometheus::MetricFamily> families;
   const auto add_family = [&](const std::string& name, const char* help, MetricType type,
                               double value) {
+    const auto [exported_name, divisor] = convert_to_base_unit(name);
     prometheus::ClientMetric sample;
     sample.label = {{"node", labels.name}, {"role", labels.role}};
-    sample.counter.value = value;
-    sample.gauge.value = value;
+    sample.counter.value = value / divisor;
+    sample.gauge.value = value / divisor;
     const auto family_type = type == MetricType::kCounter ? prometheus::MetricType::Counter
                                                           : prometheus::MetricType::Gauge;
-    families.push_back({"kestrel_" + name, help, family_type, {sample}});
+    families.push_back({"kestrel_" + exported_name, help, family_type, {sample}});
   };
   for (const auto& [name, metric] : metrics.get_metrics()) {
     add_family(name, metric.get_help(), metric.get_type(), metric.get_value());
   }
   for (const auto& [name, histogram] : metrics.get_histograms()) {
-    // Prometheus measures durations in seconds.
-    const std::size_t unit_offset = name.rfind("_microseconds");
-    const bool is_duration = unit_offset != std::string::npos;
-    add_family(is_duration ? name.substr(0, unit_offset) + "_seconds" : name, histogram.get_help(),
-               MetricType::kGauge, 0);
+    add_family(name, histogram.get_help(), MetricType::kGauge, 0);
     families.back().type = prometheus::MetricType::Histogram;
     families.back().metric.front().histogram =
-        make_prometheus_histogram(histogram, is_duration ? 1e6 : 1);
+        make_prometheus_histogram(histogram, convert_to_base_unit(name).divisor);
   }
   add_family("healthy", "1 if GET /health succeeds", MetricType::kGauge, metrics.is_healthy());
   add_family("resident_bytes", "Resident memory", MetricType::kGauge, read_resident_bytes());

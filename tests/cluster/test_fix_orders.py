@@ -1,6 +1,7 @@
 """Order entry through `kestrel-fix` with a QuickFIX initiator, with and without failures."""
 
 import collections
+import itertools
 import random
 import shutil
 import signal
@@ -8,6 +9,7 @@ import signal
 import pytest
 
 from kestrel_client import parse_price
+from support.cluster import run_kestrel
 from support.session import LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.waiting import wait_for_value
 
@@ -112,6 +114,28 @@ def test_open_orders_are_restated_after_the_state_is_lost(fix_adapter, initiator
     initiator.send_cancel("b", "OUCH-1")
     initiator.expect_message(ExecType=4, OrderID=1)
     assert initiator.enter_order("c")["OrderID"] == "2"
+
+
+def test_kill_switch_and_day_roll_are_reported(fix_adapter, initiator):
+    def run_admin_command(*arguments):
+        run_kestrel(*arguments, "--config", fix_adapter.cluster.directory)
+
+    def send_probe_order():
+        initiator.send_order(next(client_order_ids))
+        return initiator.receive_message().get("Text", "accepted")
+
+    client_order_ids = itertools.count()
+    initiator.enter_order("a")
+    run_admin_command("account", "kill", 1)
+    initiator.expect_message(ExecType=4, ClOrdID="a", Text="supervisory")
+    wait_for_value(send_probe_order, "account_killed")
+    run_admin_command("account", "reinstate", 1)
+    wait_for_value(send_probe_order, "accepted")
+    run_admin_command("day", "end")
+    initiator.expect_message(ExecType="C", OrdStatus="C", LeavesQty=0)
+    wait_for_value(send_probe_order, "market_closed")
+    run_admin_command("day", "start")
+    wait_for_value(send_probe_order, "accepted")
 
 
 class SelfTradingClient:
