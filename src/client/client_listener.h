@@ -33,8 +33,8 @@ enum class RecoveryOutcome : std::uint8_t {
 
 enum class ClientStopReason : std::uint8_t {
   kLoggedOut,
-  kNotAuthorized,
-  kSessionEnded,  // Another login has taken the accounts.
+  kNotAuthorized,  // A wrong password, a disabled login, or one with too few accounts.
+  kSessionEnded,   // Another login has taken the accounts.
 };
 
 [[nodiscard]] const char* get_stop_message(ClientStopReason reason);

@@ -164,6 +164,13 @@ void ClientSession::on_report(const Report& report, MonotonicTime now) {
     restart_session("a reinstated account needs a restatement", now);
     return;
   }
+  if constexpr (std::is_same_v<Report, ouch::Rejected>) {
+    if (report.reason == RejectReason::kAccountNotAuthorized) {  // No end marker will follow.
+      stop_session(ClientStopReason::kNotAuthorized,
+                   "the login has fewer accounts than account_count");
+      return;
+    }
+  }
   account.on_report(report);
   if constexpr (std::is_same_v<Report, ouch::Rejected>) {
     if (report.reason == RejectReason::kStaleEpoch) {

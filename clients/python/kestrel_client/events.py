@@ -20,7 +20,7 @@ class RecoveryOutcome(Enum):
 
 class StopReason(Enum):
     LOGGED_OUT = "the client has logged out"
-    NOT_AUTHORIZED = "the gateway rejected the username or password"
+    NOT_AUTHORIZED = "the gateway rejected the username or password, or account_count"
     SESSION_ENDED = "the gateway ended the session: another login has taken its accounts"
 
 

@@ -172,6 +172,9 @@ class Session:
         if isinstance(report, Accepted) and account.is_unfenced:
             self._restart_session("a reinstated account needs a restatement")
             return
+        if isinstance(report, Rejected) and report.reason == RejectReason.ACCOUNT_NOT_AUTHORIZED:
+            self._stop_session(StopReason.NOT_AUTHORIZED)  # No end marker will follow.
+            return
         account.on_report(report)
         if isinstance(report, Rejected) and report.reason == RejectReason.STALE_EPOCH:
             self._reclaim_accounts()

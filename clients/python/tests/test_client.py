@@ -8,8 +8,8 @@ from mock_gateway import PASSWORD, MockExchange, MockGateway
 
 from kestrel_client import (
     Accepted, AccountQueryResponse, AccountReady, Canceled, Client, ConnectionClosed, Executed,
-    NotReadyError, OrderResolution, ResolvedState, SessionConfig, Side, Stopped, StoppedError,
-    StopReason, UnknownOrderError,
+    NotReadyError, OrderResolution, Rejected, RejectReason, ResolvedState, SessionConfig, Side,
+    Stopped, StoppedError, StopReason, UnknownOrderError,
 )
 
 PACKAGE_DIRECTORY = Path(__file__).resolve().parents[1]
@@ -67,6 +67,12 @@ def test_unanswered_balance_query_is_repeated_in_new_session(client, exchange):
     exchange.drop_connection()
     assert client.wait_for_event(AccountQueryResponse).balance == 7
     assert exchange.session_count == 2
+
+
+def test_account_that_the_login_lacks_stops_client(client, exchange):
+    with exchange.lock:
+        exchange.send_report(Rejected(order_id=0, reason=RejectReason.ACCOUNT_NOT_AUTHORIZED))
+    assert client.wait_for_event(Stopped).reason is StopReason.NOT_AUTHORIZED
 
 
 def test_rejected_resume_starts_new_session(client, exchange):

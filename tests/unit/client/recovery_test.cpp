@@ -87,6 +87,12 @@ TEST_F(RecoveryTest, CompletesAcknowledgedMassCancelAfterMove) {
   EXPECT_EQ(take_requests(), Requests{ouch::CancelOrder{order_id}});
 }
 
+TEST_F(RecoveryTest, StopsIfTheLoginLacksAnAccount) {
+  accept_login();
+  receive_report(ouch::Rejected{.reason = RejectReason::kAccountNotAuthorized});
+  EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kNotAuthorized);
+}
+
 TEST_F(RecoveryTest, ReportsUnavailableHistory) {
   session_.set_execution_cursor(0, {1});
   accept_login();
