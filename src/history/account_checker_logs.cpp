@@ -33,15 +33,21 @@ void AccountChecker::on_trade_report(Sequence sequence, const TradeReport& repor
                          "executed at {}, above its reserve price {}, at sequence {}",
                          format_price(report.price), format_price(report.reserve_price), sequence);
   }
-  const Execution execution{.match_number = report.match_number,
-                            .account_id = state_.id,
-                            .order_id = report.order_id,
-                            .quantity = report.quantity,
-                            .price = report.price,
-                            .liquidity = report.liquidity,
-                            .is_from_stream = true,
-                            .precedes_quiescence = !state_.shard.is_quiescent,
-                            .buy_limit = is_buy(report.side) ? report.reserve_price : Price{}};
+  // Until its ack, a replacement counts at the price of its original, which may be higher.
+  const Order* order =
+      report.reserve_price == report.price ? nullptr : state_.orders.find_order(report.order_id);
+  const bool is_pending_replace = order != nullptr && order->state == OrderState::kUnanswered &&
+                                  order->original_id != OrderId{};
+  const Execution execution{
+      .match_number = report.match_number,
+      .account_id = state_.id,
+      .order_id = report.order_id,
+      .quantity = report.quantity,
+      .price = report.price,
+      .liquidity = report.liquidity,
+      .is_from_stream = true,
+      .precedes_quiescence = !state_.shard.is_quiescent,
+      .reserve_price = is_buy(report.side) || is_pending_replace ? report.reserve_price : Price{}};
   if (!client_id_) {
     state_.executed_value += execution.get_value();
   } else if (pair_execution(execution)) {  // LogRouter reports duplicates on the stream.

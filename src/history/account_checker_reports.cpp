@@ -76,6 +76,12 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Replaced
   Order* original = state_.orders.find_order(report.original_order_id);
   if (original != nullptr && original->state == OrderState::kOpen) {
     order->executed_quantity = original->executed_quantity;
+    const Money surplus =
+        original->get_open_value() - compute_notional(order->price, report.quantity);
+    if (!is_buy(order->side) && surplus > Money{}) {
+      // A sell keeps its original's reservation until its trade reports release the surplus.
+      exposure_check_.credit_excesses(order->id, surplus);
+    }
     refusal_check_.on_exposure_change(order->request_index, set_open_quantity(*original, 0));
   } else {
     state_.add_violation(Promise::kProtocol, order->id, "replaces order {}, which is not open",
@@ -138,13 +144,14 @@ std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& r
                                                          const Order* order) {
   const bool has_terms =
       order != nullptr && (!order->is_ambiguous || order->state == OrderState::kOpen);
-  const Execution execution{.match_number = report.match_number,
-                            .account_id = state_.id,
-                            .order_id = report.order_id,
-                            .quantity = report.quantity,
-                            .price = static_cast<Price>(report.price),
-                            .liquidity = report.liquidity,
-                            .buy_limit = has_terms && is_buy(order->side) ? order->price : Price{}};
+  const Execution execution{
+      .match_number = report.match_number,
+      .account_id = state_.id,
+      .order_id = report.order_id,
+      .quantity = report.quantity,
+      .price = static_cast<Price>(report.price),
+      .liquidity = report.liquidity,
+      .reserve_price = has_terms && is_buy(order->side) ? order->price : Price{}};
   if (has_terms &&
       (is_buy(order->side) ? execution.price > order->price : execution.price < order->price)) {
     state_.add_violation(Promise::kProtocol, order->id, "executed at {}, through its limit {}",

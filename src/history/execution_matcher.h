@@ -20,13 +20,14 @@ struct Execution {
   Liquidity liquidity{};
   bool is_from_stream = false;
   bool precedes_quiescence = false;
-  Price buy_limit{};  // 0 for a sell, or if the order is unknown.
+  Price reserve_price{};  // 0 unless a session's view may still count the order at it.
 
   [[nodiscard]] Money get_value() const { return compute_notional(price, quantity); }
 
   /// Returns the exposure that a buy frees by executing below its limit.
   [[nodiscard]] Money get_price_improvement() const {
-    return buy_limit > price ? compute_notional(buy_limit, quantity) - get_value() : Money{};
+    return reserve_price > price ? compute_notional(reserve_price, quantity) - get_value()
+                                 : Money{};
   }
 };
 

@@ -12,9 +12,13 @@ void ExposureCheck::on_first_report(const Execution& execution) {
   if (execution.is_from_stream) {
     undelivered_improvement_ += improvement;
   }
+  credit_excesses(execution.order_id, improvement);
+}
+
+void ExposureCheck::credit_excesses(OrderId order_id, Money amount) {
   for (Excess& excess : excesses_) {
-    if (execution.order_id < excess.last_approved_id) {
-      excess.exposure -= improvement;
+    if (order_id < excess.last_approved_id) {
+      excess.exposure -= amount;
     }
   }
 }

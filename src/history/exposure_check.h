@@ -24,6 +24,8 @@ class ExposureCheck {
   /// Each takes the execution as the first source reported it.
   void on_first_report(const Execution& execution);
   void on_second_report(const Execution& execution);
+  /// Order `order_id` has freed `amount`, which the gateway may have read on the stream earlier.
+  void credit_excesses(OrderId order_id, Money amount);
 
   void on_trade_report(const AccountState& account, OrderId order_id) {
     highest_traded_id_ = std::max(highest_traded_id_, order_id);

@@ -144,6 +144,20 @@ TEST_P(Scenario, FillsPastTheBalanceAreCaughtWithoutASession) {
   expect_findings({{Promise::kExposure, "filled 0.1001 exceeds balance 0.1000"}});
 }
 
+TEST_P(Scenario, ExecutionOfAnUnackedSellReplaceFundsALaterOrder) {
+  log_in();
+  accept_order(1, {10, 100, Side::kSell});
+  send_order(2, {.quantity = 10, .price = 80, .side = Side::kSell, .original_id = 1});
+  log_order(2, epoch_);
+  const TradeReport trade = make_trade(2, 10, 80, 100);
+  publish_trade(trade);
+  accept_order(3, {.quantity = 2, .price = 100, .engine_index = 1});
+  receive_ack(2);
+  receive_execution(trade);
+  accept_order(4, {});
+  expect_findings({{Promise::kExposure, "order 4"}});
+}
+
 TEST_P(Scenario, AnswerThatReservesPastTheBalanceIsCaught) {
   log_in();
   receive_balance(kBalance, 1'001, 0);
