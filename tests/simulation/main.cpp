@@ -37,16 +37,19 @@ void add_options(CLI::App& app, SweepOptions& options) {
       ->check(CLI::IsMember(std::vector<std::string>{kCheckNames.begin(), kCheckNames.end()}));
 }
 
+void print_failure(std::uint64_t seed, const std::string& failure) {
+  fmt::print("seed {}: {}\n", seed, failure);
+  std::fflush(stdout);
+}
+
 void print_result(const SweepResult& result) {
   if (result.seed_count > 1) {
     for (const auto& [name, count] : result.coverage) {
       fmt::print("{:>14} {}\n", count, name);
     }
   }
-  for (const auto& [seed, failure] : result.failures) {
-    fmt::print("seed {}: {}\n", seed, failure);
-  }
-  fmt::print("{} of {} seeds failed; traffic digest {:016x}\n", result.failures.size(),
+
+  fmt::print("{} of {} seeds failed; traffic digest {:016x}\n", result.failed_seeds.size(),
              result.seed_count, result.traffic_digest);
 }
 
@@ -54,16 +57,16 @@ void print_result(const SweepResult& result) {
 
 int main(int argc, char** argv) {
   CLI::App app{"Deterministic simulation of a Kestrel cluster under faults"};
-  SweepOptions options;
+  SweepOptions options{.on_failure = print_failure};
   add_options(app, options);
   CLI11_PARSE(app, argc, argv);
 
   const SweepResult result = run_sweep(options);
   print_result(result);
-  if (result.failures.empty()) {
+  if (result.failed_seeds.empty()) {
     return 0;
   }
-  fmt::print("Replay: scripts/simulate --seed {}{} --trace\n", result.failures.begin()->first,
+  fmt::print("Replay: scripts/simulate --seed {}{} --trace\n", *result.failed_seeds.begin(),
              options.run.is_large ? " --large" : "");
   return 1;
 }

@@ -67,15 +67,15 @@ constexpr const char* kRequiredCounters[] = {
 
 std::size_t get_job_count() { return std::min<std::size_t>(get_thread_affinity().size(), 8); }
 
-void expect_no_failures(const SweepResult& result) {
-  for (const auto& [seed, failure] : result.failures) {
+SweepResult run_passing_sweep(SweepOptions options) {
+  options.on_failure = [](std::uint64_t seed, const std::string& failure) {
     ADD_FAILURE() << "seed " << seed << ": " << failure;
-  }
+  };
+  return run_sweep(options);
 }
 
 TEST(SimulationTest, FixedSeedsPassAndReachTheRarePaths) {
-  SweepResult result = run_sweep({.last_seed = 1000, .job_count = get_job_count()});
-  expect_no_failures(result);
+  SweepResult result = run_passing_sweep({.last_seed = 1000, .job_count = get_job_count()});
   for (const char* name : kRequiredCounters) {
     EXPECT_GT(result.coverage[name], 0) << name;
   }
@@ -85,13 +85,14 @@ TEST(SimulationTest, FixedSeedsPassAndReachTheRarePaths) {
 }
 
 TEST(SimulationTest, LargeTopologyPasses) {
-  expect_no_failures(run_sweep({.run = {.is_large = true}}));
+  SweepResult result = run_passing_sweep({.run = {.is_large = true}});
+  EXPECT_GT(result.coverage["engine_matches_total"], 0);
 }
 
 TEST(SimulationTest, ResultDependsOnlyOnTheSeed) {
   // The second sweep has other heap addresses, threads and interleavings.
-  const SweepResult serial = run_sweep({.last_seed = 20});
-  const SweepResult parallel = run_sweep({.last_seed = 20, .job_count = 4});
+  const SweepResult serial = run_passing_sweep({.last_seed = 20});
+  const SweepResult parallel = run_passing_sweep({.last_seed = 20, .job_count = 4});
   EXPECT_EQ(serial.traffic_digest, parallel.traffic_digest);
   EXPECT_EQ(serial.coverage, parallel.coverage);
   EXPECT_NE(run_simulation(1).traffic_digest, run_simulation(2).traffic_digest);

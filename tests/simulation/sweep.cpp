@@ -34,7 +34,7 @@ class Sweep {
   std::optional<std::uint64_t> take_next_seed() {
     const std::lock_guard lock{mutex_};
     if (result_.seed_count > options_.last_seed - options_.first_seed ||
-        result_.failures.size() >= options_.max_failure_count) {
+        result_.failed_seeds.size() >= options_.max_failure_count) {
       return std::nullopt;
     }
     return options_.first_seed + result_.seed_count++;
@@ -43,7 +43,8 @@ class Sweep {
   void add_result(std::uint64_t seed, const RunResult& run) {
     const std::lock_guard lock{mutex_};
     if (run.failure) {
-      result_.failures.emplace(seed, *run.failure);
+      result_.failed_seeds.insert(seed);
+      options_.on_failure(seed, *run.failure);
     }
     result_.traffic_digest += run.traffic_digest;
     for (const auto& [name, count] : run.coverage) {

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <functional>
+#include <set>
 #include <string>
 
 #include "simulation/simulation.h"
@@ -14,12 +15,14 @@ struct SweepOptions {
   std::size_t job_count = 1;
   std::size_t max_failure_count = 10;  // No further seed starts after this many failures.
   RunOptions run;
+  /// Called as soon as a seed fails, on one thread at a time.
+  std::function<void(std::uint64_t seed, const std::string& failure)> on_failure;
 };
 
 struct SweepResult {
   std::uint64_t seed_count = 0;
-  std::map<std::uint64_t, std::string> failures;  // By seed.
-  std::uint64_t traffic_digest = 0;               // The sum over all runs.
+  std::set<std::uint64_t> failed_seeds;
+  std::uint64_t traffic_digest = 0;  // The sum over all runs.
   Coverage coverage;
 };
 
