@@ -6,29 +6,33 @@ ChannelClient::ChannelClient(const NodeContext& context, NodeId group)
     : sender_{context, group}, nonce_{context.nonce} {}
 
 ChannelClient::Delivery ChannelClient::on_datagram(const Datagram& datagram, MonotonicTime now) {
-  Bytes messages = datagram.payload;
-  const auto header = consume_value<ChannelDatagramHeader>(messages);
-  if (!header) {
+  const auto decoded = decode_channel_datagram(datagram.payload);
+  if (!decoded) {
     return {};
   }
   flush_deadline_ = {};
-  sender_.on_datagram_header(*header, state_);
-  const SegmentHeader& segment = header->segment;
+  if (decoded->header.view > group_view_) {
+    group_view_ = decoded->header.view;
+    sender_.set_peer_leader(decoded->header.leader_index, state_);
+  }
+  const SegmentHeader& segment = decoded->header.segment;
   if (segment.type == SegmentType::kSession) {
     return on_session(segment, now);
   }
   if (!state_.is_open() || segment.session != state_.session) {
     return {};
   }
-  messages = state_.apply_segment(segment, messages);
+  const Bytes messages = state_.apply_segment(segment, decoded->messages);
   sender_.on_segment_applied(segment, state_);
-  return {.messages = messages, .commit_time = header->send_time};
+  return {.messages = messages, .commit_times = CommitTimeReader{*decoded}};
 }
 
 void ChannelClient::flush(MonotonicTime now) {
   flush_deadline_ = now + kTimerInterval;
   if (state_.is_open()) {
-    sender_.flush(state_, {}, {.monotonic = now});
+    if (!sender_.flush(state_, {}, {.monotonic = now})) {
+      flush_deadline_ = now;
+    }
   } else if (now >= open_deadline_) {
     sender_.send_handshake(
         {.type = SegmentType::kOpen, .session = state_.session, .offset = nonce_}, {});

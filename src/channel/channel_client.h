@@ -10,8 +10,9 @@ namespace kestrel {
 class ChannelClient {
  public:
   struct Delivery {
-    Bytes messages;        // New whole messages, in order. Points into the datagram.
-    WallTime commit_time;  // The sending replica's clock after it committed and applied them.
+    Bytes messages;  // New whole messages, in order. Points into the datagram.
+    CommitTimeReader
+        commit_times;  // The sending replica's clock after it committed and applied them.
     /// The group closed the session. Unanswered messages are in doubt and were dropped, and so
     /// were the group's. The channel opens a new session by itself.
     bool is_reset = false;
@@ -44,6 +45,7 @@ class ChannelClient {
   ChannelState state_;
   ChannelSender sender_;
   std::uint64_t nonce_;  // Of the session that is open or being opened.
+  std::uint32_t group_view_ = 0;
   MonotonicTime open_deadline_;
   MonotonicTime flush_deadline_;
 };

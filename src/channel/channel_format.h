@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
+#include "core/bytes.h"
 #include "core/node_id.h"
 #include "core/time.h"
 
@@ -18,33 +20,53 @@ enum class SegmentType : std::uint8_t {
 /// The part of a channel datagram that a group commits. Offsets count bytes within a session.
 struct SegmentHeader {
   SegmentType type{};
-  std::uint8_t round = 0;  // Rises, modulo 256, each time the sender rewinds.
-  std::uint16_t padding = 0;
+  std::uint8_t round = 0;      // Rises, modulo 256, each time the sender rewinds.
+  bool has_gap = false;        // Asks for a rewind to `confirmed_offset`.
+  std::uint8_t gap_round = 0;  // The round in which the gap was seen.
   std::uint32_t session = 0;
   std::uint64_t offset = 0;            // Of the first message; the nonce in kOpen and kSession.
   std::uint64_t confirmed_offset = 0;  // The sender has processed everything below it.
 };
 
+/// Followed by `mark_count` CommitMarks and then the messages.
 struct ChannelDatagramHeader {
   SegmentHeader segment;
   WallTime send_time;      // From a group: a time at which all messages were committed and applied.
   std::uint32_t view = 0;  // From a group: orders `leader_index` values.
   std::uint8_t leader_index = 0;
-  bool has_gap = false;        // Asks for a rewind to `segment.confirmed_offset`.
-  std::uint8_t gap_round = 0;  // The round in which the gap was seen.
-  std::uint8_t padding = 0;
+  std::uint8_t mark_count = 0;
+  std::uint16_t padding = 0;
 };
 
-/// Stands for whichever replica leads.
-inline constexpr std::uint8_t kLeaderResponds = 0xFF;
+/// The datagram's messages below `end_offset` were applied at least `age_ns` before `send_time`.
+struct CommitMark {
+  std::uint32_t end_offset = 0;
+  std::uint32_t age_ns = 0;
+};
+
+struct ChannelDatagram {
+  ChannelDatagramHeader header;
+  Bytes marks;
+  Bytes messages;
+};
+
+/// Returns std::nullopt if `payload` is truncated.
+[[nodiscard]] inline std::optional<ChannelDatagram> decode_channel_datagram(Bytes payload) {
+  const auto header = consume_value<ChannelDatagramHeader>(payload);
+  if (!header || payload.size() < header->mark_count * sizeof(CommitMark)) {
+    return std::nullopt;
+  }
+  const Bytes marks = payload.first(header->mark_count * sizeof(CommitMark));
+  return ChannelDatagram{*header, marks, payload.subspan(marks.size())};
+}
 
 /// Precedes the messages of one command in a replicated log.
 struct CommandHeader {
   SegmentHeader segment;
-  NodeId peer;                                     // Replica 0 stands for a group.
-  std::uint8_t responder_index = kLeaderResponds;  // The replica that now sends to `peer`.
-  std::uint8_t padding = 0;
-  std::uint16_t tail_padding = 0;
+  NodeId peer;                         // Replica 0 stands for a group.
+  std::uint8_t responder_index = 0;    // The replica that sends on all channels from here on.
+  std::uint8_t peer_leader_index = 0;  // Logged because the responder gets no datagrams itself.
+  std::uint16_t padding = 0;
 };
 
 }  // namespace kestrel

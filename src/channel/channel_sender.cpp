@@ -10,12 +10,23 @@ namespace {
 // Allows 128 MB/s at a 2 ms round trip, and keeps 24 full windows within one socket buffer.
 constexpr std::uint64_t kWindowBytes = 256 << 10;
 
+// A batch of this size already amortizes its system call.
+constexpr std::uint64_t kMaxPacedBytes = 28 << 10;
+
 // A confirmation without messages costs a group one log entry, so it waits for some to carry it.
 constexpr Duration kConfirmationDelay = 2ms;
 
 std::size_t get_max_messages_size(const ClusterConfig& config) {
   return std::min(Replica::get_max_command_size(config) - sizeof(CommandHeader),
                   config.get_max_payload_size() - sizeof(ChannelDatagramHeader));
+}
+
+Pacer make_pacer(const NodeContext& context, NodeId peer) {
+  const PacingConfig& pacing = context.config.pacing;
+  if (is_replicated(context.node_id.role)) {
+    return {pacing.response_interval, peer.index};
+  }
+  return {pacing.order_interval, context.node_id.index};
 }
 
 }  // namespace
@@ -26,22 +37,22 @@ ChannelSender::ChannelSender(const NodeContext& context, NodeId peer)
           "channel_rewinds_total", "Times that a channel resent unconfirmed messages")},
       peer_{peer},
       max_messages_size_{get_max_messages_size(context.config)},
-      heartbeat_interval_{context.config.channel.heartbeat_interval} {}
+      max_payload_size_{context.config.get_max_payload_size()},
+      heartbeat_interval_{context.config.channel.heartbeat_interval},
+      pacer_{make_pacer(context, peer)} {}
 
-void ChannelSender::on_datagram_header(const ChannelDatagramHeader& header,
-                                       const ChannelState& state) {
-  if (header.view > peer_view_) {
-    peer_view_ = header.view;
-    peer_ = get_replica(peer_, header.leader_index % kReplicaCount);
+void ChannelSender::set_peer_leader(std::uint8_t leader_index, const ChannelState& state) {
+  if (leader_index != peer_.replica_index && leader_index < kReplicaCount) {
+    peer_.replica_index = leader_index;
     rewind_to(state.outbound.get_begin_offset());
-  }
-  // Segments of an earlier round that were already in flight report the same gap again.
-  if (header.has_gap && header.gap_round == round_ && header.segment.session == state.session) {
-    rewind_to(header.segment.confirmed_offset);
   }
 }
 
 void ChannelSender::on_segment_applied(const SegmentHeader& segment, const ChannelState& state) {
+  // Segments of an earlier round that were already in flight report the same gap again.
+  if (segment.has_gap && segment.gap_round == round_) {
+    rewind_to(segment.confirmed_offset);
+  }
   if (segment.offset > state.received_offset) {
     gap_round_ = segment.round;
   }
@@ -51,17 +62,24 @@ void ChannelSender::on_segment_applied(const SegmentHeader& segment, const Chann
   }
 }
 
-void ChannelSender::flush(const ChannelState& state, Leadership leadership, ClockReading now) {
+bool ChannelSender::flush(const ChannelState& state, Leadership leadership, ClockReading now) {
   sent_offset_ = std::max(sent_offset_, state.outbound.get_begin_offset());
+  const std::uint64_t unsent_size = state.outbound.get_end_offset() - sent_offset_;
+  if (unsent_size > 0 && unsent_size < kMaxPacedBytes && !pacer_.try_send(now.monotonic)) {
+    if (leadership.view != 0) {
+      commit_times_.record_time(state.outbound.get_end_offset(), now.wall);
+    }
+    return false;
+  }
   ChannelDatagramHeader header{.segment = {.round = round_,
+                                           .has_gap = gap_round_.has_value(),
+                                           .gap_round = gap_round_.value_or(0),
                                            .session = state.session,
                                            .offset = sent_offset_,
                                            .confirmed_offset = state.received_offset},
                                .send_time = now.wall,
                                .view = leadership.view,
-                               .leader_index = leadership.leader_index,
-                               .has_gap = gap_round_.has_value(),
-                               .gap_round = gap_round_.value_or(0)};
+                               .leader_index = leadership.leader_index};
   send_messages(state, header, now.monotonic);
   update_deadlines(state, now.monotonic);
   if (now.monotonic >= std::min(probe_deadline_, heartbeat_deadline_)) {
@@ -72,6 +90,7 @@ void ChannelSender::flush(const ChannelState& state, Leadership leadership, Cloc
   } else if (now.monotonic >= confirmation_deadline_) {
     send_to_leader(header, {}, now.monotonic);
   }
+  return true;
 }
 
 void ChannelSender::send_handshake(const SegmentHeader& segment, Leadership leadership) {
@@ -81,7 +100,13 @@ void ChannelSender::send_handshake(const SegmentHeader& segment, Leadership lead
   send_to_backups(header);
 }
 
+void ChannelSender::resume_sending(const ChannelState& state) {
+  rewind_to(state.outbound.get_begin_offset());
+  probe_deadline_ = MonotonicTime::min();
+}
+
 void ChannelSender::skip_to_end(const ChannelState& state) {
+  commit_times_.clear();
   sent_offset_ = state.outbound.get_end_offset();
   announced_offset_ = state.received_offset;
   confirmation_deadline_ = MonotonicTime::max();
@@ -109,6 +134,7 @@ void ChannelSender::send_messages(const ChannelState& state, ChannelDatagramHead
     sent_offset_ += messages.size();
     header.segment.offset = sent_offset_;
   }
+  commit_times_.clear();
 }
 
 void ChannelSender::update_deadlines(const ChannelState& state, MonotonicTime now) {
@@ -127,9 +153,14 @@ void ChannelSender::update_deadlines(const ChannelState& state, MonotonicTime no
   }
 }
 
-void ChannelSender::send_to_leader(const ChannelDatagramHeader& header, Bytes messages,
+void ChannelSender::send_to_leader(ChannelDatagramHeader header, Bytes messages,
                                    MonotonicTime now) {
-  transport_.send(peer_, MessageKind::kChannel, to_bytes(header), messages);
+  const std::size_t spare_size = max_payload_size_ - sizeof(header) - messages.size();
+  header_buffer_.resize(sizeof(header));
+  header.mark_count =
+      commit_times_.append_marks(header_buffer_, header, spare_size / sizeof(CommitMark));
+  std::ranges::copy(to_bytes(header), header_buffer_.begin());
+  transport_.send(peer_, MessageKind::kChannel, header_buffer_, messages);
   announced_offset_ = header.segment.confirmed_offset;
   confirmation_deadline_ = MonotonicTime::max();
   heartbeat_deadline_ = now + heartbeat_interval_;

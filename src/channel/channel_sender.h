@@ -4,7 +4,9 @@
 #include <optional>
 
 #include "channel/channel_state.h"
+#include "channel/commit_times.h"
 #include "core/node_context.h"
+#include "core/pacer.h"
 
 namespace kestrel {
 
@@ -27,14 +29,15 @@ class ChannelSender {
  public:
   ChannelSender(const NodeContext& context, NodeId peer);
 
-  /// Takes the leader announcement and the rewind request of a datagram from the peer.
-  void on_datagram_header(const ChannelDatagramHeader& header, const ChannelState& state);
+  /// Redirects the channel, and resends what is unconfirmed, if the peer has another leader.
+  void set_peer_leader(std::uint8_t leader_index, const ChannelState& state);
 
   /// Schedules the answer to a data or probe segment that `state` has just applied.
   void on_segment_applied(const SegmentHeader& segment, const ChannelState& state);
 
-  /// Sends new messages and whatever confirmation, probe or heartbeat is due.
-  void flush(const ChannelState& state, Leadership leadership, ClockReading now);
+  /// Sends new messages and whatever confirmation, probe or heartbeat is due. Returns false if
+  /// pacing holds messages back, in which case the caller flushes again at its next poll.
+  [[nodiscard]] bool flush(const ChannelState& state, Leadership leadership, ClockReading now);
 
   /// Sends a kOpen or kSession segment. For a group, every replica gets it.
   void send_handshake(const SegmentHeader& segment, Leadership leadership);
@@ -42,8 +45,8 @@ class ChannelSender {
   /// Treats everything in `state` as sent, because another replica sends it.
   void skip_to_end(const ChannelState& state);
 
-  /// Makes the next flush probe the peer.
-  void request_probe() { probe_deadline_ = MonotonicTime::min(); }
+  /// Takes over from another replica: the next flush resends what is unconfirmed, and probes.
+  void resume_sending(const ChannelState& state);
 
   /// Restarts at offset 0, for a new session.
   void reset_offsets();
@@ -52,15 +55,18 @@ class ChannelSender {
   void rewind_to(std::uint64_t offset);
   void send_messages(const ChannelState& state, ChannelDatagramHeader& header, MonotonicTime now);
   void update_deadlines(const ChannelState& state, MonotonicTime now);
-  void send_to_leader(const ChannelDatagramHeader& header, Bytes messages, MonotonicTime now);
+  void send_to_leader(ChannelDatagramHeader header, Bytes messages, MonotonicTime now);
   void send_to_backups(const ChannelDatagramHeader& header);
 
   Transport& transport_;
   Metric& rewind_count_;
   NodeId peer_;  // For a group, its leader.
-  std::uint32_t peer_view_ = 0;
   std::size_t max_messages_size_;
+  std::size_t max_payload_size_;
   Duration heartbeat_interval_;
+  Pacer pacer_;
+  CommitTimeLog commit_times_;
+  ByteBuffer header_buffer_;
 
   std::uint64_t sent_offset_ = 0;
   std::uint64_t progress_offset_ = 0;   // Confirmed by the peer when probe_deadline_ was last set.

@@ -16,7 +16,6 @@ struct Channel {
   ChannelSender sender;
   ChannelState state;
   Duration silent_duration{};  // Measured while this replica leads.
-  std::uint8_t responder_index = kLeaderResponds;
   bool is_session_reply_due = false;
   bool is_dirty = false;
 };
@@ -66,13 +65,12 @@ class ChannelTable {
     }
   }
 
-  /// Calls `visit` on each channel that was marked since the last call.
-  void drain_dirty_channels(auto visit) {
-    for (Channel* channel : dirty_channels_) {
-      channel->is_dirty = false;
-      visit(*channel);
-    }
-    dirty_channels_.clear();
+  /// Calls `flush` on each marked channel. It stays marked if `flush` returns false.
+  void drain_dirty_channels(auto flush) {
+    std::erase_if(dirty_channels_, [&](Channel* channel) {
+      channel->is_dirty = !flush(*channel);
+      return !channel->is_dirty;
+    });
   }
 
   void save_state(ByteBuffer& checkpoint) const;

@@ -8,6 +8,8 @@ namespace kestrel {
 ServiceHost::ServiceHost(const NodeContext& context, Disk& disk, ChannelTable& channels,
                          Service& service)
     : config_{context.config.channel},
+      should_backup_respond_{context.config.pacing.respond_from_backup},
+      replica_index_{context.node_id.replica_index},
       channels_{channels},
       service_{service},
       closed_count_{context.metrics.add_counter(
@@ -18,7 +20,7 @@ ServiceHost::ServiceHost(const NodeContext& context, Disk& disk, ChannelTable& c
 void ServiceHost::on_datagram(const Datagram& datagram, ClockReading now) {
   if (datagram.kind == MessageKind::kReplication) {
     replica_.on_datagram(datagram, now);
-  } else if (datagram.kind == MessageKind::kChannel && replica_.is_leader()) {
+  } else if (datagram.kind == MessageKind::kChannel) {
     on_channel_datagram(datagram, now);
   }
 }
@@ -26,7 +28,10 @@ void ServiceHost::on_datagram(const Datagram& datagram, ClockReading now) {
 void ServiceHost::on_poll(ClockReading now) {
   replica_.on_poll(now);
   if (replica_.is_leader() && announced_view_ != get_leadership().view) {
-    announce_leadership();
+    // Responding until the first command of the view redirects every peer at once.
+    announced_view_ = get_leadership().view;
+    is_responder_ = false;
+    set_responder(replica_index_);
   }
   if (now.monotonic >= timer_time_ + kTimerInterval) {
     run_timers(now);
@@ -34,26 +39,38 @@ void ServiceHost::on_poll(ClockReading now) {
 }
 
 void ServiceHost::on_flush(ClockReading now) {
-  channels_.drain_dirty_channels([&](Channel& channel) { flush_channel(channel, now); });
+  channels_.drain_dirty_channels([&](Channel& channel) { return flush_channel(channel, now); });
 }
 
 void ServiceHost::on_channel_datagram(const Datagram& datagram, ClockReading now) {
-  Bytes messages = datagram.payload;
-  const auto header = consume_value<ChannelDatagramHeader>(messages);
+  const auto decoded = decode_channel_datagram(datagram.payload);
   const NodeId peer = kestrel::get_replica(datagram.source, 0);
-  if (!header || !ChannelTable::is_valid_peer(peer) || header->segment.type > SegmentType::kOpen) {
+  if (!decoded || !ChannelTable::is_valid_peer(peer) ||
+      decoded->header.segment.type > SegmentType::kOpen) {
     return;
   }
   if (Channel* channel = channels_.find_channel(peer)) {
     channel->silent_duration = {};
-    channel->sender.on_datagram_header(*header, channel->state);
   }
   // A refused proposal is a lost datagram: the peer's next segment or probe repairs it.
-  std::ignore = replica_.propose(to_bytes(CommandHeader{header->segment, peer}), messages, now);
+  propose_command({.segment = decoded->header.segment,
+                   .peer = peer,
+                   .peer_leader_index = decoded->header.leader_index},
+                  decoded->messages, now);
+}
+
+bool ServiceHost::propose_command(CommandHeader header, Bytes messages, ClockReading now) {
+  if (!replica_.is_leader()) {
+    return false;
+  }
+  header.responder_index =
+      should_backup_respond_ ? replica_.get_first_backup_index() : replica_index_;
+  return replica_.propose(to_bytes(header), messages, now);
 }
 
 void ServiceHost::apply_command(Bytes command, WallTime time) {
   const auto header = load_value<CommandHeader>(command);
+  set_responder(header.responder_index);
   Channel& channel = channels_.get_channel(header.peer);
   const std::uint32_t session = channel.state.session;
   const bool was_open = channel.state.is_open();
@@ -67,6 +84,7 @@ void ServiceHost::apply_command(Bytes command, WallTime time) {
     channel.is_session_reply_due = true;
     return;
   }
+  channel.sender.set_peer_leader(header.peer_leader_index, channel.state);
   channel.sender.on_segment_applied(header.segment, channel.state);
   service_.on_messages(header.peer, messages, time);
 }
@@ -90,12 +108,14 @@ void ServiceHost::load_state(Bytes checkpoint) {
   KESTREL_ASSERT(checkpoint.empty(), "{} checkpoint bytes are unread", checkpoint.size());
 }
 
-// The probes redirect each peer, and their answers show what the previous leader left unsent.
-void ServiceHost::announce_leadership() {
-  announced_view_ = get_leadership().view;
+void ServiceHost::set_responder(std::uint8_t replica_index) {
+  const bool was_responder = std::exchange(is_responder_, replica_index == replica_index_);
+  if (was_responder || !is_responder_) {
+    return;
+  }
   for (auto& [peer, channel] : channels_.get_channels()) {
     channel.silent_duration = {};
-    channel.sender.request_probe();
+    channel.sender.resume_sending(channel.state);
     channels_.mark_dirty(channel);
   }
 }
@@ -104,12 +124,12 @@ void ServiceHost::run_timers(ClockReading now) {
   // Time for which this process was stalled does not count against its peers.
   const Duration elapsed = std::min(now.monotonic - timer_time_, config_.heartbeat_interval);
   timer_time_ = now.monotonic;
-  if (!replica_.is_leader()) {
+  if (!is_responder_ && !replica_.is_leader()) {
     return;
   }
   for (auto& [peer, channel] : channels_.get_channels()) {
     channels_.mark_dirty(channel);
-    if (channel.state.is_open() && !is_replicated(peer.role)) {
+    if (replica_.is_leader() && channel.state.is_open() && !is_replicated(peer.role)) {
       close_if_unresponsive(channel, elapsed, now);
     }
   }
@@ -121,28 +141,25 @@ void ServiceHost::close_if_unresponsive(Channel& channel, Duration elapsed, Cloc
       channel.state.outbound.get_size() <= config_.max_unconfirmed_bytes) {
     return;
   }
-  const CommandHeader header{{.type = SegmentType::kClose, .session = channel.state.session},
-                             channel.peer};
-  if (replica_.propose(to_bytes(header), {}, now)) {
+  const SegmentHeader segment{.type = SegmentType::kClose, .session = channel.state.session};
+  if (propose_command({segment, channel.peer}, {}, now)) {
     channel.silent_duration = {};
   }
 }
 
-void ServiceHost::flush_channel(Channel& channel, ClockReading now) {
+bool ServiceHost::flush_channel(Channel& channel, ClockReading now) {
   const ChannelState& state = channel.state;
   const bool is_session_reply_due = std::exchange(channel.is_session_reply_due, false);
-  if (!replica_.is_leader()) {
+  if (!is_responder_ || !replica_.is_serving()) {
     channel.sender.skip_to_end(state);
-    return;
+    return true;
   }
   if (is_session_reply_due) {
     channel.sender.send_handshake(
         {.type = SegmentType::kSession, .session = state.session, .offset = state.nonce},
         get_leadership());
   }
-  if (state.is_open()) {
-    channel.sender.flush(state, get_leadership(), now);
-  }
+  return !state.is_open() || channel.sender.flush(state, get_leadership(), now);
 }
 
 Leadership ServiceHost::get_leadership() const {

@@ -30,18 +30,22 @@ class ServiceHost final : public Node, private StateMachine {
 
   void on_channel_datagram(const Datagram& datagram, ClockReading now);
   void on_session_changed(Channel& channel, bool was_open);
-  void announce_leadership();
   void run_timers(ClockReading now);
   void close_if_unresponsive(Channel& channel, Duration elapsed, ClockReading now);
-  void flush_channel(Channel& channel, ClockReading now);
+  void set_responder(std::uint8_t replica_index);
+  bool propose_command(CommandHeader header, Bytes messages, ClockReading now);
+  [[nodiscard]] bool flush_channel(Channel& channel, ClockReading now);
   [[nodiscard]] Leadership get_leadership() const;
 
   const ChannelConfig& config_;
+  bool should_backup_respond_;
+  std::uint8_t replica_index_;
   ChannelTable& channels_;
   Service& service_;
   Metric& closed_count_;
   Replica replica_;
   std::uint32_t announced_view_ = 0;
+  bool is_responder_ = false;  // Any replica may be: what it has applied is committed.
   MonotonicTime timer_time_;
 };
 

@@ -60,6 +60,7 @@ Result<> assign_to_nodes(Deployment& deployment, std::string_view prefix, std::s
 Settings bind_cluster_settings(Deployment& deployment) {
   auto& replication = deployment.cluster.replication;
   auto& channel = deployment.cluster.channel;
+  auto& pacing = deployment.cluster.pacing;
   auto& stream = deployment.cluster.stream;
   auto& gateway = deployment.cluster.gateway;
   return {
@@ -86,6 +87,12 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_setting("channel.timeout", channel.timeout),
       bind_setting("channel.max_unconfirmed_bytes", channel.max_unconfirmed_bytes, 1 << 16,
                    kMaxBufferBytes),
+
+      bind_setting("pacing.respond_from_backup", pacing.respond_from_backup),
+      bind_setting("pacing.order_interval", pacing.order_interval, 0s),
+      bind_setting("pacing.replication_interval", pacing.replication_interval, 0s),
+      bind_setting("pacing.response_interval", pacing.response_interval, 0s),
+      bind_setting("pacing.report_interval", pacing.report_interval, 0s),
 
       bind_enum("stream.fanout", stream.fanout, {"multicast", "unicast", "partitioned"}),
       bind_setting("stream.publish_interval", stream.publish_interval, 0s),

@@ -35,6 +35,18 @@ struct ChannelConfig {
   std::uint64_t max_unconfirmed_bytes = 64 << 20;  // Per channel, at a replica group.
 };
 
+/// Trades round trip for system calls. Each interval is the minimum period between sends on one
+/// link, and zero sends at once. Sleeping nodes cannot keep such short timers, so only the polling
+/// profiles set the intervals. journal/pacing.md has what each gains.
+struct PacingConfig {
+  /// A backup knows that an entry is committed one hop before the leader does.
+  bool respond_from_backup = true;
+  Duration order_interval{};        // Gateway to engine. Unlike the others, it delays accepts.
+  Duration replication_interval{};  // Acks, and entries to the backup that does not respond.
+  Duration response_interval{};     // Replica group to each of its peers.
+  Duration report_interval{};       // Gateway to each client session.
+};
+
 struct StreamConfig {
   StreamFanout fanout = StreamFanout::kMulticast;
   Duration publish_interval = 250us;  // Minimum time between partly filled datagrams.
@@ -67,6 +79,7 @@ struct ClusterConfig {
   SecretKey password_key{};
   ReplicationConfig replication;
   ChannelConfig channel;
+  PacingConfig pacing;
   StreamConfig stream;
   GatewayConfig gateway;
 

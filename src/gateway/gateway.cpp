@@ -100,12 +100,13 @@ void Gateway::on_engine_datagram(EngineId engine_id, const Datagram& datagram) {
   if (delivery.is_reset) [[unlikely]] {
     on_engine_reset(engine_id);
   }
-  reporter_.set_commit_time(delivery.commit_time);
+
   for (std::size_t index = 0; !delivery.messages.empty(); ++index) {
     if (index % gateway::kPrefetchBatchSize == 0) {
       reporter_.prefetch_responses(delivery.messages);
     }
     const Bytes message = consume_message(delivery.messages);
+    reporter_.set_commit_time(delivery.commit_times.get_commit_time(message));
     const MessageType type = get_message_type(message);
     if (type == MessageType::kOrderResponse) [[likely]] {
       dispatch_engine_message<OrderResponse>(engine_id, message);

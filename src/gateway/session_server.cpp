@@ -101,7 +101,14 @@ void SessionServer::run_timers() {
 }
 
 void SessionServer::flush_sessions() {
-  dirty_sessions_.drain([this](Session& session) { flush_session(session); });
+  dirty_sessions_.drain([this](Session& session) {
+    if (session.state != SessionState::kOpen ||
+        session.write_pacer.try_send(context_.now.monotonic)) {
+      flush_session(session);
+    } else {
+      session.mark_dirty();
+    }
+  });
 }
 
 bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet) {
@@ -213,6 +220,7 @@ void SessionServer::attach_session(Connection& connection, Session& session,
   connection.receive_time = context_.now.monotonic;
   soup::append_login_accepted(connection.control_output, {session.name, sequence_number});
   session.connection_id = connection.id;
+  session.write_pacer = {context_.node.config.pacing.report_interval, to_underlying(connection.id)};
   session.mark_dirty();
 }
 

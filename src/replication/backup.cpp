@@ -94,7 +94,8 @@ void Backup::append_chunk(Bytes message) {
 void Backup::poll() {
   const std::uint64_t matched_index = get_matched_index();
   const std::uint64_t quorum_index = std::min(matched_index, log_.get_quorum_index());
-  if (pending_ack_ || quorum_index > acknowledged_quorum_index_) {
+  if ((pending_ack_ || quorum_index > acknowledged_quorum_index_) &&
+      ack_pacer_.try_send(MonotonicTime{group_.active_time})) {
     send_ack(quorum_index);
   }
   // This copy and the leader's are a quorum, so the commit needs no message from the leader.
@@ -129,6 +130,7 @@ Ack& Backup::schedule_ack(Duration send_time, std::uint64_t checkpoint_index) {
 
 void Backup::send_ack(std::uint64_t quorum_index) {
   Ack ack = std::exchange(pending_ack_, std::nullopt).value_or(Ack{});
+  ack.checkpoint_index = transfer_ ? ack.checkpoint_index : 0;  // It may have ended while paced.
   const bool is_chunk_ack = ack.checkpoint_index != 0;
   ack.view = view_;
   ack.nonce = group_.node.nonce;

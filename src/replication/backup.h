@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/pacer.h"
 #include "replication/applier.h"
 #include "replication/reorder_buffer.h"
 
@@ -52,6 +53,7 @@ class Backup {
   bool has_caught_up_ = false;
   ReorderBuffer prepares_;
   std::optional<Transfer> transfer_;
+  Pacer ack_pacer_{group_.node.config.pacing.replication_interval, group_.replica_index};
   std::optional<Ack> pending_ack_;
 };
 

@@ -123,7 +123,8 @@ void BackupSender::acknowledge_through(std::uint64_t number) {
 }
 
 void BackupSender::reset_probe_timer() {
-  probe_timeout_ = std::max(2 * round_trip_time_, kMinProbeTimeout);
+  probe_timeout_ = std::max(2 * round_trip_time_, kMinProbeTimeout) +
+                   2 * group_.node.config.pacing.replication_interval;
   probe_time_ = group_.active_time + probe_timeout_;
 }
 

@@ -7,8 +7,8 @@ namespace kestrel::replication {
 namespace {
 
 constexpr Duration kDiskStallTimeout = 500ms;
-/// The leader's successor is sent to first, unless it lags the other backup by this many entries.
-constexpr std::uint64_t kLagTolerance = 16;
+/// How long a backup may take, beyond its pacing, to acknowledge an entry that is committed.
+constexpr Duration kLagTolerance = 500us;
 
 }  // namespace
 
@@ -18,7 +18,10 @@ Leader::Leader(GroupContext& group, ReplicatedLog& log, Applier& applier, std::u
       view_{view},
       senders_{BackupSender{group, log, applier, view, group.peer_indexes[0]},
                BackupSender{group, log, applier, view, group.peer_indexes[1]}},
-      unrecorded_index_{log.get_last_index()} {
+      unrecorded_index_{log.get_last_index()},
+      second_backup_pacer_{group.node.config.pacing.replication_interval,
+                           group.node.node_id.index + 1U},
+      lag_threshold_index_{log.get_last_index() + 1} {
   open_entry_.reserve(get_max_entry_size(group.node.config));
   start_entry({});  // Entries of earlier views commit only together with one of this view.
 }
@@ -52,12 +55,23 @@ void Leader::poll(WallTime time) {
   if (!open_entry_.empty()) {
     append_open_entry();
   }
-  const std::size_t first =
-      senders_[1].get_quorum_index() > senders_[0].get_quorum_index() + kLagTolerance ? 1 : 0;
+  update_lag_threshold();
+  const std::size_t first = get_first_sender_index();
   const bool is_committing =
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
   senders_[first].poll(is_committing);
-  senders_[1 - first].poll(is_committing);
+  if (second_backup_pacer_.try_send(MonotonicTime{group_.active_time})) {
+    senders_[1 - first].poll(is_committing);
+  }
+}
+
+void Leader::update_lag_threshold() {
+  if (group_.active_time >= lag_threshold_deadline_) {
+    lag_threshold_index_ = std::max(lag_threshold_index_, next_lag_threshold_index_);
+    next_lag_threshold_index_ = log_.get_commit_index();
+    lag_threshold_deadline_ =
+        group_.active_time + kLagTolerance + 2 * group_.node.config.pacing.replication_interval;
+  }
 }
 
 void Leader::update_commit_index() {

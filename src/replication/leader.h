@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "core/pacer.h"
 #include "replication/backup_sender.h"
 
 namespace kestrel::replication {
@@ -19,6 +20,11 @@ class Leader {
   void poll(WallTime time);
   void update_commit_index();
 
+  /// Returns which of GroupContext::peer_indexes gets each entry at once: the leader's successor,
+  /// unless it lags. The other gets paced batches.
+  [[nodiscard]] std::size_t get_first_sender_index() const {
+    return senders_[0].get_quorum_index() >= lag_threshold_index_ ? 0 : 1;
+  }
   /// Returns the index after which a backup still needs the log.
   [[nodiscard]] std::uint64_t get_needed_index() const;
   /// Returns whether the journal has refused appends for so long that a peer should lead.
@@ -27,6 +33,7 @@ class Leader {
  private:
   void start_entry(WallTime time);
   bool append_open_entry();
+  void update_lag_threshold();
 
   GroupContext& group_;
   ReplicatedLog& log_;
@@ -36,6 +43,10 @@ class Leader {
   ByteBuffer open_entry_;  // Empty, or the entry that proposals are added to.
   /// The last entry with commands, until a later entry's header records that it is committed.
   std::optional<std::uint64_t> unrecorded_index_;
+  Pacer second_backup_pacer_;
+  std::uint64_t lag_threshold_index_;  // A backup lags if it has not acknowledged this entry.
+  std::uint64_t next_lag_threshold_index_ = 0;
+  Duration lag_threshold_deadline_{};
   Duration last_append_time_{};
   Duration last_commit_time_{};
   std::optional<Duration> stall_start_time_;

@@ -43,6 +43,10 @@ class Replica {
   [[nodiscard]] std::uint8_t get_leader_index() const {
     return replication::get_view_owner(get_view());
   }
+  /// Returns the backup that gets each entry first. Requires is_leader().
+  [[nodiscard]] std::uint8_t get_first_backup_index() const {
+    return group_.peer_indexes[leader_->get_first_sender_index()];
+  }
   [[nodiscard]] std::uint64_t get_view() const { return state_.get_view(); }
   /// For inspection by the simulator.
   [[nodiscard]] const replication::ReplicatedLog& get_log() const { return log_; }

@@ -19,6 +19,14 @@ void draw_replication_config(Random& random, ClusterConfig& config) {
   config.channel.max_unconfirmed_bytes = random.draw_value({16 << 10, 64 << 20});
 }
 
+void draw_pacing_config(Random& random, PacingConfig& pacing) {
+  pacing.respond_from_backup = random.draw_value({true, true, false});
+  for (Duration* interval : {&pacing.order_interval, &pacing.replication_interval,
+                             &pacing.response_interval, &pacing.report_interval}) {
+    *interval = random.draw_value({0us, 400us});
+  }
+}
+
 void draw_stream_config(Random& random, StreamConfig& stream) {
   using enum StreamFanout;
   stream.fanout = random.draw_value({kMulticast, kUnicast, kPartitioned});
@@ -109,6 +117,7 @@ Scenario draw_scenario(Random& random, bool is_large) {
   scenario.typical_balance = random.draw_value({1, 3, 10}) * kMaxOrderQuantity * kMidPrice;
   scenario.may_exceed_failure_model = random.draw_chance(0.08);
   draw_replication_config(random, scenario.config);
+  draw_pacing_config(random, scenario.config.pacing);
   draw_stream_config(random, scenario.config.stream);
   draw_gateway_config(random, scenario.config.gateway);
   draw_timing(random, scenario);
