@@ -13,7 +13,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kWarmUp = 500ms;
+constexpr Duration kWarmUp = 2s;  // Eviction has started by then.
 constexpr Duration kRunTime = 3s;
 constexpr Duration kSyncInterval = 50ms;
 
@@ -47,7 +47,8 @@ void append_at_fixed_rate(Journal& journal, Bytes payload, Duration interval,
 
 void measure_appends(benchmark::State& state, const std::filesystem::path& directory) {
   const auto disk = open_posix_disk(directory, directory / "marker").value();
-  const auto journal = Journal::open(*disk, {}).value();
+  const auto journal =
+      Journal::open(*disk, {.cached_bytes = 32 << 20}).value();
   const ByteBuffer payload(state.range(0), std::byte{1});
   const Duration interval = Duration{1s} / state.range(1);
   std::vector<Duration> latencies(kRunTime / interval, 1ns);

@@ -224,9 +224,10 @@ BackupSender::SentDatagram BackupSender::send_entries(Gap range) {
   return {last_index, entries.size()};
 }
 
-/// Returns no bytes if the entry cannot be sent. The backup then gets a checkpoint instead.
+/// Returns no bytes if the entry is still being loaded, or if it cannot be sent and the backup gets
+/// a checkpoint instead.
 Bytes BackupSender::read_entry_bytes(std::uint64_t index) {
-  if (index <= log_.get_base_index()) {
+  if (index <= log_.get_base_index() || !log_.prefetch_entry(index)) {
     return {};
   }
   auto entry = log_.read_entry(index);

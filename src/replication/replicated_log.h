@@ -43,6 +43,10 @@ class ReplicatedLog {
 
   /// The entry is valid until the next call that changes the log.
   [[nodiscard]] Result<LogEntry> read_entry(std::uint64_t index) const;
+  /// See Journal::prefetch_record.
+  [[nodiscard]] bool prefetch_entry(std::uint64_t index) {
+    return journal_->prefetch_record(index);
+  }
   /// Returns false, and appends nothing, while the disk is behind.
   [[nodiscard]] bool append_entry(const LogEntry& entry);
   [[nodiscard]] Result<> truncate_suffix(std::uint64_t last_kept_index);

@@ -15,8 +15,8 @@ namespace kestrel {
 /// Operations complete in submission order within a queue. Queues do not wait for each other.
 enum class DiskQueue : std::uint8_t {
   kUrgent,      // Small file replacements, such as a replica's view.
-  kBulk,        // Large file replacements, and removals.
-  kSync,        // Disk::sync_file.
+  kBulk,        // Large file replacements, removals and prefetches.
+  kSync,        // Syncs and evictions.
   kAllocation,  // Disk::create_file.
 };
 inline constexpr std::size_t kDiskQueueCount = 4;
@@ -33,6 +33,7 @@ enum class SyncMode : std::uint8_t {
 };
 
 inline constexpr std::size_t kMaxMarkerSize = 120;
+inline constexpr std::size_t kHugePageSize = 2 << 20;
 
 /// A shared mapping of a whole file. Stores survive a process crash at once, and power loss after
 /// Disk::sync_file. It must not outlive its disk.
@@ -46,6 +47,10 @@ class MappedFile {
   /// Announces that appends continue at `offset`, so that the following pages are pre-faulted.
   /// The file's size announces that appends have ended.
   virtual void set_append_offset(std::size_t offset) = 0;
+
+  /// Returns whether `offset` is in a page of kHugePageSize. A sync writes and write-protects
+  /// every page that it touches as a whole.
+  [[nodiscard]] virtual bool is_in_huge_page(std::size_t /*offset*/) const { return false; }
 };
 using MappedFilePointer = std::shared_ptr<MappedFile>;
 
@@ -90,6 +95,11 @@ class Disk : public DiskReader {
   /// Makes bytes [`begin`, `end`) of a writable mapping durable.
   virtual DiskOperation sync_file(const MappedFilePointer& file, std::size_t begin, std::size_t end,
                                   SyncMode mode) = 0;
+  /// Releases the memory that caches the first `size` bytes, after the syncs submitted so far.
+  /// The first kHugePageSize bytes stay cached, because readers poll the header.
+  virtual void evict_file_prefix(const MappedFilePointer& file, std::size_t size) = 0;
+  /// Reads a whole file into memory, so that reads of its mapping do not block.
+  virtual DiskOperation prefetch_file(const MappedFilePointer& file) = 0;
 
   [[nodiscard]] virtual DiskOperation get_last_operation(DiskQueue queue) const = 0;
   [[nodiscard]] virtual bool is_complete(DiskOperation operation) const = 0;

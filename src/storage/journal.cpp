@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/segment_cache.h"
 #include "storage/segment_chain.h"
 
 namespace kestrel {
@@ -30,9 +31,10 @@ Result<> warn_if_used(DiskReader& disk, const std::string& file_name) {
 Journal::Journal(Disk& disk, JournalOptions options)
     : disk_{disk},
       options_{std::move(options)},
-      chain_{std::make_unique<SegmentChain>(options_.name, [&disk](const std::string& name) {
-        return disk.map_writable_file(name);
-      })} {}
+      chain_{std::make_unique<SegmentChain>(
+          options_.name,
+          [&disk](const std::string& name) { return disk.map_writable_file(name); })},
+      cache_{std::make_unique<SegmentCache>(disk, *chain_, options_.cached_bytes)} {}
 
 Journal::~Journal() = default;
 
@@ -52,6 +54,7 @@ Result<> Journal::recover() {
   KESTREL_RETURN_IF_ERROR(chain_->load(disk_));
   const bool is_new = chain_->get_segments().empty();
   if (!is_new) {
+    cache_->on_recovery();
     KESTREL_RETURN_IF_ERROR(sync_recovered_segments());
   }
   KESTREL_RETURN_IF_ERROR(remove_unused_files());
@@ -182,6 +185,8 @@ Result<JournalRecord> Journal::read(std::uint64_t index) const {
   return chain_->verify_record(location->bytes, index);
 }
 
+bool Journal::prefetch_record(std::uint64_t index) { return cache_->prefetch_record(index); }
+
 Result<> Journal::truncate_suffix(std::uint64_t last_kept_index) {
   if (last_kept_index >= get_last_index()) {
     return {};
@@ -294,8 +299,7 @@ void Journal::start_sync(SyncMode mode) {
   std::size_t tail_limit = SIZE_MAX;
   std::uint64_t last_index = get_last_index();
   if (mode == SyncMode::kBackground) {
-    const std::size_t block_count = chain_->get_end().offset / kBackgroundSyncLag;
-    tail_limit = block_count == 0 ? 0 : (block_count - 1) * kBackgroundSyncLag;
+    tail_limit = get_background_sync_limit();
     last_index = chain_->get_tail_index()[tail_limit / kSparseIndexStride].index - 1;
   }
   for (UnsyncedRange& range : unsynced_ranges_) {
@@ -307,6 +311,13 @@ void Journal::start_sync(SyncMode mode) {
     }
   }
   std::erase_if(unsynced_ranges_, [](const auto& range) { return range.begin == range.end; });
+  cache_->evict_old_pages();
+}
+
+std::size_t Journal::get_background_sync_limit() const {
+  const std::size_t block_count = chain_->get_end().offset / kBackgroundSyncLag;
+  const std::size_t limit = block_count == 0 ? 0 : (block_count - 1) * kBackgroundSyncLag;
+  return chain_->get_tail().file->is_in_huge_page(limit) ? limit - limit % kHugePageSize : limit;
 }
 
 Result<> Journal::sync_and_wait() {

@@ -11,6 +11,7 @@
 
 namespace kestrel {
 
+class SegmentCache;
 class SegmentChain;
 struct SegmentHeader;
 
@@ -18,6 +19,9 @@ struct JournalOptions {
   std::string name = "log";                // Files are "<name>-<number>.segment".
   std::uint64_t segment_bytes = 64 << 20;  // Segments start at 4 MiB or less and grow to this.
   std::uint64_t initial_index = 1;         // First index if the disk holds no journal; at least 1.
+  /// Synced records further than this from the end leave the page cache, so that appends reuse
+  /// their memory. See Journal::prefetch_record.
+  std::uint64_t cached_bytes = UINT64_MAX;
 };
 
 /// A segmented, checksummed log with contiguous indexes. Every change survives a process crash as
@@ -50,6 +54,9 @@ class Journal {
   /// payload is not copied. It is valid until truncate_suffix, drop_prefix or reset, or until 32
   /// other segments have been used.
   [[nodiscard]] Result<JournalRecord> read(std::uint64_t index) const;
+  /// Returns false while the record that spans `index` is being loaded in the background because
+  /// it may have been evicted. A caller that must not block polls this before read.
+  [[nodiscard]] bool prefetch_record(std::uint64_t index);
 
   /// Removes the records after `last_kept_index`, which must end a record or be first index - 1.
   /// Blocks for one sync in the rare case that this removes a whole segment.
@@ -64,8 +71,9 @@ class Journal {
 
   /// Requests a sync of every change so far. The next append may then take a page fault.
   void request_sync();
-  /// Requests a sync that never stalls an append, because it omits the last 64 to 128 KiB. Call it
-  /// every 10 to 100 ms, and request_sync once the journal is idle.
+  /// Requests a sync that never stalls an append, because it omits the last 64 to 128 KiB and any
+  /// huge page that they touch. Call it every 10 to 100 ms, and request_sync once the journal is
+  /// idle.
   void request_background_sync();
   /// Collects a completed sync and starts one that was requested meanwhile. Call on every poll.
   void poll();
@@ -101,10 +109,12 @@ class Journal {
   void mark_unsynced(const MappedFilePointer& file, std::size_t begin, std::size_t end);
   void start_sync(SyncMode mode);
   void collect_sync();
+  [[nodiscard]] std::size_t get_background_sync_limit() const;
 
   Disk& disk_;
   JournalOptions options_;
   std::unique_ptr<SegmentChain> chain_;
+  std::unique_ptr<SegmentCache> cache_;
   Disk::PendingFile spare_;  // The next segment.
   std::uint64_t spare_number_ = 0;
   std::size_t spare_size_ = 0;

@@ -18,7 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kTickInterval = 4ms;
+constexpr Duration kTickInterval = 10ms;
 constexpr std::string_view kTemporarySuffix = ".partial";
 
 Result<> sync_directory(const fs::path& path) {
@@ -141,6 +141,18 @@ class PosixDisk final : public PosixReader<Disk> {
     });
   }
 
+  void evict_file_prefix(const MappedFilePointer& file, std::size_t size) override {
+    submit_task(DiskQueue::kSync, SyncMode::kBackground, [file, size] {
+      static_cast<PosixFile&>(*file).request_eviction(size);
+      return Result<>{};
+    });
+  }
+
+  DiskOperation prefetch_file(const MappedFilePointer& file) override {
+    return submit_task(DiskQueue::kBulk, SyncMode::kImmediate,
+                       [file] { return static_cast<PosixFile&>(*file).prefetch_pages(); });
+  }
+
   DiskOperation get_last_operation(DiskQueue queue) const override {
     return {queue, queues_[to_underlying(queue)].submitted_count};
   }
@@ -233,7 +245,7 @@ class PosixDisk final : public PosixReader<Disk> {
     KESTREL_RETURN_IF_ERROR(file->open(O_RDWR | O_CREAT | O_EXCL));
     KESTREL_RETURN_IF_ERROR(file->allocate(size));
     KESTREL_RETURN_IF_ERROR(file->map(PROT_READ | PROT_WRITE));
-    KESTREL_RETURN_IF_ERROR(file->prefault_range(0, std::min(size, Prefaulter::kMinWindowSize)));
+    KESTREL_RETURN_IF_ERROR(prefaulter_.prefault_start(*file));
     file->set_append_offset(0);
     prefaulter_.add_file(file);
     return {};

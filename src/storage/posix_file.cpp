@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace kestrel {
@@ -63,6 +64,7 @@ Result<> PosixFile::map(int protection) {
     return make_errno_error("cannot map {}", path_.native());
   }
   bytes_ = {static_cast<std::byte*>(address), *size};
+  page_sizes_ = std::vector<std::atomic<PageSize>>(*size / kHugePageSize + 1);
   return {};
 }
 
@@ -106,14 +108,15 @@ Result<> PosixFile::sync_range(std::size_t begin, std::size_t end) {
   const std::size_t append_offset = get_append_offset();
   if (append_offset >= bytes_.size() || end + kUnmapDistance <= append_offset) {
     KESTREL_RETURN_IF_ERROR(advise_range(begin, end, MADV_DONTNEED));
+  } else {
+    ++tail_sync_count_;
   }
   // Unlike fdatasync, msync leaves the pre-faulted pages after `end` dirty and writable.
   Result<> result = check_status(::msync(&bytes_[begin], end - begin, MS_SYNC), "sync");
   has_synced_range_ = result.has_value();
   if (!result) {
     // Linux marks the pages of a failed write clean. Evict them, so that recovery reads the disk.
-    ::madvise(bytes_.data(), bytes_.size(), MADV_DONTNEED);
-    ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    std::ignore = evict_range(0, bytes_.size());
   }
   return result;
 }
@@ -126,13 +129,49 @@ Result<> PosixFile::zero_suffix(std::size_t offset) {
   return allocate(bytes_.size());
 }
 
-Result<> PosixFile::prefault_range(std::size_t begin, std::size_t end) {
-  // Readahead would allocate folios of up to 2 MiB. Writeback write-protects whole folios, so a
-  // background sync would then reach the page that is being appended to.
-  if (!std::exchange(is_readahead_disabled_, true)) {
+Result<> PosixFile::prefault_range(std::size_t begin, std::size_t end, bool prefers_huge_page) {
+  std::atomic<PageSize>& page_size = page_sizes_[begin / kHugePageSize];
+  if (page_size == PageSize::kUnselected) {
+    page_size = prefers_huge_page && begin % kHugePageSize == 0 ? PageSize::kHuge : PageSize::kBase;
+  }
+  if (std::exchange(advised_page_size_, page_size) != page_size) {
+    // Readahead would select page sizes by itself. A background sync must know them, to end before
+    // the page that is being appended to.
     KESTREL_RETURN_IF_ERROR(advise_range(0, bytes_.size(), MADV_RANDOM));
+    // A kernel without transparent huge pages rejects this hint and uses base pages.
+    std::ignore = advise_range(0, bytes_.size(),
+                               page_size == PageSize::kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   }
   return advise_range(begin, end, MADV_POPULATE_WRITE);
+}
+
+Result<> PosixFile::evict_range(std::size_t begin, std::size_t end) {
+  KESTREL_RETURN_IF_ERROR(
+      advise_range(begin, end, MADV_DONTNEED));  // Mapped pages are not evicted.
+  errno = ::posix_fadvise(descriptor_.get(), begin, end - begin, POSIX_FADV_DONTNEED);
+  return check_status(-errno, "evict");
+}
+
+Result<> PosixFile::evict_requested_pages() {
+  const std::size_t size = eviction_size_.exchange(0);
+  return size > kHugePageSize ? evict_range(kHugePageSize, size) : Result<>{};
+}
+
+Result<> PosixFile::prefetch_pages() {
+  eviction_size_ = 0;
+  // A second mapping reads huge pages and leaves the advice for appends unchanged.
+  PosixFile reader{path_};
+  reader.descriptor_ = FileDescriptor{::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)};
+  KESTREL_RETURN_IF_ERROR(check_status(reader.descriptor_.get(), "duplicate the descriptor of"));
+  KESTREL_RETURN_IF_ERROR(reader.map(PROT_READ));
+  KESTREL_RETURN_IF_ERROR(reader.advise_range(0, bytes_.size(), MADV_SEQUENTIAL));
+  std::ignore = reader.advise_range(0, bytes_.size(), MADV_HUGEPAGE);
+  const std::size_t written_size = std::min(get_append_offset(), bytes_.size());
+  for (std::size_t begin = 0; begin < written_size; begin += kHugePageSize) {
+    const std::size_t end = std::min(begin + kHugePageSize, written_size);
+    KESTREL_RETURN_IF_ERROR(reader.advise_range(begin, end, MADV_POPULATE_READ));
+  }
+  return {};
 }
 
 }  // namespace kestrel

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <vector>
 
 #include "core/file_descriptor.h"
 #include "storage/disk.h"
@@ -31,13 +32,23 @@ class PosixFile final : public MappedFile {
   // The following methods need the mapping.
   [[nodiscard]] Result<> sync_range(std::size_t begin, std::size_t end);
   [[nodiscard]] Result<> zero_suffix(std::size_t offset);
-  /// Makes the pages of [`begin`, `end`) writable without a fault. This dirties them.
-  [[nodiscard]] Result<> prefault_range(std::size_t begin, std::size_t end);
+  /// Makes the pages of [`begin`, `end`) writable without a fault. This dirties them. The range is
+  /// within one block of kHugePageSize, whose first call selects the block's page size.
+  [[nodiscard]] Result<> prefault_range(std::size_t begin, std::size_t end, bool prefers_huge_page);
+  /// Makes the next evict_requested_pages perform Disk::evict_file_prefix.
+  void request_eviction(std::size_t size) { eviction_size_ = size; }
+  [[nodiscard]] Result<> evict_requested_pages();
+  [[nodiscard]] Result<> prefetch_pages();
 
   MutableBytes get_bytes() override { return bytes_; }
   void set_append_offset(std::size_t offset) override {
     append_offset_.store(offset, std::memory_order_relaxed);
   }
+  [[nodiscard]] bool is_in_huge_page(std::size_t offset) const override {
+    return page_sizes_[offset / kHugePageSize] == PageSize::kHuge;
+  }
+  /// Returns the number of syncs since the last call that reached the page being appended to.
+  [[nodiscard]] std::size_t take_tail_sync_count() { return tail_sync_count_.exchange(0); }
   /// Returns at least the file's size unless appends are in progress.
   [[nodiscard]] std::size_t get_append_offset() const {
     return append_offset_.load(std::memory_order_relaxed);
@@ -46,16 +57,22 @@ class PosixFile final : public MappedFile {
   [[nodiscard]] bool has_synced_range() const { return has_synced_range_; }
 
  private:
+  enum class PageSize : std::uint8_t { kUnselected, kBase, kHuge };
+
   [[nodiscard]] Result<> check_status(std::int64_t status, const char* action) const;
   [[nodiscard]] Result<std::size_t> get_size() const;
   [[nodiscard]] Result<> advise_range(std::size_t begin, std::size_t end, int advice);
+  [[nodiscard]] Result<> evict_range(std::size_t begin, std::size_t end);
 
   std::filesystem::path path_;
   FileDescriptor descriptor_;
   MutableBytes bytes_;
   std::atomic<std::size_t> append_offset_{SIZE_MAX};
   bool has_synced_range_ = false;
-  bool is_readahead_disabled_ = false;
+  std::atomic<std::size_t> eviction_size_{0};
+  std::atomic<std::size_t> tail_sync_count_{0};
+  std::vector<std::atomic<PageSize>> page_sizes_;  // By block of kHugePageSize.
+  PageSize advised_page_size_ = PageSize::kUnselected;
 };
 
 }  // namespace kestrel

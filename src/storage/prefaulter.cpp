@@ -12,8 +12,15 @@ constexpr Duration kRatePeriod = 250ms;
 constexpr Duration kRefreshInterval = 1s;
 /// Bounds the time for which one system call holds the process's memory map lock.
 constexpr std::size_t kChunkSize = 128 << 10;
+constexpr std::size_t kMinWindowSize = 1 << 20;
+constexpr std::size_t kMaxWindowSize = 8 << 20;
 
 }  // namespace
+
+Result<> Prefaulter::prefault_start(PosixFile& file) const {
+  return file.prefault_range(0, std::min(file.get_bytes().size(), kMinWindowSize),
+                             prefers_huge_pages_);
+}
 
 void Prefaulter::add_file(const std::shared_ptr<PosixFile>& file) {
   const std::lock_guard lock{mutex_};
@@ -23,13 +30,24 @@ void Prefaulter::add_file(const std::shared_ptr<PosixFile>& file) {
 Result<> Prefaulter::extend_windows(MonotonicTime now) {
   const std::lock_guard lock{mutex_};
   if (now >= period_deadline_) {
-    previous_period_bytes_ = std::exchange(period_bytes_, 0);
+    previous_period_ = std::exchange(period_, {});
     period_deadline_ = now + kRatePeriod;
   }
   std::erase_if(windows_, [](const Window& window) { return window.file.expired(); });
   for (Window& window : windows_) {
     if (const auto file = window.file.lock()) {
       KESTREL_RETURN_IF_ERROR(extend_window(window, *file, now));
+    }
+  }
+  return {};
+}
+
+/// The kernel keeps freed pages in per-CPU lists. Evicting on this thread, directly before an
+/// allocation, makes that allocation reuse them.
+Result<> Prefaulter::evict_requested_pages() {
+  for (const Window& window : windows_) {
+    if (const auto file = window.file.lock()) {
+      KESTREL_RETURN_IF_ERROR(file->evict_requested_pages());
     }
   }
   return {};
@@ -43,17 +61,24 @@ Result<> Prefaulter::extend_window(Window& window, PosixFile& file, MonotonicTim
     return {};
   }
   const bool has_advanced = offset > previous_offset;
-  period_bytes_ += has_advanced ? offset - previous_offset : 0;
+  period_.tail_sync_count += file.take_tail_sync_count();
+  period_.appended_bytes += has_advanced ? offset - previous_offset : 0;
   if (offset < previous_offset || offset > window.end ||
       (has_advanced && now >= window.refresh_deadline)) {
     window.end = offset;
     window.refresh_deadline = now + kRefreshInterval;
   }
-  const std::size_t window_size =
-      std::clamp(period_bytes_ + previous_period_bytes_, kMinWindowSize, kMaxWindowSize);
+  const std::size_t recent_bytes = period_.appended_bytes + previous_period_.appended_bytes;
+  const std::size_t tail_sync_count = period_.tail_sync_count + previous_period_.tail_sync_count;
+  prefers_huge_pages_ =
+      recent_bytes >= kMinWindowSize + tail_sync_count * kHugePageSize;
+  const std::size_t window_size = std::clamp(recent_bytes, kMinWindowSize, kMaxWindowSize);
   while (window.end < std::min(offset + window_size, file_size)) {
+    if (window.end % kHugePageSize == 0) {
+      KESTREL_RETURN_IF_ERROR(evict_requested_pages());
+    }
     const std::size_t chunk_end = std::min((window.end / kChunkSize + 1) * kChunkSize, file_size);
-    KESTREL_RETURN_IF_ERROR(file.prefault_range(window.end, chunk_end));
+    KESTREL_RETURN_IF_ERROR(file.prefault_range(window.end, chunk_end, prefers_huge_pages_));
     window.end = chunk_end;
   }
   return {};

@@ -11,12 +11,12 @@ namespace kestrel {
 
 /// Keeps a window of writable pages ahead of each file's append offset. Pre-faulted pages are
 /// dirty, and the kernel eventually writes them even if they hold only zeros, so the window
-/// follows the append rate.
+/// follows the append rate. So does the page size: huge pages cost far less CPU time per byte, but
+/// each sync of a partly filled one writes all of it.
 class Prefaulter {
  public:
-  static constexpr std::size_t kMinWindowSize = 1 << 20;
-  static constexpr std::size_t kMaxWindowSize = 8 << 20;
-
+  /// Pre-faults the smallest window of a new `file`, before add_file. Thread-safe.
+  [[nodiscard]] Result<> prefault_start(PosixFile& file) const;
   /// `file` has a writable mapping. Thread-safe.
   void add_file(const std::shared_ptr<PosixFile>& file);
   /// Extends every window. One thread calls this every few milliseconds.
@@ -30,13 +30,21 @@ class Prefaulter {
     MonotonicTime refresh_deadline;
   };
 
+  /// Totals of all files.
+  struct PeriodCounts {
+    std::size_t appended_bytes = 0;
+    std::size_t tail_sync_count = 0;
+  };
+
+  Result<> evict_requested_pages();
   Result<> extend_window(Window& window, PosixFile& file, MonotonicTime now);
 
   std::mutex mutex_;
   std::vector<Window> windows_;
   MonotonicTime period_deadline_;
-  std::size_t period_bytes_ = 0;  // Appended to all files in the current period.
-  std::size_t previous_period_bytes_ = 0;
+  PeriodCounts period_;
+  PeriodCounts previous_period_;
+  std::atomic<bool> prefers_huge_pages_{false};
 };
 
 }  // namespace kestrel

@@ -295,6 +295,10 @@ DiskOperation MemoryDisk::sync_file(const MappedFilePointer& file, std::size_t b
   });
 }
 
+DiskOperation MemoryDisk::prefetch_file(const MappedFilePointer& /*file*/) {
+  return submit_task(DiskQueue::kBulk, [] { return Result<>{}; });
+}
+
 bool MemoryDisk::is_complete(DiskOperation operation) const {
   return queues_[to_underlying(operation.queue)].completed_count >= operation.number;
 }

@@ -68,6 +68,8 @@ class MemoryDisk final : public Disk {
   PendingFile create_file(const std::string& name, std::size_t size) override;
   DiskOperation sync_file(const MappedFilePointer& file, std::size_t begin, std::size_t end,
                           SyncMode mode) override;
+  void evict_file_prefix(const MappedFilePointer& /*file*/, std::size_t /*size*/) override {}
+  DiskOperation prefetch_file(const MappedFilePointer& file) override;
   [[nodiscard]] DiskOperation get_last_operation(DiskQueue queue) const override {
     return {queue, queues_[to_underlying(queue)].submitted_count};
   }
