@@ -63,13 +63,18 @@ def list_checkpoints(node):
 
 
 def test_every_nodes_newest_checkpoint_is_corrupt(start_exchange, transport):
-    cluster = start_exchange(*SMALL_JOURNALS)
-    stateful_nodes = [node for role in ["engine", "sequencer", "account-service"]
-                      for node in cluster.get_nodes(role)]
+    cluster = start_exchange(*SMALL_JOURNALS, balance=10**15)
+    replicas = cluster.get_nodes("engine") + cluster.get_nodes("sequencer")
+    stateful_nodes = replicas + cluster.get_nodes("account-service")
+    session = open_session(cluster)
+
+    def trade_until_journals_are_trimmed():
+        for symbol in SYMBOLS:
+            session.generate_trade_reports(200, symbol)
+        return all(node.fetch_metric("replication_checkpoints_total") >= 8 for node in replicas)
+
     with BackgroundLoad(cluster) as load:
-        # By now the journals no longer start at their first entry.
-        for node in cluster.get_nodes("engine") + cluster.get_nodes("sequencer"):
-            node.wait_for_metric("replication_checkpoints_total", 8)
+        wait_until(trade_until_journals_are_trimmed)
         kill_nodes(cluster.nodes.values())
         for node in stateful_nodes:
             path = list_checkpoints(node)[-1]
@@ -78,6 +83,8 @@ def test_every_nodes_newest_checkpoint_is_corrupt(start_exchange, transport):
             path.write_bytes(content)
         cluster.start_nodes()
         load.wait_for_trades()
+    for node in stateful_nodes:
+        node.wait_for_log_message(".checkpoint")
 
 
 @pytest.mark.parametrize("full_directory", ["data/engine-0-0", "data/sequencer-0", "data"])
