@@ -1,10 +1,14 @@
 """Tests order entry, matching and the balance check."""
 
+import concurrent.futures
+import json
+import time
+
 import pytest
 
 from kestrel_client import RejectReason, TimeInForce, parse_price
 from kestrel_client.messages import (
-    Accepted, Canceled, CancelOrder, Executed, MassCancel, MassCancelResponse, Replaced,
+    Accepted, Canceled, CancelOrder, Executed, MassCancel, MassCancelResponse, Rejected, Replaced,
     ReplaceOrder,
 )
 from support.cluster import kill_nodes
@@ -137,6 +141,25 @@ def test_replace_that_races_a_fill_counts_it(start_exchange, transport, fill_qua
         buyer.enter_order(FULL_QUANTITY - fill_quantity)
     buyer.expect_order_reject(RejectReason.INSUFFICIENT_BALANCE)
     buyer.wait_for_exposure(reserved=BALANCE - fill_quantity * PRICE, filled=fill_quantity * PRICE)
+
+
+def test_withdrawal_or_racing_order_gets_the_balance(start_exchange, transport):
+    cluster = start_exchange()
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        for account_id in range(1, 31):
+            session = open_session(cluster, account_id)
+            body = json.dumps({"account_id": account_id, "amount": "0.0001",
+                               "request_id": f"withdrawal-{account_id}"})
+            withdrawal = executor.submit(cluster.nodes["admin-0"].send_request, "POST",
+                                         "/api/v1/account/withdraw", body)
+            time.sleep(account_id**2 * 50e-6)  # Offsets from 50 us to 45 ms.
+            session.send_order(FULL_QUANTITY)
+            status, text = withdrawal.result()
+            if status == 200:
+                session.expect_report(Rejected, reason=RejectReason.INSUFFICIENT_BALANCE)
+            else:
+                assert json.loads(text)["code"] == "insufficient_balance"
+                session.expect_report(Accepted)
 
 
 def test_one_order_sweeps_twenty_thousand_resting_orders(start_exchange, transport):
