@@ -98,8 +98,9 @@ void ClientView::on_balance(const ouch::AccountQueryResponse& report) {
     return;
   }
   ++truth_.environment.coverage["sim_balance_answers"];
-  const Balance& answer = last_balance_.emplace(
-      Balance{query_time, report.balance->units, report.reserved->units, report.filled->units});
+  const Balance& answer =
+      last_balance_.emplace(Balance{query_time, report.epoch.value(), report.balance->units,
+                                    report.reserved->units, report.filled->units});
   truth_.check_amounts("a balance answer", account_id_, *report.stream_sequence, *report.balance,
                        *report.filled);
 
@@ -145,8 +146,9 @@ Result<> ClientView::check_settled() const {
 }
 
 Result<> ClientView::check_balance_exact(Duration min_query_time) const {
-  if (!last_balance_ || last_balance_->query_time < min_query_time) {
-    return make_error("account {} has no balance answer", account_id_);
+  if (!last_balance_ || last_balance_->query_time < min_query_time ||
+      last_balance_->epoch != account_.get_ledger().epoch) {
+    return make_error("account {} has no balance answer from its owner", account_id_);
   }
   const Balance& answer = *last_balance_;
   const std::int64_t balance = account_.get_ledger().balance;

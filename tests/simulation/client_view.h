@@ -50,12 +50,13 @@ class ClientView {
 
   /// Succeeds if every request has its outcome, and the open orders and executions are complete.
   [[nodiscard]] Result<> check_settled() const;
-  /// Succeeds if a query sent at `min_query_time` or later got the current true amounts.
+  /// Succeeds if a query sent at `min_query_time` or later got the true epoch and amounts.
   [[nodiscard]] Result<> check_balance_exact(Duration min_query_time) const;
 
  private:
   struct Balance {
     Duration query_time{};
+    Epoch epoch{};
     std::int64_t balance = 0;
     std::int64_t reserved = 0;
     std::int64_t filled = 0;

@@ -34,6 +34,7 @@ class LivenessCheck {
   }
 
   Result<> run_steps() {
+    KESTREL_RETURN_IF_ERROR(wait_for_abandoned_logins());
     KESTREL_RETURN_IF_ERROR(lift_restrictions());
     KESTREL_RETURN_IF_ERROR(wait_until_settled("finish the requests"));
     KESTREL_RETURN_IF_ERROR(cancel_all_orders());
@@ -45,6 +46,16 @@ class LivenessCheck {
   }
 
  private:
+  /// A competing login that a fault has delayed may still take an account. Its gateway resends the
+  /// request within a probe interval once the sequencer commits again.
+  Result<> wait_for_abandoned_logins() {
+    cluster_.admin.submit_transfer(EventType::kDeposit, cluster_.truth.accounts.begin()->first, 1);
+    KESTREL_RETURN_IF_ERROR(
+        wait_until("reach the sequencer", [this] { return cluster_.admin.check_all_answered(); }));
+    scheduler_.run_for(4 * kProbeInterval);
+    return {};
+  }
+
   Result<> lift_restrictions() {
     return wait_until("lift the restrictions", [this]() -> Result<> {
       KESTREL_RETURN_IF_ERROR(cluster_.admin.check_all_answered());

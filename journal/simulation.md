@@ -1,0 +1,61 @@
+# Simulation and mutants
+
+## Problem
+
+The Spin models check the protocol at small bounds, and the unit tests check one role at a time.
+Neither shows that the code of all roles together keeps the promises when faults overlap.
+
+## Decisions
+
+**Ground truth from a second engine.** Trusting the engines' responses would have been shorter, but a
+wrong release would then be wrong in the oracle too. The model reads only committed input and matches
+orders itself, in about 250 lines. The cost: a change to matching rules must be made twice.
+
+**Observe commits in the replica's step.** Tailing the journal files shows a commit up to a heartbeat
+late, so an ack could not be judged when it arrives. Two read accessors on the production nodes make
+every check immediate, and a failure's cause is at the end of the trace.
+
+**P5 from the network's side.** Asking the gateway whether it has a gap would test nothing. The monitor
+rebuilds the gap from the packets delivered to that process.
+
+**Each seed enables a subset of the faults**, with its own rate and durations. This is swarm testing:
+with everything enabled, the cluster is mostly down and subtle races do not occur.
+
+**Threads, not a process per seed.** An assertion ends the whole sweep, but prints its seed. A seed
+costs about 45 ms of CPU for about 1.8 simulated seconds. The profile is flat (the scheduler leads with
+11%), so nothing was tuned.
+
+**Mutants as substitutions.** Preprocessor switches would have put wrong code into production files,
+and patches break on any nearby edit. A token sequence that must occur once breaks only when the mutated
+expression itself changes.
+
+## What it found
+
+No seed showed a wrong approval or a wrong balance. Seeds refer to the commit before each fix. Each fix
+has a unit test.
+
+| Seed | Component | Fault |
+|---|---|---|
+| 1, 11 | Both clients | A replace got two outcomes: resolved as not live with its original, then rejected. |
+| 97 | Both clients | An account that was not fenced got cancels of orders whose restatement had been discarded. |
+| 175, 214 | `CommandReader` | If a channel's first segment was lost, the reader took a later offset as the start and missed the first sequencer command. The history checker uses it too. |
+| 1201 | Sequencer | A rebuilt replica reported itself healthy before it had copied the trade journal, so replacing disks one at a time could lose the journal. |
+| 1201 | Stream | Refusals by a backfilling replica counted as final, so a client was told that executions were gone while a peer had them. This and the previous fault were both found by reading this seed's trace, and were fixed together. |
+| 9206 | Both clients | After a resume a balance query could be answered twice, and the second answer was given to a later query. |
+| 1145 | Both clients | A login at a gateway that had the new credential but not yet its account waited forever for an end marker. |
+| 1403 | History checker | False P4 alarm after a partial cancel in doubt (found at the same time by other tests). |
+| 3506, 7278 | History checker | A displaced session's stale cancel made a correct refusal look wrong. |
+| 10552 | History checker | A late ack was applied to another session's request with the same id. |
+| 7317, 16298 | History checker | False P1 alarm when the stream showed a sell replace's execution before its ack. |
+
+## Wrong guesses
+
+- The liveness steps first accepted an exact balance from any gateway. In seed 25601 a competing login
+  had just taken the account, so the old owner's cancel-on-disconnect rightly did nothing. The steps now
+  require the current epoch, and start only after delayed logins have reached the sequencer.
+- `refuse_without_hold` seemed to need 8,653 seeds of the history checker. The mutant also failed
+  liveness, which skipped the checker's final pass. With that corrected it takes 2.
+- `unchecked_replace` is caught as P4, not as P1 as in the Spin model: the model engine refuses the
+  replace, so the ack has no committed order.
+- Most mutants fail within 15 seeds. `skip_grant_wait` took 871, because it needs a withdrawal, a
+  move and a lagging stream at once, `vote_after_power_loss` 151, and `ignore_withdrawal_epoch` 86 for P1.
