@@ -27,6 +27,9 @@ accept p99 was 2 ms. The first guess was a stall in the checker. `top` showed mo
 threads at 10 to 20% of a CPU. The kernel had autogroups enabled: it divides time among sessions first,
 so `chrt --idle` yields only within its own session, and all load threads share one session's weight.
 `send_delay_us` was added so that a report shows a late generator directly.
+The same rule made five fault tests time out when six clusters shared two cores: 84 nodes had a session
+each, all six generators had one, and their runnable threads got 0.1% of a CPU. A load process now starts
+a session of its own.
 
 **A restart of the whole fleet took 34 s in one run and never completed in the next.** Every fault had
 passed on the small profile. There were two causes:
@@ -48,7 +51,7 @@ two runs. Huge pages for the heap gave 241,000 and 255,000, so they were not ado
 that system calls would be the whole budget: at that batch size they took a third. Most of the rest is in
 the functions that first touch an account's state, in the client library's order tables and the checker,
 which points to cache misses. Drawing requests took about 6%. Ten threads kept to a schedule of 3 million
-orders/s with a median send delay of 110 µs.
+orders/s with a median send delay of 110 µs. A schedule of 6 million was not kept: it fell seconds behind.
 
 Not yet tried: prefetching the client's account state for a batch of requests, and one order table for
 each session instead of one for each account.

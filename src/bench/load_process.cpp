@@ -121,7 +121,8 @@ Result<> LoadProcess::start_task(const LoadTask& task) {
   if (pid_ > 0) {
     return {};
   }
-  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_pid) {
+  // Linux divides CPU time among sessions first (autogroups), and each node has one of its own.
+  if (::setsid() < 0 || ::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_pid) {
     ::_exit(EXIT_FAILURE);
   }
   run_child(task);
