@@ -4,7 +4,7 @@
 
 namespace kestrel {
 
-void ChannelTable::save_state(ByteBuffer& checkpoint) const {
+void ChannelTable::save_state(CheckpointWriter& checkpoint) const {
   save_field(checkpoint, std::uint64_t{channels_.size()});
   for (const auto& [peer, channel] : channels_) {
     const ChannelState& state = channel.state;

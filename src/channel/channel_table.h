@@ -73,7 +73,7 @@ class ChannelTable {
     });
   }
 
-  void save_state(ByteBuffer& checkpoint) const;
+  void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 
  private:

@@ -28,7 +28,7 @@ Bytes MessageQueue::get_messages(std::uint64_t offset, std::size_t max_size) con
   return messages.first(max_size - remainder.size());
 }
 
-void MessageQueue::save_state(ByteBuffer& checkpoint) const {
+void MessageQueue::save_state(CheckpointWriter& checkpoint) const {
   save_field(checkpoint, begin_offset_);
   save_array(checkpoint, Bytes{buffer_}.subspan(head_, get_size()));
 }

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "core/bytes.h"
+#include "core/checkpoint_writer.h"
 
 namespace kestrel {
 
@@ -30,7 +31,7 @@ class MessageQueue {
   [[nodiscard]] std::uint64_t get_end_offset() const { return begin_offset_ + get_size(); }
   [[nodiscard]] std::size_t get_size() const { return tail_ - head_; }
 
-  void save_state(ByteBuffer& checkpoint) const;
+  void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 
  private:

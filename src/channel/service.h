@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/bytes.h"
+#include "core/checkpoint_writer.h"
 #include "core/node_id.h"
 #include "core/time.h"
 
@@ -18,7 +18,7 @@ class Service {
   /// The session of the client `peer` has ended, and its unconfirmed messages are gone.
   virtual void on_channel_closed(NodeId peer) = 0;
 
-  virtual void save_state(ByteBuffer& checkpoint) const = 0;
+  virtual void save_state(CheckpointWriter& checkpoint) const = 0;
   virtual void load_state(Bytes& checkpoint) = 0;
 
   /// See StateMachine::estimate_state_size.

@@ -97,7 +97,7 @@ void ServiceHost::on_session_changed(Channel& channel, bool was_open) {
   }
 }
 
-void ServiceHost::save_state(ByteBuffer& checkpoint) const {
+void ServiceHost::save_state(CheckpointWriter& checkpoint) const {
   channels_.save_state(checkpoint);
   service_.save_state(checkpoint);
 }

@@ -22,7 +22,7 @@ class ServiceHost final : public Node, private StateMachine {
 
  private:
   void apply_command(Bytes command, WallTime time) override;
-  void save_state(ByteBuffer& checkpoint) const override;
+  void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes checkpoint) override;
   std::size_t estimate_state_size() const override { return service_.estimate_state_size(); }
   bool is_checkpoint_releasable() override { return service_.is_checkpoint_releasable(); }

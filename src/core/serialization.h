@@ -5,25 +5,25 @@
 #include <span>
 #include <vector>
 
-#include "core/bytes.h"
+#include "core/checkpoint_writer.h"
 
 // Checkpoint fields. Input has passed a checksum, so a short read violates an invariant.
 
 namespace kestrel {
 
 template <WireValue Value>
-void save_field(ByteBuffer& checkpoint, const Value& value) {
-  append_value(checkpoint, value);
+void save_field(CheckpointWriter& checkpoint, const Value& value) {
+  checkpoint.write_bytes(to_bytes(value));
 }
 
 template <WireValue Value>
-void save_array(ByteBuffer& checkpoint, std::span<const Value> values) {
-  append_value(checkpoint, std::uint64_t{values.size()});
-  append_bytes(checkpoint, std::as_bytes(values));
+void save_array(CheckpointWriter& checkpoint, std::span<const Value> values) {
+  save_field(checkpoint, std::uint64_t{values.size()});
+  checkpoint.write_bytes(std::as_bytes(values));
 }
 
 template <WireValue Value>
-void save_field(ByteBuffer& checkpoint, const std::vector<Value>& values) {
+void save_field(CheckpointWriter& checkpoint, const std::vector<Value>& values) {
   save_array(checkpoint, std::span{values});
 }
 
@@ -45,7 +45,7 @@ void load_field(Bytes& checkpoint, std::vector<Value>& values) {
   checkpoint = checkpoint.subspan(destination.size());
 }
 
-void save_fields(ByteBuffer& checkpoint, const auto&... fields) {
+void save_fields(CheckpointWriter& checkpoint, const auto&... fields) {
   (save_field(checkpoint, fields), ...);
 }
 

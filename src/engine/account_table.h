@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
-#include "core/serialization.h"
+#include "core/snapshot_vector.h"
 #include "engine/order_store.h"
 
 namespace kestrel {
@@ -25,7 +25,7 @@ struct EngineAccount {
 /// The accounts that an engine has seen, in the order of their first message.
 class EngineAccountTable {
  public:
-  /// Adds the account if it is new, which invalidates references to the others.
+  /// Adds the account if it is new.
   AccountIndex get_index(AccountId account_id) {
     const auto [entry, is_new] = indexes_.try_emplace(account_id, get_account_count());
     if (is_new) [[unlikely]] {
@@ -40,7 +40,7 @@ class EngineAccountTable {
     return static_cast<AccountIndex>(accounts_.size());
   }
 
-  void save_state(ByteBuffer& checkpoint) const { save_field(checkpoint, accounts_); }
+  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, accounts_); }
 
   void load_state(Bytes& checkpoint) {
     load_field(checkpoint, accounts_);
@@ -51,7 +51,7 @@ class EngineAccountTable {
   }
 
  private:
-  std::vector<EngineAccount> accounts_;
+  SnapshotVector<EngineAccount> accounts_;
   boost::unordered_flat_map<AccountId, AccountIndex> indexes_;
 };
 

@@ -77,7 +77,7 @@ void Engine::on_channel_closed(NodeId peer) {
   }
 }
 
-void Engine::save_state(ByteBuffer& checkpoint) const {
+void Engine::save_state(CheckpointWriter& checkpoint) const {
   save_fields(checkpoint, halt_flags_, market_phase_, last_order_reference_);
   matcher_.save_state(checkpoint);
   accounts_.save_state(checkpoint);

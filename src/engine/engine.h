@@ -16,10 +16,10 @@ class Engine final : public Service {
 
   void on_messages(NodeId peer, Bytes messages, WallTime time) override;
   void on_channel_closed(NodeId peer) override;
-  void save_state(ByteBuffer& checkpoint) const override;
+  void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
   [[nodiscard]] std::size_t estimate_state_size() const override {
-    return orders_.get_slot_bytes();
+    return orders_.estimate_state_size() + accounts_.get_account_count() * sizeof(EngineAccount);
   }
 
  private:

@@ -30,7 +30,9 @@ class Matcher {
   void cancel_orders(AccountIndex account_index, CancelReason reason,
                      InstrumentId instrument_id = kNoInstrument, Side side = {});
 
-  void save_state(ByteBuffer& checkpoint) const { save_field(checkpoint, last_match_number_); }
+  void save_state(CheckpointWriter& checkpoint) const {
+    save_field(checkpoint, last_match_number_);
+  }
   void load_state(Bytes& checkpoint) { load_field(checkpoint, last_match_number_); }
 
  private:

@@ -25,8 +25,8 @@ void OrderStore::insert_order(const Order& order) {
   slots_[index].order = order;
   slots_[index].order.is_first_at_price = is_new_level;
   link_slot(level->second, index, &Slot::level_links);
-  if (order.account_index >= account_heads_.size()) {
-    account_heads_.resize(order.account_index + 1, kNoOrder);
+  while (order.account_index >= account_heads_.size()) {
+    account_heads_.push_back(kNoOrder);
   }
   link_slot(account_heads_[order.account_index], index, &Slot::account_links);
   indexes_.try_emplace(make_order_key(order.account_index, order.order_id), index);
@@ -58,7 +58,7 @@ OrderIndex OrderStore::find_match(const Order& taker) {
   return levels.begin()->second;
 }
 
-void OrderStore::save_state(ByteBuffer& checkpoint) const {
+void OrderStore::save_state(CheckpointWriter& checkpoint) const {
   save_fields(checkpoint, slots_, free_indexes_, account_heads_);
 }
 
@@ -90,7 +90,7 @@ OrderStore::Levels& OrderStore::get_levels(InstrumentId instrument_id, bool is_b
 
 OrderIndex OrderStore::allocate_slot() {
   if (free_indexes_.empty()) {
-    slots_.emplace_back();
+    slots_.push_back({});
     return static_cast<OrderIndex>(slots_.size() - 1);
   }
   const OrderIndex index = free_indexes_.back();

@@ -7,6 +7,7 @@
 #include <memory_resource>
 #include <vector>
 
+#include "core/snapshot_vector.h"
 #include "wire/order_messages.h"
 
 namespace kestrel {
@@ -35,7 +36,7 @@ struct Order {
 /// erase is O(log price levels) and allocates only to exceed the previous peak size.
 class OrderStore {
  public:
-  /// Adds `order` behind the others at its price. Invalidates references, but not indexes.
+  /// Adds `order` behind the others at its price.
   void insert_order(const Order& order);
   void erase_order(OrderIndex index);
 
@@ -64,8 +65,11 @@ class OrderStore {
 
   [[nodiscard]] std::size_t get_order_count() const { return indexes_.size(); }
 
-  [[nodiscard]] std::size_t get_slot_bytes() const { return slots_.size() * sizeof(Slot); }
-  void save_state(ByteBuffer& checkpoint) const;
+  [[nodiscard]] std::size_t estimate_state_size() const {
+    return slots_.size() * sizeof(Slot) +
+           (free_indexes_.size() + account_heads_.size()) * sizeof(OrderIndex);
+  }
+  void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 
  private:
@@ -94,10 +98,9 @@ class OrderStore {
   OrderIndex unlink_slot(OrderIndex index, Links Slot::* links);
   void unlink_from_level(OrderIndex index);
 
-  // Flat, so that a checkpoint is a memcpy.
-  std::vector<Slot> slots_;
-  std::vector<OrderIndex> free_indexes_;
-  std::vector<OrderIndex> account_heads_;
+  SnapshotVector<Slot> slots_;
+  SnapshotVector<OrderIndex> free_indexes_;
+  SnapshotVector<OrderIndex> account_heads_;
 
   // Derived from slots_.
   std::pmr::unsynchronized_pool_resource level_memory_;

@@ -9,7 +9,12 @@ namespace {
 /// Keeps a replay from delaying heartbeats and votes by more than a few milliseconds.
 constexpr std::size_t kMaxAppliedBytesPerPoll = 1 << 20;
 constexpr std::size_t kMaxRetainedCheckpointIntervals = 4;
-constexpr Duration kPageInInterval = 100us;
+constexpr Duration kPrepareInterval = 10ms;
+/// Allows for the channels' queues, which StateMachine::estimate_state_size omits.
+constexpr std::size_t kMaxUnestimatedBytes = 2 << 20;
+/// Copying the state is spread over this time, so that no single poll is delayed much.
+constexpr Duration kCopyTime = 250ms;
+constexpr Duration kMaxCopyCreditTime = 1ms;
 
 }  // namespace
 
@@ -20,6 +25,7 @@ Applier::Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChec
       digests_{digests},
       state_machine_{state_machine},
       store_{disk, "state", kReplicationFormatVersion},
+      spare_buffer_{disk},
       stored_indexes_(kMaxRetainedCheckpointIntervals, 0) {}
 
 Result<LogPosition> Applier::load_checkpoint() {
@@ -45,7 +51,9 @@ void Applier::poll() {
     apply_entry(*entry);
     applied_bytes += entry->bytes.size();
   }
-  if (is_checkpoint_in_progress()) {
+  if (phase_ == Phase::kCopying) {
+    copy_state(applied_bytes);
+  } else if (is_checkpoint_in_progress()) {
     advance_checkpoint();
   } else if (unusable_index_ > stored_indexes_.back() && unusable_index_ <= get_applied_index()) {
     take_checkpoint();
@@ -70,14 +78,12 @@ void Applier::apply_entry(const LogEntry& entry) {
 }
 
 void Applier::prepare_buffer() {
-  next_prepare_time_ = group_.active_time + kPageInInterval;
+  next_prepare_time_ = group_.active_time + kPrepareInterval;
   const std::size_t size =
       std::max(state_machine_.estimate_state_size(), image_ ? image_->bytes.size() : 0);
-  const std::size_t required_size = size + size / 8;
-  const std::size_t reusable_size = image_.use_count() == 1 ? image_->bytes.capacity() : 0;
-  if (required_size > reusable_size) {
-    spare_buffer_.grow_toward(required_size);
-  }
+  const std::size_t margin =
+      std::min(kMaxUnestimatedBytes, group_.config.checkpoint_interval_bytes);
+  spare_buffer_.grow_to(size + size / 8 + margin);
 }
 
 void Applier::take_checkpoint() {
@@ -85,14 +91,27 @@ void Applier::take_checkpoint() {
     group_.metrics.skipped_checkpoints.add();
     return;
   }
-  // Reusing the buffer avoids a page fault for every 4 KiB of state.
-  if (image_.use_count() != 1) {
-    image_ = std::make_shared<CheckpointImage>();
+  writer_.emplace(spare_buffer_.take_buffer());
+  writer_->write_bytes(to_bytes(CheckpointHeader{applied_position_, interval_bytes_}));
+  state_machine_.save_state(*writer_);
+  last_copy_time_ = group_.active_time;
+  phase_ = Phase::kCopying;
+}
+
+/// `applied_bytes` keeps the copy ahead of a replay, which can cover an interval within kCopyTime.
+void Applier::copy_state(std::size_t applied_bytes) {
+  const Duration elapsed = group_.active_time - std::exchange(last_copy_time_, group_.active_time);
+  const std::size_t paced_bytes =
+      writer_->get_size() * std::min(elapsed, kMaxCopyCreditTime) / kCopyTime;
+  writer_->copy_next_part(std::max(paced_bytes, applied_bytes));
+  if (!writer_->is_complete()) {
+    return;
   }
-  spare_buffer_.replace_if_larger(image_->bytes);
-  image_->bytes.clear();
-  append_value(image_->bytes, CheckpointHeader{applied_position_, interval_bytes_});
-  state_machine_.save_state(image_->bytes);
+  if (image_.use_count() == 1) {
+    spare_buffer_.recycle_buffer(std::move(image_->bytes));
+  }
+  image_ = std::make_shared<CheckpointImage>(writer_->take_bytes());
+  writer_.reset();
   phase_ = Phase::kAwaitingRelease;
 }
 
@@ -105,7 +124,7 @@ void Applier::store_image(const std::shared_ptr<CheckpointImage>& image, Phase p
   const std::uint64_t index = image->get_position().index;
   const bool has_started = store_.save(index, [image] {
     image->hash = XXH3_64bits(image->bytes.data(), image->bytes.size());
-    return image->bytes;
+    return SharedBuffer{image, &image->bytes};
   });
   KESTREL_ASSERT(has_started, "checkpoint {} overlaps another", index);
   phase_ = phase;

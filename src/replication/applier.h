@@ -55,11 +55,12 @@ class Applier {
   void trim_log(std::uint64_t needed_index);
 
  private:
-  enum class Phase : std::uint8_t { kIdle, kAwaitingRelease, kStoring, kInstalling };
+  enum class Phase : std::uint8_t { kIdle, kCopying, kAwaitingRelease, kStoring, kInstalling };
 
   void apply_entry(const LogEntry& entry);
   void prepare_buffer();
   void take_checkpoint();
+  void copy_state(std::size_t applied_bytes);
   void advance_checkpoint();
   void store_image(const std::shared_ptr<CheckpointImage>& image, Phase phase);
   void finish_installation();
@@ -76,6 +77,8 @@ class Applier {
   Phase phase_ = Phase::kIdle;
   std::shared_ptr<CheckpointImage> image_;
   std::shared_ptr<CheckpointImage> received_image_;
+  std::optional<CheckpointWriter> writer_;  // Set in Phase::kCopying.
+  Duration last_copy_time_{};
   SpareBuffer spare_buffer_;
   Duration next_prepare_time_{};
   boost::circular_buffer<std::uint64_t> stored_indexes_;  // Of the last checkpoints; always full.

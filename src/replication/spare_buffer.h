@@ -1,36 +1,33 @@
 #pragma once
 
-#include <algorithm>
-#include <utility>
+#include <memory>
 
-#include "core/bytes.h"
+#include "storage/disk.h"
 
 namespace kestrel::replication {
 
-/// Takes the page faults of a large buffer one at a time, before a checkpoint needs the buffer.
+/// The buffer for the next checkpoint. A background thread allocates it, takes its page faults and
+/// frees the buffers that it replaces.
 class SpareBuffer {
  public:
-  /// Touches at most one more page. The buffer grows until it has headroom above `required_size`.
-  void grow_toward(std::size_t required_size) {
-    if (bytes_.capacity() < required_size) {
-      bytes_ = ByteBuffer{};
-      bytes_.reserve(required_size + required_size / 2);
-    }
-    bytes_.resize(std::min(bytes_.size() + kPageSize, bytes_.capacity()));
-  }
+  explicit SpareBuffer(Disk& disk) : disk_{disk} {}
 
-  /// Replaces `buffer`, whose content is no longer needed, if the spare is larger.
-  void replace_if_larger(ByteBuffer& buffer) {
-    ByteBuffer spare = std::exchange(bytes_, {});
-    if (spare.capacity() > buffer.capacity()) {
-      buffer = std::move(spare);
-    }
-  }
+  /// Collects a prepared buffer, and requests a larger one if it is below `required_size`.
+  void grow_to(std::size_t required_size);
+  /// Offers the memory of `buffer` for reuse.
+  void recycle_buffer(ByteBuffer buffer);
+  /// Returns the prepared buffer, which is empty if there is none.
+  [[nodiscard]] ByteBuffer take_buffer();
 
  private:
-  static constexpr std::size_t kPageSize = 4 << 10;
+  void collect_buffer();
+  void prepare_buffer(ByteBuffer buffer, std::size_t size);
+  void release_buffer(ByteBuffer buffer);
 
-  ByteBuffer bytes_;
+  Disk& disk_;
+  ByteBuffer ready_buffer_;
+  std::shared_ptr<ByteBuffer> pending_buffer_;
+  DiskOperation preparation_;  // Of `pending_buffer_`.
 };
 
 }  // namespace kestrel::replication

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/bytes.h"
+#include "core/checkpoint_writer.h"
 #include "core/time.h"
 
 namespace kestrel {
@@ -15,11 +15,12 @@ class StateMachine {
   virtual void apply_command(Bytes command, WallTime time) = 0;
 
   /// Appends the whole state to `checkpoint`. Replicas that have applied the same commands produce
-  /// the same bytes, so a hash of them is the state digest.
-  virtual void save_state(ByteBuffer& checkpoint) const = 0;
+  /// the same bytes, so a hash of them is the state digest. Large tables belong in a
+  /// SnapshotVector, which is copied while later commands are applied.
+  virtual void save_state(CheckpointWriter& checkpoint) const = 0;
 
   /// Returns roughly the size of save_state's output, so that its buffer is paged in beforehand.
-  /// Called every 100 us.
+  /// Called every 10 ms.
   [[nodiscard]] virtual std::size_t estimate_state_size() const { return 0; }
 
   /// Polled after save_state: the checkpoint is stored, and the journal before it is trimmed, only

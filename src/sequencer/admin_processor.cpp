@@ -92,7 +92,7 @@ void AdminProcessor::on_channel_closed(NodeId peer) {
   });
 }
 
-void AdminProcessor::save_state(ByteBuffer& checkpoint) const {
+void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_fields(checkpoint, applied_sequences_, sent_sequences_, pending_replies_,
               pending_withdrawals_, market_sequence_, std::uint64_t{partial_batches_.size()});
   for (const auto& [peer, batch] : partial_batches_) {

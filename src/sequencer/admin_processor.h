@@ -19,7 +19,7 @@ class AdminProcessor {
   void on_command_applied(NodeId engine, Sequence sequence);
   void on_channel_closed(NodeId peer);
 
-  void save_state(ByteBuffer& checkpoint) const;
+  void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 
  private:

@@ -38,7 +38,6 @@ ExchangeState ExchangeState::copy_for_dry_run(std::span<const AdminRequest> batc
   ExchangeState copy{{generation_, instruments_}, [](const StreamEvent&) {}};
   copy.last_sequence_ = last_sequence_;
   copy.market_ = market_;
-  copy.ledgers_.reserve(batch.size());
   for (const AdminRequest& request : batch) {
     const StreamEvent& event = request.event;
     copy.copy_ledger(*this, event.account_id);
@@ -70,7 +69,7 @@ const Login* ExchangeState::find_login(const Username& username) const {
   return login == genesis_logins_.end() ? nullptr : login->second;
 }
 
-void ExchangeState::save_state(ByteBuffer& checkpoint) const {
+void ExchangeState::save_state(CheckpointWriter& checkpoint) const {
   save_fields(checkpoint, last_sequence_, market_, instruments_, ledgers_);
   save_field(checkpoint, std::uint64_t{changed_logins_.size()});
   for (const auto& [username, login] : changed_logins_) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "core/snapshot_vector.h"
 #include "stream/account_ledger.h"
 #include "wire/sequencer_messages.h"
 
@@ -32,11 +33,11 @@ class ExchangeState {
   [[nodiscard]] const Instrument* find_instrument(const Symbol& symbol) const;
   [[nodiscard]] const Login* find_login(const Username& username) const;
 
-  [[nodiscard]] std::span<const AccountLedger> get_ledgers() const { return ledgers_; }
+  [[nodiscard]] auto get_ledgers() const { return ledgers_.get_view(); }
   [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
   [[nodiscard]] MarketState get_market() const { return market_; }
 
-  void save_state(ByteBuffer& checkpoint) const;
+  void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 
  private:
@@ -53,7 +54,7 @@ class ExchangeState {
   MarketState market_;
   std::vector<Instrument> instruments_;
   boost::unordered_flat_map<Symbol, InstrumentId> instrument_ids_;
-  std::vector<AccountLedger> ledgers_;
+  SnapshotVector<AccountLedger> ledgers_;
   boost::unordered_flat_map<AccountId, std::uint32_t> ledger_indexes_;
   // Kept apart so that a checkpoint holds only the logins that differ from the genesis.
   boost::unordered_flat_map<Username, const Login*> genesis_logins_;

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
-#include "core/serialization.h"
+#include "core/snapshot_vector.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel {
@@ -32,7 +32,7 @@ class RequestLog {
     return entry == indexes_.end() ? nullptr : &requests_[entry->second];
   }
 
-  void save_state(ByteBuffer& checkpoint) const { save_field(checkpoint, requests_); }
+  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, requests_); }
 
   void load_state(Bytes& checkpoint) {
     load_field(checkpoint, requests_);
@@ -43,7 +43,7 @@ class RequestLog {
   }
 
  private:
-  std::vector<CompletedRequest> requests_;
+  SnapshotVector<CompletedRequest> requests_;
   boost::unordered_flat_map<RequestId, std::size_t> indexes_;
 };
 

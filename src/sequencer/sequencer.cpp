@@ -17,7 +17,7 @@ void Sequencer::on_messages(NodeId peer, Bytes messages, WallTime /*time*/) {
   }
 }
 
-void Sequencer::save_state(ByteBuffer& checkpoint) const {
+void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   state_.save_state(checkpoint);
   admin_.save_state(checkpoint);
 }

@@ -14,8 +14,11 @@ class Sequencer final : public Service {
 
   void on_messages(NodeId peer, Bytes messages, WallTime time) override;
   void on_channel_closed(NodeId peer) override { admin_.on_channel_closed(peer); }
-  void save_state(ByteBuffer& checkpoint) const override;
+  void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
+  [[nodiscard]] std::size_t estimate_state_size() const override {
+    return state_.get_ledgers().size() * sizeof(AccountLedger);
+  }
 
  private:
   void on_message(NodeId peer, Bytes message);

@@ -31,7 +31,7 @@ void SequencerNode::on_messages(NodeId peer, Bytes messages, WallTime time) {
   sequencer_.on_messages(peer, messages, time);
 }
 
-void SequencerNode::save_state(ByteBuffer& checkpoint) const {
+void SequencerNode::save_state(CheckpointWriter& checkpoint) const {
   sequencer_.save_state(checkpoint);
   stream_server_.save_state(checkpoint);
   checkpoint_sequence_ = stream_server_.get_last_sequence();

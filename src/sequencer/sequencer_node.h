@@ -23,8 +23,9 @@ class SequencerNode final : public Node, private Service {
  private:
   void on_messages(NodeId peer, Bytes messages, WallTime time) override;
   void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
-  void save_state(ByteBuffer& checkpoint) const override;
+  void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
+  std::size_t estimate_state_size() const override { return sequencer_.estimate_state_size(); }
   bool is_checkpoint_releasable() override;
   bool is_backfilling() const override { return stream_server_.is_backfilling(); }
 

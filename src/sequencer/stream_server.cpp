@@ -1,5 +1,7 @@
 #include "sequencer/stream_server.h"
 
+#include "core/serialization.h"
+
 namespace kestrel {
 namespace {
 
@@ -33,10 +35,10 @@ void StreamServer::on_poll(MonotonicTime now, bool is_leader) {
   store_.on_poll(now);
 }
 
-void StreamServer::save_state(ByteBuffer& checkpoint) const {
+void StreamServer::save_state(CheckpointWriter& checkpoint) const {
   const std::vector<StreamEvent> events = reference_log_.read_events(Sequence{}, SIZE_MAX);
-  append_value(checkpoint, SavedState{store_.get_last_sequence(), events.size()});
-  append_bytes(checkpoint, std::as_bytes(EventSpan{events}));
+  save_field(checkpoint, SavedState{store_.get_last_sequence(), events.size()});
+  checkpoint.write_bytes(std::as_bytes(EventSpan{events}));
 }
 
 void StreamServer::load_state(Bytes& checkpoint) {

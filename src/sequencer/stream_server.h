@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/checkpoint_writer.h"
 #include "core/node_context.h"
 #include "sequencer/reference_log.h"
 #include "sequencer/replay_server.h"
@@ -29,7 +30,7 @@ class StreamServer {
   void on_stop() { store_.on_stop(); }
 
   /// Appends the last sequence and the compacted reference events; equal on every replica.
-  void save_state(ByteBuffer& checkpoint) const;
+  void save_state(CheckpointWriter& checkpoint) const;
   /// Removes the result of save_state from the start of `checkpoint`.
   void load_state(Bytes& checkpoint);
   /// Requests a sync. Returns true once the journal holds every event through `sequence` durably.

@@ -51,7 +51,7 @@ Result<std::optional<Checkpoint>> CheckpointStore::load_newest() {
 }
 
 bool CheckpointStore::save(std::uint64_t index, ByteBuffer payload) {
-  return save(index, [payload = std::move(payload)]() mutable { return std::move(payload); });
+  return save(index, make_payload_producer(std::move(payload)));
 }
 
 bool CheckpointStore::save(std::uint64_t index, PayloadProducer producer) {

@@ -27,21 +27,25 @@ FileHeader make_file_header(std::uint32_t version, Bytes payload) {
 
 }  // namespace
 
+PayloadProducer make_payload_producer(ByteBuffer payload) {
+  return [buffer = std::make_shared<const ByteBuffer>(std::move(payload))] { return buffer; };
+}
+
 DiskOperation write_checksummed_file(Disk& disk, const std::string& name, std::uint32_t version,
                                      PayloadProducer producer, DiskQueue queue) {
   auto produce_content = [version, producer = std::move(producer)] {
-    std::vector<ByteBuffer> parts(2);
-    parts[1] = producer();
-    append_value(parts[0], make_file_header(version, parts[1]));
-    return parts;
+    const SharedBuffer payload = producer();
+    const auto header = std::make_shared<ByteBuffer>();
+    append_value(*header, make_file_header(version, *payload));
+    return std::vector<SharedBuffer>{header, payload};
   };
   return disk.replace_file(name, std::move(produce_content), queue);
 }
 
 DiskOperation write_checksummed_file(Disk& disk, const std::string& name, std::uint32_t version,
                                      ByteBuffer payload, DiskQueue queue) {
-  auto producer = [payload = std::move(payload)]() mutable { return std::move(payload); };
-  return write_checksummed_file(disk, name, version, std::move(producer), queue);
+  return write_checksummed_file(disk, name, version, make_payload_producer(std::move(payload)),
+                                queue);
 }
 
 Result<ChecksummedFile> read_checksummed_file(DiskReader& disk, const std::string& name,

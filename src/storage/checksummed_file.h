@@ -10,7 +10,9 @@
 namespace kestrel {
 
 /// Returns a file's payload. Runs on another thread, so it must own its inputs.
-using PayloadProducer = std::function<ByteBuffer()>;
+using PayloadProducer = std::function<SharedBuffer()>;
+
+[[nodiscard]] PayloadProducer make_payload_producer(ByteBuffer payload);
 
 /// Atomically replaces file `name` with a header and the payload. The checksum is computed in the
 /// background. `version` is the caller's payload format.

@@ -32,6 +32,8 @@ enum class SyncMode : std::uint8_t {
   kBackground,  // Starts within milliseconds and costs the caller no system call.
 };
 
+using SharedBuffer = std::shared_ptr<const ByteBuffer>;
+
 inline constexpr std::size_t kMaxMarkerSize = 120;
 inline constexpr std::size_t kHugePageSize = 2 << 20;
 
@@ -78,7 +80,7 @@ class DiskReader {
 class Disk : public DiskReader {
  public:
   /// Returns the parts of a file's content. Runs on another thread, so it must own its inputs.
-  using ContentProducer = std::function<std::vector<ByteBuffer>()>;
+  using ContentProducer = std::function<std::vector<SharedBuffer>()>;
 
   struct PendingFile {
     MappedFilePointer file;  // Usable once `operation` is complete.
@@ -100,6 +102,8 @@ class Disk : public DiskReader {
   virtual void evict_file_prefix(const MappedFilePointer& file, std::size_t size) = 0;
   /// Reads a whole file into memory, so that reads of its mapping do not block.
   virtual DiskOperation prefetch_file(const MappedFilePointer& file) = 0;
+  /// Runs `task`, which must own its inputs, on the thread of kBulk.
+  virtual DiskOperation run_task(std::function<void()> task) = 0;
 
   [[nodiscard]] virtual DiskOperation get_last_operation(DiskQueue queue) const = 0;
   [[nodiscard]] virtual bool is_complete(DiskOperation operation) const = 0;

@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kTickInterval = 10ms;
+constexpr std::size_t kWriteBatchSize = 4 << 20;
 constexpr std::string_view kTemporarySuffix = ".partial";
 
 Result<> sync_directory(const fs::path& path) {
@@ -153,6 +154,13 @@ class PosixDisk final : public PosixReader<Disk> {
                        [file] { return static_cast<PosixFile&>(*file).prefetch_pages(); });
   }
 
+  DiskOperation run_task(std::function<void()> task) override {
+    return submit_task(DiskQueue::kBulk, SyncMode::kBackground, [task = std::move(task)] {
+      task();
+      return Result<>{};
+    });
+  }
+
   DiskOperation get_last_operation(DiskQueue queue) const override {
     return {queue, queues_[to_underlying(queue)].submitted_count};
   }
@@ -251,18 +259,28 @@ class PosixDisk final : public PosixReader<Disk> {
     return {};
   }
 
-  Result<> write_file(const std::string& name, const std::vector<ByteBuffer>& parts) {
+  Result<> write_file(const std::string& name, const std::vector<SharedBuffer>& parts) {
     const fs::path temporary_path = get_path(name) += kTemporarySuffix;
     PosixFile file{temporary_path};
     KESTREL_RETURN_IF_ERROR(file.open(O_WRONLY | O_CREAT | O_TRUNC));
-    for (const ByteBuffer& part : parts) {
-      KESTREL_RETURN_IF_ERROR(file.write_all(part));
+    for (const SharedBuffer& part : parts) {
+      KESTREL_RETURN_IF_ERROR(write_in_batches(file, *part));
     }
     KESTREL_RETURN_IF_ERROR(check_sync(file.sync()));
     if (::rename(temporary_path.c_str(), get_path(name).c_str()) != 0) {
       return make_errno_error("cannot rename {}", temporary_path.native());
     }
     return check_sync(directory_.sync());
+  }
+
+  /// Bounds the page cache that a large file occupies, and the burst that delays journal syncs.
+  Result<> write_in_batches(PosixFile& file, Bytes bytes) {
+    for (; bytes.size() > kWriteBatchSize; bytes = bytes.subspan(kWriteBatchSize)) {
+      KESTREL_RETURN_IF_ERROR(file.write_all(bytes.first(kWriteBatchSize)));
+      KESTREL_RETURN_IF_ERROR(check_sync(file.sync()));
+      KESTREL_RETURN_IF_ERROR(file.evict_unmapped_pages());
+    }
+    return file.write_all(bytes);
   }
 
   Result<> unlink_file(const std::string& name) {

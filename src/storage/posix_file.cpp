@@ -146,9 +146,12 @@ Result<> PosixFile::prefault_range(std::size_t begin, std::size_t end, bool pref
 }
 
 Result<> PosixFile::evict_range(std::size_t begin, std::size_t end) {
-  KESTREL_RETURN_IF_ERROR(
-      advise_range(begin, end, MADV_DONTNEED));  // Mapped pages are not evicted.
-  errno = ::posix_fadvise(descriptor_.get(), begin, end - begin, POSIX_FADV_DONTNEED);
+  KESTREL_RETURN_IF_ERROR(advise_range(begin, end, MADV_DONTNEED));
+  return evict_unmapped_pages(begin, end - begin);
+}
+
+Result<> PosixFile::evict_unmapped_pages(std::size_t offset, std::size_t size) {
+  errno = ::posix_fadvise(descriptor_.get(), offset, size, POSIX_FADV_DONTNEED);
   return check_status(-errno, "evict");
 }
 

@@ -28,6 +28,8 @@ class PosixFile final : public MappedFile {
   [[nodiscard]] Result<ByteBuffer> read_prefix(std::size_t max_size);
   [[nodiscard]] Result<> write_all(Bytes bytes);
   [[nodiscard]] Result<> sync();
+  /// Removes clean pages from the page cache. `size` 0 extends the range to the end of the file.
+  [[nodiscard]] Result<> evict_unmapped_pages(std::size_t offset = 0, std::size_t size = 0);
 
   // The following methods need the mapping.
   [[nodiscard]] Result<> sync_range(std::size_t begin, std::size_t end);

@@ -258,8 +258,8 @@ DiskOperation MemoryDisk::replace_file(const std::string& name, ContentProducer 
     KESTREL_RETURN_IF_ERROR(check_space(name));
     KESTREL_RETURN_IF_ERROR(check_sync());
     ByteBuffer content;
-    for (const ByteBuffer& part : producer()) {
-      append_bytes(content, part);
+    for (const SharedBuffer& part : producer()) {
+      append_bytes(content, *part);
     }
     store_file(name, content);
     return {};
@@ -297,6 +297,13 @@ DiskOperation MemoryDisk::sync_file(const MappedFilePointer& file, std::size_t b
 
 DiskOperation MemoryDisk::prefetch_file(const MappedFilePointer& /*file*/) {
   return submit_task(DiskQueue::kBulk, [] { return Result<>{}; });
+}
+
+DiskOperation MemoryDisk::run_task(std::function<void()> task) {
+  return submit_task(DiskQueue::kBulk, [task = std::move(task)] {
+    task();
+    return Result<>{};
+  });
 }
 
 bool MemoryDisk::is_complete(DiskOperation operation) const {

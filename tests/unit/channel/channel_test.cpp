@@ -24,7 +24,7 @@ class CountingService final : public Service {
     }
   }
   void on_channel_closed(NodeId /*peer*/) override {}
-  void save_state(ByteBuffer& checkpoint) const override { save_field(checkpoint, count_); }
+  void save_state(CheckpointWriter& checkpoint) const override { save_field(checkpoint, count_); }
   void load_state(Bytes& checkpoint) override { load_field(checkpoint, count_); }
 
  private:

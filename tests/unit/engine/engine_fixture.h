@@ -52,8 +52,7 @@ class EngineTest : public testing::Test {
   }
 
   void restart_from_checkpoint() {
-    ByteBuffer checkpoint;
-    engine_->save_state(checkpoint);
+    const ByteBuffer checkpoint = serialize_state(*engine_);
     Bytes bytes = checkpoint;
     engine_.emplace(harness_.context, harness_.channels).load_state(bytes);
   }

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "core/serialization.h"
 #include "replication/state_machine.h"
 #include "storage/crc32c.h"
 
@@ -27,12 +28,12 @@ class HashChain final : public StateMachine {
     check_hash();
   }
 
-  void save_state(ByteBuffer& checkpoint) const override {
-    append_value(checkpoint, command_count_);
+  void save_state(CheckpointWriter& checkpoint) const override {
+    save_field(checkpoint, command_count_);
     for (std::uint32_t index = 0; index < kCheckpointWordCount; ++index) {
-      append_value(checkpoint, hash_ + index);
+      save_field(checkpoint, hash_ + index);
     }
-    append_value(checkpoint, has_diverged);
+    save_field(checkpoint, has_diverged);
   }
 
   bool is_checkpoint_releasable() override { return is_releasable; }

@@ -22,8 +22,7 @@ class SequencerTest : public testing::Test {
 
   /// Restarts from a checkpoint before each message, so that every test also covers checkpoints.
   void send_message(NodeId peer, const auto& message) {
-    ByteBuffer checkpoint;
-    sequencer_->save_state(checkpoint);
+    const ByteBuffer checkpoint = serialize_state(*sequencer_);
     Bytes bytes = checkpoint;
     sequencer_.emplace(harness_.context, harness_.channels, sink_).load_state(bytes);
     sequencer_->on_messages(peer, to_bytes(message), {});

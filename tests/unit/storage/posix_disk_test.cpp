@@ -128,7 +128,7 @@ TEST_F(PosixDiskTest, DestructorCompletesPendingOperations) {
 }
 
 TEST_F(PosixDiskTest, UrgentWriteCompletesWhileABulkWriteIsBlocked) {
-  std::promise<ByteBuffer> bulk_payload;
+  std::promise<SharedBuffer> bulk_payload;
   const auto disk = get_value(open_disk());
   const auto wait_for_payload = [future = bulk_payload.get_future().share()] {
     return future.get();
@@ -137,7 +137,7 @@ TEST_F(PosixDiskTest, UrgentWriteCompletesWhileABulkWriteIsBlocked) {
   const auto urgent = write_checksummed_file(*disk, "view", 1, make_payload(1), DiskQueue::kUrgent);
   EXPECT_TRUE(disk->wait_for(urgent));
   EXPECT_FALSE(disk->is_complete(bulk));
-  bulk_payload.set_value({});
+  bulk_payload.set_value(std::make_shared<ByteBuffer>());
   EXPECT_TRUE(disk->wait_for(bulk));
 }
 

@@ -73,8 +73,7 @@ TEST_F(ExecutionLoaderTest, SurvivesRefusalsOfABackfillingReplica) {
   servers_[1].reset();
   endpoints_[kEmptyReplica].disk.wipe_files();
   start_server(1);
-  ByteBuffer checkpoint;
-  servers_[0]->save_state(checkpoint);
+  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
   Bytes checkpoint_bytes = checkpoint;
   servers_[1]->load_state(checkpoint_bytes);
   should_drop_ = [&](const Packet& packet) {

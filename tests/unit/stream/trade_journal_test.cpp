@@ -12,13 +12,11 @@ class TradeJournalTest : public StreamFixture {
   MemoryDisk& get_disk() { return endpoints_[kReplicaNode].disk; }
 
   void install_leader_checkpoint() {
-    ByteBuffer checkpoint;
-    servers_[leader_index_]->save_state(checkpoint);
+    const ByteBuffer checkpoint = serialize_state(*servers_[leader_index_]);
     Bytes remaining = checkpoint;
     servers_[kReplicaIndex]->load_state(remaining);
     EXPECT_TRUE(remaining.empty());
-    ByteBuffer copy;
-    servers_[kReplicaIndex]->save_state(copy);
+    const ByteBuffer copy = serialize_state(*servers_[kReplicaIndex]);
     EXPECT_EQ(copy, checkpoint);
   }
 
