@@ -10,10 +10,14 @@
 
 #include "bench/load_thread.h"
 #include "core/cpu_affinity.h"
+#include "core/heap.h"
 #include "history/log_feeder.h"
 
 namespace kestrel::bench {
 namespace {
+
+constexpr std::size_t kProcessHeapReserveBytes = 256 << 20;
+constexpr std::size_t kThreadHeapReserveBytes = 40 << 20;
 
 Result<std::vector<SocketAddress>> list_gateway_addresses(const Deployment& deployment) {
   std::vector<SocketAddress> addresses;
@@ -52,6 +56,7 @@ void run_thread(LoadThread& load_thread, const std::vector<int>& cpus) {
   ::prctl(PR_SET_TIMERSLACK, 1);
   if (!cpus.empty()) {
     set_thread_affinity(cpus).or_else(exit_with_error);
+    reserve_heap(kThreadHeapReserveBytes);
   }
   load_thread.run_loop();
 }
@@ -89,6 +94,9 @@ Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) 
 }
 
 Result<LoadResult> run_task(const LoadTask& task) {
+  if (!task.deployment.load_generator_cpus.empty()) {
+    reserve_heap(kProcessHeapReserveBytes);
+  }
   auto config = history::make_checker_config(task.genesis, task.deployment.cluster.engine_count);
   assign_checker_shards(task.plans, config);
   config.has_other_clients = task.has_other_clients;

@@ -8,6 +8,7 @@
 
 #include "config/genesis_file.h"
 #include "core/cpu_affinity.h"
+#include "core/heap.h"
 #include "runtime/node_routes.h"
 #include "storage/posix_disk.h"
 
@@ -17,6 +18,7 @@ namespace {
 /// Descriptors that clients cannot take, besides one for each peer: for HTTP, files and listeners.
 constexpr std::size_t kReservedDescriptorCount = 64;
 constexpr std::size_t kMaxPreallocatedDescriptorCount = 65'536;
+constexpr std::size_t kHeapReserveBytes = 96 << 20;  // Covers any role at 40,000 accounts.
 
 sigset_t make_control_signal_set() {
   sigset_t signals;
@@ -116,6 +118,9 @@ Result<> NodeRuntime::load_config(const NodeOptions& options) {
                       get_role_name(options.role), options.node_name);
   }
   node_config_ = *node;
+  if (node_config_.idle_mode != IdleMode::kSleep) {
+    reserve_heap(kHeapReserveBytes);
+  }
   auto genesis = load_genesis(deployment_.genesis_path);
   KESTREL_RETURN_IF_ERROR(genesis);
   genesis_ = std::move(*genesis);

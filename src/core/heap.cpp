@@ -1,0 +1,32 @@
+#include "core/heap.h"
+
+#include <malloc.h>
+#include <sys/mman.h>
+
+#include <cstdlib>
+#include <mutex>
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kPageBytes = 4 << 10;
+constexpr int kMmapThresholdBytes = 32 << 20;  // The maximum that glibc accepts.
+constexpr int kDefaultMaxMmapCount = 65'536;
+
+}  // namespace
+
+void reserve_heap(std::size_t byte_count) {
+  static std::mutex mutex;  // The malloc options belong to the process.
+  const std::scoped_lock lock{mutex};
+  ::mallopt(M_TRIM_THRESHOLD, -1);
+  ::mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);
+  ::mallopt(M_MMAP_MAX, 0);  // Makes this block part of the arena.
+  void* const block = std::aligned_alloc(kPageBytes, byte_count);
+  ::mallopt(M_MMAP_MAX, kDefaultMaxMmapCount);
+  // A failure of either call only costs speed.
+  ::madvise(block, byte_count, MADV_HUGEPAGE);
+  ::madvise(block, byte_count, MADV_POPULATE_WRITE);
+  std::free(block);
+}
+
+}  // namespace kestrel
