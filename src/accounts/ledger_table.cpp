@@ -4,11 +4,6 @@
 #include "wire/stream_messages.h"
 
 namespace kestrel {
-namespace {
-
-constexpr std::size_t kPrefetchCount = 64;  // Events whose cache misses overlap.
-
-}  // namespace
 
 LedgerTable::LedgerTable(const Genesis& genesis) : generation_{genesis.generation} {
   for (const GenesisAccount& account : genesis.accounts) {
@@ -26,11 +21,10 @@ void LedgerTable::replace_ledgers(std::vector<AccountLedger> ledgers) {
 
 void LedgerTable::apply_events(EventSpan events) {
   while (!events.empty()) {
-    const EventSpan batch = consume_prefix(events, kPrefetchCount);
+    const EventSpan batch = consume_prefix(events, kPrefetchBatchSize);
     for (const StreamEvent& event : batch) {
       if (const auto entry = indexes_.find(event.account_id); entry != indexes_.end()) {
-        __builtin_prefetch(&ledgers_[entry->second].filled);
-        __builtin_prefetch(&ledgers_[entry->second].last_sequence);
+        ledgers_[entry->second].prefetch_fields();
       }
     }
     for (const StreamEvent& event : batch) {

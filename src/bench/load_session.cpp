@@ -1,5 +1,7 @@
 #include "bench/load_session.h"
 
+#include "bench/ouch_requests.h"
+
 namespace kestrel::bench {
 namespace {
 
@@ -124,23 +126,9 @@ SubmitResult<> LoadSession::submit_order(std::uint8_t account_index,
     socket_.track_request(serial_number, client_.get_output_size());
   };
   if (request.action == Action::kNew) {
-    const ouch::EnterOrder order{.order_id = request.order_id,
-                                 .side = request.side,
-                                 .quantity = request.quantity,
-                                 .symbol = request.symbol,
-                                 .price = to_underlying(request.price),
-                                 .time_in_force = request.time_in_force,
-                                 .client_order_id = tag,
-                                 .account_index = account_index};
-    return client_.enter_order(order).map(track_request);
+    return client_.enter_order(make_enter_order(request, account_index, tag)).map(track_request);
   }
-  const ouch::ReplaceOrder replace{.original_order_id = request.original_order_id,
-                                   .order_id = request.order_id,
-                                   .quantity = request.quantity,
-                                   .price = to_underlying(request.price),
-                                   .time_in_force = request.time_in_force,
-                                   .client_order_id = tag,
-                                   .account_index = account_index};
+  const ouch::ReplaceOrder replace = make_replace_order(request, account_index, tag);
   const SubmitResult<> result = client_.replace_order(replace).map(track_request);
   const bool is_original_closed = !result && result.error() == SubmitError::kUnknownOrder;
   return is_original_closed ? client_.send_untracked(replace) : result;

@@ -6,14 +6,15 @@
 namespace kestrel {
 
 void ClientOrderTable::insert_order(const ClientOrder& order) {
+  if (order.terms.order_id == OrderId{} || has_order(order.terms.order_id)) {
+    return;
+  }
   if (pool_.free_indexes.empty()) {
     pool_.free_indexes.push_back(pool_.orders.size());
     pool_.orders.emplace_back();
   }
   const std::uint32_t index = pool_.free_indexes.back();
-  if (!pool_indexes_.try_emplace(order.terms.order_id, index).second) {
-    return;
-  }
+  entries_.insert({order.terms.order_id, index});
   pool_.free_indexes.pop_back();
   pool_.orders[index] = order;
   if (order.state == ClientOrder::State::kPendingReplace) {
@@ -36,7 +37,7 @@ void ClientOrderTable::erase_order(ClientOrder& order,
       failed_replaces.push_back(replace.terms);
       replace_id = replace.next_replace_id;
     }
-    pool_indexes_.erase(erased_order.terms.order_id);
+    entries_.erase(erased_order.terms.order_id);
     pool_.free_indexes.push_back(&erased_order - pool_.orders.data());
   };
   std::size_t next_index = failed_replaces.size();
@@ -47,30 +48,34 @@ void ClientOrderTable::erase_order(ClientOrder& order,
 }
 
 void ClientOrderTable::clear() {
-  for (const auto& [order_id, index] : pool_indexes_) {
-    pool_.free_indexes.push_back(index);
-  }
-  pool_indexes_.clear();
+  entries_.visit_entries(
+      [&](const Entry& entry) { pool_.free_indexes.push_back(entry.pool_index); });
+  entries_ = {};
 }
 
 std::vector<ClientOrder*> ClientOrderTable::get_sorted_orders() {
   std::vector<ClientOrder*> sorted_orders;
-  sorted_orders.reserve(pool_indexes_.size());
-  for (const auto& [order_id, index] : pool_indexes_) {
-    sorted_orders.push_back(&pool_.orders[index]);
-  }
+  sorted_orders.reserve(entries_.size());
+  entries_.visit_entries(
+      [&](const Entry& entry) { sorted_orders.push_back(&pool_.orders[entry.pool_index]); });
   std::ranges::sort(sorted_orders, {}, [](const auto* order) { return order->terms.order_id; });
   return sorted_orders;
 }
 
 std::size_t ClientOrderTable::count_unanswered_requests() const {
   std::size_t count = 0;
-  for (const auto& [order_id, index] : pool_indexes_) {
-    const ClientOrder& order = pool_.orders[index];
+  entries_.visit_entries([&](const Entry& entry) {
+    const ClientOrder& order = pool_.orders[entry.pool_index];
     count += order.state != ClientOrder::State::kOpen ? 1 : 0;
     count += order.has_pending_cancel() ? 1 : 0;
-  }
+  });
   return count;
+}
+
+ClientOrder& ClientOrderTable::get_order(OrderId order_id) {
+  ClientOrder* const order = find_order(order_id);
+  KESTREL_ASSERT(order != nullptr, "order {} is not in the table", order_id);
+  return *order;
 }
 
 void ClientOrderTable::unlink_replace(ClientOrder& order) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
+#include "core/probing_table.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel {
@@ -37,9 +37,11 @@ class ClientOrderTable {
   explicit ClientOrderTable(ClientOrderPool& pool) : pool_{pool} {}
 
   [[nodiscard]] ClientOrder* find_order(OrderId order_id) {
-    const auto entry = pool_indexes_.find(order_id);
-    return entry == pool_indexes_.end() ? nullptr : &pool_.orders[entry->second];
+    const Entry* const entry = entries_.find(order_id);
+    return entry == nullptr ? nullptr : &pool_.orders[entry->pool_index];
   }
+
+  void prefetch_id(OrderId order_id) const { entries_.prefetch(order_id); }
 
   /// Keeps an existing entry with the same id. The original of a pending replace must be present.
   void insert_order(const ClientOrder& order);
@@ -54,16 +56,23 @@ class ClientOrderTable {
   void clear();
 
   [[nodiscard]] std::vector<ClientOrder*> get_sorted_orders();
-  [[nodiscard]] std::size_t get_order_count() const { return pool_indexes_.size(); }
-  [[nodiscard]] bool has_order(OrderId order_id) const { return pool_indexes_.contains(order_id); }
+  [[nodiscard]] std::size_t get_order_count() const { return entries_.size(); }
+  [[nodiscard]] bool has_order(OrderId order_id) const {
+    return entries_.find(order_id) != nullptr;
+  }
   /// Counts numbered requests without a reply, and cancels that have yet to take effect.
   [[nodiscard]] std::size_t count_unanswered_requests() const;
 
  private:
-  ClientOrder& get_order(OrderId order_id) { return pool_.orders[pool_indexes_.at(order_id)]; }
+  struct Entry {
+    OrderId id{};
+    std::uint32_t pool_index = 0;
+  };
+
+  ClientOrder& get_order(OrderId order_id);
   void unlink_replace(ClientOrder& order);
 
-  boost::unordered_flat_map<OrderId, std::uint32_t> pool_indexes_;
+  ProbingTable<Entry> entries_;
   ClientOrderPool& pool_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
 #include <vector>
 
 #include "core/snapshot_vector.h"
@@ -32,6 +33,16 @@ class EngineAccountTable {
       accounts_.push_back({.account_id = account_id});
     }
     return entry->second;
+  }
+
+  [[nodiscard]] std::optional<AccountIndex> find_index(AccountId account_id) const {
+    const auto entry = indexes_.find(account_id);
+    return entry == indexes_.end() ? std::nullopt : std::optional{entry->second};
+  }
+
+  void prefetch_account(AccountIndex index) const {
+    prefetch_line(&accounts_[index].account_id);
+    prefetch_line(&accounts_[index].highest_order_id);
   }
 
   EngineAccount& operator[](AccountIndex index) { return accounts_[index]; }

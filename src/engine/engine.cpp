@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/request_prefetch.h"
+
 namespace kestrel {
 namespace {
 
@@ -56,6 +58,14 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
 
 void Engine::on_messages(NodeId peer, Bytes messages, WallTime time) {
   command_time_ = time;
+  for (Bytes batch = prefetch_requests(messages, accounts_, orders_); !batch.empty();
+       batch = prefetch_requests(messages, accounts_, orders_)) {
+    apply_batch(peer, batch);
+  }
+  open_order_count_.set(orders_.get_order_count());
+}
+
+void Engine::apply_batch(NodeId peer, Bytes messages) {
   for (Bytes message = consume_message(messages); !message.empty();
        message = consume_message(messages)) {
     if (peer.role == Role::kGateway) {
@@ -65,7 +75,6 @@ void Engine::on_messages(NodeId peer, Bytes messages, WallTime time) {
       on_command(load_value<EngineCommand>(message).event);
     }
   }
-  open_order_count_.set(orders_.get_order_count());
 }
 
 void Engine::on_channel_closed(NodeId peer) {

@@ -23,6 +23,7 @@ class Engine final : public Service {
   }
 
  private:
+  void apply_batch(NodeId peer, Bytes messages);
   void on_gateway_message(GatewayId gateway_id, Bytes message);
   void on_fence(GatewayId gateway_id, const FenceRequest& request);
   void send_fence_reply(AccountIndex account_index);

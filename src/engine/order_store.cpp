@@ -5,8 +5,9 @@
 namespace kestrel {
 namespace {
 
+// Never 0, which marks an empty slot of a ProbingTable.
 std::uint64_t make_order_key(AccountIndex account_index, OrderId order_id) {
-  return (std::uint64_t{account_index} << 32) | to_underlying(order_id);
+  return (std::uint64_t{account_index + 1} << 32) | to_underlying(order_id);
 }
 
 // A lower key is a better price on either side.
@@ -29,7 +30,7 @@ void OrderStore::insert_order(const Order& order) {
     account_heads_.push_back(kNoOrder);
   }
   link_slot(account_heads_[order.account_index], index, &Slot::account_links);
-  indexes_.try_emplace(make_order_key(order.account_index, order.order_id), index);
+  insert_id(order, index);
 }
 
 void OrderStore::erase_order(OrderIndex index) {
@@ -39,14 +40,44 @@ void OrderStore::erase_order(OrderIndex index) {
   if (account_heads_[order.account_index] == index) {
     account_heads_[order.account_index] = next;
   }
-  indexes_.erase(make_order_key(order.account_index, order.order_id));
+  const std::uint64_t key = make_order_key(order.account_index, order.order_id);
+  id_shards_[get_shard_index(key)].erase(key);
+  --order_count_;
   order.open_quantity = 0;
   free_indexes_.push_back(index);
 }
 
 OrderIndex OrderStore::find_order(AccountIndex account_index, OrderId order_id) const {
-  const auto entry = indexes_.find(make_order_key(account_index, order_id));
-  return entry == indexes_.end() ? kNoOrder : entry->second;
+  const std::uint64_t key = make_order_key(account_index, order_id);
+  const IdEntry* const entry = id_shards_[get_shard_index(key)].find(key);
+  return entry == nullptr ? kNoOrder : entry->index;
+}
+
+void OrderStore::prefetch_id(AccountIndex account_index, OrderId order_id) const {
+  const std::uint64_t key = make_order_key(account_index, order_id);
+  id_shards_[get_shard_index(key)].prefetch(key);
+  if (account_index < account_heads_.size()) {
+    prefetch_line(&account_heads_[account_index]);
+  }
+}
+
+OrderIndex OrderStore::prefetch_order(AccountIndex account_index, OrderId order_id) const {
+  OrderIndex index = find_order(account_index, order_id);
+  if (index == kNoOrder && account_index < account_heads_.size()) {
+    index = account_heads_[account_index];
+  }
+  if (index != kNoOrder) {
+    prefetch_line(&slots_[index]);
+  }
+  return index;
+}
+
+void OrderStore::prefetch_neighbors(OrderIndex index) const {
+  const Slot& slot = slots_[index];
+  for (const Links links : {slot.level_links, slot.account_links}) {
+    prefetch_line(&slots_[links.previous]);
+    prefetch_line(&slots_[links.next]);
+  }
 }
 
 OrderIndex OrderStore::find_match(const Order& taker) {
@@ -65,19 +96,25 @@ void OrderStore::save_state(CheckpointWriter& checkpoint) const {
 void OrderStore::load_state(Bytes& checkpoint) {
   load_fields(checkpoint, slots_, free_indexes_, account_heads_);
   levels_.clear();
-  indexes_.clear();
+  id_shards_ = {};
+  order_count_ = 0;
   for (OrderIndex index = 0; index < slots_.size(); ++index) {
     const Order& order = slots_[index].order;
     if (order.open_quantity == 0) {
       continue;
     }
-    indexes_.try_emplace(make_order_key(order.account_index, order.order_id), index);
+    insert_id(order, index);
     if (order.is_first_at_price) {
       const bool is_bid = is_buy(order.side);
       get_levels(order.instrument_id, is_bid)
           .try_emplace(make_priority_key(order.price, is_bid), index);
     }
   }
+}
+
+// The multiplier differs from ProbingTable's, so that a shard's keys still spread over its slots.
+std::size_t OrderStore::get_shard_index(std::uint64_t order_key) {
+  return (order_key * 0xBF58'476D'1CE4'E5B9 >> 32) * kIdShardCount >> 32;
 }
 
 OrderStore::Levels& OrderStore::get_levels(InstrumentId instrument_id, bool is_bid) {
@@ -96,6 +133,12 @@ OrderIndex OrderStore::allocate_slot() {
   const OrderIndex index = free_indexes_.back();
   free_indexes_.pop_back();
   return index;
+}
+
+void OrderStore::insert_id(const Order& order, OrderIndex index) {
+  const std::uint64_t key = make_order_key(order.account_index, order.order_id);
+  id_shards_[get_shard_index(key)].insert({key, index});
+  ++order_count_;
 }
 
 void OrderStore::link_slot(OrderIndex& head, OrderIndex index, Links Slot::* links) {

@@ -2,12 +2,13 @@
 
 #include <absl/container/btree_map.h>
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <array>
 #include <cstdint>
 #include <memory_resource>
 #include <vector>
 
 #include "core/snapshot_vector.h"
+#include "core/probing_table.h"
 #include "wire/order_messages.h"
 
 namespace kestrel {
@@ -48,6 +49,12 @@ class OrderStore {
   /// Finds the order with the highest priority that `taker` can execute against.
   [[nodiscard]] OrderIndex find_match(const Order& taker);
 
+  // Each prefetch function reads the cache lines that the one above it has requested.
+  void prefetch_id(AccountIndex account_index, OrderId order_id) const;
+  /// Returns the order or, if there is none, the account's oldest order, to which it would link.
+  [[nodiscard]] OrderIndex prefetch_order(AccountIndex account_index, OrderId order_id) const;
+  void prefetch_neighbors(OrderIndex index) const;
+
   /// Calls `visit(OrderIndex)` on the account's orders, oldest first. It may erase that order.
   void visit_account_orders(AccountIndex account_index, auto visit) {
     if (account_index >= account_heads_.size() || account_heads_[account_index] == kNoOrder) {
@@ -63,7 +70,7 @@ class OrderStore {
     visit(last);
   }
 
-  [[nodiscard]] std::size_t get_order_count() const { return indexes_.size(); }
+  [[nodiscard]] std::size_t get_order_count() const { return order_count_; }
 
   [[nodiscard]] std::size_t estimate_state_size() const {
     return slots_.size() * sizeof(Slot) +
@@ -86,13 +93,23 @@ class OrderStore {
   };
   static_assert(sizeof(Slot) == 64);
 
+  struct IdEntry {
+    std::uint64_t id = 0;  // Combines the account index and the order id.
+    OrderIndex index = kNoOrder;
+  };
+
+  /// Each shard grows by itself, so a rehash moves only a small part of the entries.
+  static constexpr std::size_t kIdShardCount = 256;
+
   /// Maps a priority key, best first, to the oldest order at that price.
   using Levels =
       absl::btree_map<std::uint32_t, OrderIndex, std::less<std::uint32_t>,
                       std::pmr::polymorphic_allocator<std::pair<const std::uint32_t, OrderIndex>>>;
 
+  static std::size_t get_shard_index(std::uint64_t order_key);
   Levels& get_levels(InstrumentId instrument_id, bool is_bid);
   OrderIndex allocate_slot();
+  void insert_id(const Order& order, OrderIndex index);
   void link_slot(OrderIndex& head, OrderIndex index, Links Slot::* links);
   /// Returns the slot that followed `index`, or kNoOrder if the list is now empty.
   OrderIndex unlink_slot(OrderIndex index, Links Slot::* links);
@@ -105,7 +122,8 @@ class OrderStore {
   // Derived from slots_.
   std::pmr::unsynchronized_pool_resource level_memory_;
   std::vector<Levels> levels_;
-  boost::unordered_flat_map<std::uint64_t, OrderIndex> indexes_;
+  std::array<ProbingTable<IdEntry, 32>, kIdShardCount> id_shards_;
+  std::size_t order_count_ = 0;
 };
 
 }  // namespace kestrel

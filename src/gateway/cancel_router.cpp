@@ -6,7 +6,7 @@ namespace kestrel::gateway {
 
 bool CancelRouter::cancel_order(Account& account, OrderId order_id, Quantity quantity,
                                 CancelReason reason) {
-  Order* const order = account.orders.find_order(order_id);
+  Order* const order = account.orders.find(order_id);
   if (order == nullptr) {
     return false;
   }
@@ -16,7 +16,7 @@ bool CancelRouter::cancel_order(Account& account, OrderId order_id, Quantity qua
 
 void CancelRouter::cancel_known_orders(Account& account, OrderFilter filter, EngineSet engines,
                                        OrderId end_order_id) {
-  account.orders.visit_orders([&](Order& order) {
+  account.orders.visit_entries([&](Order& order) {
     if (order.id < end_order_id && engines[to_underlying(order.engine_id)] &&
         filter.matches_order(order)) {
       reduce_order(account, order, 0, CancelReason::kUser);

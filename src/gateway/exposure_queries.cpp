@@ -17,7 +17,7 @@ void answer_exposure_request(const GatewayContext& context, const Datagram& data
     const Account* const account = context.accounts.find_current(*account_id);
     if (account != nullptr && account->state == AccountState::kActive) {
       exposures.push_back({.account_id = *account_id,
-                           .open_order_count = account->orders.get_order_count(),
+                           .open_order_count = account->orders.size(),
                            .epoch = account->epoch,
                            .balance = account->ledger.balance,
                            .reserved = account->exposure.get_reserved(account->ledger),

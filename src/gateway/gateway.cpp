@@ -102,7 +102,7 @@ void Gateway::on_engine_datagram(EngineId engine_id, const Datagram& datagram) {
   }
 
   for (std::size_t index = 0; !delivery.messages.empty(); ++index) {
-    if (index % gateway::kPrefetchBatchSize == 0) {
+    if (index % kPrefetchBatchSize == 0) {
       reporter_.prefetch_responses(delivery.messages);
     }
     const Bytes message = consume_message(delivery.messages);

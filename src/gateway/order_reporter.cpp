@@ -36,7 +36,7 @@ void OrderReporter::prefetch_responses(Bytes messages) const {
     }
   }
   for (const auto& [account, order_id] : orders) {
-    account->orders.prefetch_order(order_id);
+    account->orders.prefetch(order_id);
   }
 }
 
@@ -46,13 +46,13 @@ void OrderReporter::on_response(Account& account, EngineId engine_id,
   if (response.epoch == account.epoch) [[likely]] {
     account.exposure.release(response.released);
   }
-  if (Order* const order = account.orders.find_order(response.order_id)) {
+  if (Order* const order = account.orders.find(response.order_id)) {
     update_order(account, *order, response);
     if (order->open_quantity == 0) {
-      account.orders.erase_order(response.order_id);
+      account.orders.erase(response.order_id);
     }
     if (response.outcome == Outcome::kReplaced) {
-      account.orders.erase_order(response.original_order_id);
+      account.orders.erase(response.original_order_id);
     }
   }
   if (response.completed_request != MessageType{}) {
@@ -79,7 +79,7 @@ void OrderReporter::on_open_order(Account& account, EngineId engine_id,
                     .open_quantity = open_order.open_quantity,
                     .executed_quantity = open_order.executed_quantity,
                     .attributes = open_order.attributes};
-  account.orders.insert_order(order);
+  account.orders.insert(order);
   auto report = make_order_report<ouch::Accepted>(order, open_order.order_reference);
   report.executed_quantity = order.executed_quantity;
   send_restated_report(account, report);

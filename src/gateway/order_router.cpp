@@ -98,7 +98,7 @@ HoldReason OrderRouter::route_request(Account& account, const ouch::EnterOrder& 
     return reject_request(account, request, RejectReason::kInsufficientBalance);  // No hold helps.
   }
   if (ledger.limits.max_open_orders != 0 &&
-      account.orders.get_order_count() >= ledger.limits.max_open_orders) {
+      account.orders.size() >= ledger.limits.max_open_orders) {
     return hold_or_reject(account, request, RejectReason::kOpenOrderLimit);
   }
   const auto reservation = compute_reservation(terms, instrument->highest_upper_band,
@@ -118,7 +118,7 @@ HoldReason OrderRouter::route_request(Account& account, const ouch::ReplaceOrder
   if (const auto result = check_availability(account, request, arrival_time)) {
     return *result;
   }
-  const Order* const original = account.orders.find_order(request.original_order_id);
+  const Order* const original = account.orders.find(request.original_order_id);
   if (original == nullptr || original->get_uncanceled_quantity() == 0) {
     return HoldReason::kNone;  // OUCH ignores the replace of an order that is gone.
   }
@@ -228,7 +228,7 @@ void OrderRouter::approve_replace(Account& account, const ouch::ReplaceOrder& re
 inline void OrderRouter::record_approval(Account& account, const Order& order, Money amount) {
   account.exposure.reserve(amount);
   account.highest_order_id = order.id;
-  account.orders.insert_order(order);
+  account.orders.insert(order);
   approved_count_.add();
 }
 

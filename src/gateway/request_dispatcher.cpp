@@ -7,9 +7,9 @@ namespace kestrel::gateway {
 namespace {
 
 void prefetch_orders(const Account& account, const auto& request) {
-  account.orders.prefetch_order(request.order_id);
+  account.orders.prefetch(request.order_id);
   if constexpr (requires { request.original_order_id; }) {
-    account.orders.prefetch_order(request.original_order_id);
+    account.orders.prefetch(request.original_order_id);
   }
 }
 

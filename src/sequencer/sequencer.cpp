@@ -11,6 +11,7 @@ Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSi
       grant_count_{context.metrics.add_counter("sequencer_epoch_grants_total", "Epochs granted")} {}
 
 void Sequencer::on_messages(NodeId peer, Bytes messages, WallTime /*time*/) {
+  prefetch_ledgers(messages);
   for (Bytes message = consume_message(messages); !message.empty();
        message = consume_message(messages)) {
     on_message(peer, message);
@@ -25,6 +26,17 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
 void Sequencer::load_state(Bytes& checkpoint) {
   state_.load_state(checkpoint);
   admin_.load_state(checkpoint);
+}
+
+void Sequencer::prefetch_ledgers(Bytes messages) const {
+  for (auto trade = consume_value<Trade>(messages); trade && trade->type == MessageType::kTrade;
+       trade = consume_value<Trade>(messages)) {
+    for (const AccountId account_id : {trade->maker.account_id, trade->taker.account_id}) {
+      if (const AccountLedger* const ledger = state_.find_ledger(account_id)) {
+        ledger->prefetch_fields();
+      }
+    }
+  }
 }
 
 void Sequencer::on_message(NodeId peer, Bytes message) {

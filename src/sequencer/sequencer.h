@@ -21,6 +21,8 @@ class Sequencer final : public Service {
   }
 
  private:
+  /// Starts loading the ledgers of the trades at the start of `messages`.
+  void prefetch_ledgers(Bytes messages) const;
   void on_message(NodeId peer, Bytes message);
   void on_trade(const Trade& trade);
   void publish_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);

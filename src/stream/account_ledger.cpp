@@ -19,6 +19,8 @@ void apply_restriction(AccountLedger& ledger, SymbolRestriction restriction) {
   instruments[ledger.restricted_count] = {};
 }
 
+}  // namespace
+
 void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
   ledger.owner = event.owner;
   switch (event.type) {
@@ -51,8 +53,6 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
   }
 }
 
-}  // namespace
-
 AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation) {
   AccountLedger ledger{.balance = account.balance,
                        .filled = account.filled,
@@ -64,21 +64,6 @@ AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation
     apply_restriction(ledger, {instrument_id});
   }
   return ledger;
-}
-
-bool apply_event(AccountLedger& ledger, const StreamEvent& event) {
-  if (event.previous_sequence != ledger.last_sequence) [[unlikely]] {
-    return false;
-  }
-  ledger.last_sequence = event.sequence;
-  if (event.type != EventType::kTradeReport) [[unlikely]] {
-    apply_control_event(ledger, event);
-    return true;
-  }
-  const auto report = event.get_body<TradeReport>();
-  ledger.consumed += compute_notional(report.reserve_price, report.quantity);
-  ledger.filled += compute_notional(report.price, report.quantity);
-  return true;
 }
 
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/prefetch.h"
 #include "core/reference_data.h"
 #include "wire/stream_event.h"
 
@@ -26,6 +27,12 @@ struct AccountLedger {
 
   bool operator==(const AccountLedger&) const = default;
 
+  /// Starts loading the fields that a trade report touches.
+  void prefetch_fields() const {
+    prefetch_line(&filled);
+    prefetch_line(&owner);
+  }
+
   [[nodiscard]] bool is_restricted(InstrumentId instrument_id) const {
     const auto* end = restricted_instruments.begin() + restricted_count;
     return std::find(restricted_instruments.begin(), end, instrument_id) != end;
@@ -37,8 +44,24 @@ static_assert(WireValue<AccountLedger>);
 /// about to create, only `account.id` is set.
 [[nodiscard]] AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation);
 
+/// The part of apply_event for every event but a trade report.
+void apply_control_event(AccountLedger& ledger, const StreamEvent& event);
+
 /// Applies one of the account's events; every role uses this function. Returns false, and changes
 /// nothing, unless `event` directly follows `ledger.last_sequence` in the account's chain.
-[[nodiscard]] bool apply_event(AccountLedger& ledger, const StreamEvent& event);
+[[nodiscard]] inline bool apply_event(AccountLedger& ledger, const StreamEvent& event) {
+  if (event.previous_sequence != ledger.last_sequence) [[unlikely]] {
+    return false;
+  }
+  ledger.last_sequence = event.sequence;
+  if (event.type != EventType::kTradeReport) [[unlikely]] {
+    apply_control_event(ledger, event);
+    return true;
+  }
+  const auto report = event.get_body<TradeReport>();
+  ledger.consumed += compute_notional(report.reserve_price, report.quantity);
+  ledger.filled += compute_notional(report.price, report.quantity);
+  return true;
+}
 
 }  // namespace kestrel

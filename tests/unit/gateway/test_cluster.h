@@ -61,6 +61,7 @@ class TestCluster {
   RequestId send_admin_request(const StreamEvent& event, InstrumentChange change = {});
   [[nodiscard]] std::optional<RequestStatus> get_admin_status(RequestId request_id) const;
 
+  [[nodiscard]] std::map<NodeId, Process>& get_processes() { return processes_; }
   [[nodiscard]] Process& get_gateway(std::uint16_t index) {
     return processes_.at(make_gateway_node(GatewayId{index}));
   }

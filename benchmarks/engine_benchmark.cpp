@@ -1,0 +1,161 @@
+#include "engine/engine.h"
+
+#include <benchmark/benchmark.h>
+
+#include "bench/workload.h"
+#include "support/service_harness.h"
+
+// Times one Engine, without replication, on the workloads of `kestrel bench`: admission, matching,
+// and the encoding of responses and trades. It has all 40,000 accounts and all 600 instruments.
+
+namespace kestrel {
+namespace {
+
+constexpr std::uint32_t kAccountCount = 40'000;
+constexpr std::size_t kInstrumentCount = 600;
+constexpr std::size_t kTimedRequestCount = 2'000'000;
+constexpr NodeId kGateway = make_gateway_node(GatewayId{0});
+constexpr Epoch kEpoch{2};
+
+struct FencedEngine {
+  FencedEngine() {
+    harness.open_channel(kGateway);
+    for (std::uint32_t index = 0; index < kAccountCount; ++index) {
+      apply_command(to_bytes(FenceRequest{.account_id = AccountId{index}, .epoch = kEpoch}));
+    }
+  }
+
+  void apply_command(Bytes messages) {
+    for (const NodeId peer : {kGateway, make_sequencer_node()}) {
+      harness.channels.get_channel(peer).state.outbound.confirm_offset(UINT64_MAX);
+    }
+    engine.on_messages(kGateway, messages, {});
+  }
+
+  ServiceHarness harness{make_engine_node(EngineId{0}),
+                         {.instruments = bench::generate_instruments(kInstrumentCount, 1)}};
+  Engine engine{harness.context, harness.channels};
+};
+
+/// Runs a workload against an engine of its own, so that cancels and replaces name open orders.
+class CommandGenerator final : bench::OrderView {
+ public:
+  explicit CommandGenerator(const bench::WorkloadShape& shape)
+      : workload_{{.shape = shape, .rates = {.rate = 1e6}},
+                  engine_.harness.genesis.instruments,
+                  bench::draw_zipf_shares(kAccountCount, shape.top_account_share, bench::Random{1}),
+                  0} {
+    for (const Instrument& instrument : engine_.harness.genesis.instruments) {
+      instruments_.emplace(instrument.symbol, instrument);
+    }
+    workload_.on_start(*this);
+  }
+
+  std::vector<ByteBuffer> generate_commands(std::size_t request_count, std::size_t batch_size) {
+    std::vector<ByteBuffer> commands(request_count / batch_size);
+    ByteBuffer messages;
+    for (ByteBuffer& command : commands) {
+      messages.clear();
+      for (std::size_t count = 0; count < batch_size; ++count) {
+        append_request(messages, workload_.take_request(*this));
+      }
+      command = messages;
+      engine_.apply_command(command);
+      for (const OrderResponse& response : engine_.harness.take_messages<OrderResponse>(kGateway)) {
+        on_response(response);
+      }
+    }
+    return commands;
+  }
+
+ private:
+  [[nodiscard]] OrderId get_next_order_id(bench::AccountSlot /*slot*/) const override {
+    return OrderId{1};
+  }
+
+  [[nodiscard]] bool is_order_closed(bench::AccountSlot slot, OrderId order_id) const override {
+    const std::vector<Quantity>& quantities = open_quantities_[slot];
+    return to_underlying(order_id) < quantities.size() && quantities[to_underlying(order_id)] == 0;
+  }
+
+  void append_request(ByteBuffer& messages, const bench::ScheduledRequest& request) const {
+    const auto append_message = [&](auto message) {
+      message.account_id = AccountId{request.account_slot};
+      message.epoch = kEpoch;
+      message.order_id = request.order_id;
+      append_value(messages, message);
+    };
+    if (request.action == bench::Action::kCancel) {
+      append_message(CancelRequest{});
+    } else if (request.action == bench::Action::kReplace) {
+      append_message(
+          ReplaceRequest{.original_order_id = request.original_order_id,
+                         .quantity = request.quantity,
+                         .price = request.price,
+                         .reserve_price = request.price,
+                         .additional_reserved = compute_notional(request.price, request.quantity)});
+    } else {
+      const Instrument& instrument = instruments_.at(request.symbol);
+      append_message(EnterRequest{
+          .side = request.side,
+          .time_in_force = request.time_in_force,
+          .quantity = request.quantity,
+          .price = request.price,
+          .reserve_price = is_buy(request.side) ? request.price : instrument.upper_band,
+          .instrument_id = instrument.id});
+    }
+  }
+
+  void on_response(const OrderResponse& response) {
+    KESTREL_ASSERT(response.outcome != Outcome::kRejected, "reject reason {}", response.code);
+    std::vector<Quantity>& quantities = open_quantities_[to_underlying(response.account_id)];
+    const std::size_t index = to_underlying(response.order_id);
+    quantities.resize(std::max(quantities.size(), index + 1));
+    if (response.outcome == Outcome::kAccepted || response.outcome == Outcome::kReplaced) {
+      quantities[to_underlying(response.original_order_id)] = 0;
+      quantities[index] = response.quantity;
+    } else {
+      quantities[index] -= response.quantity;
+    }
+  }
+
+  FencedEngine engine_;
+  bench::Workload workload_;
+  boost::unordered_flat_map<Symbol, Instrument> instruments_;
+  std::vector<std::vector<Quantity>> open_quantities_{kAccountCount};  // By account and order id.
+};
+
+/// One iteration is one request. The argument is the number of requests in a command.
+void match_requests(benchmark::State& state, std::string_view shape_name) {
+  const bench::WorkloadShape shape = bench::find_workload_shape(shape_name).value();
+  const std::size_t warmup_count = 200'000 + 2 * shape.orders_per_book * kInstrumentCount;
+  CommandGenerator generator{shape};
+  const auto warmup_commands = generator.generate_commands(warmup_count, state.range());
+  const auto commands = generator.generate_commands(kTimedRequestCount, state.range());
+  FencedEngine engine;
+  for (const ByteBuffer& command : warmup_commands) {
+    engine.apply_command(command);
+  }
+  const Metrics& metrics = engine.harness.metrics;
+  const std::uint64_t warmup_match_count = metrics.get_value("engine_matches_total");
+  for (auto command = commands.begin(); state.KeepRunningBatch(state.range()); ++command) {
+    engine.apply_command(*command);
+  }
+  state.SetItemsProcessed(state.iterations());
+  state.counters["open_orders"] = static_cast<double>(metrics.get_value("engine_open_orders"));
+  state.counters["matches"] =
+      static_cast<double>(metrics.get_value("engine_matches_total") - warmup_match_count);
+}
+
+void set_options(benchmark::internal::Benchmark* benchmark) {
+  benchmark->ArgName("batch")->Arg(20)->Iterations(kTimedRequestCount);
+}
+
+BENCHMARK_CAPTURE(match_requests, standard, "standard")->Apply(set_options)->Arg(1);
+BENCHMARK_CAPTURE(match_requests, hot_account, "hot-account")->Apply(set_options);
+BENCHMARK_CAPTURE(match_requests, hot_instrument, "hot-instrument")->Apply(set_options);
+BENCHMARK_CAPTURE(match_requests, cancel_heavy, "cancel-heavy")->Apply(set_options);
+BENCHMARK_CAPTURE(match_requests, deep_book, "deep-book")->Apply(set_options);
+
+}  // namespace
+}  // namespace kestrel

@@ -1,0 +1,10 @@
+# Records the input of nodes under load, so that one node can replay it alone.
+add_library(kestrel_node_replay STATIC node_replay.cpp recorded_load.cpp
+            ../unit/gateway/test_cluster.cpp)
+target_link_libraries(kestrel_node_replay PUBLIC kestrel_accounts kestrel_bench kestrel_engine
+                      kestrel_gateway kestrel_sequencer kestrel_test_support)
+
+# A separate executable, because it replaces operator new.
+add_executable(allocation_test allocation_test.cpp allocation_counter.cpp)
+target_link_libraries(allocation_test PRIVATE kestrel_node_replay GTest::gtest_main)
+add_test(NAME allocation_test COMMAND allocation_test --gtest_brief=1)

@@ -1,0 +1,46 @@
+#include <gtest/gtest.h>
+
+#include "replay/allocation_counter.h"
+#include "replay/recorded_load.h"
+
+namespace kestrel {
+namespace {
+
+// Tables and buffers allocate only to exceed their previous peak size, so the warm-up has the
+// higher rate. Reconciliation, checkpoints and journal rollover are periodic and do allocate.
+TEST(AllocationTest, NoRoleAllocatesOnTheOrderPathInSteadyState) {
+  RecordedLoadConfig config{.cluster = {.engine_count = 1},
+                            .account_count = 16,
+                            .accounts_per_login = 4,
+                            .instrument_count = 4,
+                            .gateway_count = 2};
+  config.cluster.gateway.resume_window_bytes = 256 << 10;
+  config.cluster.gateway.reconcile_interval = 1h;
+  RecordedLoad load{config};
+  load.send_requests(100'000, 600);
+  const MonotonicTime warmup_end_time = load.get_time();
+  load.send_requests(30'000, 100);
+
+  const std::pair<NodeId, const char*> work_metrics[] = {
+      {make_gateway_node(GatewayId{0}), "gateway_orders_approved_total"},
+      {make_engine_node(EngineId{0}, 0), "engine_matches_total"},
+      {make_engine_node(EngineId{0}, 1), "engine_matches_total"},
+      {make_sequencer_node(0), "sequencer_trade_reports_total"},
+      {make_sequencer_node(1), "sequencer_trade_reports_total"}};
+  for (const auto& [node_id, metric_name] : work_metrics) {
+    SCOPED_TRACE(format_node_name(node_id));
+    NodeReplay replay = load.start_replay(node_id);
+    const auto count_allocations_until = [&](MonotonicTime end_time) {
+      const std::size_t initial_count = get_allocation_count();
+      replay.run_until(end_time);
+      return get_allocation_count() - initial_count;
+    };
+    EXPECT_GT(count_allocations_until(warmup_end_time), 0);
+    const std::uint64_t warmup_value = replay.get_metrics().get_value(metric_name);
+    EXPECT_EQ(count_allocations_until(load.get_time()), 0);
+    EXPECT_GT(replay.get_metrics().get_value(metric_name), warmup_value + 1'000);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
