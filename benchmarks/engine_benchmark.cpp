@@ -17,6 +17,14 @@ constexpr std::size_t kTimedRequestCount = 2'000'000;
 constexpr NodeId kGateway = make_gateway_node(GatewayId{0});
 constexpr Epoch kEpoch{2};
 
+Genesis make_genesis() {
+  Genesis genesis{.instruments = bench::generate_instruments(kInstrumentCount, 1)};
+  for (std::uint32_t index = 0; index < kAccountCount; ++index) {
+    genesis.accounts.push_back({AccountId{index}});
+  }
+  return genesis;
+}
+
 struct FencedEngine {
   FencedEngine() {
     harness.open_channel(kGateway);
@@ -32,8 +40,7 @@ struct FencedEngine {
     engine.on_messages(kGateway, messages, {});
   }
 
-  ServiceHarness harness{make_engine_node(EngineId{0}),
-                         {.instruments = bench::generate_instruments(kInstrumentCount, 1)}};
+  ServiceHarness harness{make_engine_node(EngineId{0}), make_genesis()};
   Engine engine{harness.context, harness.channels};
 };
 

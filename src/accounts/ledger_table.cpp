@@ -13,9 +13,9 @@ LedgerTable::LedgerTable(const Genesis& genesis) : generation_{genesis.generatio
 
 void LedgerTable::replace_ledgers(std::vector<AccountLedger> ledgers) {
   ledgers_ = std::move(ledgers);
-  indexes_.clear();
+  indexes_ = {};
   for (const AccountLedger& ledger : ledgers_) {
-    indexes_.emplace(ledger.account_id, indexes_.size());
+    indexes_.add_account(ledger.account_id);
   }
 }
 
@@ -23,8 +23,9 @@ void LedgerTable::apply_events(EventSpan events) {
   while (!events.empty()) {
     const EventSpan batch = consume_prefix(events, kPrefetchBatchSize);
     for (const StreamEvent& event : batch) {
-      if (const auto entry = indexes_.find(event.account_id); entry != indexes_.end()) {
-        ledgers_[entry->second].prefetch_fields();
+      if (const AccountIndex index = indexes_.find_index(event.account_id);
+          index != kNoAccountIndex) {
+        ledgers_[index].prefetch_fields();
       }
     }
     for (const StreamEvent& event : batch) {
@@ -36,24 +37,23 @@ void LedgerTable::apply_events(EventSpan events) {
 }
 
 void LedgerTable::apply_account_event(const StreamEvent& event) {
-  const auto entry = indexes_.find(event.account_id);
-  const bool exists = entry != indexes_.end();
+  const AccountIndex index = indexes_.find_index(event.account_id);
+  const bool exists = index != kNoAccountIndex;
   KESTREL_ASSERT(exists || event.type == EventType::kAccountCreated,
                  "event {} is for unknown account {}", event.sequence, event.account_id);
-  AccountLedger& ledger = exists ? ledgers_[entry->second] : add_ledger({event.account_id});
+  AccountLedger& ledger = exists ? ledgers_[index] : add_ledger({event.account_id});
   const bool is_applied = event.sequence <= ledger.last_sequence || apply_event(ledger, event);
   KESTREL_ASSERT(is_applied, "event {} of account {} follows {}, but its ledger is at {}",
                  event.sequence, event.account_id, event.previous_sequence, ledger.last_sequence);
 }
 
 AccountLedger LedgerTable::get_ledger(AccountId account_id) const {
-  const auto entry = indexes_.find(account_id);
-  return entry == indexes_.end() ? AccountLedger{.account_id = account_id}
-                                 : ledgers_[entry->second];
+  const AccountIndex index = indexes_.find_index(account_id);
+  return index == kNoAccountIndex ? AccountLedger{.account_id = account_id} : ledgers_[index];
 }
 
 AccountLedger& LedgerTable::add_ledger(const GenesisAccount& account) {
-  indexes_.emplace(account.id, ledgers_.size());
+  indexes_.add_account(account.id);
   return ledgers_.emplace_back(make_ledger(account, generation_));
 }
 

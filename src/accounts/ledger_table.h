@@ -1,10 +1,10 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "core/account_index_map.h"
 #include "stream/account_ledger.h"
 #include "stream/event_ring.h"
 
@@ -29,7 +29,7 @@ class LedgerTable {
 
   std::uint8_t generation_;
   std::vector<AccountLedger> ledgers_;
-  boost::unordered_flat_map<AccountId, std::uint32_t> indexes_;
+  AccountIndexMap indexes_;
 };
 
 }  // namespace kestrel

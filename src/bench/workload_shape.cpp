@@ -71,6 +71,7 @@ std::vector<Instrument> generate_instruments(std::size_t count, std::uint64_t se
     const Symbol symbol = pad_text<Symbol>(fmt::format("SYM{:03}", index)).value();
     const Price reference_price{kCent * (1'000 + random.draw_index(49'000))};
     instruments.push_back(make_banded_instrument(symbol, Price{kCent}, reference_price));
+    instruments.back().id = static_cast<InstrumentId>(index);
   }
   return instruments;
 }

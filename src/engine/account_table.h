@@ -1,16 +1,16 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <optional>
+#include <span>
 #include <vector>
 
+#include "core/reference_data.h"
 #include "core/snapshot_vector.h"
 #include "engine/order_store.h"
 
 namespace kestrel {
 
 /// An account's fence and counters at one engine.
-struct EngineAccount {
+struct alignas(64) EngineAccount {
   AccountId account_id{};
   GatewayId owner = kNoGateway;  // The gateway that holds `epoch`.
   bool cancel_on_disconnect = false;
@@ -20,30 +20,30 @@ struct EngineAccount {
   std::uint64_t execution_count = 0;
   MatchNumber last_match_number{};
   OrderId highest_order_id{};
-  std::uint32_t tail_padding = 0;
+  std::array<std::uint32_t, 5> tail_padding{};
 };
 
-/// The accounts that an engine has seen, in the order of their first message.
+/// The accounts of the genesis, followed by the others in the order of their first message.
 class EngineAccountTable {
  public:
+  explicit EngineAccountTable(std::span<const GenesisAccount> genesis_accounts) {
+    for (const GenesisAccount& account : genesis_accounts) {
+      add_account(account.id);
+    }
+  }
+
   /// Adds the account if it is new.
   AccountIndex get_index(AccountId account_id) {
-    const auto [entry, is_new] = indexes_.try_emplace(account_id, get_account_count());
-    if (is_new) [[unlikely]] {
-      accounts_.push_back({.account_id = account_id});
-    }
-    return entry->second;
+    const AccountIndex index = find_index(account_id);
+    return index != kNoAccountIndex ? index : add_account(account_id);
   }
 
-  [[nodiscard]] std::optional<AccountIndex> find_index(AccountId account_id) const {
-    const auto entry = indexes_.find(account_id);
-    return entry == indexes_.end() ? std::nullopt : std::optional{entry->second};
+  /// Returns kNoAccountIndex if the account is new.
+  [[nodiscard]] AccountIndex find_index(AccountId account_id) const {
+    return indexes_.find_index(account_id);
   }
 
-  void prefetch_account(AccountIndex index) const {
-    prefetch_line(&accounts_[index].account_id);
-    prefetch_line(&accounts_[index].highest_order_id);
-  }
+  void prefetch_account(AccountIndex index) const { prefetch_line(&accounts_[index]); }
 
   EngineAccount& operator[](AccountIndex index) { return accounts_[index]; }
 
@@ -55,15 +55,20 @@ class EngineAccountTable {
 
   void load_state(Bytes& checkpoint) {
     load_field(checkpoint, accounts_);
-    indexes_.clear();
+    indexes_ = {};
     for (AccountIndex index = 0; index < accounts_.size(); ++index) {
-      indexes_.emplace(accounts_[index].account_id, index);
+      indexes_.add_account(accounts_[index].account_id);
     }
   }
 
  private:
+  AccountIndex add_account(AccountId account_id) {
+    accounts_.push_back({.account_id = account_id});
+    return indexes_.add_account(account_id);
+  }
+
   SnapshotVector<EngineAccount> accounts_;
-  boost::unordered_flat_map<AccountId, AccountIndex> indexes_;
+  AccountIndexMap indexes_;
 };
 
 }  // namespace kestrel

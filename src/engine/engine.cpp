@@ -42,6 +42,7 @@ TakerTerms make_taker_terms(const auto& request, WallTime time) {
 
 Engine::Engine(const NodeContext& context, ChannelTable& channels)
     : channels_{channels},
+      accounts_{context.genesis.accounts},
       responses_{channels},
       matcher_{context, accounts_, orders_, responses_, channels},
       last_order_reference_{get_engine_base(context)},

@@ -7,14 +7,13 @@
 #include <memory_resource>
 #include <vector>
 
-#include "core/snapshot_vector.h"
+#include "core/account_index_map.h"
 #include "core/probing_table.h"
+#include "core/snapshot_vector.h"
 #include "wire/order_messages.h"
 
 namespace kestrel {
 
-/// Dense index of an account within one engine.
-using AccountIndex = std::uint32_t;
 using OrderIndex = std::uint32_t;
 
 inline constexpr OrderIndex kNoOrder = UINT32_MAX;

@@ -34,10 +34,11 @@ void add_targets(Bytes message, Targets& targets) {
 void prefetch_targets(Targets& targets, const EngineAccountTable& accounts,
                       const OrderStore& orders) {
   for (Target& target : targets) {
-    if (const auto account_index = accounts.find_index(target.account_id)) {
-      target.account_index = *account_index;
-      accounts.prefetch_account(*account_index);
-      orders.prefetch_id(*account_index, target.order_id);
+    if (const AccountIndex index = accounts.find_index(target.account_id);
+        index != kNoAccountIndex) {
+      target.account_index = index;
+      accounts.prefetch_account(index);
+      orders.prefetch_id(index, target.order_id);
     }
   }
   for (Target& target : targets) {

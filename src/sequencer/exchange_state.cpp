@@ -52,8 +52,8 @@ ExchangeState ExchangeState::copy_for_dry_run(std::span<const AdminRequest> batc
 }
 
 const AccountLedger* ExchangeState::find_ledger(AccountId account_id) const {
-  const auto entry = ledger_indexes_.find(account_id);
-  return entry == ledger_indexes_.end() ? nullptr : &ledgers_[entry->second];
+  const AccountIndex index = ledger_indexes_.find_index(account_id);
+  return index == kNoAccountIndex ? nullptr : &ledgers_[index];
 }
 
 const Instrument* ExchangeState::find_instrument(const Symbol& symbol) const {
@@ -90,14 +90,14 @@ void ExchangeState::load_state(Bytes& checkpoint) {
   for (const Instrument& instrument : instruments_) {
     instrument_ids_.emplace(instrument.symbol, instrument.id);
   }
-  ledger_indexes_.clear();
+  ledger_indexes_ = {};
   for (std::uint32_t index = 0; index < ledgers_.size(); ++index) {
-    ledger_indexes_.emplace(ledgers_[index].account_id, index);
+    ledger_indexes_.add_account(ledgers_[index].account_id);
   }
 }
 
 void ExchangeState::add_ledger(const AccountLedger& ledger) {
-  ledger_indexes_.emplace(ledger.account_id, static_cast<std::uint32_t>(ledgers_.size()));
+  ledger_indexes_.add_account(ledger.account_id);
   ledgers_.push_back(ledger);
 }
 
@@ -118,7 +118,9 @@ void ExchangeState::link_account_event(StreamEvent& event) {
   if (event.type == EventType::kAccountCreated) [[unlikely]] {
     add_ledger(make_ledger({.id = event.account_id}, generation_));
   }
-  AccountLedger& ledger = ledgers_[ledger_indexes_.at(event.account_id)];
+  const AccountIndex index = ledger_indexes_.find_index(event.account_id);
+  KESTREL_ASSERT(index != kNoAccountIndex, "account {} is unknown", event.account_id);
+  AccountLedger& ledger = ledgers_[index];
   event.previous_sequence = ledger.last_sequence;
   if (event.type != EventType::kEpochGranted && event.type != EventType::kAccountKilled) {
     event.owner = ledger.owner;

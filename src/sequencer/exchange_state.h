@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "core/account_index_map.h"
 #include "core/snapshot_vector.h"
 #include "stream/account_ledger.h"
 #include "wire/sequencer_messages.h"
@@ -55,7 +56,7 @@ class ExchangeState {
   std::vector<Instrument> instruments_;
   boost::unordered_flat_map<Symbol, InstrumentId> instrument_ids_;
   SnapshotVector<AccountLedger> ledgers_;
-  boost::unordered_flat_map<AccountId, std::uint32_t> ledger_indexes_;
+  AccountIndexMap ledger_indexes_;
   // Kept apart so that a checkpoint holds only the logins that differ from the genesis.
   boost::unordered_flat_map<Username, const Login*> genesis_logins_;
   std::map<Username, Login> changed_logins_;
