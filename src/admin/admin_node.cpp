@@ -53,7 +53,7 @@ void AdminNode::on_datagram(const Datagram& datagram, ClockReading now) {
 }
 
 void AdminNode::on_poll(ClockReading now) {
-  channel_.on_poll(now.monotonic);
+  channel_.on_poll(now);
   metrics_.set_state(channel_.is_open() ? "ready" : "starting", channel_.is_open());
 }
 

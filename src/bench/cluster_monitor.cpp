@@ -44,6 +44,19 @@ std::uint64_t measure_directory(const fs::path& directory) {
   return total_size;
 }
 
+void sample_histograms(const NodeStatus& status, NodeRecord& record) {
+  if (record.last_status.pid != status.pid) {
+    return;
+  }
+  for (const auto& [name, counts] : status.histograms) {
+    std::vector<std::uint64_t>& totals = record.histograms[name];
+    totals.resize(counts.size());
+    for (std::size_t index = 0; index < counts.size(); ++index) {
+      totals[index] += counts[index] - record.last_status.histograms.at(name).at(index);
+    }
+  }
+}
+
 void sample_metrics(NodeStatus status, NodeRecord& record) {
   const auto compute_increase = [&](const std::string& name) -> std::uint64_t {
     const bool is_same_process = record.last_status.pid == status.pid;
@@ -55,6 +68,7 @@ void sample_metrics(NodeStatus status, NodeRecord& record) {
   record.journal_lag_bytes.values.push_back(get_metric(status, "replication_unsynced_bytes") +
                                             get_metric(status, "trade_journal_lag_events") *
                                                 sizeof(StreamEvent));
+  sample_histograms(status, record);
   record.last_status = std::move(status);
 }
 

@@ -25,6 +25,7 @@ struct NodeRecord {
   NodeStatus last_status;
   std::uint64_t view_change_count = 0;
   std::uint64_t checkpoint_count = 0;
+  std::map<std::string, std::vector<std::uint64_t>> histograms;  // Since the first sample.
   SampleSeries stream_lag_events;
   SampleSeries journal_lag_bytes;
   // The following are measured on this host only.

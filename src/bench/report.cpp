@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/stage_report.h"
 #include "cluster/host_addresses.h"
 #include "wire/ouch.h"
 
@@ -116,6 +117,7 @@ class ReportBuilder {
     report_["trade_reports_per_second"] = compute_rate(total_.execution_count, duration);
     report_.update(describe_latencies(latencies));
     report_["send_delay_us"] = describe_histogram(statistics_.send_delay);
+    report_["stage_latency_us"] = is_single_machine_ ? describe_stages(run_.nodes) : Report{};
     const double share = compute_ratio(latencies.accept.count_samples_below(kLatencyGoal),
                                        latencies.accept.count_samples());
     report_["share_under_20us"] = is_single_machine_ ? Report(share) : Report{};

@@ -65,6 +65,9 @@ std::string format_latencies(const Report& report) {
                        format_members(report["accept_latency_us"]),
                        100 * get_number(report, "share_under_20us"));
   }
+  for (const auto& [label, stage] : report["stage_latency_us"].items()) {
+    text += format_line("  " + label, "{}", format_members(stage));
+  }
   const Report& second = report["worst_second"];
   const Report& gateway = report["worst_gateway"];
   return text + format_line("round trip us", "{}", format_members(report["round_trip_us"])) +

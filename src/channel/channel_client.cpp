@@ -27,16 +27,18 @@ ChannelClient::Delivery ChannelClient::on_datagram(const Datagram& datagram, Mon
   return {.messages = messages, .commit_times = CommitTimeReader{*decoded}};
 }
 
-void ChannelClient::flush(MonotonicTime now) {
-  flush_deadline_ = now + kTimerInterval;
-  if (state_.is_open()) {
-    if (!sender_.flush(state_, {}, {.monotonic = now})) {
-      flush_deadline_ = now;
-    }
-  } else if (now >= open_deadline_) {
+void ChannelClient::flush(ClockReading now) {
+  flush_deadline_ = now.monotonic + kTimerInterval;
+  if (get_unconfirmed_bytes() <= kChannelWindowBytes) {
+    backlog_start_time_ = now.monotonic;
+  }
+  backlog_duration_ = now.monotonic - backlog_start_time_;
+  if (state_.is_open() && !sender_.flush(state_, {}, now)) {
+    flush_deadline_ = now.monotonic;
+  } else if (!state_.is_open() && now.monotonic >= open_deadline_) {
     sender_.send_handshake(
         {.type = SegmentType::kOpen, .session = state_.session, .offset = nonce_}, {});
-    open_deadline_ = now + kProbeInterval;
+    open_deadline_ = now.monotonic + kProbeInterval;
   }
 }
 

@@ -28,26 +28,30 @@ class ChannelClient {
   }
 
   [[nodiscard]] std::size_t get_unconfirmed_bytes() const { return state_.outbound.get_size(); }
+  /// Returns for how long more has been queued than the channel may have in flight.
+  [[nodiscard]] Duration get_backlog_duration() const { return backlog_duration_; }
   [[nodiscard]] bool is_open() const { return state_.is_open(); }
 
   [[nodiscard]] Delivery on_datagram(const Datagram& datagram, MonotonicTime now);
 
-  void on_poll(MonotonicTime now) {
-    if (now >= flush_deadline_) {
+  void on_poll(ClockReading now) {
+    if (now.monotonic >= flush_deadline_) {
       flush(now);
     }
   }
 
  private:
-  void flush(MonotonicTime now);
+  void flush(ClockReading now);
   Delivery on_session(const SegmentHeader& segment, MonotonicTime now);
 
+  MonotonicTime flush_deadline_;
+  Duration backlog_duration_{};
   ChannelState state_;
   ChannelSender sender_;
   std::uint64_t nonce_;  // Of the session that is open or being opened.
   std::uint32_t group_view_ = 0;
   MonotonicTime open_deadline_;
-  MonotonicTime flush_deadline_;
+  MonotonicTime backlog_start_time_;
 };
 
 }  // namespace kestrel

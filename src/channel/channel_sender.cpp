@@ -7,9 +7,6 @@
 namespace kestrel {
 namespace {
 
-// Allows 128 MB/s at a 2 ms round trip, and keeps 24 full windows within one socket buffer.
-constexpr std::uint64_t kWindowBytes = 256 << 10;
-
 // A batch of this size already amortizes its system call.
 constexpr std::uint64_t kMaxPacedBytes = 28 << 10;
 
@@ -57,7 +54,7 @@ void ChannelSender::on_segment_applied(const SegmentHeader& segment, const Chann
     gap_round_ = segment.round;
   }
   if (gap_round_ || segment.type == SegmentType::kProbe ||
-      state.received_offset >= announced_offset_ + kWindowBytes / 4) {
+      state.received_offset >= announced_offset_ + kChannelWindowBytes / 4) {
     confirmation_deadline_ = MonotonicTime::min();
   }
 }
@@ -127,7 +124,7 @@ void ChannelSender::send_messages(const ChannelState& state, ChannelDatagramHead
                                   MonotonicTime now) {
   const MessageQueue& queue = state.outbound;
   const std::uint64_t limit =
-      std::min(queue.get_end_offset(), queue.get_begin_offset() + kWindowBytes);
+      std::min(queue.get_end_offset(), queue.get_begin_offset() + kChannelWindowBytes);
   while (sent_offset_ < limit) {
     const Bytes messages = queue.get_messages(sent_offset_, max_messages_size_);
     send_to_leader(header, messages, now);

@@ -14,6 +14,9 @@ namespace kestrel {
 /// early one is cheap and the value need not adapt to the round trip.
 inline constexpr Duration kProbeInterval = 6ms;
 
+/// Allows 128 MB/s at a 2 ms round trip, and keeps 24 full windows within one socket buffer.
+inline constexpr std::uint64_t kChannelWindowBytes = 256 << 10;
+
 /// How often an idle channel is flushed to run its timers.
 inline constexpr Duration kTimerInterval = 500us;
 

@@ -15,6 +15,8 @@ ServiceHost::ServiceHost(const NodeContext& context, Disk& disk, ChannelTable& c
       closed_count_{context.metrics.add_counter(
           "channel_sessions_closed_total",
           "Channel sessions ended by a restart, a timeout or an overflow")},
+      transit_timer_{context.metrics, OrderStage::kTransit},
+      commit_timer_{context.metrics, OrderStage::kCommit},
       replica_{context, disk, *this} {}
 
 void ServiceHost::on_datagram(const Datagram& datagram, ClockReading now) {
@@ -39,6 +41,7 @@ void ServiceHost::on_poll(ClockReading now) {
 }
 
 void ServiceHost::on_flush(ClockReading now) {
+  commit_timer_.finish_batch(now.wall);
   channels_.drain_dirty_channels([&](Channel& channel) { return flush_channel(channel, now); });
 }
 
@@ -51,6 +54,10 @@ void ServiceHost::on_channel_datagram(const Datagram& datagram, ClockReading now
   }
   if (Channel* channel = channels_.find_channel(peer)) {
     channel->silent_duration = {};
+  }
+  if (peer.role == Role::kGateway) {
+    transit_timer_.add_item(decoded->header.send_time, decoded->messages.size());
+    transit_timer_.finish_batch(now.wall);
   }
   // A refused proposal is a lost datagram: the peer's next segment or probe repairs it.
   propose_command({.segment = decoded->header.segment,
@@ -87,6 +94,9 @@ void ServiceHost::apply_command(Bytes command, WallTime time) {
   channel.sender.set_peer_leader(header.peer_leader_index, channel.state);
   channel.sender.on_segment_applied(header.segment, channel.state);
   service_.on_messages(header.peer, messages, time);
+  if (is_responder_) {
+    commit_timer_.add_item(time, messages.size());
+  }
 }
 
 void ServiceHost::on_session_changed(Channel& channel, bool was_open) {

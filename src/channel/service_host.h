@@ -3,6 +3,7 @@
 #include "channel/channel_table.h"
 #include "channel/service.h"
 #include "core/node.h"
+#include "core/order_stages.h"
 #include "replication/replica.h"
 
 namespace kestrel {
@@ -43,6 +44,8 @@ class ServiceHost final : public Node, private StateMachine {
   ChannelTable& channels_;
   Service& service_;
   Metric& closed_count_;
+  StageTimer transit_timer_;
+  StageTimer commit_timer_;
   Replica replica_;
   std::uint32_t announced_view_ = 0;
   bool is_responder_ = false;  // Any replica may be: what it has applied is committed.

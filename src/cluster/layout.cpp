@@ -97,6 +97,7 @@ void extend_timeouts(ClusterConfig& config) {
   config.stream.silence_timeout = 1s;
   config.gateway.gap_timeout = 1s;
   config.gateway.hold_timeout = 3s;
+  config.gateway.overload_timeout = 3s;
   config.gateway.login_timeout = 10s;
 }
 

@@ -25,6 +25,10 @@ Result<NodeStatus> fetch_node_status(const Deployment& deployment, const NodeCon
     body.at("state").get_to(status.state);
     body.at("healthy").get_to(status.is_healthy);
     body.at("metrics").get_to(status.metrics);
+    for (const auto& [metric_name, histogram] :
+         body.value("histograms", nlohmann::json::object_t{})) {
+      histogram.at("counts").get_to(status.histograms[metric_name]);
+    }
     return status;
   } catch (const nlohmann::json::exception& error) {
     return make_error("GET /status of {} returned an invalid body: {}", name, error.what());

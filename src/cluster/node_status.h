@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "config/deployment.h"
 
@@ -19,6 +20,7 @@ struct NodeStatus {
   std::string state;
   bool is_healthy = false;
   std::map<std::string, std::uint64_t> metrics;
+  std::map<std::string, std::vector<std::uint64_t>> histograms;  // Bucket counts.
 };
 
 /// Requests GET /status from the HTTP port of `node`.

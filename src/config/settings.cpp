@@ -105,6 +105,7 @@ Settings bind_cluster_settings(Deployment& deployment) {
 
       bind_setting("gateway.gap_timeout", gateway.gap_timeout),
       bind_setting("gateway.hold_timeout", gateway.hold_timeout),
+      bind_setting("gateway.overload_timeout", gateway.overload_timeout),
       bind_setting("gateway.login_timeout", gateway.login_timeout),
       bind_setting("gateway.heartbeat_interval", gateway.heartbeat_interval),
       bind_setting("gateway.client_timeout", gateway.client_timeout),

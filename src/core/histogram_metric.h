@@ -16,9 +16,9 @@ class HistogramMetric {
 
   explicit HistogramMetric(const char* help) : help_{help} {}
 
-  void record_value(std::uint32_t value) {
-    add_amount(counts_[get_bucket_index(value)], 1);
-    add_amount(sum_, value);
+  void record_value(std::uint32_t value, std::uint64_t weight = 1) {
+    add_amount(counts_[get_bucket_index(value)], weight);
+    add_amount(sum_, value * weight);
   }
 
   /// Returns the largest value of the bucket at `index`.

@@ -61,9 +61,10 @@ void Gateway::on_poll(ClockReading now) {
   set_time(now);
   context_.accounts.drain_changed(
       [this](Account& account) { dispatcher_.on_account_changed(account); });
+  risk_check_timer_.finish_batch(now.wall);
   // Orders go out before anything else, because accept latency ends at the engine.
   for (ChannelClient& channel : context_.engine_channels) {
-    channel.on_poll(now.monotonic);
+    channel.on_poll(now);
   }
   sessions_.run_timers();
   sessions_.flush_sessions();
@@ -74,7 +75,7 @@ void Gateway::on_poll(ClockReading now) {
   if (now.monotonic >= periodic_task_time_) {
     run_periodic_tasks();
   }
-  context_.sequencer_channel.on_poll(now.monotonic);
+  context_.sequencer_channel.on_poll(now);
 }
 
 void Gateway::on_connect(ConnectionId connection_id, ClockReading now) {
@@ -84,6 +85,7 @@ void Gateway::on_connect(ConnectionId connection_id, ClockReading now) {
 
 void Gateway::on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) {
   set_time(now);
+  risk_check_timer_.add_item(now.wall, bytes.size());
   sessions_.on_data(connection_id, bytes);
 }
 

@@ -3,6 +3,7 @@
 #include "core/connection.h"
 #include "core/node.h"
 #include "core/node_context.h"
+#include "core/order_stages.h"
 #include "gateway/account_queries.h"
 #include "gateway/cancel_router.h"
 #include "gateway/gateway_context.h"
@@ -69,6 +70,7 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
   gateway::RequestDispatcher dispatcher_;
   gateway::SessionServer sessions_;
   MonotonicTime periodic_task_time_;
+  StageTimer risk_check_timer_{context_.node.metrics, OrderStage::kRiskCheck};
   Metric& channel_reset_count_;
   Metric& account_count_;
   Metric& gap_flag_;

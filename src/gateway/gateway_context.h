@@ -27,8 +27,9 @@ struct GatewayContext {
   }
 
   [[nodiscard]] bool is_overloaded(EngineId engine_id) const {
-    return engine_channels[to_underlying(engine_id)].get_unconfirmed_bytes() >
-           kMaxEngineBacklogBytes;
+    const ChannelClient& channel = engine_channels[to_underlying(engine_id)];
+    return channel.get_unconfirmed_bytes() > kMaxEngineBacklogBytes ||
+           channel.get_backlog_duration() > config.overload_timeout;
   }
 
   /// Sends an order request under the account's epoch and counts it as unanswered.

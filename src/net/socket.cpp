@@ -92,8 +92,21 @@ Result<FileDescriptor> start_tcp_connection(const SocketAddress& address) {
   return socket;
 }
 
-std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableBytes buffer) {
-  const ssize_t result = ::recv(socket.get(), buffer.data(), buffer.size(), 0);
+std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableBytes buffer,
+                                       WallTime* receive_time) {
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr header{.msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  const ssize_t result = ::recvmsg(socket.get(), &header, 0);
+  const cmsghdr* entry = result > 0 && receive_time != nullptr ? CMSG_FIRSTHDR(&header) : nullptr;
+  if (entry != nullptr && entry->cmsg_type == SCM_TIMESTAMPNS) {
+    timespec stamp{};
+    std::memcpy(&stamp, CMSG_DATA(entry), sizeof(stamp));
+    *receive_time = WallTime{stamp.tv_sec * 1s + stamp.tv_nsec * 1ns};
+  }
   return result == 0 ? std::nullopt : to_transferred_size(result);
 }
 

@@ -10,6 +10,7 @@
 #include "core/bytes.h"
 #include "core/file_descriptor.h"
 #include "core/result.h"
+#include "core/time.h"
 
 namespace kestrel {
 
@@ -51,9 +52,11 @@ template <typename Value>
 [[nodiscard]] Result<FileDescriptor> start_tcp_connection(const SocketAddress& address);
 
 /// These return the number of bytes transferred, which is 0 if the call would block, or
-/// std::nullopt if the connection has ended. `buffer` must not be empty.
+/// std::nullopt if the connection has ended. `buffer` must not be empty. With SO_TIMESTAMPNS,
+/// `receive_time` is set to the kernel's stamp of the newest segment read.
 [[nodiscard]] std::optional<std::size_t> read_socket(const FileDescriptor& socket,
-                                                     MutableBytes buffer);
+                                                     MutableBytes buffer,
+                                                     WallTime* receive_time = nullptr);
 [[nodiscard]] std::optional<std::size_t> write_socket(const FileDescriptor& socket, Bytes bytes);
 
 /// Raises the soft RLIMIT_NOFILE to the hard limit and returns it.

@@ -20,6 +20,7 @@ Result<std::unique_ptr<TcpServer>> TcpServer::open(const SocketAddress& address,
                                                    Metrics& metrics) {
   auto listener = open_tcp_listener(address);
   KESTREL_RETURN_IF_ERROR(listener);
+  KESTREL_RETURN_IF_ERROR(set_socket_option(*listener, SOL_SOCKET, SO_TIMESTAMPNS, 1));
   auto epoll = Epoll::open();
   KESTREL_RETURN_IF_ERROR(epoll);
   KESTREL_RETURN_IF_ERROR(epoll->add(*listener, EPOLLIN, kListenerToken));
@@ -32,6 +33,7 @@ TcpServer::TcpServer(FileDescriptor listener, Epoll epoll, std::size_t max_conne
     : listener_{std::move(listener)},
       epoll_{std::move(epoll)},
       max_connection_count_{max_connection_count},
+      socket_wait_{metrics, OrderStage::kSocketWait},
       connection_count_{metrics.add_gauge("tcp_connections", "Open client connections")},
       reads_{metrics.add_counter("tcp_reads_total", "Reads from client connections")},
       writes_{metrics.add_counter("tcp_writes_total", "Writes to client connections")},
@@ -67,18 +69,17 @@ BatchStatus TcpServer::deliver_events(ConnectionHandler& handler) {
   if (events.empty()) {
     return status;
   }
-  const ClockReading now = read_clocks();
   bool is_listener_ready = false;
   for (const epoll_event& event : events) {
     if (event.data.u64 == kListenerToken) {
       is_listener_ready = true;
-    } else if (serve_connection(event, handler, now) == kMaxReadSize) {
+    } else if (serve_connection(event, handler) == kMaxReadSize) {
       status = BatchStatus::kFull;
     }
   }
   // Last, so that no event of this batch reaches a new connection that reuses an id.
   if (is_listener_ready) {
-    accept_connections(handler, now);
+    accept_connections(handler, read_clocks());
   }
   return status;
 }
@@ -121,8 +122,7 @@ Result<ConnectionId> TcpServer::add_connection(FileDescriptor socket) {
   return connection_id;
 }
 
-std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHandler& handler,
-                                        ClockReading now) {
+std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHandler& handler) {
   const auto connection_id = static_cast<ConnectionId>(event.data.u64);
   // Any call to `handler`, also for an earlier event, may have closed the connection.
   const Connection& connection = connections_[to_underlying(connection_id)];
@@ -134,11 +134,15 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
     return 0;
   }
   reads_.add();
-  const auto size = read_socket(connection.socket, read_buffer_);
+  WallTime receive_time = WallTime::max();
+  const auto size = read_socket(connection.socket, read_buffer_, &receive_time);
+  const ClockReading now = read_clocks();
   if (!size) {
     close(connection_id);
     handler.on_disconnect(connection_id, now);
   } else if (*size > 0) {
+    socket_wait_.add_item(receive_time, *size);
+    socket_wait_.finish_batch(now.wall);
     handler.on_data(connection_id, Bytes{read_buffer_}.first(*size), now);
   }
   return size.value_or(0);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/connection.h"
+#include "core/order_stages.h"
 #include "net/batch_status.h"
 #include "net/epoll.h"
 #include "net/socket.h"
@@ -46,8 +47,7 @@ class TcpServer final : public ConnectionTransport {
   void accept_connections(ConnectionHandler& handler, ClockReading now);
   Result<ConnectionId> add_connection(FileDescriptor socket);
   /// Returns the number of bytes read.
-  std::size_t serve_connection(const epoll_event& event, ConnectionHandler& handler,
-                               ClockReading now);
+  std::size_t serve_connection(const epoll_event& event, ConnectionHandler& handler);
   Connection& get_open_connection(ConnectionId connection_id);
   void set_write_blocked(ConnectionId connection_id, bool is_blocked);
   void set_events(const FileDescriptor& socket, std::uint32_t events, std::uint64_t token);
@@ -60,6 +60,7 @@ class TcpServer final : public ConnectionTransport {
   std::optional<MonotonicTime> accept_retry_time_;  // Set while the listener is not polled.
   std::array<epoll_event, 32> events_{};
   std::array<std::byte, kMaxReadSize> read_buffer_{};
+  StageTimer socket_wait_;
   Metric& connection_count_;
   Metric& reads_;
   Metric& writes_;

@@ -27,7 +27,7 @@ class AdminClient::AdminNode final : public Node {
     for (const AdminRequest& request : std::exchange(client_.unsent_requests_, {})) {
       channel_.send_message(request);
     }
-    channel_.on_poll(now.monotonic);
+    channel_.on_poll(now);
   }
 
  private:

@@ -51,7 +51,7 @@ class ChannelTest : public testing::TestWithParam<unsigned> {
   void run_step(bool is_client_running = true) {
     now_.monotonic += 200us;
     if (is_client_running) {
-      client_.on_poll(now_.monotonic);
+      client_.on_poll(now_);
     }
     collect_datagrams(client_harness_);
     for (const auto& member : members_) {

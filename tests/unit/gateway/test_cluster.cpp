@@ -81,7 +81,7 @@ TestCluster::Process& TestCluster::add_process(NodeId node_id) {
 void TestCluster::run_step() {
   now_.monotonic += kStepDuration;
   now_.wall += kStepDuration;
-  admin_channel_->on_poll(now_.monotonic);
+  admin_channel_->on_poll(now_);
   for (auto& [node_id, process] : processes_) {
     if (process.node) {
       process.node->on_poll(now_);
