@@ -50,8 +50,8 @@ function sendAction(path, values) {
   return callApi(path, {method: "POST", body});
 }
 
-async function fetchNodes(hasMetrics) {
-  const {nodes} = await fetchQuery("node/list", {metrics: hasMetrics});
+async function fetchNodes() {
+  const {nodes} = await fetchQuery("node/list", {metrics: true});
   const urls = nodes.filter((node) => node.role === "admin").map((node) => node.url);
   adminUrls = [...new Set([...adminUrls, ...urls])];
   return nodes;

@@ -20,7 +20,7 @@ function makeLogarithmicScale(values) {
 function makeLinearScale(values) {
   const minStep = 1.05 * Math.max(3, ...values) / 4;
   const power = 10 ** Math.floor(Math.log10(minStep));
-  const step = power * [1, 1.5, 2, 3, 5, 10].find((factor) => factor * power >= minStep);
+  const step = power * [1, 1.5, 2, 3, 4, 5, 6, 8, 10].find((factor) => factor * power >= minStep);
   return {
     ticks: [0, 1, 2, 3, 4].map((index) => index * step),
     getFraction: (value) => value / (4 * step),
@@ -39,6 +39,9 @@ function makeSeriesPath(samples, {key, className}, getX, getY) {
 function renderChart(id, samples, {description, series, makeScale, formatValue}) {
   const {left, right, top, bottom} = CHART_MARGIN;
   const width = getElement(id).clientWidth;
+  if (width === 0) {
+    return;  // The page is hidden.
+  }
   const latest = samples.at(-1);
   const values = series.flatMap(({key}) => samples.map((sample) => sample[key]));
   const scale = makeScale(values.filter((value) => value != null));

@@ -87,8 +87,8 @@ function makeAuditTable(records) {
     makeAccountLink(record.account_id),
     makeBadge(record.outcome, classNames[record.outcome] ?? "error"),
     record.operator,
-    Object.entries(record.arguments).filter(([name]) => name !== "sha256").map(
-      ([name, value]) => name === "reason" ? `“${value}”` : `${name} ${value}`).join(", "),
+    makeText(Object.entries(record.arguments).filter(([name]) => name !== "sha256").map(
+      ([name, value]) => name === "reason" ? `“${value}”` : `${name} ${value}`).join(", "), "wrap"),
   ]);
   return makeTable(["UTC", "Action", "Account", "Outcome", "Operator", "Details"], rows,
     "No actions yet");

@@ -3,13 +3,8 @@
 let pageController = new AbortController();
 const pollErrors = new Map();
 
-function renderHealth(nodes) {
-  const healthyCount = nodes.filter((node) => node.healthy).length;
-  renderInto("health", makeBadge(`${healthyCount} of ${nodes.length} nodes healthy`,
-    healthyCount === nodes.length ? "ok" : "error"));
-}
-
-const HEADER_POLLS = [
+// These run on every page, so the charts have no gap after a visit to an account.
+const COMMON_POLLS = [
   {
     intervalMs: 2000,
     elementIds: ["market"],
@@ -18,10 +13,10 @@ const HEADER_POLLS = [
       makeBadge(`Day ${dayNumber}: ${phase}`, phase === "open" ? "ok" : "warning")),
   },
   {
-    intervalMs: 2000,
-    elementIds: ["health"],
-    fetchData: () => fetchNodes(false),
-    renderData: renderHealth,
+    intervalMs: 1000,
+    elementIds: ["health", "totals", "latency-chart", "rate-chart", "gateways", "groups"],
+    fetchData: fetchNodes,
+    renderData: makeMetricsRenderer(),
   },
 ];
 
@@ -81,9 +76,9 @@ function showPage() {
     selectPage("login", []);
   } else if (fragment.has("account")) {
     resetAccountPage(fragment.get("account"));
-    selectPage("account", [...HEADER_POLLS, ...makeAccountPolls(fragment.get("account"))]);
+    selectPage("account", [...COMMON_POLLS, ...makeAccountPolls(fragment.get("account"))]);
   } else {
-    selectPage("overview", [...HEADER_POLLS, ...makeOverviewPolls()]);
+    selectPage("overview", [...COMMON_POLLS, ...OVERVIEW_POLLS]);
   }
 }
 

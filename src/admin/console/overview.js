@@ -123,6 +123,12 @@ function renderGroups(nodes) {
     makeTable(["Group", "Members", ">View", ">Messages/s"], groups.map(makeGroupRow)));
 }
 
+function renderHealth(nodes) {
+  const healthyCount = nodes.filter((node) => node.healthy).length;
+  renderInto("health", makeBadge(`${healthyCount} of ${nodes.length} nodes healthy`,
+    healthyCount === nodes.length ? "ok" : "error"));
+}
+
 function makeMetricsRenderer() {
   let previousNodes = [];
   let samples = [];
@@ -133,6 +139,7 @@ function makeMetricsRenderer() {
     const gateways = nodes.filter((node) => node.role === "gateway");
     const sample = makeSample(nodes, gateways);
     samples = [...samples.filter(({time}) => sample.time - time <= CHART_SECONDS), sample];
+    renderHealth(nodes);
     renderTotals(sample, gateways);
     renderChart("latency-chart", samples, LATENCY_CHART);
     renderChart("rate-chart", samples, RATE_CHART);
@@ -156,13 +163,7 @@ function renderTopAccounts({accounts, account_count: accountCount, killed_count:
     makeTable(["Account", "", ">Used", ">Filled", ">Reserved", ">Balance"], rows, "No accounts"));
 }
 
-const makeOverviewPolls = () => [
-  {
-    intervalMs: 1000,
-    elementIds: ["totals", "latency-chart", "rate-chart", "gateways", "groups"],
-    fetchData: () => fetchNodes(true),
-    renderData: makeMetricsRenderer(),
-  },
+const OVERVIEW_POLLS = [
   {
     intervalMs: 3000,
     elementIds: ["top-accounts"],
