@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <future>
 #include <regex>
 
@@ -84,7 +85,7 @@ Result<httplib::Response> ApiClient::call_endpoint(const Endpoint& endpoint, con
 Result<std::string> ApiClient::find_console_url() {
   KESTREL_RETURN_IF_ERROR(
       send_with_failover([](httplib::Client& client) { return client.Head("/"); }));
-  return fmt::format("{}/#token={}", options_.urls[url_index_],
+  return fmt::format("{}/#token={}", options_.urls[std::atomic_ref{url_index_}],
                      httplib::detail::encode_query_param(options_.token));
 }
 
@@ -95,12 +96,14 @@ Result<httplib::Response> ApiClient::send_with_failover(const Attempt& attempt) 
   ProgressReporter progress;
   while (true) {
     std::vector<std::string> errors;
-    for (; errors.size() < urls.size(); url_index_ = (url_index_ + 1) % urls.size()) {
-      auto response = send_to_node(urls[url_index_], attempt);
+    for (std::size_t index = std::atomic_ref{url_index_}; errors.size() < urls.size();
+         index = (index + 1) % urls.size()) {
+      auto response = send_to_node(urls[index], attempt);
       if (response) {
+        std::atomic_ref{url_index_}.store(index);
         return response;
       }
-      errors.push_back(fmt::format("{}: {}", urls[url_index_], response.error().message));
+      errors.push_back(fmt::format("{}: {}", urls[index], response.error().message));
     }
     if (read_clocks().monotonic >= deadline) {
       return make_error("{}", fmt::join(errors, "; "));

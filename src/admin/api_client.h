@@ -15,7 +15,7 @@ struct ClientOptions {
   double timeout_seconds = 30;  // No further attempt starts after this.
 };
 
-/// Calls the API, and fails over between admin nodes.
+/// Calls the API, and fails over between admin nodes. Thread-safe.
 class ApiClient {
  public:
   [[nodiscard]] static Result<ApiClient> create(ClientOptions options);
@@ -39,7 +39,7 @@ class ApiClient {
                                                        const Attempt& attempt) const;
 
   ClientOptions options_;
-  std::size_t url_index_ = 0;
+  std::size_t url_index_ = 0;  // Of the node that answered last. Accessed atomically.
 };
 
 /// Returns the message of an error response.

@@ -15,6 +15,7 @@ struct TradePage {
   Sequence last_sequence{};  // The page is complete through this sequence.
   Sequence end_sequence{};   // The stream's newest event, or `through` if that is earlier.
 };
+inline constexpr std::uint64_t kPageSequenceCount = 16'384;
 inline constexpr const char* kLastSequenceHeader = "Kestrel-Last-Sequence";
 inline constexpr const char* kEndSequenceHeader = "Kestrel-End-Sequence";
 

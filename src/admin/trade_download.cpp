@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 
+#include <future>
 #include <thread>
 
 #include "admin/progress_reporter.h"
@@ -12,6 +13,7 @@ namespace kestrel::admin {
 namespace {
 
 constexpr std::uint64_t kTailSize = 4096;  // Holds several rows.
+constexpr std::size_t kMaxConcurrentPageCount = 4;
 constexpr Duration kFollowInterval = 10ms;
 
 /// Standard output, or a file that can be resumed.
@@ -103,6 +105,42 @@ Result<TradePage> fetch_page(ApiClient& client, const Endpoint& endpoint, const 
                    .end_sequence = Sequence{*end_sequence}};
 }
 
+/// Fetches pages in order. While there is a backlog, it requests several ahead.
+class PagePrefetcher {
+ public:
+  PagePrefetcher(ApiClient& client, const Endpoint& endpoint)
+      : client_{client}, endpoint_{endpoint} {}
+
+  Result<TradePage> fetch_next_page(const Json& values) {
+    const auto entry =
+        pages_.empty() ? Pages::node_type{} : pages_.extract(values.at("after").get<Sequence>());
+    if (!entry) {
+      pages_.clear();  // A lagging replica has made the previous page short.
+    }
+    return entry ? entry.mapped().get() : fetch_page(client_, endpoint_, values);
+  }
+
+  /// Requests the whole pages that are known to follow `page`.
+  void prefetch_after(const TradePage& page, Json values) {
+    for (Sequence after = page.last_sequence;
+         after + kPageSequenceCount <= page.end_sequence && pages_.size() < kMaxConcurrentPageCount;
+         after = after + kPageSequenceCount) {
+      if (!pages_.contains(after)) {
+        values["after"] = after;
+        pages_[after] = std::async(std::launch::async, fetch_page, std::ref(client_),
+                                   std::cref(endpoint_), values);
+      }
+    }
+  }
+
+ private:
+  using Pages = std::map<Sequence, std::future<Result<TradePage>>>;  // By "after".
+
+  ApiClient& client_;
+  const Endpoint& endpoint_;
+  Pages pages_;
+};
+
 }  // namespace
 
 Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json values,
@@ -121,9 +159,10 @@ Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json value
   }
   const bool should_follow = arguments->find_value<bool>("follow").value_or(false);
   std::optional<Sequence> through = arguments->find_value<Sequence>("through");
+  PagePrefetcher prefetcher{client, endpoint};
   ProgressReporter progress;
   while (true) {
-    const auto page = fetch_page(client, endpoint, values);
+    const auto page = prefetcher.fetch_next_page(values);
     KESTREL_RETURN_IF_ERROR(page);
     if (!should_follow) {
       through = through.value_or(page->end_sequence);
@@ -133,6 +172,7 @@ Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json value
                           page->end_sequence);
       }
     }
+    prefetcher.prefetch_after(*page, values);
     KESTREL_RETURN_IF_ERROR(output.write_page(page->rows));
     if (through && page->last_sequence >= *through) {
       return output.sync_file();

@@ -8,7 +8,6 @@
 namespace kestrel::admin {
 namespace {
 
-constexpr std::uint64_t kPageSequenceCount = 65'536;
 constexpr Duration kFollowTimeout = 1s;
 constexpr Duration kFollowInterval = 10ms;
 

@@ -51,28 +51,34 @@ bool mentions_account(const Json& row, AccountId account_id) {
   return false;
 }
 
-std::vector<Json> describe_delivery(std::uint64_t index, const EntryHeader& header,
-                                    CommandReader::Delivery delivery) {
-  const Json position{{"index", index},
-                      {"view", header.view},
-                      {"time", format_time(header.time)},
-                      {"peer", format_node_name(delivery.peer)}};
-  std::vector<Json> rows;
+/// A necessary condition for mentions_account that costs far less than describing the message.
+bool contains_account_id(Bytes message, AccountId account_id) {
+  while (const auto word = consume_value<AccountId>(message)) {
+    if (*word == account_id) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<> visit_delivery(std::uint64_t index, const EntryHeader& header,
+                        CommandReader::Delivery delivery, std::optional<AccountId> account_id,
+                        const RowVisitor& visit_row) {
+  const auto visit_fields = [&](const Json& fields) {
+    Json row{{"index", index},
+             {"view", header.view},
+             {"time", format_time(header.time)},
+             {"peer", format_node_name(delivery.peer)}};
+    row.update(fields);
+    return !account_id || mentions_account(fields, *account_id) ? visit_row(row) : Result<>{};
+  };
   if (delivery.is_closed) {
-    rows.emplace_back(position)["type"] = "channel_closed";
+    KESTREL_RETURN_IF_ERROR(visit_fields({{"type", "channel_closed"}}));
   }
   for (Bytes message = consume_message(delivery.messages); !message.empty();
        message = consume_message(delivery.messages)) {
-    rows.emplace_back(position).update(describe_message(message));
-  }
-  return rows;
-}
-
-Result<> visit_selected_rows(const std::vector<Json>& rows, const JournalSelection& selection,
-                             const RowVisitor& visit_row) {
-  for (const Json& row : rows) {
-    if (!selection.account_id || mentions_account(row, *selection.account_id)) {
-      KESTREL_RETURN_IF_ERROR(visit_row(row));
+    if (!account_id || contains_account_id(message, *account_id)) {
+      KESTREL_RETURN_IF_ERROR(visit_fields(describe_message(message)));
     }
   }
   return {};
@@ -132,8 +138,8 @@ Result<> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
     while (const auto command = consume_command(commands)) {
       const auto delivery = command_reader.read_command(*command);
       if (index >= range->first) {
-        KESTREL_RETURN_IF_ERROR(visit_selected_rows(
-            describe_delivery(index, (*entry)->header, delivery), selection, visit_row));
+        KESTREL_RETURN_IF_ERROR(
+            visit_delivery(index, (*entry)->header, delivery, selection.account_id, visit_row));
       }
     }
   }
