@@ -23,7 +23,7 @@ HttpServer::HttpServer(std::size_t thread_count) {
   server_.set_read_timeout(kRequestTimeoutSeconds);
   server_.set_payload_max_length(kMaxRequestBodyBytes);
   server_.set_tcp_nodelay(true);
-  // The library has no other switch for compression, and its Brotli level costs 1 s a megabyte.
+  // The library has no other switch for compression, and it uses Brotli's slowest level.
   server_.set_pre_routing_handler([](const httplib::Request& request, httplib::Response&) {
     const_cast<httplib::Request&>(request).headers.erase("Accept-Encoding");
     return httplib::Server::HandlerResponse::Unhandled;

@@ -10,7 +10,7 @@
 
 namespace kestrel {
 
-/// A reply fits the smallest MTU, and delays the gateway's orders by a few microseconds at most.
+/// A reply fits the smallest MTU, and bounds the work between two orders.
 inline constexpr std::size_t kMaxExposureCount = 24;
 
 /// MessageKind::kExposureRequest: followed by at most kMaxExposureCount account ids.

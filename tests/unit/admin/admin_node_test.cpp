@@ -1,0 +1,45 @@
+#include "admin/admin_node.h"
+
+#include <gmock/gmock.h>
+
+#include "support/service_harness.h"
+
+namespace kestrel::admin {
+namespace {
+
+using enum RequestStatus;
+using testing::ElementsAre;
+
+/// The sequencer never answers in these tests.
+class AdminNodeTest : public testing::Test {
+ protected:
+  void submit_request(std::uint64_t request_id, EventType type) {
+    const AdminRequest request{.event = {.type = type}};
+    node_.submit_batch(RequestId{request_id}, {&request, 1},
+                       [this](const AdminReply& reply) { statuses_.push_back(reply.status); });
+  }
+
+  ServiceHarness harness_{{Role::kAdmin}, {}};
+  AdminNode node_{harness_.context};
+  std::vector<RequestStatus> statuses_;
+};
+
+TEST_F(AdminNodeTest, PendingIdAcceptsOnlyAnEqualRequestAndStopAnswersAll) {
+  submit_request(1, EventType::kDeposit);
+  submit_request(1, EventType::kDeposit);
+  submit_request(1, EventType::kWithdrawal);
+  node_.on_stop();
+  EXPECT_THAT(statuses_, ElementsAre(kRequestIdConflict, kUnavailable, kUnavailable));
+}
+
+TEST_F(AdminNodeTest, FullQueueStillAcceptsTheKillSwitch) {
+  for (std::size_t index = 0; index <= AdminNode::kMaxPendingCount / 2; ++index) {
+    submit_request(index, EventType::kDeposit);
+  }
+  EXPECT_THAT(statuses_, ElementsAre(kUnavailable));
+  submit_request(AdminNode::kMaxPendingCount, EventType::kAccountKilled);
+  EXPECT_EQ(statuses_.size(), 1U);
+}
+
+}  // namespace
+}  // namespace kestrel::admin
