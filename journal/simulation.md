@@ -45,6 +45,7 @@ has a unit test.
 | 1145 | Both clients | A login at a gateway that had the new credential but not yet its account waited forever for an end marker. |
 | 1403 | History checker | False P4 alarm after a partial cancel in doubt (found at the same time by other tests). |
 | 3506, 7278 | History checker | A displaced session's stale cancel made a correct refusal look wrong. |
+| 42604 | History checker | The same, when a displaced session had used the id of a later replace. |
 | 10552 | History checker | A late ack was applied to another session's request with the same id. |
 | 7317, 16298 | History checker | False P1 alarm when the stream showed a sell replace's execution before its ack. |
 

@@ -40,6 +40,21 @@ TEST_P(Scenario, CancelOfADisplacedSessionIsNotCredited) {
   expect_findings({});
 }
 
+TEST_P(Scenario, LaterReplaceIsNotCreditedThroughADisplacedSessionsId) {
+  log_in();
+  accept_order(1, {10, 100});
+  SessionId other_session_id = session_id_;
+  start_session(1);
+  restate_order(1, 10);
+  end_restatement();
+  std::swap(session_id_, other_session_id);
+  send_order(3, {});
+  std::swap(session_id_, other_session_id);
+  refuse_order(2, {});
+  accept_order(3, {.quantity = 1, .price = 100, .original_id = 1});
+  expect_findings({});
+}
+
 TEST_P(Scenario, EarlierImmediateOrderIsCredited) {
   log_in();
   send_order(1, {10, 100, Side::kBuy, TimeInForce::kImmediateOrCancel});
