@@ -54,6 +54,8 @@ has a unit test.
 - The liveness steps first accepted an exact balance from any gateway. In seed 25601 a competing login
   had just taken the account, so the old owner's cancel-on-disconnect rightly did nothing. The steps now
   require the current epoch, and start only after delayed logins have reached the sequencer.
+- Seed 45502 looked like an admin reply without a commit. A leader that was backfilling had applied more
+  events in one poll than its memory held, so the observer could not read them yet. That check now waits.
 - `refuse_without_hold` seemed to need 8,653 seeds of the history checker. The mutant also failed
   liveness, which skipped the checker's final pass. With that corrected it takes 2.
 - `unchecked_replace` is caught as P4, not as P1 as in the Spin model: the model engine refuses the

@@ -118,6 +118,11 @@ void AdminClient::on_reply(const AdminReply& reply) {
 }
 
 void AdminClient::check_success(const Request& request, Sequence sequence) const {
+  if (truth_.get_last_sequence() < sequence && sequence <= truth_.committed_sequence) {
+    truth_.environment.scheduler.schedule_task(
+        1ms, [this, &request, sequence] { check_success(request, sequence); });
+    return;
+  }
   using enum EventType;
   const Checks& checks = truth_.environment.checks;
   const RequestId request_id = request.message.request_id;

@@ -48,11 +48,12 @@ void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLo
 
 void CommitObserver::observe_stream(StreamServer& server, Cursor& cursor) {
   const Sequence last_sequence = server.get_last_sequence();
+  truth_.committed_sequence = std::max(truth_.committed_sequence, last_sequence);
   cursor.sequence = std::max(cursor.sequence, truth_.base_sequence);
   while (cursor.sequence < last_sequence) {
     const EventSpan events = server.read_events({cursor.sequence, last_sequence});
     if (events.empty() && cursor.sequence >= truth_.get_last_sequence()) {
-      return;  // The replica's disk has failed, so it cannot publish these events either.
+      return;  // The journal has failed or is backfilling, so these are not published either.
     }
     // A replica lacks older events after trimming or a checkpoint transfer.
     cursor.sequence = events.empty() ? truth_.get_last_sequence() : cursor.sequence + events.size();

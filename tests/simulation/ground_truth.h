@@ -100,6 +100,8 @@ struct GroundTruth {
   std::map<Username, Credential> credentials;
   MarketPhase market_phase = MarketPhase::kOpen;
   std::vector<StreamEvent> events;
+  /// Leads `events` while only a replica that cannot journal them has applied the newest ones.
+  Sequence committed_sequence{};
 
   /// By engine: executions that the stream has yet to report, oldest first.
   std::vector<std::deque<TrueExecution>> unreported_executions;

@@ -55,6 +55,7 @@ class HostFaults {
 
   Repair kill_cluster(Host& /*host*/) {
     std::vector<Host*> hosts;
+    hosts.reserve(cluster_.hosts.size());
     for (Host& host : cluster_.hosts) {
       hosts.push_back(&host);
     }
