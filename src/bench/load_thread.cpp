@@ -48,8 +48,8 @@ void LoadThread::run_loop() {
     }
     flush_sessions();
     const bool had_events = receive_reports();
-    const bool had_logs = context_.checker.poll_logs();
-    if (!is_polling_ && !had_events && !had_logs) {
+    const bool had_backlog = context_.checker.advance_checks();
+    if (!is_polling_ && !had_events && !had_backlog) {
       sleep_until_event();
     }
   }
@@ -68,6 +68,12 @@ bool LoadThread::is_order_closed(AccountSlot slot, OrderId order_id) const {
   const ClientSession& client = sessions_[address.session_index]->get_client();
   return !client.get_orders(address.account_index).has_order(order_id) &&
          order_id < get_next_order_id(slot);
+}
+
+void LoadThread::prefetch_order(AccountSlot slot, OrderId order_id, LookupStep step) const {
+  const AccountAddress address = accounts_[slot];
+  const ClientSession& client = sessions_[address.session_index]->get_client();
+  client.prefetch_order(address.account_index, order_id, step);
 }
 
 void LoadThread::submit_due_requests() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/run_time.h"
+#include "client/lookup_step.h"
 #include "core/money.h"
 #include "core/order.h"
 #include "core/padded_text.h"
@@ -33,6 +34,9 @@ class OrderView {
   [[nodiscard]] virtual OrderId get_next_order_id(AccountSlot slot) const = 0;
   /// False while the order is queued, unanswered or open.
   [[nodiscard]] virtual bool is_order_closed(AccountSlot slot, OrderId order_id) const = 0;
+  /// Announces a likely request for the order, which need not exist yet. Affects only speed.
+  virtual void prefetch_order(AccountSlot /*slot*/, OrderId /*order_id*/,
+                              LookupStep /*step*/) const {}
 };
 
 /// The requests of one load thread, in time order.

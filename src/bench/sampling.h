@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 namespace kestrel::bench {
@@ -49,6 +51,26 @@ class AliasTable {
   };
 
   std::vector<Entry> entries_;
+};
+
+/// Delays a sequence of independent draws, so that their memory can be prefetched before their use.
+class DrawQueue {
+ public:
+  static constexpr std::size_t kSize = 16;
+
+  /// Appends `value`, and removes and returns the oldest one.
+  std::uint32_t exchange_value(std::uint32_t value) {
+    return std::exchange(values_[oldest_index_++ % kSize], value);
+  }
+
+  /// Returns the value that `distance` others precede.
+  [[nodiscard]] std::uint32_t peek_value(std::size_t distance) const {
+    return values_[(oldest_index_ + distance) % kSize];
+  }
+
+ private:
+  std::array<std::uint32_t, kSize> values_{};
+  std::size_t oldest_index_ = 0;
 };
 
 [[nodiscard]] double sum_weights(std::span<const double> weights);

@@ -3,10 +3,13 @@
 #include <cmath>
 #include <utility>
 
+#include "core/prefetch.h"
+
 namespace kestrel::bench {
 namespace {
 
 constexpr std::size_t kOrdersPerLevel = 4;
+constexpr std::size_t kPrefetchDistance = DrawQueue::kSize / 4;  // In draws, for each LookupStep.
 
 }  // namespace
 
@@ -32,6 +35,10 @@ Workload::Workload(const WorkloadConfig& config, std::span<const Instrument> ins
                       std::min((middle_price - lowest_price) / tick_size, max_level_count)});
   }
   day_orders_.reserve(max_day_order_count_);
+  for (std::size_t count = 0; count < DrawQueue::kSize; ++count) {
+    account_slots_.exchange_value(account_table_.draw_index(random_));
+    day_order_indexes_.exchange_value(random_.draw_index(max_day_order_count_));
+  }
 }
 
 void Workload::on_start(const OrderView& orders) {
@@ -49,7 +56,7 @@ ScheduledRequest Workload::take_request(const OrderView& orders) {
 ScheduledRequest Workload::draw_request(const OrderView& orders) {
   const double fraction = random_.draw_fraction();
   if (fraction < shape_.ioc_share) {
-    return draw_new_order(TimeInForce::kImmediateOrCancel);
+    return draw_new_order(TimeInForce::kImmediateOrCancel, orders);
   }
   while (fraction < shape_.ioc_share + shape_.replace_share && !day_orders_.empty()) {
     if (const auto order = remove_day_order(orders)) {
@@ -63,11 +70,37 @@ ScheduledRequest Workload::draw_request(const OrderView& orders) {
               .action = Action::kCancel};
     }
   }
-  return draw_new_order(TimeInForce::kDay);
+  return draw_new_order(TimeInForce::kDay, orders);
 }
 
-ScheduledRequest Workload::draw_new_order(TimeInForce time_in_force) {
-  const AccountSlot slot = account_table_.draw_index(random_);
+AccountSlot Workload::draw_account_slot(const OrderView& orders) {
+  const AccountSlot far_slot = account_slots_.peek_value(2 * kPrefetchDistance);
+  prefetch_line(&next_order_ids_[far_slot]);
+  orders.prefetch_order(far_slot, OrderId{}, LookupStep::kAccount);
+  const AccountSlot near_slot = account_slots_.peek_value(kPrefetchDistance);
+  orders.prefetch_order(near_slot, OrderId{next_order_ids_[near_slot]}, LookupStep::kOrderId);
+  return account_slots_.exchange_value(account_table_.draw_index(random_));
+}
+
+std::size_t Workload::draw_day_order_index(const OrderView& orders) {
+  const auto prefetch_order = [&](std::size_t distance, LookupStep step) {
+    if (const std::size_t index = day_order_indexes_.peek_value(distance);
+        index < day_orders_.size()) {
+      orders.prefetch_order(day_orders_[index].account_slot, day_orders_[index].order_id, step);
+    }
+  };
+  prefetch_order(3 * kPrefetchDistance, LookupStep::kAccount);
+  prefetch_order(2 * kPrefetchDistance, LookupStep::kOrderId);
+  prefetch_order(kPrefetchDistance, LookupStep::kOrder);
+  const std::uint32_t new_index = random_.draw_index(max_day_order_count_);
+  prefetch_line(day_orders_.data() + new_index);
+  // Rejection sampling: the queued index was drawn before the size was known.
+  const std::size_t index = day_order_indexes_.exchange_value(new_index);
+  return index < day_orders_.size() ? index : random_.draw_index(day_orders_.size());
+}
+
+ScheduledRequest Workload::draw_new_order(TimeInForce time_in_force, const OrderView& orders) {
+  const AccountSlot slot = draw_account_slot(orders);
   const DayOrder order{
       .account_slot = slot,
       .order_id = allocate_order_id(slot),
@@ -109,8 +142,7 @@ Price Workload::draw_price(const Book& book, Side side, TimeInForce time_in_forc
 }
 
 std::optional<Workload::DayOrder> Workload::remove_day_order(const OrderView& orders) {
-  DayOrder order =
-      std::exchange(day_orders_[random_.draw_index(day_orders_.size())], day_orders_.back());
+  DayOrder order = std::exchange(day_orders_[draw_day_order_index(orders)], day_orders_.back());
   day_orders_.pop_back();
   if (!orders.is_order_closed(order.account_slot, order.order_id)) {
     return order;

@@ -36,7 +36,10 @@ class Workload final : public RequestSource {
   };
 
   [[nodiscard]] ScheduledRequest draw_request(const OrderView& orders);
-  [[nodiscard]] ScheduledRequest draw_new_order(TimeInForce time_in_force);
+  [[nodiscard]] ScheduledRequest draw_new_order(TimeInForce time_in_force, const OrderView& orders);
+  [[nodiscard]] AccountSlot draw_account_slot(const OrderView& orders);
+  /// Returns a uniformly distributed index of `day_orders_`.
+  [[nodiscard]] std::size_t draw_day_order_index(const OrderView& orders);
   [[nodiscard]] ScheduledRequest draw_replace(DayOrder order);
   [[nodiscard]] Price draw_price(const Book& book, Side side, TimeInForce time_in_force);
   /// Removes a random order from `day_orders_`. Returns std::nullopt if that order has closed.
@@ -54,6 +57,8 @@ class Workload final : public RequestSource {
   std::vector<std::uint32_t> next_order_ids_;  // Indexed by AccountSlot.
   std::vector<DayOrder> day_orders_;
   std::size_t max_day_order_count_;
+  DrawQueue account_slots_;
+  DrawQueue day_order_indexes_;  // Below max_day_order_count_.
   RunTime next_time_;
 };
 

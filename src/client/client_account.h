@@ -7,6 +7,7 @@
 
 #include "client/client_listener.h"
 #include "client/client_order_table.h"
+#include "client/lookup_step.h"
 #include "client/request_writer.h"
 #include "client/submit_result.h"
 
@@ -14,7 +15,7 @@ namespace kestrel {
 
 /// One account of a ClientSession: its orders, order ids and execution cursor. ClientSession
 /// documents the requests. Recovery in a new session is in client_account_recovery.cpp.
-class ClientAccount {
+class alignas(64) ClientAccount {
  public:
   ClientAccount(std::uint8_t account_index, ClientOrderPool& order_pool, RequestWriter& writer,
                 ClientListener& listener)
@@ -40,6 +41,21 @@ class ClientAccount {
     }
   }
   void on_report(const ouch::AccountQueryResponse& report);
+
+  void prefetch_order(OrderId order_id, LookupStep step) const {
+    if (step == LookupStep::kAccount) {
+      prefetch_line(&orders_);
+      prefetch_line(&execution_counts_);
+    } else if (step == LookupStep::kOrderId) {
+      orders_.prefetch_id(order_id);
+    } else {
+      orders_.prefetch_order(order_id);
+    }
+  }
+  /// Reads the account, so it belongs after LookupStep::kAccount.
+  void prefetch_execution_cursor() const {
+    prefetch_bytes(execution_counts_.data(), std::span{execution_counts_}.size_bytes());
+  }
 
   [[nodiscard]] bool is_ready() const { return is_recovered() || is_unfenced(); }
   [[nodiscard]] bool is_recovered() const { return state_ == State::kActive; }
@@ -95,6 +111,7 @@ class ClientAccount {
 
   static bool matches_filter(const ClientOrder& order, const ouch::MassCancel& filter);
 
+  // The order path uses only the first two cache lines, which end after execution_counts_.
   ClientOrderTable orders_;
   RequestWriter& writer_;
   ClientListener& listener_;

@@ -42,6 +42,12 @@ class ClientOrderTable {
   }
 
   void prefetch_id(OrderId order_id) const { entries_.prefetch(order_id); }
+  /// Best called some time after prefetch_id.
+  void prefetch_order(OrderId order_id) const {
+    if (const Entry* const entry = entries_.find(order_id)) {
+      prefetch_object(pool_.orders[entry->pool_index]);
+    }
+  }
 
   /// Keeps an existing entry with the same id. The original of a pending replace must be present.
   void insert_order(const ClientOrder& order);

@@ -1,9 +1,11 @@
 #include "client/client_session.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "core/reference_data.h"
+#include "wire/ouch_order_hint.h"
 
 namespace kestrel {
 
@@ -91,7 +93,12 @@ void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
   if (state_ == State::kDisconnected) {
     return;
   }
+  Bytes unprefetched_bytes = reader_.skip_partial_packet(bytes);
+  std::size_t packet_count = 0;
   const auto result = reader_.read_packets(bytes, [&](const soup::Packet& packet) {
+    if (packet_count++ % kPrefetchBatchSize == 0) {
+      unprefetched_bytes = prefetch_reports(unprefetched_bytes);
+    }
     on_packet(packet, now);
     return state_ != State::kDisconnected;
   });
@@ -100,6 +107,29 @@ void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
   } else if (state_ == State::kLoggedIn) {
     deadline_ = now + config_.silence_timeout;
   }
+}
+
+Bytes ClientSession::prefetch_reports(Bytes bytes) const {
+  boost::container::static_vector<ouch::OrderHint, kPrefetchBatchSize> hints;
+  for (std::size_t count = 0; count < kPrefetchBatchSize; ++count) {
+    const std::optional<soup::Packet> packet = soup::PacketReader::consume_packet(bytes);
+    if (!packet) {
+      break;
+    }
+    const ouch::OrderHint hint = ouch::read_order_hint(packet->payload, /*is_report=*/true);
+    if (hint.account_index < accounts_.size()) {
+      accounts_[hint.account_index].prefetch_order(hint.order_id, LookupStep::kAccount);
+      hints.emplace_back(hint.order_id, hint.account_index);
+    }
+  }
+  for (const auto& [order_id, account_index] : hints) {
+    accounts_[account_index].prefetch_order(order_id, LookupStep::kOrderId);
+    accounts_[account_index].prefetch_execution_cursor();
+  }
+  for (const auto& [order_id, account_index] : hints) {
+    accounts_[account_index].prefetch_order(order_id, LookupStep::kOrder);
+  }
+  return bytes;
 }
 
 void ClientSession::on_packet(const soup::Packet& packet, MonotonicTime now) {

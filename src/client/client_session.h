@@ -61,6 +61,11 @@ class ClientSession {
     return check_submit(0).map([&] { writer_.append_request(request); });
   }
 
+  /// Optional: hides a cache miss of a later request for `order_id`, which need not exist yet.
+  void prefetch_order(std::uint8_t account_index, OrderId order_id, LookupStep step) const {
+    accounts_.at(account_index).prefetch_order(order_id, step);
+  }
+
   /// Writes queued output to the transport.
   void flush();
 
@@ -114,6 +119,8 @@ class ClientSession {
   [[nodiscard]] SubmitResult<> check_submit(std::uint8_t account_index) const;
   auto submit_request(const auto& request);
 
+  /// Prefetches for the first packets of `bytes`, and returns the bytes after them.
+  [[nodiscard]] Bytes prefetch_reports(Bytes bytes) const;
   void on_packet(const soup::Packet& packet, MonotonicTime now);
   void on_login_accepted(Bytes payload, MonotonicTime now);
   void on_login_rejected(Bytes payload, MonotonicTime now);

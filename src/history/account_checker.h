@@ -62,17 +62,11 @@ class alignas(64) AccountChecker {
   void on_withdrawal_request(Money amount) { refusal_check_.on_withdrawal_request(amount); }
   void allow_automatic_cancels() { restatement_check_.allow_automatic_cancels(); }
 
-  // GCC deletes a call to a function that only prefetches, unless it is inlined first.
-  [[gnu::always_inline]] void prefetch_account() const {
-    for (std::size_t offset = 0; offset < sizeof(*this); offset += alignof(AccountChecker)) {
-      __builtin_prefetch(reinterpret_cast<const std::byte*>(this) + offset);
-    }
-  }
-
-  /// Reads the account, so it is best called some time after prefetch_account.
-  [[gnu::always_inline]] void prefetch_order(OrderId order_id) const {
-    state_.orders.prefetch_order(order_id);
-    engine_log_check_.prefetch_fences();
+  /// Prefetches the members that an order's messages and engine record use. Only stream events and
+  /// balance answers need the rest.
+  void prefetch_order_state() const {
+    prefetch_bytes(this, reinterpret_cast<const std::byte*>(&exposure_check_) -
+                             reinterpret_cast<const std::byte*>(this));
   }
 
   [[nodiscard]] const AccountState& get_state() const { return state_; }

@@ -15,7 +15,7 @@ class AccountSession {
  public:
   AccountSession(AccountChecker& account, std::uint32_t session_index);
 
-  [[nodiscard]] const AccountChecker& get_account() const { return *account_; }
+  [[nodiscard]] AccountChecker& get_account() { return *account_; }
 
   template <typename Request>
   void on_request(const Request& request) {

@@ -1,11 +1,17 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "history/account_replay.h"
 #include "history/check_result.h"
 #include "history/execution_matcher.h"
 #include "history/order_table.h"
 
 namespace kestrel::history {
+
+/// Indexed by EngineId. In a cluster of the usual size, it needs no allocation of its own.
+template <typename Value>
+using EngineVector = boost::container::small_vector<Value, 8>;
 
 /// What the accounts of one shard share.
 struct ShardState {

@@ -39,8 +39,7 @@ Result<> Checker::record_history(const std::filesystem::path& directory) {
 void Checker::drain_logs() {
   router_.publish_batch();
   for (const auto& shard : shards_) {
-    shard->apply_messages();
-    while (shard->poll_logs()) {
+    while (shard->check_log_batch()) {
     }
   }
 }

@@ -1,10 +1,8 @@
 #include "history/checker_shard.h"
 
 #include <bit>
-#include <deque>
 
-#include "history/message_batch.h"
-#include "wire/ouch.h"
+#include "history/shard_accounts.h"
 
 namespace kestrel::history {
 namespace {
@@ -12,73 +10,15 @@ namespace {
 /// Of all shards together, at most. It bounds how far the stream may lead a gateway's answer.
 constexpr std::size_t kRetainedTradeCount = 1 << 22;
 
+/// advance_checks takes the backlog divided by this, rounded up. Its share of the thread thus rises
+/// until it keeps up, while a burst of requests is checked after it has been sent.
+constexpr std::size_t kBacklogDivisor = 16;
+
 }  // namespace
-
-struct CheckerShard::State {
-  ShardState shard;
-  std::deque<AccountChecker> accounts;
-  boost::unordered_flat_map<AccountId, AccountChecker*> accounts_by_id;
-  std::vector<std::vector<AccountSession>> sessions;  // Indexed by SessionId and UserRefIdx.
-
-  MessageBatch messages;                         // Must be applied before any other input.
-  std::vector<AccountChecker*> record_accounts;  // Scratch space of apply_engine_records.
-
-  /// Creates the account from `config` if it is new.
-  AccountChecker& get_account(const AccountConfig& config) {
-    AccountChecker*& account = accounts_by_id[config.id];
-    if (account == nullptr) {
-      account = &accounts.emplace_back(shard, config);
-    }
-    return *account;
-  }
-
-  AccountSession* find_session(SessionId session_id, std::uint8_t account_index) {
-    std::vector<AccountSession>& session = sessions.at(to_underlying(session_id));
-    return account_index < session.size() ? &session[account_index] : nullptr;
-  }
-
-  void apply_engine_records(std::span<const EngineRecord> records) {
-    record_accounts.clear();
-    for (const EngineRecord& record : records) {
-      record_accounts.emplace_back(&get_account({record.account_id}))->prefetch_account();
-    }
-    for (std::size_t index = 0; index < records.size(); ++index) {
-      record_accounts[index]->prefetch_order(records[index].order_id);
-    }
-    for (std::size_t index = 0; index < records.size(); ++index) {
-      record_accounts[index]->on_engine_record(records[index]);
-    }
-  }
-
-  void apply_events(std::span<const StreamEvent> events) {
-    for (const StreamEvent& event : events) {
-      if (event.type == EventType::kTradeReport) {
-        get_account({event.account_id}).prefetch_account();
-      }
-    }
-    for (const StreamEvent& event : events) {
-      apply_event(event);
-    }
-  }
-
-  void apply_event(const StreamEvent& event) {
-    if (event.account_id != kNoAccount) {
-      get_account({event.account_id}).on_stream_event(event);
-    } else if (event.type == EventType::kMarketChanged) {
-      const bool is_open = event.get_body<MarketState>().phase == MarketPhase::kOpen;
-      shard.expiry_end_sequence = is_open ? event.sequence : kMaxSequence;
-    } else if (event.type == EventType::kCredentialChanged) {
-      shard.has_new_cancel_on_disconnect |= event.get_body<Credential>().cancel_on_disconnect;
-    } else if (event.type == EventType::kAccountBound) {
-      // The login may have cancel-on-disconnect.
-      get_account({event.get_body<AccountBinding>().account_id}).allow_automatic_cancels();
-    }
-  }
-};
 
 CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
                            LogQueue& log_queue)
-    : state_{std::make_unique<State>(ShardState{
+    : accounts_{std::make_unique<ShardAccounts>(ShardState{
           .engine_count = config.engine_count,
           .has_other_clients = config.has_other_clients,
           .stream_sequence = config.start_sequence,
@@ -89,7 +29,7 @@ CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
       log_queue_{log_queue} {
   for (const AccountConfig& account : config.accounts) {
     if (account.shard_index == shard_index) {
-      state_->get_account(account);
+      accounts_->get_account(account);
     }
   }
 }
@@ -98,108 +38,90 @@ CheckerShard::~CheckerShard() = default;
 
 SessionId CheckerShard::on_session_start(std::uint32_t client_id,
                                          std::span<const AccountId> account_ids) {
-  apply_messages();
+  check_backlog();
   writer_.write_record({RecordType::kSessionStart, client_id, std::as_bytes(account_ids)});
-  const auto session_index = static_cast<std::uint32_t>(state_->sessions.size());
-  std::vector<AccountSession>& session = state_->sessions.emplace_back();
-  for (const AccountId account_id : account_ids) {
-    AccountChecker& account = state_->get_account({account_id});
-    account.on_session_start(client_id);
-    session.emplace_back(account, session_index);
-  }
-  return SessionId{session_index};
+  return accounts_->start_session(client_id, account_ids);
 }
 
 void CheckerShard::on_session_end(SessionId session_id) {
-  apply_messages();
+  check_backlog();
   writer_.write_record({RecordType::kSessionEnd, to_underlying(session_id)});
-  state_->sessions.at(to_underlying(session_id)) = std::vector<AccountSession>{};
-}
-
-void CheckerShard::on_request(SessionId session_id, Bytes message) {
-  writer_.write_record({RecordType::kRequest, to_underlying(session_id), message});
-  ++state_->shard.result.counts.request_count;
-  // A malformed request changes nothing at a gateway either.
-  std::ignore = ouch::decode_request(message, [&](const auto& request) {
-    if (AccountSession* session = state_->find_session(session_id, request.account_index)) {
-      state_->messages.add_message(*session, request);
-    }
-  });
-}
-
-void CheckerShard::on_report(SessionId session_id, Bytes message) {
-  writer_.write_record({RecordType::kReport, to_underlying(session_id), message});
-  CheckResult& result = state_->shard.result;
-  ++result.counts.report_count;
-  const auto status = ouch::decode_report(message, [&]<typename Report>(const Report& report) {
-    if constexpr (requires { report.account_index; }) {
-      constexpr bool kMayEchoIndex = std::is_same_v<Report, ouch::Rejected> ||
-                                     std::is_same_v<Report, ouch::AccountQueryResponse>;
-      if (AccountSession* session = state_->find_session(session_id, report.account_index)) {
-        state_->messages.add_message(*session, report);
-      } else if (!kMayEchoIndex) {
-        result.add_violation(Promise::kProtocol, kNoAccount, {},
-                             "session {} has a report for unknown UserRefIdx {}",
-                             to_underlying(session_id), report.account_index);
-      }
-    }
-  });
-  if (!status) {
-    result.add_violation(Promise::kProtocol, kNoAccount, {},
-                         "session {} has a malformed report: {}", to_underlying(session_id),
-                         ouch::get_error_message(status.error()));
-  }
+  accounts_->end_session(session_id);
 }
 
 void CheckerShard::on_withdrawal_request(AccountId account_id, Money amount) {
-  apply_messages();
+  check_backlog();
   writer_.write_record(
       {RecordType::kWithdrawalRequest, to_underlying(account_id), to_bytes(amount)});
-  state_->get_account({account_id}).on_withdrawal_request(amount);
+  accounts_->get_account({account_id}).on_withdrawal_request(amount);
 }
 
 void CheckerShard::on_quiescence() {
-  apply_messages();
+  check_backlog();
   writer_.write_record({RecordType::kQuiescence});
-  state_->shard.is_quiescent = true;
+  accounts_->get_state().is_quiescent = true;
 }
 
-bool CheckerShard::poll_logs() {
-  const std::optional<LogBatch> batch = log_queue_.pop_batch();
-  if (!batch) {
+bool CheckerShard::advance_checks() {
+  while (queue_log_batch()) {
+  }
+  const std::size_t entry_count = backlog_.get_entry_count();
+  for (std::size_t count = 0; count * kBacklogDivisor < entry_count; ++count) {
+    check_oldest_entry();
+  }
+  return entry_count > 0;
+}
+
+bool CheckerShard::check_log_batch() {
+  const bool has_batch = queue_log_batch();
+  check_backlog();
+  return has_batch;
+}
+
+bool CheckerShard::queue_log_batch() {
+  if (log_queue_.get_size() == queued_log_batch_count_) {
     return false;
   }
-  apply_messages();
-  writer_.write_record({RecordType::kBatchApplied});
-  state_->apply_engine_records(batch->engine_records);
-  state_->apply_events(batch->stream_events);
-  ShardState& shard = state_->shard;
-  shard.stream_sequence = batch->stream_sequence;
-  shard.result.is_stream_checked &= batch->has_stream;
-  shard.result.are_engine_logs_checked &= batch->has_engine_logs;
+  ++queued_log_batch_count_;
+  close_batch(/*precedes_log_batch=*/true);
   return true;
 }
 
-void CheckerShard::apply_messages() { state_->messages.apply_messages(); }
-
-const CheckResult& CheckerShard::get_result() const { return state_->shard.result; }
-
-bool CheckerShard::is_awaiting_logs() const {
-  const ShardState& shard = state_->shard;
-  return (shard.has_stream() && !std::ranges::all_of(shard.executions.list_unpaired_executions(),
-                                                     &Execution::is_from_stream)) ||
-         std::ranges::any_of(state_->accounts, &AccountChecker::is_awaiting_logs);
+void CheckerShard::close_batch(bool precedes_log_batch) {
+  if (backlog_.is_full()) {
+    check_oldest_entry();
+  }
+  backlog_.close_batch(precedes_log_batch);
 }
 
-void CheckerShard::finish_checks() {
-  if (state_->shard.has_stream()) {
-    for (const Execution& execution : state_->shard.executions.list_unpaired_executions()) {
-      state_->get_account({execution.account_id}).on_unpaired_execution(execution);
-    }
+void CheckerShard::check_backlog() {
+  if (!backlog_.get_open_batch().get_messages().empty()) {
+    close_batch(/*precedes_log_batch=*/false);
   }
-  for (AccountChecker& account : state_->accounts) {
-    account.finish_checks();
+  while (backlog_.get_entry_count() > 0) {
+    check_oldest_entry();
   }
 }
+
+void CheckerShard::check_oldest_entry() {
+  const auto& [batch, precedes_log_batch] = backlog_.get_oldest_entry();
+  for (const MessageBatch::Message& message : batch->get_messages()) {
+    writer_.write_record({message.is_report ? RecordType::kReport : RecordType::kRequest,
+                          to_underlying(message.session_id), batch->get_bytes(message)});
+  }
+  accounts_->apply_messages(*batch);
+  if (precedes_log_batch) {
+    writer_.write_record({RecordType::kBatchApplied});
+    accounts_->apply_log_batch(log_queue_.pop_batch());
+    --queued_log_batch_count_;
+  }
+  backlog_.remove_oldest_entry();
+}
+
+const CheckResult& CheckerShard::get_result() const { return accounts_->get_state().result; }
+
+bool CheckerShard::is_awaiting_logs() const { return accounts_->is_awaiting_logs(); }
+
+void CheckerShard::finish_checks() { accounts_->finish_checks(); }
 
 }  // namespace kestrel::history

@@ -8,16 +8,17 @@
 #include "history/check_result.h"
 #include "history/checker_config.h"
 #include "history/history_file.h"
+#include "history/input_backlog.h"
 #include "history/log_batch.h"
 
 namespace kestrel::history {
 
-/// Identifies a SoupBinTCP session within one shard. Dense, from 0.
-enum class SessionId : std::uint32_t {};
+class ShardAccounts;
 
 /// Checks a subset of the accounts. One thread calls it, in the order in which that thread sent and
-/// received the messages. Only poll_logs takes a lock, once for each batch.
-class CheckerShard {
+/// received the messages. Messages and log batches wait in a bounded backlog, so that the thread
+/// can check them when it has nothing to send. Their order, and so the result, stays the same.
+class alignas(64) CheckerShard {
  public:
   CheckerShard(const CheckerConfig& config, std::size_t shard_index, LogQueue& log_queue);
   ~CheckerShard();
@@ -31,9 +32,13 @@ class CheckerShard {
   void on_session_end(SessionId session_id);
 
   /// `message` is an OUCH message without its SoupBinTCP header. Report a request, and each resend
-  /// of it, before the next poll_logs that follows its transmission.
-  void on_request(SessionId session_id, Bytes message);
-  void on_report(SessionId session_id, Bytes message);
+  /// of it, before the next advance_checks that follows its transmission.
+  void on_request(SessionId session_id, Bytes message) {
+    queue_message(session_id, /*is_report=*/false, message);
+  }
+  void on_report(SessionId session_id, Bytes message) {
+    queue_message(session_id, /*is_report=*/true, message);
+  }
 
   /// Reports an attempt to withdraw. One that is reserved but never commits is not on the stream,
   /// and would make a correct refusal look wrong.
@@ -44,22 +49,40 @@ class CheckerShard {
   /// account must have received every execution.
   void on_quiescence();
 
-  /// Applies one batch of log records. Returns false, after one atomic load, if there is none.
-  bool poll_logs();
+  /// Appends the published log batches to the backlog, and checks a small part of it. Returns
+  /// false, after one atomic load, if there is no complete batch.
+  bool advance_checks();
+  /// Checks the whole backlog and then the next log batch. Returns false if there is no such batch.
+  bool check_log_batch();
 
   /// Returns the findings as of the latest log batch. Some appear only in Checker::finish_checks.
   [[nodiscard]] const CheckResult& get_result() const;
 
  private:
   friend class Checker;
-  struct State;
 
-  void apply_messages();
+  void queue_message(SessionId session_id, bool is_report, Bytes message) {
+    MessageBatch& batch = backlog_.get_open_batch();
+    batch.add_message(session_id, is_report, message);
+    if (batch.is_full()) {
+      close_batch(/*precedes_log_batch=*/false);
+    }
+  }
+  /// Returns false if each published log batch is already in the backlog.
+  bool queue_log_batch();
+  /// If the backlog is full, first checks its oldest entry.
+  void close_batch(bool precedes_log_batch);
+  void check_backlog();
+  void check_oldest_entry();
+
   [[nodiscard]] bool is_awaiting_logs() const;
   void finish_checks();
 
-  std::unique_ptr<State> state_;
+  std::unique_ptr<ShardAccounts> accounts_;
+  InputBacklog backlog_;
   LogQueue& log_queue_;
+  std::size_t queued_log_batch_count_ =
+      0;  // In the backlog. They stay in log_queue_ until checked.
   HistoryWriter writer_;
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "history/account_state.h"
 #include "history/log_batch.h"
@@ -17,8 +16,6 @@ class EngineLogCheck {
   void prune_stale_requests(AccountState& account);
   [[nodiscard]] bool is_awaiting_logs(const AccountState& account) const;
   void finish_checks(const AccountState& account) const;
-
-  [[gnu::always_inline]] void prefetch_fences() const { __builtin_prefetch(fences_.data()); }
 
  private:
   struct Fence {
@@ -37,7 +34,7 @@ class EngineLogCheck {
   void on_order_record(AccountState& account, const EngineRecord& record, const Fence& fence);
   void report_unlogged_order(const AccountState& account, const Order& order) const;
 
-  std::vector<Fence> fences_;  // Indexed by EngineId.
+  EngineVector<Fence> fences_;
   std::map<OrderId, StaleRequest> stale_requests_;
 };
 

@@ -8,9 +8,8 @@ namespace kestrel::history {
 namespace {
 
 /// Rises along the stream for each engine, because a maker's report precedes its taker's.
-std::uint64_t compute_key(const Execution& execution) {
-  return 2 * to_underlying(execution.match_number) +
-         (execution.liquidity == Liquidity::kAdded ? 0 : 1);
+std::uint64_t compute_key(MatchNumber match_number, Liquidity liquidity) {
+  return 2 * to_underlying(match_number) + (liquidity == Liquidity::kAdded ? 0 : 1);
 }
 
 std::string format_execution(const Execution& execution) {
@@ -23,22 +22,22 @@ std::string format_execution(const Execution& execution) {
 
 ExecutionMatcher::Outcome ExecutionMatcher::add_execution(Execution& execution,
                                                           CheckResult& result) {
-  const std::uint64_t key = compute_key(execution);
-  std::uint64_t& last_stream_key =
-      last_stream_keys_[to_underlying(get_engine_id(execution.match_number))];
+  const std::uint64_t key = compute_key(execution.match_number, execution.liquidity);
+  auto& [unpaired_executions, last_stream_key] =
+      engines_[to_underlying(get_engine_id(execution.match_number))];
   const bool has_stream_passed = key <= last_stream_key;
   if (execution.is_from_stream) {
     last_stream_key = key;
   }
-  const auto entry = unpaired_executions_.find(key);
-  if (entry == unpaired_executions_.end()) {
+  const Entry* const entry = unpaired_executions.find(key);
+  if (entry == nullptr) {
     if (has_stream_passed) {
       return Outcome::kDuplicate;
     }
-    unpaired_executions_.emplace(key, execution);
+    unpaired_executions.insert({key, execution});
     return Outcome::kFirst;
   }
-  const Execution& first = entry->second;
+  const Execution& first = entry->execution;
   if (first.is_from_stream == execution.is_from_stream) {
     return Outcome::kDuplicate;
   }
@@ -50,17 +49,24 @@ ExecutionMatcher::Outcome ExecutionMatcher::add_execution(Execution& execution,
                          format_execution(first), format_execution(execution));
   }
   execution = first;
-  unpaired_executions_.erase(entry);
+  unpaired_executions.erase(key);
   return Outcome::kPaired;
+}
+
+void ExecutionMatcher::prefetch_execution(MatchNumber match_number, Liquidity liquidity) const {
+  const Engine& engine = engines_[to_underlying(get_engine_id(match_number))];
+  engine.unpaired_executions.prefetch(compute_key(match_number, liquidity));
 }
 
 std::vector<Execution> ExecutionMatcher::list_unpaired_executions() const {
   std::vector<Execution> executions;
-  executions.reserve(unpaired_executions_.size());
-  for (const auto& [key, execution] : unpaired_executions_) {
-    executions.push_back(execution);
+  for (const Engine& engine : engines_) {
+    engine.unpaired_executions.visit_entries(
+        [&](const Entry& entry) { executions.push_back(entry.execution); });
   }
-  std::ranges::sort(executions, {}, compute_key);
+  std::ranges::sort(executions, {}, [](const Execution& execution) {
+    return compute_key(execution.match_number, execution.liquidity);
+  });
   return executions;
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "core/money.h"
 #include "core/order.h"
+#include "core/probing_table.h"
 #include "history/check_result.h"
 
 namespace kestrel::history {
@@ -43,12 +43,23 @@ class ExecutionMatcher {
   /// On kPaired, replaces `execution` with the other source's report.
   Outcome add_execution(Execution& execution, CheckResult& result);
 
+  void prefetch_execution(MatchNumber match_number, Liquidity liquidity) const;
+
   /// Returns the executions that only one source has reported, by match number.
   [[nodiscard]] std::vector<Execution> list_unpaired_executions() const;
 
  private:
-  boost::unordered_flat_map<std::uint64_t, Execution> unpaired_executions_;
-  std::array<std::uint64_t, 256> last_stream_keys_{};  // Indexed by EngineId.
+  struct Entry {
+    std::uint64_t id = 0;  // The key of `execution`.
+    Execution execution;
+  };
+
+  struct Engine {
+    ProbingTable<Entry> unpaired_executions;
+    std::uint64_t last_stream_key = 0;
+  };
+
+  std::array<Engine, 256> engines_;  // Indexed by EngineId.
 };
 
 }  // namespace kestrel::history

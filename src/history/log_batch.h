@@ -3,7 +3,6 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
-#include <optional>
 #include <vector>
 
 #include "wire/stream_event.h"
@@ -51,10 +50,8 @@ class alignas(64) LogQueue {
     ++size_;
   }
 
-  [[nodiscard]] std::optional<LogBatch> pop_batch() {
-    if (get_size() == 0) {
-      return std::nullopt;
-    }
+  /// The queue must not be empty.
+  [[nodiscard]] LogBatch pop_batch() {
     const std::scoped_lock lock{mutex_};
     LogBatch batch = std::move(batches_.front());
     batches_.pop_front();

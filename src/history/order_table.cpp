@@ -3,7 +3,7 @@
 namespace kestrel::history {
 
 Order& OrderTable::insert_order(const Order& order) {
-  if (ids_.empty() || order.id > ids_.back()) {
+  if (ids_.empty() || order.id > last_id_) {
     last_id_ = order.id;
     ids_.push_back(order.id);
     return orders_.emplace_back(order);
@@ -25,9 +25,11 @@ void OrderTable::compact_orders(bool has_engine_logs) {
   constexpr std::size_t kMinimumCapacity = 8;
   if (orders_.capacity() <= 2 * orders_.size()) {
     orders_.reserve(std::max(kMinimumCapacity, orders_.size() * 5 / 2));
+    ids_.reserve(orders_.capacity());
   }
   ids_.resize(orders_.size());
   std::ranges::transform(orders_, ids_.begin(), &Order::id);
+  last_id_ = ids_.empty() ? OrderId{} : ids_.back();
 }
 
 bool OrderTable::is_awaiting_answer(const Order& order) {

@@ -7,6 +7,7 @@
 
 #include "core/money.h"
 #include "core/order.h"
+#include "core/prefetch.h"
 
 namespace kestrel::history {
 
@@ -48,26 +49,14 @@ struct alignas(64) Order {
 class OrderTable {
  public:
   [[nodiscard]] Order* find_order(OrderId id) {
-    if (ids_.empty() || id > ids_.back()) {
-      return nullptr;
-    }
-    // Ids are distinct, so `id` is at most `distance` entries from the end.
-    const std::size_t distance = to_underlying(ids_.back()) - to_underlying(id);
-    auto entry = ids_.end() - 1 - std::min(distance, ids_.size() - 1);
-    if (*entry != id) {
-      entry = std::lower_bound(entry, ids_.end(), id);
-    }
-    return *entry == id ? &orders_[entry - ids_.begin()] : nullptr;
+    const std::size_t index = find_index(id);
+    return index < ids_.size() && ids_[index] == id ? &orders_[index] : nullptr;
   }
 
-  /// Prefetches where `id` is or will be appended, if it is recent.
-  [[gnu::always_inline]] void prefetch_order(OrderId id) const {
-    const std::size_t index = ids_.size() - 1 + to_underlying(id) - to_underlying(last_id_);
-    if (index < std::min(ids_.capacity(), orders_.capacity())) {
-      __builtin_prefetch(ids_.data() + index);
-      __builtin_prefetch(orders_.data() + index);
-    }
-  }
+  /// Prefetches the start of the search for `id`.
+  void prefetch_id(OrderId id) const { prefetch_line(ids_.data() + get_lowest_index(id)); }
+  /// Prefetches where `id` is or will be inserted. Best called some time after prefetch_id.
+  void prefetch_order(OrderId id) const { prefetch_line(orders_.data() + find_index(id)); }
 
   /// `order.id` must be absent. Invalidates pointers to other orders.
   Order& insert_order(const Order& order);
@@ -85,9 +74,28 @@ class OrderTable {
   [[nodiscard]] std::span<const Order> get_orders() const { return orders_; }
 
  private:
+  /// Ids are distinct, so the distance of `id` from the end is at most its distance from last_id_.
+  [[nodiscard]] std::size_t get_lowest_index(OrderId id) const {
+    const std::int64_t distance = std::int64_t{to_underlying(last_id_)} - to_underlying(id);
+    return std::clamp<std::int64_t>(std::ssize(ids_) - 1 - distance, 0, std::ssize(ids_));
+  }
+
+  /// Returns the index of the first id that is not below `id`. Unlike std::lower_bound, the search
+  /// does not branch on comparisons, which are unpredictable.
+  [[nodiscard]] std::size_t find_index(OrderId id) const {
+    std::size_t index = get_lowest_index(id);
+    if (index == ids_.size() || ids_[index] >= id) {
+      return index;
+    }
+    for (std::size_t count = ids_.size() - index; count > 1; count -= count / 2) {
+      index += count / 2 * static_cast<std::size_t>(ids_[index + count / 2] < id);
+    }
+    return index + 1;
+  }
+
   std::vector<OrderId> ids_;  // Parallel to orders_, so that a search reads few cache lines.
   std::vector<Order> orders_;
-  OrderId last_id_{};  // Copy of ids_.back(), for prefetching.
+  OrderId last_id_{};  // Copy of ids_.back(), which saves a cache miss; 0 if there is none.
 };
 
 }  // namespace kestrel::history

@@ -43,7 +43,7 @@ class RestatementCheck {
 
   void judge_missing_orders(const AccountState& account, OrderId traded_order_id);
 
-  std::vector<OrderId> last_acked_ids_;  // Indexed by EngineId.
+  EngineVector<OrderId> last_acked_ids_;
   std::vector<MissingOrder> missing_orders_;
   bool has_automatic_cancels_ = false;
   Sequence kill_end_sequence_{};  // An order sent before it may have been canceled by a kill.

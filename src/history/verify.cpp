@@ -103,7 +103,7 @@ Result<bool> replay_client_records(ClientFile& file, CheckerShard& shard) {
     } else if (type == RecordType::kQuiescence) {
       shard.on_quiescence();
     } else if (type == RecordType::kBatchApplied || type == RecordType::kEnd) {
-      shard.poll_logs();
+      shard.check_log_batch();
       return type != RecordType::kEnd;
     } else {
       return make_record_error(file.reader, *record);

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <tl/expected.hpp>
+#include <utility>
 
 #include "core/bytes.h"
 #include "core/padded_text.h"
@@ -129,6 +131,25 @@ class PacketReader {
     }
     partial_packet_.assign(bytes.begin(), bytes.end());
     return {};
+  }
+
+  /// For looking ahead: returns the suffix of `bytes`, the next input, that starts with a packet.
+  /// Returns no bytes if the length of the partial packet is unknown.
+  [[nodiscard]] Bytes skip_partial_packet(Bytes bytes) const {
+    if (partial_packet_.size() < kLengthSize) {
+      return partial_packet_.empty() ? bytes : Bytes{};
+    }
+    const std::size_t missing_size = get_packet_size(partial_packet_) - partial_packet_.size();
+    return bytes.subspan(std::min(missing_size, bytes.size()));
+  }
+
+  /// Removes the first packet from `bytes`. Returns std::nullopt if it is incomplete or invalid.
+  [[nodiscard]] static std::optional<Packet> consume_packet(Bytes& bytes) {
+    const std::size_t packet_size = bytes.size() < kLengthSize ? 0 : get_packet_size(bytes);
+    if (!validate_size(packet_size) || packet_size > bytes.size()) {
+      return std::nullopt;
+    }
+    return make_packet(std::exchange(bytes, bytes.subspan(packet_size)).first(packet_size));
   }
 
   /// Discards a partial packet, for reuse on a new connection.

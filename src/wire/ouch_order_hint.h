@@ -1,0 +1,28 @@
+#pragma once
+
+#include "wire/ouch.h"
+
+namespace kestrel::ouch {
+
+/// The order that an undecoded message probably refers to; for a replace, its original order.
+/// It may be wrong, so it serves only for prefetching.
+struct OrderHint {
+  OrderId order_id{};
+  std::uint8_t account_index = 0;
+};
+
+/// Correct for each order message whose only option, if any, is UserRefIdx. Accepts any bytes.
+[[nodiscard]] inline OrderHint read_order_hint(Bytes message, bool is_report) {
+  const std::size_t id_offset = is_report ? 1 + sizeof(Timestamp) : 1;
+  if (message.size() < id_offset + sizeof(OrderId)) [[unlikely]] {
+    return {};
+  }
+  const auto order_id = load_value<std::uint32_t>(message.subspan(id_offset));
+  const Bytes option = message.last(3);  // Length, tag and value.
+  const bool has_index =
+      option[0] == std::byte{2} && static_cast<OptionTag>(option[1]) == OptionTag::kUserRefIndex;
+  return {OrderId{boost::endian::big_to_native(order_id)},
+          std::to_integer<std::uint8_t>(has_index ? option[2] : std::byte{})};
+}
+
+}  // namespace kestrel::ouch
