@@ -18,10 +18,15 @@ CommandReader::Delivery CommandReader::read_command(Bytes command) {
     // Only a reader that started late can be behind a session that a client has learned.
     state = {.session = segment.session};
   }
+  return apply_command(state, *header, command);
+}
+
+CommandReader::Delivery CommandReader::apply_command(ChannelState& state,
+                                                     const CommandHeader& header, Bytes body) {
   const bool was_open = state.is_open();
   const std::uint32_t session = state.session;
-  const Bytes messages = state.apply_segment(segment, command);
-  return {header->peer, messages, was_open && state.session != session};
+  const Bytes messages = state.apply_segment(header.segment, body);
+  return {header.peer, messages, was_open && state.session != session};
 }
 
 }  // namespace kestrel

@@ -22,6 +22,10 @@ class CommandReader {
   /// Takes the commands in log order.
   [[nodiscard]] Delivery read_command(Bytes command);
 
+  /// For a caller that has the `state` of the command's channel, for example from a checkpoint.
+  [[nodiscard]] static Delivery apply_command(ChannelState& state, const CommandHeader& header,
+                                              Bytes body);
+
  private:
   bool has_skipped_entries_;
   std::map<NodeId, ChannelState> states_;

@@ -11,3 +11,4 @@ target_link_libraries(kestrel PRIVATE kestrel_runtime kestrel_accounts kestrel_e
 target_link_libraries(kestrel PRIVATE kestrel_history)
 target_link_libraries(kestrel PRIVATE kestrel_bench)
 target_link_libraries(kestrel PRIVATE kestrel_admin kestrel_inspection)
+target_link_libraries(kestrel PRIVATE kestrel_operations)

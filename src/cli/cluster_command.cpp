@@ -3,8 +3,8 @@
 #include <iostream>
 #include <limits>
 
+#include "cli/operation_commands.h"
 #include "cluster/init.h"
-#include "cluster/local_cluster.h"
 #include "cluster/profile.h"
 #include "cluster/status_report.h"
 #include "config/credentials.h"
@@ -19,24 +19,6 @@ void add_setting_option(CLI::App& command, ClusterOptions& options, const std::s
       name,
       [&options, key](const std::string& value) { options.settings.push_back(key + "=" + value); },
       description);
-}
-
-using ClusterAction = std::function<Result<>(const LocalCluster&)>;
-
-/// Adds a subcommand that runs `action` on an existing cluster directory.
-CLI::App& add_control_command(CLI::App& parent, const std::string& name,
-                              const std::string& description, ClusterAction action) {
-  auto& command = *parent.add_subcommand(name, description);
-  const auto directory = std::make_shared<std::string>();
-  const auto options = std::make_shared<LaunchOptions>();
-  command.add_option("DIR", *directory, "Cluster directory, or its cluster.toml")->required();
-  command.add_option("--host", options->host, "Host name; default: by this machine's addresses");
-  set_action(command, [directory, options, action = std::move(action)]() -> Result<> {
-    auto deployment = load_deployment(*directory);
-    KESTREL_RETURN_IF_ERROR(deployment);
-    return LocalCluster::open(std::move(*deployment), *options).and_then(action);
-  });
-  return command;
 }
 
 Result<> run_init(const std::filesystem::path& directory, const ClusterOptions& options) {
@@ -115,6 +97,21 @@ void add_watchdog_command(CLI::App& parent) {
 
 }  // namespace
 
+CLI::App& add_control_command(CLI::App& parent, const std::string& name,
+                              const std::string& description, ClusterAction action) {
+  auto& command = *parent.add_subcommand(name, description);
+  const auto directory = std::make_shared<std::string>();
+  const auto options = std::make_shared<LaunchOptions>();
+  command.add_option("DIR", *directory, "Cluster directory, or its cluster.toml")->required();
+  command.add_option("--host", options->host, "Host name; default: by this machine's addresses");
+  set_action(command, [directory, options, action = std::move(action)]() -> Result<> {
+    auto deployment = load_deployment(*directory);
+    KESTREL_RETURN_IF_ERROR(deployment);
+    return LocalCluster::open(std::move(*deployment), *options).and_then(action);
+  });
+  return command;
+}
+
 void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command.add_option("--profile", options.profile, "small, pinned, fleet or scale")
       ->capture_default_str();
@@ -148,12 +145,14 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
 }
 
 void add_cluster_command(CLI::App& app) {
-  auto& command = *app.add_subcommand("cluster", "Create, start, inspect or stop a cluster");
+  auto& command =
+      *app.add_subcommand("cluster", "Create, start, inspect, change or stop a cluster");
   command.require_subcommand(1);
   add_init_command(command);
   add_up_command(command);
   add_status_command(command);
   add_down_command(command);
+  add_operation_commands(command);
   add_watchdog_command(command);
 }
 

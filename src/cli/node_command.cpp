@@ -15,6 +15,8 @@ Result<> run_gateway(NodeRuntime& runtime) {
   KESTREL_RETURN_IF_ERROR(server);
   const auto gateway = std::make_unique<Gateway>(runtime.get_context(), **server);
   runtime.get_event_loop().serve_clients(**server, *gateway);
+  runtime.add_task_route("/drain", [&] { gateway->set_draining(true); });
+  runtime.add_task_route("/undrain", [&] { gateway->set_draining(false); });
   return runtime.run(*gateway);
 }
 

@@ -1,5 +1,6 @@
 #include "cluster/layout.h"
 
+#include <map>
 #include <random>
 
 #include "cluster/cpu_placement.h"
@@ -15,22 +16,10 @@ constexpr std::size_t kEthernetMtu = 1'500;
 
 unsigned draw_octet() { return 1 + std::random_device{}() % 254; }
 
-bool is_loopback(const HostConfig& host) { return host.address.starts_with("127."); }
-
 Result<> add_hosts(Deployment& deployment, const ClusterOptions& options) {
   auto& hosts = deployment.hosts;
   for (const std::string& entry : options.hosts) {
-    const auto separator_index = entry.find('=');
-    const bool has_address = separator_index != std::string::npos;
-    const auto address = resolve_host_name(has_address ? entry.substr(separator_index + 1) : entry);
-    KESTREL_RETURN_IF_ERROR(address);
-    hosts.push_back({entry.substr(0, separator_index), *address});
-  }
-  const auto loopback_host = std::ranges::find_if(hosts, is_loopback);
-  if (loopback_host != hosts.end() && !std::ranges::all_of(hosts, is_loopback)) {
-    return make_error(
-        "host \"{0}\" resolves to {1}, which other hosts cannot reach; pass {0}=ADDRESS",
-        loopback_host->name, loopback_host->address);
+    KESTREL_RETURN_IF_ERROR(add_host(hosts, entry));
   }
   if (hosts.empty() && options.use_random_loopback) {
     hosts.push_back(
@@ -41,19 +30,13 @@ Result<> add_hosts(Deployment& deployment, const ClusterOptions& options) {
   return {};
 }
 
-/// Assigns hosts round-robin. Each group starts one host after the previous one, which spreads the
-/// initial leaders and gives the replicas of a group different hosts.
 void add_nodes(Deployment& deployment, const Profile& profile) {
-  std::size_t host_index = 0;
   const auto add_groups = [&](Role role, std::size_t group_count) {
     const std::uint8_t replica_count = is_replicated(role) ? kReplicaCount : 1;
-    const std::size_t stride = std::max<std::size_t>(deployment.hosts.size() / kReplicaCount, 1);
-    for (std::size_t index = 0; index < group_count; ++index, ++host_index) {
+    for (std::size_t index = 0; index < group_count; ++index) {
       for (std::uint8_t replica_index = 0; replica_index < replica_count; ++replica_index) {
-        const HostConfig& host =
-            deployment.hosts[(host_index + replica_index * stride) % deployment.hosts.size()];
         deployment.nodes.push_back(
-            {.id = {role, replica_index, static_cast<std::uint16_t>(index)}, .host = host.name});
+            {.id = {role, replica_index, static_cast<std::uint16_t>(index)}});
       }
     }
   };
@@ -62,6 +45,24 @@ void add_nodes(Deployment& deployment, const Profile& profile) {
   add_groups(Role::kSequencer, 1);
   add_groups(Role::kAccountService, profile.account_service_count);
   add_groups(Role::kAdmin, profile.admin_count);
+}
+
+/// Assigns hosts round-robin, so the replicas of a group get consecutive hosts. Replica 0, the
+/// initial leader, gets the one of those that has the fewest leaders.
+void assign_hosts(Deployment& deployment) {
+  auto& nodes = deployment.nodes;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].host = deployment.hosts[index % deployment.hosts.size()].name;
+  }
+  std::map<std::string, std::size_t> leader_counts;
+  const auto get_leader_count = [&](const NodeConfig& node) { return leader_counts[node.host]; };
+  for (NodeConfig& node : nodes) {
+    if (is_replicated(node.id.role) && node.id.replica_index == 0) {
+      const std::span group{&node, kReplicaCount};
+      std::swap(node.host, std::ranges::min_element(group, {}, get_leader_count)->host);
+      ++leader_counts[node.host];
+    }
+  }
 }
 
 /// Gateway N listens for clients on the base port + N.
@@ -114,6 +115,7 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
   deployment.multicast_group = fmt::format("239.192.{}.{}", draw_octet(), draw_octet());
   KESTREL_RETURN_IF_ERROR(add_hosts(deployment, options));
   add_nodes(deployment, profile);
+  assign_hosts(deployment);
   KESTREL_RETURN_IF_ERROR(assign_ports(deployment, options.base_port));
 
   const bool is_multi_host = deployment.hosts.size() > 1;

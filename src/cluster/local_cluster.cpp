@@ -18,10 +18,6 @@ constexpr Duration kStopTimeout = 60s;
 constexpr Duration kPollInterval = 20ms;
 constexpr const char* kUnresponsiveState = "unresponsive";
 
-bool contains_node(const std::vector<NodeId>& node_ids, NodeId node_id) {
-  return std::ranges::find(node_ids, node_id) != node_ids.end();
-}
-
 std::string read_log_tail(const fs::path& path) {
   constexpr std::streamoff kTailSize = 1'000;
   std::ifstream log{path, std::ios::ate};
@@ -84,7 +80,11 @@ Result<> LocalCluster::start_missing_nodes() const {
 }
 
 Result<> LocalCluster::wait_until_healthy(Duration timeout) const {
-  return wait_for_nodes(local_nodes_, timeout,
+  return wait_until_healthy(local_nodes_, timeout);
+}
+
+Result<> LocalCluster::wait_until_healthy(std::vector<NodeId> node_ids, Duration timeout) const {
+  return wait_for_nodes(std::move(node_ids), timeout,
                         [](const NodeStatus& status) { return status.is_healthy; });
 }
 
@@ -113,7 +113,7 @@ Result<> LocalCluster::kill_all() const {
 
 Result<> LocalCluster::start_node(NodeId node_id) const {
   const std::string name = format_node_name(node_id);
-  if (!contains_node(local_nodes_, node_id)) {
+  if (!is_local_node(node_id)) {
     return make_error("{} is not a node of this host", name);
   }
   SpawnOptions options = make_spawn_options(name);
@@ -133,6 +133,10 @@ Result<> LocalCluster::signal_node(NodeId node_id, int signal_number) const {
 }
 
 Result<> LocalCluster::stop_node(NodeId node_id) const { return end_processes({node_id}, SIGTERM); }
+
+bool LocalCluster::is_local_node(NodeId node_id) const {
+  return std::ranges::find(local_nodes_, node_id) != local_nodes_.end();
+}
 
 std::optional<pid_t> LocalCluster::find_pid(NodeId node_id) const {
   const auto process = find_process(node_id);
@@ -184,7 +188,7 @@ NodeStatus LocalCluster::fetch_status(NodeId node_id) const {
   if (pid) {
     return {node_id, pid, kUnresponsiveState};
   }
-  return {node_id, pid, contains_node(local_nodes_, node_id) ? "stopped" : "unreachable"};
+  return {node_id, pid, is_local_node(node_id) ? "stopped" : "unreachable"};
 }
 
 Result<> LocalCluster::wait_for_nodes(std::vector<NodeId> node_ids, Duration timeout,
@@ -270,7 +274,7 @@ Result<> LocalCluster::remove_shared_memory() const {
   bool is_shared = false;
   std::vector<fs::path> paths;
   for (const NodeConfig& node : deployment_.nodes) {
-    if (contains_node(local_nodes_, node.id)) {
+    if (is_local_node(node.id)) {
       paths.push_back(node.marker_path);
     } else if (find_pid(node.id) || fs::exists(node.marker_path)) {
       is_shared = true;

@@ -37,6 +37,7 @@ class LocalCluster {
   [[nodiscard]] Result<> start_missing_nodes() const;
   /// Waits for every local node. Fails at once, with the end of its log, if one exits.
   [[nodiscard]] Result<> wait_until_healthy(Duration timeout) const;
+  [[nodiscard]] Result<> wait_until_healthy(std::vector<NodeId> node_ids, Duration timeout) const;
   /// Stops the local nodes cleanly and removes the cluster's shared-memory files.
   [[nodiscard]] Result<> stop_all() const;
   /// As stop_all, but with SIGKILL. Replicas treat the next start as one after a power loss.
@@ -49,6 +50,7 @@ class LocalCluster {
   /// Stops the node cleanly, even if it is paused, and waits for its exit.
   [[nodiscard]] Result<> stop_node(NodeId node_id) const;
 
+  [[nodiscard]] bool is_local_node(NodeId node_id) const;
   [[nodiscard]] std::optional<pid_t> find_pid(NodeId node_id) const;
   /// Returns the status of every node, remote ones too, in the order of Deployment::nodes.
   [[nodiscard]] std::vector<NodeStatus> fetch_statuses() const;

@@ -118,6 +118,12 @@ Result<> write_deployment(Deployment deployment) {
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
   const auto secrets = format_version_line() + format_settings(bind_secret_settings(deployment));
   KESTREL_RETURN_IF_ERROR(replace_whole_file(deployment.secrets_path, secrets, kPrivateFileMode));
+  return write_config(std::move(deployment));
+}
+
+Result<> write_config(Deployment deployment) {
+  fill_derived_values(deployment);
+  KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
   visit_paths(deployment, [&](fs::path& path) {
     const fs::path relative_path = path.lexically_relative(deployment.get_directory());
     if (!relative_path.empty() && *relative_path.begin() != "..") {

@@ -8,11 +8,11 @@
 namespace kestrel {
 namespace {
 
-// The file is a FileHeader, a BodyHeader, the instruments, the accounts and the logins. The ids
-// that an account or login record counts follow that record.
+// The file is a FileHeader, a BodyHeader, the completed requests, the instruments, the accounts
+// and the logins. The ids that an account or login record counts follow that record.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kFormatVersion = 2;
 
 struct FileHeader {
   std::array<char, 8> magic;
@@ -25,6 +25,8 @@ struct BodyHeader {
   std::uint32_t instrument_count;
   std::uint32_t account_count;
   std::uint32_t login_count;
+  MarketState market;
+  std::uint64_t request_count;
 };
 
 struct AccountRecord {
@@ -41,7 +43,8 @@ struct LoginRecord {
   std::uint32_t account_count;
 };
 
-static_assert(sizeof(Instrument) == 28 && sizeof(AccountRecord) == 48 && sizeof(LoginRecord) == 44,
+static_assert(sizeof(Instrument) == 28 && sizeof(AccountRecord) == 48 &&
+                  sizeof(LoginRecord) == 44 && sizeof(CompletedRequest) == 40,
               "a new record layout needs a new kFormatVersion");
 
 void append_raw(std::string& output, Bytes bytes) {
@@ -55,7 +58,9 @@ std::string encode_body(const Genesis& genesis) {
   append_raw(body, to_bytes(BodyHeader{genesis.generation,
                                        static_cast<std::uint32_t>(genesis.instruments.size()),
                                        static_cast<std::uint32_t>(genesis.accounts.size()),
-                                       static_cast<std::uint32_t>(genesis.logins.size())}));
+                                       static_cast<std::uint32_t>(genesis.logins.size()),
+                                       genesis.market, genesis.completed_requests.size()}));
+  append_raw(body, std::as_bytes(std::span{genesis.completed_requests}));
   append_raw(body, std::as_bytes(std::span{genesis.instruments}));
   for (const GenesisAccount& account : genesis.accounts) {
     const auto id_count = static_cast<std::uint16_t>(account.restricted_instruments.size());
@@ -104,12 +109,14 @@ bool consume_login(Bytes& bytes, Login& login) {
 
 bool decode_body(Bytes bytes, Genesis& genesis) {
   const auto header = consume_value<BodyHeader>(bytes);
-  if (!header || !consume_elements(bytes, header->instrument_count, genesis.instruments) ||
+  if (!header || !consume_elements(bytes, header->request_count, genesis.completed_requests) ||
+      !consume_elements(bytes, header->instrument_count, genesis.instruments) ||
       header->account_count > bytes.size() / sizeof(AccountRecord) ||
       header->login_count > bytes.size() / sizeof(LoginRecord)) {
     return false;
   }
   genesis.generation = header->generation;
+  genesis.market = header->market;
   genesis.accounts.resize(header->account_count);
   genesis.logins.resize(header->login_count);
   bool is_valid = true;

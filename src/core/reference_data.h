@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/completed_request.h"
 #include "core/ids.h"
 #include "core/money.h"
 #include "core/order.h"
@@ -55,6 +56,17 @@ struct Login {
       account_ids;  // Indexed by UserRefIdx. Several logins may share an account.
 };
 
+enum class MarketPhase : std::uint32_t {
+  kOpen,
+  kClosing,  // Engines are expiring orders; trades of the day may still follow.
+  kClosed,   // Every trade of the day precedes this event.
+};
+
+struct MarketState {
+  std::uint32_t day_number = 1;
+  MarketPhase phase = MarketPhase::kOpen;
+};
+
 struct GenesisAccount {
   AccountId id{};
   Money balance;
@@ -70,6 +82,8 @@ struct Genesis {
   std::vector<Instrument> instruments;  // Indexed by InstrumentId.
   std::vector<GenesisAccount> accounts;
   std::vector<Login> logins;
+  MarketState market;
+  std::vector<CompletedRequest> completed_requests;  // Of earlier generations.
 };
 
 }  // namespace kestrel

@@ -45,6 +45,7 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
       accounts_{context.genesis.accounts},
       responses_{channels},
       matcher_{context, accounts_, orders_, responses_, channels},
+      market_phase_{context.genesis.market.phase},
       last_order_reference_{get_engine_base(context)},
       request_count_{context.metrics.add_counter(
           "engine_requests_total", "Order requests admitted under the current epoch")},

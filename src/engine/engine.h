@@ -48,7 +48,7 @@ class Engine final : public Service {
   ResponseWriter responses_;
   Matcher matcher_;
   std::vector<std::uint8_t> halt_flags_;  // Indexed by InstrumentId.
-  MarketPhase market_phase_ = MarketPhase::kOpen;
+  MarketPhase market_phase_;
   std::uint64_t last_order_reference_;
   WallTime command_time_;
 

@@ -96,6 +96,12 @@ void Gateway::on_disconnect(ConnectionId connection_id, ClockReading now) {
   sessions_.on_disconnect(connection_id);
 }
 
+void Gateway::set_draining(bool is_draining) {
+  spdlog::info(is_draining ? "draining" : "accepting logins");
+  sessions_.set_draining(is_draining);
+  publish_status();
+}
+
 void Gateway::on_engine_datagram(EngineId engine_id, const Datagram& datagram) {
   ChannelClient& channel = context_.engine_channels[to_underlying(engine_id)];
   ChannelClient::Delivery delivery = channel.on_datagram(datagram, context_.now.monotonic);
@@ -257,6 +263,8 @@ void Gateway::publish_status() {
   } else if (gap_start_time &&
              context_.now.monotonic >= *gap_start_time + context_.config.gap_timeout) {
     metrics.set_state("stream-gap", false);
+  } else if (sessions_.is_draining()) {
+    metrics.set_state(sessions_.has_sessions() ? "draining" : "drained", true);
   } else {
     metrics.set_state("ready", true);
   }

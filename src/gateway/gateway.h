@@ -37,6 +37,9 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
   void on_writable(ConnectionId connection_id) override;
   void on_disconnect(ConnectionId connection_id, ClockReading now) override;
 
+  /// See SessionServer::set_draining.
+  void set_draining(bool is_draining);
+
  private:
   void on_engine_datagram(EngineId engine_id, const Datagram& datagram);
   template <typename Message>

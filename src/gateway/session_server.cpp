@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::size_t kMaxEarlyInputBytes = 4 << 10;
 constexpr int kMaxTimersPerPoll = 256;
+// Limits the logins that a drain causes elsewhere to 10,000 accounts a second.
+constexpr Duration kDrainIntervalPerAccount = 100us;
 constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal digits.
 
 }  // namespace
@@ -98,6 +100,9 @@ void SessionServer::run_timers() {
     }
   }
   expire_sessions();
+  if (is_draining_) [[unlikely]] {
+    drain_next_session();
+  }
 }
 
 void SessionServer::flush_sessions() {
@@ -137,6 +142,10 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
   const auto request = soup::decode_login_request(payload);
   if (!request) {
     return close_with_error(connection, soup::get_error_message(request.error()));
+  }
+  if (is_draining_) {
+    close_connection(connection);  // Login Rejected would not make a client try another gateway.
+    return false;
   }
   const Login* const login = authenticate_client(*request);
   if (login == nullptr) {
@@ -290,6 +299,15 @@ void SessionServer::expire_sessions() {
       entry->second.request_close(SessionState::kAborted);
     }
   }
+}
+
+void SessionServer::drain_next_session() {
+  if (sessions_.empty() || context_.now.monotonic < drain_time_) {
+    return;
+  }
+  Session& session = sessions_.begin()->second;
+  drain_time_ = context_.now.monotonic + kDrainIntervalPerAccount * std::ssize(session.accounts);
+  session.request_close(SessionState::kAborted);
 }
 
 void SessionServer::write_output(Connection& connection) {

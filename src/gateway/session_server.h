@@ -42,6 +42,11 @@ class SessionServer {
 
   /// Input is buffered until this call, because the credentials are not known before it.
   void start_accepting_logins();
+  /// While draining, a login closes its connection and sessions are ended one at a time, so
+  /// that their clients move to other gateways.
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
   void run_timers();
   /// Writes the backlog of every dirty session, and closes those that requested it.
   void flush_sessions();
@@ -84,6 +89,7 @@ class SessionServer {
   void on_timer(Connection& connection);
   void schedule_timer(Connection& connection, MonotonicTime deadline);
   void expire_sessions();
+  void drain_next_session();
 
   void write_output(Connection& connection);
   std::size_t write_bytes(Connection& connection, Bytes bytes);
@@ -96,6 +102,8 @@ class SessionServer {
   ConnectionTransport& transport_;
   SessionListener& listener_;
   bool is_accepting_logins_ = false;
+  bool is_draining_ = false;
+  MonotonicTime drain_time_;  // Of the next session.
   std::uint64_t session_number_;
   ReportMemory report_memory_;
   WorkList<Session, DirtyTag> dirty_sessions_;

@@ -24,7 +24,7 @@ Applier::Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChec
       log_{log},
       digests_{digests},
       state_machine_{state_machine},
-      store_{disk, "state", kReplicationFormatVersion},
+      store_{disk, kStateCheckpointName, kReplicationFormatVersion},
       spare_buffer_{disk},
       stored_indexes_(kMaxRetainedCheckpointIntervals, 0) {}
 

@@ -14,6 +14,7 @@ namespace kestrel {
 /// Version of log entries, checkpoints and the replica state file.
 inline constexpr std::uint32_t kReplicationFormatVersion = 1;
 inline constexpr const char* kLogJournalName = "log";
+inline constexpr const char* kStateCheckpointName = "state";
 
 /// Identifies an entry and, because one leader writes each view, every entry before it. The log
 /// that ends at the greater position is the more recent one.

@@ -131,6 +131,21 @@ void add_status_routes(httplib::Server& router, const ProcessLabels& labels,
   });
 }
 
+void add_action_route(httplib::Server& router, const std::string& path,
+                      const Deployment& deployment, std::function<Result<>()> action) {
+  router.Post(
+      path, [&deployment, action = std::move(action)](const Request& request, Response& response) {
+        if (!authorize_request(request, deployment.admin_token, response)) {
+          return;
+        }
+        if (const Result<> result = action()) {
+          set_json_response(response, 200, nlohmann::json::object());
+        } else {
+          set_error_response(response, 409, result.error().message);
+        }
+      });
+}
+
 void add_fault_route(httplib::Server& router, const Deployment& deployment, EventLoop& loop,
                      NetworkTransport& transport) {
   router.Put("/faults", [&](const Request& request, Response& response) {

@@ -51,6 +51,12 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::open(const NodeOptions& option
   return runtime;
 }
 
+void NodeRuntime::add_task_route(const std::string& path, std::function<void()> task) {
+  add_action_route(get_http_router(), path, deployment_, [this, task = std::move(task)] {
+    return loop_->execute_task(task) ? Result<>{} : make_error("the node is stopping");
+  });
+}
+
 Result<std::unique_ptr<TcpServer>> NodeRuntime::open_client_server() {
   const std::size_t reserved_count = kReservedDescriptorCount + deployment_.nodes.size();
   if (descriptor_limit_ <= reserved_count) {
@@ -88,6 +94,7 @@ Result<> NodeRuntime::run(Node& node) {
                     {format_node_name(node_config_.id), get_role_name(node_config_.id.role)},
                     metrics_);
   add_fault_route(get_http_router(), deployment_, *loop_, *transport_);
+  add_action_route(get_http_router(), "/reload", deployment_, [this] { return reload_peers(); });
   const std::string& address = deployment_.get_address(node_config_);
   std::thread signal_thread;
   KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {
@@ -162,24 +169,24 @@ void NodeRuntime::handle_signals() {
   const sigset_t signals = make_control_signal_set();
   int signal_number = 0;
   while (::sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) {
-    reload_peers();
+    std::ignore = reload_peers();  // It logs the result.
   }
   spdlog::info("stopping");
   loop_->request_stop();
 }
 
-void NodeRuntime::reload_peers() {
-  const Result<> result =
-      load_deployment(deployment_.config_path).and_then([&](const auto& deployment) {
-        Result<> load_result = make_error("the node is stopping");
-        loop_->execute_task([&] { load_result = transport_->load_peers(deployment); });
-        return load_result;
-      });
+Result<> NodeRuntime::reload_peers() {
+  Result<> result = load_deployment(deployment_.config_path).and_then([&](const auto& deployment) {
+    Result<> load_result = make_error("the node is stopping");
+    loop_->execute_task([&] { load_result = transport_->load_peers(deployment); });
+    return load_result;
+  });
   if (result) {
     spdlog::info("reloaded the node addresses from {}", deployment_.config_path.string());
   } else {
     spdlog::error("kept the previous node addresses: {}", result.error().message);
   }
+  return result;
 }
 
 }  // namespace kestrel

@@ -33,6 +33,9 @@ class NodeRuntime {
   /// Handlers run on HTTP threads, and reach the node through EventLoop::execute_task.
   [[nodiscard]] httplib::Server& get_http_router() { return http_server_.get_router(); }
 
+  /// Adds POST `path`, which needs the admin token and runs `task` on the event loop's thread.
+  void add_task_route(const std::string& path, std::function<void()> task);
+
   /// Listens on the node's client port.
   [[nodiscard]] Result<std::unique_ptr<TcpServer>> open_client_server();
   /// Opens the node's data directory. The runtime's destructor completes pending operations.
@@ -40,7 +43,8 @@ class NodeRuntime {
   /// Calls `function` and waits for it. Threads that it starts inherit the background CPUs.
   [[nodiscard]] Result<> call_on_background_cpus(const std::function<Result<>()>& function) const;
 
-  /// Drives `node` until SIGTERM or SIGINT. SIGHUP reloads the other nodes' addresses.
+  /// Drives `node` until SIGTERM or SIGINT. SIGHUP or POST /reload reloads the other nodes'
+  /// addresses.
   [[nodiscard]] Result<> run(Node& node);
 
  private:
@@ -50,7 +54,7 @@ class NodeRuntime {
   Result<> prepare_process();
   Result<> open_network();
   void handle_signals();
-  void reload_peers();
+  Result<> reload_peers();
 
   std::optional<JsonLogging> logging_;
   Deployment deployment_;

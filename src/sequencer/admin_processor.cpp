@@ -14,12 +14,20 @@ constexpr std::size_t kMaxPendingCount = 4096;
 
 }  // namespace
 
-AdminProcessor::AdminProcessor(std::size_t engine_count, ExchangeState& state,
+std::uint64_t compute_request_hash(std::span<const AdminRequest> batch) {
+  return XXH3_64bits(batch.data(), batch.size_bytes());
+}
+
+AdminProcessor::AdminProcessor(const NodeContext& context, ExchangeState& state,
                                ChannelTable& channels)
     : state_{state},
       channels_{channels},
-      applied_sequences_(engine_count),
-      sent_sequences_(engine_count) {}
+      applied_sequences_(context.config.engine_count),
+      sent_sequences_(context.config.engine_count) {
+  for (const CompletedRequest& request : context.genesis.completed_requests) {
+    request_log_.add_request(request);
+  }
+}
 
 void AdminProcessor::on_request(NodeId peer, const AdminRequest& request) {
   std::vector<AdminRequest>& batch = partial_batches_[peer];
@@ -115,7 +123,7 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
 }
 
 void AdminProcessor::on_batch(NodeId peer, Batch batch) {
-  CompletedRequest request{batch.back().request_id, XXH3_64bits(batch.data(), batch.size_bytes())};
+  CompletedRequest request{batch.back().request_id, compute_request_hash(batch)};
   if (answer_duplicate(peer, request)) {
     return;
   }

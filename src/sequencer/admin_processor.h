@@ -9,15 +9,20 @@
 
 namespace kestrel {
 
+/// Returns the CompletedRequest::request_hash of `batch`.
+[[nodiscard]] std::uint64_t compute_request_hash(std::span<const AdminRequest> batch);
+
 /// Applies each administrative request once, and answers when it has taken effect everywhere.
 class AdminProcessor {
  public:
-  AdminProcessor(std::size_t engine_count, ExchangeState& state, ChannelTable& channels);
+  AdminProcessor(const NodeContext& context, ExchangeState& state, ChannelTable& channels);
 
   void on_request(NodeId peer, const AdminRequest& request);
   void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision);
   void on_command_applied(NodeId engine, Sequence sequence);
   void on_channel_closed(NodeId peer);
+
+  [[nodiscard]] const RequestLog& get_request_log() const { return request_log_; }
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);

@@ -10,6 +10,7 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
     : generation_{genesis.generation},
       sink_{std::move(sink)},
       last_sequence_{get_generation_base(genesis.generation)},
+      market_{genesis.market},
       instruments_{genesis.instruments} {
   for (const GenesisAccount& account : genesis.accounts) {
     add_ledger(make_ledger(account, generation_));
@@ -67,6 +68,19 @@ const Login* ExchangeState::find_login(const Username& username) const {
   }
   const auto login = genesis_logins_.find(username);
   return login == genesis_logins_.end() ? nullptr : login->second;
+}
+
+std::vector<Login> ExchangeState::list_logins() const {
+  std::map<Username, Login> logins_by_name = changed_logins_;
+  for (const auto& [username, login] : genesis_logins_) {
+    logins_by_name.try_emplace(username, *login);
+  }
+  std::vector<Login> logins;
+  logins.reserve(logins_by_name.size());
+  for (auto& [username, login] : logins_by_name) {
+    logins.push_back(std::move(login));
+  }
+  return logins;
 }
 
 void ExchangeState::save_state(CheckpointWriter& checkpoint) const {

@@ -36,7 +36,10 @@ class ExchangeState {
 
   [[nodiscard]] auto get_ledgers() const { return ledgers_.get_view(); }
   [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
+  [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] MarketState get_market() const { return market_; }
+  /// Sorted by username.
+  [[nodiscard]] std::vector<Login> list_logins() const;
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);

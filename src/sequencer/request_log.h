@@ -8,16 +8,6 @@
 
 namespace kestrel {
 
-struct CompletedRequest {
-  RequestId request_id{};
-  std::uint64_t request_hash = 0;  // Tells a duplicate from another request with the same id.
-  Sequence sequence{};
-  std::uint64_t engine_mask = 0;  // The engines to which its event was forwarded.
-  std::uint32_t refused_index = 0;
-  RequestStatus status = RequestStatus::kOk;
-  std::array<std::uint8_t, 3> padding{};
-};
-
 /// The outcome of every administrative request, so that none applies twice, and no delayed copy
 /// applies after the requester has been told of a refusal.
 class RequestLog {
@@ -31,6 +21,8 @@ class RequestLog {
     const auto entry = indexes_.find(request_id);
     return entry == indexes_.end() ? nullptr : &requests_[entry->second];
   }
+
+  [[nodiscard]] const std::vector<CompletedRequest>& get_requests() const { return requests_; }
 
   void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, requests_); }
 

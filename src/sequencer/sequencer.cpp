@@ -5,7 +5,7 @@ namespace kestrel {
 Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink)
     : channels_{channels},
       state_{context.genesis, std::move(sink)},
-      admin_{context.config.engine_count, state_, channels},
+      admin_{context, state_, channels},
       report_count_{
           context.metrics.add_counter("sequencer_trade_reports_total", "Trade reports sequenced")},
       grant_count_{context.metrics.add_counter("sequencer_epoch_grants_total", "Epochs granted")} {}

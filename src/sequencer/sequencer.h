@@ -20,6 +20,9 @@ class Sequencer final : public Service {
     return state_.get_ledgers().size() * sizeof(AccountLedger);
   }
 
+  [[nodiscard]] const ExchangeState& get_state() const { return state_; }
+  [[nodiscard]] const RequestLog& get_request_log() const { return admin_.get_request_log(); }
+
  private:
   /// Starts loading the ledgers of the trades at the start of `messages`.
   void prefetch_ledgers(Bytes messages) const;

@@ -4,7 +4,7 @@
 
 namespace kestrel {
 
-ReferenceData::ReferenceData(const Genesis& genesis) {
+ReferenceData::ReferenceData(const Genesis& genesis) : market_state_{genesis.market} {
   for (const Instrument& instrument : genesis.instruments) {
     set_instrument(instrument);
   }

@@ -44,26 +44,6 @@ struct CommandApplied {
   Sequence sequence{};
 };
 
-enum class RequestStatus : std::uint8_t {
-  kOk,
-  kUnknownAccount,
-  kAccountExists,
-  kAccountKilled,
-  kStaleEpoch,
-  kInsufficientBalance,
-  kBalanceTooLarge,
-  kUnknownInstrument,
-  kInstrumentExists,
-  kUnknownLogin,
-  kInvalidArgument,
-  kCapacityExceeded,
-  kWrongMarketPhase,
-  kRequestIdConflict,  // The id was used for a different request.
-  kUnavailable,        // Nothing was committed. Retry with the same id.
-  kLoginExists,
-  kAccountAlreadyBound,
-};
-
 /// Returns a description of `status` for error messages.
 [[nodiscard]] const char* describe_status(RequestStatus status);
 

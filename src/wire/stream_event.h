@@ -72,17 +72,6 @@ struct AccountBinding {
   AccountId account_id{};
 };
 
-enum class MarketPhase : std::uint32_t {
-  kOpen,
-  kClosing,  // Engines are expiring orders; trades of the day may still follow.
-  kClosed,   // Every trade of the day precedes this event.
-};
-
-struct MarketState {
-  std::uint32_t day_number = 1;
-  MarketPhase phase = MarketPhase::kOpen;
-};
-
 /// One entry of the trade stream, as published and as journaled.
 struct StreamEvent {
   Sequence sequence{};

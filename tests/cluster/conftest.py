@@ -31,14 +31,33 @@ def transport(request):
 
 
 @pytest.fixture
-def init_cluster(request, tmp_path):
+def watch_directory():
+    """Return a function that has a cluster directory's nodes killed after the test.
+
+    Each watchdog kills its nodes when its input ends, so also if pytest is killed.
+    """
+    watchdogs = []
+
+    def start_watchdog(directory, *options):
+        process = subprocess.Popen([KESTREL, "cluster", "watchdog", directory, *options],
+                                   stdin=subprocess.PIPE, start_new_session=True)
+        watchdogs.append((process, directory, options))
+
+    yield start_watchdog
+    for process, directory, options in reversed(watchdogs):
+        process.communicate()
+        run_kestrel("cluster", "down", directory, "--force", *options)
+        shutil.rmtree(directory / "data", ignore_errors=True)  # The logs remain.
+
+
+@pytest.fixture
+def init_cluster(request, tmp_path, watch_directory):
     """Return a function that initializes a cluster, whose nodes are killed after the test.
 
     `settings` are "section.key=value" strings, and `options` are further arguments of
     `cluster init`. A test that uses the `transport` fixture runs once on each transport.
     """
     clusters = []
-    watchdogs = []  # Each kills its cluster when its input ends, even if pytest is killed.
 
     def create_cluster(*settings, options=()):
         directory = tmp_path / f"cluster-{len(clusters)}"
@@ -49,15 +68,10 @@ def init_cluster(request, tmp_path):
         run_kestrel("cluster", "init", directory, *options,
                     *(f"--set={setting}" for setting in settings))
         clusters.append(Cluster(directory))
-        watchdogs.append(subprocess.Popen([KESTREL, "cluster", "watchdog", directory],
-                                          stdin=subprocess.PIPE, start_new_session=True))
+        watch_directory(directory)
         return clusters[-1]
 
-    yield create_cluster
-    for cluster, watchdog in zip(clusters, watchdogs):
-        watchdog.communicate()
-        cluster.run_command("down", "--force")
-        shutil.rmtree(cluster.directory / "data", ignore_errors=True)  # The logs remain.
+    return create_cluster
 
 
 @pytest.fixture

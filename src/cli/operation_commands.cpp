@@ -1,0 +1,167 @@
+#include "cli/operation_commands.h"
+
+#include "cli/cluster_command.h"
+#include "config/deployment_file.h"
+#include "config/genesis_file.h"
+#include "operations/layout_changes.h"
+#include "operations/new_generation.h"
+#include "operations/node_actions.h"
+
+namespace kestrel {
+namespace {
+
+/// Each command uses a subset.
+struct Options {
+  std::string name;
+  std::string host_entry;
+  std::vector<std::string> node_names;
+  int timeout_seconds = 300;
+  bool is_undo = false;
+  bool is_check_only = false;
+  bool accepts_data_loss = false;
+  std::vector<std::filesystem::path> source_directories;
+  std::filesystem::path genesis_path;
+};
+
+Result<> save_layout(const Deployment& deployment) {
+  KESTREL_RETURN_IF_ERROR(write_config(deployment));
+  fmt::print(
+      "Wrote {}. Copy it to every host, and run `kestrel cluster reload` and `kestrel cluster up` "
+      "on each.\n",
+      deployment.config_path.string());
+  return {};
+}
+
+Result<> run_add_gateway(const LocalCluster& cluster, const Options& options) {
+  Deployment deployment = cluster.get_deployment();
+  KESTREL_RETURN_IF_ERROR(add_gateway(deployment, options.host_entry));
+  KESTREL_RETURN_IF_ERROR(save_layout(deployment));
+  const NodeConfig& gateway = deployment.nodes.back();
+  fmt::print("{} will take clients on {}:{}.\n", format_node_name(gateway.id),
+             deployment.get_address(gateway), gateway.client_port);
+  return {};
+}
+
+Result<> run_move(const LocalCluster& cluster, const Options& options) {
+  Deployment deployment = cluster.get_deployment();
+  KESTREL_RETURN_IF_ERROR(move_nodes(deployment, options.name, options.host_entry));
+  return save_layout(deployment);
+}
+
+Result<> run_drain(const LocalCluster& cluster, const Options& options) {
+  const Deployment& deployment = cluster.get_deployment();
+  return resolve_node_name(deployment, options.name).and_then([&](NodeId node_id) {
+    return options.is_undo ? undrain_gateway(deployment, node_id)
+                           : drain_gateway(deployment, node_id, options.timeout_seconds * 1s);
+  });
+}
+
+Result<std::vector<NodeId>> select_nodes(const LocalCluster& cluster, const Options& options) {
+  std::vector<NodeId> node_ids;
+  for (const std::string& name : options.node_names) {
+    const auto node_id = resolve_node_name(cluster.get_deployment(), name);
+    KESTREL_RETURN_IF_ERROR(node_id);
+    node_ids.push_back(*node_id);
+  }
+  return node_ids.empty() ? cluster.get_local_nodes() : node_ids;
+}
+
+Result<> run_restart(const LocalCluster& cluster, const Options& options) {
+  const auto node_ids = select_nodes(cluster, options);
+  KESTREL_RETURN_IF_ERROR(node_ids);
+  const Duration timeout = options.timeout_seconds * 1s;
+  for (const NodeId node_id : *node_ids) {
+    KESTREL_RETURN_IF_ERROR(options.is_check_only
+                                ? wait_for_redundancy(cluster.get_deployment(), node_id, timeout)
+                                : restart_node(cluster, node_id, timeout));
+    fmt::print("{} {}\n", format_node_name(node_id),
+               options.is_check_only ? "can stop" : "restarted");
+    std::fflush(stdout);
+  }
+  return {};
+}
+
+Result<Genesis> derive_genesis(const LocalCluster& cluster, const Options& options) {
+  auto state = plan_generation(cluster, options.source_directories);
+  KESTREL_RETURN_IF_ERROR(state);
+  for (const auto& [directory, position, sequence] : state->sources) {
+    fmt::print("{}: log through view {} index {}, trade journal through sequence {}\n",
+               directory.string(), position.view, position.index, sequence);
+  }
+  fmt::print(
+      "The stream survives through sequence {}. Later events and all open orders are lost.\n",
+      state->last_sequence);
+  return std::move(state->next_genesis);
+}
+
+Result<> run_new_generation(const LocalCluster& cluster, const Options& options) {
+  const auto genesis = options.genesis_path.empty() ? derive_genesis(cluster, options)
+                                                    : load_genesis(options.genesis_path);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  if (!options.accepts_data_loss) {
+    return make_error("nothing was changed; --accept-data-loss starts generation {}",
+                      genesis->generation);
+  }
+  KESTREL_RETURN_IF_ERROR(install_generation(cluster, *genesis));
+  fmt::print(
+      "Generation {} is installed on this host. Other hosts need --genesis with a copy of {}.\n",
+      genesis->generation,
+      get_archive_path(cluster.get_deployment().genesis_path, genesis->generation).string());
+  return {};
+}
+
+void add_generation_options(CLI::App& command, Options& options) {
+  command.add_flag("--accept-data-loss", options.accepts_data_loss,
+                   "Without it, only report what survives");
+  auto* sources =
+      command
+          .add_option("--source", options.source_directories,
+                      "A sequencer's data directory, or a copy; repeatable. Default: all three")
+          ->allow_extra_args(false);
+  command
+      .add_option("--genesis", options.genesis_path, "Install the genesis that another host made")
+      ->excludes(sources);
+}
+
+}  // namespace
+
+void add_operation_commands(CLI::App& parent) {
+  constexpr const char* kHostDescription =
+      "A configured host, or a new NAME, ADDRESS or NAME=ADDRESS";
+  const auto options = std::make_shared<Options>();
+  const auto add_command = [&](const char* name, const char* description, auto run_command) {
+    return &add_control_command(parent, name, description, [=](const LocalCluster& cluster) {
+      return run_command(cluster, *options);
+    });
+  };
+  add_command("add-gateway", "Add a gateway to the config", run_add_gateway)
+      ->add_option("--on", options->host_entry, kHostDescription)
+      ->required();
+
+  auto* move = add_command("move", "Assign nodes to another host in the config", run_move);
+  move->add_option("NAME", options->name, "A node, or a host for all its nodes")->required();
+  move->add_option("--to", options->host_entry, kHostDescription)->required();
+
+  add_control_command(parent, "reload", "Apply changed addresses to this host's nodes",
+                      reload_nodes);
+
+  auto* drain = add_command("drain", "Move a gateway's clients to other gateways", run_drain);
+  drain->add_option("GATEWAY", options->name, "Such as gateway-3, on any host")->required();
+  drain->add_flag("--undo", options->is_undo, "Accept logins again");
+
+  auto* restart = add_command("restart", "Restart this host's nodes one at a time", run_restart);
+  restart->add_option("NODE", options->node_names, "Default: all of this host");
+  restart->add_flag("--check", options->is_check_only,
+                    "Only wait until each node could stop safely");
+  for (CLI::App* command : {drain, restart}) {
+    command->add_option("--timeout", options->timeout_seconds, "Seconds for each wait")
+        ->check(CLI::Range(0, 86'400))
+        ->capture_default_str();
+  }
+  add_generation_options(
+      *add_command("new-generation", "Continue a stopped cluster that has lost data",
+                   run_new_generation),
+      *options);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/ids.h"
+
+namespace kestrel {
+
+enum class RequestStatus : std::uint8_t {
+  kOk,
+  kUnknownAccount,
+  kAccountExists,
+  kAccountKilled,
+  kStaleEpoch,
+  kInsufficientBalance,
+  kBalanceTooLarge,
+  kUnknownInstrument,
+  kInstrumentExists,
+  kUnknownLogin,
+  kInvalidArgument,
+  kCapacityExceeded,
+  kWrongMarketPhase,
+  kRequestIdConflict,  // The id was used for a different request.
+  kUnavailable,        // Nothing was committed. Retry with the same id.
+  kLoginExists,
+  kAccountAlreadyBound,
+};
+
+/// The final outcome of an administrative request.
+struct CompletedRequest {
+  RequestId request_id{};
+  std::uint64_t request_hash = 0;  // Tells a duplicate from another request with the same id.
+  Sequence sequence{};
+  std::uint64_t engine_mask = 0;  // The engines to which its event was forwarded.
+  std::uint32_t refused_index = 0;
+  RequestStatus status = RequestStatus::kOk;
+  std::array<std::uint8_t, 3> padding{};
+};
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_add_library(operations kestrel_cluster kestrel_sequencer)

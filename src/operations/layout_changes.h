@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "config/deployment.h"
+
+// Edits of a Deployment in memory; write_config validates the result. `host_entry` is the name of
+// a configured host, or a new one as NAME, ADDRESS or NAME=ADDRESS.
+
+namespace kestrel {
+
+/// Adds the next gateway, with ports above those in use.
+[[nodiscard]] Result<> add_gateway(Deployment& deployment, const std::string& host_entry);
+
+/// Assigns the node `name`, or every node of the host `name`, to another host.
+[[nodiscard]] Result<> move_nodes(Deployment& deployment, const std::string& name,
+                                  const std::string& host_entry);
+
+}  // namespace kestrel

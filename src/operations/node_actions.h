@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string_view>
+
+#include "cluster/local_cluster.h"
+
+namespace kestrel {
+
+[[nodiscard]] Result<NodeId> resolve_node_name(const Deployment& deployment, std::string_view name);
+
+/// Makes a gateway on any host refuse logins and end its sessions, and waits until none is left.
+[[nodiscard]] Result<> drain_gateway(const Deployment& deployment, NodeId node_id,
+                                     Duration timeout);
+[[nodiscard]] Result<> undrain_gateway(const Deployment& deployment, NodeId node_id);
+
+/// Waits until the cluster can serve without `node_id`: both other replicas of its group are
+/// healthy, or else another node of its role is in service.
+[[nodiscard]] Result<> wait_for_redundancy(const Deployment& deployment, NodeId node_id,
+                                           Duration timeout);
+
+/// Waits for redundancy, drains a gateway, restarts the local node and waits for its health.
+/// `timeout` applies to each wait.
+[[nodiscard]] Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration timeout);
+
+/// Applies a changed config on this host: stops the nodes that have moved away, and makes the
+/// running ones load their peers' addresses.
+[[nodiscard]] Result<> reload_nodes(const LocalCluster& cluster);
+
+}  // namespace kestrel

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <vector>
+
+#include "core/cluster_config.h"
+#include "core/reference_data.h"
+#include "core/result.h"
+#include "replication/log_entry.h"
+
+namespace kestrel {
+
+/// What one data directory of a sequencer replica holds.
+struct SourceSummary {
+  std::filesystem::path directory;
+  LogPosition log_position;     // Of its last entry or checkpoint.
+  Sequence journal_sequence{};  // Of its trade journal's last event; 0 for none.
+};
+
+struct SurvivingState {
+  Genesis next_genesis;
+  Sequence last_sequence{};  // `next_genesis` reflects exactly the events through it.
+  std::vector<SourceSummary> sources;
+};
+
+/// Rebuilds the stream's newest state from the data directories of stopped sequencer replicas, and
+/// writes nothing. It replays the most recent log onto that replica's checkpoint, as an election
+/// would, and continues with any later events in the trade journals.
+[[nodiscard]] Result<SurvivingState> recover_surviving_state(
+    const ClusterConfig& config, const Genesis& genesis,
+    std::span<const std::filesystem::path> directories);
+
+}  // namespace kestrel

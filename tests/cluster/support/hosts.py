@@ -1,0 +1,50 @@
+"""Loopback addresses that stand in for hosts. Each has its own copy of the cluster directory."""
+
+import random
+import shutil
+
+from .cluster import Cluster, run_kestrel
+from .waiting import TIMEOUT_SECONDS
+
+COPIED_FILE_NAMES = ["cluster.toml", "secrets.toml", "genesis.bin", "credentials.csv"]
+
+
+class Hosts:
+    """A running cluster on hosts a, b and c. The operator's directory is that of no host."""
+
+    def __init__(self, init_exchange, watch_directory, *settings):
+        self._network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+        self._watch_directory = watch_directory
+        self.directories = {}
+        entries = ",".join(map(self.get_entry, "abc"))
+        self.cluster = init_exchange(*settings, options=["--hosts", entries])
+        for name in "abc":
+            self.install_host(name)
+        self.start_nodes("abc")
+
+    def get_entry(self, name):
+        return f"{name}={self._network}.{ord(name)}"
+
+    def install_host(self, name):
+        self.directories[name] = self.cluster.directory.with_name(f"host-{name}")
+        self.directories[name].mkdir()
+        for file_name in COPIED_FILE_NAMES:
+            shutil.copy(self.cluster.directory / file_name, self.directories[name])
+        self._watch_directory(self.directories[name], f"--host={name}")
+
+    def run_command(self, name, subcommand, *options, expected_exit_code=0):
+        return run_kestrel("cluster", subcommand, self.directories[name], f"--host={name}",
+                           *options, expected_exit_code=expected_exit_code)
+
+    def start_nodes(self, names):
+        for timeout in (0, TIMEOUT_SECONDS):
+            for name in names:
+                self.run_command(name, "up", "--timeout", timeout)
+
+    def apply_config(self, names):
+        """Copy the operator's config to the hosts `names`, and apply it there."""
+        self.cluster = Cluster(self.cluster.directory)
+        for name in names:
+            shutil.copy(self.cluster.config_path, self.directories[name])
+            self.run_command(name, "reload")
+        self.start_nodes(names)
