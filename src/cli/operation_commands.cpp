@@ -3,6 +3,7 @@
 #include "cli/cluster_command.h"
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
+#include "config/validation.h"
 #include "operations/layout_changes.h"
 #include "operations/new_generation.h"
 #include "operations/node_actions.h"
@@ -45,6 +46,13 @@ Result<> run_add_gateway(const LocalCluster& cluster, const Options& options) {
 Result<> run_move(const LocalCluster& cluster, const Options& options) {
   Deployment deployment = cluster.get_deployment();
   KESTREL_RETURN_IF_ERROR(move_nodes(deployment, options.name, options.host_entry));
+  KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
+  // A moved replica starts with an empty disk, and three empty disks would form a new group.
+  for (const NodeConfig& node : cluster.get_deployment().nodes) {
+    if (is_replicated(node.id.role) && deployment.find_node(node.id)->host != node.host) {
+      KESTREL_RETURN_IF_ERROR(wait_for_redundancy(cluster.get_deployment(), node.id, 0s));
+    }
+  }
   return save_layout(deployment);
 }
 

@@ -80,6 +80,13 @@ def test_node_that_returns_to_a_host_does_not_use_its_old_files(init_exchange, w
     assert len(list(hosts.directories["c"].glob("data/sequencer-*"))) == 2
 
 
+def test_second_replica_cannot_move_before_the_first_has_caught_up(init_exchange, watch_directory):
+    hosts = Hosts(init_exchange, watch_directory)
+    hosts.cluster.run_command("move", "engine-0-0", "--to", hosts.get_entry("d"))
+    message = expect_error(hosts.cluster, "move", "engine-0-1", "--to", hosts.get_entry("e"))
+    assert "engine-0-0 (unreachable)" in message
+
+
 def test_every_node_restarts_in_turn_under_load(init_exchange, watch_directory, transport):
     hosts = Hosts(init_exchange, watch_directory)
     old_pids = fetch_pids(hosts.cluster)

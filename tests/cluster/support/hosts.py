@@ -47,4 +47,4 @@ class Hosts:
         for name in names:
             shutil.copy(self.cluster.config_path, self.directories[name])
             self.run_command(name, "reload")
-        self.start_nodes(names)
+        self.start_nodes({node["host"] for node in self.cluster.config["nodes"]} & set(names))
