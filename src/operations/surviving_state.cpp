@@ -166,7 +166,8 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   KESTREL_RETURN_IF_ERROR(replay_log(newest, channels, sequencer));
 
   ExchangeState state = sequencer.get_state();
-  std::vector<CompletedRequest> requests = sequencer.get_request_log().get_requests();
+  std::vector<CompletedRequest> requests;
+  std::ranges::copy(sequencer.get_request_log().get_requests(), std::back_inserter(requests));
   while (!conflict_sequence) {
     const auto event = find_journaled_event(sources, state.get_last_sequence() + 1);
     if (!event) {

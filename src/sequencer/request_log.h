@@ -22,7 +22,7 @@ class RequestLog {
     return entry == indexes_.end() ? nullptr : &requests_[entry->second];
   }
 
-  [[nodiscard]] const std::vector<CompletedRequest>& get_requests() const { return requests_; }
+  [[nodiscard]] auto get_requests() const { return requests_.get_view(); }
 
   void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, requests_); }
 
