@@ -66,3 +66,9 @@ Two gaps needed work, measured without load on a stream of 2.1M events:
 
 One page at a time was a wrong guess: JSON Lines reached at most 1.3M rows/s, so a drop copy that fell
 behind at the open would hardly have caught up. It now exports 4M rows/s.
+
+## Memory with an open console
+
+A minute of console polling made the admin node's memory grow steadily. It was no leak: each of the 48
+HTTP threads had its own malloc arena, which kept one copy of all ledgers. After 90 `account top`
+queries of 40,000 accounts the node had 446 MiB. With four arenas it stays at 81 MiB.

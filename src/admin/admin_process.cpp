@@ -1,6 +1,7 @@
 #include "admin/admin_process.h"
 
 #include <fmt/chrono.h>
+#include <malloc.h>
 
 #include <thread>
 
@@ -33,6 +34,8 @@ NodeOptions make_node_options() {
 }
 
 Result<> run_admin_node(NodeRuntime& runtime) {
+  // By default each HTTP thread gets an arena, which keeps the memory of its largest query.
+  ::mallopt(M_ARENA_MAX, 4);
   const NodeContext& context = runtime.get_context();
   KESTREL_RETURN_IF_ERROR(runtime.open_disk());  // Durably creates and locks the data directory.
   const auto store =
