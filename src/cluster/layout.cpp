@@ -102,6 +102,17 @@ void extend_timeouts(ClusterConfig& config) {
   config.gateway.login_timeout = 10s;
 }
 
+/// journal/pacing.md has the measurements behind these values.
+void enable_pacing(Deployment& deployment) {
+  const bool has_shared_cpus =
+      std::ranges::count(deployment.nodes, IdleMode::kYield, &NodeConfig::idle_mode) > 0;
+  ClusterConfig& config = deployment.cluster;
+  config.pacing.replication_interval = has_shared_cpus ? 1ms : 200us;
+  config.pacing.response_interval = has_shared_cpus ? 500us : 200us;
+  config.pacing.report_interval = 400us;
+  config.stream.publish_interval = 500us;
+}
+
 }  // namespace
 
 Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& options,
@@ -125,6 +136,8 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
   }
   if (is_multi_host || !profile.is_polling || !assign_cpus(deployment, cpus)) {
     extend_timeouts(deployment.cluster);
+  } else {
+    enable_pacing(deployment);
   }
   for (const std::string& assignment : options.settings) {
     KESTREL_RETURN_IF_ERROR(apply_assignment(deployment, assignment));

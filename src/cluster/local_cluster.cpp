@@ -120,6 +120,7 @@ Result<> LocalCluster::start_node(NodeId node_id) const {
   options.arguments = {executable_, get_role_name(node_id.role),
                        "--config",  deployment_.config_path,
                        "--node",    name};
+  options.keep_session = deployment_.find_node(node_id)->cpu.has_value();
   return spawn_process(options);
 }
 

@@ -26,13 +26,15 @@ struct ChildState {
   int input_descriptor = -1;
   int log_descriptor = -1;
   cpu_set_t cpus{};
+  bool keep_session = false;
   bool is_already_running = false;  // Set by the child.
   int error_number = 0;             // Set by the child.
 };
 
 /// Returns only on failure. Makes system calls only: other threads of the parent may hold locks.
 void execute_child(ChildState& state) {
-  if (setsid() < 0 || dup2(state.input_descriptor, STDIN_FILENO) < 0 ||
+  if ((state.keep_session ? setpgid(0, 0) : setsid()) < 0 ||
+      dup2(state.input_descriptor, STDIN_FILENO) < 0 ||
       dup2(state.log_descriptor, STDOUT_FILENO) < 0 ||
       dup2(state.log_descriptor, STDERR_FILENO) < 0 ||
       close_range(kFirstInheritedDescriptor, ~0U, CLOSE_RANGE_CLOEXEC) != 0) {
@@ -109,6 +111,7 @@ Result<> spawn_process(const SpawnOptions& options) {
     state.arguments.push_back(argument.c_str());
   }
   state.arguments.push_back(nullptr);
+  state.keep_session = options.keep_session;
   for (const int cpu : options.cpus) {
     CPU_SET(cpu, &state.cpus);
   }

@@ -18,10 +18,13 @@ struct SpawnOptions {
   std::filesystem::path log_path;  // Standard output and standard error are appended to it.
   std::vector<int> cpus;           // The affinity mask. If empty, that of the calling thread.
   int input_descriptor = -1;       // Standard input; /dev/null if negative.
+  /// Linux schedules each session as a group (autogroup), and sched_yield hands over a CPU at once
+  /// only within a group. Nodes that take turns on CPUs must therefore share a session.
+  bool keep_session = false;
 };
 
-/// Starts a process in a new session. It holds a POSIX lock on its pid file from before exec until
-/// it exits. Starts nothing if another process holds that lock.
+/// Starts a process in a new process group. It holds a POSIX lock on its pid file from before exec
+/// until it exits. Starts nothing if another process holds that lock.
 [[nodiscard]] Result<> spawn_process(const SpawnOptions& options);
 
 /// A handle (pidfd) that never refers to another process, even if the pid is reused.
