@@ -86,20 +86,16 @@ std::vector<ThreadPlan> create_threads(const BenchOptions& options, const Deploy
 /// share of the requests plus an equal share of the system calls.
 void distribute_logins(std::span<LoginPlan> logins, const AccountShares& shares,
                        std::span<ThreadPlan> threads) {
-  std::vector<std::pair<double, std::size_t>> costs;
+  std::vector<double> costs;
   for (std::size_t index = 0; index < logins.size(); ++index) {
     double cost = 1 / static_cast<double>(logins.size());
     for (const AccountId account_id : logins[index].credential.account_ids) {
       cost += shares.at(account_id);
     }
-    costs.emplace_back(cost, index);
+    costs.push_back(cost);
   }
-  std::ranges::sort(costs, std::greater{});
-  std::vector<double> loads(threads.size());
-  for (const auto& [cost, login_index] : costs) {
-    const auto load = std::ranges::min_element(loads);
-    *load += cost;
-    threads[load - loads.begin()].logins.push_back(std::move(logins[login_index]));
+  for (const auto& [login_index, thread_index] : balance_costs(costs, threads.size())) {
+    threads[thread_index].logins.push_back(std::move(logins[login_index]));
   }
 }
 

@@ -83,4 +83,13 @@ void normalize_weights(std::span<double> weights);
 [[nodiscard]] std::vector<double> draw_zipf_shares(std::size_t count, double top_share,
                                                    Random random);
 
+struct BinAssignment {
+  std::size_t item_index = 0;
+  std::size_t bin_index = 0;
+};
+
+/// Assigns each item, in the order of falling cost, to the bin with the lowest total so far.
+[[nodiscard]] std::vector<BinAssignment> balance_costs(std::span<const double> costs,
+                                                       std::size_t bin_count);
+
 }  // namespace kestrel::bench

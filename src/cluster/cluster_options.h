@@ -26,7 +26,7 @@ struct ClusterOptions {
   std::vector<std::string> settings;
   std::filesystem::path accounts_path;
   std::filesystem::path instruments_path;
-  /// For callers that generate their own reference data. Instrument ids and engines are reassigned.
+  /// For callers that generate their own reference data.
   std::vector<GenesisAccount> accounts;
   std::vector<Instrument> instruments;
 };

@@ -35,13 +35,14 @@ Result<std::vector<Instrument>> build_instruments(const Profile& profile,
   if (!options.instruments_path.empty()) {
     return load_instruments(options.instruments_path, profile.engine_count);
   }
-  std::vector<Instrument> instruments = options.instruments;
-  while (options.instruments.empty() && instruments.size() < profile.instrument_count) {
-    const Symbol symbol = *pad_text<Symbol>(fmt::format("SYM{:03}", instruments.size()));
+  if (!options.instruments.empty()) {
+    return options.instruments;
+  }
+  std::vector<Instrument> instruments;
+  for (std::size_t index = 0; index < profile.instrument_count; ++index) {
+    const Symbol symbol = *pad_text<Symbol>(fmt::format("SYM{:03}", index));
     instruments.push_back(
         make_banded_instrument(symbol, kGeneratedTickSize, kGeneratedReferencePrice));
-  }
-  for (std::size_t index = 0; index < instruments.size(); ++index) {
     instruments[index].id = static_cast<InstrumentId>(index);
     instruments[index].engine_id = static_cast<EngineId>(index % profile.engine_count);
   }
