@@ -13,3 +13,5 @@ kestrel_add_benchmark(stream kestrel_accounts kestrel_sequencer kestrel_test_sup
 kestrel_add_benchmark(engine kestrel_bench kestrel_engine kestrel_test_support)
 kestrel_add_benchmark(risk kestrel_bench kestrel_gateway)
 kestrel_add_benchmark(node kestrel_node_replay)
+
+add_subdirectory(central_check)

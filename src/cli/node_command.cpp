@@ -28,8 +28,10 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   return runtime.run(*node);
 }
 
+}  // namespace
+
 void add_node_command(CLI::App& app, const NodeOptions& defaults,
-                      Result<> (*run_node)(NodeRuntime&)) {
+                      const std::function<Result<>(NodeRuntime&)>& run_node) {
   const auto options = std::make_shared<NodeOptions>(defaults);
   const std::string role_name = get_role_name(options->role);
   auto& command =
@@ -44,8 +46,6 @@ void add_node_command(CLI::App& app, const NodeOptions& defaults,
         [&](const auto& runtime) { return run_node(*runtime); });
   });
 }
-
-}  // namespace
 
 void add_node_commands(CLI::App& app) {
   add_node_command(app, {Role::kGateway}, run_gateway);

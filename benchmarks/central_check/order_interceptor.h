@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <deque>
+#include <set>
+
+#include "central_check/check_client.h"
+#include "channel/channel_state.h"
+#include "core/node_context.h"
+#include "wire/order_messages.h"
+
+namespace kestrel::central_check {
+
+/// Decorates a gateway's Transport so that no order reaches an engine before its central verdict.
+///
+/// A channel addresses messages by byte offset, so a refused order cannot be removed. It is made
+/// ineffective instead, and the engine's answer is relabeled as a kInsufficientBalance reject.
+class OrderInterceptor final : public Transport {
+ public:
+  OrderInterceptor(const NodeContext& context, CheckClient& client);
+
+  void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
+
+  /// Queues the releases and fills in `datagram`. Returns the datagram for the gateway, which is
+  /// valid until the next call.
+  [[nodiscard]] Datagram on_datagram(const Datagram& datagram);
+
+  /// Receives verdicts, and forwards the datagrams that waited for them.
+  void forward_checked_orders();
+  void flush_operations(MonotonicTime now);
+
+ private:
+  using OrderKey = std::pair<AccountId, OrderId>;
+
+  struct HeldDatagram {
+    NodeId destination;
+    std::uint64_t required_verdict_count = 0;
+    std::size_t header_size = 0;
+    ByteBuffer payload;
+  };
+
+  struct EngineLink {
+    ChannelState requests;  // These two only filter out retransmitted messages.
+    ChannelState responses;
+    boost::circular_buffer<HeldDatagram> held_datagrams;
+    std::deque<Price> reserve_prices;  // Of the unanswered enters and replaces, oldest first.
+  };
+
+  void queue_reservations(EngineLink& link, Bytes messages);
+  void queue_settlement(const EngineLink& link, const OrderResponse& response);
+  void queue_operation(OperationType type, OrderKey order, Money amount);
+  void hold_datagram(NodeId destination, Bytes header, Bytes body);
+  void forward_datagram(HeldDatagram& datagram);
+  void record_verdicts();
+  template <typename Request>
+  void invalidate_if_refused(ByteBuffer& payload, Bytes message) const;
+
+  Transport& transport_;
+  CheckClient& client_;
+  AccountIndexMap account_indexes_;
+  AccountIndex unknown_account_index_;
+  std::vector<EngineLink> links_;  // Indexed by EngineId.
+  std::vector<ByteBuffer> free_buffers_;
+
+  // Bounded by the channel windows and the open orders: without verdicts no new order is entered.
+  std::vector<Operation> operations_;
+  std::vector<OrderKey> operation_orders_;  // Parallel to operations_.
+  std::size_t first_pending_index_ = 0;     // Earlier operations have their verdicts.
+  std::uint64_t operation_count_ = 0;
+  std::uint64_t sent_count_ = 0;
+  std::uint64_t required_verdict_count_ = 0;  // Covers the newest reservation.
+  MonotonicTime settlement_deadline_;
+
+  std::vector<Verdict> verdicts_;
+  std::set<OrderKey> refused_orders_;  // Until the engine's response.
+  ByteBuffer relabeled_payload_;
+  Metric& verdict_count_;
+  Metric& refusal_count_;
+};
+
+}  // namespace kestrel::central_check
