@@ -12,6 +12,10 @@ namespace {
 // Of replies that wait for engines, and of withdrawals that wait for gateways.
 constexpr std::size_t kMaxPendingCount = 4096;
 
+bool is_reinstatement(const AdminRequest& request) {
+  return request.event.type == EventType::kAccountReinstated;
+}
+
 }  // namespace
 
 std::uint64_t compute_request_hash(std::span<const AdminRequest> batch) {
@@ -102,7 +106,8 @@ void AdminProcessor::on_channel_closed(NodeId peer) {
 
 void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   save_fields(checkpoint, applied_sequences_, sent_sequences_, pending_replies_,
-              pending_withdrawals_, market_sequence_, std::uint64_t{partial_batches_.size()});
+              pending_withdrawals_, market_sequence_, kill_sequence_,
+              std::uint64_t{partial_batches_.size()});
   for (const auto& [peer, batch] : partial_batches_) {
     save_fields(checkpoint, peer, batch);
   }
@@ -112,7 +117,7 @@ void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
 void AdminProcessor::load_state(Bytes& checkpoint) {
   std::uint64_t batch_count = 0;
   load_fields(checkpoint, applied_sequences_, sent_sequences_, pending_replies_,
-              pending_withdrawals_, market_sequence_, batch_count);
+              pending_withdrawals_, market_sequence_, kill_sequence_, batch_count);
   partial_batches_.clear();
   while (partial_batches_.size() < batch_count) {
     NodeId peer;
@@ -126,6 +131,10 @@ void AdminProcessor::on_batch(NodeId peer, Batch batch) {
   CompletedRequest request{batch.back().request_id, compute_request_hash(batch)};
   if (answer_duplicate(peer, request)) {
     return;
+  }
+  // A kill that reached an engine after the next login would cancel that login's orders.
+  if (std::ranges::any_of(batch, is_reinstatement) && !is_applied(kill_sequence_, UINT64_MAX)) {
+    return send_refusal(peer, request.request_id, RequestStatus::kUnavailable);
   }
   const auto refusal = batch.size() > 1
                            ? validate_admin_batch(batch, state_, applied_sequences_.size())
@@ -216,6 +225,8 @@ void AdminProcessor::commit_event(CompletedRequest& request, const StreamEvent& 
   request.engine_mask |= engine_mask;
   if (is_market_change) {
     market_sequence_ = request.sequence;
+  } else if (event.type == EventType::kAccountKilled) {
+    kill_sequence_ = request.sequence;
   }
   EngineCommand command{.event = event};
   command.event.sequence = request.sequence;

@@ -69,6 +69,7 @@ class AdminProcessor {
   std::vector<PendingReply> pending_replies_;
   std::vector<PendingWithdrawal> pending_withdrawals_;
   Sequence market_sequence_{};  // Of the request that last changed the market phase.
+  Sequence kill_sequence_{};    // Of the newest kill of any account.
 };
 
 }  // namespace kestrel

@@ -60,9 +60,10 @@ void TestCluster::set_delay_filter(DatagramFilter filter) {
 }
 
 RequestId TestCluster::send_admin_request(const StreamEvent& event, InstrumentChange change) {
-  const RequestId request_id{++admin_request_count_};
-  admin_channel_->send_message(
-      AdminRequest{.instrument_change = change, .request_id = request_id, .event = event});
+  const RequestId request_id{admin_requests_.size() + 1};
+  admin_requests_[request_id] = {
+      .instrument_change = change, .request_id = request_id, .event = event};
+  admin_channel_->send_message(admin_requests_[request_id]);
   return request_id;
 }
 
@@ -118,7 +119,13 @@ void TestCluster::route_packet(const Packet& packet) {
 void TestCluster::on_admin_datagram(const Datagram& datagram) {
   Bytes messages = admin_channel_->on_datagram(datagram, now_.monotonic).messages;
   while (const auto reply = consume_value<AdminReply>(messages)) {
-    admin_statuses_[reply->request_id] = reply->status;
+    const AdminRequest& request = admin_requests_.at(reply->request_id);
+    if (reply->status == RequestStatus::kUnavailable &&
+        request.event.type == EventType::kAccountReinstated) {
+      admin_channel_->send_message(request);  // The admin node retries too.
+    } else {
+      admin_statuses_[reply->request_id] = reply->status;
+    }
   }
 }
 

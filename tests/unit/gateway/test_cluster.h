@@ -83,7 +83,7 @@ class TestCluster {
   ClockReading now_{MonotonicTime{1h}, WallTime{1h}};
   std::map<NodeId, Process> processes_;
   std::optional<ChannelClient> admin_channel_;
-  std::uint64_t admin_request_count_ = 0;
+  std::map<RequestId, AdminRequest> admin_requests_;
   std::map<RequestId, RequestStatus> admin_statuses_;
   DatagramFilter drop_filter_;
   DatagramFilter delay_filter_;

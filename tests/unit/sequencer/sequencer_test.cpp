@@ -134,6 +134,17 @@ TEST_F(SequencerTest, KillSwitchRepliesAfterEveryEngineAndBlocksGrants) {
   EXPECT_EQ(acquire_account(kGatewayA).status, RequestStatus::kOk);
 }
 
+TEST_F(SequencerTest, ReinstatementIsUnavailableUntilEveryEngineHasTheKill) {
+  send_request(1, {.account_id = kAccount, .type = EventType::kAccountKilled});
+  confirm_commands(0);
+  send_request(2, {.account_id = kAccount, .type = EventType::kAccountReinstated});
+  EXPECT_EQ(take_reply().status, RequestStatus::kUnavailable);
+  EXPECT_EQ(acquire_account(kGatewayA).status, RequestStatus::kAccountKilled);
+  confirm_commands(1);
+  send_request(2, {.account_id = kAccount, .type = EventType::kAccountReinstated});
+  EXPECT_EQ(acquire_account(kGatewayA).status, RequestStatus::kOk);
+}
+
 TEST_F(SequencerTest, DayRollResetsFilledOnlyAfterEveryEnginesLastTrade) {
   const StreamEvent start_day = make_event(EventType::kMarketChanged, kNoAccount, MarketState{});
   send_request(1, make_event(EventType::kMarketChanged, kNoAccount,
