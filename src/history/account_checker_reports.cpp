@@ -197,7 +197,9 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Rejected
              report.reason == RejectReason::kAccountKilled) {
     refusal_check_.on_request_in_doubt(state_, order->request_index);
   }
-  order->is_refused_for_gap = report.reason == RejectReason::kStreamGap;
+  // An engine may have ignored a replace, which frees its id for the resend that is refused here.
+  order->is_refused_for_gap =
+      report.reason == RejectReason::kStreamGap && order->original_id == OrderId{};
   check_gap_refusal(state_, *order);
 }
 

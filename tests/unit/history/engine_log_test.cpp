@@ -101,6 +101,17 @@ TEST_P(Scenario, ResendThatEntersTheLogTwiceIsCaught) {
   expect_findings({{Promise::kProtocol, "entered a second time"}});
 }
 
+TEST_P(Scenario, ResendOfAnIgnoredReplaceMayBeRefusedForAGap) {
+  log_in();
+  accept_order(1, {});
+  send_order(2, {.original_id = 1});
+  execute_trade(make_trade(1, 1, 1));
+  log_order(2, epoch_);
+  send_order(2, {.original_id = 1});
+  receive_reject(2, RejectReason::kStreamGap);
+  expect_findings({});
+}
+
 TEST_P(Scenario, LateAckDoesNotApplyToAnotherSessionsRequest) {
   log_in();
   send_order(1, {9, 100});
