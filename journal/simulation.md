@@ -43,17 +43,20 @@ has a unit test.
 | 1201 | Stream | Refusals by a backfilling replica counted as final, so a client was told that executions were gone while a peer had them. This and the previous fault were both found by reading this seed's trace, and were fixed together. |
 | 9206 | Both clients | After a resume a balance query could be answered twice, and the second answer was given to a later query. |
 | 1145 | Both clients | A login at a gateway that had the new credential but not yet its account waited forever for an end marker. |
+| 65889 | Sequencer | A delayed kill reached an engine after the reinstatement and the next login, and canceled that login's orders. Reinstatement now waits until every engine has the kill. |
 | 1403 | History checker | False P4 alarm after a partial cancel in doubt (found at the same time by other tests). |
 | 3506, 7278 | History checker | A displaced session's stale cancel made a correct refusal look wrong. |
-| 42604 | History checker | The same, when a displaced session had used the id of a later replace. |
+| 42604, 67078 | History checker | The same, when a displaced session had used the id of a later replace. |
 | 10552 | History checker | A late ack was applied to another session's request with the same id. |
+| 58998 | History checker | False P5 alarm when the resend of a replace that an engine had ignored was refused for a gap. |
 | 7317, 16298 | History checker | False P1 alarm when the stream showed a sell replace's execution before its ack. |
 
 ## Wrong guesses
 
 - The liveness steps first accepted an exact balance from any gateway. In seed 25601 a competing login
   had just taken the account, so the old owner's cancel-on-disconnect rightly did nothing. The steps now
-  require the current epoch, and start only after delayed logins have reached the sequencer.
+  require the current epoch, and start only after delayed logins have reached the sequencer and gateways
+  have noticed closed channels (seed 64410).
 - Seed 45502 looked like an admin reply without a commit. A leader that was backfilling had applied more
   events in one poll than its memory held, so the observer could not read them yet. That check now waits.
 - `refuse_without_hold` seemed to need 8,653 seeds of the history checker. The mutant also failed

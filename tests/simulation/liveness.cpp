@@ -34,7 +34,7 @@ class LivenessCheck {
   }
 
   Result<> run_steps() {
-    KESTREL_RETURN_IF_ERROR(wait_for_abandoned_logins());
+    KESTREL_RETURN_IF_ERROR(wait_for_channels());
     KESTREL_RETURN_IF_ERROR(lift_restrictions());
     KESTREL_RETURN_IF_ERROR(wait_until_settled("finish the requests"));
     KESTREL_RETURN_IF_ERROR(cancel_all_orders());
@@ -46,13 +46,14 @@ class LivenessCheck {
   }
 
  private:
-  /// A competing login that a fault has delayed may still take an account. Its gateway resends the
-  /// request within a probe interval once the sequencer commits again.
-  Result<> wait_for_abandoned_logins() {
+  /// A delayed login, or a channel that a group has closed unnoticed, may still move an account.
+  /// Both show within a heartbeat once the sequencer commits again.
+  Result<> wait_for_channels() {
     cluster_.admin.submit_transfer(EventType::kDeposit, cluster_.truth.accounts.begin()->first, 1);
     KESTREL_RETURN_IF_ERROR(
         wait_until("reach the sequencer", [this] { return cluster_.admin.check_all_answered(); }));
-    scheduler_.run_for(4 * kProbeInterval);
+    scheduler_.run_for(cluster_.environment.scenario.config.channel.heartbeat_interval +
+                       4 * kProbeInterval);
     return {};
   }
 
