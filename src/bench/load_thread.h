@@ -34,6 +34,7 @@ class LoadThread final : private OrderView {
 
   [[nodiscard]] OrderId get_next_order_id(AccountSlot slot) const override;
   [[nodiscard]] bool is_order_closed(AccountSlot slot, OrderId order_id) const override;
+  void prefetch_slot(AccountSlot slot) const override { prefetch_line(&accounts_[slot]); }
   void prefetch_order(AccountSlot slot, OrderId order_id, LookupStep step) const override;
 
   void submit_due_requests();

@@ -34,6 +34,8 @@ class OrderView {
   [[nodiscard]] virtual OrderId get_next_order_id(AccountSlot slot) const = 0;
   /// False while the order is queued, unanswered or open.
   [[nodiscard]] virtual bool is_order_closed(AccountSlot slot, OrderId order_id) const = 0;
+  /// Precedes the steps of prefetch_order.
+  virtual void prefetch_slot(AccountSlot /*slot*/) const {}
   /// Announces a likely request for the order, which need not exist yet. Affects only speed.
   virtual void prefetch_order(AccountSlot /*slot*/, OrderId /*order_id*/,
                               LookupStep /*step*/) const {}

@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "core/prefetch.h"
+
 namespace kestrel::bench {
 
 /// SplitMix64, whose output for a seed is the same with every standard library.
@@ -37,9 +39,13 @@ class AliasTable {
   /// The sum of `weights` must be positive.
   explicit AliasTable(std::span<const double> weights);
 
-  std::uint32_t draw_index(Random& random) const {
-    const std::uint64_t bits = random.draw_bits();
-    const std::uint32_t index = ((bits >> 32) * entries_.size()) >> 32;
+  std::uint32_t draw_index(Random& random) const { return select_index(random.draw_bits()); }
+
+  void prefetch_entry(std::uint64_t bits) const { prefetch_line(&entries_[get_entry_index(bits)]); }
+
+  /// Returns the index for the uniformly distributed `bits`.
+  [[nodiscard]] std::uint32_t select_index(std::uint64_t bits) const {
+    const std::uint32_t index = get_entry_index(bits);
     const Entry entry = entries_[index];
     return static_cast<std::uint32_t>(bits) < entry.threshold ? index : entry.alias_index;
   }
@@ -50,26 +56,31 @@ class AliasTable {
     std::uint32_t alias_index = 0;
   };
 
+  [[nodiscard]] std::uint32_t get_entry_index(std::uint64_t bits) const {
+    return ((bits >> 32) * entries_.size()) >> 32;
+  }
+
   std::vector<Entry> entries_;
 };
 
 /// Delays a sequence of independent draws, so that their memory can be prefetched before their use.
+template <typename Value>
 class DrawQueue {
  public:
   static constexpr std::size_t kSize = 16;
 
   /// Appends `value`, and removes and returns the oldest one.
-  std::uint32_t exchange_value(std::uint32_t value) {
+  Value exchange_value(Value value) {
     return std::exchange(values_[oldest_index_++ % kSize], value);
   }
 
   /// Returns the value that `distance` others precede.
-  [[nodiscard]] std::uint32_t peek_value(std::size_t distance) const {
+  [[nodiscard]] Value peek_value(std::size_t distance) const {
     return values_[(oldest_index_ + distance) % kSize];
   }
 
  private:
-  std::array<std::uint32_t, kSize> values_{};
+  std::array<Value, kSize> values_{};
   std::size_t oldest_index_ = 0;
 };
 

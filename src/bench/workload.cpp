@@ -9,7 +9,7 @@ namespace kestrel::bench {
 namespace {
 
 constexpr std::size_t kOrdersPerLevel = 4;
-constexpr std::size_t kPrefetchDistance = DrawQueue::kSize / 4;  // In draws, for each LookupStep.
+constexpr std::size_t kPrefetchDistance = 3;  // In draws, for each LookupStep.
 
 }  // namespace
 
@@ -35,7 +35,8 @@ Workload::Workload(const WorkloadConfig& config, std::span<const Instrument> ins
                       std::min((middle_price - lowest_price) / tick_size, max_level_count)});
   }
   day_orders_.reserve(max_day_order_count_);
-  for (std::size_t count = 0; count < DrawQueue::kSize; ++count) {
+  for (std::size_t count = 0; count < DrawQueue<AccountSlot>::kSize; ++count) {
+    account_bits_.exchange_value(random_.draw_bits());
     account_slots_.exchange_value(account_table_.draw_index(random_));
     day_order_indexes_.exchange_value(random_.draw_index(max_day_order_count_));
   }
@@ -79,7 +80,11 @@ AccountSlot Workload::draw_account_slot(const OrderView& orders) {
   orders.prefetch_order(far_slot, OrderId{}, LookupStep::kAccount);
   const AccountSlot near_slot = account_slots_.peek_value(kPrefetchDistance);
   orders.prefetch_order(near_slot, OrderId{next_order_ids_[near_slot]}, LookupStep::kOrderId);
-  return account_slots_.exchange_value(account_table_.draw_index(random_));
+  const std::uint64_t bits = random_.draw_bits();
+  account_table_.prefetch_entry(bits);
+  const AccountSlot new_slot = account_table_.select_index(account_bits_.exchange_value(bits));
+  orders.prefetch_slot(new_slot);
+  return account_slots_.exchange_value(new_slot);
 }
 
 std::size_t Workload::draw_day_order_index(const OrderView& orders) {
@@ -89,6 +94,10 @@ std::size_t Workload::draw_day_order_index(const OrderView& orders) {
       orders.prefetch_order(day_orders_[index].account_slot, day_orders_[index].order_id, step);
     }
   };
+  if (const std::size_t far_index = day_order_indexes_.peek_value(4 * kPrefetchDistance);
+      far_index < day_orders_.size()) {
+    orders.prefetch_slot(day_orders_[far_index].account_slot);
+  }
   prefetch_order(3 * kPrefetchDistance, LookupStep::kAccount);
   prefetch_order(2 * kPrefetchDistance, LookupStep::kOrderId);
   prefetch_order(kPrefetchDistance, LookupStep::kOrder);

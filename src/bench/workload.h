@@ -57,8 +57,10 @@ class Workload final : public RequestSource {
   std::vector<std::uint32_t> next_order_ids_;  // Indexed by AccountSlot.
   std::vector<DayOrder> day_orders_;
   std::size_t max_day_order_count_;
-  DrawQueue account_slots_;
-  DrawQueue day_order_indexes_;  // Below max_day_order_count_.
+  DrawQueue<std::uint64_t>
+      account_bits_;  // For account_table_, whose results enter account_slots_.
+  DrawQueue<AccountSlot> account_slots_;
+  DrawQueue<std::uint32_t> day_order_indexes_;  // Below max_day_order_count_.
   RunTime next_time_;
 };
 

@@ -17,6 +17,9 @@ void ClientOrderTable::insert_order(const ClientOrder& order) {
   entries_.insert({order.terms.order_id, index});
   pool_.free_indexes.pop_back();
   pool_.orders[index] = order;
+  if (!pool_.free_indexes.empty()) {
+    prefetch_object(pool_.orders[pool_.free_indexes.back()]);
+  }
   if (order.state == ClientOrder::State::kPendingReplace) {
     OrderId& first_replace_id = get_order(order.original_order_id).first_replace_id;
     pool_.orders[index].next_replace_id = std::exchange(first_replace_id, order.terms.order_id);

@@ -2,9 +2,13 @@
 
 #include <algorithm>
 
+#include "core/prefetch.h"
+
 namespace kestrel::history {
 
 std::uint64_t TradeRing::append_entry(const Entry& entry) {
+  constexpr std::size_t kPrefetchDistance = 32;
+  prefetch_line(entries_.data() + ((entry_count_ + kPrefetchDistance) & (capacity_ - 1)));
   if (entries_.size() < capacity_) {
     entries_.push_back(entry);
   } else {

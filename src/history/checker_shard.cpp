@@ -63,7 +63,8 @@ void CheckerShard::on_quiescence() {
 }
 
 bool CheckerShard::advance_checks() {
-  while (queue_log_batch()) {
+  for (std::size_t count = count_new_log_batches(); count > 0; --count) {
+    queue_log_batch();
   }
   const std::size_t entry_count = backlog_.get_entry_count();
   for (std::size_t count = 0; count * kBacklogDivisor < entry_count; ++count) {
@@ -73,18 +74,17 @@ bool CheckerShard::advance_checks() {
 }
 
 bool CheckerShard::check_log_batch() {
-  const bool has_batch = queue_log_batch();
+  const bool has_batch = count_new_log_batches() > 0;
+  if (has_batch) {
+    queue_log_batch();
+  }
   check_backlog();
   return has_batch;
 }
 
-bool CheckerShard::queue_log_batch() {
-  if (log_queue_.get_size() == queued_log_batch_count_) {
-    return false;
-  }
+void CheckerShard::queue_log_batch() {
   ++queued_log_batch_count_;
   close_batch(/*precedes_log_batch=*/true);
-  return true;
 }
 
 void CheckerShard::close_batch(bool precedes_log_batch) {
@@ -105,11 +105,11 @@ void CheckerShard::check_backlog() {
 
 void CheckerShard::check_oldest_entry() {
   const auto& [batch, precedes_log_batch] = backlog_.get_oldest_entry();
+  accounts_->apply_messages(*batch);
   for (const MessageBatch::Message& message : batch->get_messages()) {
     writer_.write_record({message.is_report ? RecordType::kReport : RecordType::kRequest,
                           to_underlying(message.session_id), batch->get_bytes(message)});
   }
-  accounts_->apply_messages(*batch);
   if (precedes_log_batch) {
     writer_.write_record({RecordType::kBatchApplied});
     accounts_->apply_log_batch(log_queue_.pop_batch());

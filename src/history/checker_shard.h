@@ -68,8 +68,10 @@ class alignas(64) CheckerShard {
       close_batch(/*precedes_log_batch=*/false);
     }
   }
-  /// Returns false if each published log batch is already in the backlog.
-  bool queue_log_batch();
+  [[nodiscard]] std::size_t count_new_log_batches() const {
+    return log_queue_.get_size() - queued_log_batch_count_;
+  }
+  void queue_log_batch();
   /// If the backlog is full, first checks its oldest entry.
   void close_batch(bool precedes_log_batch);
   void check_backlog();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/bytes.h"
+#include "core/prefetch.h"
 
 namespace kestrel::history {
 
@@ -38,6 +39,11 @@ class MessageBatch {
   void clear() {
     messages_.clear();
     byte_count_ = 0;
+  }
+
+  void prefetch_messages() const {
+    prefetch_object(messages_);
+    prefetch_bytes(bytes_.data(), byte_count_);
   }
 
   [[nodiscard]] bool is_full() const { return messages_.size() == kCapacity; }

@@ -1,5 +1,7 @@
 #include "history/log_feeder.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 
 #include "cluster/host_addresses.h"
@@ -81,6 +83,7 @@ void LogFeeder::start_feeding(Checker& checker) {
     checker.drain_logs();
   }
   thread_ = std::jthread{[this](const std::stop_token& stop_token) {
+    ::pthread_setname_np(::pthread_self(), "log-feeder");
     while (!stop_token.stop_requested()) {
       feed_or_sleep();
     }

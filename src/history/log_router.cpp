@@ -68,7 +68,10 @@ LogRouter::LogRouter(const CheckerConfig& config)
       has_other_clients_{config.has_other_clients} {
   for (const AccountConfig& account : config.accounts) {
     KESTREL_ASSERT(account.shard_index < config.shard_count, "shard_index {}", account.shard_index);
-    shard_indexes_[account.id] = account.shard_index;
+    if (account_indexes_.find_index(account.id) == kNoAccountIndex) {
+      account_indexes_.add_account(account.id);
+      shard_indexes_.push_back(account.shard_index);
+    }
   }
 }
 
@@ -138,9 +141,9 @@ bool LogRouter::is_backlogged() const {
 }
 
 LogBatch& LogRouter::get_batch(AccountId account_id) {
-  const auto entry = shard_indexes_.find(account_id);
-  return batches_[entry != shard_indexes_.end() ? entry->second
-                                                : to_underlying(account_id) % batches_.size()];
+  const AccountIndex index = account_indexes_.find_index(account_id);
+  return batches_[index != kNoAccountIndex ? shard_indexes_[index]
+                                           : to_underlying(account_id) % batches_.size()];
 }
 
 void LogRouter::count_record() {

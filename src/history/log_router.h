@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 #include <string_view>
 #include <vector>
 
+#include "core/account_index_map.h"
 #include "core/node_id.h"
 #include "history/check_result.h"
 #include "history/checker_config.h"
@@ -54,8 +54,9 @@ class LogRouter {
   void report_unpaired_event(MatchState& match);
   void finish_checks();
 
-  boost::unordered_flat_map<AccountId, std::uint16_t> shard_indexes_;
-  std::vector<LogBatch> batches_;  // Indexed by shard, as is queues_.
+  AccountIndexMap account_indexes_;
+  std::vector<std::uint16_t> shard_indexes_;  // Indexed by AccountIndex.
+  std::vector<LogBatch> batches_;             // Indexed by shard, as is queues_.
   std::vector<LogQueue> queues_;
   std::size_t unpublished_count_ = 0;
   Sequence stream_sequence_;

@@ -46,14 +46,29 @@ void ShardAccounts::apply_messages(const MessageBatch& batch) {
 }
 
 void ShardAccounts::prefetch_messages(const MessageBatch& batch) {
-  batch_orders_.clear();
+  batch.prefetch_messages();
+  boost::container::static_vector<std::pair<AccountSession*, OrderId>, MessageBatch::kCapacity>
+      session_orders;
   for (const MessageBatch::Message& message : batch.get_messages()) {
-    const auto hint = ouch::read_order_hint(batch.get_bytes(message), message.is_report);
+    const Bytes bytes = batch.get_bytes(message);
+    const ouch::OrderHint hint = ouch::read_order_hint(bytes, message.is_report);
     if (AccountSession* session = find_session(message.session_id, hint.account_index)) {
-      batch_orders_.emplace_back(&session->get_account(), hint.order_id);
+      prefetch_object(*session);
+      session_orders.emplace_back(session, hint.order_id);
     }
+    prefetch_execution(bytes);
+  }
+  batch_orders_.clear();
+  for (const auto& [session, order_id] : session_orders) {
+    batch_orders_.emplace_back(&session->get_account(), order_id);
   }
   prefetch_orders();
+}
+
+void ShardAccounts::prefetch_execution(Bytes message) const {
+  ouch::visit_if_type<ouch::Executed>(message, [&](const ouch::Executed& report) {
+    state_.executions.prefetch_execution(report.match_number, report.liquidity);
+  });
 }
 
 void ShardAccounts::prefetch_orders() const {
@@ -123,13 +138,19 @@ void ShardAccounts::apply_engine_records(std::span<const EngineRecord> records) 
 
 void ShardAccounts::apply_events(std::span<const StreamEvent> events) {
   prefetch_bytes(events.data(), events.size_bytes());
+  batch_orders_.clear();
   for (const StreamEvent& event : events) {
     if (event.type == EventType::kTradeReport) {
-      prefetch_object(get_account({event.account_id}));
+      AccountChecker& account = get_account({event.account_id});
+      prefetch_object(account);
       const auto report = event.get_body<TradeReport>();
       state_.executions.prefetch_execution(report.match_number, report.liquidity);
+      if (report.reserve_price != report.price) {  // Otherwise the order is not looked up.
+        batch_orders_.emplace_back(&account, report.order_id);
+      }
     }
   }
+  prefetch_orders();
   for (const StreamEvent& event : events) {
     apply_event(event);
   }

@@ -36,6 +36,7 @@ class ShardAccounts {
 
   [[nodiscard]] AccountSession* find_session(SessionId session_id, std::uint8_t account_index);
   void prefetch_messages(const MessageBatch& batch);
+  void prefetch_execution(Bytes message) const;
   void prefetch_orders() const;
   void apply_request(SessionId session_id, Bytes message);
   void apply_report(SessionId session_id, Bytes message);

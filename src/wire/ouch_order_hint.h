@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tuple>
+
 #include "wire/ouch.h"
 
 namespace kestrel::ouch {
@@ -23,6 +25,12 @@ struct OrderHint {
       option[0] == std::byte{2} && static_cast<OptionTag>(option[1]) == OptionTag::kUserRefIndex;
   return {OrderId{boost::endian::big_to_native(order_id)},
           std::to_integer<std::uint8_t>(has_index ? option[2] : std::byte{})};
+}
+
+/// Calls `visitor` if `bytes` decodes as a `Message`.
+template <typename Message>
+void visit_if_type(Bytes bytes, auto&& visitor) {
+  std::ignore = detail::Dispatcher<std::variant<Message>>::decode(bytes, visitor);
 }
 
 }  // namespace kestrel::ouch
