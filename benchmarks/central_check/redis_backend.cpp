@@ -36,8 +36,7 @@ return refused_indexes
 
 constexpr const char* kFundsKey = "funds";
 constexpr std::size_t kMaxBatchSize = 1024;  // Lua's unpack returns at most 8,000 values.
-// Redis has the next call to read when it finishes one, and batches grow with the load.
-constexpr std::size_t kPipelineDepth = 2;
+constexpr std::size_t kPipelineDepth = 4;
 constexpr Duration kConnectTimeout = 20s;
 
 using Connection = std::unique_ptr<redisContext, decltype(&redisFree)>;
@@ -69,6 +68,9 @@ class RedisClient final : public CheckClient {
                               MonotonicTime /*now*/) override {
     while (in_flight_count_ < operations.size() && !batch_sizes_.full()) {
       const std::size_t count = std::min(operations.size() - in_flight_count_, kMaxBatchSize);
+      if (count < kMaxBatchSize && !batch_sizes_.empty()) {
+        break;  // The batch grows meanwhile, which amortizes the fixed cost of a call.
+      }
       append_script_call(operations.subspan(in_flight_count_, count));
       batch_sizes_.push_back(count);
       in_flight_count_ += count;

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from kestrel_client import RejectReason, format_price
-from kestrel_client.messages import Canceled, CancelOrder, Rejected, ReplaceOrder
+from kestrel_client.messages import Accepted, Canceled, CancelOrder, Rejected, ReplaceOrder
 from support.cluster import BUILD_DIRECTORY, run_kestrel, run_program
 from support.session import BALANCE, FULL_QUANTITY, PRICE, open_session
 from support.waiting import TIMEOUT_SECONDS, wait_until
@@ -60,6 +60,17 @@ def test_retransmitted_order_is_checked_once_and_stays_refused(cluster):
     cluster.set_fault_rules("engine")
     session.expect_report(Rejected, order_id=order_id, reason=RejectReason.INSUFFICIENT_BALANCE)
     assert cluster.gateways[0].fetch_metric("central_operations_total") == 1
+
+
+@pytest.mark.parametrize("select_backend", ["native"], indirect=True)
+def test_retransmitted_reservation_is_applied_once(cluster, select_backend):
+    session = open_session(cluster)
+    cluster.nodes["admin-0"].pause()
+    session.send_order(100)
+    cluster.gateways[0].wait_for_metric("central_batches_total", 3)
+    cluster.nodes["admin-0"].resume()
+    session.expect_report(Accepted)
+    session.spend_remaining_balance(FULL_QUANTITY - 100)
 
 
 def test_bench_passes_with_a_verdict_for_every_accepted_order(transport):
