@@ -51,7 +51,7 @@ void AccountChecker::on_trade_report(Sequence sequence, const TradeReport& repor
   if (!client_id_) {
     state_.executed_value += execution.get_value();
   } else if (pair_execution(execution)) {  // LogRouter reports duplicates on the stream.
-    exposure_check_.on_trade_report(state_, report.order_id);
+    exposure_check_.on_trade_report(state_, report);
     refusal_check_.on_trade_report(sequence, report);
     restatement_check_.on_trade_report(state_, report.order_id);
   }

@@ -76,11 +76,8 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Replaced
   Order* original = state_.orders.find_order(report.original_order_id);
   if (original != nullptr && original->state == OrderState::kOpen) {
     order->executed_quantity = original->executed_quantity;
-    const Money surplus =
-        original->get_open_value() - compute_notional(order->price, report.quantity);
-    if (!is_buy(order->side) && surplus > Money{}) {
-      // A sell keeps its original's reservation until its trade reports release the surplus.
-      exposure_check_.credit_excesses(order->id, surplus);
+    if (!is_buy(order->side)) {
+      exposure_check_.on_sell_replaced(order->id);
     }
     refusal_check_.on_exposure_change(order->request_index, set_open_quantity(*original, 0));
   } else {

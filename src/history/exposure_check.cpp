@@ -1,5 +1,7 @@
 #include "history/exposure_check.h"
 
+#include <algorithm>
+
 #include "core/decimal.h"
 
 namespace kestrel::history {
@@ -12,13 +14,26 @@ void ExposureCheck::on_first_report(const Execution& execution) {
   if (execution.is_from_stream) {
     undelivered_improvement_ += improvement;
   }
-  credit_excesses(execution.order_id, improvement);
+  for (Excess& excess : excesses_) {
+    if (execution.order_id < excess.last_approved_id) {
+      excess.exposure -= improvement;
+    }
+  }
 }
 
-void ExposureCheck::credit_excesses(OrderId order_id, Money amount) {
+void ExposureCheck::on_sell_replaced(OrderId order_id) {
   for (Excess& excess : excesses_) {
     if (order_id < excess.last_approved_id) {
-      excess.exposure -= amount;
+      excess.sell_replacement_ids.push_back(order_id);
+    }
+  }
+}
+
+void ExposureCheck::credit_sell_replacement(const TradeReport& report) {
+  for (Excess& excess : excesses_) {
+    if (std::ranges::count(excess.sell_replacement_ids, report.order_id) != 0) {
+      excess.exposure -= compute_notional(report.reserve_price, report.quantity) -
+                         compute_notional(report.price, report.quantity);
     }
   }
 }

@@ -24,28 +24,35 @@ class ExposureCheck {
   /// Each takes the execution as the first source reported it.
   void on_first_report(const Execution& execution);
   void on_second_report(const Execution& execution);
-  /// Order `order_id` has freed `amount`, which the gateway may have read on the stream earlier.
-  void credit_excesses(OrderId order_id, Money amount);
+  /// The current excesses count the original of `order_id`, whose trade reports may yet show that
+  /// the gateway had a release. A replace without trades releases nothing before its ack.
+  void on_sell_replaced(OrderId order_id);
 
-  void on_trade_report(const AccountState& account, OrderId order_id) {
-    highest_traded_id_ = std::max(highest_traded_id_, order_id);
+  void on_trade_report(const AccountState& account, const TradeReport& report) {
+    highest_traded_id_ = std::max(highest_traded_id_, report.order_id);
     if (!excesses_.empty()) {
+      credit_sell_replacement(report);
       resolve_excesses(account);
     }
   }
 
   /// Call when the limit has changed.
   void resolve_excesses(const AccountState& account);
-  void finish_checks(const AccountState& account) { on_trade_report(account, OrderId{UINT32_MAX}); }
+  void finish_checks(const AccountState& account) {
+    highest_traded_id_ = OrderId{UINT32_MAX};
+    resolve_excesses(account);
+  }
 
  private:
   struct Excess {
     Money exposure;
     Sequence send_sequence{};
     OrderId order_id{};
-    OrderId last_approved_id{};  // Of the orders that `exposure` includes.
+    OrderId last_approved_id{};                 // Of the orders that `exposure` includes.
+    std::vector<OrderId> sell_replacement_ids;  // Approved before, but acked after.
   };
 
+  void credit_sell_replacement(const TradeReport& report);
   void add_excess(const AccountState& account, OrderId order_id, Sequence send_sequence);
   /// Returns false if the result depends on events that have yet to arrive.
   [[nodiscard]] bool resolve_excess(const AccountState& account, const Excess& excess) const;

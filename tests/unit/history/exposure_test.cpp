@@ -158,6 +158,16 @@ TEST_P(Scenario, ExecutionOfAnUnackedSellReplaceFundsALaterOrder) {
   expect_findings({{Promise::kExposure, "order 4"}});
 }
 
+TEST_P(Scenario, UnackedSellReplaceWithoutExecutionsFundsNothing) {
+  log_in();
+  accept_order(1, {10, 100, Side::kSell});
+  send_order(2, {.quantity = 1, .price = 100, .side = Side::kSell, .original_id = 1});
+  accept_order(3, {.quantity = 9, .price = 100, .engine_index = 1});
+  log_order(2, epoch_);
+  receive_ack(2);
+  expect_findings({{Promise::kExposure, "order 3"}});
+}
+
 TEST_P(Scenario, AnswerThatReservesPastTheBalanceIsCaught) {
   log_in();
   receive_balance(kBalance, 1'001, 0);
