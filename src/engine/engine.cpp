@@ -150,6 +150,10 @@ void Engine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
     return;
   }
   fence_count_.add();
+  // No session inherits the orders, and the previous owner's channel can no longer cancel them.
+  if (request.is_sessionless && account.cancel_on_disconnect) {
+    matcher_.cancel_orders(account_index, CancelReason::kSystem);
+  }
   account.epoch = request.epoch;
   account.owner = gateway_id;
   account.cancel_on_disconnect = request.cancel_on_disconnect;

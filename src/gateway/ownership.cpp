@@ -45,13 +45,12 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
     return;
   }
   account->acquire_tag = 0;
-  const bool has_no_later_owner =
-      account->expected_epoch == Epoch{} || reply.epoch <= get_next_epoch(account->expected_epoch);
   if (reply.status == RequestStatus::kOk) {
     start_fencing(*account, reply);
-  } else if (reply.status == RequestStatus::kAccountKilled && has_no_later_owner) {
+  } else if (reply.status == RequestStatus::kAccountKilled) {
     account->kill_confirmation_time = account->acquire_time;
-    mark_killed(*account, reply.epoch);
+    account->expected_epoch = reply.epoch;
+    mark_killed(*account);
   } else {
     mark_moved(*account);
   }
@@ -74,7 +73,7 @@ void Ownership::on_fence_reply(Account& account, EngineId engine_id, const Fence
 
 void Ownership::on_ledger_loaded(Account& account, const AccountLedger& ledger) {
   if (ledger.epoch != account.epoch) {
-    on_later_epoch(account, ledger.epoch, ledger.owner == kNoGateway);
+    on_later_epoch(account, ledger.owner == kNoGateway);
     return;
   }
   account.ledger = ledger;
@@ -98,10 +97,11 @@ void Ownership::on_epoch_event(Account& account, const StreamEvent& event) {
   }
   // The stream can overtake an acquire reply, so the event may be this account's own grant or
   // follow it. The reply and the ledger load then settle the state.
-  const bool precedes_own_grant = epoch == get_next_epoch(account.expected_epoch) &&
+  const bool is_kill = event.type == EventType::kAccountKilled;
+  const bool prevents_own_grant = !is_kill && epoch == get_next_epoch(account.expected_epoch) &&
                                   make_gateway_node(event.owner) != context_.node.node_id;
-  if (account.acquire_tag == 0 || precedes_own_grant) {
-    on_later_epoch(account, epoch, event.type == EventType::kAccountKilled);
+  if (account.acquire_tag == 0 || prevents_own_grant) {
+    on_later_epoch(account, is_kill);
   }
 }
 
@@ -150,6 +150,7 @@ void Ownership::start_fencing(Account& account, const AcquireReply& grant) {
   const bool cancel_on_disconnect = session != nullptr && session->cancel_on_disconnect;
   for (ChannelClient& channel : context_.engine_channels) {
     channel.send_message(FenceRequest{.cancel_on_disconnect = cancel_on_disconnect,
+                                      .is_sessionless = session == nullptr,
                                       .account_id = account.id,
                                       .epoch = account.epoch});
   }
@@ -175,18 +176,17 @@ void Ownership::activate_if_complete(Account& account) {
   context_.accounts.mark_changed(account);
 }
 
-void Ownership::on_later_epoch(Account& account, Epoch epoch, bool is_kill) {
-  if (is_kill && epoch == get_next_epoch(account.expected_epoch)) {
-    mark_killed(account, epoch);
+void Ownership::on_later_epoch(Account& account, bool is_kill) {
+  if (is_kill) {
+    mark_killed(account);  // Its probe reveals any move before the kill.
   } else {
     mark_moved(account);
   }
 }
 
-void Ownership::mark_killed(Account& account, Epoch kill_epoch) {
+void Ownership::mark_killed(Account& account) {
   kill_count_.add(account.state != AccountState::kKilled ? 1 : 0);
   deactivate_account(account, AccountState::kKilled);
-  account.expected_epoch = kill_epoch;
   killed_accounts_.add(account);
 }
 

@@ -40,8 +40,8 @@ class Ownership {
   void send_acquire_request(Account& account);
   void start_fencing(Account& account, const AcquireReply& grant);
   void activate_if_complete(Account& account);
-  void on_later_epoch(Account& account, Epoch epoch, bool is_kill);
-  void mark_killed(Account& account, Epoch kill_epoch);
+  void on_later_epoch(Account& account, bool is_kill);
+  void mark_killed(Account& account);
   void mark_moved(Account& account);
   void deactivate_account(Account& account, AccountState state);
 

@@ -23,8 +23,9 @@ std::uint64_t compute_request_hash(std::span<const AdminRequest> batch) {
 }
 
 AdminProcessor::AdminProcessor(const NodeContext& context, ExchangeState& state,
-                               ChannelTable& channels)
+                               SuspendedOwners& suspended_owners, ChannelTable& channels)
     : state_{state},
+      suspended_owners_{suspended_owners},
       channels_{channels},
       applied_sequences_(context.config.engine_count),
       sent_sequences_(context.config.engine_count) {
@@ -189,7 +190,8 @@ void AdminProcessor::apply_batch(NodeId peer, CompletedRequest request, Batch ba
 
 void AdminProcessor::begin_withdrawal(PendingWithdrawal withdrawal) {
   const AccountLedger& ledger = *state_.find_ledger(withdrawal.event.account_id);
-  const std::optional<NodeId> gateway = select_gateway(ledger.owner);
+  const std::optional<NodeId> gateway =
+      select_gateway(suspended_owners_.get_owner(ledger).gateway_id);
   if (!gateway || pending_withdrawals_.size() >= kMaxPendingCount) {
     return send_refusal(withdrawal.peer, withdrawal.request_id, RequestStatus::kUnavailable);
   }
@@ -219,6 +221,8 @@ void AdminProcessor::commit_event(CompletedRequest& request, const StreamEvent& 
   const bool is_market_change = event.type == EventType::kMarketChanged;
   if (is_market_change && event.get_body<MarketState>().phase == MarketPhase::kOpen) {
     reset_day();
+  } else if (event.type == EventType::kAccountKilled) {
+    suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
   }
   request.sequence = state_.publish_event(event);
   const std::uint64_t engine_mask = get_engine_mask(event);

@@ -6,6 +6,7 @@
 #include "channel/channel_table.h"
 #include "sequencer/exchange_state.h"
 #include "sequencer/request_log.h"
+#include "sequencer/suspended_owners.h"
 
 namespace kestrel {
 
@@ -15,7 +16,8 @@ namespace kestrel {
 /// Applies each administrative request once, and answers when it has taken effect everywhere.
 class AdminProcessor {
  public:
-  AdminProcessor(const NodeContext& context, ExchangeState& state, ChannelTable& channels);
+  AdminProcessor(const NodeContext& context, ExchangeState& state,
+                 SuspendedOwners& suspended_owners, ChannelTable& channels);
 
   void on_request(NodeId peer, const AdminRequest& request);
   void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision);
@@ -61,6 +63,7 @@ class AdminProcessor {
   void send_refusal(NodeId peer, RequestId request_id, RequestStatus status);
 
   ExchangeState& state_;
+  SuspendedOwners& suspended_owners_;
   ChannelTable& channels_;
   RequestLog request_log_;
   std::vector<Sequence> applied_sequences_;                      // Of each engine's newest command.

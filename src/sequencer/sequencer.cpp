@@ -5,7 +5,7 @@ namespace kestrel {
 Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink)
     : channels_{channels},
       state_{context.genesis, std::move(sink)},
-      admin_{context, state_, channels},
+      admin_{context, state_, suspended_owners_, channels},
       report_count_{
           context.metrics.add_counter("sequencer_trade_reports_total", "Trade reports sequenced")},
       grant_count_{context.metrics.add_counter("sequencer_epoch_grants_total", "Epochs granted")} {}
@@ -20,11 +20,13 @@ void Sequencer::on_messages(NodeId peer, Bytes messages, WallTime /*time*/) {
 
 void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   state_.save_state(checkpoint);
+  suspended_owners_.save_state(checkpoint);
   admin_.save_state(checkpoint);
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
   state_.load_state(checkpoint);
+  suspended_owners_.load_state(checkpoint);
   admin_.load_state(checkpoint);
 }
 
@@ -77,6 +79,20 @@ void Sequencer::publish_report(const Trade& trade, const TradeParty& party, Side
   state_.publish_event(make_event(EventType::kTradeReport, party.account_id, report));
 }
 
+bool Sequencer::has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,
+                                Epoch expected_epoch) {
+  const SuspendedOwner owner = suspended_owners_.get_owner(ledger);
+  if (expected_epoch < owner.granted_epoch || expected_epoch > ledger.epoch) {
+    return true;
+  }
+  if (ledger.owner != kNoGateway || owner.gateway_id == kNoGateway ||
+      owner.gateway_id == gateway_id) {
+    return false;
+  }
+  // A withdrawal must be able to acquire the account of a gateway that is gone.
+  return channels_.get_channel(make_gateway_node(owner.gateway_id)).state.is_open();
+}
+
 // P2: each epoch goes out in exactly one reply, on the session of one gateway process.
 AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireRequest& request) {
   AcquireReply reply{.status = RequestStatus::kUnknownAccount,
@@ -86,11 +102,16 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
   if (ledger == nullptr) {
     return reply;
   }
-  if (ledger->is_killed) {
-    reply.status = RequestStatus::kAccountKilled;
-  } else if (request.expected_epoch != Epoch{} && request.expected_epoch != ledger->epoch) {
+  const bool is_login = request.expected_epoch == Epoch{};
+  if (!is_login && has_later_owner(*ledger, gateway_id, request.expected_epoch)) {
     reply.status = RequestStatus::kStaleEpoch;
+  } else if (ledger->is_killed) {
+    reply.status = RequestStatus::kAccountKilled;
+    if (is_login) {
+      suspended_owners_.on_login(*ledger, gateway_id);
+    }
   } else {
+    suspended_owners_.on_grant(request.account_id);
     const EpochChange change{Epoch{to_underlying(ledger->epoch) + 1}, ledger->owner};
     StreamEvent event = make_event(EventType::kEpochGranted, request.account_id, change);
     event.owner = gateway_id;

@@ -3,6 +3,7 @@
 #include "channel/service.h"
 #include "sequencer/admin_processor.h"
 #include "sequencer/exchange_state.h"
+#include "sequencer/suspended_owners.h"
 
 namespace kestrel {
 
@@ -30,9 +31,13 @@ class Sequencer final : public Service {
   void on_trade(const Trade& trade);
   void publish_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
   [[nodiscard]] AcquireReply acquire_account(GatewayId gateway_id, const AcquireRequest& request);
+  /// Returns whether another session has taken the account since `expected_epoch`.
+  [[nodiscard]] bool has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,
+                                     Epoch expected_epoch);
 
   ChannelTable& channels_;
   ExchangeState state_;
+  SuspendedOwners suspended_owners_;
   AdminProcessor admin_;
   Metric& report_count_;
   Metric& grant_count_;

@@ -80,7 +80,8 @@ struct MassCancelRequest {
 struct FenceRequest {
   MessageType type = MessageType::kFenceRequest;
   bool cancel_on_disconnect = false;  // Cancel the account's orders if this channel closes.
-  std::uint16_t padding = 0;
+  bool is_sessionless = false;        // The account was acquired for a withdrawal.
+  std::uint8_t padding = 0;
   AccountId account_id{};
   Epoch epoch{};
 };

@@ -51,7 +51,7 @@ struct AcquireRequest {
   MessageType type = MessageType::kAcquireRequest;
   std::array<std::uint8_t, 3> padding{};
   AccountId account_id{};
-  Epoch expected_epoch{};  // If non-zero, grant only while this is the account's epoch.
+  Epoch expected_epoch{};  // If non-zero, grant only if no later session has the account.
   std::uint64_t tag = 0;   // Echoed.
 };
 

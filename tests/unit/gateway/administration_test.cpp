@@ -73,6 +73,23 @@ TEST_F(WithdrawalTest, AcquiresUnownedAccountAndCountsItsOrders) {
   EXPECT_EQ(get_metric("gateway_accounts"), 0);
 }
 
+TEST_F(WithdrawalTest, DoesNotDisableCancelOnDisconnectOfADeadOwner) {
+  TestClient client = start_session("COD");
+  client.execute_requests(make_buy(1, 6));
+  // The sequencer's channel times out 500 ms before the engines' channels.
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind) {
+    return source == kGateway0 && destination.role == Role::kSequencer;
+  });
+  get_cluster().run_for(500ms);
+  get_cluster().set_drop_filter(
+      [](NodeId source, NodeId, MessageKind) { return source == kGateway0; });
+  get_cluster().run_for(config.channel.timeout - 400ms);
+  EXPECT_EQ(execute_admin_request(make_withdrawal(1)), RequestStatus::kOk);
+  get_cluster().run_for(1s);
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kBalanceQuery),
+              ElementsAre("balance 999 reserved 0 filled 0"));
+}
+
 using KillSwitchTest = GatewayTest;
 
 TEST_F(KillSwitchTest, SessionSurvivesKillAndResumesAfterReinstatement) {
@@ -101,6 +118,37 @@ TEST_F(KillSwitchTest, ReinstatedAccountIsNotTakenFromLaterOwner) {
   TestClient new_owner = start_session("TRADER", 1);
   EXPECT_THAT(old_owner.receive_packets(1s), ElementsAre("Z", "closed"));
   EXPECT_THAT(new_owner.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(KillSwitchTest, LoginDuringKillTakesTheAccountFromTheEarlierSession) {
+  TestClient old_owner = start_session();
+  change_account(EventType::kAccountKilled, EpochChange{});
+  TestClient new_owner = start_session("TRADER", 1);
+  change_account(EventType::kAccountReinstated, EpochChange{});
+  EXPECT_THAT(old_owner.execute_requests(make_buy(1, 1)),
+              ElementsAre("rejected 1 stale_epoch", "Z", "closed"));
+  EXPECT_THAT(new_owner.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(KillSwitchTest, WithdrawalAfterReinstatementLeavesTheAccountWithItsSession) {
+  TestClient client = start_session("TRADER", 1);
+  change_account(EventType::kAccountKilled, EpochChange{});
+  change_account(EventType::kAccountReinstated, EpochChange{});
+  const RequestId request_id = get_cluster().send_admin_request(make_withdrawal(1));
+  get_cluster().run_for(2s);
+  EXPECT_EQ(get_cluster().get_admin_status(request_id), RequestStatus::kOk);
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(KillSwitchTest, SessionSurvivesRepeatedKills) {
+  TestClient client = start_session();
+  for (int kill_count = 0; kill_count < 3; ++kill_count) {
+    change_account(EventType::kAccountKilled, EpochChange{});
+  }
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("rejected 1 account_killed"));
+  change_account(EventType::kAccountKilled, EpochChange{});
+  change_account(EventType::kAccountReinstated, EpochChange{});
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1)), ElementsAre("accepted 2 1"));
 }
 
 TEST_F(KillSwitchTest, SessionThatGotNoCursorIsClosedOnReinstatement) {
