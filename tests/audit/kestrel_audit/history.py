@@ -1,0 +1,191 @@
+"""Indexes a record by account and session. Every `*_index` is a position in the record."""
+
+import sys
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from .protocol import Report, Request, Tag, decode_report, get_engine_id
+from .record import Event
+from .risk_desk import parse_amount
+
+NEVER = sys.maxsize
+
+
+@dataclass
+class Trade:
+    sequence: int
+    order_id: int
+    symbol: str
+    side: str
+    quantity: int
+    price: int
+    is_taker: bool
+    match_number: int
+    cursor_position: int  # The number of the account's earlier trades at the same engine.
+
+    def precedes_fence(self, marker: Report) -> bool:
+        return self.cursor_position < marker.cursor.get(get_engine_id(self.match_number), 0)
+
+
+@dataclass
+class Action:
+    name: str
+    balance_change: int
+    start_index: int
+    end_index: int = NEVER
+    sequence: int | None = None  # None if refused.
+    code: str | None = None
+
+
+@dataclass
+class View:
+    """One account's traffic in one session."""
+
+    session_id: str
+    address: str
+    start_index: int
+    requests: list[tuple[int, Request]] = field(default_factory=list)
+    reports: list[tuple[int, Report]] = field(default_factory=list)
+    send_indexes: dict[int, int] = field(default_factory=dict)  # First send, by order id.
+    restated_quantities: dict[int, int] = field(default_factory=dict)
+    marker: Report = field(default_factory=lambda: Report("other"))
+    marker_index: int = NEVER
+
+    @property
+    def epoch(self) -> int:
+        return self.marker.options.get(Tag.EPOCH, NEVER)
+
+    def list_live_acks(self) -> list[tuple[int, Report]]:
+        return [(index, report) for index, report in self.reports
+                if report.is_ack and not report.is_restated]
+
+
+@dataclass
+class Account:
+    account_id: int
+    initial_balance: int
+    views: list[View] = field(default_factory=list)
+    orders: dict[int, Request] = field(default_factory=dict)
+    # Cancels and replaces by original order id; mass cancels under 0.
+    amendments: dict[int, list[tuple[int, Request]]] = field(
+        default_factory=lambda: defaultdict(list))
+    trades: list[Trade] = field(default_factory=list)
+    order_trades: dict[int, list[Trade]] = field(default_factory=lambda: defaultdict(list))
+    actions: list[Action] = field(default_factory=list)
+    probe_order_ids: list[int] = field(default_factory=list)
+
+    def list_owners(self) -> list[View]:
+        """Return the views that received their end marker, in epoch order."""
+        return sorted((view for view in self.views if view.epoch != NEVER),
+                      key=lambda view: view.epoch)
+
+    def list_applied_actions(self, *names: str) -> list[Action]:
+        return [action for action in self.actions if action.name in names and action.sequence]
+
+
+class History:
+    def __init__(self, events: list[Event]) -> None:
+        self.accounts: dict[int, Account] = {}
+        self.gaps: list[tuple[str, int, int]] = []  # Gateway address, start index, end index.
+        self.violations: list[tuple[str, str]] = []
+        self.check_counts: Counter[str] = Counter()
+        self.coverage: Counter[str] = Counter()
+        self._sessions: dict[str, list[tuple[Account, View]]] = {}
+        self._messages: dict[str, list[str]] = defaultdict(list)
+        self._actions: dict[str, Action] = {}
+        self._gap_start_index = NEVER
+        for index, event in enumerate(events):
+            self.coverage[event["type"]] += 1
+            if handler := getattr(self, f"_on_{event['type']}", None):
+                handler(index, event)
+
+    def check_rule(self, rule: str, is_satisfied: bool, **evidence: object) -> bool:
+        self.check_counts[rule] += 1
+        if not is_satisfied:
+            text = ", ".join(f"{name}={value}" for name, value in evidence.items())
+            self.violations.append((rule, text))
+        return is_satisfied
+
+    def _on_setup(self, index: int, event: Event) -> None:
+        self.accounts = {account_id: Account(account_id, event["balance"])
+                         for account_id in event["account_ids"]}
+
+    def _on_session(self, index: int, event: Event) -> None:
+        self._sessions[event["session"]] = [
+            (self.accounts[account_id], View(event["session"], event["address"], index))
+            for account_id in event["account_ids"]]
+        for account, view in self._sessions[event["session"]]:
+            account.views.append(view)
+
+    def _on_request(self, index: int, event: Event) -> None:
+        request = Request(**event["request"])
+        account, view = self._sessions[event["session"]][request.account_index]
+        view.requests.append((index, request))
+        if request.kind in ("enter", "replace"):
+            account.orders[request.order_id] = request
+            view.send_indexes.setdefault(request.order_id, index)
+        if request.kind in ("cancel", "replace", "mass_cancel"):
+            account.amendments[request.original_id].append((index, request))
+
+    def _on_report(self, index: int, event: Event) -> None:
+        messages, sequence = self._messages[event["session"]], event["sequence"]
+        if sequence != len(messages) + 1:
+            self.check_rule("resume_repeats_reports",
+                            messages[sequence - 1:sequence] == [event["message"]], index=index)
+            return
+        messages.append(event["message"])
+        report = decode_report(bytes.fromhex(event["message"]))
+        _, view = self._sessions[event["session"]][report.account_index]
+        view.reports.append((index, report))
+        if report.is_end_marker:
+            view.marker, view.marker_index = report, index
+        elif report.is_ack and report.is_restated:
+            view.restated_quantities[report.order_id] = report.quantity
+        suffix = {"rejected": f"_{report.reason:#x}", "canceled": f"_{report.reason:c}"}
+        prefix = "restated_" if report.is_restated else ""
+        self.coverage[prefix + report.kind + suffix.get(report.kind, "")] += 1
+
+    def _on_packet(self, index: int, event: Event) -> None:
+        self.check_rule("requests_are_well_formed", event["text"][0] != "+", event=event)
+
+    def _on_action(self, index: int, event: Event) -> None:
+        if event["request_id"] in self._actions:
+            return
+        name = event["action"].removeprefix("account/")
+        amount = parse_amount(event.get("amount", "0"))
+        action = Action(name, -amount if name == "withdraw" else amount, index)
+        self._actions[event["request_id"]] = action
+        if "account_id" in event:
+            self.accounts[event["account_id"]].actions.append(action)
+
+    def _on_outcome(self, index: int, event: Event) -> None:
+        action = self._actions[event["request_id"]]
+        outcome = event["sequence"], event["code"]
+        if action.end_index == NEVER:
+            action.end_index = index
+            action.sequence, action.code = outcome
+            self.coverage[f"{action.name}_{action.code or 'applied'}"] += 1
+        else:
+            self.check_rule("repeated_action_has_same_outcome",
+                            outcome == (action.sequence, action.code), index=index, first=action)
+
+    def _on_trades(self, index: int, event: Event) -> None:
+        account = self.accounts[event["account_id"]]
+        counts: Counter[int] = Counter()
+        for row in event["rows"]:
+            engine_id = get_engine_id(int(row["match_number"]))
+            trade = Trade(int(row["sequence"]), int(row["order_id"]), row["symbol"],
+                          row["side"][0].upper(), int(row["quantity"]), parse_amount(row["price"]),
+                          row["liquidity"] == "taker", int(row["match_number"]), counts[engine_id])
+            counts[engine_id] += 1
+            account.trades.append(trade)
+            account.order_trades[trade.order_id].append(trade)
+
+    def _on_probe(self, index: int, event: Event) -> None:
+        self.accounts[event["account_id"]].probe_order_ids = event["order_ids"]
+
+    def _on_gap_start(self, index: int, event: Event) -> None:
+        self._gap_start_index = index
+
+    def _on_gap_end(self, index: int, event: Event) -> None:
+        self.gaps.append((event["address"], self._gap_start_index, index))

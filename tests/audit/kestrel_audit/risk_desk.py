@@ -1,0 +1,79 @@
+"""Risk desk actions with retries, and the trade export. See docs/risk-desk.md."""
+
+import csv
+import http.client
+import json
+import random
+import threading
+import time
+import uuid
+from decimal import Decimal
+from typing import Any
+
+from .cluster import TIMEOUT_SECONDS, Cluster
+from .record import Recorder
+
+UNITS_PER_DOLLAR = 10_000
+
+
+def format_amount(units: int) -> str:
+    return f"{Decimal(units) / UNITS_PER_DOLLAR:.4f}"
+
+
+def parse_amount(text: str) -> int:
+    return int(Decimal(text) * UNITS_PER_DOLLAR)
+
+
+class RiskDesk:
+    def __init__(self, cluster: Cluster, recorder: Recorder) -> None:
+        self._cluster = cluster
+        self._recorder = recorder
+
+    def run_action(self, action: str, **arguments: Any) -> dict[str, Any]:
+        """Repeat `action` under one request id until it is applied or refused."""
+        arguments.setdefault("request_id", uuid.uuid4().hex)
+        self._recorder.add_event("action", action=action, **arguments)
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            node = random.choice(self._cluster.get_nodes("admin"))
+            try:
+                status, body = self._cluster.send_request(node, "POST", f"/api/v1/{action}",
+                                                          arguments)
+            except (OSError, http.client.HTTPException):
+                status = 503
+            if status < 500:
+                result: dict[str, Any] = json.loads(body)
+                self._recorder.add_event("outcome", request_id=arguments["request_id"],
+                                         sequence=result.get("sequence"), code=result.get("code"))
+                return result
+            self._recorder.add_event("retry", request_id=arguments["request_id"])
+            time.sleep(0.05)
+        raise TimeoutError(f"{action} {arguments} has no outcome after {TIMEOUT_SECONDS} s")
+
+    def apply_action(self, action: str, **arguments: Any) -> dict[str, Any]:
+        result = self.run_action(action, **arguments)
+        if "error" in result:
+            raise RuntimeError(f"{action} {arguments} was refused: {result['error']}")
+        return result
+
+    def run_workload(self, account_id: int, seed: float, stop_event: threading.Event) -> None:
+        """Deposit too little for the order flow, so that the account stays at its limit."""
+        generator = random.Random(seed)
+        weights = {"deposit": 55, "withdraw": 41, "kill": 2, "cancel-orders": 2}
+        while not stop_event.wait(generator.uniform(0, 0.3)):
+            [name] = generator.choices(list(weights), list(weights.values()))
+            arguments = {"account_id": account_id, "request_id": uuid.uuid4().hex}
+            if name in ("deposit", "withdraw"):
+                max_amount = (3000 if name == "deposit" else 1000) * UNITS_PER_DOLLAR
+                arguments["amount"] = format_amount(generator.randint(1, max_amount))
+            for _ in range(generator.choice([1, 1, 2])):
+                self.run_action(f"account/{name}", **arguments)
+            if name == "kill":
+                time.sleep(generator.choice([0, 0.2]))
+                self.apply_action("account/reinstate", account_id=account_id)
+
+    def export_trades(self, account_id: int, after_sequence: int) -> None:
+        text = self._cluster.run_command("trades", "export", "--config", self._cluster.directory,
+                                         "--account-id", account_id, "--after", after_sequence)
+        self._recorder.add_event("trades", account_id=account_id,
+                                 rows=list(csv.DictReader(text.splitlines())))

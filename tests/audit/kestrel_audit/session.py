@@ -1,0 +1,79 @@
+"""One recorded client session, across its connections."""
+
+import select
+import socket
+import time
+import uuid
+from dataclasses import dataclass
+
+from .protocol import (Report, Request, consume_packets, decode_report, encode_login,
+                       encode_packet, encode_request)
+from .record import Recorder
+
+HEARTBEAT_SECONDS = 1
+
+
+@dataclass
+class Login:
+    username: str
+    password: str
+    account_ids: list[int]
+
+
+class Session:
+    """Every method that uses the connection raises OSError once it has ended."""
+
+    def __init__(self, recorder: Recorder, login: Login, address: str) -> None:
+        self._recorder = recorder
+        self._login = login
+        self._address = address
+        self._id = uuid.uuid4().hex[:12]
+        self._socket = socket.socket()
+        self._buffer = bytearray()
+        self._heartbeat_time = time.monotonic()
+        self.name = ""
+        self.next_sequence = 1
+        recorder.add_event("session", session=self._id, address=address,
+                           account_ids=login.account_ids)
+
+    def connect(self, sequence: int = 1) -> None:
+        """Log in, or resume at `sequence` if the session already has a name."""
+        self.close()
+        host, port = self._address.split(":")
+        self._socket = socket.create_connection((host, int(port)), timeout=5)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._buffer.clear()
+        self._socket.sendall(
+            encode_login(self._login.username, self._login.password, self.name, sequence))
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def send_requests(self, requests: list[Request]) -> None:
+        for request in requests:
+            self._recorder.add_event("request", session=self._id, request=vars(request))
+        self._socket.sendall(b"".join(map(encode_request, requests)))
+
+    def receive_reports(self, timeout_seconds: float) -> list[Report]:
+        if time.monotonic() > self._heartbeat_time + HEARTBEAT_SECONDS:
+            self._heartbeat_time = time.monotonic()
+            self._socket.sendall(encode_packet(b"R"))
+        if not select.select([self._socket], [], [], timeout_seconds)[0]:
+            return []
+        data = self._socket.recv(1 << 16)
+        if not data:
+            raise ConnectionResetError(f"{self._address} closed the connection")
+        self._buffer += data
+        reports = []
+        for packet in consume_packets(self._buffer):
+            packet_type, payload = packet[:1], packet[1:]
+            if packet_type == b"S":
+                self._recorder.add_event("report", session=self._id, sequence=self.next_sequence,
+                                         message=payload.hex())
+                self.next_sequence += 1
+                reports.append(decode_report(payload))
+            elif packet_type != b"H":
+                self._recorder.add_event("packet", session=self._id, text=packet.decode())
+            if packet_type == b"A":
+                self.name, self.next_sequence = payload[:10].decode(), int(payload[10:])
+        return reports

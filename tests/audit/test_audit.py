@@ -1,0 +1,168 @@
+"""Runs a short audit, and shows that each rule fails on a record with the matching defect."""
+
+import copy
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from kestrel_audit.checker import check_events
+from kestrel_audit.protocol import Tag, decode_report, encode_option
+from kestrel_audit.record import read_events
+
+AUDIT_SCRIPT = Path(__file__).parents[2] / "scripts/audit"
+FAULT_NAMES = ["gateway-pause", "stream-gap", "engine-old-disk", "sequencer-empty-disk",
+               "datagram-loss", "cluster-kill"]
+
+
+@pytest.fixture(scope="module")
+def recorded_events(tmp_path_factory):
+    output_directory = tmp_path_factory.mktemp("audit")
+    subprocess.run([AUDIT_SCRIPT, "--seed=1", "--output", output_directory,
+                    *(f"--fault={name}" for name in FAULT_NAMES)], check=True)
+    return read_events(output_directory / "record.jsonl")
+
+
+def select_events(events, event_type):
+    return [event for event in events if event["type"] == event_type]
+
+
+def select_reports(events, predicate):
+    return [event for event in select_events(events, "report")
+            if predicate(decode_report(bytes.fromhex(event["message"])))]
+
+
+def is_live_accept(report):
+    return report.kind == "accepted" and not report.is_restated
+
+
+def change_option(event, tag, compute_value):
+    message = bytes.fromhex(event["message"])
+    value = decode_report(message).options[tag]
+    old, new = (encode_option(tag, struct.pack(">q", item))
+                for item in (value, compute_value(value)))
+    event["message"] = message.replace(old, new).hex()
+
+
+def change_options(events, tag, compute_value):
+    for event in select_reports(events, lambda report: tag in report.options):
+        change_option(event, tag, compute_value)
+
+
+def erase_reports(events, predicate):
+    for event in select_reports(events, predicate):
+        event["message"] = b"S".ljust(10).hex()
+
+
+def accept_rejected_orders(events, *reasons):
+    requests = {(event["session"], event["request"]["account_index"],
+                 event["request"]["order_id"]): event["request"]
+                for event in select_events(events, "request")}
+    for event in select_reports(events, lambda report: report.kind == "rejected"):
+        report = decode_report(bytes.fromhex(event["message"]))
+        request = requests[event["session"], report.account_index, report.order_id]
+        if request["kind"] == "enter" and (not reasons or report.reason in reasons):
+            message = struct.pack(">c8xIcI8sQ30x", b"A", report.order_id, request["side"].encode(),
+                                  request["quantity"], request["symbol"].ljust(8).encode(),
+                                  request["price"])
+            option = encode_option(Tag.ACCOUNT_INDEX, bytes([report.account_index]))
+            event["message"] = (message + option).hex()
+
+
+def overspend_by_one_unit(events):
+    session_id = select_reports(events, lambda report: report.kind == "rejected")[-1]["session"]
+    accept_rejected_orders([event for event in events if event.get("session") == session_id])
+
+
+def misreport_one_balance(events):
+    event = select_reports(events, lambda report: Tag.FILLED in report.options)[0]
+    change_option(event, Tag.FILLED, lambda value: value - 1)
+
+
+def lose_one_trade(events):
+    del select_events(events, "trades")[0]["rows"][0]
+
+
+def multiply_one_trade(events):
+    select_events(events, "trades")[0]["rows"][0]["quantity"] += "000"
+
+
+def apply_repeated_actions(events):
+    for index, event in enumerate(select_events(events, "outcome")):
+        event["sequence"] = index + 1
+
+
+def repeat_first_ack(events):
+    acks = select_reports(events, is_live_accept)
+    first_messages = {event["session"]: event["message"] for event in reversed(acks)}
+    for event in acks:
+        event["message"] = first_messages[event["session"]]
+
+
+def change_resumed_reports(events):
+    keys = set()
+    for event in select_events(events, "report"):
+        if (event["session"], event["sequence"]) in keys:
+            event["message"] += "00"
+        keys.add((event["session"], event["sequence"]))
+
+
+def ignore_kill_switch(events):
+    """Relabel the transfers, so that the record has kills that had no effect."""
+    names = {"account/deposit": "account/kill", "account/withdraw": "account/reinstate"}
+    for event in select_events(events, "action"):
+        event["action"] = names.get(event["action"], event["action"])
+
+
+def extend_gap_to_whole_run(events):
+    [event] = select_events(events, "gap_start")
+    events.remove(event)
+    events.insert(0, event)
+    events.extend(select_events(events, "gap_end"))
+
+
+def change_requests(events, **fields):
+    for event in select_events(events, "request"):
+        event["request"].update(fields)
+
+
+MUTATIONS = {
+    "P1_ack_within_balance whole_balance_is_spendable": overspend_by_one_unit,
+    "P1_answer_covers_exposure":
+        lambda events: change_options(events, Tag.RESERVED, lambda value: value - 1),
+    "P1_filled_within_balance trade_within_order_terms": multiply_one_trade,
+    "P2_stale_owner_accepts_nothing": lambda events: accept_rejected_orders(events, 0x103),
+    "P2_epoch_is_unique": lambda events: change_options(events, Tag.EPOCH, lambda value: 1),
+    "P2_epoch_rises": lambda events: change_options(events, Tag.EPOCH, lambda value: -value),
+    "P3_balance_is_exact": misreport_one_balance,
+    "P4_acked_order_survives":
+        lambda events: erase_reports(events, lambda report: report.is_ack and report.is_restated),
+    "P2_unrestated_order_is_dead report_within_open_quantity":
+        lambda events: erase_reports(events, lambda report: report.is_ack),
+    "P4_execution_is_exported match_has_two_sides": lose_one_trade,
+    "P5_no_accept_during_gap": extend_gap_to_whole_run,
+    "closed_quantity_stays_closed": lambda events: change_requests(events, time_in_force="3"),
+    "ack_matches_request": lambda events: change_requests(events, side="S"),
+    "orders_were_requested": lambda events: change_requests(events, kind="balance"),
+    "executions_arrive_once": lambda events: erase_reports(
+        events, lambda report: report.kind == "executed" and report.is_restated),
+    "killed_account_accepts_nothing risk_desk_cancels_every_order": ignore_kill_switch,
+    "order_has_one_outcome acks_keep_request_order": repeat_first_ack,
+    "repeated_action_has_same_outcome": apply_repeated_actions,
+    "resume_repeats_reports": change_resumed_reports,
+}
+
+
+def test_promises_hold_under_faults(recorded_events):
+    history = check_events(recorded_events)
+    assert history.violations == []
+    assert {rule[:2] for rule in history.check_counts} >= {"P1", "P2", "P3", "P4"}
+    assert history.coverage["recovery"] == len(FAULT_NAMES)
+
+
+@pytest.mark.parametrize("expected_rules", MUTATIONS)
+def test_rules_fail_on_a_defective_record(recorded_events, expected_rules):
+    events = copy.deepcopy(recorded_events)
+    MUTATIONS[expected_rules](events)
+    assert {rule for rule, _ in check_events(events).violations} >= set(expected_rules.split())
