@@ -103,7 +103,7 @@ class NativeService {
 Result<ServiceHandle> start_native_service(const Deployment& deployment, std::optional<int> cpu) {
   const auto genesis = load_genesis(deployment.genesis_path);
   KESTREL_RETURN_IF_ERROR(genesis);
-  const auto service = std::make_shared<NativeService>(*genesis);
+  auto service = std::make_shared<NativeService>(*genesis);
   KESTREL_RETURN_IF_ERROR(service->start_thread(deployment, cpu));
   return service;
 }
