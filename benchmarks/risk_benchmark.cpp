@@ -1,73 +1,118 @@
 #include <benchmark/benchmark.h>
 
-#include <deque>
-#include <random>
+#include <memory>
 #include <vector>
 
+#include "bench/workload_shape.h"
 #include "gateway/account_table.h"
 #include "risk/reservation.h"
+
+// Times the arithmetic and memory accesses of the risk logic on a gateway's own account records.
+// Accounts and instruments are Zipf-distributed. node_benchmark times the whole gateway.
 
 namespace kestrel::gateway {
 namespace {
 
-constexpr Instrument kInstrument{.tick_size = Price{10},
-                                 .lower_band = Price{900},
-                                 .upper_band = Price{1100},
-                                 .highest_upper_band = Price{1100}};
+constexpr std::size_t kSampleCount = 1 << 20;
+constexpr std::size_t kInstrumentCount = 600;
 
-/// Accounts as a gateway stores them, visited in uniformly random order.
-struct RandomAccounts {
-  explicit RandomAccounts(std::uint32_t account_count) {
-    for (std::uint32_t index = 0; index < account_count; ++index) {
-      Account& account = storage.emplace_back(AccountId{index}, nullptr, 0);
-      account.ledger.balance = kMaxBalance;
-      table.insert(account);
-    }
-    std::mt19937 random{1};
-    for (AccountId& account_id : account_ids) {
-      account_id = static_cast<AccountId>(random() % account_count);
-    }
+std::vector<std::unique_ptr<Account>> make_accounts(std::uint32_t account_count) {
+  std::vector<std::unique_ptr<Account>> accounts;
+  for (std::uint32_t index = 0; index < account_count; ++index) {
+    accounts.push_back(std::make_unique<Account>(AccountId{index}, nullptr, 0));
+    accounts.back()->has_ledger = true;
+    accounts.back()->ledger = {.balance = kMaxBalance, .limits = {kMaxBalance, kMaxQuantity}};
   }
+  return accounts;
+}
 
-  Account& find_next_account() { return *table.find_current(account_ids[next_index++]); }
-
-  std::deque<Account> storage;
-  AccountTable table;
-  std::vector<AccountId> account_ids{UINT16_MAX + 1};
-  std::uint16_t next_index = 0;
+struct OrderSample {
+  std::uint32_t account_index = 0;
+  std::uint32_t instrument_index = 0;
+  OrderTerms terms;
 };
 
-void measure_risk_check(benchmark::State& state) {
-  RandomAccounts accounts(state.range());
-  OrderTerms terms{Side::kSell, Price{1000}, 10};
-  Instrument instrument = kInstrument;
-  for ([[maybe_unused]] auto iteration : state) {
-    benchmark::DoNotOptimize(terms);
-    benchmark::DoNotOptimize(instrument);
-    Account& account = accounts.find_next_account();
-    const bool is_valid = !check_instrument_rules(terms, instrument) &&
-                          !check_account_limits(terms, instrument.id, account.ledger);
-    const auto reservation = compute_reservation(terms, instrument.highest_upper_band,
-                                                 account.exposure.get_available(account.ledger));
-    KESTREL_ASSERT(is_valid && reservation, "an order of account {} was refused", account.id);
-    account.exposure.reserve(reservation->amount);
+std::vector<OrderSample> draw_orders(std::size_t account_count,
+                                     std::span<const Instrument> instruments) {
+  bench::Random random{1};
+  const bench::AliasTable account_table{bench::draw_zipf_shares(account_count, 0, random)};
+  const bench::AliasTable instrument_table{bench::draw_zipf_shares(instruments.size(), 0, random)};
+  std::vector<OrderSample> orders(kSampleCount);
+  for (OrderSample& order : orders) {
+    order.account_index = account_table.draw_index(random);
+    order.instrument_index = instrument_table.draw_index(random);
+    order.terms = {random.draw_index(2) == 0 ? Side::kBuy : Side::kSell,
+                   bench::get_middle_price(instruments[order.instrument_index]),
+                   1 + random.draw_index(bench::kMaxWorkloadQuantity)};
   }
+  return orders;
 }
-BENCHMARK(measure_risk_check)->Arg(1'667)->Arg(5'000)->Arg(40'000);
 
-void measure_trade_report(benchmark::State& state) {
-  RandomAccounts accounts(state.range());
-  const TradeReport report{.quantity = 10, .price = Price{1000}, .reserve_price = Price{1100}};
-  StreamEvent event = make_event(EventType::kTradeReport, kNoAccount, report);
-  for ([[maybe_unused]] auto iteration : state) {
-    AccountLedger& ledger = accounts.find_next_account().ledger;
-    event.sequence = event.sequence + 1;
-    event.previous_sequence = ledger.last_sequence;
-    const bool is_applied = apply_event(ledger, event);
-    KESTREL_ASSERT(is_applied, "event {} was not applied", event.sequence);
+void check_and_reserve(Account& account, const Instrument& instrument, const OrderTerms& terms) {
+  const bool is_valid = !check_instrument_rules(terms, instrument) &&
+                        !check_account_limits(terms, instrument.id, account.ledger);
+  const auto reservation = compute_reservation(terms, instrument.highest_upper_band,
+                                               account.exposure.get_available(account.ledger));
+  KESTREL_ASSERT(is_valid && reservation, "an order of account {} was refused", account.id);
+  account.exposure.reserve(reservation->amount);
+}
+
+/// As in RequestDispatcher, the accounts of one read's `batch` orders are prefetched first.
+void check_orders(benchmark::State& state) {
+  const auto accounts = make_accounts(state.range(0));
+  const std::size_t batch_size = state.range(1);
+  const auto instruments = bench::generate_instruments(kInstrumentCount, 1);
+  const auto orders = draw_orders(accounts.size(), instruments);
+  for (std::size_t offset = 0; state.KeepRunningBatch(state.range(1)); offset += batch_size) {
+    const std::span batch = std::span{orders}.subspan(offset % kSampleCount, batch_size);
+    for (const OrderSample& order : batch) {
+      accounts[order.account_index]->prefetch_fields();
+    }
+    for (const auto& [account_index, instrument_index, terms] : batch) {
+      check_and_reserve(*accounts[account_index], instruments[instrument_index], terms);
+    }
   }
 }
-BENCHMARK(measure_trade_report)->Arg(1'667)->Arg(5'000)->Arg(40'000);
+BENCHMARK(check_orders)
+    ->ArgNames({"accounts", "batch"})
+    ->ArgsProduct({{5'000, 40'000}, {1, 8}})
+    ->Iterations(8 * kSampleCount);
+
+/// Finds the account by id, checks its chain and applies the amounts.
+void apply_trade_reports(benchmark::State& state) {
+  const auto accounts = make_accounts(state.range());
+  AccountTable table;
+  for (const auto& account : accounts) {
+    table.insert(*account);
+  }
+  const auto orders =
+      draw_orders(accounts.size(), bench::generate_instruments(kInstrumentCount, 1));
+  std::vector<Sequence> chain_heads(accounts.size());
+  std::vector<StreamEvent> events(512);  // One full datagram, in the cache as after its receipt.
+  for (std::size_t count = 0; state.KeepRunningBatch(std::ssize(events));) {
+    for (StreamEvent& event : events) {
+      const auto& [account_index, instrument_index, terms] = orders[count++ % kSampleCount];
+      const TradeReport report{
+          .quantity = terms.quantity, .price = terms.price, .reserve_price = terms.price};
+      event = make_event(EventType::kTradeReport, AccountId{account_index}, report);
+      event.sequence = Sequence{count};
+      event.previous_sequence = std::exchange(chain_heads[account_index], event.sequence);
+    }
+    const auto start_time = std::chrono::steady_clock::now();
+    for (const StreamEvent& event : events) {
+      Account& account = *table.find_current(event.account_id);
+      const bool is_applied = account.has_ledger && apply_event(account.ledger, event);
+      KESTREL_ASSERT(is_applied, "event {} was not applied", event.sequence);
+    }
+    state.SetIterationTime((std::chrono::steady_clock::now() - start_time) / 1.0s);
+  }
+}
+BENCHMARK(apply_trade_reports)
+    ->ArgName("accounts")
+    ->Arg(5'000)
+    ->Arg(40'000)
+    ->UseManualTime()
+    ->Iterations(8 * kSampleCount);
 
 }  // namespace
 }  // namespace kestrel::gateway

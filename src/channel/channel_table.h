@@ -32,11 +32,19 @@ class ChannelTable {
   /// Queues `message`, or drops it if `peer` is a client with no open session.
   template <WireValue Message>
   void send_message(NodeId peer, const Message& message) {
-    Channel& channel = get_channel(peer);
-    if (channel.state.is_open()) {
-      channel.state.outbound.push_message(message);
-      mark_dirty(channel);
+    if (MessageQueue* const queue = prepare_queue(peer)) {
+      queue->push_message(message);
     }
+  }
+
+  /// Returns the queue for a message that is constructed in place, or null if it would be dropped.
+  [[nodiscard]] MessageQueue* prepare_queue(NodeId peer) {
+    Channel& channel = get_channel(peer);
+    if (!channel.state.is_open()) [[unlikely]] {
+      return nullptr;
+    }
+    mark_dirty(channel);
+    return &channel.state.outbound;
   }
 
   /// Returns whether the group `peer` is so far behind that new work for it must be refused. The

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <cstring>
+#include <new>
 
 #include "core/bytes.h"
 #include "core/checkpoint_writer.h"
@@ -14,11 +15,25 @@ class MessageQueue {
  public:
   template <WireValue Message>
   void push_message(const Message& message) {
+    new (allocate_message<Message>()) Message{message};
+  }
+
+  /// Appends storage in which the caller must construct a message.
+  template <WireValue Message>
+  [[nodiscard]] void* allocate_message() {
+    static_assert(sizeof(Message) % alignof(std::uint64_t) == 0, "later messages stay aligned");
     if (tail_ + sizeof(Message) > buffer_.size()) [[unlikely]] {
       reserve_space(sizeof(Message));
     }
-    std::memcpy(buffer_.data() + tail_, &message, sizeof(Message));
     tail_ += sizeof(Message);
+    return &buffer_[tail_ - sizeof(Message)];
+  }
+
+  /// Returns the message at `offset`, which has not been sent yet, for modification.
+  template <WireValue Message>
+  [[nodiscard]] Message& get_message(std::uint64_t offset) {
+    KESTREL_ASSERT(offset - begin_offset_ < get_size(), "offset {} is not queued", offset);
+    return *std::launder(reinterpret_cast<Message*>(&buffer_[head_ + (offset - begin_offset_)]));
   }
 
   /// Discards the messages below `offset`.

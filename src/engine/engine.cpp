@@ -56,6 +56,7 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
   for (const Instrument& instrument : context.genesis.instruments) {
     set_halted(instrument);
   }
+  orders_.reserve_accounts(accounts_.get_account_count());
 }
 
 void Engine::on_messages(NodeId peer, Bytes messages, WallTime time) {
@@ -188,21 +189,21 @@ void Engine::on_request(AccountIndex account_index, const EnterRequest& request)
   EngineAccount& account = accounts_[account_index];
   // A mass cancel may overtake held orders, so a lower id alone does not make a duplicate.
   if (request.order_id <= account.highest_order_id &&
-      orders_.find_order(account_index, request.order_id) != kNoOrder) {
+      !orders_.is_id_available(account_index, request.order_id)) {
     return responses_.write_response(account, make_refusal(request));
   }
   account.highest_order_id = std::max(account.highest_order_id, request.order_id);
   if (const auto reason = check_trading_state(request.instrument_id)) {
     return responses_.write_response(account, make_refusal(request, reason));
   }
-  const Order order{.account_index = account_index,
-                    .order_id = request.order_id,
-                    .open_quantity = request.quantity,
-                    .price = request.price,
-                    .instrument_id = request.instrument_id,
-                    .side = request.side,
-                    .order_reference = ++last_order_reference_,
-                    .attributes = request.attributes};
+  Order order{.account_index = account_index,
+              .order_id = request.order_id,
+              .open_quantity = request.quantity,
+              .price = request.price,
+              .instrument_id = request.instrument_id,
+              .side = request.side,
+              .order_reference = ++last_order_reference_,
+              .attributes = request.attributes};
   responses_.write_response(account, {.outcome = Outcome::kAccepted,
                                       .order_id = order.order_id,
                                       .quantity = order.open_quantity,
@@ -213,7 +214,7 @@ void Engine::on_request(AccountIndex account_index, const EnterRequest& request)
 void Engine::on_request(AccountIndex account_index, const ReplaceRequest& request) {
   EngineAccount& account = accounts_[account_index];
   const OrderIndex index = orders_.find_order(account_index, request.original_order_id);
-  if (index == kNoOrder || orders_.find_order(account_index, request.order_id) != kNoOrder) {
+  if (index == kNoOrder || !orders_.is_id_available(account_index, request.order_id)) {
     return responses_.write_response(account, make_refusal(request));
   }
   account.highest_order_id = std::max(account.highest_order_id, request.order_id);
@@ -264,7 +265,9 @@ void Engine::on_request(AccountIndex account_index, const MassCancelRequest& req
   responses_.write_response(account, {.outcome = Outcome::kIgnored, .order_id = request.order_id});
 }
 
-std::optional<RejectReason> Engine::check_trading_state(InstrumentId instrument_id) {
+// Inlined because GCC returns a small optional through the stack, which defeats store forwarding.
+[[gnu::always_inline]] inline std::optional<RejectReason> Engine::check_trading_state(
+    InstrumentId instrument_id) {
   if (market_phase_ != MarketPhase::kOpen) {
     return RejectReason::kMarketClosed;
   }

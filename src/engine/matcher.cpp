@@ -15,7 +15,7 @@ Matcher::Matcher(const NodeContext& context, EngineAccountTable& accounts, Order
       match_count_{context.metrics.add_counter("engine_matches_total", "Matches executed")},
       last_match_number_{get_engine_base(context)} {}
 
-void Matcher::match_order(Order taker, const TakerTerms& terms) {
+void Matcher::match_order(Order& taker, const TakerTerms& terms) {
   const std::optional<CancelReason> cancel_reason = take_liquidity(taker, terms);
   if (taker.open_quantity == 0) {
     return;
@@ -50,9 +50,10 @@ void Matcher::cancel_orders(AccountIndex account_index, CancelReason reason,
   });
 }
 
-std::optional<CancelReason> Matcher::take_liquidity(Order& taker, const TakerTerms& terms) {
+[[gnu::always_inline]] inline std::optional<CancelReason> Matcher::take_liquidity(
+    Order& taker, const TakerTerms& terms) {
   while (taker.open_quantity > 0) {
-    const OrderIndex maker_index = orders_.find_match(taker);
+    const OrderIndex maker_index = orders_.find_match(taker.instrument_id, taker.side, taker.price);
     if (maker_index == kNoOrder) {
       break;
     }
@@ -81,19 +82,20 @@ std::optional<CancelReason> Matcher::take_liquidity(Order& taker, const TakerTer
 }
 
 void Matcher::execute_match(Order& maker, Order& taker, const TakerTerms& terms) {
-  const Trade trade{
+  const Quantity quantity = std::min(maker.open_quantity, taker.open_quantity);
+  MessageQueue& trades = *channels_.prepare_queue(make_sequencer_node());  // A group's is open.
+  new (trades.allocate_message<Trade>()) Trade{
       .maker_side = maker.side,
       .taker_side = taker.side,
       .instrument_id = maker.instrument_id,
       .match_number = MatchNumber{++last_match_number_},
       .time = terms.time,
-      .quantity = std::min(maker.open_quantity, taker.open_quantity),
+      .quantity = quantity,
       .price = maker.price,
       .maker = {accounts_[maker.account_index].account_id, maker.order_id, maker.price},
       .taker = {accounts_[taker.account_index].account_id, taker.order_id, terms.reserve_price}};
-  channels_.send_message(make_sequencer_node(), trade);
-  record_execution(maker, trade.quantity, trade.price, Liquidity::kAdded);
-  record_execution(taker, trade.quantity, trade.price, Liquidity::kRemoved);
+  record_execution(maker, quantity, maker.price, Liquidity::kAdded);
+  record_execution(taker, quantity, maker.price, Liquidity::kRemoved);
   match_count_.add();
 }
 

@@ -21,7 +21,7 @@ class Matcher {
           ResponseWriter& responses, ChannelTable& channels);
 
   /// Executes an accepted order, then rests or cancels its remainder.
-  void match_order(Order taker, const TakerTerms& terms);
+  void match_order(Order& taker, const TakerTerms& terms);
 
   /// Cancels all but `remaining_quantity`, which is less than the order's open quantity.
   void reduce_order(OrderIndex index, Quantity remaining_quantity, CancelReason reason);

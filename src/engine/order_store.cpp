@@ -1,13 +1,15 @@
 #include "engine/order_store.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "core/serialization.h"
 
 namespace kestrel {
 namespace {
 
-// Never 0, which marks an empty slot of a ProbingTable.
-std::uint64_t make_order_key(AccountIndex account_index, OrderId order_id) {
-  return (std::uint64_t{account_index + 1} << 32) | to_underlying(order_id);
+std::size_t get_levels_index(InstrumentId instrument_id, bool is_bid) {
+  return 2 * std::size_t{to_underlying(instrument_id)} + (is_bid ? 1 : 0);
 }
 
 // A lower key is a better price on either side.
@@ -17,86 +19,63 @@ std::uint32_t make_priority_key(Price price, bool is_bid) {
 
 }  // namespace
 
+void OrderStore::reserve_accounts(std::size_t account_count) {
+  if (account_count > id_tables_.size()) [[unlikely]] {
+    id_tables_.resize(account_count);
+  }
+}
+
 void OrderStore::insert_order(const Order& order) {
   const OrderIndex index = allocate_slot();
-  const bool is_bid = is_buy(order.side);
-  const auto [level, is_new_level] =
-      get_levels(order.instrument_id, is_bid)
-          .try_emplace(make_priority_key(order.price, is_bid), kNoOrder);
-  slots_[index].order = order;
-  slots_[index].order.is_first_at_price = is_new_level;
-  link_slot(level->second, index, &Slot::level_links);
-  while (order.account_index >= account_heads_.size()) {
-    account_heads_.push_back(kNoOrder);
-  }
-  link_slot(account_heads_[order.account_index], index, &Slot::account_links);
   insert_id(order, index);
+  link_to_level(order, index);
 }
 
 void OrderStore::erase_order(OrderIndex index) {
   Order& order = slots_[index].order;
   unlink_from_level(index);
-  const OrderIndex next = unlink_slot(index, &Slot::account_links);
-  if (account_heads_[order.account_index] == index) {
-    account_heads_[order.account_index] = next;
-  }
-  const std::uint64_t key = make_order_key(order.account_index, order.order_id);
-  id_shards_[get_shard_index(key)].erase(key);
+  id_tables_[order.account_index].erase(order.order_id);
   --order_count_;
   order.open_quantity = 0;
   free_indexes_.push_back(index);
 }
 
 OrderIndex OrderStore::find_order(AccountIndex account_index, OrderId order_id) const {
-  const std::uint64_t key = make_order_key(account_index, order_id);
-  const IdEntry* const entry = id_shards_[get_shard_index(key)].find(key);
+  const IdEntry* const entry =
+      account_index < id_tables_.size() ? id_tables_[account_index].find(order_id) : nullptr;
   return entry == nullptr ? kNoOrder : entry->index;
 }
 
-void OrderStore::prefetch_id(AccountIndex account_index, OrderId order_id) const {
-  const std::uint64_t key = make_order_key(account_index, order_id);
-  id_shards_[get_shard_index(key)].prefetch(key);
-  if (account_index < account_heads_.size()) {
-    prefetch_line(&account_heads_[account_index]);
-  }
-}
-
-OrderIndex OrderStore::prefetch_order(AccountIndex account_index, OrderId order_id) const {
-  OrderIndex index = find_order(account_index, order_id);
-  if (index == kNoOrder && account_index < account_heads_.size()) {
-    index = account_heads_[account_index];
-  }
-  if (index != kNoOrder) {
-    prefetch_line(&slots_[index]);
-  }
-  return index;
-}
-
-void OrderStore::prefetch_neighbors(OrderIndex index) const {
-  const Slot& slot = slots_[index];
-  for (const Links links : {slot.level_links, slot.account_links}) {
-    prefetch_line(&slots_[links.previous]);
-    prefetch_line(&slots_[links.next]);
-  }
-}
-
-OrderIndex OrderStore::find_match(const Order& taker) {
-  const bool is_bid = !is_buy(taker.side);
-  const Levels& levels = get_levels(taker.instrument_id, is_bid);
-  if (levels.empty() || levels.begin()->first > make_priority_key(taker.price, is_bid)) {
+OrderIndex OrderStore::find_match(InstrumentId instrument_id, Side side, Price price) const {
+  const bool is_bid = !is_buy(side);
+  const std::size_t index = get_levels_index(instrument_id, is_bid);
+  if (index >= levels_.size() || levels_[index].empty()) {
     return kNoOrder;
   }
-  return levels.begin()->second;
+  const auto [best_key, first_index] = *levels_[index].begin();
+  return best_key <= make_priority_key(price, is_bid) ? first_index : kNoOrder;
+}
+
+OrderIndex OrderStore::find_first_at_price(InstrumentId instrument_id, Side side,
+                                           Price price) const {
+  const std::size_t index = get_levels_index(instrument_id, is_buy(side));
+  if (index >= levels_.size()) {
+    return kNoOrder;
+  }
+  const auto level = levels_[index].find(make_priority_key(price, is_buy(side)));
+  return level == levels_[index].end() ? kNoOrder : level->second;
 }
 
 void OrderStore::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, slots_, free_indexes_, account_heads_);
+  save_fields(checkpoint, slots_, free_indexes_);
 }
 
 void OrderStore::load_state(Bytes& checkpoint) {
-  load_fields(checkpoint, slots_, free_indexes_, account_heads_);
+  load_fields(checkpoint, slots_, free_indexes_);
   levels_.clear();
-  id_shards_ = {};
+  for (ProbingTable<IdEntry>& table : id_tables_) {
+    table = {};
+  }
   order_count_ = 0;
   for (OrderIndex index = 0; index < slots_.size(); ++index) {
     const Order& order = slots_[index].order;
@@ -112,13 +91,8 @@ void OrderStore::load_state(Bytes& checkpoint) {
   }
 }
 
-// The multiplier differs from ProbingTable's, so that a shard's keys still spread over its slots.
-std::size_t OrderStore::get_shard_index(std::uint64_t order_key) {
-  return (order_key * 0xBF58'476D'1CE4'E5B9 >> 32) * kIdShardCount >> 32;
-}
-
 OrderStore::Levels& OrderStore::get_levels(InstrumentId instrument_id, bool is_bid) {
-  const std::size_t index = 2 * std::size_t{to_underlying(instrument_id)} + (is_bid ? 1 : 0);
+  const std::size_t index = get_levels_index(instrument_id, is_bid);
   while (index >= levels_.size()) [[unlikely]] {
     levels_.emplace_back(&level_memory_);
   }
@@ -136,40 +110,47 @@ OrderIndex OrderStore::allocate_slot() {
 }
 
 void OrderStore::insert_id(const Order& order, OrderIndex index) {
-  const std::uint64_t key = make_order_key(order.account_index, order.order_id);
-  id_shards_[get_shard_index(key)].insert({key, index});
+  reserve_accounts(order.account_index + 1);
+  id_tables_[order.account_index].insert({order.order_id, index});
   ++order_count_;
 }
 
-void OrderStore::link_slot(OrderIndex& head, OrderIndex index, Links Slot::* links) {
-  if (head == kNoOrder) {
-    head = index;
-    slots_[index].*links = {index, index};
-    return;
+std::span<const OrderStore::SortEntry> OrderStore::sort_account_orders(AccountIndex account_index) {
+  sort_buffer_.clear();
+  if (account_index < id_tables_.size()) {
+    id_tables_[account_index].visit_entries([this](const IdEntry& entry) {
+      sort_buffer_.emplace_back(std::as_const(slots_)[entry.index].order.order_reference,
+                                entry.index);
+    });
   }
-  const OrderIndex tail = (slots_[head].*links).previous;
-  slots_[index].*links = {tail, head};
-  (slots_[tail].*links).next = index;
-  (slots_[head].*links).previous = index;
+  std::ranges::sort(sort_buffer_);
+  return sort_buffer_;
 }
 
-OrderIndex OrderStore::unlink_slot(OrderIndex index, Links Slot::* links) {
-  const auto [previous, next] = slots_[index].*links;
-  (slots_[previous].*links).next = next;
-  (slots_[next].*links).previous = previous;
-  return next == index ? kNoOrder : next;
+void OrderStore::link_to_level(const Order& order, OrderIndex index) {
+  const bool is_bid = is_buy(order.side);
+  const auto [level, is_new_level] =
+      get_levels(order.instrument_id, is_bid)
+          .try_emplace(make_priority_key(order.price, is_bid), index);
+  Slot& slot = slots_[index];
+  slot.order = order;
+  slot.order.is_first_at_price = is_new_level;
+  slot.next = level->second;
+  slot.previous = is_new_level ? index : std::exchange(slots_[slot.next].previous, index);
+  slots_[slot.previous].next = index;
 }
 
 void OrderStore::unlink_from_level(OrderIndex index) {
-  const Order& order = slots_[index].order;
-  const OrderIndex next = unlink_slot(index, &Slot::level_links);
+  const auto& [order, previous, next, padding] = slots_[index];
+  slots_[previous].next = next;
+  slots_[next].previous = previous;
   if (!order.is_first_at_price) {
     return;
   }
   const bool is_bid = is_buy(order.side);
   Levels& levels = get_levels(order.instrument_id, is_bid);
   const auto level = levels.find(make_priority_key(order.price, is_bid));
-  if (next == kNoOrder) {
+  if (next == index) {
     levels.erase(level);
     return;
   }

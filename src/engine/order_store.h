@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include <array>
 #include <cstdint>
 #include <memory_resource>
+#include <span>
 #include <vector>
 
 #include "core/account_index_map.h"
@@ -36,92 +36,97 @@ struct Order {
 /// erase is O(log price levels) and allocates only to exceed the previous peak size.
 class OrderStore {
  public:
+  /// Allocates the id tables that insert_order would otherwise add on demand.
+  void reserve_accounts(std::size_t account_count);
+
   /// Adds `order` behind the others at its price.
   void insert_order(const Order& order);
   void erase_order(OrderIndex index);
 
   [[nodiscard]] Order& get_order(OrderIndex index) { return slots_[index].order; }
+  [[nodiscard]] const Order& get_order(OrderIndex index) const { return slots_[index].order; }
 
   /// The find functions return kNoOrder if there is none.
   [[nodiscard]] OrderIndex find_order(AccountIndex account_index, OrderId order_id) const;
 
-  /// Finds the order with the highest priority that `taker` can execute against.
-  [[nodiscard]] OrderIndex find_match(const Order& taker);
+  [[nodiscard]] bool is_id_available(AccountIndex account_index, OrderId order_id) const {
+    return order_id != OrderId{} && find_order(account_index, order_id) == kNoOrder;
+  }
 
-  // Each prefetch function reads the cache lines that the one above it has requested.
-  void prefetch_id(AccountIndex account_index, OrderId order_id) const;
-  /// Returns the order or, if there is none, the account's oldest order, to which it would link.
-  [[nodiscard]] OrderIndex prefetch_order(AccountIndex account_index, OrderId order_id) const;
-  void prefetch_neighbors(OrderIndex index) const;
+  /// Finds the order with the highest priority that a taker with these terms can execute against.
+  [[nodiscard]] OrderIndex find_match(InstrumentId instrument_id, Side side, Price price) const;
+  [[nodiscard]] OrderIndex find_first_at_price(InstrumentId instrument_id, Side side,
+                                               Price price) const;
+
+  // Each prefetch function reads memory that is best requested by an earlier pass.
+  void prefetch_account(AccountIndex account_index) const {
+    if (account_index < id_tables_.size()) {
+      prefetch_line(&id_tables_[account_index]);
+    }
+  }
+  void prefetch_id(AccountIndex account_index, OrderId order_id) const {
+    if (account_index < id_tables_.size()) {
+      id_tables_[account_index].prefetch(order_id);
+    }
+  }
+  void prefetch_neighbors(OrderIndex index) const {
+    prefetch_line(&slots_[slots_[index].previous]);
+    prefetch_line(&slots_[slots_[index].next]);
+  }
 
   /// Calls `visit(OrderIndex)` on the account's orders, oldest first. It may erase that order.
   void visit_account_orders(AccountIndex account_index, auto visit) {
-    if (account_index >= account_heads_.size() || account_heads_[account_index] == kNoOrder) {
-      return;
-    }
-    OrderIndex index = account_heads_[account_index];
-    const OrderIndex last = slots_[index].account_links.previous;
-    while (index != last) {
-      const OrderIndex next = slots_[index].account_links.next;
+    for (const auto& [order_reference, index] : sort_account_orders(account_index)) {
       visit(index);
-      index = next;
     }
-    visit(last);
   }
 
   [[nodiscard]] std::size_t get_order_count() const { return order_count_; }
 
   [[nodiscard]] std::size_t estimate_state_size() const {
-    return slots_.size() * sizeof(Slot) +
-           (free_indexes_.size() + account_heads_.size()) * sizeof(OrderIndex);
+    return slots_.size() * sizeof(Slot) + free_indexes_.size() * sizeof(OrderIndex);
   }
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 
  private:
-  /// Links of a circular list.
-  struct Links {
-    OrderIndex previous = kNoOrder;
-    OrderIndex next = kNoOrder;
-  };
-
   struct alignas(64) Slot {
     Order order;  // `open_quantity` is 0 in a free slot.
-    Links level_links;
-    Links account_links;
+    // The orders at one price form a circular list.
+    OrderIndex previous = kNoOrder;
+    OrderIndex next = kNoOrder;
+    std::uint64_t padding = 0;
   };
   static_assert(sizeof(Slot) == 64);
 
   struct IdEntry {
-    std::uint64_t id = 0;  // Combines the account index and the order id.
+    OrderId id{};
     OrderIndex index = kNoOrder;
   };
 
-  /// Each shard grows by itself, so a rehash moves only a small part of the entries.
-  static constexpr std::size_t kIdShardCount = 256;
+  using SortEntry = std::pair<std::uint64_t, OrderIndex>;  // The key is the order reference.
 
   /// Maps a priority key, best first, to the oldest order at that price.
   using Levels =
       absl::btree_map<std::uint32_t, OrderIndex, std::less<std::uint32_t>,
                       std::pmr::polymorphic_allocator<std::pair<const std::uint32_t, OrderIndex>>>;
 
-  static std::size_t get_shard_index(std::uint64_t order_key);
   Levels& get_levels(InstrumentId instrument_id, bool is_bid);
   OrderIndex allocate_slot();
   void insert_id(const Order& order, OrderIndex index);
-  void link_slot(OrderIndex& head, OrderIndex index, Links Slot::* links);
-  /// Returns the slot that followed `index`, or kNoOrder if the list is now empty.
-  OrderIndex unlink_slot(OrderIndex index, Links Slot::* links);
+  /// The result is valid until the next call.
+  std::span<const SortEntry> sort_account_orders(AccountIndex account_index);
+  void link_to_level(const Order& order, OrderIndex index);
   void unlink_from_level(OrderIndex index);
 
   SnapshotVector<Slot> slots_;
   SnapshotVector<OrderIndex> free_indexes_;
-  SnapshotVector<OrderIndex> account_heads_;
 
   // Derived from slots_.
   std::pmr::unsynchronized_pool_resource level_memory_;
   std::vector<Levels> levels_;
-  std::array<ProbingTable<IdEntry, 32>, kIdShardCount> id_shards_;
+  std::vector<ProbingTable<IdEntry>> id_tables_;  // Indexed by AccountIndex.
+  std::vector<SortEntry> sort_buffer_;
   std::size_t order_count_ = 0;
 };
 

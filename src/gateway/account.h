@@ -73,7 +73,7 @@ struct ChangedTag;
 struct HoldingTag;
 struct KilledTag;
 
-/// One account as held for one session. The fields that every order touches come first.
+/// One account as held for one session. The fields that every order touches fill three cache lines.
 struct alignas(64) Account : ListHook<ChangedTag>, ListHook<HoldingTag>, ListHook<KilledTag> {
   Account(AccountId account_id, Session* owning_session, std::uint8_t user_ref_index)
       : id{account_id}, account_index{user_ref_index}, session{owning_session} {}
@@ -93,20 +93,18 @@ struct alignas(64) Account : ListHook<ChangedTag>, ListHook<HoldingTag>, ListHoo
   /// Starts loading the cache lines that an order or a response touches.
   void prefetch_fields() const {
     prefetch_line(&id);
-    prefetch_line(&orders);
     prefetch_line(&ledger);
     prefetch_line(&pending_requests);
   }
 
-  AccountId id;
+  alignas(64) AccountId id;
   AccountState state = AccountState::kAcquiring;
   std::uint8_t account_index;
-  bool has_ledger = false;  // Whether `ledger` is exact at the stream's applied sequence.
-
-  Session* session;  // Null if the account was acquired for a withdrawal.
-  Epoch epoch{};     // The latest grant; 0 before the first.
-  OrderId highest_order_id{};
+  bool has_ledger = false;         // Whether `ledger` is exact at the stream's applied sequence.
   bool has_held_requests = false;  // Saves the order path a cache line of `holds`.
+  Session* session;                // Null if the account was acquired for a withdrawal.
+  Epoch epoch{};                   // The latest grant; 0 before the first.
+  OrderId highest_order_id{};
   Exposure exposure;
   OrderTable orders;
   alignas(64) AccountLedger ledger;

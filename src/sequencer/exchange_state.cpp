@@ -23,7 +23,7 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
   }
 }
 
-Sequence ExchangeState::publish_event(StreamEvent event) {
+Sequence ExchangeState::publish_in_place(StreamEvent& event) {
   last_sequence_ = last_sequence_ + 1;
   event.sequence = last_sequence_;
   if (event.account_id == kNoAccount) [[unlikely]] {

@@ -23,7 +23,9 @@ class ExchangeState {
 
   /// Gives a validated `event` the next sequence, links it into its account's chain, applies it and
   /// passes it to the sink. Only an epoch change sets `event.owner` itself.
-  Sequence publish_event(StreamEvent event);
+  Sequence publish_event(StreamEvent event) { return publish_in_place(event); }
+  /// As publish_event, without the copy.
+  Sequence publish_in_place(StreamEvent& event);
 
   /// Returns a state on which `batch` can be tried without publishing anything. It has only the
   /// accounts and logins that `batch` names.

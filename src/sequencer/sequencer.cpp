@@ -67,16 +67,18 @@ void Sequencer::on_trade(const Trade& trade) {
 
 void Sequencer::publish_report(const Trade& trade, const TradeParty& party, Side side,
                                Liquidity liquidity) {
-  const TradeReport report{.match_number = trade.match_number,
-                           .time = trade.time,
-                           .order_id = party.order_id,
-                           .quantity = trade.quantity,
-                           .price = trade.price,
-                           .reserve_price = party.reserve_price,
-                           .instrument_id = trade.instrument_id,
-                           .side = side,
-                           .liquidity = liquidity};
-  state_.publish_event(make_event(EventType::kTradeReport, party.account_id, report));
+  // Constructed in place: each copy of a struct that was just written stalls on store forwarding.
+  StreamEvent event{.account_id = party.account_id, .type = EventType::kTradeReport};
+  new (event.body.data()) TradeReport{.match_number = trade.match_number,
+                                      .time = trade.time,
+                                      .order_id = party.order_id,
+                                      .quantity = trade.quantity,
+                                      .price = trade.price,
+                                      .reserve_price = party.reserve_price,
+                                      .instrument_id = trade.instrument_id,
+                                      .side = side,
+                                      .liquidity = liquidity};
+  state_.publish_in_place(event);
 }
 
 bool Sequencer::has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,

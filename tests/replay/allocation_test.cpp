@@ -6,8 +6,30 @@
 namespace kestrel {
 namespace {
 
-// Tables and buffers allocate only to exceed their previous peak size, so the warm-up has the
-// higher rate. Reconciliation, checkpoints and journal rollover are periodic and do allocate.
+constexpr Duration kStep = 100us;
+
+/// Omits the few steps that start the journal's periodic background sync, which allocates its job.
+std::size_t count_allocations(NodeReplay& replay, MonotonicTime start_time, MonotonicTime end_time) {
+  replay.run_until(start_time);
+  std::size_t allocation_count = 0;
+  Duration omitted_duration{};
+  for (MonotonicTime time = start_time + kStep; time <= end_time; time += kStep) {
+    const std::size_t initial_sync_count = replay.get_disk().get_sync_count();
+    const std::size_t initial_allocation_count = get_allocation_count();
+    replay.run_until(time);
+    if (replay.get_disk().get_sync_count() == initial_sync_count) {
+      allocation_count += get_allocation_count() - initial_allocation_count;
+    } else {
+      omitted_duration += kStep;
+    }
+  }
+  EXPECT_LT(omitted_duration, (end_time - start_time) / 10);
+  return allocation_count;
+}
+
+// Tables and buffers allocate only to exceed their previous peak size, so the warm-up has more
+// open orders and a higher rate. Reconciliation, checkpoints and journal rollover are periodic and
+// do allocate.
 TEST(AllocationTest, NoRoleAllocatesOnTheOrderPathInSteadyState) {
   RecordedLoadConfig config{.cluster = {.engine_count = 1},
                             .account_count = 16,
@@ -17,6 +39,8 @@ TEST(AllocationTest, NoRoleAllocatesOnTheOrderPathInSteadyState) {
   config.cluster.gateway.resume_window_bytes = 256 << 10;
   config.cluster.gateway.reconcile_interval = 1h;
   RecordedLoad load{config};
+  const MonotonicTime login_end_time = load.get_time();
+  load.enter_and_cancel_orders(256);
   load.send_requests(100'000, 600);
   const MonotonicTime warmup_end_time = load.get_time();
   load.send_requests(30'000, 100);
@@ -30,14 +54,9 @@ TEST(AllocationTest, NoRoleAllocatesOnTheOrderPathInSteadyState) {
   for (const auto& [node_id, metric_name] : work_metrics) {
     SCOPED_TRACE(format_node_name(node_id));
     NodeReplay replay = load.start_replay(node_id);
-    const auto count_allocations_until = [&](MonotonicTime end_time) {
-      const std::size_t initial_count = get_allocation_count();
-      replay.run_until(end_time);
-      return get_allocation_count() - initial_count;
-    };
-    EXPECT_GT(count_allocations_until(warmup_end_time), 0);
+    EXPECT_GT(count_allocations(replay, login_end_time, warmup_end_time), 0);
     const std::uint64_t warmup_value = replay.get_metrics().get_value(metric_name);
-    EXPECT_EQ(count_allocations_until(load.get_time()), 0);
+    EXPECT_EQ(count_allocations(replay, warmup_end_time, load.get_time()), 0);
     EXPECT_GT(replay.get_metrics().get_value(metric_name), warmup_value + 1'000);
   }
 }

@@ -50,6 +50,7 @@ class NodeReplay final : Transport, ConnectionTransport {
   void run_until(MonotonicTime end_time);
 
   [[nodiscard]] const Metrics& get_metrics() const { return metrics_; }
+  [[nodiscard]] const MemoryDisk& get_disk() const { return disk_; }
 
  private:
   void send(NodeId /*destination*/, MessageKind /*kind*/, Bytes /*header*/,

@@ -60,6 +60,26 @@ RecordedLoad::RecordedLoad(const RecordedLoadConfig& config)
   workload_.on_start(*this);
 }
 
+void RecordedLoad::enter_and_cancel_orders(std::uint32_t order_count) {
+  const Instrument& instrument = genesis_.instruments.front();
+  for (const bench::Action action : {bench::Action::kNew, bench::Action::kCancel}) {
+    for (bench::AccountSlot slot = 0; slot < genesis_.accounts.size(); ++slot) {
+      const std::uint32_t first_id = to_underlying(get_next_order_id(slot)) -
+                                     (action == bench::Action::kCancel ? order_count : 0);
+      for (std::uint32_t id = first_id; id < first_id + order_count; ++id) {
+        submit_request({.symbol = instrument.symbol,
+                        .account_slot = slot,
+                        .order_id = OrderId{id},
+                        .price = bench::get_middle_price(instrument),
+                        .quantity = 1,
+                        .action = action});
+      }
+      run_step();
+    }
+  }
+  workload_.on_start(*this);
+}
+
 void RecordedLoad::send_requests(std::size_t request_count, std::size_t requests_per_step) {
   for (std::size_t count = 1; count <= request_count; ++count) {
     submit_request(workload_.take_request(*this));

@@ -23,6 +23,9 @@ class RecordedLoad final : bench::OrderView {
   /// Returns after every account has logged in.
   explicit RecordedLoad(const RecordedLoadConfig& config);
 
+  /// Makes every account rest `order_count` orders at once, and then cancel them.
+  void enter_and_cancel_orders(std::uint32_t order_count);
+
   /// Sends `request_count` requests, `requests_per_step` in each 100 microseconds.
   void send_requests(std::size_t request_count, std::size_t requests_per_step);
 

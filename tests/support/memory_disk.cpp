@@ -288,6 +288,7 @@ Disk::PendingFile MemoryDisk::create_file(const std::string& name, std::size_t s
 
 DiskOperation MemoryDisk::sync_file(const MappedFilePointer& file, std::size_t begin,
                                     std::size_t end, SyncMode /*mode*/) {
+  ++sync_count_;
   return submit_task(DiskQueue::kSync, [this, file, begin, end]() -> Result<> {
     KESTREL_RETURN_IF_ERROR(check_sync());
     static_cast<File&>(*file).sync_range(begin, end);

@@ -82,6 +82,9 @@ class MemoryDisk final : public Disk {
   void write_marker(Bytes marker) override;
   [[nodiscard]] ByteBuffer read_marker() const override { return marker_; }
 
+  /// Counts the calls of sync_file.
+  [[nodiscard]] std::size_t get_sync_count() const { return sync_count_; }
+
  private:
   class File;
   using Task = std::function<Result<>()>;
@@ -105,6 +108,7 @@ class MemoryDisk final : public Disk {
   bool is_full_ = false;
   bool should_fail_sync_ = false;
   bool has_failed_sync_ = false;
+  std::size_t sync_count_ = 0;
 };
 
 }  // namespace kestrel

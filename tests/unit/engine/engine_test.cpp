@@ -10,8 +10,8 @@ TEST_F(EngineTest, SellExecutesAboveItsLimitAndReleasesSurplusWhenItRests) {
   send_message(make_order(0, 1, Side::kBuy, 4, 105));
   send_message(make_order(1, 1, Side::kSell, 10, 100, 110));
   EXPECT_THAT(take_responses(),
-              ElementsAre("accepted 0/1 4 released 0", "executed@105 0/1 4 released 0",
-                          "accepted 1/1 10 released 0", "executed@105 1/1 4 released 60"));
+              ElementsAre("accepted 0/1 4 released 0", "accepted 1/1 10 released 0",
+                          "executed@105 0/1 4 released 0", "executed@105 1/1 4 released 60"));
   const auto trades = harness_.take_messages<Trade>(make_sequencer_node());
   ASSERT_EQ(trades.size(), 1U);
   EXPECT_EQ(trades[0].taker.reserve_price, Price{110});
@@ -99,6 +99,19 @@ TEST_F(EngineTest, EndOfDayExpiresOrdersAndRejectsNewOnes) {
   send_message(make_order(0, 2, Side::kBuy, 1, 100));
   EXPECT_THAT(take_responses(),
               ElementsAre("canceled:T 0/1 4 released 400", "rejected:2 0/2 0 released 100"));
+}
+
+TEST_F(EngineTest, IgnoresOrderIdZero) {
+  send_message(make_order(0, 0, Side::kBuy, 1, 100));
+  send_message(make_order(0, 1, Side::kBuy, 1, 100));
+  send_message(ReplaceRequest{.epoch = kFirstEpoch,
+                              .original_order_id = OrderId{1},
+                              .quantity = 1,
+                              .price = Price{100},
+                              .reserve_price = Price{100}});
+  EXPECT_THAT(take_responses(),
+              testing::ElementsAre("ignored 0/0 0 released 100", "accepted 0/1 1 released 0",
+                                   "ignored 0/0 0 released 0"));
 }
 
 TEST_F(EngineTest, ClosedChannelCancelsOnlyAccountsThatAskedForIt) {
