@@ -99,6 +99,7 @@ void apply_trade_reports(benchmark::State& state) {
       event.previous_sequence = std::exchange(chain_heads[account_index], event.sequence);
     }
     const auto start_time = std::chrono::steady_clock::now();
+    table.prefetch_ledgers(events);
     for (const StreamEvent& event : events) {
       Account& account = *table.find_current(event.account_id);
       const bool is_applied = account.has_ledger && apply_event(account.ledger, event);

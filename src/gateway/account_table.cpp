@@ -26,6 +26,15 @@ void AccountTable::erase(Account& account) {
   retired_.erase(entry);
 }
 
+void AccountTable::prefetch_ledgers(std::span<const StreamEvent> events) const {
+  for (const StreamEvent& event : events) {
+    if (const Account* const account = find_current(event.account_id)) {
+      prefetch_line(&account->has_ledger);
+      prefetch_line(&account->ledger);
+    }
+  }
+}
+
 std::vector<AccountId> AccountTable::get_current_ids() const {
   std::vector<AccountId> account_ids;
   account_ids.reserve(current_.size());

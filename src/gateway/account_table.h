@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "gateway/account.h"
@@ -29,6 +30,9 @@ class AccountTable {
     return account != nullptr && account->has_held(epoch) ? account
                                                           : find_retired(account_id, epoch);
   }
+
+  /// Starts loading what applying `events` will touch.
+  void prefetch_ledgers(std::span<const StreamEvent> events) const;
 
   [[nodiscard]] std::vector<AccountId> get_current_ids() const;
   [[nodiscard]] std::size_t get_current_count() const { return current_.size(); }

@@ -189,6 +189,7 @@ void Gateway::on_sequencer_reset() {
 }
 
 void Gateway::on_events(EventSpan events) {
+  context_.accounts.prefetch_ledgers(events);
   for (const StreamEvent& event : events) {
     if (event.account_id != kNoAccount) [[likely]] {
       ledgers_.on_account_event(event);

@@ -26,7 +26,10 @@ class HoldQueues {
   }
 
   void submit_cancel(Account& account, const ouch::CancelOrder& request) {
-    if (!cancels_.cancel_order(account, request.order_id, request.quantity)) {
+    const bool are_all_orders_known =
+        account.state == AccountState::kActive && !account.has_held_requests;
+    if (!cancels_.cancel_order(account, request.order_id, request.quantity) &&
+        !are_all_orders_known) {
       defer_cancel(account, request);
     }
   }

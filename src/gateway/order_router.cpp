@@ -77,8 +77,11 @@ HoldReason OrderRouter::hold_or_reject(Account& account, const auto& request, Re
              : reject_request(account, request, reason);
 }
 
-HoldReason OrderRouter::route_request(Account& account, const ouch::EnterOrder& request,
-                                      MonotonicTime arrival_time) {
+// Flattened because GCC returns each small optional through the stack, which defeats store
+// forwarding.
+[[gnu::flatten]] HoldReason OrderRouter::route_request(Account& account,
+                                                       const ouch::EnterOrder& request,
+                                                       MonotonicTime arrival_time) {
   if (const auto result = check_availability(account, request, arrival_time)) {
     return *result;
   }

@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kStep = 100us;
 
 /// Omits the few steps that start the journal's periodic background sync, which allocates its job.
-std::size_t count_allocations(NodeReplay& replay, MonotonicTime start_time, MonotonicTime end_time) {
+std::size_t count_allocations(NodeReplay& replay, MonotonicTime start_time,
+                              MonotonicTime end_time) {
   replay.run_until(start_time);
   std::size_t allocation_count = 0;
   Duration omitted_duration{};
