@@ -70,7 +70,8 @@ Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) 
     ThreadPlan& plan = task.plans[index];
     auto epoll = Epoll::open();
     KESTREL_RETURN_IF_ERROR(epoll);
-    SessionContext context{.sockets = {*addresses, std::move(*epoll)},
+    SocketContext sockets{*addresses, std::move(*epoll)};
+    SessionContext context{.sockets = std::move(sockets),
                            .checker = checker.get_shard(index),
                            .warmup = task.options.warmup};
     cpu_sets.push_back(plan.cpu ? std::vector{*plan.cpu} : task.deployment.load_generator_cpus);

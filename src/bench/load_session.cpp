@@ -94,6 +94,10 @@ void LoadSession::read_input(MutableBytes buffer) {
     last_input_time_ = context_.get_run_time();
     const std::size_t output_size = client_.get_output_size();
     client_.on_data(*bytes, context_.now);
+    for (const ReceivedAck& ack : context_.acks) {
+      record_ack(ack);
+    }
+    context_.acks.clear();
     if (client_.get_output_size() > output_size) {
       flush_output();  // The next step of a login.
     }
@@ -152,11 +156,21 @@ void LoadSession::on_accepted(const ouch::Accepted& report) {
   if (!context_.start_time || scheduled_time > now) [[unlikely]] {
     return;  // Not a tag of this run. The checker reports the message.
   }
+  context_.sockets.send_times.prefetch_send_time(serial_number);
+  const bool is_interrupted = scheduled_time < last_ready_time_ &&
+                              scheduled_time < accounts_[report.account_index].ready_time;
+  context_.acks.emplace_back(RequestTag{scheduled_time, serial_number}, report.timestamp,
+                             client_.get_gateway_index(), is_interrupted);
+}
+
+void LoadSession::record_ack(const ReceivedAck& ack) {
+  const auto [scheduled_time, serial_number] = ack.tag;
+  const RunTime now = context_.get_run_time();
   // The scheduled time precedes the send time, so the substitute can only overstate the latency.
   const WallTime scheduled_wall_time = context_.start_time->wall + scheduled_time;
   const WallTime send_time =
       context_.sockets.send_times.find_send_time(serial_number).value_or(scheduled_wall_time);
-  const Duration accept_latency = compute_time_until(send_time, report.timestamp);
+  const Duration accept_latency = compute_time_until(send_time, ack.timestamp);
   const Duration round_trip = now - scheduled_time;
   const auto record_latencies = [&](Latencies& latencies) {
     latencies.accept.record_latency(accept_latency);
@@ -167,11 +181,9 @@ void LoadSession::on_accepted(const ouch::Accepted& report) {
   statistics.last_activity_time = now;
   ++statistics.get_period(now).received_accept_count;
   PeriodStatistics& period = statistics.get_period(scheduled_time);
-  const bool is_interrupted = scheduled_time < last_ready_time_ &&
-                              scheduled_time < accounts_[report.account_index].ready_time;
-  record_latencies(is_interrupted ? period.interrupted : period.uninterrupted);
+  record_latencies(ack.is_interrupted ? period.interrupted : period.uninterrupted);
   if (scheduled_time >= context_.warmup) {
-    record_latencies(statistics.gateways[client_.get_gateway_index()]);
+    record_latencies(statistics.gateways[ack.gateway_index]);
     statistics.send_delay.record_latency(send_time - scheduled_wall_time);
   }
 }

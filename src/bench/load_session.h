@@ -11,6 +11,14 @@
 
 namespace kestrel::bench {
 
+/// An Accepted report whose latencies have yet to be recorded.
+struct ReceivedAck {
+  RequestTag tag;
+  ouch::Timestamp timestamp = 0;
+  std::uint32_t gateway_index = 0;
+  bool is_interrupted = false;
+};
+
 /// What the sessions of one load thread share.
 struct SessionContext {
   SocketContext sockets;
@@ -19,6 +27,7 @@ struct SessionContext {
   std::optional<ClockReading> start_time;  // Of the load; absent during the first login.
   MonotonicTime now{};                     // Read after each receive call.
   LoadStatistics statistics;
+  std::vector<ReceivedAck> acks;  // Of one read. Recorded together, so their cache misses overlap.
   std::size_t backlog_count = 0;  // Requests that wait for their account or connection.
   std::size_t unready_account_count = 0;
   std::size_t unaudited_account_count = 0;
@@ -65,6 +74,7 @@ class LoadSession final : private ClientListener {
                                             const ScheduledRequest& request);
   void submit_backlogs();
   void read_input(MutableBytes buffer);
+  void record_ack(const ReceivedAck& ack);
 
   void on_accepted(const ouch::Accepted& report) override;
   void on_executed(const ouch::Executed& report) override;

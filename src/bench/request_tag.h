@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "bench/run_time.h"
+#include "core/prefetch.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel::bench {
@@ -59,6 +60,10 @@ class SendTimeLog {
     if (is_retained(serial_number)) {
       send_times_[serial_number % kCapacity] = time;
     }
+  }
+
+  void prefetch_send_time(std::uint32_t serial_number) const {
+    prefetch_line(&send_times_[serial_number % kCapacity]);
   }
 
   /// Returns std::nullopt if no time was set, and after kCapacity later requests.

@@ -17,6 +17,8 @@ void ClientOrderTable::insert_order(const ClientOrder& order) {
   entries_.insert({order.terms.order_id, index});
   pool_.free_indexes.pop_back();
   pool_.orders[index] = order;
+  // For the next insertion.
+  prefetch_id(OrderId{to_underlying(order.terms.order_id) + 1});
   if (!pool_.free_indexes.empty()) {
     prefetch_object(pool_.orders[pool_.free_indexes.back()]);
   }

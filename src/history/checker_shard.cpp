@@ -112,7 +112,8 @@ void CheckerShard::check_oldest_entry() {
   }
   if (precedes_log_batch) {
     writer_.write_record({RecordType::kBatchApplied});
-    accounts_->apply_log_batch(log_queue_.pop_batch());
+    accounts_->apply_log_batch(log_queue_.get_oldest_batch());
+    log_queue_.remove_oldest_batch();
     --queued_log_batch_count_;
   }
   backlog_.remove_oldest_entry();

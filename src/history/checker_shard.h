@@ -9,7 +9,7 @@
 #include "history/checker_config.h"
 #include "history/history_file.h"
 #include "history/input_backlog.h"
-#include "history/log_batch.h"
+#include "history/log_queue.h"
 
 namespace kestrel::history {
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/circular_buffer.hpp>
 #include <boost/container/static_vector.hpp>
 #include <memory>
@@ -30,6 +31,7 @@ class MessageBatch {
     if (bytes.size() > bytes_.size() - byte_count_) [[unlikely]] {
       bytes_.resize(2 * (byte_count_ + bytes.size()));
     }
+    prefetch_line(bytes_.data() + std::min(byte_count_ + 4 * kOrderMessageSize, bytes_.size()));
     std::copy(bytes.begin(), bytes.end(), bytes_.data() + byte_count_);
     const auto size = static_cast<std::uint32_t>(bytes.size());
     messages_.emplace_back(session_id, byte_count_, size, is_report);

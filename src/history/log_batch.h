@@ -1,8 +1,5 @@
 #pragma once
 
-#include <atomic>
-#include <deque>
-#include <mutex>
 #include <vector>
 
 #include "wire/stream_event.h"
@@ -37,32 +34,6 @@ struct LogBatch {
   Sequence stream_sequence{};  // With this batch, the shard has all of its events up to here.
   bool has_stream = true;      // False once the source has failed.
   bool has_engine_logs = true;
-};
-
-/// Passes batches from one producer thread to one consumer thread. The producer bounds its size.
-class alignas(64) LogQueue {
- public:
-  [[nodiscard]] std::size_t get_size() const { return size_.load(); }
-
-  void push_batch(LogBatch batch) {
-    const std::scoped_lock lock{mutex_};
-    batches_.push_back(std::move(batch));
-    ++size_;
-  }
-
-  /// The queue must not be empty.
-  [[nodiscard]] LogBatch pop_batch() {
-    const std::scoped_lock lock{mutex_};
-    LogBatch batch = std::move(batches_.front());
-    batches_.pop_front();
-    --size_;
-    return batch;
-  }
-
- private:
-  std::atomic<std::size_t> size_{0};
-  std::mutex mutex_;
-  std::deque<LogBatch> batches_;
 };
 
 }  // namespace kestrel::history

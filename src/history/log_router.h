@@ -10,7 +10,7 @@
 #include "history/check_result.h"
 #include "history/checker_config.h"
 #include "history/history_file.h"
-#include "history/log_batch.h"
+#include "history/log_queue.h"
 
 namespace kestrel::history {
 

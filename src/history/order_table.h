@@ -56,7 +56,12 @@ class OrderTable {
   /// Prefetches the start of the search for `id`.
   void prefetch_id(OrderId id) const { prefetch_line(ids_.data() + get_lowest_index(id)); }
   /// Prefetches where `id` is or will be inserted. Best called some time after prefetch_id.
-  void prefetch_order(OrderId id) const { prefetch_line(orders_.data() + find_index(id)); }
+  void prefetch_order(OrderId id) const {
+    // The ids between last_id_ and `id` will probably be appended first.
+    const std::size_t skipped_count =
+        id > last_id_ ? to_underlying(id) - to_underlying(last_id_) - 1 : 0;
+    prefetch_line(orders_.data() + std::min(find_index(id) + skipped_count, orders_.capacity()));
+  }
 
   /// `order.id` must be absent. Invalidates pointers to other orders.
   Order& insert_order(const Order& order);

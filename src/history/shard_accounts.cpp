@@ -3,13 +3,20 @@
 #include "wire/ouch_order_hint.h"
 
 namespace kestrel::history {
+namespace {
+
+std::uint64_t compute_key(AccountId account_id) {
+  return std::uint64_t{to_underlying(account_id)} + 1;
+}
+
+}  // namespace
 
 AccountChecker& ShardAccounts::get_account(const AccountConfig& config) {
-  AccountChecker*& account = accounts_by_id_[config.id];
-  if (account == nullptr) [[unlikely]] {
-    account = &accounts_.emplace_back(state_, config);
+  if (const AccountEntry* entry = accounts_by_id_.find(compute_key(config.id))) [[likely]] {
+    return *entry->account;
   }
-  return *account;
+  accounts_by_id_.insert({compute_key(config.id), &accounts_.emplace_back(state_, config)});
+  return accounts_.back();
 }
 
 SessionId ShardAccounts::start_session(std::uint32_t client_id,
@@ -71,6 +78,13 @@ void ShardAccounts::prefetch_execution(Bytes message) const {
   });
 }
 
+void ShardAccounts::prefetch_account_entries(const auto& records) const {
+  prefetch_bytes(records.data(), records.size_bytes());  // Another core wrote them.
+  for (const auto& record : records) {
+    accounts_by_id_.prefetch(compute_key(record.account_id));
+  }
+}
+
 void ShardAccounts::prefetch_orders() const {
   for (const auto& [account, order_id] : batch_orders_) {
     account->prefetch_order_state();
@@ -125,7 +139,7 @@ void ShardAccounts::apply_log_batch(const LogBatch& batch) {
 }
 
 void ShardAccounts::apply_engine_records(std::span<const EngineRecord> records) {
-  prefetch_bytes(records.data(), records.size_bytes());  // Another core wrote them.
+  prefetch_account_entries(records);
   batch_orders_.clear();
   for (const EngineRecord& record : records) {
     batch_orders_.emplace_back(&get_account({record.account_id}), record.order_id);
@@ -137,7 +151,7 @@ void ShardAccounts::apply_engine_records(std::span<const EngineRecord> records) 
 }
 
 void ShardAccounts::apply_events(std::span<const StreamEvent> events) {
-  prefetch_bytes(events.data(), events.size_bytes());
+  prefetch_account_entries(events);
   batch_orders_.clear();
   for (const StreamEvent& event : events) {
     if (event.type == EventType::kTradeReport) {

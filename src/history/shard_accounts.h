@@ -1,8 +1,8 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "core/probing_table.h"
 #include "history/account_session.h"
 #include "history/input_backlog.h"
 
@@ -29,6 +29,11 @@ class ShardAccounts {
   void finish_checks();
 
  private:
+  struct AccountEntry {
+    std::uint64_t id = 0;  // The AccountId plus 1, because 0 marks an empty slot.
+    AccountChecker* account = nullptr;
+  };
+
   struct OrderAddress {
     AccountChecker* account = nullptr;
     OrderId order_id{};
@@ -37,6 +42,7 @@ class ShardAccounts {
   [[nodiscard]] AccountSession* find_session(SessionId session_id, std::uint8_t account_index);
   void prefetch_messages(const MessageBatch& batch);
   void prefetch_execution(Bytes message) const;
+  void prefetch_account_entries(const auto& records) const;
   void prefetch_orders() const;
   void apply_request(SessionId session_id, Bytes message);
   void apply_report(SessionId session_id, Bytes message);
@@ -46,7 +52,7 @@ class ShardAccounts {
 
   ShardState state_;
   std::deque<AccountChecker> accounts_;
-  boost::unordered_flat_map<AccountId, AccountChecker*> accounts_by_id_;
+  ProbingTable<AccountEntry> accounts_by_id_;
   std::vector<std::vector<AccountSession>> sessions_;  // Indexed by SessionId and UserRefIdx.
   std::vector<OrderAddress> batch_orders_;             // Of the batch that is being applied.
 };
