@@ -49,7 +49,7 @@ The goal was tens of nanoseconds, and it is missed: 3 million requests a second 
 spread over the load threads. The wrong guess was that a sorted vector for each account would keep lookups in
 cache. It does for busy accounts, but the long tail pays several dependent misses a message. After batching,
 about 40% of the checker's time is decoding OUCH and copying the result; a tap that passed decoded messages
-would save part of that.
+would save part of that. [load-thread-cost.md](load-thread-cost.md) has the later work, on a real cluster.
 
 Memory stayed at 201 MB through the last two minutes of a run of over 100 million requests. Closed orders leave once they are found in
 a log, and executions once both sources have them. A ring of trade reports (at most 128 MB) lets the replay go
