@@ -54,12 +54,31 @@ std::size_t TcpServer::write(ConnectionId connection_id, Bytes bytes) {
 }
 
 void TcpServer::close(ConnectionId connection_id) {
-  get_open_connection(connection_id) = {};
+  set_write_blocked(connection_id, false);
+  Connection& connection = get_open_connection(connection_id);
+  ::shutdown(connection.socket.get(), SHUT_WR);  // If it fails, so does the next read.
+  connection.linger_deadline = std::chrono::steady_clock::now() + kLingerTimeout;
+  linger_deadlines_.emplace(*connection.linger_deadline, connection_id);
+}
+
+void TcpServer::release_connection(ConnectionId connection_id) {
+  const Connection connection = std::exchange(connections_[to_underlying(connection_id)], {});
+  if (connection.linger_deadline) {
+    linger_deadlines_.erase({*connection.linger_deadline, connection_id});
+  }
   free_ids_.push_back(connection_id);
   connection_count_.set(connections_.size() - free_ids_.size());
 }
 
+void TcpServer::release_expired_connections() {
+  while (!linger_deadlines_.empty() &&
+         linger_deadlines_.begin()->first <= std::chrono::steady_clock::now()) {
+    release_connection(linger_deadlines_.begin()->second);
+  }
+}
+
 BatchStatus TcpServer::deliver_events(ConnectionHandler& handler) {
+  release_expired_connections();
   if (accept_retry_time_ && std::chrono::steady_clock::now() >= *accept_retry_time_) {
     accept_retry_time_.reset();
     set_events(listener_, EPOLLIN, kListenerToken);
@@ -137,10 +156,13 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
   WallTime receive_time = WallTime::max();
   const auto size = read_socket(connection.socket, read_buffer_, &receive_time);
   const ClockReading now = read_clocks();
+  const bool is_open = connection.is_open();
   if (!size) {
-    close(connection_id);
-    handler.on_disconnect(connection_id, now);
-  } else if (*size > 0) {
+    release_connection(connection_id);
+    if (is_open) {
+      handler.on_disconnect(connection_id, now);
+    }
+  } else if (*size > 0 && is_open) {
     socket_wait_.add_item(receive_time, *size);
     socket_wait_.finish_batch(now.wall);
     handler.on_data(connection_id, Bytes{read_buffer_}.first(*size), now);
@@ -150,7 +172,7 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
 
 TcpServer::Connection& TcpServer::get_open_connection(ConnectionId connection_id) {
   const std::size_t index = to_underlying(connection_id);
-  KESTREL_ASSERT(index < connections_.size() && connections_[index].socket.is_open(),
+  KESTREL_ASSERT(index < connections_.size() && connections_[index].is_open(),
                  "connection {} is not open", index);
   return connections_[index];
 }

@@ -104,6 +104,24 @@ TEST_F(TcpServerTest, DeliversNothingForConnectionClosedEarlierInBatch) {
   EXPECT_EQ(disconnect_count_, 0);
 }
 
+TEST_F(TcpServerTest, CloseWithUnreadInputDeliversAllOutput) {
+  const FileDescriptor client = connect_client();
+  std::size_t unread_size = write_until_blocked();
+  ASSERT_EQ(write_socket(client, to_payload("a")), 1);
+  server_->close(kFirstId);
+  ASSERT_TRUE(wait_until([&] {
+    const auto size = read_socket(client, buffer_);
+    unread_size -= size.value_or(0);
+    return !size;
+  }));
+  EXPECT_EQ(unread_size, 0);
+
+  // The client never closes, so kLingerTimeout releases the socket.
+  EXPECT_TRUE(serve_until([&] { return metrics_.get_value("tcp_connections") == 0; }));
+  EXPECT_TRUE(received_.empty());
+  EXPECT_EQ(disconnect_count_, 0);
+}
+
 TEST_F(TcpServerTest, ClosesConnectionBeyondLimit) {
   const std::array clients{connect_client(), connect_client(), start_client()};
   ASSERT_TRUE(serve_until([&] { return !read_socket(clients[2], buffer_); }));
