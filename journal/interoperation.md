@@ -17,7 +17,7 @@ Juncture parses only ITCH, which Kestrel does not publish.
 
 No check found a mismatch to fix. The known deviations all come from authenticating the internal stream:
 
-- Heartbeats before a generation's first event have a trailer after a count of 0. Nassau ignores it. Wireshark flags
-  it, so the tshark test starts its capture after one login.
+- Heartbeats before a generation's first event had a trailer after a count of 0. Nassau ignored it and Wireshark
+  flagged it. They now hold a placeholder message ([specification-review.md](specification-review.md)).
 - Later heartbeats repeat the last event, which Nassau skips as a duplicate.
 - Retransmit requests are authenticated and not in MoldUDP64's format, so a third-party receiver cannot fill a gap.

@@ -97,7 +97,8 @@ void CancelRouter::confirm_mass_cancel(const Account& account, const ouch::MassC
   send_report(account, ouch::MassCancelResponse{.timestamp = context_.get_timestamp(),
                                                 .order_id = request.order_id,
                                                 .firm = request.firm,
-                                                .symbol = request.symbol});
+                                                .symbol = request.symbol,
+                                                .side_filter = request.side_filter});
 }
 
 void CancelRouter::send_mass_cancel(Account& account, const MassCancelRequest& request,

@@ -80,6 +80,9 @@ void RequestDispatcher::submit_request(Account& account, const Request& request)
 
 void RequestDispatcher::on_session_started(Session& session, const Login& login) {
   session.send_report(ouch::SystemEvent{context_.get_timestamp(), ouch::EventCode::kStartOfDay});
+  if (reference_data_.get_market_state().phase == MarketPhase::kClosed) {
+    session.send_report(ouch::SystemEvent{context_.get_timestamp(), ouch::EventCode::kEndOfDay});
+  }
   attach_accounts(session, login);
 }
 

@@ -14,6 +14,7 @@ using Session = std::array<char, 10>;
 constexpr std::size_t kNumberOffset = 10;
 constexpr std::size_t kCountOffset = 18;
 constexpr std::uint16_t kMessageLength = sizeof(StreamEvent);
+constexpr std::size_t kPlaceholderPacketSize = kMoldHeaderSize + sizeof(kMessageLength);
 
 Session make_session(Sequence sequence) {
   const std::uint64_t generation = to_underlying(sequence) / get_generation_base(1);
@@ -29,16 +30,30 @@ std::byte* write_value(std::byte* output, const Value& value) {
   return output + sizeof(value);
 }
 
+std::byte* write_header(std::byte* output, Sequence after, Sequence first, std::uint16_t count) {
+  output = write_value(output, make_session(after));
+  output = write_value(output, native_to_big(to_underlying(first)));
+  return write_value(output, native_to_big(count));
+}
+
+bool is_generation_base(Sequence sequence) {
+  return to_underlying(sequence) % get_generation_base(1) == 0;
+}
+
 }  // namespace
 
 bool is_mold_packet(Bytes payload) { return !payload.empty() && load_value<char>(payload) == 'K'; }
 
 void encode_mold_packet(Sequence after, std::span<const StreamEvent> events,
                         std::size_t max_payload_size, ByteBuffer& packet) {
+  if (events.empty() && is_generation_base(after)) [[unlikely]] {
+    packet.resize(kPlaceholderPacketSize);
+    const std::uint16_t length = compute_trailer_size(packet.size(), max_payload_size);
+    write_value(write_header(packet.data(), after, after, 1), native_to_big(length));
+    return;
+  }
   packet.resize(kMoldHeaderSize + events.size() * kMoldBlockSize);
-  std::byte* output = write_value(packet.data(), make_session(after));
-  output = write_value(output, native_to_big(to_underlying(after + 1)));
-  output = write_value(output, native_to_big(static_cast<std::uint16_t>(events.size())));
+  std::byte* output = write_header(packet.data(), after, after + 1, events.size());
   for (const StreamEvent& event : events) {
     output = write_value(output, native_to_big(kMessageLength));
     output = write_value(output, event);
@@ -56,6 +71,11 @@ std::optional<SequenceRange> decode_mold_packet(Bytes packet, std::vector<Stream
   }
   const Sequence first{big_to_native(load_value<std::uint64_t>(packet.subspan(kNumberOffset)))};
   const std::size_t count = big_to_native(load_value<std::uint16_t>(packet.subspan(kCountOffset)));
+  if (packet.size() == kPlaceholderPacketSize && count == 1 && is_generation_base(first) &&
+      load_value<Session>(packet) == make_session(first)) [[unlikely]] {
+    events.clear();
+    return SequenceRange{first, first};
+  }
   Bytes blocks = packet.subspan(kMoldHeaderSize);
   SequenceRange range{first - 1, first - 1};
   if (first == Sequence{} || load_value<Session>(packet) != make_session(range.after) ||

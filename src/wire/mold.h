@@ -11,7 +11,8 @@
 // its sequence. The session is "KESTREL" and the generation as three decimal digits.
 //
 // MoldUDP64 allows nothing after the last message, so that message's length includes the trailer
-// that the transport appends. The payloads here exclude the trailer.
+// that the transport appends. The payloads here exclude the trailer. Before a generation's first
+// event, an empty placeholder message with the generation's base sequence carries it.
 
 namespace kestrel {
 

@@ -231,6 +231,7 @@ struct MassCancelResponse {
   Firm firm = kBlankFirm;
   Symbol symbol = kBlankSymbol;
   std::uint8_t account_index = 0;
+  std::optional<Side> side_filter;
 
   bool operator==(const MassCancelResponse&) const = default;
 };

@@ -83,7 +83,7 @@ def test_surviving_requests_keep_their_effects_and_do_not_apply_again(start_exch
     for command, result in zip(transfers, results):
         assert desk.fetch_json(command) == result | {"duplicate": True}
     desk.expect_refusal("request_id_conflict", "account deposit 1 7 --request-id deposit-1")
-    session = open_session(cluster)
+    session = open_session(cluster, is_market_closed=True)
     assert session.query_balance().balance == BALANCE - 2 * PRICE
     session.expect_order_reject(RejectReason.MARKET_CLOSED)
     desk.apply_action("day start")

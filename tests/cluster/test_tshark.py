@@ -10,7 +10,6 @@ import pytest
 
 from support.bench import SHORT_LOAD, run_bench
 from support.cluster import run_program
-from support.session import open_session
 from support.waiting import wait_until
 
 MARKER_PORT = 9877  # On the cluster's own loopback address.
@@ -65,7 +64,6 @@ def decode_fields(cluster, capture_path, field_names):
 def test_tshark_decodes_every_packet_under_load(start_cluster, tmp_path):
     cluster = start_cluster()
     capture_path = tmp_path / "capture.pcapng"
-    open_session(cluster).socket.close()  # See docs/stream.md on heartbeats before the first event.
     with capture_traffic(cluster, capture_path):
         report = run_bench("--config", cluster.config_path, *SHORT_LOAD)
         last_sequence = cluster.gateways[0].fetch_metric("stream_applied_sequence")
@@ -79,4 +77,4 @@ def test_tshark_decodes_every_packet_under_load(start_cluster, tmp_path):
     assert len(messages) == type_counts["S"] + type_counts["U"]
     assert sum(message.startswith(b"A".hex()) for message in messages) >= report["accepted_count"]
     assert set(sessions) == {"KESTREL000"}
-    assert set(map(int, sequences)) >= set(range(2, last_sequence + 1)) != set()
+    assert set(map(int, sequences)) >= set(range(last_sequence + 1)) > {0}

@@ -145,9 +145,11 @@ def send_login(cluster, login=1, gateway_index=0, position=soup.SessionPosition(
     return session
 
 
-def open_session(cluster, login=1, gateway_index=0):
+def open_session(cluster, login=1, gateway_index=0, is_market_closed=False):
     """Return a new session whose first account is active."""
     session = send_login(cluster, login, gateway_index)
     session.expect_login()
+    if is_market_closed:
+        session.expect_report(SystemEvent, code="E")
     session.receive_restatement()
     return session

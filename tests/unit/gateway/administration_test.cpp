@@ -203,6 +203,8 @@ TEST_F(IntradayChangeTest, DayRollExpiresOrdersAndResetsFilled) {
   change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
   EXPECT_THAT(client.execute_requests(make_buy(2, 1)),
               ElementsAre("canceled 1 6 T", "event E", "rejected 2 market_closed"));
+  EXPECT_THAT(connect_client(make_login("LARGE")).receive_packets(),
+              ElementsAre("login 1", "event S", "event E"));
   change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
   EXPECT_THAT(client.execute_requests(make_buy(3, 10)), ElementsAre("event S", "accepted 3 10"));
 }

@@ -171,6 +171,7 @@ TEST_F(OrderTest, MassCancelFiltersBySymbolAndSide) {
   EXPECT_THAT(
       client.execute_requests(ouch::MassCancel{.order_id = OrderId{5}, .side_filter = Side::kSell}),
       ElementsAre("canceled 2 1 U", "mass canceled 5"));
+  EXPECT_EQ(client.get_last_report<ouch::MassCancelResponse>().side_filter, Side::kSell);
   EXPECT_THAT(
       client.execute_requests(ouch::MassCancel{.order_id = OrderId{6}, .side_filter = Side{}}),
       ElementsAre("rejected 6 invalid_side"));

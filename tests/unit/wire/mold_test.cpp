@@ -44,6 +44,17 @@ TEST(MoldTest, DecodesEventsAndEmptyPacket) {
   EXPECT_TRUE(events.empty());
 }
 
+TEST(MoldTest, PlaceholderMessageCarriesTrailerBeforeFirstEvent) {
+  ByteBuffer packet;
+  for (const Sequence base : {Sequence{}, Sequence{get_generation_base(12)}}) {
+    std::vector<StreamEvent> events = make_events();
+    encode_mold_packet(base, {}, 1424, packet);
+    EXPECT_EQ(decode_mold_packet(packet, events), (SequenceRange{base, base}));
+    EXPECT_TRUE(events.empty());
+  }
+  EXPECT_EQ(get_text(packet, 0, packet.size()), "KESTREL012\0\x0c\0\0\0\0\0\0\0\x01\0\x30"s);
+}
+
 TEST(MoldTest, RejectsEveryTruncationAndEveryChangeToTheFraming) {
   const ByteBuffer packet = make_packet();
   std::vector<StreamEvent> events;

@@ -8,6 +8,7 @@
 namespace kestrel::ouch {
 namespace {
 
+constexpr Firm kFirm = *pad_text<Firm>("FIRM");
 constexpr Symbol kSymbol = *pad_text<Symbol>("AB");
 constexpr ClientOrderId kClientOrderId = *pad_text<ClientOrderId>("c");
 
@@ -42,6 +43,8 @@ TEST(OuchTest, RequestsMatchSpecifiedLayout) {
       {CancelOrder{OrderId{1}, 2}, "58 00000001 00000002 0000"},
       {ModifyOrder{OrderId{1}, Side::kSellShort, 2}, "4d 00000001 54 00000002 0000"},
       {MassCancel{OrderId{1}, kBlankFirm, kSymbol}, "43 00000001 20202020 4142202020202020 0000"},
+      {MassCancel{OrderId{1}, kFirm, kSymbol, 7, Side::kSell},
+       "43 00000001 4649524d 4142202020202020 0006 021c07 021b53"},
       {DisableOrderEntry{OrderId{1}}, "44 00000001 20202020 0000"},
       {EnableOrderEntry{OrderId{1}}, "45 00000001 20202020 0000"},
       {AccountQuery{.is_balance_query = true}, "51 0002 0168"},
@@ -71,6 +74,8 @@ TEST(OuchTest, ReportsMatchSpecifiedLayout) {
       {Replaced{9, OrderId{1}, OrderId{2}, Side::kBuy, 3, kSymbol, 4, TimeInForce::kDay, 'Y', 5},
        "55 0000000000000009 00000001 00000002 42 00000003 4142202020202020 0000000000000004 30 59"
        "0000000000000005 41 4e 4e 4c 2020202020202020202020202020 0000"},
+      {MassCancelResponse{9, OrderId{1}, kFirm, kSymbol, 7, Side::kSell},
+       "58 0000000000000009 00000001 4649524d 4142202020202020 0006 021c07 021b53"},
       {Canceled{9, OrderId{1}, 2}, "43 0000000000000009 00000001 00000002 55"},
       {Executed{9, OrderId{1}, 2, 3, Liquidity::kRemoved, MatchNumber{4}},
        "45 0000000000000009 00000001 00000002 0000000000000003 52 0000000000000004 0000"},
