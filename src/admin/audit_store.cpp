@@ -4,6 +4,7 @@
 #include <set>
 
 #include "config/whole_file.h"
+#include "core/directory.h"
 
 namespace kestrel::admin {
 namespace {
@@ -30,8 +31,8 @@ bool matches_filter(const Json& record, const Json& filter) {
 Result<std::unique_ptr<AuditStore>> AuditStore::open(const std::filesystem::path& directory,
                                                      std::string own_file_name) {
   std::unique_ptr<AuditStore> store{new AuditStore{directory, std::move(own_file_name)}};
+  KESTREL_RETURN_IF_ERROR(create_durable_directories(directory));
   try {
-    std::filesystem::create_directories(directory);
     for (const auto& entry : std::filesystem::directory_iterator{directory}) {
       if (is_audit_file_name(entry.path().filename())) {
         KESTREL_RETURN_IF_ERROR(store->recover_file(entry));

@@ -8,6 +8,7 @@
 #include "admin/progress_reporter.h"
 #include "admin/trade_formatter.h"
 #include "config/whole_file.h"
+#include "core/directory.h"
 
 namespace kestrel::admin {
 namespace {
@@ -52,8 +53,11 @@ class ExportOutput {
   }
 
   Result<> sync_file() {
-    return path_.empty() || ::fdatasync(fileno(stream_.get())) == 0
-               ? Result<>{}
+    if (path_.empty()) {
+      return {};
+    }
+    return ::fdatasync(fileno(stream_.get())) == 0
+               ? sync_parent_directory(path_)
                : make_errno_error("cannot sync {}", path_.native());
   }
 

@@ -10,8 +10,9 @@
 #include "cli/verify_command.h"
 
 int main(int argc, char** argv) {
-  // A write to a closed socket must return EPIPE instead of ending the process.
+  // A write to a closed socket or beyond RLIMIT_FSIZE must fail instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
 
   CLI::App app{"Exchange front end with gateway-local pre-trade risk checks", "kestrel"};
   app.set_version_flag("--version", "kestrel " KESTREL_VERSION);

@@ -7,6 +7,7 @@
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
 #include "core/cpu_affinity.h"
+#include "core/directory.h"
 #include "core/password.h"
 
 namespace kestrel {
@@ -26,11 +27,7 @@ Result<> prepare_directory(const Deployment& deployment) {
                         (directory / path).string());
     }
   }
-  fs::create_directories(directory, error);
-  if (error) {
-    return make_error("cannot create {}: {}", directory.string(), error.message());
-  }
-  return {};
+  return create_durable_directories(directory);
 }
 
 }  // namespace

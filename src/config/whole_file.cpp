@@ -4,22 +4,14 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "core/directory.h"
+
 namespace kestrel {
 namespace {
 
 bool write_and_sync(std::FILE* stream, std::string_view contents) {
   return std::fwrite(contents.data(), 1, contents.size(), stream) == contents.size() &&
          std::fflush(stream) == 0 && fsync(fileno(stream)) == 0;
-}
-
-Result<> sync_parent_directory(const std::filesystem::path& path) {
-  const auto parent = std::filesystem::absolute(path).parent_path();
-  const auto directory = open_stream(parent, "re");
-  KESTREL_RETURN_IF_ERROR(directory);
-  if (fsync(fileno(directory->get())) != 0) {
-    return make_errno_error("cannot sync {}", parent.native());
-  }
-  return {};
 }
 
 }  // namespace
@@ -47,6 +39,9 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
   struct stat status{};
   if (fstat(fileno(stream->get()), &status) != 0) {
     return make_errno_error("cannot inspect {}", path.native());
+  }
+  if (!S_ISREG(status.st_mode)) {  // The size of a pipe is 0, whatever it holds.
+    return make_error("cannot read {}: it is not a regular file", path.native());
   }
   std::string contents(status.st_size, '\0');
   contents.resize(std::fread(contents.data(), 1, contents.size(), stream->get()));

@@ -1,4 +1,5 @@
 #include "fix/database.h"
+#include "core/directory.h"
 
 namespace kestrel::fix {
 namespace {
@@ -31,7 +32,8 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& di
                                                  Durability durability) {
   const std::filesystem::path path = directory / "fix.sqlite";
   try {
-    if (std::filesystem::create_directories(directory)) {
+    if (!std::filesystem::exists(directory)) {
+      KESTREL_RETURN_IF_ERROR(create_durable_directories(directory));
       std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
     }
     return std::unique_ptr<Database>{new Database{path, durability}};

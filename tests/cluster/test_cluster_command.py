@@ -1,10 +1,11 @@
 """Tests `kestrel cluster` with real nodes."""
 
+import resource
 import secrets
 
 import pytest
 
-from support.cluster import kill_nodes
+from support.cluster import KESTREL, kill_nodes, run_kestrel, run_program
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -36,3 +37,18 @@ def test_host_option_selects_the_nodes_of_one_host(init_cluster):
     assert fetch_running_hosts() == {"a", "c"}
     cluster.run_command("up", "--host", "b")
     assert fetch_running_hosts() == {"a", "b", "c"}
+
+
+def test_file_size_limit_is_an_error_and_not_a_signal(tmp_path):
+    result = run_kestrel("cluster", "init", tmp_path, expected_exit_code=1,
+                         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (16, 16)))
+    assert "File too large" in result.stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_init_syncs_every_directory_that_gains_an_entry(tmp_path):
+    directory = tmp_path / "parent" / "cluster"
+    trace = run_program("strace", "--decode-fds", "--trace=fsync",
+                        KESTREL, "cluster", "init", directory).stderr
+    for path in [tmp_path, directory.parent, directory]:
+        assert f"<{path}>)" in trace

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "config/settings.h"
+#include "config/validation.h"
 #include "config/whole_file.h"
 #include "core/password.h"
 #include "support/scratch_files.h"
@@ -116,6 +117,19 @@ TEST_F(DeploymentFileTest, NamesTheCauseOfEachInvalidEdit) {
                                                               original.size(), replacement));
     EXPECT_THAT(get_error_text(load_deployment(directory_)), HasSubstr(expected_error));
   }
+}
+
+TEST_F(DeploymentFileTest, LimitsGatewayHeartbeatIntervalToOneSecond) {
+  deployment_.cluster.engine_count = 1;
+  deployment_.cluster.account_service_count = 1;
+  deployment_.cluster.gateway.heartbeat_interval = 1s;
+  EXPECT_EQ(get_error_text(validate_deployment(deployment_)), "");
+  deployment_.cluster.gateway.heartbeat_interval = 1001ms;
+  EXPECT_THAT(get_error_text(validate_deployment(deployment_)), HasSubstr("must be at most 1s"));
+}
+
+TEST_F(DeploymentFileTest, RejectsFileWithoutSize) {
+  EXPECT_THAT(get_error_text(load_deployment("/dev/null")), HasSubstr("not a regular file"));
 }
 
 TEST_F(DeploymentFileTest, RejectsInvalidAssignments) {
