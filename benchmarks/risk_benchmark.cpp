@@ -81,7 +81,7 @@ BENCHMARK(check_orders)
 /// Finds the account by id, checks its chain and applies the amounts.
 void apply_trade_reports(benchmark::State& state) {
   const auto accounts = make_accounts(state.range());
-  AccountTable table;
+  AccountTable table{std::span<const GenesisAccount>{}};
   for (const auto& account : accounts) {
     table.insert(*account);
   }

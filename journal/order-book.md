@@ -9,9 +9,10 @@ take a checkpoint without a long stall.
 
 Chosen by reasoning; `docs/performance.md` has the measured result.
 
-- **Orders in one flat array of 64-byte slots**, linked by index into their price level and their
-  account. A checkpoint is then a `memcpy`, and equal histories give equal bytes, so its hash is the
-  state digest. The id table and the level trees are rebuilt on load.
+- **Orders in one array of 64-byte slots**, linked by index into their price level. A checkpoint is
+  then a copy, and equal histories give equal bytes, so its hash is the state digest. The accounts'
+  id tables and the level trees are rebuilt on load. The first version also linked each account's
+  orders; [memory-access.md](memory-access.md) says why that lost.
 - **Levels in a B-tree** on a pool allocator. A sorted vector is simpler and quick near the best
   price, but a 0.0001 tick within a 10% band allows 200,000 levels, and an insert would move them
   all. An array indexed by tick would need that many slots for each of 600 instruments.

@@ -4,9 +4,20 @@
 
 namespace kestrel::gateway {
 
+AccountTable::AccountTable(std::span<const GenesisAccount> genesis_accounts)
+    : current_(genesis_accounts.size()) {
+  for (const GenesisAccount& account : genesis_accounts) {
+    indexes_.add_account(account.id);
+  }
+}
+
 void AccountTable::insert(Account& account) {
-  const bool is_new = current_.emplace(account.id, &account).second;
+  const bool is_new = current_ids_.insert(account.id).second;
   KESTREL_ASSERT(is_new, "account {} is already current", account.id);
+  if (indexes_.find_index(account.id) == kNoAccountIndex) {
+    current_.resize(indexes_.add_account(account.id) + 1);
+  }
+  current_[indexes_.find_index(account.id)] = &account;
 }
 
 void AccountTable::retire(Account& account) {
@@ -16,7 +27,8 @@ void AccountTable::retire(Account& account) {
 
 void AccountTable::erase(Account& account) {
   if (find_current(account.id) == &account) {
-    current_.erase(account.id);
+    current_[indexes_.find_index(account.id)] = nullptr;
+    current_ids_.erase(account.id);
     return;
   }
   const auto [first, last] = retired_.equal_range(account.id);
@@ -36,12 +48,7 @@ void AccountTable::prefetch_ledgers(std::span<const StreamEvent> events) const {
 }
 
 std::vector<AccountId> AccountTable::get_current_ids() const {
-  std::vector<AccountId> account_ids;
-  account_ids.reserve(current_.size());
-  for (const auto& [account_id, account] : current_) {
-    account_ids.push_back(account_id);
-  }
-  return account_ids;
+  return {current_ids_.begin(), current_ids_.end()};
 }
 
 Account* AccountTable::find_retired(AccountId account_id, Epoch epoch) const {

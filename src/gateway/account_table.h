@@ -1,10 +1,11 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <span>
 #include <vector>
 
+#include "core/account_index_map.h"
 #include "gateway/account.h"
 
 namespace kestrel::gateway {
@@ -12,6 +13,8 @@ namespace kestrel::gateway {
 /// Finds accounts by id. It does not own them.
 class AccountTable {
  public:
+  explicit AccountTable(std::span<const GenesisAccount> genesis_accounts);
+
   /// No other account with the same id may be current.
   void insert(Account& account);
   /// Leaves `account` visible to find_by_epoch only, so that its last responses still arrive.
@@ -20,8 +23,8 @@ class AccountTable {
 
   /// Returns the account that has not moved, or null.
   [[nodiscard]] Account* find_current(AccountId account_id) const {
-    const auto entry = current_.find(account_id);
-    return entry == current_.end() ? nullptr : entry->second;
+    const AccountIndex index = indexes_.find_index(account_id);
+    return index == kNoAccountIndex ? nullptr : current_[index];
   }
 
   /// Returns the account, moved or not, that has held `epoch`, or null.
@@ -35,7 +38,7 @@ class AccountTable {
   void prefetch_ledgers(std::span<const StreamEvent> events) const;
 
   [[nodiscard]] std::vector<AccountId> get_current_ids() const;
-  [[nodiscard]] std::size_t get_current_count() const { return current_.size(); }
+  [[nodiscard]] std::size_t get_current_count() const { return current_ids_.size(); }
 
   /// Requests that the next poll looks at everything that waits for `account`.
   void mark_changed(Account& account) { changed_.add(account); }
@@ -44,7 +47,9 @@ class AccountTable {
  private:
   [[nodiscard]] Account* find_retired(AccountId account_id, Epoch epoch) const;
 
-  boost::unordered_flat_map<AccountId, Account*> current_;
+  AccountIndexMap indexes_;
+  std::vector<Account*> current_;  // By AccountIndex; null unless the account is current.
+  boost::unordered_flat_set<AccountId> current_ids_;  // Saves a scan of all accounts.
   std::multimap<AccountId, Account*> retired_;
   WorkList<Account, ChangedTag> changed_;
 };

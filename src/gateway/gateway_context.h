@@ -48,7 +48,7 @@ struct GatewayContext {
   ClockReading now;                             // Of the event that is being handled.
   Sequence applied_sequence{};                  // Every loaded ledger is exact at it.
   std::optional<MonotonicTime> gap_start_time;  // Set while the ledgers may be out of date.
-  AccountTable accounts;
+  AccountTable accounts{node.genesis.accounts};
   EngineSet all_engines;
   std::vector<ChannelClient> engine_channels;  // Indexed by EngineId.
   ChannelClient sequencer_channel;

@@ -40,9 +40,8 @@ void OrderReporter::prefetch_responses(Bytes messages) const {
   }
 }
 
-// Flattened so that each report is encoded from registers and never copied as a struct.
-[[gnu::flatten]] void OrderReporter::on_response(Account& account, EngineId engine_id,
-                                                 const OrderResponse& response) {
+void OrderReporter::on_response(Account& account, EngineId engine_id,
+                                const OrderResponse& response) {
   // A release under an earlier epoch is already part of the current epoch's fence reply.
   if (response.epoch == account.epoch) [[likely]] {
     account.exposure.release(response.released);
