@@ -26,7 +26,7 @@ struct ReplicationConfig {
   Duration heartbeat_interval = 5ms;
   Duration leader_timeout = 50ms;
   std::uint64_t segment_bytes = 64 << 20;
-  std::uint64_t checkpoint_interval_bytes = 256 << 20;
+  std::uint64_t checkpoint_interval_bytes = 128 << 20;  // Bounds what a restart reads.
 };
 
 struct ChannelConfig {

@@ -157,10 +157,11 @@ Result<> visit_stream_events(DiskReader& disk, const JournalSelection& selection
   KESTREL_RETURN_IF_ERROR(journal);
   const auto range = resolve_range(**journal, selection);
   KESTREL_RETURN_IF_ERROR(range);
+  TradeJournalCodec codec;
   for (auto [index, last] = *range; index <= last;) {
     const auto record = (*journal)->read(index);
     KESTREL_RETURN_IF_ERROR(record);
-    const auto events = get_record_events(*record, Sequence{index});
+    const auto events = codec.decode_events(*record, Sequence{index});
     KESTREL_RETURN_IF_ERROR(events);
     for (const StreamEvent& event : events->first(std::min(events->size(), last - index + 1))) {
       if (event.account_id == selection.account_id.value_or(event.account_id)) {

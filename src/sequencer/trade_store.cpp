@@ -108,14 +108,14 @@ EventSpan TradeStore::read_events(SequenceRange range) {
   const Sequence first = range.after + 1;
   EventSpan events = recent_events_.find_events(first);
   if (events.empty() && first > get_trimmed_sequence() && first <= get_journaled_sequence()) {
-    events = read_journal(first);
+    events = read_journal(first, range.get_count());
   }
   return consume_prefix(events, range.get_count());
 }
 
-EventSpan TradeStore::read_journal(Sequence first) {
+EventSpan TradeStore::read_journal(Sequence first, std::size_t max_count) {
   const auto events = journal_->read(to_underlying(first)).and_then([&](JournalRecord record) {
-    return get_record_events(record, first);
+    return codec_.decode_events(record, first, max_count);
   });
   if (events) {
     return *events;
@@ -149,9 +149,10 @@ void TradeStore::write_backfilled_events(EventSpan events) {
 bool TradeStore::write_events(EventSpan events) {
   while (!events.empty()) {
     const EventSpan record = consume_prefix(events, kMaxRecordEventCount);
-    while (!journal_->append(std::as_bytes(record), record.size())) {
+    const Bytes payload = codec_.encode_events(record);
+    while (!journal_->append(payload, record.size())) {
       stall_count_.add();
-      if (!journal_->wait_for_space(record.size_bytes())) {
+      if (!journal_->wait_for_space(payload.size())) {
         return false;
       }
     }

@@ -6,6 +6,7 @@
 
 #include "storage/journal.h"
 #include "stream/range_fetcher.h"
+#include "stream/trade_journal_codec.h"
 
 namespace kestrel {
 
@@ -62,7 +63,7 @@ class TradeStore {
   [[nodiscard]] Sequence get_journaled_sequence() const {
     return Sequence{journal_->get_last_index()};
   }
-  EventSpan read_journal(Sequence first);
+  EventSpan read_journal(Sequence first, std::size_t max_count);
   void write_recent_events();
   void write_backfilled_events(EventSpan events);
   bool write_events(EventSpan events);
@@ -74,6 +75,7 @@ class TradeStore {
   Sequence loaded_sequence_{};  // The argument of the last set_last_sequence.
   EventRing recent_events_;
   std::unique_ptr<Journal> journal_;
+  TradeJournalCodec codec_;
   RangeFetcher backfill_;
   std::vector<Sequence> checkpoint_sequences_;  // By account service.
   MonotonicTime write_time_;

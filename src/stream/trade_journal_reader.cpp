@@ -6,16 +6,6 @@ std::string get_trade_journal_name(std::uint8_t generation) {
   return fmt::format("trades.v1.g{}", generation);
 }
 
-Result<EventSpan> get_record_events(const JournalRecord& record, Sequence first) {
-  if (record.payload.size() != record.count * sizeof(StreamEvent)) {
-    return make_error("trade journal record {} has {} bytes for {} events", record.first_index,
-                      record.payload.size(), record.count);
-  }
-  static_assert(alignof(StreamEvent) <= 8, "journal payloads are aligned to 8 bytes");
-  const EventSpan events{reinterpret_cast<const StreamEvent*>(record.payload.data()), record.count};
-  return events.subspan(to_underlying(first) - record.first_index);
-}
-
 Result<TradeJournalReader> TradeJournalReader::open(DiskReader& disk, std::uint8_t generation) {
   auto reader = JournalReader::open(disk, get_trade_journal_name(generation));
   KESTREL_RETURN_IF_ERROR(reader);
@@ -31,7 +21,7 @@ Result<EventSpan> TradeJournalReader::read_events(Sequence first) {
   }
   const auto record = reader_->read(to_underlying(first));
   KESTREL_RETURN_IF_ERROR(record);
-  return get_record_events(*record, first);
+  return codec_.decode_events(*record, first);
 }
 
 }  // namespace kestrel

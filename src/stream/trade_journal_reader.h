@@ -5,16 +5,13 @@
 #include <string>
 
 #include "storage/journal_reader.h"
-#include "stream/event_ring.h"
+#include "stream/trade_journal_codec.h"
 
 namespace kestrel {
 
 /// Returns JournalOptions::name of a generation's trade journal; it includes the format version.
-/// An index is a sequence, and a record is an array of consecutive events.
+/// An index is a sequence, and a record holds consecutive events.
 [[nodiscard]] std::string get_trade_journal_name(std::uint8_t generation);
-
-/// Returns the events of `record` from `first`, which it spans.
-[[nodiscard]] Result<EventSpan> get_record_events(const JournalRecord& record, Sequence first);
 
 /// Tails the trade journal of a sequencer replica, which may be running. It holds committed events
 /// only. For a data directory, use open_posix_disk_reader.
@@ -34,6 +31,7 @@ class TradeJournalReader {
   explicit TradeJournalReader(std::unique_ptr<JournalReader> reader) : reader_{std::move(reader)} {}
 
   std::unique_ptr<JournalReader> reader_;
+  TradeJournalCodec codec_;
 };
 
 }  // namespace kestrel

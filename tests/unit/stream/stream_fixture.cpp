@@ -40,7 +40,7 @@ void RecordingGateway::on_executions_loaded(std::uint64_t tag, AccountId /*accou
 StreamFixture::StreamFixture() {
   spdlog::set_level(spdlog::level::off);
   config_.mtu = 1500;
-  config_.replication.segment_bytes = 64 << 10;
+  config_.replication.segment_bytes = 8 << 10;  // About 1,000 of these events, encoded.
   config_.stream.retention_event_count = 100;
 }
 

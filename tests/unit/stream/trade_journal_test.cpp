@@ -81,7 +81,7 @@ TEST_F(TradeJournalTest, BackfillsHoleAfterCheckpointInstallWhileEventsContinue)
 }
 
 TEST_F(TradeJournalTest, TrimsOnlyWhatBothServicesCheckpointedAndBackfillsTheRest) {
-  config_.stream.journal_retention_bytes = 128 << 10;
+  config_.stream.journal_retention_bytes = 2 * config_.replication.segment_bytes;
   config_.stream.ledger_checkpoint_event_count = 1000;
   start_nodes();
   const auto commit_batches = [&] {

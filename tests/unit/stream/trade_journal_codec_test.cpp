@@ -1,0 +1,68 @@
+#include "stream/trade_journal_codec.h"
+
+#include <gmock/gmock.h>
+
+#include <bit>
+#include <random>
+
+namespace kestrel {
+namespace {
+
+using testing::ElementsAre;
+using testing::ElementsAreArray;
+
+/// Each 32-bit column has a random base and a range of at most `max_bit_count` bits.
+std::vector<StreamEvent> make_random_events(std::mt19937_64& random, std::size_t event_count,
+                                            int max_bit_count) {
+  using Row = std::array<std::uint32_t, 16>;
+  std::vector<Row> rows(event_count);
+  for (std::size_t column = 0; column < 16; ++column) {
+    const std::uint64_t base = random();
+    const std::uint64_t range = std::uint64_t{1} << (random() % (max_bit_count + 1));
+    for (Row& row : rows) {
+      row[column] = base + random() % range;
+    }
+  }
+  std::vector<StreamEvent> events(event_count);
+  std::ranges::transform(rows, events.begin(),
+                         [](Row row) { return std::bit_cast<StreamEvent>(row); });
+  return events;
+}
+
+TEST(TradeJournalCodecTest, DecodesAllEventsOrAnySingleOne) {
+  std::mt19937_64 random{1};
+  TradeJournalCodec codec;
+  for (std::uint32_t event_count = 1; event_count <= 256; ++event_count) {
+    for (const int max_bit_count : {0, 9, 32, 63}) {
+      const auto events = make_random_events(random, event_count, max_bit_count);
+      const JournalRecord record{100, event_count, codec.encode_events(events)};
+      ASSERT_LE(record.payload.size(), event_count * sizeof(StreamEvent));
+      ASSERT_THAT(codec.decode_events(record, Sequence{100}).value(), ElementsAreArray(events));
+      const std::size_t index = random() % event_count;
+      ASSERT_THAT(codec.decode_events(record, Sequence{100 + index}, 1).value(),
+                  ElementsAre(events[index]));
+    }
+  }
+}
+
+TEST(TradeJournalCodecTest, StoresOnlyTheBytesThatVary) {
+  std::vector<StreamEvent> events(10, {.sequence = Sequence{1'000}, .account_id = AccountId{500}});
+  events[3].sequence = Sequence{1'255};
+  events[4].account_id = AccountId{756};
+  EXPECT_EQ(TradeJournalCodec{}.encode_events(events).size(), 80 + 10 * (1 + 2));
+}
+
+TEST(TradeJournalCodecTest, RejectsAnInvalidSizeOrWidth) {
+  TradeJournalCodec codec;
+  ByteBuffer payload(80 + 10 * 5);
+  payload[64] = std::byte{5};
+  EXPECT_FALSE(codec.decode_events({1, 10, payload}, Sequence{1}));
+  payload[64] = std::byte{4};
+  payload[65] = std::byte{1};
+  EXPECT_TRUE(codec.decode_events({1, 10, payload}, Sequence{1}));
+  EXPECT_FALSE(codec.decode_events({1, 11, payload}, Sequence{1}));
+  EXPECT_FALSE(codec.decode_events({1, 10, Bytes{payload}.first(79)}, Sequence{1}));
+}
+
+}  // namespace
+}  // namespace kestrel
