@@ -14,7 +14,7 @@ Result<> ReplicatedLog::open(Disk& disk, LogPosition checkpoint) {
   auto journal = Journal::open(disk, {.name = kLogJournalName,
                                       .segment_bytes = group_.config.segment_bytes,
                                       .initial_index = checkpoint.index + 1,
-                                      .cached_bytes = group_.config.segment_bytes / 2});
+                                      .cached_bytes = group_.config.segment_bytes / 4});
   KESTREL_RETURN_IF_ERROR(journal);
   journal_ = std::move(*journal);
   set_base(checkpoint);

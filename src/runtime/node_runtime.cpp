@@ -18,7 +18,8 @@ namespace {
 /// Descriptors that clients cannot take, besides one for each peer: for HTTP, files and listeners.
 constexpr std::size_t kReservedDescriptorCount = 64;
 constexpr std::size_t kMaxPreallocatedDescriptorCount = 65'536;
-constexpr std::size_t kHeapReserveBytes = 96 << 20;  // Covers any role at 40,000 accounts.
+constexpr std::size_t kHeapReserveBytes = 96 << 20;     // Covers any role at 40,000 accounts.
+constexpr std::size_t kJournalReserveBytes = 48 << 20;  // Its cached and pre-faulted pages.
 
 sigset_t make_control_signal_set() {
   sigset_t signals;
@@ -74,10 +75,13 @@ Result<Disk*> NodeRuntime::open_disk() {
   // Only replicas write their marker, so only theirs is on tmpfs.
   const auto marker_path =
       is_replicated(node_config_.id.role) ? node_config_.marker_path : directory / "marker";
+  const bool needs_reserve =
+      is_replicated(node_config_.id.role) && node_config_.idle_mode != IdleMode::kSleep;
+  const std::size_t journal_count = node_config_.id.role == Role::kSequencer ? 2 : 1;
+  const std::size_t reserved_bytes = needs_reserve ? journal_count * kJournalReserveBytes : 0;
   KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {
-    return open_posix_disk(directory, marker_path).map([this](std::unique_ptr<Disk> disk) {
-      disk_ = std::move(disk);
-    });
+    return open_posix_disk(directory, marker_path, reserved_bytes)
+        .map([this](std::unique_ptr<Disk> disk) { disk_ = std::move(disk); });
   }));
   return disk_.get();
 }

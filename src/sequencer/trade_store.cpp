@@ -20,7 +20,8 @@ std::unique_ptr<Journal> open_journal(const NodeContext& context, Disk& disk) {
   auto journal =
       Journal::open(disk, {.name = get_trade_journal_name(context.genesis.generation),
                            .segment_bytes = context.config.replication.segment_bytes,
-                           .initial_index = to_underlying(get_base_sequence(context.genesis) + 1)});
+                           .initial_index = to_underlying(get_base_sequence(context.genesis) + 1),
+                           .cached_bytes = context.config.replication.segment_bytes / 2});
   KESTREL_ASSERT(journal, "cannot open the trade journal: {}", journal.error().message);
   return std::move(*journal);
 }

@@ -21,8 +21,12 @@ Result<std::unique_ptr<JournalReader>> JournalReader::open(DiskReader& disk, std
 }
 
 Result<> JournalReader::refresh() {
-  if (!std::exchange(has_failed_lookup_, false) && !chain_->get_segments().empty() &&
-      !chain_->is_tail_stale()) {
+  bool is_chain_valid =
+      !std::exchange(has_failed_lookup_, false) && !chain_->get_segments().empty();
+  while (is_chain_valid && chain_->is_tail_stale()) {
+    is_chain_valid = chain_->follow_rollover(disk_);
+  }
+  if (is_chain_valid) {
     chain_->scan_tail();
     return {};
   }
@@ -49,6 +53,11 @@ Result<JournalRecord> JournalReader::read(std::uint64_t index) {
   KESTREL_RETURN_IF_ERROR(location);
   // The writer can overwrite the mapping at any time, so the checksum is verified on the copy.
   record_copy_.assign(location->bytes.begin(), location->bytes.end());
+  // The writer cannot evict the pages that this process has mapped.
+  const std::size_t block_offset = location->position.offset % kHugePageSize;
+  if (block_offset + record_copy_.size() >= kHugePageSize) {
+    chain_->remap_segment(chain_->find_segment(index));
+  }
   return chain_->verify_record(record_copy_, index);
 }
 

@@ -85,8 +85,11 @@ class PosixReader : public Interface {
 /// wakes the other threads so that the event loop does not have to.
 class PosixDisk final : public PosixReader<Disk> {
  public:
-  PosixDisk(const fs::path& data_directory, const fs::path& marker_path)
-      : PosixReader{data_directory}, directory_{data_directory}, marker_{marker_path} {
+  PosixDisk(const fs::path& data_directory, const fs::path& marker_path, std::size_t reserved_bytes)
+      : PosixReader{data_directory},
+        directory_{data_directory},
+        marker_{marker_path},
+        prefaulter_{reserved_bytes} {
     ::pthread_setname_np(tick_thread_.native_handle(), "disk-prefault");
   }
 
@@ -320,9 +323,10 @@ class PosixDisk final : public PosixReader<Disk> {
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_posix_disk(const fs::path& data_directory,
-                                              const fs::path& marker_path) {
+                                              const fs::path& marker_path,
+                                              std::size_t reserved_bytes) {
   KESTREL_RETURN_IF_ERROR(create_durable_directory(data_directory));
-  auto disk = std::make_unique<PosixDisk>(data_directory, marker_path);
+  auto disk = std::make_unique<PosixDisk>(data_directory, marker_path, reserved_bytes);
   KESTREL_RETURN_IF_ERROR(disk->open());
   return disk;
 }

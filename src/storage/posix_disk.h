@@ -11,9 +11,10 @@ namespace kestrel {
 /// another disk holds the directory's lock. `marker_path` belongs on tmpfs.
 ///
 /// The background threads inherit the CPU affinity and signal mask of the calling thread. The
-/// destructor completes pending operations.
+/// destructor completes pending operations. `reserved_bytes` is the size of its PageReserve.
 [[nodiscard]] Result<std::unique_ptr<Disk>> open_posix_disk(
-    const std::filesystem::path& data_directory, const std::filesystem::path& marker_path);
+    const std::filesystem::path& data_directory, const std::filesystem::path& marker_path,
+    std::size_t reserved_bytes = 0);
 
 /// Opens an existing `data_directory` read-only and without its lock, so its node may be running.
 [[nodiscard]] Result<std::unique_ptr<DiskReader>> open_posix_disk_reader(

@@ -155,9 +155,13 @@ Result<> PosixFile::evict_unmapped_pages(std::size_t offset, std::size_t size) {
   return check_status(-errno, "evict");
 }
 
-Result<> PosixFile::evict_requested_pages() {
-  const std::size_t size = eviction_size_.exchange(0);
-  return size > kHugePageSize ? evict_range(kHugePageSize, size) : Result<>{};
+Result<bool> PosixFile::evict_next_block() {
+  const std::size_t end = next_eviction_offset_ + kHugePageSize;
+  if (end > eviction_size_) {
+    return false;
+  }
+  KESTREL_RETURN_IF_ERROR(evict_range(std::exchange(next_eviction_offset_, end), end));
+  return true;
 }
 
 Result<> PosixFile::prefetch_pages() {

@@ -37,9 +37,10 @@ class PosixFile final : public MappedFile {
   /// Makes the pages of [`begin`, `end`) writable without a fault. This dirties them. The range is
   /// within one block of kHugePageSize, whose first call selects the block's page size.
   [[nodiscard]] Result<> prefault_range(std::size_t begin, std::size_t end, bool prefers_huge_page);
-  /// Makes the next evict_requested_pages perform Disk::evict_file_prefix.
+  /// Lets evict_next_block evict the blocks within the first `size` bytes, except the first one.
   void request_eviction(std::size_t size) { eviction_size_ = size; }
-  [[nodiscard]] Result<> evict_requested_pages();
+  /// Returns false if no block can be evicted.
+  [[nodiscard]] Result<bool> evict_next_block();
   [[nodiscard]] Result<> prefetch_pages();
 
   MutableBytes get_bytes() override { return bytes_; }
@@ -48,6 +49,9 @@ class PosixFile final : public MappedFile {
   }
   [[nodiscard]] bool is_in_huge_page(std::size_t offset) const override {
     return page_sizes_[offset / kHugePageSize] == PageSize::kHuge;
+  }
+  [[nodiscard]] bool is_in_new_block(std::size_t offset) const {
+    return page_sizes_[offset / kHugePageSize] == PageSize::kUnselected;
   }
   /// Returns the number of syncs since the last call that reached the page being appended to.
   [[nodiscard]] std::size_t take_tail_sync_count() { return tail_sync_count_.exchange(0); }
@@ -72,6 +76,7 @@ class PosixFile final : public MappedFile {
   std::atomic<std::size_t> append_offset_{SIZE_MAX};
   bool has_synced_range_ = false;
   std::atomic<std::size_t> eviction_size_{0};
+  std::size_t next_eviction_offset_ = kHugePageSize;
   std::atomic<std::size_t> tail_sync_count_{0};
   std::vector<std::atomic<PageSize>> page_sizes_;  // By block of kHugePageSize.
   PageSize advised_page_size_ = PageSize::kUnselected;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/segment_format.h"
+
 namespace kestrel {
 namespace {
 
@@ -17,9 +19,16 @@ constexpr std::size_t kMaxWindowSize = 8 << 20;
 
 }  // namespace
 
-Result<> Prefaulter::prefault_start(PosixFile& file) const {
-  return file.prefault_range(0, std::min(file.get_bytes().size(), kMinWindowSize),
-                             prefers_huge_pages_);
+Result<> Prefaulter::prefault_start(PosixFile& file) {
+  const std::lock_guard lock{mutex_};
+  const std::size_t size = file.get_bytes().size();
+  KESTREL_RETURN_IF_ERROR(prefault_range(file, 0, std::min(size, kMinWindowSize)));
+  // Readers poll a segment's footer. If it were not cached, their readahead would fill the
+  // preceding megabytes with base pages.
+  const std::size_t footer_offset = get_footer_offset(size);
+  const std::size_t offset =
+      footer_offset - (prefers_huge_pages_ ? footer_offset % kHugePageSize : 0);
+  return prefault_range(file, offset, offset + 1);
 }
 
 void Prefaulter::add_file(const std::shared_ptr<PosixFile>& file) {
@@ -42,15 +51,28 @@ Result<> Prefaulter::extend_windows(MonotonicTime now) {
   return {};
 }
 
-/// The kernel keeps freed pages in per-CPU lists. Evicting on this thread, directly before an
-/// allocation, makes that allocation reuse them.
-Result<> Prefaulter::evict_requested_pages() {
+/// The kernel keeps freed pages in per-CPU lists. Freeing exactly one block on this thread,
+/// directly before each allocation, makes that allocation reuse it.
+Result<> Prefaulter::release_block() {
   for (const Window& window : windows_) {
-    if (const auto file = window.file.lock()) {
-      KESTREL_RETURN_IF_ERROR(file->evict_requested_pages());
+    const auto file = window.file.lock();
+    const Result<bool> has_evicted = file ? file->evict_next_block() : false;
+    KESTREL_RETURN_IF_ERROR(has_evicted);
+    if (*has_evicted) {
+      return {};
     }
   }
+  if (prefers_huge_pages_) {
+    reserve_.release_page();
+  }
   return {};
+}
+
+Result<> Prefaulter::prefault_range(PosixFile& file, std::size_t begin, std::size_t end) {
+  if (file.is_in_new_block(begin)) {
+    KESTREL_RETURN_IF_ERROR(release_block());
+  }
+  return file.prefault_range(begin, end, prefers_huge_pages_);
 }
 
 Result<> Prefaulter::extend_window(Window& window, PosixFile& file, MonotonicTime now) {
@@ -70,15 +92,11 @@ Result<> Prefaulter::extend_window(Window& window, PosixFile& file, MonotonicTim
   }
   const std::size_t recent_bytes = period_.appended_bytes + previous_period_.appended_bytes;
   const std::size_t tail_sync_count = period_.tail_sync_count + previous_period_.tail_sync_count;
-  prefers_huge_pages_ =
-      recent_bytes >= kMinWindowSize + tail_sync_count * kHugePageSize;
+  prefers_huge_pages_ = recent_bytes >= kMinWindowSize + tail_sync_count * kHugePageSize;
   const std::size_t window_size = std::clamp(recent_bytes, kMinWindowSize, kMaxWindowSize);
   while (window.end < std::min(offset + window_size, file_size)) {
-    if (window.end % kHugePageSize == 0) {
-      KESTREL_RETURN_IF_ERROR(evict_requested_pages());
-    }
     const std::size_t chunk_end = std::min((window.end / kChunkSize + 1) * kChunkSize, file_size);
-    KESTREL_RETURN_IF_ERROR(file.prefault_range(window.end, chunk_end, prefers_huge_pages_));
+    KESTREL_RETURN_IF_ERROR(prefault_range(file, window.end, chunk_end));
     window.end = chunk_end;
   }
   return {};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/time.h"
+#include "storage/page_reserve.h"
 #include "storage/posix_file.h"
 
 namespace kestrel {
@@ -15,8 +16,10 @@ namespace kestrel {
 /// each sync of a partly filled one writes all of it.
 class Prefaulter {
  public:
+  explicit Prefaulter(std::size_t reserved_bytes) : reserve_{reserved_bytes} {}
+
   /// Pre-faults the smallest window of a new `file`, before add_file. Thread-safe.
-  [[nodiscard]] Result<> prefault_start(PosixFile& file) const;
+  [[nodiscard]] Result<> prefault_start(PosixFile& file);
   /// `file` has a writable mapping. Thread-safe.
   void add_file(const std::shared_ptr<PosixFile>& file);
   /// Extends every window. One thread calls this every few milliseconds.
@@ -36,9 +39,11 @@ class Prefaulter {
     std::size_t tail_sync_count = 0;
   };
 
-  Result<> evict_requested_pages();
+  Result<> prefault_range(PosixFile& file, std::size_t begin, std::size_t end);
+  Result<> release_block();
   Result<> extend_window(Window& window, PosixFile& file, MonotonicTime now);
 
+  PageReserve reserve_;
   std::mutex mutex_;
   std::vector<Window> windows_;
   MonotonicTime period_deadline_;

@@ -32,7 +32,6 @@ void SegmentCache::evict_through(std::size_t last_ordinal, std::size_t offset) {
   }
   for (std::size_t ordinal = 0; ordinal <= last_ordinal; ++ordinal) {
     const auto& [header, file] = segments[ordinal];
-    // Starting at offset 0 retries the pages that another process had mapped.
     const std::size_t size = ordinal == last_ordinal ? offset : header.file_size;
     if (header.number >= eviction_end_.segment_number && file && size > kHugePageSize &&
         !prefetches_.contains(header.number)) {

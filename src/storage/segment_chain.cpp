@@ -55,8 +55,7 @@ Result<> SegmentChain::scan_unsynced_segments() {
     if (ordinal + 1 == segments_.size()) {
       return {};
     }
-    const SegmentHeader& next = segments_[ordinal + 1].header;
-    if (next.first_index != end_.index || next.previous_checksum != end_.previous_checksum) {
+    if (!is_continued_by(segments_[ordinal + 1].header)) {
       pop_segments_after(segments_[ordinal].header.number);
       return {};
     }
@@ -81,11 +80,36 @@ void SegmentChain::scan_records(Bytes segment, std::uint32_t end_offset) {
 }
 
 bool SegmentChain::is_tail_stale() const {
+  const bool is_sealed = get_footer(get_tail().file->get_bytes()).front().offset != 0;
+  return is_sealed || is_tail_overwritten();
+}
+
+bool SegmentChain::is_tail_overwritten() const {
   const Bytes bytes = get_tail().file->get_bytes();
-  const bool is_sealed = get_footer(bytes).front().offset != 0;
   const bool is_truncated =
       last_record_ != end_ && skip_record(get_record_area(bytes), last_record_) != end_;
-  return is_sealed || is_truncated || !parse_segment_header(bytes);
+  return is_truncated || !parse_segment_header(bytes);
+}
+
+bool SegmentChain::follow_rollover(DiskReader& disk) {
+  const auto numbers = get_name_pattern().list_numbers(disk);
+  const std::uint64_t number = get_tail().header.number;
+  auto file = map_file_(get_name_pattern().format_name(number + 1));
+  if (!numbers || !file || is_tail_overwritten()) {
+    return false;
+  }
+  scan_tail();
+  const auto header = parse_segment_header((*file)->get_bytes());
+  if (!header || header->version != kSegmentVersion || header->number != number + 1 ||
+      header->previous_number != number || !is_continued_by(*header)) {
+    return false;
+  }
+  push_segment({*header, std::move(*file)});
+  while (segments_.size() > 1 &&
+         !std::ranges::binary_search(*numbers, segments_[0].header.number)) {
+    pop_first_segment();
+  }
+  return true;
 }
 
 void SegmentChain::push_segment(Segment segment) {
@@ -172,6 +196,19 @@ Result<MutableBytes> SegmentChain::map_segment(std::size_t ordinal) {
   }
   mark_used(segment);
   return segment.file->get_bytes();
+}
+
+void SegmentChain::remap_segment(std::size_t ordinal) {
+  Segment& segment = segments_[ordinal];
+  auto file = map_file_(get_name_pattern().format_name(segment.header.number));
+  // A journal that was deleted and rebuilt reuses file names.
+  const auto get_header = [](MappedFile& mapping) {
+    return mapping.get_bytes().first(sizeof(SegmentHeader));
+  };
+  if (file && (*file)->get_bytes().size() == segment.file->get_bytes().size() &&
+      std::ranges::equal(get_header(**file), get_header(*segment.file))) {
+    segment.file = std::move(*file);
+  }
 }
 
 void SegmentChain::mark_used(Segment& segment) {

@@ -31,6 +31,9 @@ class SegmentChain {
   void scan_tail();
   /// Returns whether another writer has sealed, truncated or removed the tail.
   [[nodiscard]] bool is_tail_stale() const;
+  /// Continues a sealed tail with its successor, without rescanning pages that the writer may have
+  /// evicted. Returns false if the tail has changed in any other way.
+  [[nodiscard]] bool follow_rollover(DiskReader& disk);
 
   /// Adds an empty tail.
   void push_segment(Segment segment);
@@ -44,6 +47,9 @@ class SegmentChain {
   [[nodiscard]] std::size_t find_segment(std::uint64_t index) const;
   /// Maps segment `ordinal` if necessary, and unmaps the least recently used one over the limit.
   [[nodiscard]] Result<MutableBytes> map_segment(std::size_t ordinal);
+  /// Replaces the mapping of segment `ordinal` with one that has no pages, if the file still
+  /// exists.
+  void remap_segment(std::size_t ordinal);
 
   struct RecordLocation {
     SegmentPosition position;
@@ -71,6 +77,10 @@ class SegmentChain {
   Result<> link_segments(DiskReader& disk);
   Result<> scan_unsynced_segments();
   void scan_records(Bytes segment, std::uint32_t end_offset);
+  [[nodiscard]] bool is_tail_overwritten() const;
+  [[nodiscard]] bool is_continued_by(const SegmentHeader& next) const {
+    return next.first_index == end_.index && next.previous_checksum == end_.previous_checksum;
+  }
   void rewind_tail(const SegmentHeader& header);
   void pop_segments_after(std::uint64_t number);
   void mark_used(Segment& segment);
