@@ -195,8 +195,8 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Rejected
     refusal_check_.on_request_in_doubt(state_, order->request_index);
   }
   // An engine may have ignored a replace, which frees its id for the resend that is refused here.
-  order->is_refused_for_gap =
-      report.reason == RejectReason::kStreamGap && order->original_id == OrderId{};
+  const bool is_resent_replace = order->is_resent && order->original_id != OrderId{};
+  order->is_refused_for_gap = report.reason == RejectReason::kStreamGap && !is_resent_replace;
   check_gap_refusal(state_, *order);
 }
 

@@ -69,7 +69,9 @@ void AccountChecker::add_request(std::uint32_t session_index, Order& order) {
     state_.orders.insert_order(order);
   } else if (earlier->state == OrderState::kClosed) {
     *earlier = order;
-  } else if (!is_resend(*earlier, order)) {
+  } else if (is_resend(*earlier, order)) {
+    earlier->is_resent = true;
+  } else {
     if (session_index == view_session_index_ && earlier->session_index != session_index) {
       earlier->request_index = order.request_index;  // Only this session's answers are applied.
     }

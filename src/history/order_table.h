@@ -36,7 +36,8 @@ struct alignas(64) Order {
   bool is_acked = false;
   bool is_logged = false;     // Is in an engine's log under a valid epoch.
   bool is_ambiguous = false;  // Different requests with this id were in flight together.
-  bool is_refused_for_gap = false;
+  bool is_refused_for_gap : 1 = false;
+  bool is_resent : 1 = false;
   bool has_replace_request = false;
 
   [[nodiscard]] Money get_open_value() const { return compute_notional(price, open_quantity); }

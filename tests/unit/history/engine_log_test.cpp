@@ -101,6 +101,15 @@ TEST_P(Scenario, ResendThatEntersTheLogTwiceIsCaught) {
   expect_findings({{Promise::kProtocol, "entered a second time"}});
 }
 
+TEST_P(Scenario, LoggedReplaceThatWasRefusedForAGapIsCaught) {
+  log_in();
+  accept_order(1, {});
+  send_order(2, {.original_id = 1});
+  log_order(2, epoch_);
+  receive_reject(2, RejectReason::kStreamGap);
+  expect_findings({{Promise::kGapRefusal, "order 2"}});
+}
+
 TEST_P(Scenario, ResendOfAnIgnoredReplaceMayBeRefusedForAGap) {
   log_in();
   accept_order(1, {});
