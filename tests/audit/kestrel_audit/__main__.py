@@ -15,6 +15,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -103,6 +104,7 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
             else:
                 time.sleep(3 if arguments.rate else 0)  # The load generator logs in and warms up.
                 injector.run_faults(fault_names, arguments.duration)
+                injector.record_crashes()
         finally:
             stop_event.set()
         for future in futures:
@@ -124,6 +126,7 @@ def check_record(path: Path) -> bool:
         "coverage": dict(sorted(history.coverage.items())),
         "check_counts": dict(sorted(history.check_counts.items())),
         "violations": [": ".join(item) for item in history.violations[:MAX_PRINTED_VIOLATIONS]],
+        "violation_counts": Counter(rule for rule, _ in history.violations),
         "violation_count": len(history.violations),
     }, indent=2))
     return not history.violations and not (load and load["failures"])

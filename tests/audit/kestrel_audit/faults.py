@@ -23,15 +23,6 @@ def parse_seconds(duration: str) -> float:
     return float(number) * SECONDS_PER_UNIT[duration[len(number):]]
 
 
-def kill_processes(nodes: list[Node]) -> None:
-    descriptors = [os.pidfd_open(node["pid"]) for node in nodes]
-    for descriptor in descriptors:
-        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
-    for descriptor in descriptors:
-        select.select([descriptor], [], [])
-        os.close(descriptor)
-
-
 class FaultInjector:
     def __init__(self, cluster: Cluster, recorder: Recorder, addresses: list[str],
                  seed: float) -> None:
@@ -39,6 +30,7 @@ class FaultInjector:
         self._recorder = recorder
         self._addresses = addresses
         self._generator = random.Random(seed)
+        self._node_names = self._fetch_node_names()
         self.faults: dict[str, Callable[[], None]] = {
             "cluster-kill": self._kill_cluster,
             "datagram-loss": self._degrade_network,
@@ -66,17 +58,39 @@ class FaultInjector:
                     return
                 self._recorder.add_event("fault", name=name)
                 self.faults[name]()
-                self._cluster.start_nodes()
+                self._restart_nodes()
                 self._recorder.add_event("recovery", name=name)
             if not duration_seconds:
                 return time.sleep(1)
 
+    def record_crashes(self) -> None:
+        """Record the nodes that have exited without a kill, which a restart would hide."""
+        pids = self._node_names.keys() - self._fetch_node_names().keys()
+        self._recorder.add_event("crashes", names=[self._node_names[pid] for pid in pids])
+
+    def _fetch_node_names(self) -> dict[int, str]:
+        return {node["pid"]: node["name"] for node in self._cluster.fetch_nodes()}
+
+    def _restart_nodes(self) -> None:
+        self.record_crashes()
+        self._cluster.start_nodes()
+        self._node_names = self._fetch_node_names()
+
+    def _kill_processes(self, nodes: list[Node]) -> None:
+        descriptors = [os.pidfd_open(node["pid"]) for node in nodes]
+        for node, descriptor in zip(nodes, descriptors):
+            del self._node_names[node["pid"]]
+            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        for descriptor in descriptors:
+            select.select([descriptor], [], [])
+            os.close(descriptor)
+
     def _select_node(self, role: str) -> Node:
-        """Return a group's leader, a gateway that the audit uses, or any node of another role."""
+        """Return a gateway that the audit uses, or a random node, with leaders weighted twice."""
         nodes = [node for node in self._cluster.fetch_nodes() if node["role"] == role]
-        preferred_nodes = [node for node in nodes
-                           if node["state"] == "leader" or node["address"] in self._addresses]
-        node = self._generator.choice(preferred_nodes or nodes)
+        nodes = [node for node in nodes if node["address"] in self._addresses] or nodes
+        weights = [2 if node["state"] == "leader" else 1 for node in nodes]
+        [node] = self._generator.choices(nodes, weights)
         self._recorder.add_event("target", name=node["name"], state=node["state"])
         return node
 
@@ -94,7 +108,7 @@ class FaultInjector:
         set_rules([])
 
     def _kill_node(self, role: str) -> None:
-        kill_processes([self._select_node(role)])
+        self._kill_processes([self._select_node(role)])
         time.sleep(self._generator.uniform(0, 1))
 
     def _pause_node(self, role: str) -> None:
@@ -117,9 +131,9 @@ class FaultInjector:
     def _restore_old_disk(self, role: str) -> None:
         node = self._select_node(role)
         copy_directory = self._cluster.directory / "old-disk"
-        kill_processes([node])
+        self._kill_processes([node])
         subprocess.run(["cp", "-a", node["data_directory"], copy_directory], check=True)
-        self._cluster.start_nodes()
+        self._restart_nodes()
         time.sleep(0.5)
         [node] = [peer for peer in self._cluster.fetch_nodes() if peer["name"] == node["name"]]
         self._remove_files(node)
@@ -127,14 +141,14 @@ class FaultInjector:
 
     def _remove_files(self, node: Node) -> None:
         """Kill `node` and delete its data. Half of the time its marker goes too, as in a reboot."""
-        kill_processes([node])
+        self._kill_processes([node])
         shutil.rmtree(node["data_directory"])
         [entry] = [item for item in self._cluster.config["nodes"] if item["name"] == node["name"]]
         if self._generator.random() < 0.5 and "marker_path" in entry:
             (self._cluster.directory / entry["marker_path"]).unlink(missing_ok=True)
 
     def _kill_cluster(self) -> None:
-        kill_processes(self._cluster.fetch_nodes())
+        self._kill_processes(self._cluster.fetch_nodes())
         if self._cluster.config["replication"]["durability"] == "fsync":
             self._cluster.kill_nodes()
 

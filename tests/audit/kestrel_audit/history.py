@@ -148,6 +148,9 @@ class History:
     def _on_packet(self, index: int, event: Event) -> None:
         self.check_rule("requests_are_well_formed", event["text"][0] != "+", event=event)
 
+    def _on_crashes(self, index: int, event: Event) -> None:
+        self.check_rule("no_node_crashes", not event["names"], index=index, names=event["names"])
+
     def _on_action(self, index: int, event: Event) -> None:
         if event["request_id"] in self._actions:
             return
