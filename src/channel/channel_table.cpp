@@ -22,6 +22,8 @@ void ChannelTable::load_state(Bytes& checkpoint) {
   while (channels_.size() < channel_count) {
     NodeId peer;
     load_field(checkpoint, peer);
+    KESTREL_ASSERT(is_valid_peer(peer), "peer has role {} and index {}", to_underlying(peer.role),
+                   peer.index);
     ChannelState& state = create_channel(peer).state;
     load_fields(checkpoint, state.session, state.nonce, state.received_offset);
     state.outbound.load_state(checkpoint);

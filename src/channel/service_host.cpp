@@ -77,6 +77,8 @@ bool ServiceHost::propose_command(CommandHeader header, Bytes messages, ClockRea
 
 void ServiceHost::apply_command(Bytes command, WallTime time) {
   const auto header = load_value<CommandHeader>(command);
+  KESTREL_ASSERT(ChannelTable::is_valid_peer(header.peer), "peer has role {} and index {}",
+                 to_underlying(header.peer.role), header.peer.index);
   set_responder(header.responder_index);
   Channel& channel = channels_.get_channel(header.peer);
   const std::uint32_t session = channel.state.session;

@@ -167,9 +167,9 @@ void Applier::finish_installation() {
 }
 
 void Applier::load_image() {
+  interval_bytes_ = load_value<CheckpointHeader>(image_->bytes).interval_bytes;
   state_machine_.load_state(Bytes{image_->bytes}.subspan(sizeof(CheckpointHeader)));
   applied_position_ = image_->get_position();
-  interval_bytes_ = load_value<CheckpointHeader>(image_->bytes).interval_bytes;
 }
 
 void Applier::trim_log(std::uint64_t needed_index) {

@@ -34,6 +34,8 @@ struct AccountLedger {
   }
 
   [[nodiscard]] bool is_restricted(InstrumentId instrument_id) const {
+    KESTREL_ASSERT(restricted_count <= restricted_instruments.size(), "restricted_count is {}",
+                   restricted_count);
     const auto* end = restricted_instruments.begin() + restricted_count;
     return std::find(restricted_instruments.begin(), end, instrument_id) != end;
   }

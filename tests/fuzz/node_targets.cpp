@@ -1,0 +1,305 @@
+#include <future>
+
+#include "accounts/account_service.h"
+#include "engine/engine_node.h"
+#include "fuzz/fuzz_target.h"
+#include "gateway/gateway.h"
+#include "sequencer/sequencer_node.h"
+#include "storage/checksummed_file.h"
+#include "unit/gateway/test_cluster.h"
+
+namespace kestrel::fuzz {
+namespace {
+
+using gateway::TestCluster;
+using Process = TestCluster::Process;
+
+constexpr std::uint32_t kSessionsPerCluster = 500;
+constexpr std::size_t kChecksummedHeaderSize = 24;
+
+ClusterConfig make_config() {
+  ClusterConfig config{.engine_count = 1, .mtu = 1'500};
+  config.replication.segment_bytes = 64 << 10;
+  config.stream.retention_event_count = 1'024;
+  config.gateway.resume_timeout = 10ms;
+  return config;
+}
+
+ByteBuffer make_requests() {
+  ByteBuffer packets;
+  const auto append_requests = [&](const auto&... requests) {
+    (ouch::append_packet(packets, requests), ...);
+  };
+  append_requests(ouch::EnterOrder{OrderId{1}, Side::kBuy, 9, kSymbol, 100},
+                  ouch::EnterOrder{OrderId{2}, Side::kSell, 2, kSymbol, 99},
+                  ouch::ReplaceOrder{OrderId{1}, OrderId{3}, 8, 101},
+                  ouch::CancelOrder{OrderId{3}, 1}, ouch::ModifyOrder{OrderId{3}},
+                  ouch::MassCancel{.order_id = OrderId{4}, .side_filter = Side::kSell},
+                  ouch::DisableOrderEntry{OrderId{5}},
+                  ouch::AccountQuery{0, true, true, ouch::ExecutionCursor{}});
+  soup::append_packet(packets, soup::PacketType::kClientHeartbeat);
+  return packets;
+}
+
+/// A client connection. It logs in unless `account_id` is 0.
+class Connection {
+ public:
+  Connection(Process& process, std::uint32_t account_id, ClockReading now)
+      : handler_{dynamic_cast<ConnectionHandler&>(*process.node)},
+        id_{static_cast<ConnectionId>(process.connections.sockets.size())},
+        socket_{process.connections.sockets.emplace_back()} {
+    handler_.on_connect(id_, now);
+    ByteBuffer login;
+    soup::append_login_request(login, {*pad_text<Username>(std::to_string(account_id)), kPassword});
+    send_bytes(account_id == 0 ? Bytes{} : login, now);
+  }
+
+  void send_bytes(Bytes bytes, ClockReading now) {
+    if (!socket_.is_closed && !bytes.empty()) {
+      handler_.on_data(id_, bytes, now);
+    }
+  }
+
+  void disconnect(ClockReading now) {
+    if (!std::exchange(socket_.is_closed, true)) {
+      handler_.on_disconnect(id_, now);
+    }
+  }
+
+  /// Requires that the output is well-formed and shows no exposure above the balance.
+  void check_output() {
+    Bytes output = socket_.received;
+    while (const auto packet = soup::PacketReader::consume_packet(output)) {
+      if (packet->type == soup::PacketType::kSequencedData) {
+        check_report(ouch::decode_report(packet->payload).value());
+      }
+    }
+    KESTREL_ASSERT(output.empty(), "{} bytes of output are not a packet", output.size());
+  }
+
+ private:
+  static void check_report(const ouch::Report& report) {
+    const auto* const answer = std::get_if<ouch::AccountQueryResponse>(&report);
+    if (answer != nullptr && answer->balance) {
+      KESTREL_ASSERT(
+          *answer->reserved >= Money{} && *answer->reserved + *answer->filled <= *answer->balance,
+          "reserved {}, filled {}", answer->reserved->units, answer->filled->units);
+    }
+  }
+
+  ConnectionHandler& handler_;
+  ConnectionId id_;
+  gateway::TestSocket& socket_;
+};
+
+/// Each chunk is one read, on a connection without a login and then on one with a login. Inputs
+/// share a cluster, because it is slow to start, but each has an unused account.
+void run_gateway_session(Bytes input) {
+  static std::optional<TestCluster> cluster;
+  static std::uint32_t input_count = 0;
+  const std::uint32_t unused_account_id = input_count++ % kSessionsPerCluster + 1;
+  if (unused_account_id == 1) {
+    cluster.emplace(make_config(), make_genesis(kSessionsPerCluster + 1)).run_for(100ms);
+  }
+  for (const std::uint32_t account_id : {0U, unused_account_id}) {
+    Connection connection{cluster->get_gateway(0), account_id, cluster->get_time()};
+    Bytes remainder = input;
+    for (int count = 0; count < 4 && !remainder.empty(); ++count) {
+      connection.send_bytes(consume_chunk(remainder), cluster->get_time());
+      cluster->run_for(account_id == 0 ? 0ms : 2ms);
+    }
+    connection.disconnect(cluster->get_time());
+    connection.check_output();
+  }
+}
+
+Seeds make_gateway_session_seeds() {
+  ByteBuffer login;
+  soup::append_login_request(
+      login, {*pad_text<Username>(std::to_string(kSessionsPerCluster + 1)), kPassword});
+  Seeds seeds;
+  for (const ByteBuffer& first_chunk : {ByteBuffer{}, make_requests(), login}) {
+    ByteBuffer& seed = seeds.emplace_back();
+    append_chunk(seed, first_chunk);
+    append_chunk(seed, make_requests());
+    append_chunk(seed, make_requests());
+  }
+  return seeds;
+}
+
+void run_trading_session(TestCluster& cluster) {
+  Connection connection{cluster.get_gateway(0), 1, cluster.get_time()};
+  connection.send_bytes(make_requests(), cluster.get_time());
+  while (cluster.get_gateway(0).metrics.get_value("stream_applied_sequence") < 3) {
+    KESTREL_ASSERT(cluster.get_time().monotonic < MonotonicTime{1h + 1s}, "no trade within 1 s");
+    cluster.run_for(10ms);
+  }
+}
+
+/// Precedes each payload chunk of a node's input.
+struct DatagramHeader {
+  std::uint8_t delay = 0;         // In steps of kDelayStep.
+  std::uint8_t source_index = 0;  // In kNodeIds.
+  std::uint8_t kind = 0;
+};
+
+constexpr Duration kDelayStep = 100us;
+constexpr NodeId kGateway = make_gateway_node(GatewayId{});
+constexpr NodeId kEngine = make_engine_node(EngineId{});
+constexpr NodeId kSequencer = make_sequencer_node();
+constexpr NodeId kAccountService = make_account_service_node(0);
+
+/// In the order in which TestCluster assigns nonces.
+constexpr std::array kNodeIds{kGateway,
+                              kAccountService,
+                              make_gateway_node(GatewayId{1}),
+                              make_account_service_node(1),
+                              kSequencer,
+                              kEngine,
+                              get_replica(kSequencer, 1),
+                              get_replica(kEngine, 1),
+                              get_replica(kSequencer, 2),
+                              get_replica(kEngine, 2),
+                              NodeId{Role::kAdmin}};
+
+std::uint8_t find_node_index(NodeId node_id) {
+  return std::ranges::find(kNodeIds, node_id) - kNodeIds.begin();
+}
+
+/// One node of a TestCluster, without its peers.
+class IsolatedNode {
+ public:
+  explicit IsolatedNode(NodeId node_id)
+      : context_{node_id,
+                 (find_node_index(node_id) + 1ULL) << 32,
+                 config_,
+                 genesis_,
+                 process_.transport,
+                 process_.metrics} {}
+
+  [[nodiscard]] MemoryDisk& get_disk() { return process_.disk; }
+
+  void start_node() {
+    if (context_.node_id.role == Role::kEngine) {
+      process_.node = std::make_unique<EngineNode>(context_, process_.disk);
+    } else if (context_.node_id.role == Role::kSequencer) {
+      process_.node = std::make_unique<SequencerNode>(context_, process_.disk);
+    } else if (context_.node_id.role == Role::kAccountService) {
+      process_.node = std::make_unique<AccountService>(context_, process_.disk);
+    } else {
+      process_.node = std::make_unique<Gateway>(context_, process_.connections);
+      Connection{process_, 1, now_}.send_bytes(make_requests(), now_);
+    }
+  }
+
+  void run_steps(int step_count) {
+    for (int step = 0; step < step_count; ++step) {
+      now_ = {now_.monotonic + kDelayStep, now_.wall + kDelayStep};
+      process_.node->on_poll(now_);
+      process_.node->on_flush(now_);
+      process_.transport.take_datagrams();
+    }
+  }
+
+  void deliver_datagram(const Datagram& datagram) { process_.node->on_datagram(datagram, now_); }
+
+ private:
+  ClusterConfig config_ = make_config();
+  Genesis genesis_ = make_genesis(1);
+  ClockReading now_{MonotonicTime{1h}, WallTime{1h}};
+  Process process_;
+  NodeContext context_;
+};
+
+void replay_datagrams(NodeId node_id, Bytes input) {
+  constexpr int kKindCount = to_underlying(MessageKind::kExposureReply) + 1;
+  IsolatedNode node{node_id};
+  node.start_node();
+  while (const auto header = consume_value<DatagramHeader>(input)) {
+    node.run_steps(header->delay);
+    node.deliver_datagram({kNodeIds[header->source_index % kNodeIds.size()],
+                           static_cast<MessageKind>(header->kind % kKindCount),
+                           consume_chunk(input)});
+  }
+  node.run_steps(2);
+}
+
+/// Records what `node_id` receives during an election, a login and a trade.
+Seeds record_datagrams(NodeId node_id) {
+  TestCluster cluster{make_config(), make_genesis(1)};
+  MonotonicTime previous_time = cluster.get_time().monotonic;
+  ByteBuffer payload;
+  ByteBuffer seed;
+  cluster.set_payload_editor([&](MessageKind, ByteBuffer& sent) { payload = sent; });
+  cluster.set_drop_filter([&](NodeId source, NodeId destination, MessageKind kind) {
+    if (destination == node_id) {
+      // Nodes poll in ascending order, so a lower source sends before this step's poll.
+      const auto time = cluster.get_time().monotonic - (source < node_id ? kDelayStep : 0us);
+      const std::uint8_t delay = (time - std::exchange(previous_time, time)) / kDelayStep;
+      append_value(seed, DatagramHeader{delay, find_node_index(source), to_underlying(kind)});
+      append_chunk(seed, payload);
+    }
+    return false;
+  });
+  cluster.send_admin_request(make_event(EventType::kDeposit, AccountId{1}, Transfer{{}, Money{1}}));
+  run_trading_session(cluster);
+  replay_datagrams(node_id, seed);  // No assertion may fail on the unchanged recording.
+  return {seed};
+}
+
+Target make_datagram_target(const char* name, NodeId node_id) {
+  const auto run_input = [node_id](Bytes input) {
+    run_with_trusted_input([&] { replay_datagrams(node_id, input); });
+  };
+  return {name, run_input, [node_id] { return record_datagrams(node_id); }};
+}
+
+/// Returns the name and contents of a checkpoint file that `node_id` wrote after trading.
+std::pair<std::string, ByteBuffer> record_checkpoint(NodeId node_id) {
+  ClusterConfig config = make_config();
+  config.replication.checkpoint_interval_bytes = 256;
+  config.stream.ledger_checkpoint_event_count = 1;
+  TestCluster cluster{config, make_genesis(1)};
+  run_trading_session(cluster);
+  cluster.run_for(1s);
+  auto image = cluster.get_processes().at(node_id).disk.copy_image();
+  std::erase_if(image, [](const auto& file) { return !file.first.ends_with(".checkpoint"); });
+  KESTREL_ASSERT(!image.empty(), "{} wrote no checkpoint", format_node_name(node_id));
+  return *image.rbegin();
+}
+
+/// The input is the payload of an intact checkpoint file.
+Target make_checkpoint_target(const char* name, NodeId node_id) {
+  const auto file = std::async(std::launch::deferred, record_checkpoint, node_id).share();
+  const auto run_input = [node_id, file](Bytes input) {
+    const auto version = load_value<std::array<std::uint32_t, 2>>(file.get().second).back();
+    IsolatedNode node{node_id};
+    write_checksummed_file(node.get_disk(), file.get().first, version,
+                           ByteBuffer{input.begin(), input.end()}, DiskQueue::kBulk);
+    run_with_trusted_input([&] {
+      node.start_node();
+      node.run_steps(2);
+    });
+  };
+  const auto make_seeds = [file] {
+    const ByteBuffer& contents = file.get().second;
+    return Seeds{ByteBuffer{contents.begin() + kChecksummedHeaderSize, contents.end()}};
+  };
+  return {name, run_input, make_seeds};
+}
+
+}  // namespace
+
+std::vector<Target> list_node_targets() {
+  return {{"gateway_session", run_gateway_session, make_gateway_session_seeds},
+          make_datagram_target("account_service_datagrams", kAccountService),
+          make_datagram_target("engine_backup_datagrams", get_replica(kEngine, 1)),
+          make_datagram_target("engine_leader_datagrams", kEngine),
+          make_datagram_target("gateway_datagrams", kGateway),
+          make_datagram_target("sequencer_datagrams", kSequencer),
+          make_checkpoint_target("account_service_checkpoint", kAccountService),
+          make_checkpoint_target("engine_checkpoint", kEngine),
+          make_checkpoint_target("sequencer_checkpoint", kSequencer)};
+}
+
+}  // namespace kestrel::fuzz
