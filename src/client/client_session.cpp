@@ -189,6 +189,12 @@ void ClientSession::on_report(const Report& report, MonotonicTime now) {
   if (report.account_index >= accounts_.size()) {
     return;  // The login has more accounts than the application uses.
   }
+  if constexpr (std::is_same_v<Report, ouch::Accepted> || std::is_same_v<Report, ouch::Replaced>) {
+    if (report.order_id == OrderId{}) [[unlikely]] {
+      on_protocol_error("an order has UserRefNum 0", now);
+      return;
+    }
+  }
   ClientAccount& account = accounts_[report.account_index];
   if (std::is_same_v<Report, ouch::Accepted> && account.is_unfenced()) [[unlikely]] {
     restart_session("a reinstated account needs a restatement", now);
