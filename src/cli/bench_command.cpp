@@ -24,7 +24,7 @@ struct BenchArguments {
   std::string session_mode = "broker";
   std::vector<double> surge;
   std::vector<std::size_t> shard{0, 1};
-  std::uint16_t batch_delay_us = 0;
+  std::optional<std::uint16_t> batch_delay_us;
   std::filesystem::path init_directory;
   bool is_json = false;
 };
@@ -79,13 +79,16 @@ Result<bench::BenchOptions> resolve_options(const BenchArguments& arguments) {
   }
 
   options.warmup = round_to_period(warmup_seconds);
-  options.batch_delay = 1us * arguments.batch_delay_us;
   options.session_mode = arguments.session_mode == "broker" ? bench::SessionMode::kBroker
                                                             : bench::SessionMode::kPerAccount;
   options.workload = {.shape = *shape,
                       .rates = {rate / static_cast<double>(options.shard.count)},
                       .end_time = options.warmup + bench::from_seconds(arguments.duration_seconds),
                       .seed = arguments.seed.value_or(std::random_device{}())};
+  // One send for each request would take more CPU than the cluster has; see journal/pacing.md.
+  constexpr double kRatePerDelayMicrosecond = 15'000;
+  options.batch_delay = 1us * arguments.batch_delay_us.value_or(options.workload.rates.rate /
+                                                                kRatePerDelayMicrosecond);
   if (!arguments.surge.empty()) {
     KESTREL_RETURN_IF_ERROR(add_surge(arguments, options));
   }
@@ -147,10 +150,9 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
       ->capture_default_str();
   command.add_option("--threads", options.thread_count, "Load threads; default: by free CPUs")
       ->check(CLI::Range(std::size_t{1}, bench::kMaxThreadCount));
-  command
-      .add_option("--batch-delay-us", arguments.batch_delay_us,
-                  "Time for which a session collects requests for one send call")
-      ->capture_default_str();
+  command.add_option("--batch-delay-us", arguments.batch_delay_us,
+                     "Time for which a session collects requests for one send call; default: 1 for "
+                     "each 15000 orders/s");
 }
 
 }  // namespace

@@ -6,79 +6,83 @@ namespace kestrel {
 namespace {
 
 using Nodes = std::vector<NodeConfig*>;
+using Cpus = std::span<const int>;
 
-/// The nodes that poll, by what they do while replica 0 leads and replica 1 responds.
-struct PollingNodes {
-  Nodes gateways;
-  Nodes active_engines;
-  Nodes batching_nodes;  // The sequencer and second backups, which get paced batches.
-
-  [[nodiscard]] std::size_t get_count() const {
-    return gateways.size() + active_engines.size() + batching_nodes.size();
-  }
-};
-
-PollingNodes classify_nodes(Deployment& deployment) {
-  PollingNodes nodes;
+Nodes select_nodes(Deployment& deployment, Role role, std::optional<int> replica_index = {}) {
+  Nodes nodes;
   for (NodeConfig& node : deployment.nodes) {
-    if (node.id.role == Role::kGateway) {
-      nodes.gateways.push_back(&node);
-    } else if (node.id.role == Role::kEngine && node.id.replica_index < 2) {
-      nodes.active_engines.push_back(&node);
-    } else if (is_replicated(node.id.role)) {
-      nodes.batching_nodes.push_back(&node);
+    if (node.id.role == role &&
+        node.id.replica_index == replica_index.value_or(node.id.replica_index)) {
+      nodes.push_back(&node);
     }
   }
   return nodes;
 }
 
-std::span<const int> take_cpus(std::span<const int>& cpus, std::size_t count) {
-  const auto taken_cpus = cpus.first(count);
-  cpus = cpus.subspan(count);
+Cpus take_cpus(Cpus& cpus, std::size_t count) {
+  const Cpus taken_cpus = cpus.first(std::max<std::size_t>(count, 1));
+  cpus = cpus.subspan(taken_cpus.size());
   return taken_cpus;
 }
 
-void distribute_nodes(const Nodes& nodes, std::span<const int> cpus) {
+void distribute_nodes(const Nodes& nodes, Cpus cpus, std::size_t first_index = 0) {
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    nodes[index]->cpu = cpus[index % cpus.size()];
-    nodes[index]->idle_mode = nodes.size() <= cpus.size() ? IdleMode::kSpin : IdleMode::kYield;
+    nodes[index]->cpu = cpus[(first_index + index) % cpus.size()];
   }
 }
 
-// Nodes share CPUs only within their class, so that no order waits for another node's long batch.
-void distribute_classes(const PollingNodes& nodes, std::span<const int> cpus) {
-  const bool is_shared = cpus.size() < nodes.get_count();
-  const std::size_t batching_count = is_shared
-                                         ? std::max<std::size_t>(nodes.batching_nodes.size() / 3, 1)
-                                         : nodes.batching_nodes.size();
-  distribute_nodes(nodes.batching_nodes, take_cpus(cpus, batching_count));
-  const std::size_t engine_count = cpus.size() * nodes.active_engines.size() /
-                                   (nodes.active_engines.size() + nodes.gateways.size());
-  distribute_nodes(nodes.active_engines, take_cpus(cpus, std::max<std::size_t>(engine_count, 1)));
-  distribute_nodes(nodes.gateways, cpus);
+// The sequencer is not on the order path, so its replicas share one CPU.
+void assign_dedicated_cpus(Deployment& deployment, Cpus cpus) {
+  distribute_nodes(select_nodes(deployment, Role::kSequencer), take_cpus(cpus, 1));
+  const Nodes engines = select_nodes(deployment, Role::kEngine);
+  distribute_nodes(engines, take_cpus(cpus, engines.size()));
+  distribute_nodes(select_nodes(deployment, Role::kGateway), cpus);
+}
+
+// Replica 0 leads and replica 1 responds. Replica 2 and the sequencer work in long paced batches,
+// so they share no CPU with a node for which orders wait. A responder is busier than a leader, so
+// each is paired with another group's leader.
+void assign_shared_cpus(Deployment& deployment, Cpus cpus) {
+  const Cpus batching_cpus = take_cpus(cpus, cpus.size() / 7);
+  distribute_nodes(select_nodes(deployment, Role::kSequencer), batching_cpus);
+  distribute_nodes(select_nodes(deployment, Role::kEngine, 2), batching_cpus, 1);
+  const Cpus engine_cpus = take_cpus(cpus, cpus.size() * 4 / 9);
+  const Nodes leaders = select_nodes(deployment, Role::kEngine, 0);
+  distribute_nodes(leaders, engine_cpus);
+  distribute_nodes(select_nodes(deployment, Role::kEngine, 1), engine_cpus,
+                   engine_cpus.size() > leaders.size() ? leaders.size() : 1);
+  distribute_nodes(select_nodes(deployment, Role::kGateway), cpus);
+}
+
+void choose_idle_modes(Deployment& deployment) {
+  for (NodeConfig& node : deployment.nodes) {
+    if (node.cpu) {
+      const bool is_shared = std::ranges::count(deployment.nodes, node.cpu, &NodeConfig::cpu) > 1;
+      node.idle_mode = is_shared ? IdleMode::kYield : IdleMode::kSpin;
+    }
+  }
 }
 
 }  // namespace
 
-bool assign_cpus(Deployment& deployment, std::span<const int> cpus) {
+bool assign_cpus(Deployment& deployment, Cpus cpus) {
   constexpr std::size_t kMinCpuCount = 8;
   constexpr std::size_t kMaxNodesPerCpu = 3;
-  const PollingNodes nodes = classify_nodes(deployment);
-  if (cpus.size() < kMinCpuCount) {
-    return false;
-  }
-  // At least a sixteenth of the CPUs run background work, and a fifth stay free for clients.
-  const std::size_t reserved_count = std::max<std::size_t>(cpus.size() / 16, 1) + cpus.size() / 5;
-  const std::size_t node_cpu_count = std::min(nodes.get_count(), cpus.size() - reserved_count);
-  if (nodes.get_count() > kMaxNodesPerCpu * node_cpu_count) {
+  const std::size_t dedicated_count =
+      deployment.count_nodes(Role::kGateway) + deployment.count_nodes(Role::kEngine) + 1;
+  // At least a third of the CPUs run clients and background work.
+  const std::size_t node_cpu_count = std::min(dedicated_count, cpus.size() * 2 / 3);
+  if (cpus.size() < kMinCpuCount || dedicated_count > kMaxNodesPerCpu * node_cpu_count) {
     return false;
   }
   // The lowest CPUs usually handle the most interrupts, so they get the background work.
-  const auto background_cpus =
-      take_cpus(cpus, std::max<std::size_t>((cpus.size() - node_cpu_count) / 4, 1));
+  const Cpus background_cpus = take_cpus(cpus, (cpus.size() - node_cpu_count) / 5);
   deployment.background_cpus.assign(background_cpus.begin(), background_cpus.end());
-  distribute_classes(nodes, take_cpus(cpus, node_cpu_count));
+  const auto assign =
+      node_cpu_count == dedicated_count ? assign_dedicated_cpus : assign_shared_cpus;
+  assign(deployment, take_cpus(cpus, node_cpu_count));
   deployment.load_generator_cpus.assign(cpus.begin(), cpus.end());
+  choose_idle_modes(deployment);
   return true;
 }
 

@@ -102,14 +102,28 @@ void extend_timeouts(ClusterConfig& config) {
   config.gateway.login_timeout = 10s;
 }
 
+Result<> apply_assignments(Deployment& deployment, const std::vector<std::string>& assignments) {
+  for (const std::string& assignment : assignments) {
+    KESTREL_RETURN_IF_ERROR(apply_assignment(deployment, assignment));
+  }
+  return {};
+}
+
 /// journal/pacing.md has the measurements behind these values.
 void enable_pacing(Deployment& deployment) {
   const bool has_shared_cpus =
       std::ranges::count(deployment.nodes, IdleMode::kYield, &NodeConfig::idle_mode) > 0;
   ClusterConfig& config = deployment.cluster;
-  config.pacing.replication_interval = has_shared_cpus ? 1ms : 200us;
-  config.pacing.response_interval = has_shared_cpus ? 500us : 200us;
-  config.pacing.report_interval = 400us;
+  const bool has_rings = deployment.transport == TransportKind::kSharedMemory;
+  if (has_shared_cpus) {
+    config.pacing = {
+        .replication_interval = 1ms, .response_interval = 500us, .report_interval = 500us};
+  } else if (has_rings) {
+    config.pacing = {.replication_interval = 50us, .report_interval = 500us};
+  } else {
+    config.pacing = {
+        .replication_interval = 200us, .response_interval = 300us, .report_interval = 350us};
+  }
   config.stream.publish_interval = 500us;
 }
 
@@ -137,11 +151,11 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
   if (is_multi_host || !profile.is_polling || !assign_cpus(deployment, cpus)) {
     extend_timeouts(deployment.cluster);
   } else {
+    // The defaults depend on the transport and idle modes that the settings choose.
+    KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options.settings));
     enable_pacing(deployment);
   }
-  for (const std::string& assignment : options.settings) {
-    KESTREL_RETURN_IF_ERROR(apply_assignment(deployment, assignment));
-  }
+  KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options.settings));
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
   return deployment;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/prefetch.h"
 #include "storage/crc32c.h"
 
 namespace kestrel {
@@ -80,6 +81,12 @@ SegmentPosition write_record(MutableBytes segment, SegmentPosition position, Byt
   const std::uint32_t checksum = compute_block_checksum(record);
   std::memcpy(record.data(), &checksum, sizeof(checksum));
   const auto record_size = static_cast<std::uint32_t>(get_record_size(payload_size));
+  // Stays this far ahead of the appends, which would otherwise wait for memory.
+  constexpr std::size_t kPrefetchDistance = 2048;
+  if (position.offset + record_size + kPrefetchDistance <= segment.size()) {
+    const std::size_t size = std::min<std::size_t>(record_size, kPrefetchDistance);
+    prefetch_bytes(record.data() + record_size + kPrefetchDistance - size, size);
+  }
   return {position.index + count, position.offset + record_size, checksum};
 }
 

@@ -23,11 +23,12 @@ TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
   std::vector<int> used_cpus = deployment.background_cpus;
   std::ranges::copy(deployment.load_generator_cpus, std::back_inserter(used_cpus));
   for (const NodeConfig& node : deployment.nodes) {
-    if (node.id.role == Role::kGateway || is_replicated(node.id.role)) {
+    if (node.id.role == Role::kGateway || node.id.role == Role::kEngine) {
       EXPECT_EQ(node.idle_mode, IdleMode::kSpin);
       used_cpus.push_back(node.cpu.value());
     }
   }
+  used_cpus.push_back(deployment.find_node("sequencer-0")->cpu.value());
   EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(make_cpus(32)));
   EXPECT_GE(deployment.load_generator_cpus.size(), 4U);
 }

@@ -188,6 +188,19 @@ TEST_F(OrderTest, TradingContinuesWithoutAccountServices) {
   EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
 }
 
+TEST_F(OrderTest, LastingBacklogRefusesOrdersUntilItDrains) {
+  TestClient client = start_session("LARGE");
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
+  for (std::uint32_t order_id = 1; order_id <= 6'000; ++order_id) {
+    client.send_requests(make_buy(order_id, 1));
+  }
+  EXPECT_THAT(client.receive_packets(2 * GatewayConfig{}.overload_timeout), testing::IsEmpty());
+  EXPECT_THAT(client.execute_requests(make_buy(6'001, 1)), ElementsAre("rejected 6001 overloaded"));
+  get_cluster().set_drop_filter({});
+  EXPECT_EQ(client.receive_packets(1s).size(), 6'000U);
+  EXPECT_THAT(client.execute_requests(make_buy(6'002, 1)), ElementsAre("accepted 6002 1"));
+}
+
 TEST_F(OrderTest, OverloadedEngineRefusesOrdersAndMergesCancels) {
   TestClient client = start_session("LARGE");
   client.execute_requests(make_buy(1, 1000), make_sell(2, 1, 110));
