@@ -40,16 +40,24 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
       return admit_request<CancelRequest>(gateway_id, message);
     case MessageType::kMassCancelRequest:
       return admit_request<MassCancelRequest>(gateway_id, message);
-    case MessageType::kFenceRequest: {
-      const auto request = load_value<FenceRequest>(message);
-      return raise_fence(request.account_id,
-                         {request.epoch, gateway_id, request.cancel_on_disconnect});
-    }
+    case MessageType::kFenceRequest:
+      return on_fence(gateway_id, load_value<FenceRequest>(message));
     case MessageType::kEngineCommand:
       return on_command(load_value<EngineCommand>(message).event);
     default:
       KESTREL_ASSERT(false, "the model lacks message type {}", get_message_type(message));
   }
+}
+
+void ModelEngine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
+  const Fence& previous = fences_[request.account_id];
+  if (request.is_sessionless && previous.cancel_on_disconnect && request.epoch > previous.epoch) {
+    const std::size_t order_count = resting_orders_.size();
+    cancel_orders([&](const TrueOrder& order) { return order.account_id == request.account_id; });
+    truth_.environment.coverage["sim_orders_canceled_by_withdrawal_fence"] +=
+        order_count - resting_orders_.size();
+  }
+  raise_fence(request.account_id, {request.epoch, gateway_id, request.cancel_on_disconnect});
 }
 
 void ModelEngine::on_channel_closed(NodeId peer) {

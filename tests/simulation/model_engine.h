@@ -32,6 +32,7 @@ class ModelEngine {
   void on_request(const CancelRequest& request);
   void on_request(const MassCancelRequest& request);
   void on_command(const StreamEvent& event);
+  void on_fence(GatewayId gateway_id, const FenceRequest& request);
   void raise_fence(AccountId account_id, const Fence& fence);
 
   void accept_order(TrueOrder terms, const auto& request);
