@@ -1,0 +1,68 @@
+# Independent audit
+
+## Problem
+
+The load generator, `kestrel verify` and the simulator share the product's codecs and client library, so all of them
+could share one mistake. A model that wrote none of that code listed the promises (in [docs/audit.md](../docs/audit.md)),
+wrote another client and checker, and read the safety-critical code. It took the OUCH field layouts from
+`src/wire/ouch_layout.h`, as the protocol page directs.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Evidence | Engine logs: the existing checker reads them, and a client cannot | Client traffic and the trade export |
+| Order of events | Timestamps, which need synchronized hosts | One process records actions before they start and observations after they end |
+| Isolation from other load | A share of the existing accounts | New accounts and instruments, so the record has both sides of every match |
+
+## Results
+
+- `small` with 3 gateways and 1,000 background orders/s, for 85 s on each of the 12 combinations of transport,
+  durability and fan-out: 414 faults, 9,275 sessions, 741,536 requests, no violation. The checker compared 94,901
+  balances, and found 128,948 orders that had to survive a fence, 38,068 sent to a stale owner and 963 sent in a gap.
+  These runs faulted only leaders, and preceded the check for crashes; their logs have no error or assertion.
+- `fleet` beside 3 million offered orders/s for 13 s, once for each transport; neither checker found a violation.
+  UDP had `engine-kill`, `gateway-pause`, `stream-gap` and `gateway-kill`, and averaged 2.65 million orders/s with 2.7%
+  unavailable. Shared memory had `gateway-pause`, `sequencer-kill` and `datagram-loss`: 2.72 million, 0.014%.
+- `--config` ran on one host, beside two shards of `kestrel bench`, one of which injected four faults: no violation.
+- Builds with a bug from `tests/mutants`, 20 s each:
+
+| Mutant | Caught by |
+|---|---|
+| `approve_during_gap` | P5 |
+| `doubled_report` | P3 |
+| `lost_trade` | P1, P4 |
+| `lazy_fence` | P1, P2, P4, and gateway assertions |
+| `release_withdrawal_on_reply`, `unreserved_balance_decrease` | P1 |
+| `accept_stale_epoch` | Only the final probe: no account settled |
+| `commit_without_quorum` | Nothing by default, where a backup sends the acks. With `respond_from_backup = false` the run failed by timeout |
+
+## Faults found by reading
+
+The random runs found none of these. Each has a test in `tests/unit/gateway/administration_test.cpp` that failed first.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A withdrawal disabled cancel on disconnect for a dead gateway's account | Its fence replaced the flag before the engine's channel timed out | A fence without a session cancels those orders |
+| After a reinstatement, an earlier session beat a login made during the kill | A killed account's ledger names no owner | The sequencer remembers the suspended owner |
+| A withdrawal just after a reinstatement ended the only session | The same | The same |
+| Repeated kills ended the only session | The gateway took any jump of two epochs for a move | The sequencer decides |
+
+The first fix also needed the same rule in the simulator's model engine. Without it, seed 5694 counted a canceled order
+and reported a P1 violation.
+
+## Changed fault tests
+
+| Change | Verdict |
+|---|---|
+| `OrderHeldByGapIsDecidedOnTheRepairedLedger` loses two deposits | Stricter: it needs both, and asserts that the gap is open |
+| The FIX test's `verify_account` waits on a final order at each engine | Sound: its comparisons are exact. The earlier version was never committed, so it could not be compared |
+| The liveness steps require the current owner's answer | The condition is stricter. The added first step gives recovery more time, and no safety check changed |
+| The exposure check credits an unacked sell replace | **Weaker**: it credited the surplus without any trade, and missed an overspend of 90%. It now credits only trade reports |
+| A resent replace may be refused for a gap | **Weaker**: it exempted every replace. It now exempts only resent ones |
+
+## Wrong guesses
+
+- The first checker subtracted restated executions from open quantities that already reflected them: 1,401 false alarms.
+- Restarting the missing nodes after each fault also restarted nodes that had failed an assertion, and hid that. The
+  `lazy_fence` mutant showed it. An unexpected exit is now a violation.
