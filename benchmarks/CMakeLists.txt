@@ -15,3 +15,4 @@ kestrel_add_benchmark(risk kestrel_bench kestrel_gateway)
 kestrel_add_benchmark(node kestrel_node_replay)
 
 add_subdirectory(central_check)
+kestrel_add_benchmark(checkpoint)

@@ -42,6 +42,7 @@ Pre-fault a window that follows the append rate, without readahead. Sync by rang
 behind the end, after unmapping the range. The remaining cost is about 0.18 of a core per 50 MB/s,
 70% of it in the pre-faulting thread. Untried: appending to a reused tmpfs ring and draining it with
 `O_DIRECT`, which would avoid the page cache but put recovery's input in two files.
+[storage-cost.md](storage-cost.md) later reversed the decision against huge pages.
 
 ## Recovery decisions
 

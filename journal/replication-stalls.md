@@ -19,7 +19,8 @@ interrupted commits for 53 to 66 ms, of which 50 ms is the timeout.
 
 - All replicas copy their state at the same index, because the digest is the checkpoint's hash. For 30 MB that is
   5 to 8 ms every 256 MiB of log: 0.3% of the time at 100 MB/s, visible at p99.9. Staggered checkpoints would not
-  help, since the leader's stall alone stops the group. It takes incremental serialization in the state machine.
+  help, since the leader's stall alone stops the group. It takes incremental serialization in the state machine:
+  see [incremental-checkpoints.md](incremental-checkpoints.md).
 - A checkpoint that falls during a transfer needs a second buffer: 30 ms in one run.
 - In `fsync` mode, with three journals at 100 MB/s on one disk, p50 was 10 to 15 ms between checkpoints and
   up to 177 ms around them. The probable cause is the 2 MiB window, which carries 100 MB/s only while a sync takes under 20 ms.

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/directory.h"
 #include "core/ids.h"
 #include "storage/marker_file.h"
 #include "storage/prefaulter.h"
@@ -21,26 +22,6 @@ namespace fs = std::filesystem;
 constexpr Duration kTickInterval = 10ms;
 constexpr std::size_t kWriteBatchSize = 4 << 20;
 constexpr std::string_view kTemporarySuffix = ".partial";
-
-Result<> sync_directory(const fs::path& path) {
-  PosixFile directory{path};
-  KESTREL_RETURN_IF_ERROR(directory.open(O_RDONLY | O_DIRECTORY));
-  return directory.sync();
-}
-
-/// Creates `path` and its missing ancestors, and makes their names durable.
-Result<> create_durable_directory(const fs::path& path) {
-  std::error_code error;
-  if (path.empty() || fs::is_directory(path, error)) {
-    return {};
-  }
-  KESTREL_RETURN_IF_ERROR(create_durable_directory(path.parent_path()));
-  fs::create_directory(path, error);
-  if (error) {
-    return make_error("cannot create {}: {}", path.string(), error.message());
-  }
-  return sync_directory(path / "..");
-}
 
 /// Implements the DiskReader methods of `Interface`.
 template <typename Interface>
@@ -325,7 +306,7 @@ class PosixDisk final : public PosixReader<Disk> {
 Result<std::unique_ptr<Disk>> open_posix_disk(const fs::path& data_directory,
                                               const fs::path& marker_path,
                                               std::size_t reserved_bytes) {
-  KESTREL_RETURN_IF_ERROR(create_durable_directory(data_directory));
+  KESTREL_RETURN_IF_ERROR(create_durable_directories(data_directory));
   auto disk = std::make_unique<PosixDisk>(data_directory, marker_path, reserved_bytes);
   KESTREL_RETURN_IF_ERROR(disk->open());
   return disk;

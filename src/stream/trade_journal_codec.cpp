@@ -28,17 +28,19 @@ Word get_word(const StreamEvent& event, std::size_t column) {
   return word;
 }
 
+/// A column's base consists of the high bytes that all its words share.
 Frame compute_frame(EventSpan events) {
+  Row varying_bits{};
+  for (const StreamEvent& event : events) {
+    for (std::size_t column = 0; column < kColumnCount; ++column) {
+      varying_bits[column] |= get_word(event, column) ^ get_word(events.front(), column);
+    }
+  }
   Frame frame;
   for (std::size_t column = 0; column < kColumnCount; ++column) {
-    Word minimum = UINT32_MAX;
-    Word maximum = 0;
-    for (const StreamEvent& event : events) {
-      minimum = std::min(minimum, get_word(event, column));
-      maximum = std::max(maximum, get_word(event, column));
-    }
-    frame.bases[column] = minimum;
-    frame.widths[column] = (std::bit_width(maximum - minimum) + 7) / 8;
+    frame.widths[column] = (std::bit_width(varying_bits[column]) + 7) / 8;
+    frame.bases[column] =
+        get_word(events.front(), column) & (UINT64_MAX << (8 * frame.widths[column]));
   }
   return frame;
 }

@@ -149,10 +149,10 @@ def test_journal_command_reads_running_replicas(cluster):
 
 
 def test_journal_verification_finds_a_corrupt_record(cluster):
-    generate_reports(cluster, 140_000, LARGE_ACCOUNT_IDS[0])
+    generate_reports(cluster, 700_000, LARGE_ACCOUNT_IDS[0])  # Fills the first segment.
     node = cluster.nodes["sequencer-1"]
     arguments = ["summary", node.data_directory, "--verify"]
-    wait_until(lambda: read_journal(*arguments)[0]["journals"][1]["last"] == 140_001)
+    wait_until(lambda: read_journal(*arguments)[0]["journals"][1]["last"] == 700_001)
     node.kill()
     with open(min(node.data_directory.glob("trades*.segment")), "r+b") as file:
         file.seek(100_000)

@@ -47,7 +47,7 @@ TEST(TradeJournalCodecTest, DecodesAllEventsOrAnySingleOne) {
 
 TEST(TradeJournalCodecTest, StoresOnlyTheBytesThatVary) {
   std::vector<StreamEvent> events(10, {.sequence = Sequence{1'000}, .account_id = AccountId{500}});
-  events[3].sequence = Sequence{1'255};
+  events[3].sequence = Sequence{1'023};
   events[4].account_id = AccountId{756};
   EXPECT_EQ(TradeJournalCodec{}.encode_events(events).size(), 80 + 10 * (1 + 2));
 }
