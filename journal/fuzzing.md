@@ -22,3 +22,8 @@ each of those would hide memory errors, so behind a tag or checksum an assertion
 In a run of 60 s on a busy machine, the packet and text targets took 26,000 to 820,000 inputs, but `gateway_session`
 only 694, `history` 869 and the leaders' datagram targets about 2,000. A further 2,900, 5,000 and about 12,000 each
 found nothing. Those targets need much longer runs.
+
+## Sanitizers
+
+The fuzz targets ran under ASan and UBSan. `scripts/check-sanitizers` has not had a complete run: its builds were
+stopped to keep the machine free for measurements. There is no TSan result.
