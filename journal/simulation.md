@@ -31,8 +31,8 @@ expression itself changes.
 
 ## What it found
 
-No seed showed a wrong approval or a wrong balance. Seeds refer to the commit before each fix. Each fix
-has a unit test.
+The sweeps ran on several commits, past seed 80,000. No seed showed a wrong approval
+or a wrong balance. Seeds refer to the commit before each fix. Each fix has a unit test.
 
 | Seed | Component | Fault |
 |---|---|---|
@@ -57,6 +57,8 @@ has a unit test.
   had just taken the account, so the old owner's cancel-on-disconnect rightly did nothing. The steps now
   require the current epoch, and start only after delayed logins have reached the sequencer and gateways
   have noticed closed channels (seed 64410).
+- "Unavailable" was taken as a withdrawal's outcome while its duplicate was still pending, and that one
+  committed during the liveness steps (seed 80988). The administrator now retries such a request.
 - Seed 45502 looked like an admin reply without a commit. A leader that was backfilling had applied more
   events in one poll than its memory held, so the observer could not read them yet. That check now waits.
 - `refuse_without_hold` seemed to need 8,653 seeds of the history checker. The mutant also failed

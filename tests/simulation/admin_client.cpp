@@ -62,10 +62,11 @@ void AdminClient::submit_duplicate() {
   if (requests_.empty()) {
     return;
   }
-  const Request& newest = requests_.rbegin()->second;
-  const Request& request =
+  Request& newest = requests_.rbegin()->second;
+  Request& request =
       newest.is_answered ? truth_.environment.random.draw_element(requests_).second : newest;
   if (!request.is_answered || request.sequence) {
+    request.is_duplicated = true;
     queue_request(request.message);
   }
 }
@@ -106,6 +107,10 @@ void AdminClient::on_reply(const AdminReply& reply) {
       !request.sequence || request.sequence == sequence, Check::kProtocol,
       "a duplicate of admin request {} got a different reply", reply.request_id);
   truth_.environment.coverage["sim_admin_duplicates"] += reply.is_duplicate ? 1 : 0;
+  if (reply.status == RequestStatus::kUnavailable && request.is_duplicated) {
+    queue_request(request.message);  // The other copy may still succeed.
+    return;
+  }
   request.is_answered = true;
   request.sequence = sequence;
   if (!sequence) {

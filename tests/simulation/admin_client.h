@@ -47,6 +47,7 @@ class AdminClient {
     AdminRequest message;
     SuccessHandler on_success;
     bool is_answered = false;
+    bool is_duplicated = false;
     std::optional<Sequence> sequence;  // Set once it has succeeded.
   };
 
