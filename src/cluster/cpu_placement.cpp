@@ -8,6 +8,8 @@ namespace {
 using Nodes = std::vector<NodeConfig*>;
 using Cpus = std::span<const int>;
 
+constexpr std::size_t kSequencerCpuCount = 2;
+
 Nodes select_nodes(Deployment& deployment, Role role, std::optional<int> replica_index = {}) {
   Nodes nodes;
   for (NodeConfig& node : deployment.nodes) {
@@ -31,9 +33,9 @@ void distribute_nodes(const Nodes& nodes, Cpus cpus, std::size_t first_index = 0
   }
 }
 
-// The sequencer is not on the order path, so its replicas share one CPU.
+// The sequencer is not on the order path, so its replicas share CPUs.
 void assign_dedicated_cpus(Deployment& deployment, Cpus cpus) {
-  distribute_nodes(select_nodes(deployment, Role::kSequencer), take_cpus(cpus, 1));
+  distribute_nodes(select_nodes(deployment, Role::kSequencer), take_cpus(cpus, kSequencerCpuCount));
   const Nodes engines = select_nodes(deployment, Role::kEngine);
   distribute_nodes(engines, take_cpus(cpus, engines.size()));
   distribute_nodes(select_nodes(deployment, Role::kGateway), cpus);
@@ -68,10 +70,10 @@ void choose_idle_modes(Deployment& deployment) {
 bool assign_cpus(Deployment& deployment, Cpus cpus) {
   constexpr std::size_t kMinCpuCount = 8;
   constexpr std::size_t kMaxNodesPerCpu = 3;
-  const std::size_t dedicated_count =
-      deployment.count_nodes(Role::kGateway) + deployment.count_nodes(Role::kEngine) + 1;
-  // At least a third of the CPUs run clients and background work.
-  const std::size_t node_cpu_count = std::min(dedicated_count, cpus.size() * 2 / 3);
+  const std::size_t dedicated_count = deployment.count_nodes(Role::kGateway) +
+                                      deployment.count_nodes(Role::kEngine) + kSequencerCpuCount;
+  // At least three tenths of the CPUs run clients and background work.
+  const std::size_t node_cpu_count = std::min(dedicated_count, cpus.size() * 7 / 10);
   if (cpus.size() < kMinCpuCount || dedicated_count > kMaxNodesPerCpu * node_cpu_count) {
     return false;
   }

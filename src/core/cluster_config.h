@@ -60,7 +60,7 @@ struct StreamConfig {
 struct GatewayConfig {
   Duration gap_timeout = 200ms;
   Duration hold_timeout = 500ms;
-  Duration overload_timeout = 100ms;  // A backlog for an engine that lasts longer rejects orders.
+  Duration overload_timeout = 200ms;  // A backlog for an engine that lasts longer rejects orders.
   Duration login_timeout = 3s;        // Replaces hold_timeout while an account is logging in.
   Duration heartbeat_interval = 100ms;
   Duration client_timeout = 15s;

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kMinSleepTimeout = 200us;
 constexpr Duration kMaxSleepTimeout = 1ms;
 constexpr Duration kStallThreshold = 10ms;
+constexpr int kMaxBatchesPerInput = 16;  // In one round.
 
 }  // namespace
 
@@ -72,12 +73,18 @@ BatchStatus EventLoop::run_round() {
   constexpr std::array kDatagramInputs{
       &NetworkTransport::receive_from_rings, &NetworkTransport::receive_unicast,
       &NetworkTransport::receive_multicast, &NetworkTransport::receive_delayed};
-  BatchStatus round_status = read_clients();
+  BatchStatus client_status = read_clients();
+  BatchStatus round_status = client_status;
   for (const auto receive_batch : kDatagramInputs) {
-    const BatchStatus status = finish_batch((transport_.*receive_batch)(datagram_handler_));
-    if (status != BatchStatus::kEmpty) {
-      // A new order waits for at most one batch of responses or stream events.
-      round_status = std::max({round_status, status, read_clients()});
+    BatchStatus status = BatchStatus::kFull;
+    for (int count = 0; count < kMaxBatchesPerInput && status == BatchStatus::kFull; ++count) {
+      status = finish_batch((transport_.*receive_batch)(datagram_handler_));
+      // A new order waits for at most one batch of responses or stream events, unless clients have
+      // a backlog. Reading that first would overflow the datagram sockets, and TCP loses nothing.
+      if (status != BatchStatus::kEmpty && client_status != BatchStatus::kFull) {
+        client_status = read_clients();
+      }
+      round_status = std::max({round_status, status, client_status});
     }
   }
   return round_status;

@@ -11,8 +11,8 @@
 
 namespace kestrel {
 
-/// Drives one Node. Each round reads one bounded batch from each input, and Node::on_poll follows
-/// every non-empty batch, so that its output leaves before the next input is read.
+/// Drives one Node. Each round reads a few bounded batches from each input, and Node::on_poll
+/// follows every non-empty batch, so that its output leaves before the next input is read.
 class EventLoop {
  public:
   EventLoop(NetworkTransport& transport, IdleMode idle_mode, Metrics& metrics);

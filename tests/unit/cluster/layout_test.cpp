@@ -29,6 +29,7 @@ TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
     }
   }
   used_cpus.push_back(deployment.find_node("sequencer-0")->cpu.value());
+  used_cpus.push_back(deployment.find_node("sequencer-1")->cpu.value());
   EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(make_cpus(32)));
   EXPECT_GE(deployment.load_generator_cpus.size(), 4U);
 }
