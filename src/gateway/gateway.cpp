@@ -234,15 +234,24 @@ void Gateway::set_time(ClockReading now) {
 
 void Gateway::update_stream_status() {
   context_.applied_sequence = stream_.get_applied_sequence();
-  if (!stream_.is_current(context_.now.monotonic)) [[unlikely]] {
-    context_.gap_start_time = context_.gap_start_time.value_or(context_.now.monotonic);
-  } else if (context_.gap_start_time) [[unlikely]] {
-    context_.gap_start_time.reset();
-    holds_.retry_all_accounts();
+  const auto gap_start_time =
+      gap_tracker_.update_status({context_.applied_sequence, stream_.get_known_sequence(),
+                                  stream_.is_live(context_.now.monotonic)},
+                                 context_.now.monotonic);
+  const auto old_start_time = std::exchange(context_.gap_start_time, gap_start_time);
+  if (old_start_time && old_start_time != gap_start_time) [[unlikely]] {
+    on_gap_repaired();
   }
   if (stream_.is_ready()) {
     sessions_.start_accepting_logins();
   }
+}
+
+void Gateway::on_gap_repaired() {
+  context_.has_just_repaired_gap = true;
+  holds_.retry_all_accounts();
+  withdrawals_.decide_requests();
+  context_.has_just_repaired_gap = false;
 }
 
 void Gateway::run_periodic_tasks() {

@@ -6,6 +6,7 @@
 #include "core/order_stages.h"
 #include "gateway/account_queries.h"
 #include "gateway/cancel_router.h"
+#include "gateway/gap_tracker.h"
 #include "gateway/gateway_context.h"
 #include "gateway/hold_queues.h"
 #include "gateway/ledger_updater.h"
@@ -57,11 +58,13 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
 
   void set_time(ClockReading now);
   void update_stream_status();
+  void on_gap_repaired();
   void run_periodic_tasks();
   void publish_status();
 
   gateway::GatewayContext context_;
   StreamSubscriber stream_;
+  gateway::GapTracker gap_tracker_;
   gateway::CancelRouter cancels_;
   gateway::OrderRouter router_;
   gateway::HoldQueues holds_;

@@ -32,6 +32,12 @@ struct GatewayContext {
            channel.get_backlog_duration() > config.overload_timeout;
   }
 
+  /// P5: while a gap is open, a spend is decided only in the step that repairs an earlier gap, and
+  /// only if it arrived before every open gap was known.
+  [[nodiscard]] bool must_wait_for_stream(MonotonicTime arrival_time) const {
+    return gap_start_time && (!has_just_repaired_gap || arrival_time >= *gap_start_time);
+  }
+
   /// Sends an order request under the account's epoch and counts it as unanswered.
   template <typename Request>
   void send_request(Account& account, EngineId engine_id, Request request) {
@@ -47,8 +53,9 @@ struct GatewayContext {
   const GatewayConfig& config;
   ClockReading now;                             // Of the event that is being handled.
   Sequence applied_sequence{};                  // Every loaded ledger is exact at it.
-  std::optional<MonotonicTime> gap_start_time;  // Set while the ledgers may be out of date.
   AccountTable accounts{node.genesis.accounts};
+  std::optional<MonotonicTime> gap_start_time;  // Of the oldest open gap.
+  bool has_just_repaired_gap = false;
   EngineSet all_engines;
   std::vector<ChannelClient> engine_channels;  // Indexed by EngineId.
   ChannelClient sequencer_channel;

@@ -40,7 +40,8 @@ std::optional<HoldReason> OrderRouter::check_availability(Account& account, cons
   }
   if (account.state == AccountState::kActive) [[likely]] {
     // P5: nothing is approved while the ledger may be missing events.
-    return context_.gap_start_time ? std::optional{HoldReason::kStreamGap} : std::nullopt;
+    return context_.must_wait_for_stream(arrival_time) ? std::optional{HoldReason::kStreamGap}
+                                                       : std::nullopt;
   }
   if (account.state == AccountState::kKilled) {
     return account.was_killed_at(arrival_time)

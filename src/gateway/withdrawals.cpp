@@ -104,7 +104,8 @@ std::optional<RequestStatus> Withdrawals::check_request(const Account* account,
     return RequestStatus::kUnavailable;
   }
   const Duration wait_duration = context_.now.monotonic - waiting.arrival_time;
-  if (account->state != AccountState::kActive || context_.gap_start_time ||
+  if (account->state != AccountState::kActive ||
+      context_.must_wait_for_stream(waiting.arrival_time) ||
       context_.applied_sequence < waiting.request.sequence) {
     const bool has_timed_out = wait_duration >= context_.config.login_timeout;
     return has_timed_out ? std::optional{RequestStatus::kUnavailable} : std::nullopt;

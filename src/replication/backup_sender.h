@@ -22,6 +22,7 @@ class BackupSender {
   void on_entry_appended(std::size_t size);
 
   [[nodiscard]] std::uint64_t get_quorum_index() const { return peer_quorum_index_; }
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   /// Returns the index after which the backup needs the log, or UINT64_MAX if it is silent.
   [[nodiscard]] std::uint64_t get_needed_index() const;
 

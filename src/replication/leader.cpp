@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kDiskStallTimeout = 500ms;
 /// How long a backup may take, beyond its pacing, to acknowledge an entry that is committed.
 constexpr Duration kLagTolerance = 500us;
+// A change of the first backup resends every unconfirmed response, so network jitter must not
+// cause one. These scale the tolerance, and the time before changing back, with the round trip.
+constexpr int kLagRoundTripCount = 4;
+constexpr int kReturnRoundTripCount = 100;
 
 }  // namespace
 
@@ -55,7 +59,7 @@ void Leader::poll(WallTime time) {
   if (!open_entry_.empty()) {
     append_open_entry();
   }
-  update_lag_threshold();
+  select_first_sender();
   const std::size_t first = get_first_sender_index();
   const bool is_committing =
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
@@ -65,12 +69,23 @@ void Leader::poll(WallTime time) {
   }
 }
 
-void Leader::update_lag_threshold() {
+void Leader::select_first_sender() {
+  const Duration pacing_delay = 2 * group_.node.config.pacing.replication_interval;
+  const Duration round_trip_time =
+      std::min(senders_[0].get_round_trip_time(), senders_[1].get_round_trip_time());
+  const Duration network_delay = std::max(round_trip_time - pacing_delay, Duration{});
   if (group_.active_time >= lag_threshold_deadline_) {
     lag_threshold_index_ = std::max(lag_threshold_index_, next_lag_threshold_index_);
     next_lag_threshold_index_ = log_.get_commit_index();
     lag_threshold_deadline_ =
-        group_.active_time + kLagTolerance + 2 * group_.node.config.pacing.replication_interval;
+        group_.active_time + kLagTolerance + pacing_delay + kLagRoundTripCount * network_delay;
+  }
+  if (senders_[0].get_quorum_index() < lag_threshold_index_) {
+    first_sender_index_ = 1;
+    successor_lag_time_ = group_.active_time;
+  } else if (senders_[1].get_quorum_index() < lag_threshold_index_ ||
+             group_.active_time - successor_lag_time_ >= kReturnRoundTripCount * network_delay) {
+    first_sender_index_ = 0;
   }
 }
 

@@ -22,9 +22,7 @@ class Leader {
 
   /// Returns which of GroupContext::peer_indexes gets each entry at once: the leader's successor,
   /// unless it lags. The other gets paced batches.
-  [[nodiscard]] std::size_t get_first_sender_index() const {
-    return senders_[0].get_quorum_index() >= lag_threshold_index_ ? 0 : 1;
-  }
+  [[nodiscard]] std::size_t get_first_sender_index() const { return first_sender_index_; }
   /// Returns the index after which a backup still needs the log.
   [[nodiscard]] std::uint64_t get_needed_index() const;
   /// Returns whether the journal has refused appends for so long that a peer should lead.
@@ -33,7 +31,7 @@ class Leader {
  private:
   void start_entry(WallTime time);
   bool append_open_entry();
-  void update_lag_threshold();
+  void select_first_sender();
 
   GroupContext& group_;
   ReplicatedLog& log_;
@@ -47,6 +45,8 @@ class Leader {
   std::uint64_t lag_threshold_index_;  // A backup lags if it has not acknowledged this entry.
   std::uint64_t next_lag_threshold_index_ = 0;
   Duration lag_threshold_deadline_{};
+  std::size_t first_sender_index_ = 0;
+  Duration successor_lag_time_{};  // When the successor last lagged.
   Duration last_append_time_{};
   Duration last_commit_time_{};
   std::optional<Duration> stall_start_time_;

@@ -17,12 +17,10 @@ class StreamReceiver {
   void on_datagram(const Datagram& datagram, MonotonicTime now);
   void on_poll(MonotonicTime now);
 
-  /// Returns false during a gap and during silence. At a gateway it stays false until the leader
+  /// Returns false during silence. At a gateway it stays false until the leader
   /// has confirmed its newest sequence, because packets that waited in a socket during a pause look
   /// like live ones.
-  [[nodiscard]] bool is_current(MonotonicTime now) const {
-    return !fetcher_.has_gap() && !is_silent(now) && !is_probing_;
-  }
+  [[nodiscard]] bool is_live(MonotonicTime now) const { return !is_silent(now) && !is_probing_; }
   [[nodiscard]] bool is_silent(MonotonicTime now) const { return now >= silence_deadline_; }
   [[nodiscard]] bool has_heard_leader() const { return silence_deadline_ != MonotonicTime::min(); }
   [[nodiscard]] RangeFetcher& get_fetcher() { return fetcher_; }

@@ -30,9 +30,13 @@ class StreamSubscriber {
 
   /// Returns whether the reference data has been loaded once.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
-  /// Returns false during a gap, silence, a backlog after a pause or a rejoin: approve no order.
-  [[nodiscard]] bool is_current(MonotonicTime now) const {
-    return is_joined_ && receiver_.is_current(now);
+  /// Returns false during silence, a backlog after a pause or a rejoin.
+  [[nodiscard]] bool is_live(MonotonicTime now) const {
+    return is_joined_ && receiver_.is_live(now);
+  }
+  /// Returns the newest sequence that is known to exist.
+  [[nodiscard]] Sequence get_known_sequence() const {
+    return receiver_.get_fetcher().get_last_sequence();
   }
   [[nodiscard]] Sequence get_applied_sequence() const { return partition_.applied_sequence; }
   [[nodiscard]] const ReferenceData& get_reference_data() const { return reference_data_; }

@@ -6,13 +6,13 @@
 
 namespace kestrel::simulation {
 
-void GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
+bool GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
   using enum MessageKind;
   const MessageKind kind = datagram.kind;
   const bool has_range = kind == kStream || kind == kRetransmitReply || kind == kReferenceReply;
   const auto range = has_range ? decode_range(datagram.payload) : std::nullopt;
   if (!range) {
-    return;
+    return false;
   }
   if (kind == kStream) {
     silence_deadline_ = now + silence_timeout_;
@@ -20,6 +20,13 @@ void GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
   }
   // A gateway that joins the stream replaces everything before that point with snapshots.
   add_range({kind == kReferenceReply ? Sequence{} : range->after, range->last});
+  const auto end = incomplete_sequences_.upper_bound(contiguous_sequence_);
+  const bool has_completed_prefix = end != incomplete_sequences_.begin();
+  incomplete_sequences_.erase(incomplete_sequences_.begin(), end);
+  if (live_sequence_ > contiguous_sequence_) {
+    incomplete_sequences_.insert(live_sequence_);
+  }
+  return has_completed_prefix && now < silence_deadline_;
 }
 
 std::optional<SequenceRange> GapMonitor::decode_range(Bytes payload) {

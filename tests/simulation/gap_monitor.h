@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "core/node.h"
@@ -14,7 +15,9 @@ class GapMonitor {
  public:
   explicit GapMonitor(Duration silence_timeout) : silence_timeout_{silence_timeout} {}
 
-  void on_datagram(const Datagram& datagram, MonotonicTime now);
+  /// Returns whether the datagram completes the stream as the gateway knew it at some earlier time,
+  /// while it is not silent.
+  bool on_datagram(const Datagram& datagram, MonotonicTime now);
 
   /// Silence counts as a gap.
   [[nodiscard]] bool has_gap(MonotonicTime now) const {
@@ -28,7 +31,8 @@ class GapMonitor {
 
   Duration silence_timeout_;
   MonotonicTime silence_deadline_;
-  Sequence live_sequence_{};  // The highest in any live packet.
+  Sequence live_sequence_{};                 // The highest in any live packet.
+  std::set<Sequence> incomplete_sequences_;  // Earlier values of live_sequence_.
   Sequence contiguous_sequence_{};
   std::multimap<Sequence, Sequence> later_ranges_;
   std::vector<StreamEvent> events_;

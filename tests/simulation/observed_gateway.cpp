@@ -22,7 +22,7 @@ void ObservedGateway::on_datagram(const Datagram& datagram, ClockReading now) {
     check_snapshots(datagram.payload);
   }
   const bool had_gap = monitor_.has_gap(now.monotonic);
-  monitor_.on_datagram(datagram, now.monotonic);
+  has_repaired_gap_ |= monitor_.on_datagram(datagram, now.monotonic);
   gateway_.on_datagram(datagram, now);
   check_approvals(had_gap && monitor_.has_gap(now.monotonic));
   has_datagram_batch_ = true;
@@ -33,6 +33,8 @@ void ObservedGateway::on_poll(ClockReading now) {
     gateway_.on_poll(now);
     gateway_.on_flush(now);
   }
+  check_approvals(monitor_.has_gap(now.monotonic));
+  has_repaired_gap_ = false;
   listener_.deliver_events(gateway_, now);
   gateway_.on_poll(now);
 }
@@ -46,7 +48,7 @@ void ObservedGateway::check_approvals(bool has_gap) {
   const std::uint64_t count =
       approved_order_count_.get_value() + approved_withdrawal_count_.get_value();
   truth_.environment.checks.require(
-      !has_gap || count == checked_approval_count_, Check::kGapRefusal,
+      !has_gap || has_repaired_gap_ || count == checked_approval_count_, Check::kGapRefusal,
       "gateway {} approved a spend during a gap or silence: it has the stream through {} of {}",
       node_id_.index, monitor_.get_gap().after, monitor_.get_gap().last);
   checked_approval_count_ = count;

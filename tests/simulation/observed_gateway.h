@@ -33,6 +33,7 @@ class ObservedGateway final : public Node {
   const Metric& approved_order_count_;
   const Metric& approved_withdrawal_count_;
   std::uint64_t checked_approval_count_ = 0;
+  bool has_repaired_gap_ = false;  // In this batch of datagrams, which may then end earlier holds.
   bool has_datagram_batch_ = false;
 };
 

@@ -59,6 +59,35 @@ TEST_F(HoldTest, OrderHeldByGapIsDecidedOnTheRepairedLedger) {
   EXPECT_THAT(client.receive_packets(100ms), ElementsAre("accepted 1 1", "accepted 2 19"));
 }
 
+TEST_F(HoldTest, OrderWaitsForExactlyTheGapsThatWereKnownWhenItArrived) {
+  TestClient client = start_session();
+  const auto select_repairs = [](NodeId, NodeId, MessageKind kind) {
+    return kind == MessageKind::kRetransmitReply;
+  };
+  const auto open_gap = [&] {
+    get_cluster().set_drop_filter(select_stream(kGateway0));
+    change_account(EventType::kDeposit, Transfer{.amount = Money{500}});
+    change_account(EventType::kDeposit, Transfer{.amount = Money{500}});
+  };
+  open_gap();
+  get_cluster().set_drop_filter({});
+  get_cluster().set_delay_filter(select_repairs);
+  get_cluster().run_for(60ms);
+  EXPECT_THAT(client.execute_requests(make_buy(1, 15)), IsEmpty());
+
+  open_gap();
+  get_cluster().set_drop_filter(select_repairs);
+  get_cluster().run_for(20ms);
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1)), IsEmpty());
+
+  get_cluster().set_drop_filter({});
+  get_cluster().set_delay_filter({});  // Delivers the first gap's repair.
+  get_cluster().set_drop_filter(select_repairs);
+  EXPECT_THAT(client.receive_packets(), ElementsAre("accepted 1 15"));
+  EXPECT_THAT(client.receive_packets(config.gateway.gap_timeout),
+              ElementsAre("rejected 2 stream_gap"));
+}
+
 TEST_F(HoldTest, SilentStreamRefusesOrdersButNotCancels) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 1), make_buy(2, 1));

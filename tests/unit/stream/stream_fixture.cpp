@@ -185,7 +185,9 @@ const StreamEvent& StreamFixture::get_event(Sequence sequence) const {
 }
 
 bool StreamFixture::is_current(std::size_t gateway_index) const {
-  return gateways_.at(gateway_index)->subscriber.is_current(now_);
+  const StreamSubscriber& subscriber = gateways_.at(gateway_index)->subscriber;
+  return subscriber.is_live(now_) &&
+         subscriber.get_applied_sequence() == subscriber.get_known_sequence();
 }
 
 std::uint64_t StreamFixture::get_metric(NodeId node_id, const std::string& name) const {
