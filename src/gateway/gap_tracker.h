@@ -23,6 +23,7 @@ class GapTracker {
   [[nodiscard]] std::optional<MonotonicTime> update_status(StreamStatus status, MonotonicTime now) {
     const bool was_live = std::exchange(is_live_, status.is_live);
     if (!was_live) [[unlikely]] {
+      gaps_.erase_end(gaps_.size() - 1);  // After silence, every request waits for every event.
       gaps_.back().last_sequence = status.known_sequence;
     } else if (!is_live_ || status.known_sequence > status.applied_sequence) [[unlikely]] {
       record_gap({status.known_sequence, now});

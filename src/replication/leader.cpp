@@ -73,7 +73,7 @@ void Leader::select_first_sender() {
   const Duration pacing_delay = 2 * group_.node.config.pacing.replication_interval;
   const Duration round_trip_time =
       std::min(senders_[0].get_round_trip_time(), senders_[1].get_round_trip_time());
-  const Duration network_delay = std::max(round_trip_time - pacing_delay, Duration{});
+  const Duration network_delay = std::max(round_trip_time - kLagTolerance, Duration{});
   if (group_.active_time >= lag_threshold_deadline_) {
     lag_threshold_index_ = std::max(lag_threshold_index_, next_lag_threshold_index_);
     next_lag_threshold_index_ = log_.get_commit_index();

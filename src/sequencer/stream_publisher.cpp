@@ -10,6 +10,8 @@ namespace {
 
 // Lengthens publish_interval for a large fleet, to 50,000 partly filled datagrams a second.
 constexpr Duration kMinIntervalPerGateway = 20us;
+// Each announcement causes a request, of which an account service has only 32 in flight.
+constexpr Duration kMinAnnouncementInterval = 2ms;
 
 }  // namespace
 
@@ -42,8 +44,10 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
   if (config_.stream.fanout == StreamFanout::kPartitioned) {
     route_events(now);
     flush_partitions(now);
+    announce_last_sequence(now);
+  } else {
+    publish_whole_stream(now);
   }
-  publish_whole_stream(now);
 }
 
 void StreamPublisher::restart_stream() {
@@ -73,6 +77,16 @@ void StreamPublisher::publish_whole_stream(MonotonicTime now) {
     flush_time_ = now + config_.stream.publish_interval;
   }
   if (now >= heartbeat_time_) {
+    send_heartbeat(now);
+  }
+}
+
+/// Account services need every event. They fetch them from the backups, which halves the bytes that
+/// the leader sends.
+void StreamPublisher::announce_last_sequence(MonotonicTime now) {
+  if (now >= (sent_sequence_ < routed_sequence_ ? flush_time_ : heartbeat_time_)) {
+    sent_sequence_ = routed_sequence_;
+    flush_time_ = now + std::max(config_.stream.publish_interval, kMinAnnouncementInterval);
     send_heartbeat(now);
   }
 }

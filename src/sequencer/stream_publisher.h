@@ -28,6 +28,7 @@ class StreamPublisher {
 
   EventSpan read_unsent_events(SequenceRange range);
   void publish_whole_stream(MonotonicTime now);
+  void announce_last_sequence(MonotonicTime now);
   void send_heartbeat(MonotonicTime now);
   void send_mold_packet(EventSpan events, MonotonicTime now);
   void route_events(MonotonicTime now);

@@ -64,7 +64,8 @@ void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now)
     silence_deadline_ = now + config_.silence_timeout;
     fetcher_.get_selector().set_leader(datagram.source);
   }
-  if (range->after > fetcher_.get_last_sequence()) [[unlikely]] {
+  const bool is_announcement = !is_gateway_ && config_.fanout == StreamFanout::kPartitioned;
+  if (range->after > fetcher_.get_last_sequence() && !is_announcement) [[unlikely]] {
     gap_count_.add();
   }
   const bool is_heartbeat = events_.size() <= 1 && range->last == fetcher_.get_delivered_sequence();

@@ -20,6 +20,16 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
     should_drop_ = previous_rule;
   }
 
+  /// With partitioned fan-out they fetch every event, which would count as a repair.
+  void stop_account_services() {
+ for (auto& service : services_) {
+ service.reset();
+}
+ for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+ earlier_counts_[index] = get_retransmitted_count(index);
+}
+}
+
   Duration measure_repair() {
     commit_lost_trades(100);
     EXPECT_TRUE(run_until([&] { return !is_current(); }));
@@ -34,8 +44,10 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
   }
 
   std::uint64_t get_retransmitted_count(std::uint8_t replica_index) const {
-    return get_metric(make_sequencer_node(replica_index), "replay_retransmitted_events_total");
+    return get_metric(make_sequencer_node(replica_index), "replay_retransmitted_events_total") - earlier_counts_[replica_index];
   }
+
+  std::array<std::uint64_t, kReplicaCount> earlier_counts_{};
 };
 
 TEST_P(GapRepairTest, RecoversLastReportBeforeSilence) {
@@ -45,6 +57,7 @@ TEST_P(GapRepairTest, RecoversLastReportBeforeSilence) {
 }
 
 TEST_P(GapRepairTest, HeartbeatRevealsTailLossAndBackupRepairsIt) {
+  stop_account_services();
   commit_lost_trades(2);
   ASSERT_TRUE(run_until_current(2 * config_.stream.heartbeat_interval));
   expect_exact_ledgers();
@@ -72,6 +85,7 @@ TEST_P(GapRepairTest, AvoidsDeadBackupAfterOneTimeout) {
 }
 
 TEST_P(GapRepairTest, LeaderRepairsWhenNoBackupAnswers) {
+  stop_account_services();
   servers_[1].reset();
   servers_[2].reset();
   measure_repair();
@@ -99,6 +113,7 @@ TEST_P(GapRepairTest, PartlyFilledGapStaysOpenThroughOutageAndThenCloses) {
 }
 
 TEST_P(GapRepairTest, ResumesWhenEverySourceRestartsInMidReply) {
+  stop_account_services();
   std::size_t reply_count = 0;
   should_drop_ = [&](const Packet& packet) {
     return packet.kind == MessageKind::kRetransmitReply &&
