@@ -109,6 +109,12 @@ Result<> apply_assignments(Deployment& deployment, const std::vector<std::string
   return {};
 }
 
+/// For hosts that are separate machines; journal/multi-host.md has the measurements.
+void set_network_timeouts(ClusterConfig& config) {
+  config.replication.leader_timeout = 150ms;
+  config.stream.silence_timeout = 400ms;  // Outlasts a change of the sequencer's leader.
+}
+
 /// journal/pacing.md has the measurements behind these values.
 void enable_pacing(Deployment& deployment) {
   const bool has_shared_cpus =
@@ -145,7 +151,7 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
 
   const bool is_multi_host = deployment.hosts.size() > 1;
   if (is_multi_host) {
-    deployment.cluster.stream.fanout = StreamFanout::kUnicast;
+    deployment.cluster.stream.fanout = StreamFanout::kPartitioned;
     deployment.cluster.mtu = kEthernetMtu;
   }
   if (is_multi_host || !profile.is_polling || !assign_cpus(deployment, cpus)) {
@@ -154,6 +160,9 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
     // The defaults depend on the transport and idle modes that the settings choose.
     KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options.settings));
     enable_pacing(deployment);
+  }
+  if (is_multi_host && !is_loopback(deployment.hosts.front())) {
+    set_network_timeouts(deployment.cluster);
   }
   KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options.settings));
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));

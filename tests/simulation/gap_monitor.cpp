@@ -18,6 +18,12 @@ bool GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
     silence_deadline_ = now + silence_timeout_;
     live_sequence_ = std::max(live_sequence_, range->last);
   }
+  if (kind == kRetransmitReply && range->is_empty()) {  // The answer to a probe after silence.
+    const Sequence last_sequence = load_value<RangeHeader>(datagram.payload).last_sequence;
+    if (last_sequence > contiguous_sequence_) {
+      incomplete_sequences_.insert(last_sequence);
+    }
+  }
   // A gateway that joins the stream replaces everything before that point with snapshots.
   add_range({kind == kReferenceReply ? Sequence{} : range->after, range->last});
   const auto end = incomplete_sequences_.upper_bound(contiguous_sequence_);

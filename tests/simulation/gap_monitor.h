@@ -32,7 +32,7 @@ class GapMonitor {
   Duration silence_timeout_;
   MonotonicTime silence_deadline_;
   Sequence live_sequence_{};                 // The highest in any live packet.
-  std::set<Sequence> incomplete_sequences_;  // Earlier values of live_sequence_.
+  std::set<Sequence> incomplete_sequences_;  // Ends of the stream that the gateway has learned.
   Sequence contiguous_sequence_{};
   std::multimap<Sequence, Sequence> later_ranges_;
   std::vector<StreamEvent> events_;
