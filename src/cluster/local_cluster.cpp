@@ -98,7 +98,7 @@ Result<> LocalCluster::stop_all() const {
   KESTREL_RETURN_IF_ERROR(end_processes(local_nodes_, SIGTERM));
   if (!restart_result) {
     return make_error(
-        "all nodes are stopped, but the markers were kept (--force removes them) because a crashed "
+        "all nodes are stopped, but the markers were kept (--force removes them) because a "
         "replica could not record a clean stop: {}",
         restart_result.error().message);
   }
@@ -265,9 +265,15 @@ Result<> LocalCluster::restart_crashed_replicas() const {
       replicas.push_back(node_id);
     }
   }
-  return wait_for_nodes(replicas, kStopTimeout, [](const NodeStatus& status) {
+  KESTREL_RETURN_IF_ERROR(wait_for_nodes(replicas, kStopTimeout, [](const NodeStatus& status) {
     return status.state != kUnresponsiveState && status.state != "starting";
-  });
+  }));
+  for (const NodeId node_id : replicas) {
+    if (fetch_status(node_id).state == "failed") {
+      return make_error("{} has failed; its log names the cause", format_node_name(node_id));
+    }
+  }
+  return {};
 }
 
 Result<> LocalCluster::remove_shared_memory() const {

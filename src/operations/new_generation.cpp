@@ -1,6 +1,7 @@
 #include "operations/new_generation.h"
 
 #include "config/genesis_file.h"
+#include "core/directory.h"
 
 namespace kestrel {
 namespace {
@@ -81,6 +82,7 @@ Result<> install_generation(const LocalCluster& cluster, const Genesis& next_gen
                         path.string(), error.message(),
                         get_archive_path(genesis_path, generation).string());
     }
+    KESTREL_RETURN_IF_ERROR(sync_parent_directory(get_archive_path(path, generation - 1)));
   }
   return write_genesis(genesis_path, next_genesis);
 }

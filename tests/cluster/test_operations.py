@@ -5,7 +5,9 @@ import pytest
 from support.cluster import run_kestrel
 from support.hosts import Hosts
 from support.session import FULL_QUANTITY, open_session, send_login
+from support.small_disk import SmallDisk
 from support.trader import BackgroundLoad
+from support.waiting import wait_until
 
 
 def expect_error(cluster, subcommand, *options):
@@ -105,6 +107,19 @@ def test_restart_refuses_a_node_whose_peer_is_down(start_exchange, group):
     assert f"{group}-1 (unreachable)" in expect_error(cluster, "restart", f"{group}-0",
                                                       "--timeout=0")
     assert fetch_pids(cluster) == pids
+
+
+def test_down_with_a_full_disk_keeps_the_markers(init_exchange):
+    cluster = init_exchange("replication.segment_bytes=131072")
+    with SmallDisk(cluster, cluster.directory / "data") as disk:
+        disk.start_nodes()
+        with BackgroundLoad(cluster) as load:
+            disk.fill_free_space()
+            wait_until(lambda: "failed" in cluster.run_command("status"), "a failed replica")
+            assert "the markers were kept" in expect_error(cluster, "down")
+            disk.release_space()
+            disk.start_nodes()
+            load.wait_for_trades()
 
 
 def test_last_gateway_in_service_is_not_drained(start_exchange):

@@ -20,13 +20,17 @@ class GenesisFileTest : public ScratchFilesTest {
       .accounts = {{AccountId{7}, Money{9}, Money{4}, {Money{2}, 3}, true, {InstrumentId{0}}},
                    {AccountId{8}, Money{1}}},
       .logins = {{{.username = *pad_text<Username>("B1"), .password_hash = {5}},
-                  {AccountId{8}, AccountId{7}}}}};
+                  {AccountId{8}, AccountId{7}}}},
+      .market = {6, MarketPhase::kClosed},
+      .completed_requests = {{RequestId{11}, 12, Sequence{13}}}};
 };
 
 TEST_F(GenesisFileTest, PreservesEveryField) {
   const Genesis loaded = load_genesis(path_).value();
   EXPECT_EQ(loaded.instruments, genesis_.instruments);
   EXPECT_EQ(loaded.generation, 3);
+  EXPECT_THAT(loaded.market, testing::FieldsAre(6, MarketPhase::kClosed));
+  EXPECT_EQ(loaded.completed_requests.at(0).sequence, Sequence{13});
   EXPECT_THAT(loaded.accounts.at(0),
               testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, genesis_.accounts[0].limits,
                                  true, testing::ElementsAre(InstrumentId{0})));
