@@ -29,7 +29,7 @@ ChannelClient::Delivery ChannelClient::on_datagram(const Datagram& datagram, Mon
 
 void ChannelClient::flush(ClockReading now) {
   flush_deadline_ = now.monotonic + kTimerInterval;
-  if (get_unconfirmed_bytes() <= kChannelWindowBytes) {
+  if (get_unconfirmed_bytes() <= sender_.get_window_bytes()) {
     backlog_start_time_ = now.monotonic;
   }
   backlog_duration_ = now.monotonic - backlog_start_time_;

@@ -35,6 +35,7 @@ ChannelSender::ChannelSender(const NodeContext& context, NodeId peer)
       peer_{peer},
       max_messages_size_{get_max_messages_size(context.config)},
       max_payload_size_{context.config.get_max_payload_size()},
+      window_bytes_{context.config.channel.window_bytes},
       heartbeat_interval_{context.config.channel.heartbeat_interval},
       pacer_{make_pacer(context, peer)} {}
 
@@ -54,7 +55,7 @@ void ChannelSender::on_segment_applied(const SegmentHeader& segment, const Chann
     gap_round_ = segment.round;
   }
   if (gap_round_ || segment.type == SegmentType::kProbe ||
-      state.received_offset >= announced_offset_ + kChannelWindowBytes / 4) {
+      state.received_offset >= announced_offset_ + window_bytes_ / 4) {
     confirmation_deadline_ = MonotonicTime::min();
   }
 }
@@ -124,7 +125,7 @@ void ChannelSender::send_messages(const ChannelState& state, ChannelDatagramHead
                                   MonotonicTime now) {
   const MessageQueue& queue = state.outbound;
   const std::uint64_t limit =
-      std::min(queue.get_end_offset(), queue.get_begin_offset() + kChannelWindowBytes);
+      std::min(queue.get_end_offset(), queue.get_begin_offset() + window_bytes_);
   while (sent_offset_ < limit) {
     const Bytes messages = queue.get_messages(sent_offset_, max_messages_size_);
     send_to_leader(header, messages, now);

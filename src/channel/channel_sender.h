@@ -14,9 +14,6 @@ namespace kestrel {
 /// early one is cheap and the value need not adapt to the round trip.
 inline constexpr Duration kProbeInterval = 6ms;
 
-/// Allows 128 MB/s at a 2 ms round trip, and keeps 24 full windows within one socket buffer.
-inline constexpr std::uint64_t kChannelWindowBytes = 256 << 10;
-
 /// How often an idle channel is flushed to run its timers.
 inline constexpr Duration kTimerInterval = 500us;
 
@@ -54,6 +51,8 @@ class ChannelSender {
   /// Restarts at offset 0, for a new session.
   void reset_offsets();
 
+  [[nodiscard]] std::uint64_t get_window_bytes() const { return window_bytes_; }
+
  private:
   void rewind_to(std::uint64_t offset);
   void send_messages(const ChannelState& state, ChannelDatagramHeader& header, MonotonicTime now);
@@ -66,6 +65,7 @@ class ChannelSender {
   NodeId peer_;  // For a group, its leader.
   std::size_t max_messages_size_;
   std::size_t max_payload_size_;
+  std::uint64_t window_bytes_;
   Duration heartbeat_interval_;
   Pacer pacer_;
   CommitTimeLog commit_times_;

@@ -110,7 +110,8 @@ Result<> apply_assignments(Deployment& deployment, const std::vector<std::string
 }
 
 /// For hosts that are separate machines; journal/multi-host.md has the measurements.
-void set_network_timeouts(ClusterConfig& config) {
+void tune_for_network(ClusterConfig& config) {
+  config.channel.window_bytes = 1 << 20;
   config.replication.leader_timeout = 150ms;
   config.stream.silence_timeout = 400ms;  // Outlasts a change of the sequencer's leader.
 }
@@ -162,7 +163,7 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
     enable_pacing(deployment);
   }
   if (is_multi_host && !is_loopback(deployment.hosts.front())) {
-    set_network_timeouts(deployment.cluster);
+    tune_for_network(deployment.cluster);
   }
   KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options.settings));
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));

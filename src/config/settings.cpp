@@ -85,6 +85,7 @@ Settings bind_cluster_settings(Deployment& deployment) {
 
       bind_setting("channel.heartbeat_interval", channel.heartbeat_interval),
       bind_setting("channel.timeout", channel.timeout),
+      bind_setting("channel.window_bytes", channel.window_bytes, 64 << 10, 16 << 20),
       bind_setting("channel.max_unconfirmed_bytes", channel.max_unconfirmed_bytes, 1 << 16,
                    kMaxBufferBytes),
 

@@ -31,7 +31,8 @@ struct ReplicationConfig {
 
 struct ChannelConfig {
   Duration heartbeat_interval = 100ms;
-  Duration timeout = 5s;  // A group closes a channel that is silent this long.
+  Duration timeout = 5s;                   // A group closes a channel that is silent this long.
+  std::uint64_t window_bytes = 256 << 10;  // In flight; 24 fit a socket buffer.
   std::uint64_t max_unconfirmed_bytes = 64 << 20;  // Per channel, at a replica group.
 };
 
