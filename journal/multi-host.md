@@ -14,7 +14,7 @@ host, at 1 million orders/s:
 | 0 | 31 ms | 67 ms |
 | 500 us | 37 ms | 71 ms |
 | 500 us, responses from the leader | 46 ms | 84 ms |
-| 2 ms, also for the stream and the clients | 16 ms | 29 ms |
+| 2 ms, also for the stream and the clients (a later build, during gateway restarts) | 20 ms | 47 ms |
 
 I first built a minimum time between event loop rounds. At 250 us and 1 ms it gained nothing measurable, and the
 pacing settings made it redundant. Pacing stays off across hosts, because 2 ms would dominate a physical network.
@@ -42,8 +42,8 @@ not know that a probe's answer also reveals events. My first guess, a fault in t
 ## The sequencer leader's output
 
 With a partitioned stream it sent 289 to 341 MB/s at 3 million orders/s, half of it two whole copies for the
-account services, and none of three runs was clean. Now it only announces its last sequence, and they fetch
-from the backups with the existing repair code: 162 MB/s, and a clean run. Relays would have added a role
+account services, and the busiest generator's p99 was 0.6 to 1.8 s. Now it only announces its last sequence, and they fetch
+from the backups with the existing repair code: 162 MB/s, and at most 216 ms in any second. Relays would have added a role
 and a failure mode. The thread is still the limit near 4 million orders/s here. Batch-level sequencing and several
 sequencers were not tried.
 

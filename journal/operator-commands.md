@@ -27,6 +27,12 @@ new address. Two cases were unsafe:
   unused paths.
 - Moving all three replicas gives three empty disks, which form a new group. `move` requires both peers to be healthy.
 
+## Restart order
+
+Clients fail over to the next gateway. Restarting 24 gateways in ascending order at 1 million orders/s collected
+them all on one: 737 disconnects for 42 sessions, and a p99 of 983 ms. Descending order gave 86 and 47 ms. The first
+run also restarted the other roles, but its seconds with a p99 over 1 s were all during the gateways' restarts.
+
 ## `cluster down` after a full disk
 
 Writing the runbook exposed this. A failed replica cannot record a clean stop, and `down` removed its marker

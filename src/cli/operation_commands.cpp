@@ -71,7 +71,12 @@ Result<std::vector<NodeId>> select_nodes(const LocalCluster& cluster, const Opti
     KESTREL_RETURN_IF_ERROR(node_id);
     node_ids.push_back(*node_id);
   }
-  return node_ids.empty() ? cluster.get_local_nodes() : node_ids;
+  if (node_ids.empty()) {
+    // Clients move to the next gateway, so ascending order would collect them all on one.
+    node_ids = cluster.get_local_nodes();
+    std::ranges::sort(node_ids, std::greater{});
+  }
+  return node_ids;
 }
 
 Result<> run_restart(const LocalCluster& cluster, const Options& options) {
