@@ -47,8 +47,7 @@ void append_at_fixed_rate(Journal& journal, Bytes payload, Duration interval,
 
 void measure_appends(benchmark::State& state, const std::filesystem::path& directory) {
   const auto disk = open_posix_disk(directory, directory / "marker").value();
-  const auto journal =
-      Journal::open(*disk, {.cached_bytes = 32 << 20}).value();
+  const auto journal = Journal::open(*disk, {.cached_bytes = 32 << 20}).value();
   const ByteBuffer payload(state.range(0), std::byte{1});
   const Duration interval = Duration{1s} / state.range(1);
   std::vector<Duration> latencies(kRunTime / interval, 1ns);
