@@ -1,7 +1,6 @@
 #include "net/tcp_server.h"
 
 #include "core/ids.h"
-#include "net/egress_thread.h"
 
 namespace kestrel {
 namespace {
@@ -44,12 +43,6 @@ TcpServer::TcpServer(FileDescriptor listener, Epoll epoll, std::size_t max_conne
 
 std::size_t TcpServer::write(ConnectionId connection_id, Bytes bytes) {
   writes_.add();
-  static const char* const kOffset = std::getenv("KESTREL_EGRESS_CPU_OFFSET");
-  if (kOffset != nullptr) {
-    static EgressThread egress{::sched_getcpu() / 2 + std::atoi(kOffset)};  // Two to a CPU.
-    egress.queue_write(get_open_connection(connection_id).socket.get(), bytes);
-    return bytes.size();
-  }
   // After a failed write, epoll reports the connection and its next read ends it.
   const std::size_t size =
       write_socket(get_open_connection(connection_id).socket, bytes).value_or(0);
