@@ -119,7 +119,7 @@ void tune_for_network(ClusterConfig& config) {
 /// journal/pacing.md has the measurements behind these values.
 void enable_pacing(Deployment& deployment) {
   const bool has_shared_cpus =
-      std::ranges::count(deployment.nodes, IdleMode::kYield, &NodeConfig::idle_mode) > 0;
+      deployment.find_node(make_gateway_node({}))->idle_mode == IdleMode::kYield;
   ClusterConfig& config = deployment.cluster;
   const bool has_rings = deployment.transport == TransportKind::kSharedMemory;
   if (has_shared_cpus) {
@@ -129,7 +129,7 @@ void enable_pacing(Deployment& deployment) {
     config.pacing = {.replication_interval = 50us, .report_interval = 500us};
   } else {
     config.pacing = {
-        .replication_interval = 200us, .response_interval = 300us, .report_interval = 350us};
+        .replication_interval = 200us, .response_interval = 400us, .report_interval = 400us};
   }
   config.stream.publish_interval = 500us;
 }
