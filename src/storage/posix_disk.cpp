@@ -5,12 +5,12 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 
 #include "core/directory.h"
 #include "core/ids.h"
 #include "storage/marker_file.h"
+#include "storage/posix_reader.h"
 #include "storage/prefaulter.h"
 #include "storage/task_queue.h"
 
@@ -22,45 +22,6 @@ namespace fs = std::filesystem;
 constexpr Duration kTickInterval = 10ms;
 constexpr std::size_t kWriteBatchSize = 4 << 20;
 constexpr std::string_view kTemporarySuffix = ".partial";
-
-/// Implements the DiskReader methods of `Interface`.
-template <typename Interface>
-class PosixReader : public Interface {
- public:
-  explicit PosixReader(fs::path path) : path_{std::move(path)} {}
-
-  Result<std::vector<std::string>> list_files() override {
-    std::vector<std::string> names;
-    std::error_code error;
-    for (fs::directory_iterator entry{path_, error}, end; entry != end; entry.increment(error)) {
-      names.push_back(entry->path().filename());
-    }
-    if (error) {
-      return make_error("cannot list {}: {}", path_.string(), error.message());
-    }
-    std::ranges::sort(names);
-    return names;
-  }
-
-  Result<ByteBuffer> read_file_prefix(const std::string& name, std::size_t max_size) override {
-    PosixFile file{get_path(name)};
-    KESTREL_RETURN_IF_ERROR(file.open(O_RDONLY));
-    return file.read_prefix(max_size);
-  }
-
-  Result<MappedFilePointer> map_file(const std::string& name) override {
-    auto file = std::make_shared<PosixFile>(get_path(name));
-    KESTREL_RETURN_IF_ERROR(file->open(O_RDONLY));
-    KESTREL_RETURN_IF_ERROR(file->map(PROT_READ));
-    return file;
-  }
-
- protected:
-  [[nodiscard]] fs::path get_path(const std::string& name) const { return path_ / name; }
-
- private:
-  fs::path path_;
-};
 
 /// Each DiskQueue has a thread. One more thread unmaps files, and one ticks: it pre-faults, and
 /// wakes the other threads so that the event loop does not have to.
