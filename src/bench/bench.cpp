@@ -42,10 +42,10 @@ std::vector<std::string> choose_settings(const BenchOptions& options) {
 
 /// Does what an operator would with expected volumes: each instrument, the busiest first, goes to
 /// the least loaded engine.
-void place_instruments(const WorkloadConfig& workload, std::size_t engine_count,
-                       std::span<Instrument> instruments) {
+void assign_instruments(const WorkloadConfig& workload, std::size_t engine_count,
+                        std::span<Instrument> instruments) {
   const std::vector<double> shares = draw_instrument_shares(workload, instruments.size());
-  for (const auto& [index, engine_index] : balance_costs(shares, engine_count)) {
+  for (const auto& [index, engine_index] : assign_to_bins(shares, engine_count)) {
     instruments[index].engine_id = static_cast<EngineId>(engine_index);
   }
 }
@@ -57,7 +57,7 @@ Result<> add_workload_data(const WorkloadConfig& workload, ClusterOptions& clust
                          ? generate_instruments(profile->instrument_count, workload.seed)
                          : load_instruments(cluster.instruments_path, profile->engine_count);
   KESTREL_RETURN_IF_ERROR(instruments);
-  place_instruments(workload, profile->engine_count, *instruments);
+  assign_instruments(workload, profile->engine_count, *instruments);
   cluster.accounts = generate_accounts(workload, profile->account_count, *instruments);
   cluster.instruments = std::move(*instruments);
   return {};

@@ -97,7 +97,7 @@ void distribute_logins(std::span<LoginPlan> logins, const AccountShares& shares,
     }
     costs.push_back(cost);
   }
-  for (const auto& [login_index, thread_index] : balance_costs(costs, threads.size())) {
+  for (const auto& [login_index, thread_index] : assign_to_bins(costs, threads.size())) {
     threads[thread_index].logins.push_back(std::move(logins[login_index]));
   }
 }

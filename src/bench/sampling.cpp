@@ -58,13 +58,14 @@ std::vector<double> draw_zipf_shares(std::size_t count, double top_share, Random
   return shares;
 }
 
-std::vector<BinAssignment> balance_costs(std::span<const double> costs, std::size_t bin_count) {
+std::vector<BinAssignment> assign_to_bins(std::span<const double> costs, std::size_t bin_count) {
   std::vector<BinAssignment> assignments(costs.size());
   for (std::size_t index = 0; index < costs.size(); ++index) {
     assignments[index].item_index = index;
   }
-  std::ranges::stable_sort(assignments, std::greater{},
-                           [&](const BinAssignment& entry) { return costs[entry.item_index]; });
+  std::ranges::sort(assignments, {}, [&](const BinAssignment& entry) {
+    return std::pair{-costs[entry.item_index], entry.item_index};
+  });
   std::vector<double> totals(bin_count);
   for (auto& [item_index, bin_index] : assignments) {
     bin_index = std::ranges::min_element(totals) - totals.begin();

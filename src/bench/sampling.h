@@ -100,7 +100,7 @@ struct BinAssignment {
 };
 
 /// Assigns each item, in the order of falling cost, to the bin with the lowest total so far.
-[[nodiscard]] std::vector<BinAssignment> balance_costs(std::span<const double> costs,
-                                                       std::size_t bin_count);
+[[nodiscard]] std::vector<BinAssignment> assign_to_bins(std::span<const double> costs,
+                                                        std::size_t bin_count);
 
 }  // namespace kestrel::bench

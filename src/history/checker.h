@@ -23,7 +23,6 @@ class Checker {
   /// `directory` already contains a history.
   [[nodiscard]] Result<> record_history(const std::filesystem::path& directory);
 
-  [[nodiscard]] const CheckerConfig& get_config() const { return config_; }
   [[nodiscard]] CheckerShard& get_shard(std::size_t index) { return *shards_.at(index); }
   [[nodiscard]] LogRouter& get_router() { return router_; }
 

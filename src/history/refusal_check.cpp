@@ -104,7 +104,7 @@ void RefusalCheck::finish_checks(AccountState& account) {
     }
   }
   for (const Refusal& refusal : refusals_) {
-    judge_refusal(account, refusal);
+    check_refusal(account, refusal);
   }
 }
 
@@ -120,7 +120,7 @@ Money RefusalCheck::compute_available_amount(const AccountState& account,
          concurrent_withdrawals - uncommitted_withdrawals;
 }
 
-void RefusalCheck::judge_refusal(const AccountState& account, const Refusal& refusal) const {
+void RefusalCheck::check_refusal(const AccountState& account, const Refusal& refusal) const {
   if (!is_replayed(account, refusal.sequence)) {
     account.skip_check();
     return;
@@ -144,7 +144,7 @@ void RefusalCheck::prune_refusals(AccountState& account) {
   if (refusals_.size() > kMaxRefusalCount) {
     const auto end = refusals_.end() - kMaxRefusalCount;
     std::for_each(refusals_.begin(), end,
-                  [&](const Refusal& refusal) { judge_refusal(account, refusal); });
+                  [&](const Refusal& refusal) { check_refusal(account, refusal); });
     refusals_.erase(refusals_.begin(), end);
   }
   // Amortizes both scans.

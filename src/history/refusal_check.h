@@ -8,7 +8,7 @@ namespace kestrel::history {
 
 /// Counts balance rejects of orders that fitted.
 ///
-/// A reject is judged at the stream sequence that it names, as if every earlier request of the
+/// A reject is checked at the stream sequence that it names, as if every earlier request of the
 /// account had been answered. An execution that the stream reports after that sequence counts at
 /// its reserve price. Concurrent withdrawals and unsolicited cancels count in the gateway's favor.
 class RefusalCheck {
@@ -23,7 +23,7 @@ class RefusalCheck {
     }
   }
 
-  /// The outcome of request `request_index` will never be known, so later rejects are not judged.
+  /// The outcome of request `request_index` will never be known, so later rejects are not checked.
   void on_request_in_doubt(const AccountState& account, RequestIndex request_index);
 
   void on_trade_report(Sequence sequence, const TradeReport& report);
@@ -45,7 +45,7 @@ class RefusalCheck {
 
   [[nodiscard]] Money compute_available_amount(const AccountState& account,
                                                const Refusal& refusal) const;
-  void judge_refusal(const AccountState& account, const Refusal& refusal) const;
+  void check_refusal(const AccountState& account, const Refusal& refusal) const;
   void prune_refusals(AccountState& account);
 
   std::vector<Refusal> refusals_;  // In request order.

@@ -56,7 +56,7 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
   }
 }
 
-void RestatementCheck::judge_missing_orders(const AccountState& account, OrderId traded_order_id) {
+void RestatementCheck::check_missing_orders(const AccountState& account, OrderId traded_order_id) {
   const ShardState& shard = account.shard;
   for (MissingOrder& order : missing_orders_) {
     if (order.is_cancel_excluded) {

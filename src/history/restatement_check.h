@@ -25,7 +25,7 @@ class RestatementCheck {
 
   void on_trade_report(const AccountState& account, OrderId order_id) {
     if (!missing_orders_.empty()) {
-      judge_missing_orders(account, order_id);
+      check_missing_orders(account, order_id);
     }
   }
 
@@ -41,7 +41,7 @@ class RestatementCheck {
     bool is_cancel_excluded = false;
   };
 
-  void judge_missing_orders(const AccountState& account, OrderId traded_order_id);
+  void check_missing_orders(const AccountState& account, OrderId traded_order_id);
 
   EngineVector<OrderId> last_acked_ids_;
   std::vector<MissingOrder> missing_orders_;

@@ -41,9 +41,9 @@ Result<> verify_records(JournalReader& journal, const std::string& name) {
   return {};
 }
 
-bool mentions_account(const Json& row, AccountId account_id) {
+bool references_account(const Json& row, AccountId account_id) {
   for (const auto& [key, value] : row.items()) {
-    if (value.is_object() ? mentions_account(value, account_id)
+    if (value.is_object() ? references_account(value, account_id)
                           : key.ends_with("account_id") && value == to_underlying(account_id)) {
       return true;
     }
@@ -51,7 +51,7 @@ bool mentions_account(const Json& row, AccountId account_id) {
   return false;
 }
 
-/// A necessary condition for mentions_account that costs far less than describing the message.
+/// A necessary condition for references_account that costs far less than describing the message.
 bool contains_account_id(Bytes message, AccountId account_id) {
   while (const auto word = consume_value<AccountId>(message)) {
     if (*word == account_id) {
@@ -70,7 +70,7 @@ Result<> visit_delivery(std::uint64_t index, const EntryHeader& header,
              {"time", format_time(header.time)},
              {"peer", format_node_name(delivery.peer)}};
     row.update(fields);
-    return !account_id || mentions_account(fields, *account_id) ? visit_row(row) : Result<>{};
+    return !account_id || references_account(fields, *account_id) ? visit_row(row) : Result<>{};
   };
   if (delivery.is_closed) {
     KESTREL_RETURN_IF_ERROR(visit_fields({{"type", "channel_closed"}}));

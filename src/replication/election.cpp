@@ -66,7 +66,7 @@ void Election::poll() {
   if (!state_.is_voter()) {
     advance_recovery();
   }
-  if (role_ == ReplicaRole::kLeaderless && state_.is_synced() && should_stand()) {
+  if (role_ == ReplicaRole::kLeaderless && state_.is_synced() && should_start_election()) {
     enter_view(get_next_view(state_.get_view(), group_.replica_index), ReplicaRole::kCandidate);
   }
   if (role_ == ReplicaRole::kCandidate && state_.is_synced()) {
@@ -193,7 +193,7 @@ bool Election::is_preferred_to(std::uint8_t peer_index) const {
 }
 
 /// The pre-vote: the view rises only if enough reachable peers have no leader either.
-bool Election::should_stand() {
+bool Election::should_start_election() {
   std::size_t supporter_count = 0;
   std::size_t voter_count = state_.is_voter() ? 1 : 0;
   for (const std::uint8_t peer_index : group_.peer_indexes) {

@@ -49,7 +49,7 @@ class Election {
   [[nodiscard]] const Status* find_connected_status(std::uint8_t peer_index) const;
   [[nodiscard]] std::optional<GroupStatus> get_group_status() const;
   [[nodiscard]] bool is_preferred_to(std::uint8_t peer_index) const;
-  [[nodiscard]] bool should_stand();
+  [[nodiscard]] bool should_start_election();
   [[nodiscard]] bool is_restart_safe();
   void count_votes();
   void advance_recovery();

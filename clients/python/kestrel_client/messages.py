@@ -11,11 +11,11 @@ from typing import ClassVar
 ExecutionCursor = dict[int, int]
 
 
-def _integer(size: int) -> int:
+def _make_integer_field(size: int) -> int:
     return field(default=0, metadata={"size": size})
 
 
-def _text(size: int, default: str = "") -> str:
+def _make_text_field(size: int, default: str = "") -> str:
     return field(default=default, metadata={"size": size})
 
 
@@ -36,23 +36,23 @@ class Request(Message):
 class Report(Message):
     """A message from gateway to client. `timestamp` is in nanoseconds since midnight UTC."""
 
-    timestamp: int = _integer(8)
+    timestamp: int = _make_integer_field(8)
 
 
 @dataclass(frozen=True)
 class EnterOrder(Request):
     TYPE = b"O"
-    order_id: int = _integer(4)
-    side: str = _text(1, "B")
-    quantity: int = _integer(4)
-    symbol: str = _text(8)
-    price: int = _integer(8)
-    time_in_force: str = _text(1, "0")
-    display: str = _text(1, "Y")
-    capacity: str = _text(1, "A")
-    sweep: str = _text(1, "N")
-    cross: str = _text(1, "N")
-    client_order_id: str = _text(14)
+    order_id: int = _make_integer_field(4)
+    side: str = _make_text_field(1, "B")
+    quantity: int = _make_integer_field(4)
+    symbol: str = _make_text_field(8)
+    price: int = _make_integer_field(8)
+    time_in_force: str = _make_text_field(1, "0")
+    display: str = _make_text_field(1, "Y")
+    capacity: str = _make_text_field(1, "A")
+    sweep: str = _make_text_field(1, "N")
+    cross: str = _make_text_field(1, "N")
+    client_order_id: str = _make_text_field(14)
 
 
 @dataclass(frozen=True)
@@ -60,14 +60,14 @@ class ReplaceOrder(Request):
     """`quantity` caps the whole chain, executions included."""
 
     TYPE = b"U"
-    original_order_id: int = _integer(4)
-    order_id: int = _integer(4)
-    quantity: int = _integer(4)
-    price: int = _integer(8)
-    time_in_force: str = _text(1, "0")
-    display: str = _text(1, "Y")
-    sweep: str = _text(1, "N")
-    client_order_id: str = _text(14)
+    original_order_id: int = _make_integer_field(4)
+    order_id: int = _make_integer_field(4)
+    quantity: int = _make_integer_field(4)
+    price: int = _make_integer_field(8)
+    time_in_force: str = _make_text_field(1, "0")
+    display: str = _make_text_field(1, "Y")
+    sweep: str = _make_text_field(1, "N")
+    client_order_id: str = _make_text_field(14)
 
 
 @dataclass(frozen=True)
@@ -76,17 +76,17 @@ class CancelOrder(Request):
 
     TYPE = b"X"
     OMITS_EMPTY_APPENDAGE = True
-    order_id: int = _integer(4)
-    quantity: int = _integer(4)
+    order_id: int = _make_integer_field(4)
+    quantity: int = _make_integer_field(4)
 
 
 @dataclass(frozen=True)
 class ModifyOrder(Request):
     TYPE = b"M"
     OMITS_EMPTY_APPENDAGE = True
-    order_id: int = _integer(4)
-    side: str = _text(1, "B")
-    quantity: int = _integer(4)
+    order_id: int = _make_integer_field(4)
+    side: str = _make_text_field(1, "B")
+    quantity: int = _make_integer_field(4)
 
 
 @dataclass(frozen=True)
@@ -94,24 +94,24 @@ class MassCancel(Request):
     """A blank `symbol` selects every instrument."""
 
     TYPE = b"C"
-    order_id: int = _integer(4)
-    firm: str = _text(4)
-    symbol: str = _text(8)
+    order_id: int = _make_integer_field(4)
+    firm: str = _make_text_field(4)
+    symbol: str = _make_text_field(8)
     side_filter: str | None = None
 
 
 @dataclass(frozen=True)
 class DisableOrderEntry(Request):
     TYPE = b"D"
-    order_id: int = _integer(4)
-    firm: str = _text(4)
+    order_id: int = _make_integer_field(4)
+    firm: str = _make_text_field(4)
 
 
 @dataclass(frozen=True)
 class EnableOrderEntry(Request):
     TYPE = b"E"
-    order_id: int = _integer(4)
-    firm: str = _text(4)
+    order_id: int = _make_integer_field(4)
+    firm: str = _make_text_field(4)
 
 
 @dataclass(frozen=True)
@@ -129,7 +129,7 @@ class AccountQuery(Request):
 class SystemEvent(Report):
     TYPE = b"S"
     OMITS_EMPTY_APPENDAGE = True
-    code: str = _text(1, "S")
+    code: str = _make_text_field(1, "S")
 
 
 @dataclass(frozen=True)
@@ -137,19 +137,19 @@ class Accepted(Report):
     """If `is_restated`, `quantity` is the open quantity."""
 
     TYPE = b"A"
-    order_id: int = _integer(4)
-    side: str = _text(1, "B")
-    quantity: int = _integer(4)
-    symbol: str = _text(8)
-    price: int = _integer(8)
-    time_in_force: str = _text(1, "0")
-    display: str = _text(1, "Y")
-    order_reference: int = _integer(8)
-    capacity: str = _text(1, "A")
-    sweep: str = _text(1, "N")
-    cross: str = _text(1, "N")
-    state: str = _text(1, "L")
-    client_order_id: str = _text(14)
+    order_id: int = _make_integer_field(4)
+    side: str = _make_text_field(1, "B")
+    quantity: int = _make_integer_field(4)
+    symbol: str = _make_text_field(8)
+    price: int = _make_integer_field(8)
+    time_in_force: str = _make_text_field(1, "0")
+    display: str = _make_text_field(1, "Y")
+    order_reference: int = _make_integer_field(8)
+    capacity: str = _make_text_field(1, "A")
+    sweep: str = _make_text_field(1, "N")
+    cross: str = _make_text_field(1, "N")
+    state: str = _make_text_field(1, "L")
+    client_order_id: str = _make_text_field(14)
     is_restated: bool = False
     executed_quantity: int = 0
 
@@ -159,20 +159,20 @@ class Replaced(Report):
     """`quantity` is the open quantity."""
 
     TYPE = b"U"
-    original_order_id: int = _integer(4)
-    order_id: int = _integer(4)
-    side: str = _text(1, "B")
-    quantity: int = _integer(4)
-    symbol: str = _text(8)
-    price: int = _integer(8)
-    time_in_force: str = _text(1, "0")
-    display: str = _text(1, "Y")
-    order_reference: int = _integer(8)
-    capacity: str = _text(1, "A")
-    sweep: str = _text(1, "N")
-    cross: str = _text(1, "N")
-    state: str = _text(1, "L")
-    client_order_id: str = _text(14)
+    original_order_id: int = _make_integer_field(4)
+    order_id: int = _make_integer_field(4)
+    side: str = _make_text_field(1, "B")
+    quantity: int = _make_integer_field(4)
+    symbol: str = _make_text_field(8)
+    price: int = _make_integer_field(8)
+    time_in_force: str = _make_text_field(1, "0")
+    display: str = _make_text_field(1, "Y")
+    order_reference: int = _make_integer_field(8)
+    capacity: str = _make_text_field(1, "A")
+    sweep: str = _make_text_field(1, "N")
+    cross: str = _make_text_field(1, "N")
+    state: str = _make_text_field(1, "L")
+    client_order_id: str = _make_text_field(14)
 
 
 @dataclass(frozen=True)
@@ -181,9 +181,9 @@ class Canceled(Report):
 
     TYPE = b"C"
     OMITS_EMPTY_APPENDAGE = True
-    order_id: int = _integer(4)
-    quantity: int = _integer(4)
-    reason: str = _text(1, "U")
+    order_id: int = _make_integer_field(4)
+    quantity: int = _make_integer_field(4)
+    reason: str = _make_text_field(1, "U")
 
 
 @dataclass(frozen=True)
@@ -191,11 +191,11 @@ class Executed(Report):
     """`is_restated` marks an execution that the previous session missed."""
 
     TYPE = b"E"
-    order_id: int = _integer(4)
-    quantity: int = _integer(4)
-    price: int = _integer(8)
-    liquidity: str = _text(1, "A")
-    match_number: int = _integer(8)
+    order_id: int = _make_integer_field(4)
+    quantity: int = _make_integer_field(4)
+    price: int = _make_integer_field(8)
+    liquidity: str = _make_text_field(1, "A")
+    match_number: int = _make_integer_field(8)
     is_restated: bool = False
 
 
@@ -205,9 +205,9 @@ class Rejected(Report):
 
     TYPE = b"J"
     OMITS_EMPTY_APPENDAGE = True
-    order_id: int = _integer(4)
-    reason: int = _integer(2)
-    client_order_id: str = _text(14)
+    order_id: int = _make_integer_field(4)
+    reason: int = _make_integer_field(2)
+    client_order_id: str = _make_text_field(14)
     stream_sequence: int | None = None
 
 
@@ -216,9 +216,9 @@ class MassCancelResponse(Report):
     """Shows receipt, not completion."""
 
     TYPE = b"X"
-    order_id: int = _integer(4)
-    firm: str = _text(4)
-    symbol: str = _text(8)
+    order_id: int = _make_integer_field(4)
+    firm: str = _make_text_field(4)
+    symbol: str = _make_text_field(8)
 
 
 @dataclass(frozen=True)
@@ -227,7 +227,7 @@ class AccountQueryResponse(Report):
 
     TYPE = b"Q"
     OMITS_EMPTY_APPENDAGE = True
-    next_order_id: int = _integer(4)
+    next_order_id: int = _make_integer_field(4)
     execution_cursor: ExecutionCursor | None = None
     is_history_unavailable: bool = False
     balance: int | None = None

@@ -8,7 +8,7 @@ namespace {
 class FaultInjectorTest : public testing::Test {
  protected:
   /// Passes each character as one packet at `time`, and returns the characters delivered by then.
-  std::string pass_packets(std::string_view input, Duration time = {}) {
+  std::string inject_packets(std::string_view input, Duration time = {}) {
     std::string output;
     for (const char character : input) {
       const OutboundDatagram datagram{kEngine, MessageKind::kChannel, to_bytes(character)};
@@ -52,14 +52,14 @@ TEST_F(FaultInjectorTest, AppliesAndCountsMatchingRules) {
   for (const auto& [rule, expected_output, counter_name, expected_count] : test_cases) {
     SCOPED_TRACE(format_fault_rules({.rules = {rule}}));
     injector_.set_rules({.rules = {rule}});
-    EXPECT_EQ(pass_packets("abcd"), expected_output);
+    EXPECT_EQ(inject_packets("abcd"), expected_output);
     EXPECT_EQ(metrics_.get_value(counter_name), expected_count);
   }
 }
 
 TEST_F(FaultInjectorTest, DelaysInOrderEvenAfterRulesAreCleared) {
   injector_.set_rules({.rules = {{.delay_ms = 400}}});
-  EXPECT_EQ(pass_packets("abc"), "");
+  EXPECT_EQ(inject_packets("abc"), "");
   injector_.set_rules({});
   EXPECT_EQ(take_due_packets(400ms - 1ns), "");
   EXPECT_EQ(take_due_packets(400ms), "abc");
@@ -68,7 +68,7 @@ TEST_F(FaultInjectorTest, DelaysInOrderEvenAfterRulesAreCleared) {
 
 TEST_F(FaultInjectorTest, ReleasesHeldPacketWithoutSuccessorAndDoesNotCountIt) {
   injector_.set_rules({.rules = {{.reorder = 1}}});
-  EXPECT_EQ(pass_packets("a"), "");
+  EXPECT_EQ(inject_packets("a"), "");
   EXPECT_EQ(take_due_packets(FaultInjector::kReorderTimeout), "a");
   EXPECT_EQ(metrics_.get_value("fault_reordered_total"), 0);
 }
@@ -78,7 +78,7 @@ TEST_F(FaultInjectorTest, DropsFractionDeterminedBySeed) {
   std::iota(input.begin(), input.end(), 0);
   const auto run_seed = [&](std::uint64_t seed) {
     injector_.set_rules({seed, {{.drop = 0.25}}});
-    return pass_packets(input);
+    return inject_packets(input);
   };
   EXPECT_NEAR(run_seed(1).size(), 3000, 100);
   EXPECT_EQ(run_seed(1), run_seed(1));
