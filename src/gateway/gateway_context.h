@@ -51,8 +51,8 @@ struct GatewayContext {
 
   NodeContext node;
   const GatewayConfig& config;
-  ClockReading now;                             // Of the event that is being handled.
-  Sequence applied_sequence{};                  // Every loaded ledger is exact at it.
+  ClockReading now;             // Of the event that is being handled.
+  Sequence applied_sequence{};  // Every loaded ledger is exact at it.
   AccountTable accounts{node.genesis.accounts};
   std::optional<MonotonicTime> gap_start_time;  // Of the oldest open gap.
   bool has_just_repaired_gap = false;

@@ -22,13 +22,13 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
 
   /// With partitioned fan-out they fetch every event, which would count as a repair.
   void stop_account_services() {
- for (auto& service : services_) {
- service.reset();
-}
- for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
- earlier_counts_[index] = get_retransmitted_count(index);
-}
-}
+    for (auto& service : services_) {
+      service.reset();
+    }
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      earlier_counts_[index] = get_retransmitted_count(index);
+    }
+  }
 
   Duration measure_repair() {
     commit_lost_trades(100);
@@ -44,7 +44,8 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
   }
 
   std::uint64_t get_retransmitted_count(std::uint8_t replica_index) const {
-    return get_metric(make_sequencer_node(replica_index), "replay_retransmitted_events_total") - earlier_counts_[replica_index];
+    return get_metric(make_sequencer_node(replica_index), "replay_retransmitted_events_total") -
+           earlier_counts_[replica_index];
   }
 
   std::array<std::uint64_t, kReplicaCount> earlier_counts_{};
