@@ -14,6 +14,11 @@
 
 #include "config/whole_file.h"
 
+/// glibc's alias of clone. ThreadSanitizer intercepts clone as if it were fork, which with CLONE_VM
+/// corrupts its state in the parent.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
+
 namespace kestrel {
 namespace {
 
@@ -70,7 +75,7 @@ int run_child(void* context) {
 pid_t clone_child(ChildState& state) {
   std::vector<std::byte> stack(256 << 10);
   const pid_t pid =
-      clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &state);
+      __clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &state);
   if (pid < 0) {
     state.error_number = errno;
   } else if (state.error_number != 0) {

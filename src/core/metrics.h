@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <map>
+#include <mutex>
 #include <string>
 
 #include "core/histogram_metric.h"
@@ -29,18 +30,22 @@ class Metric {
   const char* help_;
 };
 
-/// Everything that a node reports about itself. Metrics are registered in constructors, before
-/// another thread reads them. Registering a name again returns the same metric.
+/// Everything that a node reports about itself. Registration and enumeration take a mutex, because
+/// a channel registers its metrics on first use, while HTTP threads read. Updates take no lock.
+/// Registering a name again returns the same metric.
 class Metrics {
  public:
   /// `name` follows Prometheus conventions, without the "kestrel_" prefix.
   Metric& add_counter(const std::string& name, const char* help) {
+    const std::scoped_lock lock{mutex_};
     return metrics_.try_emplace(name, MetricType::kCounter, help).first->second;
   }
   Metric& add_gauge(const std::string& name, const char* help) {
+    const std::scoped_lock lock{mutex_};
     return metrics_.try_emplace(name, MetricType::kGauge, help).first->second;
   }
   HistogramMetric& add_histogram(const std::string& name, const char* help) {
+    const std::scoped_lock lock{mutex_};
     return histograms_.try_emplace(name, help).first->second;
   }
 
@@ -52,15 +57,21 @@ class Metrics {
 
   [[nodiscard]] const char* get_state() const { return state_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_healthy() const { return is_healthy_.load(std::memory_order_relaxed); }
-  [[nodiscard]] const std::map<std::string, Metric>& get_metrics() const { return metrics_; }
-  [[nodiscard]] const std::map<std::string, HistogramMetric>& get_histograms() const {
-    return histograms_;
+  [[nodiscard]] std::map<std::string, const Metric&> get_metrics() const {
+    const std::scoped_lock lock{mutex_};
+    return {metrics_.begin(), metrics_.end()};
+  }
+  [[nodiscard]] std::map<std::string, const HistogramMetric&> get_histograms() const {
+    const std::scoped_lock lock{mutex_};
+    return {histograms_.begin(), histograms_.end()};
   }
   [[nodiscard]] std::uint64_t get_value(const std::string& name) const {
+    const std::scoped_lock lock{mutex_};
     return metrics_.at(name).get_value();
   }
 
  private:
+  mutable std::mutex mutex_;  // Guards the structure of both maps.
   std::map<std::string, Metric> metrics_;
   std::map<std::string, HistogramMetric> histograms_;
   std::atomic<const char*> state_{"starting"};
