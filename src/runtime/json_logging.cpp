@@ -43,6 +43,10 @@ JsonLogging::JsonLogging(const std::string& node_name)
   spdlog::set_default_logger(std::move(logger));
 }
 
-JsonLogging::~JsonLogging() { spdlog::set_default_logger(previous_logger_); }
+JsonLogging::~JsonLogging() {
+  const auto logger = spdlog::default_logger();  // Outlives the thread that writes through it.
+  spdlog::set_default_logger(previous_logger_);
+  thread_pool_.reset();
+}
 
 }  // namespace kestrel
