@@ -181,8 +181,11 @@ void TradeStore::maintain_journal() {
   }
   const Sequence synced_sequence{journal_->get_synced_index()};
   if (retention_bytes_ > 0) {
-    const Sequence released = std::min(std::ranges::min(checkpoint_sequences_), synced_sequence);
-    journal_->drop_prefix(to_underlying(released + 1), retention_bytes_);
+    // Keeps the segment of `synced_sequence`. A later segment may have no durable header, so power
+    // loss would leave an empty journal that backfills events which every replica has trimmed.
+    const Sequence first_kept_sequence =
+        std::min(std::ranges::min(checkpoint_sequences_) + 1, synced_sequence);
+    journal_->drop_prefix(to_underlying(first_kept_sequence), retention_bytes_);
   }
   lag_gauge_.set(last_sequence_ - std::min(last_sequence_, synced_sequence));
   size_gauge_.set(journal_->get_size_bytes());

@@ -107,6 +107,39 @@ TEST_F(TradeJournalTest, TrimsOnlyWhatBothServicesCheckpointedAndBackfillsTheRes
   EXPECT_TRUE(std::ranges::equal(events, std::span{events_}.last(events.size())));
 }
 
+TEST_F(TradeJournalTest, SyncedPositionSurvivesTrimmingAndPowerLoss) {
+  config_.stream.journal_retention_bytes = 1;
+  const auto& context = make_context(kReplicaNode);
+  MemoryDisk& disk = get_disk();
+  std::optional<TradeStore> store{std::in_place, context, disk};
+  const std::vector<std::string> initial_files = disk.list_files().value();
+  Sequence synced_sequence{};
+  // Ends after the first rollover, with only the new segment unsynced.
+  while (disk.list_files().value() == initial_files) {
+    disk.complete_all_operations();
+    disk.set_manual_completion(false);
+    synced_sequence = store->get_last_sequence();
+    ASSERT_TRUE(store->sync_through(synced_sequence));
+    for (std::size_t index = 0; index < config_.account_service_count; ++index) {
+      store->set_checkpoint_sequence(index, synced_sequence);
+    }
+    disk.set_manual_completion(true);
+    StreamEvent event{};
+    event.sequence = synced_sequence + 1;
+    event.type = EventType::kFilledReset;
+    store->append_event(event);
+    now_ += 1s;
+    store->on_poll(now_);
+    disk.complete_next_operation(DiskQueue::kAllocation);
+    disk.complete_next_operation(DiskQueue::kBulk);
+  }
+  store.reset();
+  disk.lose_power();
+  store.emplace(context, disk);
+  store->set_last_sequence(synced_sequence);
+  EXPECT_FALSE(store->is_backfilling());
+}
+
 TEST_F(TradeJournalTest, ReaderTailsRunningReplica) {
   start_nodes();
   auto reader = TradeJournalReader::open(get_disk(), 0).value();
