@@ -45,6 +45,9 @@ class alignas(64) AccountChecker {
   void on_request(std::uint32_t session_index, const ouch::EnterOrder& request);
   void on_request(std::uint32_t session_index, const ouch::ReplaceOrder& request);
   void on_request(std::uint32_t session_index, const ouch::CancelOrder& request);
+  /// Records a replace whose id is below one that the session has already sent. The gateway may
+  /// still evaluate it, because the later request may have been lost with its connection.
+  void on_resent_replace(std::uint32_t session_index, const ouch::ReplaceOrder& request);
   void on_mass_cancel();
 
   // account_checker_reports.cpp

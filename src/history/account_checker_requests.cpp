@@ -51,6 +51,17 @@ void AccountChecker::on_request(std::uint32_t session_index, const ouch::CancelO
   }
 }
 
+void AccountChecker::on_resent_replace(std::uint32_t session_index,
+                                       const ouch::ReplaceOrder& request) {
+  Order order = make_order(request);
+  order.original_id = request.original_order_id;
+  order.session_index = session_index;
+  Order* earlier = state_.orders.find_order(order.id);
+  if (earlier != nullptr && is_resend(*earlier, order)) {
+    earlier->is_resent = true;
+  }
+}
+
 void AccountChecker::on_mass_cancel() { state_.mass_cancel_request_index = ++state_.request_count; }
 
 void AccountChecker::add_request(std::uint32_t session_index, Order& order) {

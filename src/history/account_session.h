@@ -25,6 +25,8 @@ class AccountSession {
         // A replace does not always use up its id.
         highest_used_id_ = kIsEnter ? request.order_id : highest_used_id_;
         account_->on_request(session_index_, request);
+      } else if constexpr (!kIsEnter) {
+        account_->on_resent_replace(session_index_, request);
       }
     } else if constexpr (std::is_same_v<Request, ouch::CancelOrder>) {
       account_->on_request(session_index_, request);

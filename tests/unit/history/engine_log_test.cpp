@@ -121,6 +121,19 @@ TEST_P(Scenario, ResendOfAnIgnoredReplaceMayBeRefusedForAGap) {
   expect_findings({});
 }
 
+TEST_P(Scenario, IgnoredReplaceResentAfterALostEnterMayBeRefusedForAGap) {
+  log_in();
+  accept_order(1, {});
+  send_order(2, {.original_id = 1});
+  send_order(3, {});
+  execute_trade(make_trade(1, 1, 1));
+  log_order(2, epoch_);
+  send_order(2, {.original_id = 1});
+  receive_reject(2, RejectReason::kStreamGap);
+  receive_reject(3, RejectReason::kStreamGap);
+  expect_findings({});
+}
+
 TEST_P(Scenario, LateAckDoesNotApplyToAnotherSessionsRequest) {
   log_in();
   send_order(1, {9, 100});
