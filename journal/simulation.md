@@ -50,6 +50,9 @@ or a wrong balance. Seeds refer to the commit before each fix. Each fix has a un
 | 10552 | History checker | A late ack was applied to another session's request with the same id. |
 | 58998 | History checker | False P5 alarm when the resend of a replace that an engine had ignored was refused for a gap. |
 | 7317, 16298 | History checker | False P1 alarm when the stream showed a sell replace's execution before its ack. |
+| 6296, 27584 | Sequencer | With a retention below one segment, trimming removed the trade journal's last synced segment while the next had no durable header. After power loss all three journals reopened empty and backfilled forever. Trimming now keeps the newest synced event. |
+| 14789 | History checker | As 58998, but a later enter had been lost with the connection, so the checker discarded the resend without recording it. |
+| 28402 | Gap monitor | False P5 alarm. A gateway accepts a repair reply as the answer to its probe, and the monitor read the stream's end only from empty replies. The approved orders had arrived before the open gap was known. |
 
 ## Wrong guesses
 
@@ -61,6 +64,8 @@ or a wrong balance. Seeds refer to the commit before each fix. Each fix has a un
   committed during the liveness steps (seed 80988). The administrator now retries such a request.
 - Seed 45502 looked like an admin reply without a commit. A leader that was backfilling had applied more
   events in one poll than its memory held, so the observer could not read them yet. That check now waits.
+- Seeds 6296 and 27584 pointed at the new rule that a backfilling sequencer is unhealthy. The rule was
+  correct, and exposed a fault in trimming.
 - `refuse_without_hold` seemed to need 8,653 seeds of the history checker. The mutant also failed
   liveness, which skipped the checker's final pass. With that corrected it takes 2.
 - `unchecked_replace` is caught as P4, not as P1 as in the Spin model: the model engine refuses the

@@ -18,9 +18,12 @@ bool GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
     silence_deadline_ = now + silence_timeout_;
     live_sequence_ = std::max(live_sequence_, range->last);
   }
-  if (kind == kRetransmitReply && range->is_empty()) {  // The answer to a probe after silence.
+  if (kind == kRetransmitReply) {
+    // The probe after silence is answered by an empty reply, or by a repair that announces events
+    // beyond every live packet.
     const Sequence last_sequence = load_value<RangeHeader>(datagram.payload).last_sequence;
-    if (last_sequence > contiguous_sequence_) {
+    if (last_sequence > contiguous_sequence_ &&
+        (range->is_empty() || last_sequence > live_sequence_)) {
       incomplete_sequences_.insert(last_sequence);
     }
   }

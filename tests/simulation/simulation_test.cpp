@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "core/cpu_affinity.h"
+#include "simulation/gap_monitor.h"
 #include "simulation/sweep.h"
 
 namespace kestrel::simulation {
@@ -87,6 +88,24 @@ TEST(SimulationTest, FixedSeedsPassAndReachTheRarePaths) {
 TEST(SimulationTest, LargeTopologyPasses) {
   SweepResult result = run_passing_sweep({.run = {.is_large = true}});
   EXPECT_GT(result.coverage["engine_matches_total"], 0);
+}
+
+TEST(GapMonitorTest, RepairCompletesOnlyAnAnnouncedEndOfTheStream) {
+  for (const std::uint64_t announced_sequence : {3, 6}) {
+    GapMonitor monitor{1s};
+    const auto receive_range = [&](MessageKind kind, SequenceRange range, Sequence last_sequence) {
+      const RangeHeader header{.range = range, .last_sequence = last_sequence};
+      return monitor.on_datagram({make_sequencer_node(0), kind, to_bytes(header)}, MonotonicTime{});
+    };
+    using enum MessageKind;
+    receive_range(kStream, {Sequence{2}, Sequence{3}}, Sequence{3});
+    EXPECT_TRUE(
+        receive_range(kRetransmitReply, {Sequence{0}, Sequence{2}}, Sequence{announced_sequence}));
+    receive_range(kStream, {Sequence{7}, Sequence{8}}, Sequence{8});
+    EXPECT_EQ(receive_range(kRetransmitReply, {Sequence{3}, Sequence{6}}, Sequence{8}),
+              announced_sequence == 6);
+    EXPECT_TRUE(monitor.has_gap(MonotonicTime{}));
+  }
 }
 
 TEST(SimulationTest, ResultDependsOnlyOnTheSeed) {
