@@ -37,6 +37,27 @@ wrote another client and checker, and read the safety-critical code. It took the
 | `accept_stale_epoch` | Only the final probe: no account settled |
 | `commit_without_quorum` | Nothing by default, where a backup sends the acks. With `respond_from_backup = false` the run failed by timeout |
 
+## On three hosts
+
+`--config` ran against 6 gateways and 3 engines on three 8-core virtual machines, with the tunneled network and pacing of
+[the deployment page](../docs/deployment.md#measured). Two more machines ran the audit and two shards of `kestrel bench`.
+For 5 s without faults, 1.0 million orders/s had no unavailable request, and 1.6 million overloaded the cluster.
+Each row is one run. Neither checker found a violation; this mode does not check P5.
+
+| Durability, orders/s, time | Faults | Audit sessions, requests | Load requests | Unavailable |
+|---|---|---|---|---|
+| `replicated`, 1.0 million, 90 s | A power loss, a 5 s partition and a 3 s pause, each of a different host; then 2% packet loss for 10 s | 738; 41,817 | 90 million | 9.6% |
+| `replicated`, 0.5 million, 90 s | The same | 779; 59,521 | 45 million | 2.0% |
+| `fsync`, 0.5 million, 50 s | Power loss of all three hosts; a 5 s one-way partition | 439; 29,608 | 25 million | 4.6% |
+
+Availability was worse than with a machine for each node. The causes were not isolated.
+
+- One host's power loss and restart after 4 s caused refusals for about 6 s at 0.5 million orders/s, and 11 s at 1.0 million.
+- Clients could still reach the partitioned host, and got `stream_gap` rejects until the partition ended. One shard's
+  accepts fell to a quarter at 0.5 million orders/s. At 1.0 million they fell to zero: the majority elected leaders,
+  but the sequencer and two engines did not serve while the third host's replicas were `recovering`.
+- In the first and third runs, one host had a `recovering` node until the load ended, for over 50 s and about 35 s.
+
 ## Faults found by reading
 
 The random runs found none of these. Each has a test in `tests/unit/gateway/administration_test.cpp` that failed first.
