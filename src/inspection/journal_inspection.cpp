@@ -30,6 +30,9 @@ Result<std::vector<std::string>> list_journals(DiskReader& disk) {
 }
 
 Result<> verify_records(JournalReader& journal, const std::string& name) {
+  if (const auto result = journal.verify_range(); !result) {
+    return make_error("journal {}: {}", name, result.error().message);
+  }
   const std::uint64_t last_index = journal.get_last_index();
   for (std::uint64_t index = journal.get_first_index(); index <= last_index;) {
     const auto record = journal.read(index);

@@ -30,6 +30,21 @@ Result<> JournalReader::refresh() {
     chain_->scan_tail();
     return {};
   }
+  return reload_chain();
+}
+
+Result<> JournalReader::verify_range() {
+  const Result<> first_result = chain_->verify_range(disk_);
+  if (first_result) {
+    return {};
+  }
+  // A reload passes what a concurrent writer has appended, but stops at the same corrupt record.
+  KESTREL_RETURN_IF_ERROR(reload_chain());
+  const Result<> result = chain_->verify_range(disk_);
+  return !result && result.error().message == first_result.error().message ? result : Result<>{};
+}
+
+Result<> JournalReader::reload_chain() {
   // Loading fails if the writer removes a listed segment, so it repeats while the listing changes.
   while (true) {
     const auto old_numbers = chain_->get_name_pattern().list_numbers(disk_);

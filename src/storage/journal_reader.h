@@ -23,6 +23,10 @@ class JournalReader {
   /// Catches up with the writer. Makes no system call while the writer stays in one segment.
   [[nodiscard]] Result<> refresh();
 
+  /// Returns an error if corruption, or a write torn by power loss, has shortened the range. Reads
+  /// the whole newest segment, and may refresh the range.
+  [[nodiscard]] Result<> verify_range();
+
   /// The range as of the last refresh. A prefix that the writer has dropped stays in it until the
   /// refresh after a rollover or a failed read.
   [[nodiscard]] std::uint64_t get_first_index() const;
@@ -36,6 +40,8 @@ class JournalReader {
 
  private:
   JournalReader(DiskReader& disk, std::string name);
+
+  Result<> reload_chain();
 
   DiskReader& disk_;
   std::unique_ptr<SegmentChain> chain_;

@@ -112,6 +112,29 @@ bool SegmentChain::follow_rollover(DiskReader& disk) {
   return true;
 }
 
+Result<> SegmentChain::verify_range(DiskReader& disk) const {
+  const auto numbers = get_name_pattern().list_numbers(disk);
+  KESTREL_RETURN_IF_ERROR(numbers);
+  for (const std::uint64_t number : *numbers) {
+    const std::string file_name = get_name_pattern().format_name(number);
+    const auto prefix = disk.read_file_prefix(file_name, kMinSegmentSize);
+    KESTREL_RETURN_IF_ERROR(prefix);
+    if (!has_segment_header(*prefix)) {
+      continue;
+    }
+    if (!parse_segment_header(*prefix) || segments_.empty()) {
+      return make_error("{} has a corrupt header", file_name);
+    }
+    if (number > get_tail().header.number) {
+      return make_corruption_error(end_.index);
+    }
+  }
+  if (!segments_.empty() && has_record_from(get_record_area(get_tail().file->get_bytes()), end_)) {
+    return make_corruption_error(end_.index);
+  }
+  return {};
+}
+
 void SegmentChain::push_segment(Segment segment) {
   if (segment.header.previous_number == 0) {
     position_cache_ = {};

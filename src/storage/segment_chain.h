@@ -34,6 +34,9 @@ class SegmentChain {
   /// Continues a sealed tail with its successor, without rescanning pages that the writer may have
   /// evicted. Returns false if the tail has changed in any other way.
   [[nodiscard]] bool follow_rollover(DiskReader& disk);
+  /// Returns an error if a segment header is corrupt, or if a completely written record or header
+  /// follows the end. A concurrent writer can cause a transient error.
+  [[nodiscard]] Result<> verify_range(DiskReader& disk) const;
 
   /// Adds an empty tail.
   void push_segment(Segment segment);

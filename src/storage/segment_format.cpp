@@ -22,6 +22,11 @@ void write_segment_header(MutableBytes segment, SegmentHeader header) {
   std::ranges::copy(to_bytes(header), segment.begin());
 }
 
+bool has_segment_header(Bytes segment) {
+  return std::ranges::any_of(segment.first(std::min(segment.size(), sizeof(SegmentHeader))),
+                             [](std::byte value) { return value != std::byte{0}; });
+}
+
 std::optional<SegmentHeader> parse_segment_header(Bytes segment) {
   if (segment.size() < kMinSegmentSize) {
     return std::nullopt;
@@ -115,6 +120,22 @@ std::optional<JournalRecord> parse_record(Bytes bytes) {
     return std::nullopt;
   }
   return JournalRecord{header->first_index, header->count, payload.first(header->payload_size)};
+}
+
+bool has_record_from(Bytes record_area, SegmentPosition position) {
+  for (std::size_t offset = position.offset; offset + sizeof(RecordHeader) <= record_area.size();
+       offset += kAlignment) {
+    const Bytes bytes = record_area.subspan(offset);
+    const auto header = load_value<RecordHeader>(bytes);
+    // Avoids computing a checksum at most offsets inside a payload.
+    const bool is_index_plausible =
+        header.first_index > position.index && header.first_index - position.index <= UINT32_MAX;
+    if (offset == position.offset ? header.checksum != 0
+                                  : is_index_plausible && parse_record(bytes)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace kestrel

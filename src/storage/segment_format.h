@@ -52,6 +52,8 @@ struct SegmentPosition {
 static_assert(sizeof(SegmentPosition) == 16);
 
 void write_segment_header(MutableBytes segment, SegmentHeader header);
+/// Returns whether any header byte is nonzero, which is false for a spare or an erased segment.
+[[nodiscard]] bool has_segment_header(Bytes segment);
 /// Returns std::nullopt for an unused, torn or corrupt header. Does not check the version.
 [[nodiscard]] std::optional<SegmentHeader> parse_segment_header(Bytes segment);
 [[nodiscard]] SegmentPosition get_first_position(const SegmentHeader& header);
@@ -77,5 +79,8 @@ void write_segment_header(MutableBytes segment, SegmentHeader header);
                                                          SegmentPosition position);
 /// Returns the record at the start of `bytes`, or std::nullopt if its checksum is wrong.
 [[nodiscard]] std::optional<JournalRecord> parse_record(Bytes bytes);
+/// Returns whether a record was completely written at or after `position`. An interrupted append
+/// does not count: the checksum is stored last, so it is still 0.
+[[nodiscard]] bool has_record_from(Bytes record_area, SegmentPosition position);
 
 }  // namespace kestrel

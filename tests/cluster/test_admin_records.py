@@ -157,4 +157,21 @@ def test_journal_verification_finds_a_corrupt_record(cluster):
     with open(min(node.data_directory.glob("trades*.segment")), "r+b") as file:
         file.seek(100_000)
         file.write(b"corruption")
+    # The range is unchanged only if the record precedes the segments that opening scans.
+    assert read_journal("summary", node.data_directory)[0]["journals"][1]["last"] == 700_001
     assert "journal trades" in run_kestrel("journal", *arguments, expected_exit_code=1).stderr
+
+
+def test_journal_verification_finds_a_corrupt_record_in_the_newest_segment(cluster):
+    generate_reports(cluster, 100)
+    node = cluster.nodes["sequencer-1"]
+    arguments = ["summary", node.data_directory, "--verify"]
+    wait_until(lambda: read_journal(*arguments)[0]["journals"][1]["last"] == 101)
+    node.kill()
+    assert read_journal(*arguments)[0]["journals"][1]["verified"]
+    with open(min(node.data_directory.glob("trades*.segment")), "r+b") as file:
+        file.seek(100)  # In the first record's payload.
+        file.write(b"corruption")
+    result = run_kestrel("journal", *arguments, expected_exit_code=1)
+    assert "journal trades" in result.stderr
+    assert "is corrupt at index 1" in result.stderr
