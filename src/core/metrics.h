@@ -65,9 +65,12 @@ class Metrics {
     const std::scoped_lock lock{mutex_};
     return {histograms_.begin(), histograms_.end()};
   }
-  [[nodiscard]] std::uint64_t get_value(const std::string& name) const {
+  [[nodiscard]] const Metric& get_metric(const std::string& name) const {
     const std::scoped_lock lock{mutex_};
-    return metrics_.at(name).get_value();
+    return metrics_.at(name);
+  }
+  [[nodiscard]] std::uint64_t get_value(const std::string& name) const {
+    return get_metric(name).get_value();
   }
 
  private:

@@ -11,9 +11,8 @@ ObservedGateway::ObservedGateway(const NodeContext& context, GroundTruth& truth,
       node_id_{context.node_id},
       monitor_{context.config.stream.silence_timeout},
       gateway_{context, listener},
-      approved_order_count_{context.metrics.get_metrics().at("gateway_orders_approved_total")},
-      approved_withdrawal_count_{
-          context.metrics.get_metrics().at("gateway_withdrawals_reserved_total")} {
+      approved_order_count_{context.metrics.get_metric("gateway_orders_approved_total")},
+      approved_withdrawal_count_{context.metrics.get_metric("gateway_withdrawals_reserved_total")} {
   listener.start_listening(poller);
 }
 
