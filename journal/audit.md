@@ -87,3 +87,8 @@ and reported a P1 violation.
 - The first checker subtracted restated executions from open quantities that already reflected them: 1,401 false alarms.
 - Restarting the missing nodes after each fault also restarted nodes that had failed an assertion, and hid that. The
   `lazy_fence` mutant showed it. An unexpected exit is now a violation.
+
+## After the last fix
+
+On 394ec11, `scripts/audit --profile fleet --rate 3e6 --duration 13` found no violation on either
+transport.

@@ -42,3 +42,7 @@ found nothing. Those targets need much longer runs.
 | `SIGABRT` in `core_test` | The script counted a death test | `handle_abort` only for the cluster runs |
 
 The script has not run again since these changes, so no cluster has yet passed under TSan.
+
+After those changes, TSan reported two more races, both inside uninstrumented libraries. The log thread
+is now joined before its logger is released, and calls from cpp-httplib are suppressed. On 394ec11,
+`scripts/check-sanitizers` passes with both presets.
