@@ -48,6 +48,11 @@ In `gateway_benchmark`, with 8 engines, logging in 1,667 accounts took 10 ms of 
   the client's next login restates its orders.
 - **Repeating an acquire that is in doubt.** If the first one was granted and the client has moved
   since, the repeat takes the account from its rightful owner. That session is closed as well.
+- **Skipping cancel on disconnect for a moved account.** A grant is not a fence: if the new owner died
+  between the two, nobody inherited the orders and nobody cancelled them. Cancelling at once under the
+  old epoch would race with the fence of every ordinary move, and an engine has no timer. So the old
+  gateway sends that cancel `login_timeout` later. A fenced engine rejects it by epoch, and if the old
+  gateway dies meanwhile, its channel's timeout cancels the orders. The engine is unchanged.
 
 ## Evidence that the tests can fail
 

@@ -47,7 +47,30 @@ void CancelRouter::start_mass_cancel(Account& account, const ouch::MassCancel& r
 }
 
 void CancelRouter::cancel_all_orders(Account& account) {
-  send_mass_cancel(account, {.reason = CancelReason::kSystem}, context_.all_engines);
+  const MassCancelRequest request{
+      .reason = CancelReason::kSystem, .account_id = account.id, .epoch = account.epoch};
+  if (account.state == AccountState::kMoved) {
+    deferred_cancels_.push_back({context_.now.monotonic + context_.config.login_timeout, request});
+  } else {
+    send_mass_cancel(account, request, context_.all_engines);
+  }
+}
+
+void CancelRouter::send_deferred_cancels() {
+  for (;
+       !deferred_cancels_.empty() && deferred_cancels_.front().send_time <= context_.now.monotonic;
+       deferred_cancels_.pop_front()) {
+    const MassCancelRequest& request = deferred_cancels_.front().request;
+    // An account whose session still exists receives the responses, so it must count the requests.
+    if (Account* const account =
+            context_.accounts.find_by_epoch(request.account_id, request.epoch)) {
+      send_mass_cancel(*account, request, context_.all_engines);
+      continue;
+    }
+    for (ChannelClient& channel : context_.engine_channels) {
+      channel.send_message(request);
+    }
+  }
 }
 
 void CancelRouter::on_cancel_answered(Account& account, Order& order) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "gateway/gateway_context.h"
 
 namespace kestrel::gateway {
@@ -34,19 +36,28 @@ class CancelRouter {
   void start_mass_cancel(Account& account, const ouch::MassCancel& request, OrderFilter filter,
                          EngineSet engines);
 
-  /// Cancels every order of an account that holds an epoch, for cancel-on-disconnect.
+  /// Cancels every order of an account that holds an epoch, for cancel-on-disconnect. If the
+  /// account has moved, the cancel waits for `login_timeout`, so that the new owner's fence
+  /// precedes it. It then takes effect only at engines that the new owner has failed to fence.
   void cancel_all_orders(Account& account);
+  void send_deferred_cancels();
 
   void on_cancel_answered(Account& account, Order& order);
   void on_mass_cancel_answered(Account& account, OrderId order_id, bool is_stale);
 
  private:
+  struct DeferredCancel {
+    MonotonicTime send_time;
+    MassCancelRequest request;
+  };
+
   void reduce_order(Account& account, Order& order, Quantity quantity, CancelReason reason);
   void send_cancel(Account& account, Order& order, CancelReason reason);
   void confirm_mass_cancel(const Account& account, const ouch::MassCancel& request);
   void send_mass_cancel(Account& account, const MassCancelRequest& request, EngineSet engines);
 
   GatewayContext& context_;
+  std::deque<DeferredCancel> deferred_cancels_;  // Ordered by `send_time`.
 };
 
 }  // namespace kestrel::gateway

@@ -257,6 +257,7 @@ void Gateway::on_gap_repaired() {
 void Gateway::run_periodic_tasks() {
   periodic_task_time_ = context_.now.monotonic + kPeriodicTaskInterval;
   ownership_.probe_killed_accounts();
+  cancels_.send_deferred_cancels();
   withdrawals_.decide_requests();
   ledgers_.reconcile_accounts(kPeriodicTaskInterval);
   publish_status();

@@ -113,7 +113,7 @@ void RequestDispatcher::on_session_disconnected(Session& session) {
   }
   for (const auto& account : session.accounts) {
     holds_.reject_all_requests(*account, RejectReason::kUnavailable);
-    if (account->epoch != Epoch{} && account->state != AccountState::kMoved) {
+    if (account->epoch != Epoch{}) {
       cancels_.cancel_all_orders(*account);
     }
   }

@@ -171,5 +171,46 @@ TEST_F(TakeoverTest, ReconciliationRepairsWrongLedgerWithoutInterruptingTheSessi
   EXPECT_GT(get_metric("gateway_reconciliations_total"), 1);
 }
 
+TEST_F(TakeoverTest, CancelOnDisconnectAppliesAtEnginesThatTheNewOwnerNeverFenced) {
+  TestClient old_owner = start_session("COD");
+  old_owner.execute_requests(make_buy(1, 1), make_buy(2, 1, 100, kEngine1Symbol));
+  get_cluster().set_drop_filter(select_engine_requests(kGateway1, 1));
+  connect_client(make_login("TRADER"), 1).receive_packets();
+  get_cluster().set_drop_filter(
+      [](NodeId source, NodeId, MessageKind) { return source == kGateway1; });
+  EXPECT_THAT(old_owner.receive_packets(), ElementsAre("Z", "closed"));
+  get_cluster().run_for(config.gateway.login_timeout + 100ms);
+  EXPECT_THAT(connect_client(make_login("TRADER")).execute_requests(kBalanceQuery),
+              ElementsAre("login 1", "event S", "open 1 1", "balance 1000 reserved 100 filled 0"));
+}
+
+TEST_F(TakeoverTest, CancelOnDisconnectSparesOrdersThatADelayedFenceInherits) {
+  TestClient old_owner = start_session("COD");
+  old_owner.execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
+  TestClient new_owner = connect_client(make_login("COD"), 1);
+  EXPECT_THAT(old_owner.receive_packets(1s), ElementsAre("Z", "closed"));
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(config.gateway.login_timeout);
+  EXPECT_THAT(new_owner.execute_requests(kBalanceQuery),
+              ElementsAre("login 1", "event S", "open 1 1", "balance 1000 reserved 100 filled 0"));
+}
+
+TEST_F(TakeoverTest, DeferredCancelOnDisconnectIsReportedToAResumedSession) {
+  genesis.logins[3].credential.cancel_on_disconnect = true;
+  TestClient broker = start_session("BROKER");
+  broker.execute_requests(make_buy(1, 1));
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind) {
+    return source == kGateway1 && destination.role == Role::kEngine;
+  });
+  connect_client(make_login("TRADER"), 1).receive_packets();
+  broker.disconnect();
+  soup::LoginRequest resume = make_login("BROKER");
+  resume.session_name = broker.get_session_name();
+  resume.sequence_number = 0;
+  EXPECT_THAT(connect_client(resume).receive_packets(config.gateway.login_timeout + 100ms),
+              testing::Contains("canceled 1 1 Z"));
+}
+
 }  // namespace
 }  // namespace kestrel::gateway
