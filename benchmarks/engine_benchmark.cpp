@@ -1,151 +1,47 @@
-#include "engine/engine.h"
-
 #include <benchmark/benchmark.h>
 
-#include "bench/workload.h"
-#include "support/service_harness.h"
+#include "engine_benchmark_load.h"
 
-// Times one Engine, without replication, on the workloads of `kestrel bench`: admission, matching,
-// and the encoding of responses and trades. It has all 40,000 accounts and all 600 instruments.
+// Times admission, matching, and the encoding of responses and trades. The engine has all accounts
+// and all 600 instruments.
 
-namespace kestrel {
+namespace kestrel::engine_benchmark {
 namespace {
 
 constexpr std::uint32_t kAccountCount = 40'000;
-constexpr std::size_t kInstrumentCount = 600;
 constexpr std::size_t kTimedRequestCount = 2'000'000;
-constexpr NodeId kGateway = make_gateway_node(GatewayId{0});
-constexpr Epoch kEpoch{2};
+constexpr std::size_t kColdRequestCount = 600'000;
 
-Genesis make_genesis() {
-  Genesis genesis{.instruments = bench::generate_instruments(kInstrumentCount, 1)};
-  for (std::uint32_t index = 0; index < kAccountCount; ++index) {
-    genesis.accounts.push_back({AccountId{index}});
+/// An engine whose books have reached their steady depth, and the commands that follow.
+struct WarmEngine : FencedEngine {
+  WarmEngine(std::string_view shape_name, std::size_t request_count, std::size_t batch_size)
+      : FencedEngine{kAccountCount} {
+    const bench::WorkloadShape shape = bench::find_workload_shape(shape_name).value();
+    const std::size_t warmup_count = 200'000 + 2 * shape.orders_per_book * kInstrumentCount;
+    CommandGenerator generator{shape, kAccountCount};
+    const auto warmup_commands = generator.generate_commands(warmup_count, batch_size);
+    commands = generator.generate_commands(request_count, batch_size);
+    for (const ByteBuffer& command : warmup_commands) {
+      apply_command(command);
+    }
   }
-  return genesis;
+
+  std::vector<ByteBuffer> commands;
+};
+
+/// Returns the duration of `operation`, in seconds.
+double time_operation(auto operation) {
+  const auto start_time = std::chrono::steady_clock::now();
+  operation();
+  return (std::chrono::steady_clock::now() - start_time) / 1.0s;
 }
-
-struct FencedEngine {
-  FencedEngine() {
-    harness.open_channel(kGateway);
-    for (std::uint32_t index = 0; index < kAccountCount; ++index) {
-      apply_command(to_bytes(FenceRequest{.account_id = AccountId{index}, .epoch = kEpoch}));
-    }
-  }
-
-  void apply_command(Bytes messages) {
-    for (const NodeId peer : {kGateway, make_sequencer_node()}) {
-      harness.channels.get_channel(peer).state.outbound.confirm_offset(UINT64_MAX);
-    }
-    engine.on_messages(kGateway, messages, {});
-  }
-
-  ServiceHarness harness{make_engine_node(EngineId{0}), make_genesis()};
-  Engine engine{harness.context, harness.channels};
-};
-
-/// Runs a workload against an engine of its own, so that cancels and replaces name open orders.
-class CommandGenerator final : bench::OrderView {
- public:
-  explicit CommandGenerator(const bench::WorkloadShape& shape)
-      : workload_{{.shape = shape, .rates = {.rate = 1e6}},
-                  engine_.harness.genesis.instruments,
-                  bench::draw_zipf_shares(kAccountCount, shape.top_account_share, bench::Random{1}),
-                  0} {
-    for (const Instrument& instrument : engine_.harness.genesis.instruments) {
-      instruments_.emplace(instrument.symbol, instrument);
-    }
-    workload_.on_start(*this);
-  }
-
-  std::vector<ByteBuffer> generate_commands(std::size_t request_count, std::size_t batch_size) {
-    std::vector<ByteBuffer> commands(request_count / batch_size);
-    ByteBuffer messages;
-    for (ByteBuffer& command : commands) {
-      messages.clear();
-      for (std::size_t count = 0; count < batch_size; ++count) {
-        append_request(messages, workload_.take_request(*this));
-      }
-      command = messages;
-      engine_.apply_command(command);
-      for (const OrderResponse& response : engine_.harness.take_messages<OrderResponse>(kGateway)) {
-        on_response(response);
-      }
-    }
-    return commands;
-  }
-
- private:
-  [[nodiscard]] OrderId get_next_order_id(bench::AccountSlot /*slot*/) const override {
-    return OrderId{1};
-  }
-
-  [[nodiscard]] bool is_order_closed(bench::AccountSlot slot, OrderId order_id) const override {
-    const std::vector<Quantity>& quantities = open_quantities_[slot];
-    return to_underlying(order_id) < quantities.size() && quantities[to_underlying(order_id)] == 0;
-  }
-
-  void append_request(ByteBuffer& messages, const bench::ScheduledRequest& request) const {
-    const auto append_message = [&](auto message) {
-      message.account_id = AccountId{request.account_slot};
-      message.epoch = kEpoch;
-      message.order_id = request.order_id;
-      append_value(messages, message);
-    };
-    if (request.action == bench::Action::kCancel) {
-      append_message(CancelRequest{});
-    } else if (request.action == bench::Action::kReplace) {
-      append_message(
-          ReplaceRequest{.original_order_id = request.original_order_id,
-                         .quantity = request.quantity,
-                         .price = request.price,
-                         .reserve_price = request.price,
-                         .additional_reserved = compute_notional(request.price, request.quantity)});
-    } else {
-      const Instrument& instrument = instruments_.at(request.symbol);
-      append_message(EnterRequest{
-          .side = request.side,
-          .time_in_force = request.time_in_force,
-          .quantity = request.quantity,
-          .price = request.price,
-          .reserve_price = is_buy(request.side) ? request.price : instrument.upper_band,
-          .instrument_id = instrument.id});
-    }
-  }
-
-  void on_response(const OrderResponse& response) {
-    KESTREL_ASSERT(response.outcome != Outcome::kRejected, "reject reason {}", response.code);
-    std::vector<Quantity>& quantities = open_quantities_[to_underlying(response.account_id)];
-    const std::size_t index = to_underlying(response.order_id);
-    quantities.resize(std::max(quantities.size(), index + 1));
-    if (response.outcome == Outcome::kAccepted || response.outcome == Outcome::kReplaced) {
-      quantities[to_underlying(response.original_order_id)] = 0;
-      quantities[index] = response.quantity;
-    } else {
-      quantities[index] -= response.quantity;
-    }
-  }
-
-  FencedEngine engine_;
-  bench::Workload workload_;
-  boost::unordered_flat_map<Symbol, Instrument> instruments_;
-  std::vector<std::vector<Quantity>> open_quantities_{kAccountCount};  // By account and order id.
-};
 
 /// One iteration is one request. The argument is the number of requests in a command.
 void match_requests(benchmark::State& state, std::string_view shape_name) {
-  const bench::WorkloadShape shape = bench::find_workload_shape(shape_name).value();
-  const std::size_t warmup_count = 200'000 + 2 * shape.orders_per_book * kInstrumentCount;
-  CommandGenerator generator{shape};
-  const auto warmup_commands = generator.generate_commands(warmup_count, state.range());
-  const auto commands = generator.generate_commands(kTimedRequestCount, state.range());
-  FencedEngine engine;
-  for (const ByteBuffer& command : warmup_commands) {
-    engine.apply_command(command);
-  }
+  WarmEngine engine{shape_name, kTimedRequestCount, static_cast<std::size_t>(state.range())};
   const Metrics& metrics = engine.harness.metrics;
   const std::uint64_t warmup_match_count = metrics.get_value("engine_matches_total");
-  for (auto command = commands.begin(); state.KeepRunningBatch(state.range()); ++command) {
+  for (auto command = engine.commands.begin(); state.KeepRunningBatch(state.range()); ++command) {
     engine.apply_command(*command);
   }
   state.SetItemsProcessed(state.iterations());
@@ -154,15 +50,108 @@ void match_requests(benchmark::State& state, std::string_view shape_name) {
       static_cast<double>(metrics.get_value("engine_matches_total") - warmup_match_count);
 }
 
+/// One iteration is one command, and includes a clock reading. Between commands, 64 KiB of other
+/// data pass through the caches, in place of a replica's system calls and journal.
+void match_with_cold_caches(benchmark::State& state, std::string_view shape_name) {
+  constexpr std::size_t kEvictedBytes = 64 << 10;
+  WarmEngine engine{shape_name, kColdRequestCount, static_cast<std::size_t>(state.range())};
+  ByteBuffer other_data(64 * kEvictedBytes);
+  ByteBuffer receive_buffer;
+  std::size_t index = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    for (std::size_t offset = 0; offset < kEvictedBytes; offset += 64) {
+      other_data[(index * kEvictedBytes + offset) % other_data.size()] ^= std::byte{1};
+    }
+    receive_buffer = engine.commands.at(index++);
+    std::atomic_thread_fence(std::memory_order_seq_cst);  // Completes those stores.
+    state.SetIterationTime(time_operation([&] { engine.apply_command(receive_buffer); }));
+  }
+}
+
+/// Returns the longest of the `commands`, in seconds. Each counts with the shorter of its times on
+/// two engines, which excludes the host's stalls.
+double time_longest_command(std::span<FencedEngine, 2> engines,
+                            std::span<const ByteBuffer> commands) {
+  double longest_time = 0;
+  for (const ByteBuffer& command : commands) {
+    const double first_time = time_operation([&] { engines[0].apply_command(command); });
+    const double second_time = time_operation([&] { engines[1].apply_command(command); });
+    longest_time = std::max(longest_time, std::min(first_time, second_time));
+  }
+  return longest_time;
+}
+
+AccountId find_busiest_account(std::uint32_t account_count) {
+  const auto shares = bench::draw_zipf_shares(account_count, 0, bench::Random{1});
+  return static_cast<AccountId>(std::ranges::max_element(shares) - shares.begin());
+}
+
+/// Times the operations whose work could grow with the state, in seconds, at 400,000 accounts and
+/// 3 million resting orders. A command has 20 requests.
+void measure_pauses(benchmark::State& state) {
+  constexpr std::uint32_t kLargeAccountCount = 400'000;
+  CommandGenerator generator{{.orders_per_book = 5'000}, kLargeAccountCount};
+  std::array engines{FencedEngine{kLargeAccountCount}, FencedEngine{kLargeAccountCount}};
+  FencedEngine& engine = engines[0];
+  const auto time_commands = [&] {
+    const auto commands = generator.generate_commands(20'000, 20);
+    return time_operation([&] {
+      for (const ByteBuffer& command : commands) {
+        engine.apply_command(command);
+      }
+    });
+  };
+  const auto time_message = [&](const auto& message, NodeId source = kGateway) {
+    return time_operation([&] { engine.apply_command(to_bytes(message), source); });
+  };
+  auto& counters = state.counters;
+  for ([[maybe_unused]] auto iteration : state) {
+    counters["longest_command"] =
+        time_longest_command(engines, generator.generate_commands(5'000'000, 20));
+    counters["open_orders"] =
+        static_cast<double>(engine.harness.metrics.get_value("engine_open_orders"));
+    counters["1000_commands"] = time_commands();
+    CheckpointWriter checkpoint{ByteBuffer(engine.engine.estimate_state_size() + (1 << 20))};
+    counters["checkpoint_start"] = time_operation([&] { engine.engine.save_state(checkpoint); });
+    counters["1000_commands_in_checkpoint"] = time_commands();
+    const ByteBuffer image = checkpoint.take_bytes();
+    Bytes unread_image = image;
+    counters["checkpoint_load"] =
+        time_operation([&] { engines[1].engine.load_state(unread_image); });
+
+    const AccountId account_id = find_busiest_account(kLargeAccountCount);
+    const Epoch epoch{to_underlying(kEpoch) + 1};
+    counters["channel_close"] = time_operation([&] { engine.engine.on_channel_closed(kGateway); });
+    counters["fence"] = time_message(FenceRequest{.account_id = account_id, .epoch = epoch});
+    counters["fenced_orders"] =
+        static_cast<double>(engine.harness.peek_messages<OpenOrder>(kGateway).size());
+    counters["mass_cancel"] =
+        time_message(MassCancelRequest{.account_id = account_id, .epoch = epoch});
+    const MarketState market{1, MarketPhase::kClosing};
+    counters["market_close"] = time_message(
+        EngineCommand{.event = make_event(EventType::kMarketChanged, kNoAccount, market)},
+        make_sequencer_node());
+  }
+}
+
 void set_options(benchmark::internal::Benchmark* benchmark) {
   benchmark->ArgName("batch")->Arg(20)->Iterations(kTimedRequestCount);
 }
 
-BENCHMARK_CAPTURE(match_requests, standard, "standard")->Apply(set_options)->Arg(1);
+template <std::size_t BatchSize>
+void set_cold_options(benchmark::internal::Benchmark* benchmark) {
+  benchmark->ArgName("batch")->Arg(BatchSize)->Iterations(kColdRequestCount / BatchSize);
+  benchmark->UseManualTime();
+}
+
+BENCHMARK_CAPTURE(match_requests, standard, "standard")->Apply(set_options)->Arg(4)->Arg(1);
 BENCHMARK_CAPTURE(match_requests, hot_account, "hot-account")->Apply(set_options);
 BENCHMARK_CAPTURE(match_requests, hot_instrument, "hot-instrument")->Apply(set_options);
 BENCHMARK_CAPTURE(match_requests, cancel_heavy, "cancel-heavy")->Apply(set_options);
 BENCHMARK_CAPTURE(match_requests, deep_book, "deep-book")->Apply(set_options);
+BENCHMARK_CAPTURE(match_with_cold_caches, standard, "standard")->Apply(set_cold_options<3>);
+BENCHMARK_CAPTURE(match_with_cold_caches, standard, "standard")->Apply(set_cold_options<20>);
+BENCHMARK(measure_pauses)->Iterations(1)->Unit(benchmark::kSecond);
 
 }  // namespace
-}  // namespace kestrel
+}  // namespace kestrel::engine_benchmark

@@ -88,6 +88,9 @@ BENCHMARK(replay_gateway)->Apply(set_options);
 BENCHMARK_CAPTURE(replay_node, engine_leader, make_engine_node(EngineId{0}, 0),
                   "engine_requests_total")
     ->Apply(set_options);
+BENCHMARK_CAPTURE(replay_node, engine_backup, make_engine_node(EngineId{0}, 1),
+                  "engine_requests_total")
+    ->Apply(set_options);
 BENCHMARK_CAPTURE(replay_node, sequencer_leader, make_sequencer_node(0),
                   "sequencer_trade_reports_total")
     ->Apply(set_options);
