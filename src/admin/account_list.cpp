@@ -65,7 +65,7 @@ Json describe_rows(const std::vector<AccountRow>& rows, const LedgerCopy& copy) 
                         {"reserved", row.reserved ? Json(format_money(*row.reserved)) : Json()},
                         {"filled", format_money(row.filled)},
                         {"used_percent", fmt::format("{:.2f}", 100 * row.get_utilization())},
-                        {"killed", row.ledger->is_killed},
+                        {"killed", bool{row.ledger->is_killed}},
                         {"gateway", describe_gateway(row.ledger->owner)}});
   }
   return {{"account_count", copy.ledgers.size()},

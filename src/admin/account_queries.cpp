@@ -72,7 +72,7 @@ ApiResult<Json> show_account(Call& call) {
               {"sequence", snapshot->sequence},
               {"balance", format_money(ledger.balance)},
               {"filled", format_money(ledger.filled)},
-              {"killed", ledger.is_killed},
+              {"killed", bool{ledger.is_killed}},
               {"epoch", ledger.epoch},
               {"restricted_symbols", std::move(symbols)},
               {"limits", describe_limits(ledger.limits)},

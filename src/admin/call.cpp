@@ -54,7 +54,7 @@ ApiResult<Json> Call::submit_batch(std::span<const AdminRequest> batch,
   }
   return Json{{"request_id", request_id},
               {"sequence", reply->sequence},
-              {"duplicate", reply->is_duplicate}};
+              {"duplicate", bool{reply->is_duplicate}}};
 }
 
 ApiResult<Json> Call::submit_request(const AdminRequest& request, const std::string& subject) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/bytes.h"
+#include "core/flag.h"
 #include "core/node_id.h"
 #include "core/time.h"
 
@@ -21,7 +22,7 @@ enum class SegmentType : std::uint8_t {
 struct SegmentHeader {
   SegmentType type{};
   std::uint8_t round = 0;      // Rises, modulo 256, each time the sender rewinds.
-  bool has_gap = false;        // Asks for a rewind to `confirmed_offset`.
+  Flag has_gap = false;        // Asks for a rewind to `confirmed_offset`.
   std::uint8_t gap_round = 0;  // The round in which the gap was seen.
   std::uint32_t session = 0;
   std::uint64_t offset = 0;            // Of the first message; the nonce in kOpen and kSession.

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <type_traits>
 #include <vector>
 
@@ -18,9 +21,19 @@ using ByteBuffer = std::vector<std::byte>;
 
 static_assert(std::endian::native == std::endian::little, "internal formats are little-endian");
 
-/// A type whose memory layout is its encoding: trivially copyable and without implicit padding.
 template <typename Value>
-concept WireValue = std::has_unique_object_representations_v<Value>;
+consteval bool check_any_bytes_are_valid() {
+  std::array<std::uint8_t, sizeof(Value)> bytes{};
+  bytes.fill(0xff);
+  std::ignore = std::bit_cast<Value>(bytes);  // Clang rejects a `bool` member here: use Flag.
+  return true;
+}
+
+/// A type whose memory layout is its encoding: trivially copyable, without implicit padding, and
+/// without an invalid bit pattern.
+template <typename Value>
+concept WireValue =
+    std::has_unique_object_representations_v<Value> && check_any_bytes_are_valid<Value>();
 
 template <WireValue Value>
 [[nodiscard]] Bytes to_bytes(const Value& value) {

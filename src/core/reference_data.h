@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/completed_request.h"
+#include "core/flag.h"
 #include "core/ids.h"
 #include "core/money.h"
 #include "core/order.h"
@@ -16,7 +17,7 @@ struct Instrument {
   Symbol symbol{};
   InstrumentId id{};
   EngineId engine_id{};
-  bool is_halted = false;
+  Flag is_halted = false;
   Price tick_size{};
   Price lower_band{};          // Inclusive.
   Price upper_band{};          // Inclusive.
@@ -41,8 +42,8 @@ using PasswordHash = std::array<std::uint8_t, 32>;  // Keyed BLAKE2b.
 
 struct Credential {
   Username username{};
-  bool is_enabled = true;
-  bool cancel_on_disconnect = false;
+  Flag is_enabled = true;
+  Flag cancel_on_disconnect = false;
   PasswordHash password_hash{};
 
   bool operator==(const Credential&) const = default;

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "core/flag.h"
 #include "core/reference_data.h"
 #include "core/snapshot_vector.h"
 #include "engine/order_store.h"
@@ -13,7 +14,7 @@ namespace kestrel {
 struct alignas(64) EngineAccount {
   AccountId account_id{};
   GatewayId owner = kNoGateway;  // The gateway that holds `epoch`.
-  bool cancel_on_disconnect = false;
+  Flag cancel_on_disconnect = false;
   std::uint8_t padding = 0;
   Epoch epoch{};
   MoneyCounter net_reserved;  // All that gateways reserved here, less all that was released.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/account_index_map.h"
+#include "core/flag.h"
 #include "core/probing_table.h"
 #include "core/snapshot_vector.h"
 #include "wire/order_messages.h"
@@ -27,7 +28,7 @@ struct Order {
   Price price{};
   InstrumentId instrument_id{};
   Side side{};
-  bool is_first_at_price = false;  // Maintained by OrderStore.
+  Flag is_first_at_price = false;  // Maintained by OrderStore.
   std::uint64_t order_reference = 0;
   OrderAttributes attributes;
 };

@@ -10,7 +10,7 @@ namespace kestrel::history {
 struct AccountConfig {
   AccountId id{};
   std::uint16_t shard_index = 0;       // The shard that gets all of the account's sessions.
-  bool has_automatic_cancels = false;  // Self-trade prevention or cancel-on-disconnect is on.
+  Flag has_automatic_cancels = false;  // Self-trade prevention or cancel-on-disconnect is on.
   std::uint8_t padding = 0;
   Money balance;  // At genesis.
   Money filled;   // At genesis.

@@ -35,7 +35,8 @@ Json describe_epoch_change(const StreamEvent& event) {
 }
 
 Json describe_restriction(SymbolRestriction restriction) {
-  return {{"instrument_id", restriction.instrument_id}, {"restricted", restriction.is_restricted}};
+  return {{"instrument_id", restriction.instrument_id},
+          {"restricted", bool{restriction.is_restricted}}};
 }
 
 Json describe_mass_cancel(MassCancelOrder order) {
@@ -137,7 +138,7 @@ Json describe_instrument(const Instrument& instrument) {
   return {{"symbol", trim_text(instrument.symbol)},
           {"instrument_id", instrument.id},
           {"engine", instrument.engine_id},
-          {"halted", instrument.is_halted},
+          {"halted", bool{instrument.is_halted}},
           {"tick_size", format_price(instrument.tick_size)},
           {"lower_band", format_price(instrument.lower_band)},
           {"upper_band", format_price(instrument.upper_band)}};
@@ -145,8 +146,8 @@ Json describe_instrument(const Instrument& instrument) {
 
 Json describe_credential(const Credential& credential) {
   return {{"username", trim_text(credential.username)},
-          {"enabled", credential.is_enabled},
-          {"cancel_on_disconnect", credential.cancel_on_disconnect}};
+          {"enabled", bool{credential.is_enabled}},
+          {"cancel_on_disconnect", bool{credential.cancel_on_disconnect}}};
 }
 
 Json describe_market(MarketState market) {

@@ -50,7 +50,7 @@ Json describe_fields(const MassCancelRequest& request) {
 
 Json describe_fields(const FenceRequest& request) {
   return describe_fenced_request("fence", request,
-                                 {{"cancel_on_disconnect", request.cancel_on_disconnect}});
+                                 {{"cancel_on_disconnect", bool{request.cancel_on_disconnect}}});
 }
 
 Json describe_fields(const Trade& trade) {

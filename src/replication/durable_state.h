@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "core/flag.h"
 #include "replication/group_context.h"
 #include "replication/messages.h"
 #include "storage/disk.h"
@@ -48,7 +49,7 @@ class DurableState {
     NodeId node_id;
     std::uint8_t generation = 0;
     Integrity integrity = Integrity::kEmpty;  // In the file: the value if the marker is lost.
-    bool has_diverged = false;
+    Flag has_diverged = false;
     std::uint8_t version = kReplicationFormatVersion;
   };
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "core/cluster_config.h"
+#include "core/flag.h"
 #include "core/node_id.h"
 #include "replication/log_entry.h"
 
@@ -71,7 +72,7 @@ struct Gap {
 /// Backup to leader; the gaps to retransmit follow.
 struct Ack {
   MessageTag tag = MessageTag::kAck;
-  bool is_probe_reply = false;
+  Flag is_probe_reply = false;
   std::array<std::uint8_t, 3> padding{};
   std::uint64_t view = 0;
   std::uint64_t nonce = 0;          // Changes when the backup restarts.
@@ -88,8 +89,8 @@ struct Status {
   MessageTag tag = MessageTag::kStatus;
   ReplicaRole role{};
   Integrity integrity{};
-  bool is_synced = false;  // `view` is on disk: the sender accepts no entry of a lower view again.
-  bool is_request = false;
+  Flag is_synced = false;  // `view` is on disk: the sender accepts no entry of a lower view again.
+  Flag is_request = false;
   std::uint64_t view = 0;
   std::uint64_t nonce = 0;
   std::uint64_t echoed_nonce = 0;  // Proves that this was sent after the recipient started.

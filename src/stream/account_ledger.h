@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/flag.h"
 #include "core/prefetch.h"
 #include "core/reference_data.h"
 #include "wire/stream_event.h"
@@ -20,7 +21,7 @@ struct AccountLedger {
   AccountLimits limits;
   AccountId account_id{};
   GatewayId owner = kNoGateway;
-  bool is_killed = false;
+  Flag is_killed = false;
   std::uint8_t restricted_count = 0;
   Epoch epoch{};  // Never zero for an account that exists.
   std::array<InstrumentId, kMaxRestrictedInstruments> restricted_instruments{};

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/flag.h"
 #include "core/money.h"
 #include "core/time.h"
 
@@ -23,7 +24,7 @@ struct ExposureRequest {
 struct ExposureReply {
   std::uint64_t tag = 0;
   Sequence sequence{};
-  bool has_stream_gap = false;
+  Flag has_stream_gap = false;
   std::array<std::uint8_t, 7> padding{};
 };
 

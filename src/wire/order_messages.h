@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/flag.h"
 #include "core/money.h"
 #include "core/order.h"
 #include "core/padded_text.h"
@@ -79,8 +80,8 @@ struct MassCancelRequest {
 
 struct FenceRequest {
   MessageType type = MessageType::kFenceRequest;
-  bool cancel_on_disconnect = false;  // Cancel the account's orders if this channel closes.
-  bool is_sessionless = false;        // The account was acquired for a withdrawal.
+  Flag cancel_on_disconnect = false;  // Cancel the account's orders if this channel closes.
+  Flag is_sessionless = false;        // The account was acquired for a withdrawal.
   std::uint8_t padding = 0;
   AccountId account_id{};
   Epoch epoch{};

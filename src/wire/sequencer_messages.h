@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/flag.h"
 #include "wire/message_type.h"
 #include "wire/stream_event.h"
 
@@ -124,8 +125,8 @@ struct AdminRequest {
   MessageType type = MessageType::kAdminRequest;
   InstrumentChange instrument_change{};
   KeptFields kept_fields;
-  bool is_new_login = false;  // kCredentialChanged fails if the login exists.
-  bool is_continued = false;  // The next request belongs to the same batch.
+  Flag is_new_login = false;  // kCredentialChanged fails if the login exists.
+  Flag is_continued = false;  // The next request belongs to the same batch.
   std::array<std::uint8_t, 3> padding{};
   RequestId request_id{};
   StreamEvent event;
@@ -135,7 +136,7 @@ struct AdminRequest {
 struct AdminReply {
   MessageType type = MessageType::kAdminReply;
   RequestStatus status{};
-  bool is_duplicate = false;
+  Flag is_duplicate = false;
   std::uint8_t padding = 0;
   std::uint32_t refused_index = 0;  // Within the batch.
   RequestId request_id{};

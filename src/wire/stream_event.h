@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "core/bytes.h"
+#include "core/flag.h"
 #include "core/reference_data.h"
 #include "core/time.h"
 
@@ -57,7 +58,7 @@ struct Transfer {
 
 struct SymbolRestriction {
   InstrumentId instrument_id{};
-  bool is_restricted = true;
+  Flag is_restricted = true;
   std::uint8_t padding = 0;
 };
 
