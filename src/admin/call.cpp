@@ -30,6 +30,8 @@ ErrorKind get_error_kind(RequestStatus status) {
       return {kConflict, "wrong_market_phase"};
     case RequestStatus::kRequestIdConflict:
       return {kConflict, "request_id_conflict"};
+    case RequestStatus::kRequestIdExpired:
+      return {kConflict, "request_id_expired"};
     default:
       return kInvalidArgument;
   }

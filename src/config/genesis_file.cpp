@@ -12,7 +12,7 @@ namespace {
 // and the logins. The ids that an account or login record counts follow that record.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
-constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kFormatVersion = 3;
 
 struct FileHeader {
   std::array<char, 8> magic;
@@ -26,7 +26,8 @@ struct BodyHeader {
   std::uint32_t account_count;
   std::uint32_t login_count;
   MarketState market;
-  std::uint64_t request_count;
+  std::uint32_t request_count;
+  std::uint32_t filter_word_count;
 };
 
 struct AccountRecord {
@@ -55,12 +56,14 @@ std::string encode_body(const Genesis& genesis) {
   std::string body;
   body.reserve(genesis.accounts.size() * sizeof(AccountRecord) +
                genesis.logins.size() * 2 * sizeof(LoginRecord));
-  append_raw(body, to_bytes(BodyHeader{genesis.generation,
-                                       static_cast<std::uint32_t>(genesis.instruments.size()),
-                                       static_cast<std::uint32_t>(genesis.accounts.size()),
-                                       static_cast<std::uint32_t>(genesis.logins.size()),
-                                       genesis.market, genesis.completed_requests.size()}));
+  append_raw(body, to_bytes(BodyHeader{
+                       genesis.generation, static_cast<std::uint32_t>(genesis.instruments.size()),
+                       static_cast<std::uint32_t>(genesis.accounts.size()),
+                       static_cast<std::uint32_t>(genesis.logins.size()), genesis.market,
+                       static_cast<std::uint32_t>(genesis.completed_requests.size()),
+                       static_cast<std::uint32_t>(genesis.expired_transfer_filter.size())}));
   append_raw(body, std::as_bytes(std::span{genesis.completed_requests}));
+  append_raw(body, std::as_bytes(std::span{genesis.expired_transfer_filter}));
   append_raw(body, std::as_bytes(std::span{genesis.instruments}));
   for (const GenesisAccount& account : genesis.accounts) {
     const auto id_count = static_cast<std::uint16_t>(account.restricted_instruments.size());
@@ -110,6 +113,7 @@ bool consume_login(Bytes& bytes, Login& login) {
 bool decode_body(Bytes bytes, Genesis& genesis) {
   const auto header = consume_value<BodyHeader>(bytes);
   if (!header || !consume_elements(bytes, header->request_count, genesis.completed_requests) ||
+      !consume_elements(bytes, header->filter_word_count, genesis.expired_transfer_filter) ||
       !consume_elements(bytes, header->instrument_count, genesis.instruments) ||
       header->account_count > bytes.size() / sizeof(AccountRecord) ||
       header->login_count > bytes.size() / sizeof(LoginRecord)) {

@@ -25,6 +25,7 @@ enum class RequestStatus : std::uint8_t {
   kUnavailable,        // Nothing was committed. Retry with the same id.
   kLoginExists,
   kAccountAlreadyBound,
+  kRequestIdExpired,  // The id may be that of a transfer whose outcome is no longer kept.
 };
 
 /// The final outcome of an administrative request.
@@ -35,7 +36,8 @@ struct CompletedRequest {
   std::uint64_t engine_mask = 0;  // The engines to which its event was forwarded.
   std::uint32_t refused_index = 0;
   RequestStatus status = RequestStatus::kOk;
-  std::array<std::uint8_t, 3> padding{};
+  bool is_transfer = false;  // A deposit or a withdrawal.
+  std::array<std::uint8_t, 2> padding{};
 };
 
 }  // namespace kestrel

@@ -84,7 +84,8 @@ struct Genesis {
   std::vector<GenesisAccount> accounts;
   std::vector<Login> logins;
   MarketState market;
-  std::vector<CompletedRequest> completed_requests;  // Of earlier generations.
+  std::vector<CompletedRequest> completed_requests;    // Of earlier generations.
+  std::vector<std::uint64_t> expired_transfer_filter;  // Likewise; see RequestLog.
 };
 
 }  // namespace kestrel

@@ -5,6 +5,7 @@
 #include "sequencer/sequencer.h"
 #include "storage/posix_disk.h"
 #include "stream/trade_journal_reader.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel {
 namespace {
@@ -119,15 +120,18 @@ Result<> replay_log(Source& source, ChannelTable& channels, Sequencer& sequencer
 }
 
 /// Of the requests whose log entries are lost, only a transfer would change the state if repeated.
-void record_transfer(const StreamEvent& event, std::vector<CompletedRequest>& requests) {
-  if (event.type != EventType::kDeposit && event.type != EventType::kWithdrawal) {
+void record_transfer(const StreamEvent& event, RequestLog& requests) {
+  if (!is_transfer(event)) {
     return;
   }
   const auto [request_id, amount] = event.get_body<Transfer>();
   const AdminRequest request{
       .request_id = request_id,
       .event = make_event(event.type, event.account_id, Transfer{.amount = amount})};
-  requests.push_back({request_id, compute_request_hash({&request, 1}), event.sequence});
+  requests.add_request({.request_id = request_id,
+                        .request_hash = compute_request_hash({&request, 1}),
+                        .sequence = event.sequence,
+                        .is_transfer = true});
 }
 
 /// No order survives, so no reservation does, and a day that was closing is closed.
@@ -166,14 +170,13 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   KESTREL_RETURN_IF_ERROR(replay_log(newest, channels, sequencer));
 
   ExchangeState state = sequencer.get_state();
-  std::vector<CompletedRequest> requests;
-  std::ranges::copy(sequencer.get_request_log().get_requests(), std::back_inserter(requests));
+  RequestLog requests = sequencer.get_request_log();
   while (!conflict_sequence) {
     const auto event = find_journaled_event(sources, state.get_last_sequence() + 1);
     if (!event) {
       SurvivingState result{make_genesis(state, context.genesis.generation + 1),
                             state.get_last_sequence()};
-      result.next_genesis.completed_requests = std::move(requests);
+      requests.copy_to_genesis(result.next_genesis);
       std::ranges::transform(sources, std::back_inserter(result.sources), &Source::summary);
       return result;
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sequencer/admin_validation.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel {
 namespace {
@@ -27,12 +28,9 @@ AdminProcessor::AdminProcessor(const NodeContext& context, ExchangeState& state,
     : state_{state},
       suspended_owners_{suspended_owners},
       channels_{channels},
+      request_log_{context.genesis},
       applied_sequences_(context.config.engine_count),
-      sent_sequences_(context.config.engine_count) {
-  for (const CompletedRequest& request : context.genesis.completed_requests) {
-    request_log_.add_request(request);
-  }
-}
+      sent_sequences_(context.config.engine_count) {}
 
 void AdminProcessor::on_request(NodeId peer, const AdminRequest& request) {
   std::vector<AdminRequest>& batch = partial_batches_[peer];
@@ -71,7 +69,8 @@ void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDeci
   }
   CompletedRequest request{.request_id = withdrawal.request_id,
                            .request_hash = withdrawal.request_hash,
-                           .status = decision.status};
+                           .status = decision.status,
+                           .is_transfer = true};
   if (is_reserved) {
     commit_event(request, withdrawal.event);
     reply_when_applied(gateway, request, false);
@@ -129,9 +128,15 @@ void AdminProcessor::load_state(Bytes& checkpoint) {
 }
 
 void AdminProcessor::on_batch(NodeId peer, Batch batch) {
-  CompletedRequest request{batch.back().request_id, compute_request_hash(batch)};
+  CompletedRequest request{.request_id = batch.back().request_id,
+                           .request_hash = compute_request_hash(batch),
+                           .is_transfer = is_transfer(batch.back().event)};
   if (answer_duplicate(peer, request)) {
     return;
+  }
+  // Only transfers: a false positive must never refuse a kill switch.
+  if (request.is_transfer && request_log_.may_be_expired_transfer(request.request_id)) {
+    return send_refusal(peer, request.request_id, RequestStatus::kRequestIdExpired);
   }
   // A kill that reached an engine after the next login would cancel that login's orders.
   if (std::ranges::any_of(batch, is_reinstatement) && !is_applied(kill_sequence_, UINT64_MAX)) {

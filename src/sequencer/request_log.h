@@ -3,40 +3,41 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
+#include "core/reference_data.h"
 #include "core/snapshot_vector.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel {
 
-/// The outcome of every administrative request, so that none applies twice, and no delayed copy
-/// applies after the requester has been told of a refusal.
+/// The outcomes of the newest administrative requests, so that none applies twice, and no delayed
+/// copy applies after the requester has been told of a refusal. The id of an older deposit or
+/// withdrawal stays in a Bloom filter, which never forgets one.
 class RequestLog {
  public:
-  void add_request(const CompletedRequest& request) {
-    indexes_.emplace(request.request_id, requests_.size());
-    requests_.push_back(request);
-  }
+  static constexpr std::size_t kCapacity = 100'000;
 
-  [[nodiscard]] const CompletedRequest* find_request(RequestId request_id) const {
-    const auto entry = indexes_.find(request_id);
-    return entry == indexes_.end() ? nullptr : &requests_[entry->second];
-  }
+  explicit RequestLog(const Genesis& genesis);
 
-  [[nodiscard]] auto get_requests() const { return requests_.get_view(); }
+  /// Evicts the oldest outcome beyond kCapacity.
+  void add_request(const CompletedRequest& request);
+  /// Returns nullptr for an id that is new or evicted.
+  [[nodiscard]] const CompletedRequest* find_request(RequestId request_id) const;
+  /// Returns true for every evicted transfer, and for one new id in 40 million after a million of
+  /// them.
+  [[nodiscard]] bool may_be_expired_transfer(RequestId request_id) const;
 
-  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, requests_); }
-
-  void load_state(Bytes& checkpoint) {
-    load_field(checkpoint, requests_);
-    indexes_.clear();
-    for (std::size_t index = 0; index < requests_.size(); ++index) {
-      indexes_.emplace(requests_[index].request_id, index);
-    }
-  }
+  /// Makes the generation that starts from `genesis` continue this log.
+  void copy_to_genesis(Genesis& genesis) const;
+  void save_state(CheckpointWriter& checkpoint) const;
+  void load_state(Bytes& checkpoint);
 
  private:
-  SnapshotVector<CompletedRequest> requests_;
+  void add_expired_transfer(RequestId request_id);
+
+  std::uint64_t oldest_index_ = 0;
+  SnapshotVector<CompletedRequest> requests_;  // A ring.
   boost::unordered_flat_map<RequestId, std::size_t> indexes_;
+  SnapshotVector<std::uint64_t> filter_words_;  // Empty until the first transfer is evicted.
 };
 
 }  // namespace kestrel

@@ -32,6 +32,9 @@ const char* describe_status(RequestStatus status) {
       return "the market is in the wrong phase";
     case RequestStatus::kRequestIdConflict:
       return "the request id was already used for a different request";
+    case RequestStatus::kRequestIdExpired:
+      return "the request id matches a transfer whose outcome has expired; check the audit log "
+             "before you use a new id";
     case RequestStatus::kUnavailable:
       return "the account is unavailable; retry with the same request id";
     case RequestStatus::kLoginExists:

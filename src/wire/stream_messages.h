@@ -57,6 +57,12 @@ struct ReferenceRequest {
   Sequence min_sequence{};  // A replica answers only once it has reached this; at least `after`.
 };
 
+/// MessageKind::kJournalStatus.
+struct JournalStatus {
+  Sequence synced_sequence{};    // The sender's trade journal is durable through this.
+  Sequence required_sequence{};  // If not 0, asks for a sync through this, and for a reply.
+};
+
 inline constexpr std::size_t kMaxHistoryQueryCount = 32;
 inline constexpr std::uint32_t kMaxHistoryEventCount = 512;
 
@@ -68,8 +74,8 @@ struct HistoryQuery {
 };
 
 /// MessageKind::kHistoryRequest: followed by at most kMaxHistoryQueryCount queries.
-/// MessageKind::kHistoryReply: followed by each query's events, newest first, or, unless `status`
-/// is kOk, by the queries that failed, with `range.last` set to the missing event.
+/// MessageKind::kHistoryReply: followed by the queries' events, each chain newest first, or, unless
+/// `status` is kOk, by the queries that failed, with `range.last` set to the missing event.
 struct HistoryHeader {
   RangeStatus status{};
   std::array<std::uint8_t, 7> padding{};
@@ -117,6 +123,10 @@ template <WireValue Value>
 
 [[nodiscard]] inline bool is_reference_event(const StreamEvent& event) {
   return event.type >= EventType::kInstrumentChanged;
+}
+
+[[nodiscard]] inline bool is_transfer(const StreamEvent& event) {
+  return event.type == EventType::kDeposit || event.type == EventType::kWithdrawal;
 }
 
 /// Returns the gateway whose epoch `event` ends, or kNoGateway.

@@ -22,7 +22,8 @@ class GenesisFileTest : public ScratchFilesTest {
       .logins = {{{.username = *pad_text<Username>("B1"), .password_hash = {5}},
                   {AccountId{8}, AccountId{7}}}},
       .market = {6, MarketPhase::kClosed},
-      .completed_requests = {{RequestId{11}, 12, Sequence{13}}}};
+      .completed_requests = {{RequestId{11}, 12, Sequence{13}}},
+      .expired_transfer_filter = {14, 15}};
 };
 
 TEST_F(GenesisFileTest, PreservesEveryField) {
@@ -30,6 +31,7 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
   EXPECT_EQ(loaded.instruments, genesis_.instruments);
   EXPECT_EQ(loaded.generation, 3);
   EXPECT_THAT(loaded.market, testing::FieldsAre(6, MarketPhase::kClosed));
+  EXPECT_EQ(loaded.expired_transfer_filter, (std::vector<std::uint64_t>{14, 15}));
   EXPECT_EQ(loaded.completed_requests.at(0).sequence, Sequence{13});
   EXPECT_THAT(loaded.accounts.at(0),
               testing::FieldsAre(AccountId{7}, Money{9}, Money{4}, genesis_.accounts[0].limits,

@@ -97,6 +97,42 @@ TEST_F(SequencerTest, DepositAppliesOnceAndItsIdCannotBeReused) {
   EXPECT_EQ(events_.size(), 1U);
 }
 
+TEST_F(SequencerTest, StateStopsGrowingAndEvictedTransfersAreRefused) {
+  acquire_account(kGatewayA);
+  send_transfer(1, EventType::kDeposit, Money{5});
+  send_transfer(2, EventType::kWithdrawal, Money{5});
+  send_message(kGatewayA, take_withdrawal(kGatewayA));
+  AdminRequest deposit{
+      .request_id = RequestId{2},
+      .event = make_event(EventType::kDeposit, kAccount, Transfer{.amount = Money{1}})};
+  const auto fill_request_log = [&] {
+    for (std::size_t index = 0; index < RequestLog::kCapacity; ++index) {
+      deposit.request_id = RequestId{to_underlying(deposit.request_id) + 1};
+      sequencer_->on_messages(kAdmin, to_bytes(deposit), {});
+    }
+    harness_.take_messages<AdminReply>(kAdmin);
+    return serialize_state(*sequencer_).size();
+  };
+  const std::size_t state_size = fill_request_log();
+  EXPECT_EQ(fill_request_log(), state_size);
+  ASSERT_EQ(events_.size(), 3 + 2 * RequestLog::kCapacity);
+
+  const auto expect_repeats_change_nothing = [&] {
+    events_.clear();
+    send_transfer(1, EventType::kDeposit, Money{5});
+    EXPECT_EQ(take_reply().status, RequestStatus::kRequestIdExpired);
+    send_transfer(2, EventType::kWithdrawal, Money{5});
+    EXPECT_EQ(take_reply().status, RequestStatus::kRequestIdExpired);
+    send_message(kAdmin, deposit);
+    EXPECT_TRUE(take_reply().is_duplicate);
+    EXPECT_TRUE(events_.empty());
+  };
+  expect_repeats_change_nothing();
+  sequencer_->get_request_log().copy_to_genesis(harness_.genesis);
+  sequencer_.emplace(harness_.context, harness_.channels, sink_);
+  expect_repeats_change_nothing();
+}
+
 TEST_F(SequencerTest, RefusesAmountsOutOfRange) {
   for (const std::int64_t units : {std::int64_t{0}, std::int64_t{-1}, INT64_MAX}) {
     send_transfer(units, EventType::kDeposit, Money{units});
