@@ -27,6 +27,9 @@ class Service {
   /// Returns whether everything that the last saved state relies on is durable.
   virtual bool is_checkpoint_releasable() { return true; }
 
+  /// See StateMachine::is_checkpoint_installable. `checkpoint` ends with this service's state.
+  virtual bool is_checkpoint_installable(Bytes /*checkpoint*/) { return true; }
+
   /// See StateMachine::is_backfilling.
   virtual bool is_backfilling() const { return false; }
 };

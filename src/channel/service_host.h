@@ -27,6 +27,9 @@ class ServiceHost final : public Node, private StateMachine {
   void load_state(Bytes checkpoint) override;
   std::size_t estimate_state_size() const override { return service_.estimate_state_size(); }
   bool is_checkpoint_releasable() override { return service_.is_checkpoint_releasable(); }
+  bool is_checkpoint_installable(Bytes checkpoint) override {
+    return service_.is_checkpoint_installable(checkpoint);
+  }
   bool is_backfilling() const override { return service_.is_backfilling(); }
 
   void on_channel_datagram(const Datagram& datagram, ClockReading now);

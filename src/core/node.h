@@ -24,6 +24,7 @@ enum class MessageKind : std::uint8_t {
   kSnapshotRequest,  // Account snapshots, from an account service.
   kSnapshotReply,
   kLedgerTransfer,   // Between account services.
+  kJournalStatus,    // Between sequencer replicas.
   kExposureRequest,  // Accounts as a gateway sees them.
   kExposureReply,
 };

@@ -3,6 +3,7 @@
 #include "channel/command_reader.h"
 #include "inspection/message_json.h"
 #include "replication/committed_log_reader.h"
+#include "stream/trade_journal_patch.h"
 #include "stream/trade_journal_reader.h"
 #include "wire/message_type.h"
 
@@ -29,17 +30,20 @@ Result<std::vector<std::string>> list_journals(DiskReader& disk) {
   return names;
 }
 
-Result<> verify_records(JournalReader& journal, const std::string& name) {
+Result<> verify_records(DiskReader& disk, JournalReader& journal, const std::string& name) {
   if (const auto result = journal.verify_range(); !result) {
     return make_error("journal {}: {}", name, result.error().message);
   }
   const std::uint64_t last_index = journal.get_last_index();
   for (std::uint64_t index = journal.get_first_index(); index <= last_index;) {
     const auto record = journal.read(index);
-    if (!record) {
+    if (record) {
+      index = record->get_next_index();
+    } else if (const auto patch = read_patch(disk, name, Sequence{index}); !patch.empty()) {
+      index += patch.size();
+    } else {
       return make_error("journal {}, index {}: {}", name, index, record.error().message);
     }
-    index = record->get_next_index();
   }
   return {};
 }
@@ -108,7 +112,7 @@ Result<Json> summarize_journals(DiskReader& disk, bool should_verify) {
     const auto journal = JournalReader::open(disk, name);
     KESTREL_RETURN_IF_ERROR(journal);
     if (should_verify) {
-      KESTREL_RETURN_IF_ERROR(verify_records(**journal, name));
+      KESTREL_RETURN_IF_ERROR(verify_records(disk, **journal, name));
     }
     journals.push_back({{"name", name},
                         {"first", (*journal)->get_first_index()},
@@ -156,17 +160,15 @@ Result<> visit_stream_events(DiskReader& disk, const JournalSelection& selection
   if (names->back() == kLogJournalName) {
     return make_error("no trade journal found; expected the data directory of a sequencer replica");
   }
-  const auto journal = JournalReader::open(disk, names->back());
+  auto journal = JournalReader::open(disk, names->back());
   KESTREL_RETURN_IF_ERROR(journal);
   const auto range = resolve_range(**journal, selection);
   KESTREL_RETURN_IF_ERROR(range);
-  TradeJournalCodec codec;
+  TradeJournalReader reader{disk, names->back(), std::move(*journal)};
   for (auto [index, last] = *range; index <= last;) {
-    const auto record = (*journal)->read(index);
-    KESTREL_RETURN_IF_ERROR(record);
-    const auto events = codec.decode_events(*record, Sequence{index});
+    const auto events = reader.read_known_events(Sequence{index}, last - index + 1);
     KESTREL_RETURN_IF_ERROR(events);
-    for (const StreamEvent& event : events->first(std::min(events->size(), last - index + 1))) {
+    for (const StreamEvent& event : *events) {
       if (event.account_id == selection.account_id.value_or(event.account_id)) {
         KESTREL_RETURN_IF_ERROR(visit_row(describe_event(event)));
       }

@@ -41,7 +41,11 @@ class Applier {
   [[nodiscard]] std::uint64_t get_applied_view() const { return applied_position_.view; }
 
   [[nodiscard]] bool is_checkpoint_in_progress() const { return phase_ != Phase::kIdle; }
-  /// Stores a checkpoint from the leader, then loads it. No checkpoint may be in progress.
+  [[nodiscard]] bool can_install_checkpoint(Bytes bytes) {
+    return state_machine_.is_checkpoint_installable(bytes.subspan(sizeof(CheckpointHeader))) &&
+           !is_checkpoint_in_progress();
+  }
+  /// Stores a checkpoint from the leader, then loads it. Requires can_install_checkpoint.
   void install_checkpoint(ByteBuffer bytes);
   /// Returns a checkpoint at or after the log's base index, if that is not 0.
   [[nodiscard]] std::shared_ptr<const CheckpointImage> get_checkpoint() const { return image_; }

@@ -114,7 +114,8 @@ void Backup::on_entries_applied() {
 void Backup::advance_transfer() {
   if (log_.has_position(transfer_->checkpoint)) {
     transfer_.reset();
-  } else if (transfer_->bytes.size() == transfer_->size && !applier_.is_checkpoint_in_progress()) {
+  } else if (transfer_->bytes.size() == transfer_->size &&
+             applier_.can_install_checkpoint(transfer_->bytes)) {
     applier_.install_checkpoint(std::exchange(transfer_->bytes, {}));
   }
 }

@@ -27,6 +27,10 @@ class StateMachine {
   /// once this returns true. An implementation syncs what a replay could otherwise have rebuilt.
   [[nodiscard]] virtual bool is_checkpoint_releasable() { return true; }
 
+  /// Polled with a peer's result of save_state. Installing it discards this replica's log, so an
+  /// implementation returns true only once two replicas hold what that log could have rebuilt.
+  [[nodiscard]] virtual bool is_checkpoint_installable(Bytes /*checkpoint*/) { return true; }
+
   /// Returns whether data outside the checkpoint is still being copied from the peers. The replica
   /// votes meanwhile, but does not report itself healthy.
   virtual bool is_backfilling() const { return false; }

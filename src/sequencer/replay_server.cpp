@@ -1,9 +1,9 @@
 #include "sequencer/replay_server.h"
 
 #include <algorithm>
-#include <iterator>
 #include <map>
 
+#include "sequencer/event_selection.h"
 #include "stream/send_array.h"
 
 namespace kestrel {
@@ -12,14 +12,18 @@ namespace {
 // Costs relative to sending one event from consecutive memory.
 constexpr std::size_t kScannedEventsPerCostUnit = 8;
 constexpr std::size_t kCostPerChainEvent = 4;
+// A history request continues at the end of the queue after this many events.
+constexpr std::size_t kMaxChainEventsPerStep = 512;
 
 }  // namespace
 
-ReplayServer::ReplayServer(const NodeContext& context, TradeStore& store,
-                           const ReferenceLog& reference_log)
+ReplayServer::ReplayServer(const NodeContext& context, TradeStore& store, JournalReadQueue& reads,
+                           JournalRepairer& repairer, const ReferenceLog& reference_log)
     : config_{context.config},
       transport_{context.transport},
       store_{store},
+      reads_{reads},
+      repairer_{repairer},
       reference_log_{reference_log},
       queue_{context.metrics},
       retransmitted_count_{context.metrics.add_counter("replay_retransmitted_events_total",
@@ -50,7 +54,8 @@ bool ReplayServer::queue_retransmit(NodeId source, Bytes payload, MonotonicTime 
   if (source.role == Role::kAccountService && request->range.is_empty()) {
     store_.set_checkpoint_sequence(source.index, request->checkpoint_sequence);
   }
-  const auto send_reply = [=, this] { return send_retransmit(source, *request); };
+  const RangeHeader header{.request_time = request->request_time, .range = request->range};
+  const auto send_reply = [=, this] { return send_retransmit(source, header); };
   queue_.add_request(
       source.role == Role::kGateway ? ReplayPriority::kGapRepair : ReplayPriority::kBulk,
       {source, request->range.last, send_reply, now});
@@ -63,17 +68,21 @@ bool ReplayServer::queue_history(NodeId source, Bytes payload, MonotonicTime now
   if (!header || !decode_array(payload, queries) || queries.size() > kMaxHistoryQueryCount) {
     return false;
   }
-  Sequence min_sequence{};
-  for (const HistoryQuery& query : queries) {
-    if (query.max_event_count > kMaxHistoryEventCount) {
-      return false;
-    }
-    min_sequence = std::max(min_sequence, query.range.last);
+  const auto exceeds_limit = [](const HistoryQuery& query) {
+    return query.max_event_count > kMaxHistoryEventCount;
+  };
+  if (std::ranges::any_of(queries, exceeds_limit)) {
+    return false;
   }
-  const auto send_reply = [=, this] { return send_history(source, header->request_time, queries); };
-  queue_.add_request(source.role == Role::kGateway ? ReplayPriority::kLogin : ReplayPriority::kBulk,
-                     {source, min_sequence, send_reply, now});
+  queue_history_task({source, header->request_time, now, std::move(queries)});
   return true;
+}
+
+void ReplayServer::queue_history_task(const HistoryTask& task) {
+  const auto send_reply = [task, this] { return send_history(task); };
+  queue_.add_request(
+      task.source.role == Role::kGateway ? ReplayPriority::kLogin : ReplayPriority::kBulk,
+      {task.source, find_newest_sequence(task.queries), send_reply, task.arrival_time});
 }
 
 bool ReplayServer::queue_reference(NodeId source, Bytes payload, MonotonicTime now) {
@@ -86,44 +95,131 @@ bool ReplayServer::queue_reference(NodeId source, Bytes payload, MonotonicTime n
   return true;
 }
 
-std::size_t ReplayServer::send_retransmit(NodeId destination, const RetransmitRequest& request) {
-  const Sequence last = collect_range(destination, request.range);
-  RangeHeader header{.request_time = request.request_time, .range = {request.range.after, last}};
-  if (!header.range.is_empty() || request.range.is_empty()) {
-    send_range(destination, MessageKind::kRetransmitReply, header, events_);
+std::size_t ReplayServer::send_retransmit(NodeId destination, RangeHeader header) {
+  const SequenceRange range = header.range;
+  if (!range.is_empty() && store_.find_recent_events(range.after + 1).empty()) {
+    read_journaled_range(destination, header);
+    return range.get_count() / kScannedEventsPerCostUnit;
   }
-  if (last < request.range.last) {
-    const bool is_trimmed = last < store_.get_trimmed_sequence();
-    header.status = is_trimmed ? RangeStatus::kTrimmed : RangeStatus::kUnavailable;
-    header.range = {last, is_trimmed ? store_.get_trimmed_sequence() : request.range.last};
-    send_range(destination, MessageKind::kRetransmitReply, header, {});
-    refusal_count_.add();
-  }
-  retransmitted_count_.add(events_.size());
-  return std::max(events_.size(), (last - request.range.after) / kScannedEventsPerCostUnit);
+  const std::optional<GatewayId> partition = get_partition(destination);
+  std::size_t sent_count = 0;
+  do {  // Repeats where the ring wraps.
+    EventSpan remainder = store_.find_recent_events(header.range.after + 1);
+    EventSpan events = consume_prefix(remainder, range.last - header.range.after);
+    header.range.last = header.range.after + events.size();
+    if (partition) {
+      events_.clear();
+      select_events(events, partition, events_);
+      events = events_;
+    }
+    send_range(destination, MessageKind::kRetransmitReply, header, events);
+    sent_count += events.size();
+    header.range.after = header.range.last;
+  } while (header.range.after < range.last);
+  retransmitted_count_.add(sent_count);
+  return std::max(sent_count, range.get_count() / kScannedEventsPerCostUnit);
 }
 
-std::size_t ReplayServer::send_history(NodeId destination, MonotonicTime request_time,
-                                       const std::vector<HistoryQuery>& queries) {
-  events_.clear();
-  std::map<RangeStatus, std::vector<HistoryQuery>> refusals;
-  for (HistoryQuery query : queries) {
-    if (!collect_chain(query)) {
-      const bool is_trimmed = query.range.last <= store_.get_trimmed_sequence();
-      refusals[is_trimmed ? RangeStatus::kTrimmed : RangeStatus::kUnavailable].push_back(query);
-      refusal_count_.add();
-    }
+void ReplayServer::read_journaled_range(NodeId destination, RangeHeader header) {
+  if (!store_.is_journaled(header.range.after + 1)) {
+    return refuse_range(destination, header);
   }
-  HistoryHeader header{.request_time = request_time};
-  send_array(transport_, destination, MessageKind::kHistoryReply, header, events_,
+  const auto selection = std::make_shared<RangeSelection>(header.range, get_partition(destination));
+  const auto send_reply = [=, this] {
+    RangeHeader part = header;
+    part.range.last = selection->unread_range.after;
+    if (!part.range.is_empty()) {
+      send_range(destination, MessageKind::kRetransmitReply, part, selection->events);
+      retransmitted_count_.add(selection->events.size());
+    }
+    part.range = selection->unread_range;
+    if (selection->has_read_error) {
+      repairer_.on_read_error(part.range.after + 1);
+      refuse_range(destination, part);
+    } else if (!part.range.is_empty()) {
+      send_retransmit(destination, part);
+    }
+  };
+  reads_.add_read(destination,
+                  {std::min(header.range.last, store_.get_journaled_sequence()),
+                   [selection](TradeJournalReader& reader) { selection->read_journal(reader); },
+                   send_reply, poll_time_ + ReplayQueue::kRequestTimeout});
+}
+
+void ReplayServer::refuse_range(NodeId destination, RangeHeader header) {
+  const bool is_trimmed = header.range.after < store_.get_trimmed_sequence();
+  header.status = is_trimmed ? RangeStatus::kTrimmed : RangeStatus::kUnavailable;
+  header.range.last = is_trimmed ? store_.get_trimmed_sequence() : header.range.last;
+  send_range(destination, MessageKind::kRetransmitReply, header, {});
+  refusal_count_.add();
+}
+
+std::size_t ReplayServer::send_history(HistoryTask task) {
+  const auto find_event = [this](Sequence sequence) { return store_.find_recent_events(sequence); };
+  events_.clear();
+  HistoryTask journal_task = task;
+  journal_task.queries = walk_chains(task.queries, find_event, kMaxChainEventsPerStep, events_);
+  send_history_events(task, events_);
+  if (!task.queries.empty()) {
+    queue_history_task(task);
+  }
+  if (!journal_task.queries.empty()) {
+    read_journaled_chains(std::move(journal_task));
+  }
+  return events_.size() * kCostPerChainEvent;
+}
+
+void ReplayServer::read_journaled_chains(HistoryTask task) {
+  HistoryTask refused_task = task;
+  const auto is_missing = [&](const HistoryQuery& query) {
+    return !store_.is_journaled(query.range.last);
+  };
+  std::erase_if(refused_task.queries, std::not_fn(is_missing));
+  refuse_queries(refused_task);
+  std::erase_if(task.queries, is_missing);
+  if (task.queries.empty()) {
+    return;
+  }
+  const auto selection = std::make_shared<ChainSelection>(task.queries);
+  const auto send_reply = [=, this]() mutable {
+    send_history_events(task, selection->events);
+    task.queries = std::move(selection->failed_queries);
+    refuse_queries(task);
+    if (selection->unreadable_sequence) {
+      repairer_.on_read_error(*selection->unreadable_sequence);
+    }
+    task.queries = std::move(selection->queries);
+    if (!task.queries.empty()) {
+      read_journaled_chains(std::move(task));
+    }
+  };
+  reads_.add_read(task.source, {find_newest_sequence(task.queries),
+                                [selection](TradeJournalReader& reader) {
+                                  selection->read_journal(reader, kMaxChainEventsPerStep);
+                                },
+                                send_reply, poll_time_ + ReplayQueue::kRequestTimeout});
+}
+
+void ReplayServer::send_history_events(const HistoryTask& task,
+                                       const std::vector<StreamEvent>& events) {
+  send_array(transport_, task.source, MessageKind::kHistoryReply,
+             HistoryHeader{.request_time = task.request_time}, events,
              get_array_capacity<HistoryHeader, StreamEvent>(config_));
-  for (const auto& [status, refused_queries] : refusals) {
-    header.status = status;
-    send_array(transport_, destination, MessageKind::kHistoryReply, header, refused_queries,
+  history_count_.add(events.size());
+}
+
+void ReplayServer::refuse_queries(const HistoryTask& task) {
+  std::map<RangeStatus, std::vector<HistoryQuery>> refusals;
+  for (const HistoryQuery& query : task.queries) {
+    const bool is_trimmed = query.range.last <= store_.get_trimmed_sequence();
+    refusals[is_trimmed ? RangeStatus::kTrimmed : RangeStatus::kUnavailable].push_back(query);
+  }
+  for (const auto& [status, queries] : refusals) {
+    send_array(transport_, task.source, MessageKind::kHistoryReply,
+               HistoryHeader{.status = status, .request_time = task.request_time}, queries,
                kMaxHistoryQueryCount);
   }
-  history_count_.add(events_.size());
-  return events_.size() * kCostPerChainEvent;
+  refusal_count_.add(task.queries.size());
 }
 
 std::size_t ReplayServer::send_reference(NodeId destination, const ReferenceRequest& request) {
@@ -136,34 +232,10 @@ std::size_t ReplayServer::send_reference(NodeId destination, const ReferenceRequ
   return events.size();
 }
 
-/// Replaces `events_` with the readable prefix of `range`, and returns that prefix's last sequence.
-Sequence ReplayServer::collect_range(NodeId destination, SequenceRange range) {
-  events_.clear();
-  const bool is_filtered = is_partitioned(config_, destination);
-  while (!range.is_empty()) {
-    const EventSpan events = store_.read_events(range);
-    if (events.empty()) {
-      break;
-    }
-    std::ranges::copy_if(events, std::back_inserter(events_), [&](const StreamEvent& event) {
-      return !is_filtered || is_in_partition(event, GatewayId{destination.index});
-    });
-    range.after = range.after + events.size();
-  }
-  return range.after;
-}
-
-/// Appends the query's events to `events_`. On failure, `query.range.last` is the missing event.
-bool ReplayServer::collect_chain(HistoryQuery& query) {
-  for (std::uint32_t count = 0; count < query.max_event_count && !query.range.is_empty(); ++count) {
-    const EventSpan events = store_.read_events({query.range.last - 1, query.range.last});
-    if (events.empty() || events.front().account_id != query.account_id) {
-      return false;
-    }
-    events_.push_back(events.front());
-    query.range.last = events.front().previous_sequence;
-  }
-  return true;
+/// Returns std::nullopt if `destination` is due every event.
+std::optional<GatewayId> ReplayServer::get_partition(NodeId destination) const {
+  return is_partitioned(config_, destination) ? std::optional{GatewayId{destination.index}}
+                                              : std::nullopt;
 }
 
 /// Each datagram states the part of `header.range` that it covers, so each is usable alone.

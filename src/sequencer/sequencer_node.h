@@ -27,6 +27,9 @@ class SequencerNode final : public Node, private Service {
   void load_state(Bytes& checkpoint) override;
   std::size_t estimate_state_size() const override { return sequencer_.estimate_state_size(); }
   bool is_checkpoint_releasable() override;
+  bool is_checkpoint_installable(Bytes checkpoint) override {
+    return stream_server_.is_checkpoint_installable(checkpoint);
+  }
   bool is_backfilling() const override { return stream_server_.is_backfilling(); }
 
   ChannelTable channels_;

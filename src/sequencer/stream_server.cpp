@@ -3,24 +3,24 @@
 #include "core/serialization.h"
 
 namespace kestrel {
-namespace {
-
-/// Followed by the reference events.
-struct SavedState {
-  Sequence last_sequence{};
-  std::uint64_t event_count = 0;
-};
-
-}  // namespace
 
 StreamServer::StreamServer(const NodeContext& context, Disk& disk)
     : store_{context, disk},
+      quorum_{context, store_},
+      reads_{context.metrics, disk, store_},
+      repairer_{context, disk, store_, reads_},
       publisher_{context, store_},
-      replay_server_{context, store_, reference_log_} {}
+      replay_server_{context, store_, reads_, repairer_, reference_log_} {}
 
 void StreamServer::on_datagram(const Datagram& datagram, MonotonicTime now) {
   if (datagram.kind == MessageKind::kRetransmitReply) {
-    store_.on_backfill_reply(datagram, now);
+    if (!repairer_.on_reply(datagram, now)) {
+      store_.on_backfill_reply(datagram, now);
+    }
+    return;
+  }
+  if (datagram.kind == MessageKind::kJournalStatus) {
+    quorum_.on_status(datagram);
     return;
   }
   if (datagram.source.role == Role::kGateway) {
@@ -33,22 +33,30 @@ void StreamServer::on_poll(MonotonicTime now, bool is_leader) {
   publisher_.on_poll(now, is_leader);
   replay_server_.on_poll(now);
   store_.on_poll(now);
+  quorum_.on_poll(now);
+  repairer_.on_poll(now);
+  reads_.on_poll(now);
 }
 
 void StreamServer::save_state(CheckpointWriter& checkpoint) const {
-  const std::vector<StreamEvent> events = reference_log_.read_events(Sequence{}, SIZE_MAX);
-  save_field(checkpoint, SavedState{store_.get_last_sequence(), events.size()});
-  checkpoint.write_bytes(std::as_bytes(EventSpan{events}));
+  save_fields(checkpoint, reference_log_.read_events(Sequence{}, SIZE_MAX),
+              store_.get_last_sequence());
 }
 
 void StreamServer::load_state(Bytes& checkpoint) {
-  const auto state = consume_value<SavedState>(checkpoint).value();
+  std::vector<StreamEvent> events;
+  Sequence last_sequence{};
+  load_fields(checkpoint, events, last_sequence);
   reference_log_ = {};
-  for (std::uint64_t index = 0; index < state.event_count; ++index) {
-    reference_log_.append_event(consume_value<StreamEvent>(checkpoint).value());
+  for (const StreamEvent& event : events) {
+    reference_log_.append_event(event);
   }
-  store_.set_last_sequence(state.last_sequence);
+  store_.set_last_sequence(last_sequence);
   publisher_.restart_stream();
+}
+
+bool StreamServer::is_checkpoint_installable(Bytes checkpoint) {
+  return quorum_.is_durable_through(load_value<Sequence>(checkpoint.last(sizeof(Sequence))));
 }
 
 }  // namespace kestrel

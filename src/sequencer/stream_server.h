@@ -2,6 +2,7 @@
 
 #include "core/checkpoint_writer.h"
 #include "core/node_context.h"
+#include "sequencer/journal_quorum.h"
 #include "sequencer/reference_log.h"
 #include "sequencer/replay_server.h"
 #include "sequencer/stream_publisher.h"
@@ -29,10 +30,13 @@ class StreamServer {
   /// Writes and syncs the journal before a clean stop.
   void on_stop() { store_.on_stop(); }
 
-  /// Appends the last sequence and the compacted reference events; equal on every replica.
+  /// Appends the compacted reference events and the last sequence; equal on every replica.
   void save_state(CheckpointWriter& checkpoint) const;
   /// Removes the result of save_state from the start of `checkpoint`.
   void load_state(Bytes& checkpoint);
+  /// Polled with bytes that end with a peer's result of save_state. Returns true once two replicas'
+  /// journals hold every event through that state durably.
+  [[nodiscard]] bool is_checkpoint_installable(Bytes checkpoint);
   /// Requests a sync. Returns true once the journal holds every event through `sequence` durably.
   [[nodiscard]] bool sync_through(Sequence sequence) { return store_.sync_through(sequence); }
 
@@ -43,6 +47,9 @@ class StreamServer {
 
  private:
   TradeStore store_;
+  JournalQuorum quorum_;
+  JournalReadQueue reads_;
+  JournalRepairer repairer_;
   ReferenceLog reference_log_;
   StreamPublisher publisher_;
   ReplayServer replay_server_;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "stream/send_array.h"
-#include "stream/trade_journal_reader.h"
 
 namespace kestrel {
 namespace {
@@ -29,8 +28,11 @@ std::unique_ptr<Journal> open_journal(const NodeContext& context, Disk& disk) {
 }  // namespace
 
 TradeStore::TradeStore(const NodeContext& context, Disk& disk)
-    : retention_bytes_{context.config.stream.journal_retention_bytes},
-      last_sequence_{get_base_sequence(context.genesis)},
+    : disk_{disk},
+      journal_name_{get_trade_journal_name(context.genesis.generation)},
+      retention_bytes_{context.config.stream.journal_retention_bytes},
+      base_sequence_{get_base_sequence(context.genesis)},
+      last_sequence_{base_sequence_},
       recent_events_{std::max<std::size_t>(
           kRetentionMultiple * context.config.stream.retention_event_count, kMaxRecordEventCount)},
       journal_{open_journal(context, disk)},
@@ -41,8 +43,6 @@ TradeStore::TradeStore(const NodeContext& context, Disk& disk)
                                                     "Events copied from another replica")},
       stall_count_{context.metrics.add_counter("trade_journal_stalls_total",
                                                "Writes that waited for a segment allocation")},
-      read_error_count_{context.metrics.add_counter("trade_journal_read_errors_total",
-                                                    "Reads of a corrupt or unreadable record")},
       sequence_gauge_{
           context.metrics.add_gauge("stream_last_sequence", "The newest committed event")},
       lag_gauge_{context.metrics.add_gauge("trade_journal_lag_events",
@@ -76,7 +76,11 @@ bool TradeStore::sync_through(Sequence sequence) {
 }
 
 void TradeStore::on_backfill_reply(const Datagram& datagram, MonotonicTime now) {
-  backfill_.on_datagram(datagram, now);
+  const auto header = backfill_.on_datagram(datagram, now);
+  if (header && header->status == RangeStatus::kTrimmed &&
+      datagram.source.replica_index < kReplicaCount) {
+    peer_trimmed_sequences_[datagram.source.replica_index] = header->range.last;
+  }
 }
 
 void TradeStore::on_poll(MonotonicTime now) {
@@ -118,14 +122,11 @@ EventSpan TradeStore::read_journal(Sequence first, std::size_t max_count) {
   const auto events = journal_->read(to_underlying(first)).and_then([&](JournalRecord record) {
     return codec_.decode_events(record, first, max_count);
   });
-  if (events) {
-    return *events;
-  }
-  if (read_error_count_.get_value() == 0) {
-    spdlog::error("cannot read event {} from the trade journal: {}", first, events.error().message);
-  }
-  read_error_count_.add();
-  return {};
+  return events.value_or(EventSpan{});
+}
+
+TradeJournalReader TradeStore::make_snapshot_reader() const {
+  return {disk_, journal_name_, journal_->make_snapshot_reader()};
 }
 
 void TradeStore::write_recent_events() {
@@ -162,8 +163,11 @@ bool TradeStore::write_events(EventSpan events) {
 }
 
 void TradeStore::run_backfill(MonotonicTime now) {
-  // A peer trims only what the retention limit and every account service have released.
-  const Sequence trimmed_sequence = backfill_.get_trimmed_sequence();
+  // A peer trims only what the retention limit and every account service have released. Without a
+  // limit, its first segment may be corrupt instead, and the other peer may have those events.
+  auto trimmed_sequences = peer_trimmed_sequences_;
+  std::ranges::sort(trimmed_sequences, std::greater{});
+  const Sequence trimmed_sequence = trimmed_sequences[retention_bytes_ > 0 ? 0 : 1];
   if (trimmed_sequence > get_journaled_sequence() &&
       !journal_->reset(to_underlying(trimmed_sequence + 1))) {
     return;
@@ -179,7 +183,7 @@ void TradeStore::maintain_journal() {
   } else if (!journal_->is_synced()) {
     journal_->request_sync();
   }
-  const Sequence synced_sequence{journal_->get_synced_index()};
+  const Sequence synced_sequence = get_synced_sequence();
   if (retention_bytes_ > 0) {
     // Keeps the segment of `synced_sequence`. A later segment may have no durable header, so power
     // loss would leave an empty journal that backfills events which every replica has trimmed.

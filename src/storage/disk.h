@@ -18,8 +18,9 @@ enum class DiskQueue : std::uint8_t {
   kBulk,        // Large file replacements, removals and prefetches.
   kSync,        // Syncs and evictions.
   kAllocation,  // Disk::create_file.
+  kRead,        // Reads of old journal records.
 };
-inline constexpr std::size_t kDiskQueueCount = 4;
+inline constexpr std::size_t kDiskQueueCount = 5;
 
 /// Identifies an asynchronous operation. The default value counts as complete.
 struct DiskOperation {
@@ -102,8 +103,9 @@ class Disk : public DiskReader {
   virtual void evict_file_prefix(const MappedFilePointer& file, std::size_t size) = 0;
   /// Reads a whole file into memory, so that reads of its mapping do not block.
   virtual DiskOperation prefetch_file(const MappedFilePointer& file) = 0;
-  /// Runs `task`, which must own its inputs, on the thread of kBulk.
-  virtual DiskOperation run_task(std::function<void()> task) = 0;
+  /// Runs `task`, which must own its inputs, on the thread of `queue`: kBulk, or kRead, where it
+  /// starts at once. It may call the DiskReader methods.
+  virtual DiskOperation run_task(std::function<void()> task, DiskQueue queue) = 0;
 
   [[nodiscard]] virtual DiskOperation get_last_operation(DiskQueue queue) const = 0;
   [[nodiscard]] virtual bool is_complete(DiskOperation operation) const = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/journal_reader.h"
 #include "storage/segment_cache.h"
 #include "storage/segment_chain.h"
 
@@ -186,6 +187,12 @@ Result<JournalRecord> Journal::read(std::uint64_t index) const {
 }
 
 bool Journal::prefetch_record(std::uint64_t index) { return cache_->prefetch_record(index); }
+
+std::unique_ptr<JournalReader> Journal::make_snapshot_reader() const {
+  std::unique_ptr<JournalReader> reader{new JournalReader{disk_, options_.name}};
+  reader->chain_->copy_layout(*chain_);
+  return reader;
+}
 
 Result<> Journal::truncate_suffix(std::uint64_t last_kept_index) {
   if (last_kept_index >= get_last_index()) {

@@ -11,6 +11,7 @@
 
 namespace kestrel {
 
+class JournalReader;
 class SegmentCache;
 class SegmentChain;
 struct SegmentHeader;
@@ -57,6 +58,9 @@ class Journal {
   /// Returns false while the record that spans `index` is being loaded in the background because
   /// it may have been evicted. A caller that must not block polls this before read.
   [[nodiscard]] bool prefetch_record(std::uint64_t index);
+  /// Returns a reader of the records appended so far, for use on another thread. This reads no
+  /// file. The reader must not be refreshed or verified.
+  [[nodiscard]] std::unique_ptr<JournalReader> make_snapshot_reader() const;
 
   /// Removes the records after `last_kept_index`, which must end a record or be first index - 1.
   /// Blocks for one sync in the rare case that this removes a whole segment.

@@ -39,6 +39,8 @@ class JournalReader {
   [[nodiscard]] Result<JournalRecord> read(std::uint64_t index);
 
  private:
+  friend class Journal;
+
   JournalReader(DiskReader& disk, std::string name);
 
   Result<> reload_chain();

@@ -99,8 +99,9 @@ class PosixDisk final : public PosixReader<Disk> {
                        [file] { return static_cast<PosixFile&>(*file).prefetch_pages(); });
   }
 
-  DiskOperation run_task(std::function<void()> task) override {
-    return submit_task(DiskQueue::kBulk, SyncMode::kBackground, [task = std::move(task)] {
+  DiskOperation run_task(std::function<void()> task, DiskQueue queue) override {
+    const auto mode = queue == DiskQueue::kRead ? SyncMode::kImmediate : SyncMode::kBackground;
+    return submit_task(queue, mode, [task = std::move(task)] {
       task();
       return Result<>{};
     });
@@ -258,7 +259,8 @@ class PosixDisk final : public PosixReader<Disk> {
   std::array<Queue, kDiskQueueCount> queues_{{{TaskQueue{"disk-urgent"}},
                                               {TaskQueue{"disk-bulk"}},
                                               {TaskQueue{"disk-sync"}},
-                                              {TaskQueue{"disk-allocation"}}}};
+                                              {TaskQueue{"disk-allocation"}},
+                                              {TaskQueue{"disk-read"}}}};
   std::jthread tick_thread_{[this](const std::stop_token& stop_token) { run_ticks(stop_token); }};
 };
 

@@ -20,6 +20,15 @@ Result<> SegmentChain::load(DiskReader& disk) {
   return result;
 }
 
+void SegmentChain::copy_layout(const SegmentChain& source) {
+  for (const Segment& segment : source.segments_) {
+    segments_.push_back({segment.header});
+  }
+  size_bytes_ = source.size_bytes_;
+  tail_index_ = source.tail_index_;
+  end_ = source.end_;
+}
+
 Result<> SegmentChain::link_segments(DiskReader& disk) {
   const auto numbers = get_name_pattern().list_numbers(disk);
   KESTREL_RETURN_IF_ERROR(numbers);

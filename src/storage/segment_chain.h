@@ -27,6 +27,9 @@ class SegmentChain {
 
   /// Replaces the chain with the one on `disk`, which may have no segment.
   [[nodiscard]] Result<> load(DiskReader& disk);
+  /// Makes this new chain locate the records of `source`, with mappings of its own. It supports
+  /// find_record, but no scan.
+  void copy_layout(const SegmentChain& source);
   /// Extends the end over the valid records that follow it.
   void scan_tail();
   /// Returns whether another writer has sealed, truncated or removed the tail.

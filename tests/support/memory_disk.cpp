@@ -300,8 +300,8 @@ DiskOperation MemoryDisk::prefetch_file(const MappedFilePointer& /*file*/) {
   return submit_task(DiskQueue::kBulk, [] { return Result<>{}; });
 }
 
-DiskOperation MemoryDisk::run_task(std::function<void()> task) {
-  return submit_task(DiskQueue::kBulk, [task = std::move(task)] {
+DiskOperation MemoryDisk::run_task(std::function<void()> task, DiskQueue queue) {
+  return submit_task(queue, [task = std::move(task)] {
     task();
     return Result<>{};
   });

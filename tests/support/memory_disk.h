@@ -70,7 +70,7 @@ class MemoryDisk final : public Disk {
                           SyncMode mode) override;
   void evict_file_prefix(const MappedFilePointer& /*file*/, std::size_t /*size*/) override {}
   DiskOperation prefetch_file(const MappedFilePointer& file) override;
-  DiskOperation run_task(std::function<void()> task) override;
+  DiskOperation run_task(std::function<void()> task, DiskQueue queue) override;
   [[nodiscard]] DiskOperation get_last_operation(DiskQueue queue) const override {
     return {queue, queues_[to_underlying(queue)].submitted_count};
   }

@@ -72,7 +72,7 @@ TEST_F(JoinTest, GatewaySkipsGapThatExceedsTheRepairLimit) {
   start_nodes();
   drop_packets(MessageKind::kRetransmitReply, kGatewayNode);
   const Sequence last_sequence{StreamSubscriber::kMaxRepairCount + 1};
-  const std::array<std::uint64_t, 2> saved_state{to_underlying(last_sequence), 0};
+  const std::array<std::uint64_t, 2> saved_state{0, to_underlying(last_sequence)};
   for (auto& server : servers_) {
     Bytes checkpoint = to_bytes(saved_state);
     server->load_state(checkpoint);

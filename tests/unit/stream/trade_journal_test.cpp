@@ -1,3 +1,4 @@
+#include "storage/segment_format.h"
 #include "stream/trade_journal_reader.h"
 #include "stream_fixture.h"
 
@@ -20,8 +21,58 @@ class TradeJournalTest : public StreamFixture {
     EXPECT_EQ(copy, checkpoint);
   }
 
+  /// Restarts the replica with an empty disk.
+  void wipe_replica(std::uint8_t index) {
+    servers_.at(index).reset();
+    endpoints_[make_sequencer_node(index)].disk.wipe_files();
+    start_server(index);
+  }
+
+  /// Installs `checkpoint` as soon as the replica permits it. Returns false if it never does.
+  bool try_install(std::uint8_t index, Bytes checkpoint) {
+    if (!run_until([&] { return servers_[index]->is_checkpoint_installable(checkpoint); }, 200ms)) {
+      return false;
+    }
+    servers_[index]->load_state(checkpoint);
+    return true;
+  }
+
+  /// Leaves the requests of a tool for every event in progress.
+  void start_tool_fetch() {
+    fetcher_.emplace(make_context(kToolNode), Sequence{}, [this](EventSpan events, Sequence) {
+      fetched_events_.insert(fetched_events_.end(), events.begin(), events.end());
+    });
+    on_tool_datagram_ = [this](const Datagram& datagram) { fetcher_->on_datagram(datagram, now_); };
+    fetcher_->extend_range(get_last_sequence());
+    fetched_events_.clear();
+  }
+
+  bool run_tool_fetch(Duration timeout = 2s) {
+    const auto is_complete = [&] {
+      fetcher_->on_poll(now_);
+      return !fetcher_->has_gap();
+    };
+    return run_until(is_complete, timeout);
+  }
+
+  void expect_replica_serves_all_events_alone() {
+    servers_[0].reset();
+    servers_[2].reset();
+    start_tool_fetch();
+    ASSERT_TRUE(run_tool_fetch());
+    EXPECT_EQ(fetched_events_, events_);
+  }
+
   bool run_until_synced() {
     return run_until([&] { return servers_[kReplicaIndex]->sync_through(get_last_sequence()); });
+  }
+
+  /// Recovery scans only the segments after these, so it does not remove a corrupt one.
+  void commit_old_segments() {
+    for (const std::size_t count : {20'000, 3000}) {
+      commit_trades(kAccount, count);
+      ASSERT_TRUE(run_until_synced());
+    }
   }
 
   std::vector<StreamEvent> read_journal() {
@@ -35,6 +86,9 @@ class TradeJournalTest : public StreamFixture {
       events.insert(events.end(), part.begin(), part.end());
     }
   }
+
+  std::optional<RangeFetcher> fetcher_;
+  std::vector<StreamEvent> fetched_events_;
 };
 
 TEST_F(TradeJournalTest, SyncedEventsSurvivePowerLossAndReplayDoublesNone) {
@@ -152,23 +206,99 @@ TEST_F(TradeJournalTest, ReaderTailsRunningReplica) {
   }
 }
 
-TEST_F(TradeJournalTest, ToolFetchesRangeAroundCorruptRecord) {
+TEST_F(TradeJournalTest, LeaderDiskLossAfterBothBackupsLaggedLosesNoEvent) {
+  start_nodes();
+  servers_[1].reset();
+  servers_[2].reset();
+  commit_trades(kAccount, 20'000);
+  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+  for (const std::uint8_t index : {2, 1}) {
+    start_server(index);
+    ASSERT_TRUE(try_install(index, checkpoint));
+  }
+  wipe_replica(0);
+  ASSERT_TRUE(run_until_synced());
+  EXPECT_EQ(read_journal(), events_);
+}
+
+TEST_F(TradeJournalTest, InstallsBeforeBackfillOnlyIfBothPeersHaveTheEvents) {
+  start_nodes();
+  commit_trades(kAccount, 3000);
+  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+  drop_packets(MessageKind::kRetransmitReply, kReplicaNode);
+  wipe_replica(kReplicaIndex);
+  EXPECT_TRUE(try_install(kReplicaIndex, checkpoint));
+  wipe_replica(kReplicaIndex);
+  wipe_replica(2);
+  EXPECT_FALSE(try_install(kReplicaIndex, checkpoint));
+  should_drop_ = {};
+  EXPECT_TRUE(try_install(kReplicaIndex, checkpoint));
+  EXPECT_EQ(read_journal(), events_);
+}
+
+TEST_F(TradeJournalTest, BackfillDoesNotTakeCorruptFirstSegmentForTrimming) {
   start_nodes();
   commit_trades(kAccount, 20'000);
+  run_for(300ms);
+  servers_[2].reset();
+  MemoryDisk& peer_disk = endpoints_[make_sequencer_node(2)].disk;
+  peer_disk.corrupt_file(peer_disk.list_files().value().front(), 20);
+  start_server(2);
+  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+  ASSERT_TRUE(try_install(2, checkpoint));
+  wipe_replica(kReplicaIndex);
+  install_leader_checkpoint();
   ASSERT_TRUE(run_until_synced());
+  EXPECT_EQ(read_journal(), events_);
+}
+
+TEST_F(TradeJournalTest, ToolFetchesRangeAroundCorruptRecordWhichIsThenRepaired) {
+  start_nodes();
+  commit_old_segments();
   get_disk().corrupt_file(get_disk().list_files().value().front(), 5000);
-  std::vector<StreamEvent> fetched_events;
-  RangeFetcher fetcher{make_context(kToolNode), Sequence{}, [&](EventSpan events, Sequence) {
-                         fetched_events.insert(fetched_events.end(), events.begin(), events.end());
-                       }};
-  on_tool_datagram_ = [&](const Datagram& datagram) { fetcher.on_datagram(datagram, now_); };
-  fetcher.extend_range(get_last_sequence());
-  ASSERT_TRUE(run_until([&] {
-    fetcher.on_poll(now_);
-    return !fetcher.has_gap();
-  }));
-  EXPECT_EQ(fetched_events, events_);
+  start_tool_fetch();
+  ASSERT_TRUE(run_tool_fetch());
+  EXPECT_EQ(fetched_events_, events_);
   EXPECT_GT(get_metric(kReplicaNode, "trade_journal_read_errors_total"), 0);
+  run_for(100ms);
+  EXPECT_EQ(read_journal(), events_);
+  expect_replica_serves_all_events_alone();
+}
+
+TEST_F(TradeJournalTest, ScrubRepairsSegmentHeaderRecordHeaderAndPayload) {
+  start_nodes();
+  commit_old_segments();
+  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+  const std::vector<std::string> names = get_disk().list_files().value();
+  get_disk().corrupt_file(names[0], 20);
+  get_disk().corrupt_file(names[5], sizeof(SegmentHeader) + offsetof(RecordHeader, first_index));
+  get_disk().corrupt_file(names[10], 3000);
+  start_server(kReplicaIndex);
+  ASSERT_TRUE(try_install(kReplicaIndex, checkpoint));
+  run_tick();
+  now_ += JournalRepairer::kScrubDelay;
+  ASSERT_TRUE(
+      run_until([&] { return get_metric(kReplicaNode, "trade_journal_scrubs_total") == 1; }));
+  EXPECT_GE(get_metric(kReplicaNode, "trade_journal_repairs_total"), 3);
+  expect_replica_serves_all_events_alone();
+}
+
+TEST_F(TradeJournalTest, StalledJournalReadsDelayNeitherPublishingNorGapRepair) {
+  start_nodes();
+  commit_trades(kAccount, 20'000);
+  ASSERT_TRUE(run_until_current());
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    endpoints_[make_sequencer_node(index)].disk.set_manual_completion(true);
+  }
+  start_tool_fetch();
+  EXPECT_FALSE(run_tool_fetch(20ms));
+  EXPECT_TRUE(fetched_events_.empty());
+  drop_packets(MessageKind::kStream, kGatewayNode);
+  commit_trades(kAccount, 50);
+  run_for(1ms);
+  should_drop_ = {};
+  commit_trades(kAccount, 50);
+  EXPECT_TRUE(run_until_current(1ms));
 }
 
 }  // namespace

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "stream/trade_journal_reader.h"
+#include "wire/stream_messages.h"
+
+// Selects the events of a reply. Nothing here uses a replica's state, so any thread can run it.
+
+namespace kestrel {
+
+/// Appends to `output` the `events` that are in `partition`, or all of them without one.
+void select_events(EventSpan events, std::optional<GatewayId> partition,
+                   std::vector<StreamEvent>& output);
+
+/// Returns the event with that sequence and any that follow, or an empty span.
+using EventFinder = std::function<EventSpan(Sequence)>;
+
+/// Appends about `max_count` events of `queries` to `output`, each chain newest first, and leaves
+/// the remainder in `queries`. Returns the queries that failed, with `range.last` set to the
+/// missing event.
+[[nodiscard]] std::vector<HistoryQuery> walk_chains(std::vector<HistoryQuery>& queries,
+                                                    const EventFinder& find_event,
+                                                    std::size_t max_count,
+                                                    std::vector<StreamEvent>& output);
+
+[[nodiscard]] Sequence find_newest_sequence(const std::vector<HistoryQuery>& queries);
+
+struct RangeSelection {
+  SequenceRange unread_range;
+  std::optional<GatewayId> partition;
+  std::vector<StreamEvent> events;
+  bool has_read_error = false;
+
+  /// Stops at the journal's end or at an unreadable event.
+  void read_journal(TradeJournalReader& reader);
+};
+
+struct ChainSelection {
+  std::vector<HistoryQuery> queries;
+  std::vector<HistoryQuery> failed_queries;
+  std::vector<StreamEvent> events;
+  std::optional<Sequence> unreadable_sequence;
+
+  /// See walk_chains.
+  void read_journal(TradeJournalReader& reader, std::size_t max_count);
+};
+
+}  // namespace kestrel
