@@ -1,0 +1,325 @@
+// CPU time per trade report on each thread of three sequencer replicas and two account services, at
+// the design target's topology. They run their real event loops, with authenticated UDP on loopback
+// and journals in the temporary directory. Stubs stand in for the engines and the gateways.
+
+#include <benchmark/benchmark.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <fstream>
+#include <numeric>
+#include <random>
+#include <thread>
+
+#include "accounts/account_service.h"
+#include "channel/channel_client.h"
+#include "net/event_loop.h"
+#include "sequencer/sequencer_node.h"
+#include "storage/posix_disk.h"
+
+namespace kestrel {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint32_t kAccountCount = 400'000;
+constexpr std::uint16_t kGatewayCount = 100;
+constexpr std::uint16_t kEngineCount = 32;
+constexpr std::size_t kStubThreadCount = 4;  // For each of the two kinds of stub.
+constexpr Duration kStubInterval = 1ms;      // As pacing.response_interval across hosts.
+constexpr Duration kWarmupDuration = 1s;
+constexpr Duration kMeasuredDuration = 2s;
+
+/// Accounts are Zipf-distributed with exponent 1, in a random order.
+std::vector<Trade> generate_trades() {
+  std::mt19937_64 random{std::random_device{}()};
+  std::vector<std::uint32_t> account_ids(kAccountCount);
+  std::iota(account_ids.begin(), account_ids.end(), 0);
+  std::ranges::shuffle(account_ids, random);
+  const auto draw_party = [&] {
+    const double rank = std::pow(kAccountCount, std::uniform_real_distribution{}(random));
+    return TradeParty{AccountId{account_ids[static_cast<std::size_t>(rank) - 1]},
+                      OrderId(random() % 1'000'000), Price(random() % 1'000'000)};
+  };
+  std::vector<Trade> trades(2'000'000);
+  for (std::size_t index = 0; index < trades.size(); ++index) {
+    trades[index] = {.instrument_id = InstrumentId(random() % 6000),
+                     .match_number = MatchNumber{index},
+                     .time = WallTime{index * 100ns},
+                     .quantity = static_cast<Quantity>(1 + random() % 1000),
+                     .price = Price(random() % 1'000'000),
+                     .maker = draw_party(),
+                     .taker = draw_party()};
+  }
+  return trades;
+}
+
+/// Returns the CPU time of this process's threads by name. Of several, it takes the mean.
+std::map<std::string, Duration> read_thread_times() {
+  std::map<std::string, std::vector<std::int64_t>> samples;
+  for (const auto& task : fs::directory_iterator{"/proc/self/task"}) {
+    std::string name;
+    std::ifstream{task.path() / "comm"} >> name;
+    std::ifstream{task.path() / "schedstat"} >> samples[name].emplace_back();
+  }
+  std::map<std::string, Duration> times;
+  for (const auto& [name, values] : samples) {
+    times[name] = Duration{std::reduce(values.begin(), values.end()) / std::ssize(values)};
+  }
+  return times;
+}
+
+void wait_until(const auto& condition, const char* description) {
+  const MonotonicTime deadline = read_clocks().monotonic + 20s;
+  while (!condition()) {
+    KESTREL_ASSERT(read_clocks().monotonic < deadline, "timeout before {}", description);
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+/// Sends its share of the trades through a channel, unless the sequencer applies back-pressure.
+class EngineStub final : public Node {
+ public:
+  EngineStub(const NodeContext& context, std::span<const Trade> trades, double trade_rate)
+      : channel_{context, make_sequencer_node()},
+        window_bytes_{context.config.channel.window_bytes},
+        trades_{trades},
+        trade_rate_{trade_rate} {}
+
+  void on_datagram(const Datagram& datagram, ClockReading now) override {
+    std::ignore = channel_.on_datagram(datagram, now.monotonic);
+  }
+
+  void on_poll(ClockReading now) override {
+    start_time_ = start_time_.value_or(now.monotonic);
+    const auto due_count =
+        static_cast<std::size_t>((now.monotonic - *start_time_) / 1.0s * trade_rate_);
+    while (sent_count_ < due_count && channel_.get_unconfirmed_bytes() < window_bytes_) {
+      channel_.send_message(trades_[sent_count_++ % trades_.size()]);
+    }
+    channel_.on_poll(now);
+  }
+
+ private:
+  ChannelClient channel_;
+  std::uint64_t window_bytes_;
+  std::span<const Trade> trades_;
+  double trade_rate_;
+  std::optional<MonotonicTime> start_time_;
+  std::size_t sent_count_ = 0;
+};
+
+/// Acquires its share of the accounts, and checks that their chains arrive whole.
+class GatewayStub final : public Node {
+ public:
+  explicit GatewayStub(const NodeContext& context)
+      : channel_{context, make_sequencer_node()},
+        receiver_{context, [this](EventSpan events, Sequence) { check_events(events); }},
+        chain_heads_(kAccountCount / kGatewayCount),
+        event_count_{context.metrics.add_counter("events", "Events received")} {
+    for (std::uint32_t id = context.node_id.index; id < kAccountCount; id += kGatewayCount) {
+      channel_.send_message(AcquireRequest{.account_id = AccountId{id}});
+    }
+  }
+
+  void on_datagram(const Datagram& datagram, ClockReading now) override {
+    if (datagram.kind == MessageKind::kChannel) {
+      std::ignore = channel_.on_datagram(datagram, now.monotonic);
+    } else {
+      receiver_.on_datagram(datagram, now.monotonic);
+    }
+  }
+
+  void on_poll(ClockReading now) override {
+    channel_.on_poll(now);
+    receiver_.on_poll(now.monotonic);
+  }
+
+ private:
+  void check_events(EventSpan events) {
+    for (const StreamEvent& event : events) {
+      Sequence& head = chain_heads_[to_underlying(event.account_id) / kGatewayCount];
+      KESTREL_ASSERT(event.previous_sequence == head, "event {} breaks its chain", event.sequence);
+      head = event.sequence;
+    }
+    event_count_.add(events.size());
+  }
+
+  ChannelClient channel_;
+  StreamReceiver receiver_;
+  std::vector<Sequence> chain_heads_;
+  Metric& event_count_;
+};
+
+class Cluster {
+ public:
+  explicit Cluster(std::size_t mtu) {
+    std::random_device random;
+    directory_ = fs::temp_directory_path() / fmt::format("kestrel-benchmark-{:08x}", random());
+    deployment_.hosts = {{"local", fmt::format("127.{}.{}.1", 1 + random() % 254, random() % 256)}};
+    ClusterConfig& config = deployment_.cluster;
+    config.mtu = mtu;
+    config.stream.fanout = StreamFanout::kPartitioned;
+    config.stream.publish_interval = kStubInterval;
+    config.replication.leader_timeout = 1s;
+    config.stream.silence_timeout = 2s;
+    for (std::uint32_t id = 0; id < kAccountCount; ++id) {
+      genesis_.accounts.push_back({AccountId{id}});
+    }
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      add_nodes(make_sequencer_node(index), 1);
+    }
+    add_nodes({Role::kAccountService}, config.account_service_count);
+    add_nodes({Role::kGateway}, kGatewayCount);
+    add_nodes({Role::kAdmin}, kEngineCount);  // An unreplicated role can use a ChannelClient.
+  }
+
+  ~Cluster() {
+    stub_threads_.clear();
+    for (auto& [node_id, process] : processes_) {
+      process.loop->request_stop();
+    }
+    processes_.clear();
+    fs::remove_all(directory_);
+  }
+
+  /// Runs each node of `role` on an event loop of its own.
+  template <typename StoringNode>
+  void start_nodes(Role role) {
+    for (Process* process : open_processes(role)) {
+      const std::string name = format_node_name(process->context->node_id);
+      process->disk = open_posix_disk(directory_ / name, directory_ / name / "marker").value();
+      process->node = std::make_unique<StoringNode>(*process->context, *process->disk);
+      process->thread = std::jthread{[process] { process->loop->run(*process->node); }};
+      const auto [node_role, replica_index, index] = process->context->node_id;
+      const std::string thread_name =
+          role == Role::kSequencer ? name : fmt::format("accounts-{}", index);
+      ::pthread_setname_np(process->thread.native_handle(), thread_name.c_str());
+    }
+  }
+
+  void start_stubs(Role role, const auto& make_stub) {
+    std::vector<std::vector<Process*>> groups(kStubThreadCount);
+    for (Process* process : open_processes(role)) {
+      process->node = make_stub(*process->context);
+      groups[process->context->node_id.index % kStubThreadCount].push_back(process);
+    }
+    for (const auto& group : groups) {
+      stub_threads_.emplace_back(run_stubs, group);
+      ::pthread_setname_np(stub_threads_.back().native_handle(), "stub");
+    }
+  }
+
+  [[nodiscard]] std::uint64_t sum_metric(Role role, const std::string& name) const {
+    std::uint64_t sum = 0;
+    for (const auto& [node_id, process] : processes_) {
+      sum += node_id.role == role ? process.metrics.get_value(name) : 0;
+    }
+    return sum;
+  }
+
+ private:
+  struct Process {
+    Metrics metrics;
+    std::unique_ptr<NetworkTransport> transport;
+    std::optional<NodeContext> context;
+    std::optional<EventLoop> loop;
+    std::unique_ptr<Disk> disk;
+    std::unique_ptr<Node> node;
+    std::jthread thread;
+  };
+
+  void add_nodes(NodeId node_id, std::size_t count) {
+    for (; node_id.index < count; ++node_id.index) {
+      const auto port = static_cast<std::uint16_t>(9100 + deployment_.nodes.size());
+      deployment_.nodes.push_back({.id = node_id, .host = "local", .udp_port = port});
+    }
+  }
+
+  std::vector<Process*> open_processes(Role role) {
+    std::vector<Process*> processes;
+    for (const NodeConfig& node : deployment_.nodes) {
+      if (node.id.role == role) {
+        Process& process = *processes.emplace_back(&processes_[node.id]);
+        process.transport =
+            NetworkTransport::open(deployment_, node.id, 1, process.metrics).value();
+        process.context.emplace(node.id, node.udp_port, deployment_.cluster, genesis_,
+                                *process.transport, process.metrics);
+        process.loop.emplace(*process.transport, IdleMode::kSleep, process.metrics);
+      }
+    }
+    return processes;
+  }
+
+  static void run_stubs(const std::stop_token& stop_token, const std::vector<Process*>& processes) {
+    while (!stop_token.stop_requested()) {
+      const ClockReading now = read_clocks();
+      for (Process* process : processes) {
+        const auto deliver = [&](const Datagram& datagram) {
+          process->node->on_datagram(datagram, now);
+        };
+        while (process->transport->receive_unicast(deliver) == BatchStatus::kFull) {
+        }
+        process->node->on_poll(now);
+        process->transport->flush();
+      }
+      std::this_thread::sleep_until(now.monotonic + kStubInterval);
+    }
+  }
+
+  fs::path directory_;
+  Deployment deployment_;
+  Genesis genesis_;
+  std::map<NodeId, Process> processes_;
+  std::vector<std::jthread> stub_threads_;
+};
+
+void start_trading(Cluster& cluster, std::span<const Trade> trades, double report_rate) {
+  cluster.start_nodes<SequencerNode>(Role::kSequencer);
+  cluster.start_nodes<AccountService>(Role::kAccountService);
+  cluster.start_stubs(Role::kGateway, [](const NodeContext& context) {
+    return std::make_unique<GatewayStub>(context);
+  });
+  wait_until([&] { return cluster.sum_metric(Role::kGateway, "events") == kAccountCount; },
+             "the logins");
+  const std::size_t share = trades.size() / kEngineCount;
+  cluster.start_stubs(Role::kAdmin, [&](const NodeContext& context) {
+    return std::make_unique<EngineStub>(context,
+                                        trades.subspan(context.node_id.index * share, share),
+                                        report_rate / 2 / kEngineCount);
+  });
+}
+
+/// Each thread's counter is its CPU time in ns for each report that the gateways received.
+void run_sequencer(benchmark::State& state) {
+  spdlog::set_level(spdlog::level::err);
+  const std::vector<Trade> trades = generate_trades();
+  Cluster cluster(state.range(1));
+  start_trading(cluster, trades, 1e6 * static_cast<double>(state.range(0)));
+  std::this_thread::sleep_for(kWarmupDuration);
+
+  const auto start_times = read_thread_times();
+  const std::uint64_t start_count = cluster.sum_metric(Role::kGateway, "events");
+  for ([[maybe_unused]] auto iteration : state) {
+    std::this_thread::sleep_for(kMeasuredDuration);
+  }
+  const std::uint64_t report_count = cluster.sum_metric(Role::kGateway, "events") - start_count;
+  for (const auto& [name, time] : read_thread_times()) {
+    if (const double cost = (time - start_times.at(name)) / 1.0ns / report_count; cost >= 1) {
+      state.counters[name] = cost;
+    }
+  }
+  state.SetItemsProcessed(static_cast<std::int64_t>(report_count));
+  state.counters["gaps"] = cluster.sum_metric(Role::kGateway, "stream_gaps_total");
+  state.counters["service_lag"] = cluster.sum_metric(Role::kAccountService, "stream_lag_events");
+}
+BENCHMARK(run_sequencer)
+    ->ArgNames({"million_reports", "mtu"})
+    ->ArgsProduct({{4, 12, 24}, {32'768, 9000, 1500}})
+    ->Iterations(1)
+    ->UseRealTime()
+    ->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace kestrel
