@@ -13,8 +13,8 @@
 namespace kestrel {
 namespace {
 
-/// Pages within this distance of the append offset stay mapped: they are still being read.
-constexpr std::size_t kUnmapDistance = 64 << 10;
+/// A sync that ends within this distance of the append offset counts as a tail sync.
+constexpr std::size_t kTailDistance = 64 << 10;
 
 std::size_t align_down_to_page(std::size_t offset) { return offset - offset % ::getpagesize(); }
 
@@ -105,10 +105,9 @@ Result<> PosixFile::sync_range(std::size_t begin, std::size_t end) {
   begin = align_down_to_page(begin);
   // Writeback write-protects mapped pages one by one, and each time interrupts the appending CPU
   // to flush its TLB. Unmapping the range first takes one flush, and keeps the dirty data.
+  KESTREL_RETURN_IF_ERROR(advise_range(begin, end, MADV_DONTNEED));
   const std::size_t append_offset = get_append_offset();
-  if (append_offset >= bytes_.size() || end + kUnmapDistance <= append_offset) {
-    KESTREL_RETURN_IF_ERROR(advise_range(begin, end, MADV_DONTNEED));
-  } else {
+  if (append_offset < bytes_.size() && end + kTailDistance > append_offset) {
     ++tail_sync_count_;
   }
   // Unlike fdatasync, msync leaves the pre-faulted pages after `end` dirty and writable.
