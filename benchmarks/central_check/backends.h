@@ -29,7 +29,9 @@ inline Metric& add_batch_counter(Metrics& metrics) {
 [[nodiscard]] Result<ServiceHandle> start_redis_service(const Deployment& deployment,
                                                         std::optional<int> cpu);
 /// Waits for the server, and loads the script and, unless another gateway has, the balances.
+/// Without `uses_script`, the client sends the script's one command directly.
 [[nodiscard]] Result<std::unique_ptr<CheckClient>> open_redis_client(const Deployment& deployment,
-                                                                     const NodeContext& context);
+                                                                     const NodeContext& context,
+                                                                     bool uses_script);
 
 }  // namespace kestrel::central_check

@@ -10,34 +10,23 @@
 
 namespace kestrel::central_check {
 
-/// What a central service stores for one account. The rest of the balance is reserved.
-struct AccountFunds {
-  Money available;
-  Money filled;
-};
-
-/// Returns the accounts in genesis order, and a last one without funds for every other account id.
-[[nodiscard]] inline std::vector<AccountFunds> make_initial_funds(const Genesis& genesis) {
-  std::vector<AccountFunds> funds;
+/// Returns all that a central service stores: each account's balance less its fills and
+/// reservations, in genesis order. A last entry without funds stands for every other account id.
+[[nodiscard]] inline std::vector<Money> make_initial_funds(const Genesis& genesis) {
+  std::vector<Money> funds;
   funds.reserve(genesis.accounts.size() + 1);
   for (const GenesisAccount& account : genesis.accounts) {
-    funds.push_back({account.balance - account.filled, account.filled});
+    funds.push_back(account.balance - account.filled);
   }
   funds.emplace_back();
   return funds;
 }
 
-enum class OperationType : std::uint8_t {
-  kReserve,  // Subtracts from `available`. Refused, without effect, if the result is negative.
-  kRelease,  // Adds to `available`.
-  kFill,     // Adds to `filled`.
-};
-
+/// A reservation or a release. It is refused, without effect, if the funds would become negative.
 struct Operation {
-  Money amount;
+  Money increment;  // Negative for a reservation.
   AccountIndex account_index = 0;
-  OperationType type{};
-  std::array<std::uint8_t, 3> padding{};
+  std::uint32_t padding = 0;
 };
 
 enum class Verdict : std::uint8_t { kApplied, kRefused };
@@ -49,6 +38,9 @@ class CheckClient {
 
   /// `operations` holds every operation without a verdict, oldest first. Sends those that are not
   /// yet in flight, as far as the pipeline allows, and returns the count in flight. Never blocks.
+  ///
+  /// A batch that is not full waits for the previous reply. It grows meanwhile, so the request rate
+  /// adapts to the service, whose cost is mostly per request.
   virtual std::size_t send_operations(std::span<const Operation> operations, MonotonicTime now) = 0;
 
   /// Appends the verdicts that have arrived, in operation order. Never blocks.

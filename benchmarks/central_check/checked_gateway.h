@@ -25,8 +25,7 @@ class CheckedGateway final : public Node, private ConnectionTransport {
 
   void on_poll(ClockReading now) override {
     poll_time_ = now.monotonic;
-    interceptor_.forward_checked_orders();
-    network_.flush();  // Checked orders must not wait for the gateway's writes to its clients.
+    exchange_operations();
     gateway_.on_poll(now);
     interceptor_.flush_operations(poll_time_);
   }
@@ -35,9 +34,15 @@ class CheckedGateway final : public Node, private ConnectionTransport {
   void on_stop() override { gateway_.on_stop(); }
 
  private:
-  // Reservations leave before reports do, as orders do in production.
-  std::size_t write(ConnectionId connection_id, Bytes bytes) override {
+  void exchange_operations() {
+    interceptor_.forward_checked_orders();
+    network_.flush();
     interceptor_.flush_operations(poll_time_);
+  }
+
+  // Reservations and checked orders leave before reports do, as orders do in production.
+  std::size_t write(ConnectionId connection_id, Bytes bytes) override {
+    exchange_operations();
     return connections_.write(connection_id, bytes);
   }
   void close(ConnectionId connection_id) override { connections_.close(connection_id); }

@@ -16,17 +16,18 @@ namespace {
 
 /// Read from the environment, which the node processes inherit.
 struct Settings {
-  bool use_redis = false;
+  bool uses_redis = false;
+  bool uses_script = false;
   std::optional<int> service_cpu;
 };
 
 Result<Settings> read_settings() {
   const char* const backend = std::getenv("CENTRAL_CHECK");
   const std::string_view name = backend == nullptr ? "" : backend;
-  if (name != "native" && name != "redis") {
-    return make_error("CENTRAL_CHECK is \"{}\"; expected native or redis", name);
+  if (name != "native" && name != "redis" && name != "redis-command") {
+    return make_error("CENTRAL_CHECK is \"{}\"; expected native, redis or redis-command", name);
   }
-  Settings settings{.use_redis = name == "redis"};
+  Settings settings{.uses_redis = name != "native", .uses_script = name == "redis"};
   const char* const cpu = std::getenv("CENTRAL_CHECK_CPU");
   if (cpu != nullptr &&
       !boost::conversion::try_lexical_convert(cpu, settings.service_cpu.emplace())) {
@@ -36,8 +37,10 @@ Result<Settings> read_settings() {
 }
 
 Result<> run_checked_gateway(NodeRuntime& runtime, const Settings& settings) {
-  const auto open_client = settings.use_redis ? open_redis_client : open_native_client;
-  const auto client = open_client(runtime.get_deployment(), runtime.get_context());
+  const Deployment& deployment = runtime.get_deployment();
+  const auto client = settings.uses_redis ? open_redis_client(deployment, runtime.get_context(),
+                                                              settings.uses_script)
+                                          : open_native_client(deployment, runtime.get_context());
   KESTREL_RETURN_IF_ERROR(client);
   const auto server = runtime.open_client_server();
   KESTREL_RETURN_IF_ERROR(server);
@@ -49,7 +52,7 @@ Result<> run_checked_gateway(NodeRuntime& runtime, const Settings& settings) {
 Result<> run_admin_with_service(NodeRuntime& runtime, const Settings& settings) {
   Result<ServiceHandle> service;
   if (runtime.get_context().node_id == kHostNode) {
-    const auto start_service = settings.use_redis ? start_redis_service : start_native_service;
+    const auto start_service = settings.uses_redis ? start_redis_service : start_native_service;
     service = start_service(runtime.get_deployment(), settings.service_cpu);
   }
   KESTREL_RETURN_IF_ERROR(service);

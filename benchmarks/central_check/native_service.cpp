@@ -73,25 +73,15 @@ class NativeService {
   }
 
   Verdict apply_operation(const Operation& operation) {
-    AccountFunds& funds = funds_[operation.account_index];
-    switch (operation.type) {
-      case OperationType::kReserve:
-        if (operation.amount > funds.available) {
-          return Verdict::kRefused;
-        }
-        funds.available -= operation.amount;
-        break;
-      case OperationType::kRelease:
-        funds.available += operation.amount;
-        break;
-      case OperationType::kFill:
-        funds.filled += operation.amount;
-        break;
+    Money& funds = funds_[operation.account_index];
+    if (funds + operation.increment < Money{}) {
+      return Verdict::kRefused;
     }
+    funds += operation.increment;
     return Verdict::kApplied;
   }
 
-  std::vector<AccountFunds> funds_;
+  std::vector<Money> funds_;
   std::vector<GatewayState> gateways_{kMaxGatewayCount};
   std::vector<Verdict> reply_;
   CheckTransport transport_;

@@ -7,8 +7,8 @@ namespace {
 
 constexpr std::size_t kMaxHeldDatagramCount = 8192;  // For each engine.
 
-// Releases and fills wait this long for a reservation whose batch they can share.
-constexpr Duration kSettlementDelay = 200us;
+// A release waits this long for a reservation whose batch it can share.
+constexpr Duration kReleaseDelay = 1ms;
 
 bool is_engine_channel(NodeId peer, MessageKind kind) {
   return peer.role == Role::kEngine && kind == MessageKind::kChannel;
@@ -16,6 +16,12 @@ bool is_engine_channel(NodeId peer, MessageKind kind) {
 
 Bytes filter_new_messages(ChannelState& state, const SegmentHeader& segment, Bytes messages) {
   return state.apply_segment({.session = segment.session, .offset = segment.offset}, messages);
+}
+
+/// Returns whether `next` can replace `first` as the header of both datagrams' messages.
+bool is_continuation(const SegmentHeader& first, std::size_t size, const SegmentHeader& next) {
+  return !first.has_gap && next.session == first.session && next.round == first.round &&
+         next.offset == first.offset + size;
 }
 
 void make_ineffective(EnterRequest& request) { request.instrument_id = kNoInstrument; }
@@ -27,9 +33,13 @@ OrderInterceptor::OrderInterceptor(const NodeContext& context, CheckClient& clie
     : transport_{context.transport},
       client_{client},
       unknown_account_index_{static_cast<AccountIndex>(context.genesis.accounts.size())},
+      max_merged_size_{context.config.get_max_payload_size() / 2},
+      hold_timeout_{context.config.gateway.hold_timeout},
       links_(context.config.engine_count),
       verdict_count_{context.metrics.add_counter("central_operations_total",
-                                                 "Answered reservations, releases and fills")},
+                                                 "Answered reservations and releases")},
+      repeat_count_{context.metrics.add_counter("central_repeats_total",
+                                                "Reservations that were refused at least once")},
       refusal_count_{context.metrics.add_counter("central_refusals_total",
                                                  "Orders that the central service refused")} {
   for (const GenesisAccount& account : context.genesis.accounts) {
@@ -49,19 +59,29 @@ void OrderInterceptor::send(NodeId destination, MessageKind kind, Bytes header, 
   if (link.held_datagrams.full()) {
     return;  // The channel retransmits.
   }
-  const std::uint64_t previous_operation_count = operation_count_;
-  if (!body.empty()) {
-    const auto segment = load_value<ChannelDatagramHeader>(header).segment;
-    if (segment.session != link.requests.session) {
-      link.requests = {.session = segment.session, .nonce = 1};
-      link.responses = {.session = segment.session, .nonce = 1};
+  KESTREL_ASSERT(header.size() == sizeof(ChannelDatagramHeader), "header has {} bytes",
+                 header.size());
+  HeldDatagram datagram{.destination = destination,
+                        .header = load_value<ChannelDatagramHeader>(header)};
+  SegmentHeader& segment = datagram.header.segment;
+  if (body.empty()) {
+    // A confirmation or probe overtakes the held datagrams, so it must not reveal them as a gap.
+    if (!link.held_datagrams.empty() && segment.type != SegmentType::kOpen) {
+      segment.offset = std::min(segment.offset, link.held_datagrams.front().header.segment.offset);
     }
-    queue_reservations(link, filter_new_messages(link.requests, segment, body));
+    transport_.send(destination, kind, to_bytes(datagram.header), {});
+    return;
   }
-  if (operation_count_ == previous_operation_count && link.held_datagrams.empty()) {
+  if (segment.session != link.requests.session) {
+    link.requests = {.session = segment.session, .nonce = 1};
+    link.responses = {.session = segment.session, .nonce = 1};
+  }
+  datagram.order_count =
+      queue_reservations(link, filter_new_messages(link.requests, segment, body));
+  if (datagram.order_count == 0 && link.held_datagrams.empty()) {
     transport_.send(destination, kind, header, body);  // Cancels need no verdict.
   } else {
-    hold_datagram(destination, header, body);
+    hold_datagram(std::move(datagram), body);
   }
 }
 
@@ -87,7 +107,7 @@ Datagram OrderInterceptor::on_datagram(const Datagram& datagram) {
     auto response = load_value<OrderResponse>(message);
     if (refused_orders_.empty() ||
         refused_orders_.erase({response.account_id, response.order_id}) == 0) [[likely]] {
-      queue_settlement(link, response);
+      queue_release(link, response);
     } else {
       response.outcome = Outcome::kRejected;
       response.code = to_underlying(RejectReason::kInsufficientBalance);
@@ -97,6 +117,7 @@ Datagram OrderInterceptor::on_datagram(const Datagram& datagram) {
     if (response.completed_request == MessageType::kEnterRequest ||
         response.completed_request == MessageType::kReplaceRequest) {
       link.reserve_prices.pop_front();
+      --unanswered_order_count_;
     }
   }
   return result;
@@ -105,116 +126,155 @@ Datagram OrderInterceptor::on_datagram(const Datagram& datagram) {
 void OrderInterceptor::forward_checked_orders() {
   verdicts_.clear();
   client_.receive_verdicts(verdicts_);
-  if (verdicts_.empty()) {
+  record_verdicts();
+  if (!increments_to_repeat_.empty() || !repeated_orders_.empty()) [[unlikely]] {
     return;
   }
-  record_verdicts();
   for (EngineLink& link : links_) {
-    auto& datagrams = link.held_datagrams;
-    while (!datagrams.empty() &&
-           datagrams.front().required_verdict_count <= verdict_count_.get_value()) {
-      forward_datagram(datagrams.front());
-      free_buffers_.push_back(std::move(datagrams.front().payload));
-      datagrams.pop_front();
+    while (has_checked_datagram(link)) {
+      forward_next_datagrams(link);
     }
   }
 }
 
 void OrderInterceptor::flush_operations(MonotonicTime now) {
-  if (required_verdict_count_ > sent_count_ || now >= settlement_deadline_) {
+  repeat_refused_reservations(now);
+  if (required_verdict_count_ > sent_count_ || now >= release_deadline_) {
     sent_count_ =
         verdict_count_.get_value() +
         client_.send_operations(std::span{operations_}.subspan(first_pending_index_), now);
-    settlement_deadline_ = now + kSettlementDelay;
+    release_deadline_ = now + kReleaseDelay;
   }
 }
 
-void OrderInterceptor::queue_reservations(EngineLink& link, Bytes messages) {
+/// Returns the number of enters and replaces in `messages`.
+std::size_t OrderInterceptor::queue_reservations(EngineLink& link, Bytes messages) {
+  const std::size_t previous_count = link.reserve_prices.size();
   while (!messages.empty()) {
     const Bytes message = consume_message(messages);
     if (get_message_type(message) == MessageType::kEnterRequest) {
       const auto request = load_value<EnterRequest>(message);
       link.reserve_prices.push_back(request.reserve_price);
-      queue_operation(OperationType::kReserve, {request.account_id, request.order_id},
-                      compute_notional(request.reserve_price, request.quantity));
+      queue_operation({request.account_id, request.order_id},
+                      Money{} - compute_notional(request.reserve_price, request.quantity));
     } else if (get_message_type(message) == MessageType::kReplaceRequest) {
       const auto request = load_value<ReplaceRequest>(message);
       link.reserve_prices.push_back(request.reserve_price);
-      queue_operation(OperationType::kReserve, {request.account_id, request.order_id},
-                      request.additional_reserved);
+      queue_operation({request.account_id, request.order_id},
+                      Money{} - request.additional_reserved);
     }
   }
+  return link.reserve_prices.size() - previous_count;
 }
 
-void OrderInterceptor::queue_settlement(const EngineLink& link, const OrderResponse& response) {
-  const OrderKey order{response.account_id, response.order_id};
+void OrderInterceptor::queue_release(const EngineLink& link, const OrderResponse& response) {
   Money released = response.released;
-  if (response.outcome == Outcome::kExecuted) {
-    const Money notional = compute_notional(response.price, response.quantity);
-    queue_operation(OperationType::kFill, order, notional);
-    // A resting order executes at its reserve price. An incoming one may execute below it.
-    if (response.code == to_underlying(Liquidity::kRemoved)) {
-      released += compute_notional(link.reserve_prices.front(), response.quantity) - notional;
-    }
+  // A resting order executes at its reserve price. An incoming one may execute below it.
+  if (response.outcome == Outcome::kExecuted &&
+      response.code == to_underlying(Liquidity::kRemoved)) {
+    released += compute_notional(link.reserve_prices.front(), response.quantity) -
+                compute_notional(response.price, response.quantity);
   }
-  queue_operation(OperationType::kRelease, order, released);
+  queue_operation({response.account_id, response.order_id}, released);
 }
 
-void OrderInterceptor::queue_operation(OperationType type, OrderKey order, Money amount) {
-  if (amount == Money{}) {
+void OrderInterceptor::queue_operation(OrderKey order, Money increment) {
+  if (increment == Money{}) {
     return;
   }
   const AccountIndex index =
       std::min(account_indexes_.find_index(order.first), unknown_account_index_);
-  operations_.push_back({amount, index, type});
+  operations_.push_back({increment, index});
   operation_orders_.push_back(order);
   ++operation_count_;
-  if (type == OperationType::kReserve) {
+  if (increment < Money{}) {
     required_verdict_count_ = operation_count_;
   }
 }
 
-void OrderInterceptor::hold_datagram(NodeId destination, Bytes header, Bytes body) {
-  ByteBuffer payload;
+void OrderInterceptor::hold_datagram(HeldDatagram datagram, Bytes messages) {
   if (!free_buffers_.empty()) {
-    payload = std::move(free_buffers_.back());
+    datagram.messages = std::move(free_buffers_.back());
     free_buffers_.pop_back();
   }
-  payload.assign(header.begin(), header.end());
-  append_bytes(payload, body);
-  links_[destination.index].held_datagrams.push_back(
-      {destination, required_verdict_count_, header.size(), std::move(payload)});
+  datagram.messages.assign(messages.begin(), messages.end());
+  datagram.required_verdict_count = required_verdict_count_;
+  links_[datagram.destination.index].held_datagrams.push_back(std::move(datagram));
+}
+
+bool OrderInterceptor::has_checked_datagram(const EngineLink& link) const {
+  return !link.held_datagrams.empty() &&
+         link.held_datagrams.front().required_verdict_count <= verdict_count_.get_value();
+}
+
+OrderInterceptor::HeldDatagram OrderInterceptor::take_datagram(EngineLink& link) {
+  HeldDatagram datagram = std::move(link.held_datagrams.front());
+  link.held_datagrams.pop_front();
+  unanswered_order_count_ += datagram.order_count;
+  return datagram;
 }
 
 template <typename Request>
-void OrderInterceptor::invalidate_if_refused(ByteBuffer& payload, Bytes message) const {
+void OrderInterceptor::invalidate_if_refused(ByteBuffer& messages, Bytes message) const {
   if (get_message_type(message) != Request{}.type) {
     return;
   }
   auto request = load_value<Request>(message);
   if (refused_orders_.contains({request.account_id, request.order_id})) {
     make_ineffective(request);
-    std::ranges::copy(to_bytes(request), payload.begin() + (message.data() - payload.data()));
+    std::ranges::copy(to_bytes(request), messages.begin() + (message.data() - messages.data()));
   }
 }
 
-void OrderInterceptor::forward_datagram(HeldDatagram& datagram) {
-  const Bytes payload = datagram.payload;
-  const Bytes body = payload.subspan(datagram.header_size);
-  for (Bytes messages = body; !refused_orders_.empty() && !messages.empty();) {
-    const Bytes message = consume_message(messages);
-    invalidate_if_refused<EnterRequest>(datagram.payload, message);
-    invalidate_if_refused<ReplaceRequest>(datagram.payload, message);
+/// Sends consecutive checked datagrams as one, as a gateway that was built for a central check
+/// would.
+void OrderInterceptor::forward_next_datagrams(EngineLink& link) {
+  HeldDatagram merged = take_datagram(link);
+  const std::uint64_t offset = merged.header.segment.offset;
+  while (has_checked_datagram(link)) {
+    const HeldDatagram& next = link.held_datagrams.front();
+    if (next.destination != merged.destination ||
+        !is_continuation(merged.header.segment, merged.messages.size(), next.header.segment) ||
+        merged.messages.size() + next.messages.size() > max_merged_size_) {
+      break;
+    }
+    append_bytes(merged.messages, next.messages);
+    merged.header = next.header;
+    merged.header.segment.offset = offset;
+    free_buffers_.push_back(take_datagram(link).messages);
   }
-  transport_.send(datagram.destination, MessageKind::kChannel, payload.first(datagram.header_size),
-                  body);
+  for (Bytes messages = merged.messages; !refused_orders_.empty() && !messages.empty();) {
+    const Bytes message = consume_message(messages);
+    invalidate_if_refused<EnterRequest>(merged.messages, message);
+    invalidate_if_refused<ReplaceRequest>(merged.messages, message);
+  }
+  transport_.send(merged.destination, MessageKind::kChannel, to_bytes(merged.header),
+                  merged.messages);
+  free_buffers_.push_back(std::move(merged.messages));
+}
+
+void OrderInterceptor::repeat_refused_reservations(MonotonicTime now) {
+  if (increments_to_repeat_.empty()) [[likely]] {
+    repeat_deadline_ = now + hold_timeout_;
+  } else if (unanswered_order_count_ > 0 && now < repeat_deadline_) {
+    return;
+  }
+  for (const auto& [order, increment] : std::exchange(increments_to_repeat_, {})) {
+    repeated_orders_.insert(order);
+    queue_operation(order, increment);
+  }
 }
 
 void OrderInterceptor::record_verdicts() {
   for (const Verdict verdict : verdicts_) {
-    if (verdict == Verdict::kRefused) [[unlikely]] {
-      refused_orders_.insert(operation_orders_[first_pending_index_]);
+    const OrderKey order = operation_orders_[first_pending_index_];
+    const bool is_repeated = !repeated_orders_.empty() && repeated_orders_.erase(order) > 0;
+    if (verdict == Verdict::kRefused && is_repeated) [[unlikely]] {
+      refused_orders_.insert(order);
       refusal_count_.add();
+    } else if (verdict == Verdict::kRefused) [[unlikely]] {
+      increments_to_repeat_[order] = operations_[first_pending_index_].increment;
+      repeat_count_.add();
     }
     ++first_pending_index_;
   }

@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 #include <deque>
+#include <map>
 #include <set>
 
 #include "central_check/check_client.h"
@@ -13,6 +14,10 @@ namespace kestrel::central_check {
 
 /// Decorates a gateway's Transport so that no order reaches an engine before its central verdict.
 ///
+/// A reservation can precede a release that the gateway has seen in the trade stream and whose
+/// response is in transit. A refused one is therefore repeated once, after the engines have
+/// answered every forwarded order or after `gateway.hold_timeout`. No order is forwarded meanwhile.
+///
 /// A channel addresses messages by byte offset, so a refused order cannot be removed. It is made
 /// ineffective instead, and the engine's answer is relabeled as a kInsufficientBalance reject.
 class OrderInterceptor final : public Transport {
@@ -21,7 +26,7 @@ class OrderInterceptor final : public Transport {
 
   void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
 
-  /// Queues the releases and fills in `datagram`. Returns the datagram for the gateway, which is
+  /// Queues the releases in `datagram`. Returns the datagram for the gateway, which is
   /// valid until the next call.
   [[nodiscard]] Datagram on_datagram(const Datagram& datagram);
 
@@ -35,8 +40,9 @@ class OrderInterceptor final : public Transport {
   struct HeldDatagram {
     NodeId destination;
     std::uint64_t required_verdict_count = 0;
-    std::size_t header_size = 0;
-    ByteBuffer payload;
+    std::size_t order_count = 0;  // Enters and replaces, without retransmitted ones.
+    ChannelDatagramHeader header;
+    ByteBuffer messages;
   };
 
   struct EngineLink {
@@ -46,19 +52,24 @@ class OrderInterceptor final : public Transport {
     std::deque<Price> reserve_prices;  // Of the unanswered enters and replaces, oldest first.
   };
 
-  void queue_reservations(EngineLink& link, Bytes messages);
-  void queue_settlement(const EngineLink& link, const OrderResponse& response);
-  void queue_operation(OperationType type, OrderKey order, Money amount);
-  void hold_datagram(NodeId destination, Bytes header, Bytes body);
-  void forward_datagram(HeldDatagram& datagram);
+  std::size_t queue_reservations(EngineLink& link, Bytes messages);
+  void queue_release(const EngineLink& link, const OrderResponse& response);
+  void queue_operation(OrderKey order, Money increment);
+  void hold_datagram(HeldDatagram datagram, Bytes messages);
+  void forward_next_datagrams(EngineLink& link);
+  [[nodiscard]] bool has_checked_datagram(const EngineLink& link) const;
+  HeldDatagram take_datagram(EngineLink& link);
   void record_verdicts();
+  void repeat_refused_reservations(MonotonicTime now);
   template <typename Request>
-  void invalidate_if_refused(ByteBuffer& payload, Bytes message) const;
+  void invalidate_if_refused(ByteBuffer& messages, Bytes message) const;
 
   Transport& transport_;
   CheckClient& client_;
   AccountIndexMap account_indexes_;
   AccountIndex unknown_account_index_;
+  std::size_t max_merged_size_;
+  Duration hold_timeout_;
   std::vector<EngineLink> links_;  // Indexed by EngineId.
   std::vector<ByteBuffer> free_buffers_;
 
@@ -69,12 +80,17 @@ class OrderInterceptor final : public Transport {
   std::uint64_t operation_count_ = 0;
   std::uint64_t sent_count_ = 0;
   std::uint64_t required_verdict_count_ = 0;  // Covers the newest reservation.
-  MonotonicTime settlement_deadline_;
+  MonotonicTime release_deadline_;
+  MonotonicTime repeat_deadline_;
 
   std::vector<Verdict> verdicts_;
-  std::set<OrderKey> refused_orders_;  // Until the engine's response.
+  std::size_t unanswered_order_count_ = 0;          // Of the forwarded datagrams.
+  std::map<OrderKey, Money> increments_to_repeat_;  // Refused once.
+  std::set<OrderKey> repeated_orders_;              // Until the second verdict.
+  std::set<OrderKey> refused_orders_;               // Refused twice; until the engine's response.
   ByteBuffer relabeled_payload_;
   Metric& verdict_count_;
+  Metric& repeat_count_;
   Metric& refusal_count_;
 };
 

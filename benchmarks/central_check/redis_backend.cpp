@@ -11,7 +11,7 @@
 namespace kestrel::central_check {
 namespace {
 
-// KEYS[1] is an array of big-endian AccountFunds. ARGV has a bit offset and an increment for each
+// KEYS[1] is an array of big-endian funds. ARGV has a bit offset and an increment for each
 // operation. Amounts stay strings, because Lua's numbers are exact only to 2^53, and one BITFIELD
 // call applies the whole batch, because each redis.call costs more than an operation does. Returns
 // the indexes of the operations that would have made their counter negative.
@@ -50,12 +50,11 @@ std::string get_socket_path(const Deployment& deployment) {
 
 /// Returns the offset of the low 63 bits of the counter that `operation` changes.
 std::size_t get_bit_offset(const Operation& operation) {
-  const std::size_t field_offset = operation.type == OperationType::kFill
-                                       ? offsetof(AccountFunds, filled)
-                                       : offsetof(AccountFunds, available);
-  return 8 * (operation.account_index * sizeof(AccountFunds) + field_offset) + 1;
+  return 8 * operation.account_index * sizeof(Money) + 1;
 }
 
+/// An empty `script_hash` selects the plain command.
+///
 /// A failure of Redis loses the balances, so it ends the gateway, and with it the measurement.
 class RedisClient final : public CheckClient {
  public:
@@ -69,9 +68,9 @@ class RedisClient final : public CheckClient {
     while (in_flight_count_ < operations.size() && !batch_sizes_.full()) {
       const std::size_t count = std::min(operations.size() - in_flight_count_, kMaxBatchSize);
       if (count < kMaxBatchSize && !batch_sizes_.empty()) {
-        break;  // The batch grows meanwhile, which amortizes the fixed cost of a call.
+        break;
       }
-      append_script_call(operations.subspan(in_flight_count_, count));
+      append_call(operations.subspan(in_flight_count_, count));
       batch_sizes_.push_back(count);
       in_flight_count_ += count;
       batch_count_.add();
@@ -86,32 +85,47 @@ class RedisClient final : public CheckClient {
     }
     check_status(redisBufferRead(connection_.get()));
     while (const Reply reply = take_reply()) {
-      KESTREL_ASSERT(reply->type == REDIS_REPLY_ARRAY, "EVALSHA failed: {}",
+      KESTREL_ASSERT(reply->type == REDIS_REPLY_ARRAY, "Redis replied: {}",
                      std::string_view(reply->str, reply->len));
-      const std::size_t first_index = verdicts.size();
-      verdicts.resize(first_index + batch_sizes_.front(), Verdict::kApplied);
-      for (const redisReply* refused_index : std::span{reply->element, reply->elements}) {
-        verdicts.at(first_index + refused_index->integer) = Verdict::kRefused;
-      }
+      append_verdicts(*reply, verdicts);
       in_flight_count_ -= batch_sizes_.front();
       batch_sizes_.pop_front();
     }
   }
 
  private:
+  void append_verdicts(const redisReply& reply, std::vector<Verdict>& verdicts) const {
+    const std::size_t first_index = verdicts.size();
+    verdicts.resize(first_index + batch_sizes_.front(), Verdict::kApplied);
+    for (std::size_t index = 0; index < reply.elements; ++index) {
+      const redisReply& element = *reply.element[index];
+      if (!script_hash_.empty()) {
+        verdicts.at(first_index + element.integer) = Verdict::kRefused;
+      } else if (element.type == REDIS_REPLY_NIL) {
+        verdicts.at(first_index + index) = Verdict::kRefused;
+      }
+    }
+  }
+
   // Encodes the command into a reused buffer, because hiredis's formatter allocates.
-  void append_script_call(std::span<const Operation> operations) {
-    const std::array<std::string_view, 4> prefix{"EVALSHA", script_hash_, "1", kFundsKey};
+  void append_call(std::span<const Operation> operations) {
+    using Prefix = std::array<std::string_view, 4>;
+    const bool uses_script = !script_hash_.empty();
+    const Prefix prefix = uses_script ? Prefix{"EVALSHA", script_hash_, "1", kFundsKey}
+                                      : Prefix{"BITFIELD", kFundsKey, "OVERFLOW", "FAIL"};
     command_.clear();
     fmt::format_to(fmt::appender{command_}, FMT_COMPILE("*{}\r\n"),
-                   prefix.size() + 2 * operations.size());
+                   prefix.size() + (uses_script ? 2 : 4) * operations.size());
     for (const std::string_view argument : prefix) {
       append_argument(argument);
     }
     for (const Operation& operation : operations) {
-      const std::int64_t units = operation.amount.units;
+      if (!uses_script) {
+        append_argument("INCRBY");
+        append_argument("u63");
+      }
       const fmt::format_int offset{get_bit_offset(operation)};
-      const fmt::format_int increment{operation.type == OperationType::kReserve ? -units : units};
+      const fmt::format_int increment{operation.increment.units};
       append_argument({offset.data(), offset.size()});
       append_argument({increment.data(), increment.size()});
     }
@@ -168,9 +182,8 @@ Result<std::string> run_command(redisContext& connection, const char* format, au
 
 std::vector<std::uint64_t> encode_initial_funds(const Genesis& genesis) {
   std::vector<std::uint64_t> counters;
-  for (const AccountFunds& funds : make_initial_funds(genesis)) {
-    counters.push_back(htobe64(funds.available.units));
-    counters.push_back(htobe64(funds.filled.units));
+  for (const Money funds : make_initial_funds(genesis)) {
+    counters.push_back(htobe64(funds.units));
   }
   return counters;
 }
@@ -206,7 +219,8 @@ Result<ServiceHandle> start_redis_service(const Deployment& deployment, std::opt
 }
 
 Result<std::unique_ptr<CheckClient>> open_redis_client(const Deployment& deployment,
-                                                       const NodeContext& context) {
+                                                       const NodeContext& context,
+                                                       bool uses_script) {
   const std::string path = get_socket_path(deployment);
   const auto setup_connection = connect_with_retry(path, redisConnectUnix);
   KESTREL_RETURN_IF_ERROR(setup_connection);
@@ -217,7 +231,8 @@ Result<std::unique_ptr<CheckClient>> open_redis_client(const Deployment& deploym
   KESTREL_RETURN_IF_ERROR(script_hash);
   auto connection = connect_with_retry(path, redisConnectUnixNonBlock);
   KESTREL_RETURN_IF_ERROR(connection);
-  return std::make_unique<RedisClient>(std::move(*connection), *script_hash, context.metrics);
+  return std::make_unique<RedisClient>(std::move(*connection), uses_script ? *script_hash : "",
+                                       context.metrics);
 }
 
 }  // namespace kestrel::central_check

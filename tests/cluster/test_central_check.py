@@ -13,7 +13,7 @@ from support.waiting import TIMEOUT_SECONDS, wait_until
 CENTRAL_CHECK = BUILD_DIRECTORY / "kestrel_central_check"
 
 
-@pytest.fixture(params=["native", "redis"], autouse=True)
+@pytest.fixture(params=["native", "redis", "redis-command"], autouse=True)
 def select_backend(request, monkeypatch, transport):
     monkeypatch.setenv("CENTRAL_CHECK", request.param)
 
@@ -59,7 +59,22 @@ def test_retransmitted_order_is_checked_once_and_stays_refused(cluster):
                "a later datagram to be dropped")
     cluster.set_fault_rules("engine")
     session.expect_report(Rejected, order_id=order_id, reason=RejectReason.INSUFFICIENT_BALANCE)
-    assert cluster.gateways[0].fetch_metric("central_operations_total") == 1
+    assert cluster.gateways[0].fetch_metric("central_operations_total") == 2  # With the repeat.
+
+
+def test_refusal_waits_for_a_release_in_transit(cluster):
+    open_session(cluster, 2).enter_order(100, side="S")
+    session = open_session(cluster)
+    cluster.gateways[0].set_fault_rules({"sources": ["engine"], "drop": 1})
+    improved_order_id = session.send_order(100, price=PRICE * 11 // 10)
+    cluster.gateways[0].wait_for_metric("central_operations_total", 2)
+    order_id = session.send_order(FULL_QUANTITY - 100)
+    cluster.gateways[0].wait_for_metric("central_repeats_total")
+    cluster.gateways[0].set_fault_rules()
+    reports = iter(session.receive_report, None)
+    next(report for report in reports if report.order_id == improved_order_id)
+    assert isinstance(next(report for report in reports if report.order_id == order_id), Accepted)
+    assert cluster.fetch_metrics("gateway", "central_refusals_total") == [0, 0]
 
 
 @pytest.mark.parametrize("select_backend", ["native"], indirect=True)
