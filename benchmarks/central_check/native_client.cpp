@@ -28,13 +28,9 @@ class NativeClient final : public CheckClient {
     const std::size_t limit = std::min(operations.size(), kWindowSize);
     while (in_flight_count_ < limit) {
       const std::size_t count = std::min(limit - in_flight_count_, max_batch_size_);
-      static const std::size_t depth = std::getenv("X_DEPTH") ? atoi(std::getenv("X_DEPTH")) : 1;
-      std::erase_if(ends_,
-                    [&](auto end) { return end <= verdict_count_ || in_flight_count_ == 0; });
-      if (count < max_batch_size_ && ends_.size() >= depth) {
+      if (count < max_batch_size_ && in_flight_count_ > 0) {
         break;
       }
-      ends_.push_back(verdict_count_ + in_flight_count_ + count);
       transport_.send_batch(kServiceNode, {nonce_, verdict_count_ + in_flight_count_},
                             std::as_bytes(operations.subspan(in_flight_count_, count)));
       in_flight_count_ += count;
@@ -75,7 +71,6 @@ class NativeClient final : public CheckClient {
   std::uint64_t verdict_count_ = 0;
   std::size_t in_flight_count_ = 0;
   bool has_progress_ = false;
-  std::vector<std::uint64_t> ends_;
   MonotonicTime retransmit_deadline_;
 };
 

@@ -14,7 +14,6 @@ constexpr Duration kLagTolerance = 500us;
 constexpr int kLagRoundTripCount = 4;
 constexpr int kReturnRoundTripCount = 100;
 
-static const int kX = std::getenv("KESTREL_X") ? atoi(std::getenv("KESTREL_X")) : 0;
 }  // namespace
 
 Leader::Leader(GroupContext& group, ReplicatedLog& log, Applier& applier, std::uint64_t view)
@@ -79,7 +78,7 @@ void Leader::select_first_sender() {
     lag_threshold_index_ = std::max(lag_threshold_index_, next_lag_threshold_index_);
     next_lag_threshold_index_ = log_.get_commit_index();
     lag_threshold_deadline_ =
-        group_.active_time + (kX & 1 ? 20ms : 0ms) + kLagTolerance + pacing_delay + kLagRoundTripCount * network_delay;
+        group_.active_time + kLagTolerance + pacing_delay + kLagRoundTripCount * network_delay;
   }
   if (senders_[0].get_quorum_index() < lag_threshold_index_) {
     first_sender_index_ = 1;

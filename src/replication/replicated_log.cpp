@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kBackgroundSyncInterval = 50ms;
 constexpr std::uint64_t kMaxUnsyncedBytes = 256 << 20;
 
-static const int kX = std::getenv("KESTREL_X") ? atoi(std::getenv("KESTREL_X")) : 0;
 }  // namespace
 
 Result<> ReplicatedLog::open(Disk& disk, LogPosition checkpoint) {
@@ -65,10 +64,6 @@ void ReplicatedLog::poll() {
   const bool has_appended = appended_bytes_ != sync_requested_bytes_;
   const bool is_fsync = group_.config.durability == Durability::kFsync;
   if (!(is_fsync && has_appended) && group_.active_time < next_sync_time_) {
-    return;
-  }
-  if (is_fsync && (kX & 16) && group_.node.node_id.role == Role::kSequencer &&
-      group_.active_time < next_sync_time_ - kBackgroundSyncInterval + 4ms) {
     return;
   }
   if (has_appended && !is_fsync) {

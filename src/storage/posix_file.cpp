@@ -18,7 +18,6 @@ constexpr std::size_t kTailDistance = 64 << 10;
 
 std::size_t align_down_to_page(std::size_t offset) { return offset - offset % ::getpagesize(); }
 
-static const int kX = std::getenv("KESTREL_X") ? atoi(std::getenv("KESTREL_X")) : 0;
 }  // namespace
 
 PosixFile::~PosixFile() {
@@ -130,9 +129,6 @@ Result<> PosixFile::zero_suffix(std::size_t offset) {
 }
 
 Result<> PosixFile::prefault_range(std::size_t begin, std::size_t end, bool prefers_huge_page) {
-  if (kX & 70) {
-    prefers_huge_page = !is_log();
-  }
   std::atomic<PageSize>& page_size = page_sizes_[begin / kHugePageSize];
   if (page_size == PageSize::kUnselected) {
     page_size = prefers_huge_page && begin % kHugePageSize == 0 ? PageSize::kHuge : PageSize::kBase;
@@ -144,17 +140,6 @@ Result<> PosixFile::prefault_range(std::size_t begin, std::size_t end, bool pref
     // A kernel without transparent huge pages rejects this hint and uses base pages.
     std::ignore = advise_range(0, bytes_.size(),
                                page_size == PageSize::kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
-  }
-  if ((kX & 2) && is_log()) {
-    return {};
-  }
-  if ((kX & 4) && is_log()) {
-    KESTREL_RETURN_IF_ERROR(advise_range(begin, end, MADV_POPULATE_WRITE));
-    KESTREL_RETURN_IF_ERROR(advise_range(begin, end, MADV_DONTNEED));
-    ::sync_file_range(descriptor_.get(), begin, end - begin, SYNC_FILE_RANGE_WRITE);
-    if (kX & 32) {
-      return {};
-    }
   }
   return advise_range(begin, end, MADV_POPULATE_WRITE);
 }

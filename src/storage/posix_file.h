@@ -43,7 +43,6 @@ class PosixFile final : public MappedFile {
   [[nodiscard]] Result<bool> evict_next_block();
   [[nodiscard]] Result<> prefetch_pages();
 
-  bool is_log() const { return path_.filename().native().starts_with("log"); }
   MutableBytes get_bytes() override { return bytes_; }
   void set_append_offset(std::size_t offset) override {
     append_offset_.store(offset, std::memory_order_relaxed);

@@ -17,7 +17,6 @@ constexpr std::size_t kChunkSize = 128 << 10;
 constexpr std::size_t kMinWindowSize = 1 << 20;
 constexpr std::size_t kMaxWindowSize = 8 << 20;
 
-static const int kX = std::getenv("KESTREL_X") ? atoi(std::getenv("KESTREL_X")) : 0;
 }  // namespace
 
 Result<> Prefaulter::prefault_start(PosixFile& file) {
@@ -87,7 +86,7 @@ Result<> Prefaulter::extend_window(Window& window, PosixFile& file, MonotonicTim
   period_.tail_sync_count += file.take_tail_sync_count();
   period_.appended_bytes += has_advanced ? offset - previous_offset : 0;
   if (offset < previous_offset || offset > window.end ||
-      (has_advanced && !(kX & 4) && now >= window.refresh_deadline)) {
+      (has_advanced && now >= window.refresh_deadline)) {
     window.end = offset;
     window.refresh_deadline = now + kRefreshInterval;
   }
@@ -95,8 +94,7 @@ Result<> Prefaulter::extend_window(Window& window, PosixFile& file, MonotonicTim
   const std::size_t tail_sync_count = period_.tail_sync_count + previous_period_.tail_sync_count;
   prefers_huge_pages_ = recent_bytes >= kMinWindowSize + tail_sync_count * kHugePageSize;
   const std::size_t window_size = std::clamp(recent_bytes, kMinWindowSize, kMaxWindowSize);
-  while (window.end < std::min(offset + window_size, file_size) &&
-         (!(kX & 4) || window.end % kChunkSize != 0 || window.end + kChunkSize <= offset + window_size)) {
+  while (window.end < std::min(offset + window_size, file_size)) {
     const std::size_t chunk_end = std::min((window.end / kChunkSize + 1) * kChunkSize, file_size);
     KESTREL_RETURN_IF_ERROR(prefault_range(file, window.end, chunk_end));
     window.end = chunk_end;

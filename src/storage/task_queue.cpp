@@ -2,21 +2,11 @@
 
 #include <pthread.h>
 
-#include <sys/syscall.h>
-#include <unistd.h>
-#include <cstdint>
-#include <string_view>
 #include <utility>
 
 namespace kestrel {
 
-TaskQueue::TaskQueue(const char* thread_name) : thread_{[this, thread_name] {
-  static const int kX = std::getenv("KESTREL_X") ? atoi(std::getenv("KESTREL_X")) : 0;
-  if ((kX & 8) && std::string_view{thread_name} == "disk-sync") {
-    std::uint64_t attributes[6] = {48, 0, 0, 100'000, 0, 0};
-    ::syscall(SYS_sched_setattr, 0, attributes, 0);
-  }
-  run_tasks(); }} {
+TaskQueue::TaskQueue(const char* thread_name) : thread_{[this] { run_tasks(); }} {
   ::pthread_setname_np(thread_.native_handle(), thread_name);
 }
 
