@@ -2,7 +2,10 @@
 
 #include <httplib.h>
 
+#include <algorithm>
 #include <thread>
+
+#include "cluster/host_addresses.h"
 
 namespace kestrel {
 namespace {
@@ -69,6 +72,19 @@ Result<> check_redundancy(const Deployment& deployment, NodeId node_id) {
                     peer_states);
 }
 
+/// Returns whether process `pid` serves `node` at the address of a host that it has left.
+bool runs_on_former_host(const Deployment& deployment, NodeConfig node, pid_t pid) {
+  const std::string current_host = node.host;
+  return std::ranges::any_of(deployment.hosts, [&](const HostConfig& host) {
+    if (host.name == current_host || !is_local_address(host.address)) {
+      return false;
+    }
+    node.host = host.name;
+    const auto status = fetch_node_status(deployment, node);
+    return status && status->pid == pid;
+  });
+}
+
 }  // namespace
 
 Result<NodeId> resolve_node_name(const Deployment& deployment, std::string_view name) {
@@ -121,8 +137,11 @@ Result<> reload_nodes(const LocalCluster& cluster) {
   Result<> result;
   for (const NodeConfig& node : deployment.nodes) {
     const auto pid = cluster.find_pid(node.id);
+    // A node that moved between two addresses of this machine is local before and after the move.
+    const bool has_moved = pid && runs_on_former_host(deployment, node, *pid);
     Result<> node_result;
-    if (cluster.is_local_node(node.id) && (pid || fetch_status(deployment, node.id).pid)) {
+    if (!has_moved && cluster.is_local_node(node.id) &&
+        (pid || fetch_status(deployment, node.id).pid)) {
       node_result = post_action(deployment, node.id, "/reload");
     } else if (pid && pid != fetch_status(deployment, node.id).pid) {
       node_result = cluster.stop_node(node.id);

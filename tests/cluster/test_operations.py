@@ -3,7 +3,7 @@
 import pytest
 
 from support.cluster import run_kestrel
-from support.hosts import Hosts
+from support.hosts import Hosts, draw_loopback_network
 from support.session import FULL_QUANTITY, open_session, send_login
 from support.small_disk import SmallDisk
 from support.trader import BackgroundLoad
@@ -65,6 +65,20 @@ def test_replaced_host_completes_every_quorum(init_exchange, watch_directory, ol
         hosts.apply_config("abcd" if old_host_state == "reloaded" else "bcd")
         load.wait_for_trades()
         hosts.run_command("c", "down", "--force")
+        load.wait_for_trades()
+
+
+def test_host_is_replaced_when_one_directory_serves_all_hosts(start_exchange):
+    network = draw_loopback_network()
+    cluster = start_exchange(options=["--hosts", f"a={network}.1,b={network}.2,c={network}.3"])
+    moved_count = sum(node["host"] == "c" for node in cluster.config["nodes"])
+    old_pids = fetch_pids(cluster)
+    with BackgroundLoad(cluster) as load:
+        cluster.run_command("move", "c", "--to", f"d={network}.4")
+        cluster.run_command("reload")
+        cluster.start_nodes()
+        assert len(fetch_pids(cluster) - old_pids) == moved_count
+        cluster.run_command("down", "--force", "--host=b")
         load.wait_for_trades()
 
 

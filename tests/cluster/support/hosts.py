@@ -9,11 +9,15 @@ from .waiting import TIMEOUT_SECONDS
 COPIED_FILE_NAMES = ["cluster.toml", "secrets.toml", "genesis.bin", "credentials.csv"]
 
 
+def draw_loopback_network():
+    return f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+
+
 class Hosts:
     """A running cluster on hosts a, b and c. The operator's directory is that of no host."""
 
     def __init__(self, init_exchange, watch_directory, *settings):
-        self._network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+        self._network = draw_loopback_network()
         self._watch_directory = watch_directory
         self.directories = {}
         entries = ",".join(map(self.get_entry, "abc"))
