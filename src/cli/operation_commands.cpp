@@ -71,12 +71,7 @@ Result<std::vector<NodeId>> select_nodes(const LocalCluster& cluster, const Opti
     KESTREL_RETURN_IF_ERROR(node_id);
     node_ids.push_back(*node_id);
   }
-  if (node_ids.empty()) {
-    // Clients move to the next gateway, so ascending order would collect them all on one.
-    node_ids = cluster.get_local_nodes();
-    std::ranges::sort(node_ids, std::greater{});
-  }
-  return node_ids;
+  return node_ids.empty() ? cluster.get_local_nodes() : node_ids;
 }
 
 Result<> run_restart(const LocalCluster& cluster, const Options& options) {

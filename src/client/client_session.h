@@ -18,10 +18,10 @@ struct ClientSessionConfig {
   Password password{};
   std::size_t account_count = 1;  // Of the login; at most 256.
   std::size_t gateway_count = 1;
-  std::size_t first_gateway_index = 0;  // Failover continues with the next index, cyclically.
-  Duration silence_timeout = 300ms;     // Gateways send a heartbeat every 100 ms.
-  Duration login_timeout = 1s;          // From connect to Login Accepted.
-  Duration retry_interval = 50ms;       // The delay after every gateway has failed in turn.
+  std::size_t first_gateway_index = 0;
+  Duration silence_timeout = 300ms;  // Gateways send a heartbeat every 100 ms.
+  Duration login_timeout = 1s;       // From connect to Login Accepted.
+  Duration retry_interval = 50ms;    // The delay after every gateway has failed in turn.
   Duration heartbeat_interval = 1s;
   /// How long a login that this session abandoned may still take its accounts away.
   Duration abandoned_login_timeout = 30s;

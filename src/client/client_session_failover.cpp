@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <boost/crc.hpp>
 #include <utility>
 
 #include "client/client_session.h"
@@ -6,6 +7,17 @@
 // When and where a ClientSession connects: timers, resume, failover and stop.
 
 namespace kestrel {
+namespace {
+
+/// Returns the distance from a failed gateway to the one for attempt `attempt_index`. It depends on
+/// the username, so that the logins of one gateway spread over all others.
+std::size_t select_gateway_offset(const ClientSessionConfig& config, std::size_t attempt_index) {
+  boost::crc_xmodem_t hash;
+  hash.process_bytes(config.username.data(), config.username.size());
+  return 1 + (hash.checksum() + attempt_index) % (config.gateway_count - 1);
+}
+
+}  // namespace
 
 void ClientSession::on_poll(MonotonicTime now) {
   run_requested_transition(now);
@@ -119,14 +131,17 @@ void ClientSession::fail_over(std::string_view cause, MonotonicTime now) {
     failure_count_ = 0;
     preferred_gateway_index_ = gateway_index_;
   }
-  std::size_t offset = ++failure_count_;
+  const std::size_t attempt_index = failure_count_++;
+  std::size_t offset = 0;
   deadline_ = now;
-  if (failure_count_ >= gateway_count) {
+  if (failure_count_ < gateway_count) {
+    offset = select_gateway_offset(config_, attempt_index);
+  } else {
     // Each further round tries the preferred gateway and one other. Trying them all would send
     // every client to the first gateway that restarts.
     const std::size_t retry_index = failure_count_ - gateway_count;
     const bool starts_round = retry_index % 2 == 0 || gateway_count == 1;
-    offset = starts_round ? 0 : 1 + retry_index / 2 % (gateway_count - 1);
+    offset = starts_round ? 0 : select_gateway_offset(config_, retry_index / 2);
     deadline_ += starts_round ? config_.retry_interval : 0s;
   }
   gateway_index_ = (preferred_gateway_index_ + offset) % gateway_count;

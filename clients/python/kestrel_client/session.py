@@ -1,5 +1,6 @@
 """Login, heartbeats, resume and failover. Follows the same rules as the C++ ClientSession."""
 
+import binascii
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -234,13 +235,18 @@ class Session:
         # all would send every client to the first gateway that restarts.
         retry_index = self._failure_count - gateway_count
         if retry_index < 0:
-            offset = self._failure_count
+            offset = self._select_gateway_offset(self._failure_count - 1)
         elif retry_index % 2 == 0 or gateway_count == 1:
             offset = 0
             self._deadline = time.monotonic() + self._config.retry_interval
         else:
-            offset = 1 + retry_index // 2 % (gateway_count - 1)
+            offset = self._select_gateway_offset(retry_index // 2)
         self.gateway_index = (self._preferred_gateway_index + offset) % gateway_count
+
+    def _select_gateway_offset(self, attempt_index: int) -> int:
+        """Depends on the username, so that a failed gateway's logins spread over all others."""
+        username_hash = binascii.crc_hqx(self._credentials[0].ljust(6).encode(), 0)
+        return 1 + (username_hash + attempt_index) % (len(self._addresses) - 1)
 
     def _restart_session(self, cause: str) -> None:
         self._close_connection(cause)

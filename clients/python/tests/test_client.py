@@ -1,6 +1,8 @@
 import os
+import socket
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -106,6 +108,20 @@ def test_silence_moves_session_and_resolves_every_order(addresses, exchange):
         assert client.gateway_index == 1
         assert client.get_execution_cursor() == {0: 1, 1: 2}
         assert open_order(client) == lost_id + 1
+
+
+def test_logins_of_one_gateway_spread_over_all_others(addresses):
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        closed_address = "{}:{}".format(*closed_socket.getsockname())
+        login_counts = Counter()
+        for index in range(0, 500, 5):
+            client = Client([closed_address, *addresses, *addresses], f"U{index:05}", PASSWORD)
+            client.wait_for_event(ConnectionClosed)
+            login_counts[client.gateway_index] += 1
+            client.log_out()
+    assert sorted(login_counts) == [1, 2, 3, 4]
+    assert max(login_counts.values()) < 38
 
 
 def test_cancels_without_end_marker_and_recovers_after_interruption(client, exchange):

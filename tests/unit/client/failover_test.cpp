@@ -17,6 +17,24 @@ TEST_F(FailoverTest, MovesToNextGatewayAfterSilenceTimeout) {
   EXPECT_EQ(transport_.login->session_name, soup::kBlankSessionName);
 }
 
+TEST_F(FailoverTest, LoginsOfOneGatewaySpreadOverAllOthers) {
+  constexpr std::size_t kLoginsPerSurvivor = 100;
+  for (const std::size_t gateway_count : {3, 5, 6, 24}) {
+    std::vector<std::size_t> login_counts(gateway_count);
+    for (std::size_t index = 0; index < kLoginsPerSurvivor * (gateway_count - 1); ++index) {
+      const auto username = pad_text<Username>(fmt::format("U{:05}", index * gateway_count));
+      ClientListener listener;
+      ClientSession session{
+          {.username = *username, .gateway_count = gateway_count}, transport_, listener};
+      session.on_poll(now_);
+      session.on_disconnect(now_);
+      ++login_counts[session.get_gateway_index()];
+    }
+    EXPECT_EQ(login_counts.front(), 0);
+    EXPECT_LT(std::ranges::max(login_counts), kLoginsPerSurvivor * 3 / 2) << gateway_count;
+  }
+}
+
 TEST_F(FailoverTest, SendsHeartbeatEachInterval) {
   complete_login();
   transport_.packet_types.clear();
