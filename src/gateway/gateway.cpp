@@ -44,6 +44,9 @@ Gateway::Gateway(const NodeContext& context, ConnectionTransport& connection_tra
 
 void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
   set_time(now);
+  if (datagram.kind == MessageKind::kChannel) {
+    isolation_.on_group_datagram();
+  }
   if (datagram.kind == MessageKind::kExposureRequest) [[unlikely]] {
     gateway::answer_exposure_request(context_, datagram);
   } else if (datagram.kind != MessageKind::kChannel) {
@@ -150,8 +153,7 @@ void Gateway::dispatch_engine_message(EngineId engine_id, Bytes bytes) {
 void Gateway::on_engine_reset(EngineId engine_id) {
   spdlog::warn("engine {} reset its channel: closing every session", to_underlying(engine_id));
   channel_reset_count_.add();
-  sessions_.visit_sessions([](Session& session) { session.request_close(SessionState::kAborted); });
-  sessions_.flush_sessions();
+  sessions_.abort_sessions();
   withdrawals_.release_accounts();
 }
 
@@ -256,6 +258,8 @@ void Gateway::on_gap_repaired() {
 
 void Gateway::run_periodic_tasks() {
   periodic_task_time_ = context_.now.monotonic + kPeriodicTaskInterval;
+  isolation_.advance_time(context_.now.monotonic);
+  sessions_.set_isolated(isolation_.is_isolated());
   ownership_.probe_killed_accounts();
   cancels_.send_deferred_cancels();
   withdrawals_.decide_requests();
@@ -268,8 +272,10 @@ void Gateway::publish_status() {
   account_count_.set(context_.accounts.get_current_count());
   gap_flag_.set(gap_start_time ? 1 : 0);
   Metrics& metrics = context_.node.metrics;
-  if (!stream_.is_ready() || !context_.sequencer_channel.is_open() ||
-      !std::ranges::all_of(context_.engine_channels, &ChannelClient::is_open)) {
+  if (isolation_.is_isolated()) {
+    metrics.set_state("isolated", false);
+  } else if (!stream_.is_ready() || !context_.sequencer_channel.is_open() ||
+             !std::ranges::all_of(context_.engine_channels, &ChannelClient::is_open)) {
     metrics.set_state("starting", false);
   } else if (gap_start_time &&
              context_.now.monotonic >= *gap_start_time + context_.config.gap_timeout) {

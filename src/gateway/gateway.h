@@ -9,6 +9,7 @@
 #include "gateway/gap_tracker.h"
 #include "gateway/gateway_context.h"
 #include "gateway/hold_queues.h"
+#include "gateway/isolation_detector.h"
 #include "gateway/ledger_updater.h"
 #include "gateway/order_reporter.h"
 #include "gateway/order_router.h"
@@ -65,6 +66,7 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
   gateway::GatewayContext context_;
   StreamSubscriber stream_;
   gateway::GapTracker gap_tracker_;
+  gateway::IsolationDetector isolation_{context_.node.config};
   gateway::CancelRouter cancels_;
   gateway::OrderRouter router_;
   gateway::HoldQueues holds_;

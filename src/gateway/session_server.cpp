@@ -1,6 +1,7 @@
 #include "gateway/session_server.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
@@ -81,6 +82,18 @@ void SessionServer::start_accepting_logins() {
       on_data(connection->id, std::exchange(connection->early_input, {}));
     }
   }
+}
+
+void SessionServer::set_isolated(bool is_isolated) {
+  if (!std::exchange(is_isolated_, is_isolated) && is_isolated) {
+    spdlog::warn("the sequencer and all engines are silent: closing {} sessions", sessions_.size());
+    abort_sessions();
+  }
+}
+
+void SessionServer::abort_sessions() {
+  visit_sessions([](Session& session) { session.request_close(SessionState::kAborted); });
+  flush_sessions();
 }
 
 void SessionServer::run_timers() {

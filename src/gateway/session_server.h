@@ -46,6 +46,9 @@ class SessionServer {
   /// that their clients move to other gateways.
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   [[nodiscard]] bool is_draining() const { return is_draining_; }
+  /// As a drain, but all sessions end at once, because none of them can trade.
+  void set_isolated(bool is_isolated);
+  void abort_sessions();
   [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
   void run_timers();
   /// Writes the backlog of every dirty session, and closes those that requested it.
@@ -103,6 +106,7 @@ class SessionServer {
   SessionListener& listener_;
   bool is_accepting_logins_ = false;
   bool is_draining_ = false;
+  bool is_isolated_ = false;
   MonotonicTime drain_time_;  // Of the next session.
   std::uint64_t session_number_;
   ReportMemory report_memory_;

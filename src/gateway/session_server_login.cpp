@@ -20,7 +20,7 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
   if (!request) {
     return close_with_error(connection, soup::get_error_message(request.error()));
   }
-  if (is_draining_) {
+  if (is_draining_ || is_isolated_) {
     close_connection(connection);  // Login Rejected would not make a client try another gateway.
     return false;
   }

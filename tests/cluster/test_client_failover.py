@@ -8,6 +8,7 @@ import pytest
 from support.cluster import BUILD_DIRECTORY
 from support.session import FULL_QUANTITY, get_credentials, open_session
 from support.trader import BackgroundLoad
+from support.waiting import wait_until
 
 
 @pytest.mark.parametrize("is_killed", [False, True], ids=["paused", "killed"])
@@ -46,3 +47,16 @@ def test_python_clients_trade_while_each_gateway_is_killed_in_turn(start_exchang
             gateway.kill()
             load.wait_for_trades()
             cluster.start_nodes()
+
+
+def test_python_clients_leave_a_gateway_that_is_cut_off(start_exchange):
+    cluster = start_exchange()
+    gateway = cluster.gateways[0]
+    with BackgroundLoad(cluster) as load:
+        for node in cluster.nodes.values():
+            node.set_fault_rules({"drop": 1, "sources": [] if node is gateway else [gateway.name]})
+        wait_until(lambda: gateway.fetch_metric("gateway_sessions") == 0)
+        load.wait_for_trades()
+        for node in cluster.nodes.values():
+            node.set_fault_rules()
+        wait_until(lambda: gateway.fetch_status()["state"] == "ready")

@@ -1,0 +1,57 @@
+#include "gateway/isolation_detector.h"
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using IsolationTest = GatewayTest;
+
+TEST_F(IsolationTest, IsolatedGatewayClosesSessionsAndLoginsUntilItIsReachable) {
+  TestClient client = start_session();
+  TestClient other_client = start_session("LARGE", 1);
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind) {
+    return source == kGateway0 || destination == kGateway0;
+  });
+  EXPECT_THAT(client.receive_packets(350ms), IsEmpty());
+  EXPECT_THAT(client.receive_packets(200ms), ElementsAre("closed"));
+  EXPECT_STREQ(get_cluster().get_gateway(0).metrics.get_state(), "isolated");
+  EXPECT_THAT(connect_client(make_login("TRADER")).receive_packets(), ElementsAre("closed"));
+  EXPECT_THAT(other_client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+
+  get_cluster().set_drop_filter({});
+  get_cluster().run_for(200ms);
+  EXPECT_THAT(start_session().execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(IsolationTest, GatewayThatCannotSendClosesSessionsAfterChannelTimeout) {
+  TestClient client = start_session();
+  get_cluster().set_drop_filter(
+      [](NodeId source, NodeId, MessageKind) { return source == kGateway0; });
+  EXPECT_THAT(client.receive_packets(config.channel.timeout + 600ms), ElementsAre("closed"));
+}
+
+TEST_F(IsolationTest, OutageOfTheSequencerOrOfAllEnginesKeepsSessions) {
+  TestClient client = start_session();
+  for (const Role role : {Role::kSequencer, Role::kEngine}) {
+    get_cluster().set_drop_filter(
+        [role](NodeId source, NodeId, MessageKind) { return source.role == role; });
+    EXPECT_THAT(client.receive_packets(2s), IsEmpty());
+    get_cluster().set_drop_filter({});
+    get_cluster().run_for(1s);
+  }
+}
+
+TEST(IsolationDetectorTest, IgnoresStartupAndOwnStall) {
+  IsolationDetector detector{ClusterConfig{}};
+  MonotonicTime now;
+  for (; now < MonotonicTime{10s}; now += 5ms) {
+    detector.advance_time(now);
+  }
+  EXPECT_FALSE(detector.is_isolated());
+  detector.on_group_datagram();
+  detector.advance_time(now + 1h);
+  EXPECT_FALSE(detector.is_isolated());
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
