@@ -49,6 +49,7 @@ void ChannelSender::set_peer_leader(std::uint8_t leader_index, const ChannelStat
 void ChannelSender::on_segment_applied(const SegmentHeader& segment, const ChannelState& state) {
   // Segments of an earlier round that were already in flight report the same gap again.
   if (segment.has_gap && segment.gap_round == round_) {
+    congestion_window_.on_loss();
     rewind_to(segment.confirmed_offset);
   }
   if (segment.offset > state.received_offset) {
@@ -125,11 +126,12 @@ void ChannelSender::send_messages(const ChannelState& state, ChannelDatagramHead
                                   MonotonicTime now) {
   const MessageQueue& queue = state.outbound;
   const std::uint64_t limit =
-      std::min(queue.get_end_offset(), queue.get_begin_offset() + window_bytes_);
+      std::min(queue.get_end_offset(), queue.get_begin_offset() + congestion_window_.get_bytes());
   while (sent_offset_ < limit) {
     const Bytes messages = queue.get_messages(sent_offset_, max_messages_size_);
     send_to_leader(header, messages, now);
     sent_offset_ += messages.size();
+    congestion_window_.on_progress(messages.size());
     header.segment.offset = sent_offset_;
   }
   commit_times_.clear();

@@ -5,6 +5,7 @@
 
 #include "channel/channel_state.h"
 #include "channel/commit_times.h"
+#include "core/congestion_window.h"
 #include "core/node_context.h"
 #include "core/pacer.h"
 
@@ -66,6 +67,7 @@ class ChannelSender {
   std::size_t max_messages_size_;
   std::size_t max_payload_size_;
   std::uint64_t window_bytes_;
+  CongestionWindow congestion_window_{window_bytes_};
   Duration heartbeat_interval_;
   Pacer pacer_;
   CommitTimeLog commit_times_;

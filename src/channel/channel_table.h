@@ -16,6 +16,8 @@ struct Channel {
   ChannelSender sender;
   ChannelState state;
   Duration silent_duration{};  // Measured while this replica leads.
+  std::uint64_t proposed_offset =
+      0;  // The end of the in-order messages that this replica proposed.
   bool is_session_reply_due = false;
   bool is_dirty = false;
 };

@@ -52,18 +52,26 @@ void ServiceHost::on_channel_datagram(const Datagram& datagram, ClockReading now
       decoded->header.segment.type > SegmentType::kOpen) {
     return;
   }
-  if (Channel* channel = channels_.find_channel(peer)) {
+  const SegmentHeader& segment = decoded->header.segment;
+  Channel* const channel = channels_.find_channel(peer);
+  Bytes messages = decoded->messages;
+  if (channel != nullptr) {
     channel->silent_duration = {};
+    // Every replica would discard messages after a gap, so only their header is worth replicating.
+    if (segment.offset > std::max(channel->proposed_offset, channel->state.received_offset)) {
+      messages = {};
+    }
   }
   if (peer.role == Role::kGateway) {
     transit_timer_.add_item(decoded->header.send_time, decoded->messages.size());
     transit_timer_.finish_batch(now.wall);
   }
   // A refused proposal is a lost datagram: the peer's next segment or probe repairs it.
-  propose_command({.segment = decoded->header.segment,
-                   .peer = peer,
-                   .peer_leader_index = decoded->header.leader_index},
-                  decoded->messages, now);
+  const CommandHeader header{
+      .segment = segment, .peer = peer, .peer_leader_index = decoded->header.leader_index};
+  if (propose_command(header, messages, now) && channel != nullptr && !messages.empty()) {
+    channel->proposed_offset = std::max(channel->proposed_offset, segment.offset + messages.size());
+  }
 }
 
 bool ServiceHost::propose_command(CommandHeader header, Bytes messages, ClockReading now) {
@@ -103,6 +111,7 @@ void ServiceHost::apply_command(Bytes command, WallTime time) {
 
 void ServiceHost::on_session_changed(Channel& channel, bool was_open) {
   channel.sender.reset_offsets();
+  channel.proposed_offset = 0;
   if (was_open) {
     closed_count_.add();
     service_.on_channel_closed(channel.peer);

@@ -9,6 +9,10 @@ namespace {
 
 /// A lagging backup gets the live traffic's rate plus one byte per this time (200 MB/s).
 constexpr Duration kCatchUpTimePerByte = 5ns;
+/// It also gets at most this much more in a round trip, which bounds the queue that it builds on a
+/// slower link. The second value applies while commits may be waiting for it.
+constexpr std::int64_t kCatchUpBytesPerRoundTrip = 128 << 10;
+constexpr std::int64_t kUrgentBytesPerRoundTrip = 512 << 10;
 /// Pacing charges this for each datagram's system call, which dominates at a small MTU.
 constexpr std::int64_t kDatagramCostBytes = 4 << 10;
 /// The most time that one poll converts to credit. Without a limit, long polls lengthen the next.
@@ -70,7 +74,8 @@ void BackupSender::on_entry_appended(std::size_t size) {
 
 void BackupSender::poll(bool is_group_committing) {
   select_stream();
-  send_new_data(is_group_committing);
+  add_catch_up_credit(is_group_committing);
+  send_new_data();
   send_probe_if_due();
 }
 
@@ -98,7 +103,7 @@ void BackupSender::restart_stream(std::shared_ptr<const CheckpointImage> checkpo
   checkpoint_ = std::move(checkpoint);
   acknowledged_number_ = checkpoint_ ? 0 : matched_index_;
   sent_number_ = acknowledged_number_;
-  window_.release_through(UINT64_MAX);
+  window_.clear();
 }
 
 void BackupSender::select_stream() {
@@ -139,16 +144,25 @@ void BackupSender::retransmit_gaps(Bytes gaps) {
       }
       range.previous = sent.last_number;
       sent_bytes += sent.size;
+      window_.on_loss();
       group_.metrics.retransmits.add();
     }
   }
 }
 
-void BackupSender::send_new_data(bool is_group_committing) {
+void BackupSender::add_catch_up_credit(bool is_group_committing) {
   const Duration elapsed = group_.active_time - std::exchange(last_poll_time_, group_.active_time);
   const bool is_busy = std::exchange(has_new_entries_, false);
   const Duration paced_time = std::min(elapsed, is_busy ? kMaxBusyCreditTime : kMaxIdleCreditTime);
-  credit_bytes_ += (is_group_committing ? paced_time : kMaxIdleCreditTime) / kCatchUpTimePerByte;
+  const std::int64_t cpu_credit =
+      (is_group_committing ? paced_time : kMaxIdleCreditTime) / kCatchUpTimePerByte;
+  const std::int64_t bytes_per_round_trip =
+      is_group_committing ? kCatchUpBytesPerRoundTrip : kUrgentBytesPerRoundTrip;
+  const std::int64_t link_credit = bytes_per_round_trip * elapsed / (round_trip_time_ + 1ns);
+  credit_bytes_ += std::min(cpu_credit, link_credit);
+}
+
+void BackupSender::send_new_data() {
   const std::uint64_t last_number = get_last_number();
   while (sent_number_ < last_number && credit_bytes_ > 0 && !window_.is_full()) {
     const SentDatagram sent = send_range({sent_number_, last_number});
@@ -162,8 +176,9 @@ void BackupSender::send_new_data(bool is_group_committing) {
     sent_number_ = sent.last_number;
     credit_bytes_ -= static_cast<std::int64_t>(sent.size) + kDatagramCostBytes;
   }
+  has_backlog_ = sent_number_ < last_number;
   // Unused credit would allow a burst, and debt must not delay a backup that has caught up.
-  credit_bytes_ = sent_number_ < last_number ? std::min<std::int64_t>(credit_bytes_, 0) : 0;
+  credit_bytes_ = has_backlog_ ? std::min<std::int64_t>(credit_bytes_, 0) : 0;
 }
 
 void BackupSender::send_probe_if_due() {

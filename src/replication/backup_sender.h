@@ -17,10 +17,12 @@ class BackupSender {
   /// Retransmits `gaps` at once.
   void on_ack(const Ack& ack, Bytes gaps);
   /// Sends what the window and the pacing allow. Pacing protects the latency of commits, so
-  /// it is off while there are none: they may be waiting for this backup.
+  /// it is looser while there are none: they may be waiting for this backup.
   void poll(bool is_group_committing);
   void on_entry_appended(std::size_t size);
 
+  /// Returns whether the last poll left data unsent.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
   [[nodiscard]] std::uint64_t get_quorum_index() const { return peer_quorum_index_; }
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   /// Returns the index after which the backup needs the log, or UINT64_MAX if it is silent.
@@ -40,7 +42,8 @@ class BackupSender {
   void acknowledge_through(std::uint64_t number);
   void reset_probe_timer();
   void retransmit_gaps(Bytes gaps);
-  void send_new_data(bool is_group_committing);
+  void add_catch_up_credit(bool is_group_committing);
+  void send_new_data();
   void send_probe_if_due();
 
   /// Sends one datagram with as much of `range` as fits.
@@ -67,6 +70,7 @@ class BackupSender {
   SendWindow window_;
   std::int64_t credit_bytes_ = 0;
   bool has_new_entries_ = false;
+  bool has_backlog_ = false;
   ByteBuffer packed_entries_;
 
   Duration round_trip_time_ = 1ms;

@@ -64,7 +64,9 @@ void Leader::poll(WallTime time) {
   const bool is_committing =
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
   senders_[first].poll(is_committing);
-  if (second_backup_pacer_.try_send(MonotonicTime{group_.active_time})) {
+  // A backlog fills its datagrams without batching, and earns its credit by the poll.
+  if (senders_[1 - first].has_backlog() ||
+      second_backup_pacer_.try_send(MonotonicTime{group_.active_time})) {
     senders_[1 - first].poll(is_committing);
   }
 }

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <map>
 #include <memory>
 #include <random>
 
@@ -12,6 +13,8 @@
 
 namespace kestrel {
 namespace {
+
+constexpr Duration kStep = 200us;
 
 /// Answers each AcquireRequest with its tag and the number of requests that it has seen.
 class CountingService final : public Service {
@@ -47,9 +50,9 @@ class ChannelTest : public testing::TestWithParam<unsigned> {
     }
   }
 
-  /// Advances 200 us. The network drops a tenth of the datagrams, duplicates a tenth and reorders.
-  void run_step(bool is_client_running = true) {
-    now_.monotonic += 200us;
+  /// Advances the time by kStep, and adds every node's output to `network_`.
+  void poll_nodes(bool is_client_running) {
+    now_.monotonic += kStep;
     if (is_client_running) {
       client_.on_poll(now_);
     }
@@ -61,6 +64,11 @@ class ChannelTest : public testing::TestWithParam<unsigned> {
         collect_datagrams(member->harness);
       }
     }
+  }
+
+  /// The network drops a tenth of the datagrams, duplicates a tenth and reorders.
+  void run_step(bool is_client_running = true) {
+    poll_nodes(is_client_running);
     std::erase_if(network_, [&](const auto& packet) {
       const auto draw = random_() % 20;
       if (draw < 9) {
@@ -148,6 +156,46 @@ TEST_P(ChannelTest, ResetsOnceAfterTheTimeoutButNotWhileIdle) {
   run_for(1s);
   ASSERT_EQ(replies_.size(), 1U);
   EXPECT_EQ(replies_[0].tag, 9U);
+}
+
+TEST_P(ChannelTest, SendsAndReplicatesFewUselessBytesOverAFullLink) {
+  constexpr std::size_t kMessageBytes = 8 << 20;
+  constexpr std::size_t kQueueBytes = 128 << 10;
+  constexpr std::size_t kBytesPerStep = 4 << 10;
+  run_for(200ms);
+  while (client_.get_unconfirmed_bytes() < kMessageBytes) {
+    client_.send_message(AcquireRequest{});
+  }
+  std::size_t queued_bytes = 0;
+  std::size_t sent_bytes = 0;
+  std::size_t replicated_bytes = 0;
+  std::multimap<MonotonicTime, std::pair<NodeId, RecordedDatagram>> arrivals;
+  const MonotonicTime deadline = now_.monotonic + 5s;
+  while (client_.get_unconfirmed_bytes() > 0 && now_.monotonic < deadline) {
+    poll_nodes(true);
+    queued_bytes -= std::min(queued_bytes, kBytesPerStep);
+    for (auto& [source, datagram] : std::exchange(network_, {})) {
+      const std::size_t size = datagram.payload.size();
+      Duration delay = 1ms;
+      if (source.role == Role::kGateway) {
+        sent_bytes += size;
+        if (queued_bytes + size > kQueueBytes) {
+          continue;
+        }
+        queued_bytes += size;
+        delay += kStep * (queued_bytes / kBytesPerStep);
+      }
+      replicated_bytes += datagram.kind == MessageKind::kReplication ? size : 0;
+      arrivals.emplace(now_.monotonic + delay, std::pair{source, std::move(datagram)});
+    }
+    while (!arrivals.empty() && arrivals.begin()->first <= now_.monotonic) {
+      const auto arrival = arrivals.extract(arrivals.begin());
+      deliver_datagram(arrival.mapped().first, arrival.mapped().second, true);
+    }
+  }
+  EXPECT_EQ(client_.get_unconfirmed_bytes(), 0U);
+  EXPECT_LT(sent_bytes, kMessageBytes * 3 / 2);
+  EXPECT_LT(replicated_bytes, 2 * kMessageBytes * 21 / 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChannelTest, testing::Range(1U, 11U));

@@ -130,8 +130,15 @@ void SimulatedGroup::route_datagrams(std::uint8_t source_index) {
     if (source.is_link_cut[destination_index] || draw_chance(loss_probability)) {
       continue;
     }
+    Duration& idle_time = source.link_idle_times[destination_index];
+    const Duration queue_delay = std::max(idle_time - time_, Duration{});
+    if (queue_delay > link_time_per_byte * link_queue_bytes) {
+      continue;
+    }
+    max_queue_delay = std::max(max_queue_delay, queue_delay);
+    idle_time = time_ + queue_delay + link_time_per_byte * std::ssize(datagram.payload);
     auto& inbox = hosts[destination_index].inbox;
-    const Duration arrival_time = time_ + delay + Duration(draw_below(jitter.count() + 1));
+    const Duration arrival_time = idle_time + delay + Duration(draw_below(jitter.count() + 1));
     inbox.emplace(arrival_time, std::pair{source_index, datagram.payload});
     if (draw_chance(duplicate_probability)) {
       // Late enough to outlive a view or a process.

@@ -33,7 +33,8 @@ class SimulatedGroup {
     std::unique_ptr<Process> process;
     bool is_paused = false;
     bool is_disk_stalled = false;
-    std::array<bool, kReplicaCount> is_link_cut{};  // By destination.
+    std::array<bool, kReplicaCount> is_link_cut{};          // By destination.
+    std::array<Duration, kReplicaCount> link_idle_times{};  // By destination.
     std::multimap<Duration, std::pair<std::uint8_t, ByteBuffer>> inbox;
   };
 
@@ -74,6 +75,9 @@ class SimulatedGroup {
   double duplicate_probability = 0;
   Duration delay = kStep;
   Duration jitter{};
+  Duration link_time_per_byte{};  // Each direction of each link has its own queue.
+  std::size_t link_queue_bytes = 2 << 20;
+  Duration max_queue_delay{};
   std::uint64_t datagram_count = 0;
 
  private:
