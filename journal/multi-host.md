@@ -37,7 +37,8 @@ repairs the last gap known at its arrival. A unicast run that lost packets at th
 
 The simulator's P5 check had to permit that step. It still forbids any approval during a gap in any other step, but
 it does not check which requests that step approves; a unit test does. Seed 61 then failed because the check did
-not know that a probe's answer also reveals events. My first guess, a fault in the tracker, was wrong.
+not know that a probe's answer also reveals events. My first guess, a fault in the tracker, was wrong. The check has since been made
+[exact](simulation.md#an-exact-p5-check).
 
 ## The sequencer leader's output
 

@@ -54,6 +54,17 @@ or a wrong balance. Seeds refer to the commit before each fix. Each fix has a un
 | 14789 | History checker | As 58998, but a later enter had been lost with the connection, so the checker discarded the resend without recording it. |
 | 28402 | Gap monitor | False P5 alarm. A gateway accepts a repair reply as the answer to its probe, and the monitor read the stream's end only from empty replies. The approved orders had arrived before the open gap was known. |
 
+## An exact P5 check
+
+The first check compared an approval counter with the gap state, so it could not tell which request was approved.
+Once gaps could overlap it had to exempt the repairing step, and it needed two corrections (seeds 61 and 28402) to
+guess which steps those were. Reading approvals from the datagrams would name the request, but pacing and the channel
+window delay them until the gap may have closed. The check now reads each channel's queue after every datagram, and
+compares the request with what the packets had shown at its arrival. It needs no model of the probe.
+
+Seeds 1 to 600 approve 83 requests during a later gap, all correctly. `approve_later_request_on_repair` changes only
+the formerly exempt step, and fails at seed 26. The same pairing of arrival and decision checks the account limits.
+
 ## Wrong guesses
 
 - The liveness steps first accepted an exact balance from any gateway. In seed 25601 a competing login

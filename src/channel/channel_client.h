@@ -31,6 +31,7 @@ class ChannelClient {
   /// Returns for how long more has been queued than the channel may have in flight.
   [[nodiscard]] Duration get_backlog_duration() const { return backlog_duration_; }
   [[nodiscard]] bool is_open() const { return state_.is_open(); }
+  [[nodiscard]] const ChannelState& get_state() const { return state_; }
 
   [[nodiscard]] Delivery on_datagram(const Datagram& datagram, MonotonicTime now);
 

@@ -42,6 +42,9 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
   /// See SessionServer::set_draining.
   void set_draining(bool is_draining);
 
+  /// Lets the simulator read each request in the call that queues it on a channel.
+  [[nodiscard]] const gateway::GatewayContext& get_context() const { return context_; }
+
  private:
   void on_engine_datagram(EngineId engine_id, const Datagram& datagram);
   template <typename Message>

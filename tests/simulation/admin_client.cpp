@@ -5,6 +5,24 @@
 #include <utility>
 
 namespace kestrel::simulation {
+namespace {
+
+/// The sequencer completes the bodies of other types.
+bool is_event_of_request(const StreamEvent* event, const StreamEvent& expected) {
+  using enum EventType;
+  if (event == nullptr || event->type != expected.type ||
+      event->account_id != expected.account_id) {
+    return false;
+  }
+  if (expected.type == kDeposit || expected.type == kWithdrawal ||
+      expected.type == kAccountCreated) {
+    return event->get_body<Transfer>().amount == expected.get_body<Transfer>().amount;
+  }
+  return (expected.type != kLimitsChanged && expected.type != kSymbolRestricted) ||
+         event->body == expected.body;
+}
+
+}  // namespace
 
 class AdminClient::AdminNode final : public Node {
  public:
@@ -41,11 +59,17 @@ std::unique_ptr<Node> AdminClient::create_node(const NodeContext& context) {
 }
 
 void AdminClient::submit_request(AdminRequest request, SuccessHandler on_success) {
-  request.request_id = RequestId{requests_.size() + 1};
-  spdlog::debug("admin request {}: type {} account {}", request.request_id, request.event.type,
-                request.event.account_id);
-  requests_.emplace(request.request_id, Request{request, std::move(on_success)});
-  queue_request(request);
+  add_request({{request}, std::move(on_success)});
+}
+
+void AdminClient::submit_import(const std::vector<StreamEvent>& events,
+                                std::optional<std::size_t> invalid_index,
+                                SuccessHandler on_success) {
+  Request request{{}, std::move(on_success), invalid_index};
+  for (const StreamEvent& event : events) {
+    request.batch.push_back({.is_continued = &event != &events.back(), .event = event});
+  }
+  add_request(std::move(request));
 }
 
 void AdminClient::submit_transfer(EventType type, AccountId account_id, std::int64_t amount,
@@ -67,7 +91,7 @@ void AdminClient::submit_duplicate() {
       newest.is_answered ? truth_.environment.random.draw_element(requests_).second : newest;
   if (!request.is_answered || request.sequence) {
     request.is_duplicated = true;
-    queue_request(request.message);
+    queue_request(request);
   }
 }
 
@@ -75,25 +99,38 @@ Result<> AdminClient::check_all_answered() const {
   for (const auto& [request_id, request] : requests_) {
     if (!request.is_answered) {
       return make_error("admin request {} of type {} has no reply", request_id,
-                        request.message.event.type);
+                        request.batch.front().event.type);
     }
   }
   return {};
 }
 
-void AdminClient::queue_request(const AdminRequest& request) {
-  if (request.event.type == EventType::kWithdrawal) {
-    history_.on_withdrawal_request(request.event.account_id,
-                                   request.event.get_body<Transfer>().amount);
+void AdminClient::add_request(Request request) {
+  const RequestId request_id{requests_.size() + 1};
+  for (AdminRequest& part : request.batch) {
+    part.request_id = request_id;
   }
-  unsent_requests_.push_back(request);
+  spdlog::debug("admin request {}: type {} account {}, {} parts", request_id,
+                request.batch.front().event.type, request.batch.front().event.account_id,
+                request.batch.size());
+  queue_request(request);
+  requests_.emplace(request_id, std::move(request));
+}
+
+void AdminClient::queue_request(const Request& request) {
+  if (const StreamEvent& event = request.batch.front().event;
+      event.type == EventType::kWithdrawal) {
+    history_.on_withdrawal_request(event.account_id, event.get_body<Transfer>().amount);
+  }
+  unsent_requests_.insert(unsent_requests_.end(), request.batch.begin(), request.batch.end());
 }
 
 void AdminClient::resend_unanswered_requests() {
   unsent_requests_.clear();
   for (const auto& [request_id, request] : requests_) {
     if (!request.is_answered) {
-      queue_request(request.message);
+      truth_.environment.coverage["sim_imports_resent"] += request.batch.size() > 1 ? 1 : 0;
+      queue_request(request);
     }
   }
 }
@@ -108,8 +145,11 @@ void AdminClient::on_reply(const AdminReply& reply) {
       "a duplicate of admin request {} got a different reply", reply.request_id);
   truth_.environment.coverage["sim_admin_duplicates"] += reply.is_duplicate ? 1 : 0;
   if (reply.status == RequestStatus::kUnavailable && request.is_duplicated) {
-    queue_request(request.message);  // The other copy may still succeed.
+    queue_request(request);  // The other copy may still succeed.
     return;
+  }
+  if (request.batch.size() > 1) {
+    check_import_reply(request, reply);
   }
   request.is_answered = true;
   request.sequence = sequence;
@@ -122,6 +162,21 @@ void AdminClient::on_reply(const AdminReply& reply) {
   }
 }
 
+void AdminClient::check_import_reply(const Request& request, const AdminReply& reply) const {
+  Environment& environment = truth_.environment;
+  const bool is_applied = reply.status == RequestStatus::kOk;
+  ++environment.coverage[is_applied ? "sim_imports_applied" : "sim_imports_refused"];
+  environment.checks.require(
+      is_applied ? !request.invalid_index : request.invalid_index == reply.refused_index,
+      Check::kProtocol, "import {} ({} parts, {}) got \"{}\" at index {}", reply.request_id,
+      request.batch.size(), request.invalid_index ? "invalid" : "valid",
+      describe_status(reply.status), reply.refused_index);
+  const AccountId account_id = request.batch.front().event.account_id;
+  environment.checks.require(is_applied || !truth_.accounts.contains(account_id), Check::kProtocol,
+                             "the refused import {} created account {}", reply.request_id,
+                             account_id);
+}
+
 void AdminClient::check_success(const Request& request, Sequence sequence) const {
   if (truth_.get_last_sequence() < sequence && sequence <= truth_.committed_sequence) {
     truth_.environment.scheduler.schedule_task(
@@ -130,16 +185,16 @@ void AdminClient::check_success(const Request& request, Sequence sequence) const
   }
   using enum EventType;
   const Checks& checks = truth_.environment.checks;
-  const RequestId request_id = request.message.request_id;
-  const StreamEvent& expected = request.message.event;
-  const StreamEvent* const event = truth_.find_event(sequence);
-  const bool is_transfer = expected.type == kDeposit || expected.type == kWithdrawal;
-  const bool is_committed =
-      event != nullptr && event->type == expected.type &&
-      event->account_id == expected.account_id &&
-      (!is_transfer || event->get_body<Transfer>().amount == expected.get_body<Transfer>().amount);
-  checks.require(is_committed, Check::kDurableAck,
-                 "admin request {} is not committed at sequence {}", request_id, sequence);
+  const RequestId request_id = request.batch.front().request_id;
+  // The events of a batch are consecutive, and the reply names the last.
+  Sequence part_sequence{to_underlying(sequence) - request.batch.size()};
+  for (const AdminRequest& part : request.batch) {
+    part_sequence = part_sequence + 1;
+    checks.require(is_event_of_request(truth_.find_event(part_sequence), part.event),
+                   Check::kDurableAck, "admin request {} is not committed at sequence {}",
+                   request_id, part_sequence);
+  }
+  const StreamEvent& expected = request.batch.front().event;
   if (expected.type == kAccountKilled || expected.type == kMassCancelOrdered) {
     checks.require(std::ranges::min(truth_.command_sequences) >= sequence, Check::kProtocol,
                    "admin request {} was confirmed before every engine committed it", request_id);

@@ -35,6 +35,10 @@ class AdminClient {
   void submit_transfer(EventType type, AccountId account_id, std::int64_t amount,
                        SuccessHandler on_success = {});
   void submit_instrument(InstrumentChange change, const Instrument& instrument);
+  /// Submits one batch, whose first event creates an account. It must apply entirely, or be refused
+  /// at `invalid_index` and change nothing.
+  void submit_import(const std::vector<StreamEvent>& events,
+                     std::optional<std::size_t> invalid_index, SuccessHandler on_success);
   /// Resends the newest request if it is unanswered, or else any request that has succeeded.
   void submit_duplicate();
 
@@ -44,16 +48,19 @@ class AdminClient {
   class AdminNode;
 
   struct Request {
-    AdminRequest message;
+    std::vector<AdminRequest> batch;
     SuccessHandler on_success;
+    std::optional<std::size_t> invalid_index;
     bool is_answered = false;
     bool is_duplicated = false;
     std::optional<Sequence> sequence;  // Set once it has succeeded.
   };
 
-  void queue_request(const AdminRequest& request);
+  void add_request(Request request);
+  void queue_request(const Request& request);
   void resend_unanswered_requests();
   void on_reply(const AdminReply& reply);
+  void check_import_reply(const Request& request, const AdminReply& reply) const;
   void check_success(const Request& request, Sequence sequence) const;
 
   GroundTruth& truth_;

@@ -7,6 +7,8 @@ namespace kestrel::simulation {
 
 using enum EventType;
 
+constexpr AccountId kUnknownAccount{9'999};
+
 Administrator::Administrator(GroundTruth& truth, AdminClient& client, LoginHandler on_new_login)
     : truth_{truth},
       scenario_{truth.environment.scenario},
@@ -21,6 +23,7 @@ Administrator::Administrator(GroundTruth& truth, AdminClient& client, LoginHandl
       {&Administrator::halt_instrument, 1}, {&Administrator::change_bands, 2},
       {&Administrator::add_instrument, 1},  {&Administrator::add_account, 1},
       {&Administrator::disable_login, 1},   {&Administrator::close_market, 1},
+      {&Administrator::import_account, 2},
   };
   for (const auto& [action, weight] : kWeights) {
     actions_.insert(actions_.end(), random_.draw_chance(0.5) ? weight : 0, action);
@@ -69,13 +72,16 @@ void Administrator::withdraw_money() {
   client_.submit_transfer(kWithdrawal, account_id, amount);
 }
 
+AccountLimits Administrator::draw_limits() {
+  return {.max_order_notional = Money{random_.draw_value({0U, 4 * kMidPrice})},
+          .max_order_quantity = random_.draw_value({0U, 6U}),
+          .max_open_orders = random_.draw_value({0U, 2U}),
+          .max_messages_per_second = random_.draw_value({0U, 3U, 20U}),
+          .self_trade_prevention = static_cast<SelfTradePrevention>(random_.draw_below(3))};
+}
+
 void Administrator::change_limits() {
-  const AccountLimits limits{
-      .max_order_notional = Money{random_.draw_value({0U, 4 * kMidPrice})},
-      .max_order_quantity = random_.draw_value({0U, 6U}),
-      .max_open_orders = random_.draw_value({0U, 2U}),
-      .max_messages_per_second = random_.draw_value({0U, 3U}),
-      .self_trade_prevention = static_cast<SelfTradePrevention>(random_.draw_below(3))};
+  const AccountLimits limits = draw_limits();
   client_.submit_event(kLimitsChanged, draw_account_id(), limits);
 }
 
@@ -113,19 +119,51 @@ void Administrator::add_instrument() {
                             make_instrument(index, scenario_.config.engine_count));
 }
 
-void Administrator::add_account() {
+std::optional<Login> Administrator::make_new_login() {
   if (new_account_count_ > scenario_.primary_login_count / 2) {
-    return;
+    return std::nullopt;
   }
   const std::uint32_t number = 10'000 + ++new_account_count_;
-  const Login login{make_credential(scenario_.config, number, random_.draw_chance(0.25)),
-                    {AccountId{number}}};
-  client_.submit_transfer(kAccountCreated, AccountId{number}, scenario_.typical_balance);
-  client_.submit_event(kCredentialChanged, kNoAccount, login.credential);
-  client_.submit_event(
-      kAccountBound, kNoAccount,
-      AccountBinding{.username = login.credential.username, .account_id = AccountId{number}},
-      [this, login] { on_new_login_(login); });
+  return Login{make_credential(scenario_.config, number, random_.draw_chance(0.25)),
+               {AccountId{number}}};
+}
+
+std::vector<StreamEvent> Administrator::make_login_events(const Login& login) const {
+  const AccountId account_id = login.account_ids.front();
+  return {
+      make_event(kAccountCreated, account_id, Transfer{{}, Money{scenario_.typical_balance}}),
+      make_event(kCredentialChanged, kNoAccount, login.credential),
+      make_event(kAccountBound, kNoAccount,
+                 AccountBinding{.username = login.credential.username, .account_id = account_id})};
+}
+
+void Administrator::add_account() {
+  if (const auto login = make_new_login()) {
+    const std::vector<StreamEvent> events = make_login_events(*login);
+    client_.submit_request({.event = events[0]});
+    client_.submit_request({.event = events[1]});
+    client_.submit_request({.event = events[2]}, [this, login] { on_new_login_(*login); });
+  }
+}
+
+/// The rows of limits spread the batch over several datagrams and log entries.
+void Administrator::import_account() {
+  const auto login = make_new_login();
+  if (!login) {
+    return;
+  }
+  std::vector<StreamEvent> events = make_login_events(*login);
+  for (int count = random_.draw_value({0, 20, 200}); count > 0; --count) {
+    events.push_back(make_event(kLimitsChanged, login->account_ids.front(), draw_limits()));
+  }
+  std::optional<std::size_t> invalid_index;
+  if (random_.draw_chance(0.4)) {
+    invalid_index = random_.draw_between(1, events.size());
+    const StreamEvent invalid_event = random_.draw_value(
+        {events.front(), make_event(kLimitsChanged, kUnknownAccount, AccountLimits{})});
+    events.insert(events.begin() + *invalid_index, invalid_event);
+  }
+  client_.submit_import(events, invalid_index, [this, login] { on_new_login_(*login); });
 }
 
 void Administrator::disable_login() {
@@ -148,11 +186,12 @@ std::vector<AdminRequest> Administrator::list_lifting_requests() const {
     if (account.get_ledger().is_killed) {
       requests.push_back({.event = {.account_id = account_id, .type = kAccountReinstated}});
     }
-    const AccountLimits no_limits{.self_trade_prevention = account.limits.self_trade_prevention};
-    if (account.limits != no_limits) {
+    const AccountLimits no_limits{.self_trade_prevention =
+                                      account.get_ledger().limits.self_trade_prevention};
+    if (account.get_ledger().limits != no_limits) {
       add_request(kLimitsChanged, account_id, no_limits);
     }
-    for (const InstrumentId instrument_id : account.restricted_instruments) {
+    for (const InstrumentId instrument_id : account.get_ledger().restricted_instruments) {
       add_request(kSymbolRestricted, account_id, SymbolRestriction{instrument_id, false});
     }
   }

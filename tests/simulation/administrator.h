@@ -34,10 +34,15 @@ class Administrator {
   void change_bands();
   void add_instrument();
   void add_account();
+  void import_account();
   void disable_login();
   void close_market();
 
   [[nodiscard]] std::vector<AdminRequest> list_lifting_requests() const;
+  /// Returns a login with one new account, or nothing once there are enough.
+  std::optional<Login> make_new_login();
+  [[nodiscard]] std::vector<StreamEvent> make_login_events(const Login& login) const;
+  AccountLimits draw_limits();
   AccountId draw_account_id() { return random_.draw_element(truth_.accounts).first; }
 
   GroundTruth& truth_;

@@ -16,14 +16,15 @@ enum class Check : std::uint8_t {
   kExactBalance,
   kDurableAck,
   kGapRefusal,
+  kAccountLimit,
   kProtocol,  // An interface contract other than the five promises.
   kLiveness,
   kHistory,  // Any finding of the checker in src/history.
 };
 
 /// Indexed by Check.
-inline constexpr std::array kCheckNames{"P1", "P2",       "P3",       "P4",
-                                        "P5", "protocol", "liveness", "history"};
+inline constexpr std::array kCheckNames{"P1",     "P2",       "P3",       "P4",     "P5",
+                                        "limits", "protocol", "liveness", "history"};
 
 /// Ends a run. The message starts with the name of the check.
 class CheckFailure : public std::runtime_error {

@@ -6,36 +6,34 @@
 
 namespace kestrel::simulation {
 
-bool GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
+void GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
   using enum MessageKind;
   const MessageKind kind = datagram.kind;
   const bool has_range = kind == kStream || kind == kRetransmitReply || kind == kReferenceReply;
   const auto range = has_range ? decode_range(datagram.payload) : std::nullopt;
   if (!range) {
-    return false;
+    return;
   }
-  if (kind == kStream) {
-    silence_deadline_ = now + silence_timeout_;
-    live_sequence_ = std::max(live_sequence_, range->last);
-  }
-  if (kind == kRetransmitReply) {
-    // The probe after silence is answered by an empty reply, or by a repair that announces events
-    // beyond every live packet.
-    const Sequence last_sequence = load_value<RangeHeader>(datagram.payload).last_sequence;
-    if (last_sequence > contiguous_sequence_ &&
-        (range->is_empty() || last_sequence > live_sequence_)) {
-      incomplete_sequences_.insert(last_sequence);
+  if (kind == kStream && range->last >= known_sequence_) {  // A delayed packet ends no silence.
+    if (is_silent(now)) {
+      resume_sequences_.push_back(range->last);
     }
+    silence_deadline_ = now + silence_timeout_;
+    known_sequence_ = range->last;
   }
   // A gateway that joins the stream replaces everything before that point with snapshots.
   add_range({kind == kReferenceReply ? Sequence{} : range->after, range->last});
-  const auto end = incomplete_sequences_.upper_bound(contiguous_sequence_);
-  const bool has_completed_prefix = end != incomplete_sequences_.begin();
-  incomplete_sequences_.erase(incomplete_sequences_.begin(), end);
-  if (live_sequence_ > contiguous_sequence_) {
-    incomplete_sequences_.insert(live_sequence_);
-  }
-  return has_completed_prefix && now < silence_deadline_;
+}
+
+GapMonitor::Arrival GapMonitor::make_arrival(MonotonicTime now) const {
+  return {now, known_sequence_,
+          is_silent(now) ? std::optional{resume_sequences_.size()} : std::nullopt};
+}
+
+Sequence GapMonitor::get_required_sequence(const Arrival& arrival) const {
+  const bool has_resumed =
+      arrival.silence_index && *arrival.silence_index < resume_sequences_.size();
+  return has_resumed ? resume_sequences_[*arrival.silence_index] : arrival.known_sequence;
 }
 
 std::optional<SequenceRange> GapMonitor::decode_range(Bytes payload) {
@@ -48,8 +46,8 @@ std::optional<SequenceRange> GapMonitor::decode_range(Bytes payload) {
 
 void GapMonitor::add_range(SequenceRange range) {
   later_ranges_.emplace(range.after, range.last);
-  while (!later_ranges_.empty() && later_ranges_.begin()->first <= contiguous_sequence_) {
-    contiguous_sequence_ = std::max(contiguous_sequence_, later_ranges_.begin()->second);
+  while (!later_ranges_.empty() && later_ranges_.begin()->first <= complete_sequence_) {
+    complete_sequence_ = std::max(complete_sequence_, later_ranges_.begin()->second);
     later_ranges_.erase(later_ranges_.begin());
   }
 }

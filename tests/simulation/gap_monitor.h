@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "core/node.h"
@@ -9,21 +8,28 @@
 
 namespace kestrel::simulation {
 
-/// Decides from the datagrams that a gateway process has received whether it has a stream gap. It
+/// Derives what a gateway process knows of the stream from the datagrams that it has received. It
 /// reads none of the gateway's state.
 class GapMonitor {
  public:
+  /// The stream as it was known when a request arrived.
+  struct Arrival {
+    MonotonicTime time;
+    Sequence known_sequence{};
+    /// Set during silence, which hides the end of the stream. Indexes `resume_sequences_`.
+    std::optional<std::size_t> silence_index;
+  };
+
   explicit GapMonitor(Duration silence_timeout) : silence_timeout_{silence_timeout} {}
 
-  /// Returns whether the datagram completes the stream as the gateway knew it at some earlier time,
-  /// while it is not silent.
-  bool on_datagram(const Datagram& datagram, MonotonicTime now);
+  void on_datagram(const Datagram& datagram, MonotonicTime now);
 
-  /// Silence counts as a gap.
-  [[nodiscard]] bool has_gap(MonotonicTime now) const {
-    return contiguous_sequence_ < live_sequence_ || now >= silence_deadline_;
-  }
-  [[nodiscard]] SequenceRange get_gap() const { return {contiguous_sequence_, live_sequence_}; }
+  [[nodiscard]] Arrival make_arrival(MonotonicTime now) const;
+  /// Returns the sequence through which the stream must be complete before the request is approved.
+  [[nodiscard]] Sequence get_required_sequence(const Arrival& arrival) const;
+  [[nodiscard]] Sequence get_complete_sequence() const { return complete_sequence_; }
+  [[nodiscard]] bool has_gap() const { return complete_sequence_ < known_sequence_; }
+  [[nodiscard]] bool is_silent(MonotonicTime now) const { return now >= silence_deadline_; }
 
  private:
   std::optional<SequenceRange> decode_range(Bytes payload);
@@ -31,9 +37,9 @@ class GapMonitor {
 
   Duration silence_timeout_;
   MonotonicTime silence_deadline_;
-  Sequence live_sequence_{};                 // The highest in any live packet.
-  std::set<Sequence> incomplete_sequences_;  // Ends of the stream that the gateway has learned.
-  Sequence contiguous_sequence_{};
+  Sequence known_sequence_{};               // The highest in any live packet.
+  std::vector<Sequence> resume_sequences_;  // Of the packet that ended each silence.
+  Sequence complete_sequence_{};
   std::multimap<Sequence, Sequence> later_ranges_;
   std::vector<StreamEvent> events_;
 };

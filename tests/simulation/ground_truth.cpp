@@ -25,6 +25,10 @@ const TrueOrder* TrueAccount::find_order(OrderId order_id) const {
   return entry == orders.end() ? nullptr : &entry->second;
 }
 
+bool TrueAccount::has_fence_above(Epoch epoch) const {
+  return std::ranges::any_of(fence_epochs, [&](const auto& fence) { return fence.second > epoch; });
+}
+
 GroundTruth::GroundTruth(Environment& run_environment)
     : environment{run_environment},
       base_sequence{get_generation_base(environment.scenario.genesis.generation)},
@@ -33,10 +37,11 @@ GroundTruth::GroundTruth(Environment& run_environment)
       command_sequences(environment.scenario.config.engine_count) {
   for (const GenesisAccount& account : environment.scenario.genesis.accounts) {
     accounts[account.id].ledgers.back().balance = account.balance.units;
-    accounts[account.id].limits = account.limits;
+    accounts[account.id].ledgers.back().limits = account.limits;
   }
   for (const Login& login : environment.scenario.genesis.logins) {
     credentials[login.credential.username] = login.credential;
+    login_accounts[login.credential.username] = login.account_ids;
   }
 }
 

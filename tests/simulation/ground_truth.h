@@ -46,6 +46,8 @@ struct TrueLedger {
   std::int64_t filled = 0;
   Epoch epoch{};
   bool is_killed = false;
+  AccountLimits limits;
+  std::set<InstrumentId> restricted_instruments;
 };
 
 struct TrueAccount {
@@ -61,6 +63,7 @@ struct TrueAccount {
   [[nodiscard]] const TrueLedger& get_ledger() const { return ledgers.back(); }
   [[nodiscard]] const TrueLedger& find_ledger_at(Sequence sequence) const;
   [[nodiscard]] const TrueOrder* find_order(OrderId order_id) const;
+  [[nodiscard]] bool has_fence_above(Epoch epoch) const;
 
   // From the engines' logs.
   std::map<OrderId, TrueOrder> orders;
@@ -73,8 +76,6 @@ struct TrueAccount {
   // From the stream.
   std::vector<TrueLedger> ledgers{TrueLedger{}};
   std::map<Epoch, GatewayId> owners;
-  AccountLimits limits;
-  std::set<InstrumentId> restricted_instruments;
 };
 
 /// The state of the exchange according to its committed logs. ModelEngine and StreamModel write
@@ -98,6 +99,7 @@ struct GroundTruth {
   std::map<AccountId, TrueAccount> accounts;
   std::vector<Instrument> instruments;
   std::map<Username, Credential> credentials;
+  std::map<Username, std::vector<AccountId>> login_accounts;
   MarketPhase market_phase = MarketPhase::kOpen;
   std::vector<StreamEvent> events;
   /// Leads `events` while only a replica that cannot journal them has applied the newest ones.

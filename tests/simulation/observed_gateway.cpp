@@ -2,17 +2,28 @@
 
 #include <utility>
 
+#include "wire/ouch.h"
+
 namespace kestrel::simulation {
+namespace {
+
+void read_packets(soup::PacketReader& reader, Bytes bytes, const auto& on_packet) {
+  const auto result = reader.read_packets(bytes, [&](const soup::Packet& packet) {
+    on_packet(packet);
+    return true;
+  });
+  KESTREL_ASSERT(result.has_value(), "{}", soup::get_error_message(result.error()));
+}
+
+}  // namespace
 
 ObservedGateway::ObservedGateway(const NodeContext& context, GroundTruth& truth,
                                  TcpListener& listener, Poller& poller)
-    : truth_{truth},
-      listener_{listener},
-      node_id_{context.node_id},
-      monitor_{context.config.stream.silence_timeout},
-      gateway_{context, listener},
-      approved_order_count_{context.metrics.get_metric("gateway_orders_approved_total")},
-      approved_withdrawal_count_{context.metrics.get_metric("gateway_withdrawals_reserved_total")} {
+    : truth_{truth}, listener_{listener}, gateway_{context, *this} {
+  channel_taps_.emplace_back(gateway_.get_context().sequencer_channel);
+  for (const ChannelClient& channel : gateway_.get_context().engine_channels) {
+    channel_taps_.emplace_back(channel);
+  }
   listener.start_listening(poller);
 }
 
@@ -20,37 +31,71 @@ void ObservedGateway::on_datagram(const Datagram& datagram, ClockReading now) {
   if (datagram.kind == MessageKind::kSnapshotReply) {
     check_snapshots(datagram.payload);
   }
-  const bool had_gap = monitor_.has_gap(now.monotonic);
-  has_repaired_gap_ |= monitor_.on_datagram(datagram, now.monotonic);
+  checker_.set_time(now.monotonic);
+  checker_.on_datagram(datagram);
   gateway_.on_datagram(datagram, now);
-  check_approvals(had_gap && monitor_.has_gap(now.monotonic));
+  for (Bytes messages = channel_taps_.front().take_received_messages(datagram);
+       !messages.empty();) {
+    checker_.on_sequencer_message(consume_message(messages));
+  }
+  check_queued_messages();
   has_datagram_batch_ = true;
 }
 
 void ObservedGateway::on_poll(ClockReading now) {
+  checker_.set_time(now.monotonic);
   if (std::exchange(has_datagram_batch_, false)) {
     gateway_.on_poll(now);
     gateway_.on_flush(now);
   }
-  check_approvals(monitor_.has_gap(now.monotonic));
-  has_repaired_gap_ = false;
-  listener_.deliver_events(gateway_, now);
+  listener_.deliver_events(*this, now);
   gateway_.on_poll(now);
 }
 
 void ObservedGateway::on_flush(ClockReading now) {
   gateway_.on_flush(now);
-  check_approvals(monitor_.has_gap(now.monotonic));
+  check_queued_messages();
 }
 
-void ObservedGateway::check_approvals(bool has_gap) {
-  const std::uint64_t count =
-      approved_order_count_.get_value() + approved_withdrawal_count_.get_value();
-  truth_.environment.checks.require(
-      !has_gap || has_repaired_gap_ || count == checked_approval_count_, Check::kGapRefusal,
-      "gateway {} approved a spend during a gap or silence: it has the stream through {} of {}",
-      node_id_.index, monitor_.get_gap().after, monitor_.get_gap().last);
-  checked_approval_count_ = count;
+void ObservedGateway::on_connect(ConnectionId connection_id, ClockReading now) {
+  connections_[connection_id] = {};
+  gateway_.on_connect(connection_id, now);
+}
+
+void ObservedGateway::on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) {
+  Connection& connection = connections_.at(connection_id);
+  const auto on_packet = [&](const soup::Packet& packet) {
+    if (packet.type == soup::PacketType::kLoginRequest) {
+      connection.username = soup::decode_login_request(packet.payload).value().username;
+    } else if (packet.type == soup::PacketType::kUnsequencedData) {
+      checker_.on_client_request(ouch::decode_request(packet.payload).value(),
+                                 truth_.login_accounts.at(connection.username));
+    }
+  };
+  read_packets(connection.input_reader, bytes, on_packet);
+  gateway_.on_data(connection_id, bytes, now);
+}
+
+std::size_t ObservedGateway::write(ConnectionId connection_id, Bytes bytes) {
+  const auto on_packet = [&](const soup::Packet& packet) {
+    if (packet.type == soup::PacketType::kSequencedData) {
+      const ouch::Report report = ouch::decode_report(packet.payload).value();
+      if (const auto* rejected = std::get_if<ouch::Rejected>(&report)) {
+        checker_.on_rejected(*rejected);
+      }
+    }
+  };
+  const std::size_t size = listener_.write(connection_id, bytes);
+  read_packets(connections_.at(connection_id).output_reader, bytes.first(size), on_packet);
+  return size;
+}
+
+void ObservedGateway::check_queued_messages() {
+  for (ChannelTap& tap : channel_taps_) {
+    for (Bytes messages = tap.take_queued_messages(); !messages.empty();) {
+      checker_.on_queued_message(consume_message(messages));
+    }
+  }
 }
 
 void ObservedGateway::check_snapshots(Bytes payload) {

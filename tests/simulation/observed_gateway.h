@@ -1,14 +1,19 @@
 #pragma once
 
+#include <map>
+#include <vector>
+
 #include "gateway/gateway.h"
-#include "simulation/gap_monitor.h"
-#include "simulation/ground_truth.h"
+#include "simulation/channel_tap.h"
+#include "simulation/decision_checker.h"
 #include "simulation/tcp_listener.h"
+#include "wire/soup.h"
 
 namespace kestrel::simulation {
 
-/// A Gateway with its client port. Checks its approvals (P5) and the snapshots that it gets (P3).
-class ObservedGateway final : public Node {
+/// A Gateway with its client port. Passes its input and output to a DecisionChecker, and checks the
+/// snapshots that it gets (P3).
+class ObservedGateway final : public Node, private ConnectionHandler, private ConnectionTransport {
  public:
   ObservedGateway(const NodeContext& context, GroundTruth& truth, TcpListener& listener,
                   Poller& poller);
@@ -21,19 +26,31 @@ class ObservedGateway final : public Node {
   void on_stop() override { gateway_.on_stop(); }
 
  private:
-  /// Accounts for the approvals since the last call.
-  void check_approvals(bool has_gap);
+  struct Connection {
+    soup::PacketReader input_reader;
+    soup::PacketReader output_reader;
+    Username username{};
+  };
+
+  void on_connect(ConnectionId connection_id, ClockReading now) override;
+  void on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) override;
+  void on_writable(ConnectionId connection_id) override { gateway_.on_writable(connection_id); }
+  void on_disconnect(ConnectionId connection_id, ClockReading now) override {
+    gateway_.on_disconnect(connection_id, now);
+  }
+  std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  void close(ConnectionId connection_id) override { listener_.close(connection_id); }
+
+  /// Must follow each call into the gateway, before the next datagram.
+  void check_queued_messages();
   void check_snapshots(Bytes payload);
 
   GroundTruth& truth_;
   TcpListener& listener_;
-  NodeId node_id_;
-  GapMonitor monitor_;
+  DecisionChecker checker_{truth_};
   Gateway gateway_;
-  const Metric& approved_order_count_;
-  const Metric& approved_withdrawal_count_;
-  std::uint64_t checked_approval_count_ = 0;
-  bool has_repaired_gap_ = false;  // In this batch of datagrams, which may then end earlier holds.
+  std::vector<ChannelTap> channel_taps_;  // The sequencer's is the first.
+  std::map<ConnectionId, Connection> connections_;
   bool has_datagram_batch_ = false;
 };
 

@@ -45,13 +45,23 @@ constexpr const char* kRequiredCounters[] = {
     "replication_skipped_checkpoints_total",
     "replication_truncations_total",
     "sim_admin_duplicates",
+    "sim_approvals_at_quantity_limit",
+    "sim_approvals_during_later_gap",
+    "sim_approvals_under_rate_limit",
     "sim_cancels_with_reason_K",
     "sim_datagrams_corrupted",
     "sim_day_rolls",
+    "sim_imports_applied",
+    "sim_imports_refused",
+    "sim_imports_resent",
+    "sim_limit_rejects_checked",
     "sim_orders_canceled_by_channel_close",
     "sim_rejects_halted",
     "sim_rejects_message_rate_limit",
     "sim_rejects_open_order_limit",
+    "sim_rejects_order_notional_limit",
+    "sim_rejects_order_quantity_limit",
+    "sim_rejects_restricted_symbol",
     "sim_rejects_stale_epoch",
     "sim_requests_resolved_without_reply",
     "sim_runs_with_blocked_group",
@@ -90,22 +100,29 @@ TEST(SimulationTest, LargeTopologyPasses) {
   EXPECT_GT(result.coverage["engine_matches_total"], 0);
 }
 
-TEST(GapMonitorTest, RepairCompletesOnlyAnAnnouncedEndOfTheStream) {
-  for (const std::uint64_t announced_sequence : {3, 6}) {
-    GapMonitor monitor{1s};
-    const auto receive_range = [&](MessageKind kind, SequenceRange range, Sequence last_sequence) {
-      const RangeHeader header{.range = range, .last_sequence = last_sequence};
-      return monitor.on_datagram({make_sequencer_node(0), kind, to_bytes(header)}, MonotonicTime{});
-    };
-    using enum MessageKind;
-    receive_range(kStream, {Sequence{2}, Sequence{3}}, Sequence{3});
-    EXPECT_TRUE(
-        receive_range(kRetransmitReply, {Sequence{0}, Sequence{2}}, Sequence{announced_sequence}));
-    receive_range(kStream, {Sequence{7}, Sequence{8}}, Sequence{8});
-    EXPECT_EQ(receive_range(kRetransmitReply, {Sequence{3}, Sequence{6}}, Sequence{8}),
-              announced_sequence == 6);
-    EXPECT_TRUE(monitor.has_gap(MonotonicTime{}));
-  }
+TEST(GapMonitorTest, RequestRequiresTheStreamThatWasKnownAtItsArrival) {
+  GapMonitor monitor{1s};
+  MonotonicTime now;
+  const auto receive_range = [&](MessageKind kind, std::uint64_t after, std::uint64_t last) {
+    const RangeHeader header{.range = {Sequence{after}, Sequence{last}}};
+    monitor.on_datagram({make_sequencer_node(0), kind, to_bytes(header)}, now);
+  };
+  receive_range(MessageKind::kStream, 2, 3);
+  const GapMonitor::Arrival during_first_gap = monitor.make_arrival(now);
+  receive_range(MessageKind::kStream, 7, 8);
+  const GapMonitor::Arrival during_both_gaps = monitor.make_arrival(now);
+  receive_range(MessageKind::kRetransmitReply, 0, 2);
+  EXPECT_EQ(monitor.get_complete_sequence(), Sequence{3});
+
+  now += 1s;
+  receive_range(MessageKind::kStream, 3, 4);
+  EXPECT_TRUE(monitor.is_silent(now));
+  const GapMonitor::Arrival during_silence = monitor.make_arrival(now);
+  receive_range(MessageKind::kStream, 9, 10);
+  receive_range(MessageKind::kStream, 10, 11);
+  EXPECT_EQ(monitor.get_required_sequence(during_first_gap), Sequence{3});
+  EXPECT_EQ(monitor.get_required_sequence(during_both_gaps), Sequence{8});
+  EXPECT_EQ(monitor.get_required_sequence(during_silence), Sequence{10});
 }
 
 TEST(SimulationTest, ResultDependsOnlyOnTheSeed) {

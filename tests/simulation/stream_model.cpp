@@ -29,6 +29,9 @@ void StreamModel::on_reference_event(const StreamEvent& event) {
   } else if (event.type == EventType::kCredentialChanged) {
     const auto credential = event.get_body<Credential>();
     truth_.credentials[credential.username] = credential;
+  } else if (event.type == EventType::kAccountBound) {
+    const auto binding = event.get_body<AccountBinding>();
+    truth_.login_accounts[binding.username].push_back(binding.account_id);
   } else if (event.type == EventType::kMarketChanged) {
     truth_.market_phase = event.get_body<MarketState>().phase;
     check_day_boundary();
@@ -54,13 +57,13 @@ void StreamModel::on_account_event(const StreamEvent& event, TrueAccount& accoun
       ledger.is_killed = false;
       break;
     case EventType::kLimitsChanged:
-      account.limits = event.get_body<AccountLimits>();
+      ledger.limits = event.get_body<AccountLimits>();
       break;
     case EventType::kSymbolRestricted:
       if (const auto restriction = event.get_body<SymbolRestriction>(); restriction.is_restricted) {
-        account.restricted_instruments.insert(restriction.instrument_id);
+        ledger.restricted_instruments.insert(restriction.instrument_id);
       } else {
-        account.restricted_instruments.erase(restriction.instrument_id);
+        ledger.restricted_instruments.erase(restriction.instrument_id);
       }
       break;
     case EventType::kFilledReset:

@@ -1,0 +1,138 @@
+#include "simulation/limit_checker.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "wire/ouch.h"
+
+namespace kestrel::simulation {
+namespace {
+
+using enum RejectReason;
+using Decision = LimitChecker::Decision;
+
+constexpr RejectReason kOrderLimits[] = {kRestrictedSymbol, kOrderQuantityLimit,
+                                         kOrderNotionalLimit, kOpenOrderLimit};
+
+bool exceeds_limit(std::int64_t value, std::int64_t limit) { return limit != 0 && value > limit; }
+
+/// `open_order_count` excludes the order of `decision`.
+bool violates_limit(RejectReason limit, const Decision& decision, const TrueLedger& ledger,
+                    std::int64_t open_order_count) {
+  switch (limit) {
+    case kRestrictedSymbol:
+      return decision.instrument_id &&
+             ledger.restricted_instruments.contains(*decision.instrument_id);
+    case kOrderQuantityLimit:
+      return exceeds_limit(decision.quantity, ledger.limits.max_order_quantity);
+    case kOrderNotionalLimit:
+      return exceeds_limit(decision.quantity * decision.price,
+                           ledger.limits.max_order_notional.units);
+    default:
+      return !decision.is_replace &&
+             exceeds_limit(open_order_count + 1, ledger.limits.max_open_orders);
+  }
+}
+
+/// The gateway also counts requests in flight, so a count limit may cause a reject whenever it is
+/// enabled.
+bool justifies_reject(RejectReason reason, const Decision& decision, const TrueLedger& ledger) {
+  if (reason == kMessageRateLimit) {
+    return ledger.limits.max_messages_per_second != 0;
+  }
+  if (reason == kRestrictedSymbol && !decision.instrument_id) {
+    return !ledger.restricted_instruments.empty();
+  }
+  return violates_limit(reason, decision, ledger, ledger.limits.max_open_orders);
+}
+
+}  // namespace
+
+void LimitChecker::check_approval(const Decision& decision, Epoch epoch) {
+  const auto ledgers = get_ledgers(decision);
+  if (ledgers.empty()) {
+    return;
+  }
+  const auto find_violated_limit = [&](const TrueLedger& ledger) {
+    const std::size_t open_order_count =
+        ledger.limits.max_open_orders == 0 ? 0 : count_open_orders(decision.account_id, epoch);
+    return std::ranges::find_if(kOrderLimits, [&](RejectReason limit) {
+      return violates_limit(limit, decision, ledger, open_order_count);
+    });
+  };
+  const auto permits_order = [&](const TrueLedger& ledger) {
+    return find_violated_limit(ledger) == std::end(kOrderLimits);
+  };
+  if (std::ranges::none_of(ledgers, permits_order)) {
+    truth_.environment.checks.require(
+        false, Check::kAccountLimit,
+        "{} at {} was approved for account {} despite {} at sequence {}", decision.quantity,
+        decision.price, decision.account_id,
+        ouch::get_reject_reason_name(*find_violated_limit(ledgers.back())), decision.max_sequence);
+  }
+  const AccountLimits& limits = ledgers.back().limits;
+  truth_.environment.coverage["sim_approvals_at_quantity_limit"] +=
+      decision.quantity == limits.max_order_quantity ? 1 : 0;
+  check_message_rate(decision, epoch);
+}
+
+void LimitChecker::check_reject(const Decision& decision, RejectReason reason) const {
+  if (reason != kMessageRateLimit && std::ranges::count(kOrderLimits, reason) == 0) {
+    return;
+  }
+  const auto ledgers = get_ledgers(decision);
+  const auto is_justified = [&](const TrueLedger& ledger) {
+    return justifies_reject(reason, decision, ledger);
+  };
+  truth_.environment.checks.require(
+      ledgers.empty() || std::ranges::any_of(ledgers, is_justified), Check::kAccountLimit,
+      "{} at {} got {}, which no limit of account {} at sequences {} to {} justifies",
+      decision.quantity, decision.price, ouch::get_reject_reason_name(reason), decision.account_id,
+      decision.min_sequence, decision.max_sequence);
+  ++truth_.environment.coverage["sim_limit_rejects_checked"];
+}
+
+std::span<const TrueLedger> LimitChecker::get_ledgers(const Decision& decision) const {
+  if (decision.max_sequence > truth_.get_last_sequence()) {
+    ++truth_.environment.coverage["sim_limit_checks_skipped"];
+    return {};
+  }
+  const TrueAccount& account = truth_.accounts.at(decision.account_id);
+  return {&account.find_ledger_at(std::min(decision.min_sequence, decision.max_sequence)),
+          &account.find_ledger_at(decision.max_sequence) + 1};
+}
+
+/// Returns a lower bound of the orders that the holder of `epoch` must count.
+std::size_t LimitChecker::count_open_orders(AccountId account_id, Epoch epoch) const {
+  const TrueAccount& account = truth_.accounts.at(account_id);
+  if (account.has_fence_above(epoch)) {
+    return 0;
+  }
+  return std::ranges::count_if(account.orders | std::views::values,
+                               [](const TrueOrder& order) { return order.open_quantity > 0; });
+}
+
+/// Any interval may contain its own length's share of messages, plus a burst of one second's.
+void LimitChecker::check_message_rate(const Decision& decision, Epoch epoch) {
+  Duration cost = Duration::max();
+  for (const TrueLedger& ledger : get_ledgers(decision)) {
+    const std::uint32_t limit = ledger.limits.max_messages_per_second;
+    cost = std::min(cost, limit == 0 ? Duration{} : Duration{1s} / limit);
+  }
+  if (cost == Duration{}) {
+    return;
+  }
+  ++truth_.environment.coverage["sim_approvals_under_rate_limit"];
+  std::vector<RateSample>& samples = rate_samples_[{decision.account_id, epoch}];
+  samples.push_back({decision.arrival_time, cost});
+  Duration total_cost{};
+  for (const RateSample& sample : samples | std::views::reverse) {
+    total_cost += sample.cost;
+    const Duration interval = decision.time - sample.arrival_time;
+    truth_.environment.checks.require(total_cost <= interval + 1s, Check::kAccountLimit,
+                                      "account {} used {} ms of its message rate within {} ms",
+                                      decision.account_id, total_cost / 1ms, interval / 1ms);
+  }
+}
+
+}  // namespace kestrel::simulation

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "simulation/ground_truth.h"
+
+namespace kestrel::simulation {
+
+/// Checks one gateway process's decisions against the accounts' true limits. A decision must agree
+/// with the limits at some sequence from the one that the gateway knew at the request's arrival to
+/// the one through which it has the stream now.
+class LimitChecker {
+ public:
+  struct Decision {
+    AccountId account_id{};
+    std::optional<InstrumentId> instrument_id;  // Absent if the ground truth cannot tell.
+    std::int64_t quantity = 0;
+    std::int64_t price = 0;
+    bool is_replace = false;
+    Sequence min_sequence{};
+    Sequence max_sequence{};
+    MonotonicTime arrival_time;
+    MonotonicTime time;
+  };
+
+  explicit LimitChecker(GroundTruth& truth) : truth_{truth} {}
+
+  void check_approval(const Decision& decision, Epoch epoch);
+  /// Ignores a `reason` that names no account limit.
+  void check_reject(const Decision& decision, RejectReason reason) const;
+
+ private:
+  struct RateSample {
+    MonotonicTime arrival_time;
+    Duration cost{};  // One second divided by the limit.
+  };
+
+  /// Returns no ledgers if the ground truth does not yet reach `decision.max_sequence`.
+  [[nodiscard]] std::span<const TrueLedger> get_ledgers(const Decision& decision) const;
+  [[nodiscard]] std::size_t count_open_orders(AccountId account_id, Epoch epoch) const;
+  void check_message_rate(const Decision& decision, Epoch epoch);
+
+  GroundTruth& truth_;
+  std::map<std::pair<AccountId, Epoch>, std::vector<RateSample>> rate_samples_;
+};
+
+}  // namespace kestrel::simulation
