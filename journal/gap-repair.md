@@ -60,3 +60,15 @@ We assumed that Wireshark ignores bytes after the last MoldUDP64 message. Versio
 another message, and reports an invalid count and length, for heartbeats too. The last message's
 length now includes the authentication trailer, and a heartbeat repeats the last event so that it
 has a message. As a side effect, a lost last report arrives with the next heartbeat, with no request.
+
+## Review of the changed tests
+
+`GapRepairTest` was edited twice to follow the product. Both edits were less strict than the original, and neither
+hid a fault: the restored checks pass.
+
+| Commit | Edit | Verdict | Now |
+|---|---|---|---|
+| 9c28c8d | The single lost report moved to a test of the delivered events only; the counts were checked for two reports | Weaker: it dropped the ledger, gap and retransmit checks for one report | Both cases run all checks |
+| 9c28c8d | 99 retransmits instead of 100 with multicast | As strict: the heartbeat carries one event | Unchanged |
+| 9c28c8d | A new leader's packets may be twice as large | Weaker: any one old event passed, for partitioned gateways too | A MoldUDP64 packet has exactly the newest event, and a partitioned gateway's has none |
+| 8160a8f | Three tests stopped the account services, in both fan-outs | Weaker: they no longer showed that the services fetch nothing under multicast, nor that they spare the leader, which was that commit's purpose | The services run, and the counts include their exact fetches. The mid-reply test drops only the gateway's replies |

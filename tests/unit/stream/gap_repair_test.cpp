@@ -1,4 +1,5 @@
 #include "stream_fixture.h"
+#include "wire/mold.h"
 
 namespace kestrel {
 namespace {
@@ -20,14 +21,26 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
     should_drop_ = previous_rule;
   }
 
-  /// With partitioned fan-out they fetch every event, which would count as a repair.
-  void stop_account_services() {
-    for (auto& service : services_) {
-      service.reset();
-    }
+  /// Excludes the retransmits of the setup from get_retransmitted_count.
+  void reset_retransmitted_counts() {
+    run_for(2 * config_.stream.heartbeat_interval);
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
       earlier_counts_[index] = get_retransmitted_count(index);
     }
+  }
+
+  void expect_repair_by_backups(std::size_t lost_count) {
+    reset_retransmitted_counts();
+    commit_lost_trades(lost_count);
+    ASSERT_TRUE(run_until_current(2 * config_.stream.heartbeat_interval));
+    EXPECT_EQ(gateways_[0]->events, events_);
+    expect_exact_ledgers();
+    run_for(2 * config_.stream.heartbeat_interval);
+    EXPECT_EQ(get_metric(kGatewayNode, "stream_gaps_total"),
+              get_fetched_count(lost_count) > 0 ? 1 : 0);
+    EXPECT_EQ(get_retransmitted_count(leader_index_), 0);
+    EXPECT_EQ(get_retransmitted_count(1) + get_retransmitted_count(2),
+              get_fetched_count(lost_count));
   }
 
   Duration measure_repair() {
@@ -38,10 +51,13 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
     return now_ - start_time;
   }
 
-  /// A MoldUDP64 heartbeat carries the last of `lost_count` events itself.
-  static std::uint64_t get_missing_count(std::uint64_t lost_count) {
-    return GetParam() == StreamFanout::kPartitioned ? lost_count : lost_count - 1;
+  /// A MoldUDP64 heartbeat carries the last of `lost_count` events itself. With partitioned fan-out
+  /// a gateway gets no such packet, and each account service fetches all other events too.
+  [[nodiscard]] std::uint64_t get_fetched_count(std::uint64_t lost_count) const {
+    return is_partitioned() ? lost_count + (lost_count - 1) * services_.size() : lost_count - 1;
   }
+
+  static bool is_partitioned() { return GetParam() == StreamFanout::kPartitioned; }
 
   std::uint64_t get_retransmitted_count(std::uint8_t replica_index) const {
     return get_metric(make_sequencer_node(replica_index), "replay_retransmitted_events_total") -
@@ -51,21 +67,9 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
   std::array<std::uint64_t, kReplicaCount> earlier_counts_{};
 };
 
-TEST_P(GapRepairTest, RecoversLastReportBeforeSilence) {
-  commit_lost_trades(1);
-  ASSERT_TRUE(run_until_current(2 * config_.stream.heartbeat_interval));
-  EXPECT_EQ(gateways_[0]->events, events_);
-}
+TEST_P(GapRepairTest, RecoversLastReportBeforeSilence) { expect_repair_by_backups(1); }
 
-TEST_P(GapRepairTest, HeartbeatRevealsTailLossAndBackupRepairsIt) {
-  stop_account_services();
-  commit_lost_trades(2);
-  ASSERT_TRUE(run_until_current(2 * config_.stream.heartbeat_interval));
-  expect_exact_ledgers();
-  EXPECT_EQ(get_metric(kGatewayNode, "stream_gaps_total"), 1);
-  EXPECT_EQ(get_retransmitted_count(leader_index_), 0);
-  EXPECT_EQ(get_retransmitted_count(1) + get_retransmitted_count(2), get_missing_count(2));
-}
+TEST_P(GapRepairTest, HeartbeatRevealsTailLossAndBackupRepairsIt) { expect_repair_by_backups(2); }
 
 TEST_P(GapRepairTest, ClosesGapInOneRoundTripAndAdaptsItsTimeout) {
   for (const Duration latency : {50us, 1000us}) {
@@ -86,11 +90,12 @@ TEST_P(GapRepairTest, AvoidsDeadBackupAfterOneTimeout) {
 }
 
 TEST_P(GapRepairTest, LeaderRepairsWhenNoBackupAnswers) {
-  stop_account_services();
+  reset_retransmitted_counts();
   servers_[1].reset();
   servers_[2].reset();
   measure_repair();
-  EXPECT_EQ(get_retransmitted_count(leader_index_), get_missing_count(100));
+  run_for(RetryTimer::kMaxTimeout);
+  EXPECT_EQ(get_retransmitted_count(leader_index_), get_fetched_count(100));
 }
 
 TEST_P(GapRepairTest, PartlyFilledGapStaysOpenThroughOutageAndThenCloses) {
@@ -114,10 +119,9 @@ TEST_P(GapRepairTest, PartlyFilledGapStaysOpenThroughOutageAndThenCloses) {
 }
 
 TEST_P(GapRepairTest, ResumesWhenEverySourceRestartsInMidReply) {
-  stop_account_services();
   std::size_t reply_count = 0;
   should_drop_ = [&](const Packet& packet) {
-    return packet.kind == MessageKind::kRetransmitReply &&
+    return packet.kind == MessageKind::kRetransmitReply && packet.destination == kGatewayNode &&
            packet.payload.size() > sizeof(RangeHeader) && ++reply_count > 2;
   };
   commit_lost_trades(1000);
@@ -164,9 +168,15 @@ TEST_P(GapRepairTest, NewLeaderPublishesNoHistoryAndSubscribersRepairTheTail) {
   servers_[0].reset();
   commit_trades(kAccount, 50);
   leader_index_ = 1;
-  should_drop_ = [](const Packet& packet) {
-    EXPECT_TRUE(packet.kind != MessageKind::kStream ||
-                packet.payload.size() < 2 * sizeof(StreamEvent));
+  should_drop_ = [&](const Packet& packet) {
+    std::vector<StreamEvent> events;
+    if (packet.kind == MessageKind::kStream && is_partitioned() &&
+        packet.destination.role == Role::kGateway) {
+      EXPECT_LT(packet.payload.size(), sizeof(StreamEvent));
+    } else if (packet.kind == MessageKind::kStream) {
+      EXPECT_TRUE(decode_mold_packet(packet.payload, events));
+      EXPECT_EQ(events, std::vector{events_.back()});
+    }
     return false;
   };
   EXPECT_TRUE(run_until_current(20ms));
