@@ -47,6 +47,23 @@ Syncing about doubles the median and costs no measurable throughput, because a r
 It is the default. Without it p99 is worse, probably because SQLite's checkpoints then have more to sync; not profiled.
 From killing the gateway to the next New report took 176 to 267 ms, with 21,000 open orders to reconcile.
 
+A later series had the machine to itself. With syncing, p50 was 1881, 1672 and 1819 us and p99 3683, 3057 and 3995.
+With `--no-fsync`, p50 was 1012, 1058 and 1005 and p99 5331, 6604 and 7597. Bursts ran at 22,000 to 26,000 orders/s in both.
+
+## Losing the state
+
+With an empty or old state directory the adapter asked the client to resend everything after its stored sequence
+number, and entered each resent order again. ExecIDs also started from 1, and clients discard a report by its
+ExecID. The earlier test missed both, because its client reset its sequence numbers and resent nothing.
+
+| Option | Result |
+|---|---|
+| Replicate the database | A second process and a failover protocol, for an adapter that a firm may run itself. Not built |
+| Refuse a Logon that is ahead of an empty store | Misses an old copy, and PossResend after a reset. Not built |
+| Compare the stored next order id with the engines' | Detects both, from replicated state. Chosen |
+
+The cost is that an order which really never arrived is refused on that day too, if it is marked as a resend.
+
 ## Checks of the tests
 
 - The order tests also pass with the initiator validating against QuickFIX's `FIX44.xml`, which Debian does not ship.

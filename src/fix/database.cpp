@@ -10,7 +10,7 @@ constexpr int kSchemaVersion = 1;
 constexpr const char* kSchema = R"(
   CREATE TABLE logins (
     username PRIMARY KEY, next_outbound, next_inbound, next_order_id, report_count,
-    execution_cursor) WITHOUT ROWID;
+    unknown_order_day, execution_cursor) WITHOUT ROWID;
   CREATE TABLE messages (
     username, sequence_number, text, PRIMARY KEY (username, sequence_number)) WITHOUT ROWID;
   CREATE TABLE orders (

@@ -18,9 +18,7 @@ class Database {
  public:
   enum class Durability : std::uint8_t {
     kFsync,
-    /// Removes two disk flushes from an order's round trip. Off by default, because a power loss
-    /// can then repeat orders and reports; for test environments. See journal/fix-adapter.md.
-    kWrite,
+    kWrite,  // Survives a process crash, but not a power loss.
   };
 
   /// Creates the directory and file if necessary, and locks the file.

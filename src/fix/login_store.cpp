@@ -34,22 +34,28 @@ LoginStore::LoginStore(Database& database, std::string username, const WallTime&
     : database_{database}, username_{std::move(username)}, now_{now} {
   const auto read_login = [&](SQLite::Statement& row) {
     read_columns(row, sequence_numbers_.next_outbound, sequence_numbers_.next_inbound,
-                 next_order_id_, report_count_);
+                 next_order_id_, report_count_, unknown_order_day_);
     const SQLite::Column cursor = row.getColumn("execution_cursor");
     if (cursor.getBytes() == sizeof(ouch::ExecutionCursor)) {
       std::memcpy(execution_cursor_.emplace().data(), cursor.getBlob(), cursor.getBytes());
     }
   };
   database_.query_rows(
-      "SELECT next_outbound, next_inbound, next_order_id, report_count, execution_cursor "
-      "FROM logins WHERE username = ?",
+      "SELECT next_outbound, next_inbound, next_order_id, report_count, unknown_order_day, "
+      "execution_cursor FROM logins WHERE username = ?",
       read_login, username_);
+  // ExecIDs must not repeat after the file is lost or replaced by an old copy.
+  report_count_ = std::max<std::uint64_t>(report_count_, now.time_since_epoch() / 1us);
   saved_counters_ = get_counters();
 }
 
 LoginStore::Counters LoginStore::get_counters() const {
-  return {sequence_numbers_.next_outbound, sequence_numbers_.next_inbound, next_order_id_,
-          report_count_, execution_cursor_};
+  return {sequence_numbers_.next_outbound,
+          sequence_numbers_.next_inbound,
+          next_order_id_,
+          report_count_,
+          unknown_order_day_,
+          execution_cursor_};
 }
 
 void LoginStore::save_counters(const std::optional<ouch::ExecutionCursor>& cursor) {
@@ -59,9 +65,9 @@ void LoginStore::save_counters(const std::optional<ouch::ExecutionCursor>& curso
   }
   saved_counters_ = get_counters();
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
-  database_.execute_statement("REPLACE INTO logins VALUES (?, ?, ?, ?, ?, ?)", username_,
+  database_.execute_statement("REPLACE INTO logins VALUES (?, ?, ?, ?, ?, ?, ?)", username_,
                               sequence_numbers_.next_outbound, sequence_numbers_.next_inbound,
-                              next_order_id_, report_count_, cursor_bytes);
+                              next_order_id_, report_count_, unknown_order_day_, cursor_bytes);
 }
 
 void LoginStore::save_message(int sequence_number, const std::string& text) {
@@ -81,6 +87,9 @@ std::vector<std::string> LoginStore::load_messages(int first_number, int last_nu
 
 void LoginStore::reset_session() {
   sequence_numbers_ = {};
+  if (unknown_order_day_ < get_day_number(now_)) {
+    unknown_order_day_ = 0;
+  }
   database_.execute_statement("DELETE FROM messages WHERE username = ?", username_);
   database_.execute_statement(
       "DELETE FROM orders WHERE username = ? AND open_quantity = 0 AND update_day < ?", username_,
@@ -135,8 +144,15 @@ void LoginStore::save_request(const Order& order, const std::string& client_orde
                               client_order_id, order_id, order.chain_id);
 }
 
-OrderId LoginStore::allocate_order_id(OrderId min_order_id) {
-  const OrderId order_id = std::max(next_order_id_, min_order_id);
+void LoginStore::skip_used_order_ids(OrderId next_order_id) {
+  if (next_order_id > next_order_id_) {
+    next_order_id_ = next_order_id;
+    unknown_order_day_ = get_day_number(now_);
+  }
+}
+
+OrderId LoginStore::allocate_order_id() {
+  const OrderId order_id = next_order_id_;
   // The client library refuses the highest id, so the series stops there instead of wrapping.
   next_order_id_ = std::max(order_id, OrderId{to_underlying(order_id) + 1});
   return order_id;

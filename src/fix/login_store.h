@@ -29,8 +29,12 @@ class LoginStore final : public SessionStore {
   /// Makes find_order return `order` for both ids. A cancel has no `order_id`.
   void save_request(const Order& order, const std::string& client_order_id, OrderId order_id = {});
 
-  /// Returns an unused id of at least `min_order_id`.
-  [[nodiscard]] OrderId allocate_order_id(OrderId min_order_id);
+  /// Takes the account's next id according to the engines. If it is above the stored one, they have
+  /// orders that are not stored: the file was lost or is old, or the login was used through OUCH.
+  void skip_used_order_ids(OrderId next_order_id);
+  /// Stays true until a sequence number reset on a later UTC day.
+  [[nodiscard]] bool has_unknown_orders() const { return unknown_order_day_ != 0; }
+  [[nodiscard]] OrderId allocate_order_id();
   [[nodiscard]] std::uint64_t allocate_report_number() { return ++report_count_; }
 
   [[nodiscard]] const std::string& get_username() const { return username_; }
@@ -40,8 +44,8 @@ class LoginStore final : public SessionStore {
   void save_counters(const std::optional<ouch::ExecutionCursor>& cursor);
 
  private:
-  using Counters =
-      std::tuple<int, int, OrderId, std::uint64_t, std::optional<ouch::ExecutionCursor>>;
+  using Counters = std::tuple<int, int, OrderId, std::uint64_t, std::int64_t,
+                              std::optional<ouch::ExecutionCursor>>;
 
   [[nodiscard]] Counters get_counters() const;
   std::optional<Order> query_order(const char* sql, const auto& key);
@@ -52,6 +56,7 @@ class LoginStore final : public SessionStore {
   SequenceNumbers sequence_numbers_;
   OrderId next_order_id_{1};
   std::uint64_t report_count_ = 0;
+  std::int64_t unknown_order_day_ = 0;
   std::optional<ouch::ExecutionCursor> execution_cursor_;
   Counters saved_counters_;
 };

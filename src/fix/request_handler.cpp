@@ -5,6 +5,14 @@ namespace {
 
 using AmendResult = tl::expected<void, CancelRejection>;
 
+constexpr const char* kPossibleDuplicate =
+    "possible_duplicate: the account has orders that this adapter has not stored";
+
+bool is_resend(const Message& request) {
+  return get_field(request, Tag::kPossDupFlag) == "Y" ||
+         get_field(request, Tag::kPossResend) == "Y";
+}
+
 auto make_rejection(CancelRejectCode code, std::string text) {
   return tl::unexpected{CancelRejection{code, std::move(text)}};
 }
@@ -46,6 +54,7 @@ AmendResult check_amendment(const Message& request, const std::optional<Order>& 
 }  // namespace
 
 void RequestHandler::on_request(const Message& request) {
+  store_.skip_used_order_ids(client_.get_next_order_id(0));
   const std::string& type = request.at(Tag::kMsgType);
   const bool is_status_request = type == message_type::kOrderStatusRequest;
   const std::optional<Order> order = store_.find_order(request.at(Tag::kClOrdId));
@@ -77,12 +86,17 @@ void RequestHandler::answer_duplicate(const Message& request, const Order& order
 }
 
 void RequestHandler::enter_order(const Message& request) {
+  if (store_.has_unknown_orders() && is_resend(request)) {
+    tracker_.send_message(
+        make_order_reject(request, {OrderRejectCode::kDuplicateOrder, kPossibleDuplicate}));
+    return;
+  }
   auto entry = parse_order(request, store_.get_username());
   if (!entry) {
     tracker_.send_message(make_order_reject(request, entry.error()));
     return;
   }
-  entry->order_id = store_.allocate_order_id(client_.get_next_order_id(0));
+  entry->order_id = store_.allocate_order_id();
   if (const auto result = client_.enter_order(*entry); !result) {
     tracker_.send_message(make_order_reject(request, convert_submit_error(result.error())));
     return;
@@ -120,7 +134,7 @@ AmendResult RequestHandler::replace_order(const Message& request, Order& order) 
   if (!entry) {
     return make_rejection(CancelRejectCode::kOther, entry.error().text);
   }
-  entry->order_id = store_.allocate_order_id(client_.get_next_order_id(0));
+  entry->order_id = store_.allocate_order_id();
   const auto result = client_.replace_order(
       {order.terms.order_id, entry->order_id, entry->quantity, entry->price, entry->time_in_force});
   if (!result) {

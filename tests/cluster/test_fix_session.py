@@ -3,10 +3,13 @@
 import contextlib
 import re
 import resource
+import shutil
 import socket
 import sqlite3
 import subprocess
 import time
+
+import pytest
 
 from support.fix import FIX_PORT, check_fields, format_fields, make_order, parse_message
 from support.session import get_credentials, open_session
@@ -101,6 +104,52 @@ def test_logout_during_a_gap_does_not_skip_the_missing_request(fix_adapter):
     connection.next_number += 1
     connection.log_out()
     log_on(fix_adapter, connection.next_number).expect_message(MsgType=2, BeginSeqNo=2)
+
+
+def resend_order(connection, client_order_id, number):
+    fields = dict(MsgSeqNum=number, PossDupFlag="Y", OrigSendingTime="20000101-00:00:00")
+    connection.send_message(fields | make_order(client_order_id))
+    connection.next_number -= 1
+
+
+def test_resent_order_that_never_arrived_is_entered(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.send_message(make_order("a"))
+    connection.expect_message(ExecType=0)
+    connection.log_out()
+    connection = log_on(fix_adapter, connection.next_number + 1)
+    resend_order(connection, "b", connection.expect_message(MsgType=2)["BeginSeqNo"])
+    connection.expect_message(ExecType=0, ClOrdID="b")
+
+
+@pytest.mark.parametrize("has_old_copy", [False, True])
+def test_resend_makes_no_second_order_after_the_state_is_lost(fix_adapter, tmp_path, has_old_copy):
+    log_on(fix_adapter).log_out()
+    shutil.copytree(fix_adapter.state_directory, tmp_path / "old")
+    connection = log_on(fix_adapter, next_number=3)
+    connection.send_message(make_order("a"))
+    execution_id = connection.expect_message(ExecType=0)["ExecID"]
+    fix_adapter.stop_process()
+    shutil.rmtree(fix_adapter.state_directory)
+    if has_old_copy:
+        shutil.copytree(tmp_path / "old", fix_adapter.state_directory)
+    fix_adapter.start_process()
+
+    connection = log_on(fix_adapter, connection.next_number)
+    begin_number = connection.expect_message(MsgType=2)["BeginSeqNo"]
+    assert connection.expect_message(ExecType="D", ClOrdID="OUCH-1")["ExecID"] != execution_id
+    resend_order(connection, "a", begin_number)
+    assert "possible_duplicate" in connection.expect_message(ExecType=8, OrdRejReason=6)["Text"]
+
+    fix_adapter.stop_process()
+    fix_adapter.start_process()
+    connection = RawConnection(fix_adapter).send_logon(ResetSeqNumFlag="Y")
+    connection.expect_message(MsgType="A")
+    connection.send_message(dict(PossResend="Y") | make_order("a"))
+    connection.expect_message(ExecType=8, OrdRejReason=6)
+    connection.send_message(make_order("b"))
+    connection.expect_message(ExecType=0)
+    assert open_session(fix_adapter.cluster).restated_orders == {1: 10, 2: 10}
 
 
 def test_malformed_and_oversized_input_closes_only_its_connection(fix_adapter):

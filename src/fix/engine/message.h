@@ -24,6 +24,7 @@ enum class Tag : int {
   kOrdStatus = 39,
   kOrdType = 40,
   kOrigClOrdId = 41,
+  kPossDupFlag = 43,
   kPrice = 44,
   kSenderCompId = 49,
   kSide = 54,

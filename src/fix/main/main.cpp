@@ -22,6 +22,9 @@ struct Options {
   std::uint16_t port = 9878;
   std::uint16_t http_port = 0;
   std::string name = "fix";
+  /// Cuts an order's median round trip from 1.8 to 1.0 ms, but raises p99 and gains no throughput.
+  /// Off because a power loss can then repeat reports. Turn it on only in test environments. See
+  /// journal/fix-adapter.md.
   bool is_fsync_disabled = false;
 };
 
@@ -75,7 +78,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--http-port", options.http_port, "Serve /health, /status and /metrics");
   app.add_option("--name", options.name, "Node name in logs and metrics")->capture_default_str();
   app.add_flag("--no-fsync", options.is_fsync_disabled,
-               "For test environments: a power loss can then repeat orders and reports");
+               "For test environments: a power loss can then lose recent state and repeat reports");
 }
 
 }  // namespace

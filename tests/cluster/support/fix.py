@@ -19,7 +19,7 @@ TAGS = dict(
     TargetCompID=56, Text=58, TimeInForce=59, PossResend=97, EncryptMethod=98, CxlRejReason=102,
     OrdRejReason=103, HeartBtInt=108, ResetSeqNumFlag=141, Headline=148, ExecType=150,
     LeavesQty=151, RefTagID=371, BusinessRejectReason=380, CxlRejResponseTo=434, Username=553,
-    Password=554)
+    Password=554, OrigSendingTime=122)
 NAMES = {str(tag): name for name, tag in TAGS.items()}
 SESSION_TYPES = set("A01245")  # Reject is not among them, so that tests see it.
 FIX_PORT = 9878  # Free, because each cluster has its own loopback address.
