@@ -72,3 +72,12 @@ behind at the open would hardly have caught up. It now exports 4M rows/s.
 A minute of console polling made the admin node's memory grow steadily. It was no leak: each of the 48
 HTTP threads had its own malloc arena, which kept one copy of all ledgers. After 90 `account top`
 queries of 40,000 accounts the node had 446 MiB. With four arenas it stays at 81 MiB.
+
+## The audit record's second copy
+
+Peers pulled each other's files every 250 ms, so an answered action had one copy for that long. A test that compares
+both directories right after an answer failed at its first request. A node now pushes its file to one peer before
+it answers. The attempt is not pushed before it is sent, so that a paused peer cannot delay the kill switch.
+Refusing actions without a peer was rejected for the same reason; the node logs the record instead.
+
+Two admin nodes on one host were not made the default: they would share a disk with each other and with every replica.

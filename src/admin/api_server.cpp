@@ -196,7 +196,8 @@ void ApiServer::serve_query(const Endpoint& endpoint, const Request& request, Re
   std::visit(serve_with, endpoint.handler);
 }
 
-// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
+// The attempt is durable before the sequencer sees it, and its outcome is on two nodes before the
+// caller sees it.
 void ApiServer::serve_action(const Endpoint& endpoint, const Request& request, Response& response) {
   Json record = make_audit_record(endpoint, request, node_id_);
   if (!authorize_request(request, cluster_.get_initial_deployment().admin_token, response)) {
@@ -222,6 +223,8 @@ void ApiServer::serve_action(const Endpoint& endpoint, const Request& request, R
   add_outcome(record, result);
   if (const auto written = store.write_record(number, record); !written) {
     spdlog::error("cannot record {}: {}", format_json(record), written.error().message);
+  } else if (const auto copied = audit_.replicate_own_records(); !copied) {
+    spdlog::warn("only this node has {}: {}", format_json(record), copied.error().message);
   }
   set_result(response, std::move(result));
 }

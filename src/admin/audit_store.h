@@ -31,6 +31,7 @@ class AuditStore {
   /// Returns the newest `limit` records, by "time", whose top-level fields include `filter`.
   [[nodiscard]] Result<std::vector<Json>> read_records(const Json& filter, std::size_t limit) const;
 
+  [[nodiscard]] const std::string& get_own_file_name() const { return own_file_name_; }
   /// Sizes cover whole, durable lines only.
   [[nodiscard]] FileSizes get_file_sizes() const;
   /// Returns whole lines from `offset`, about 1 MiB at most.

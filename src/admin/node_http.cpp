@@ -5,14 +5,18 @@
 namespace kestrel::admin {
 
 Result<std::string> fetch_from_node(const Deployment& deployment, const NodeConfig& node,
-                                    const std::string& target, Duration timeout) {
+                                    const std::string& target, Duration timeout,
+                                    const std::string& body) {
   httplib::Client client{deployment.get_address(node), node.http_port};
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
+  client.set_write_timeout(timeout);
   client.set_bearer_token_auth(deployment.admin_token);
-  auto response = client.Get(target);
+  auto response =
+      body.empty() ? client.Get(target) : client.Post(target, body, "application/jsonl");
   if (!response || response->status != 200) {
-    return make_error("GET {} of {} failed: {}", target, format_node_name(node.id),
+    return make_error("{} {} of {} failed: {}", body.empty() ? "GET" : "POST", target,
+                      format_node_name(node.id),
                       response ? response->body : httplib::to_string(response.error()));
   }
   return std::move(response->body);

@@ -149,6 +149,17 @@ def test_audit_record_survives_the_loss_of_an_admin_nodes_disk(cluster, desk):
     assert desk.fetch_audit_records("--account-id", 1) == records[:1]
 
 
+def test_audit_record_is_on_two_nodes_before_each_answer(cluster, desk):
+    first, second = cluster.get_nodes("admin")
+    for index in range(10):
+        body = json.dumps({"account_id": 1, "amount": "1", "request_id": f"deposit-{index}"})
+        assert first.send_request("POST", "/api/v1/account/deposit", body)[0] == 200
+        assert read_audit_files(second) == read_audit_files(first)
+    second.kill()
+    desk.run_command("account kill 1")
+    assert "account kill" in first.wait_for_log_message("only this node has")
+
+
 def test_only_the_kill_switch_works_without_an_audit_disk(cluster, desk):
     for node in cluster.get_nodes("admin"):
         shutil.rmtree(node.data_directory)
