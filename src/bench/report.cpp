@@ -4,6 +4,7 @@
 
 #include "bench/stage_report.h"
 #include "cluster/host_addresses.h"
+#include "core/duration_units.h"
 #include "wire/ouch.h"
 
 namespace kestrel::bench {
@@ -28,7 +29,6 @@ constexpr std::array<Trend, 4> kTrends{{
     {"disk_bytes", &NodeRecord::disk_bytes, 256 << 20, false},
 }};
 
-double to_microseconds(Duration duration) { return static_cast<double>(duration.count()) / 1e3; }
 double to_milliseconds(Duration duration) { return static_cast<double>(duration / 1us) / 1e3; }
 
 double compute_ratio(std::uint64_t count, std::uint64_t total_count) {

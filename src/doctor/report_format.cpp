@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/duration_units.h"
+
 namespace kestrel {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSettings, descriptor_limit, rmem_max, wmem_max, somaxconn,
@@ -25,8 +27,6 @@ constexpr auto kLatencyRows = std::to_array<LatencyRow>({
     {"ring", "Shared-memory ring, one way", &HostReport::ring},
     {"fdatasync", "4 KiB append and fdatasync", &HostReport::fdatasync},
 });
-
-double to_microseconds(Duration duration) { return duration / 1.0us; }
 
 std::string format_verdict(const char* transport, const Verdict& verdict) {
   return fmt::format(
