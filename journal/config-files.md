@@ -25,3 +25,9 @@ convention from other rows would accept more files, but a wrong guess changes a 
 Running 123 spreadsheet-style variants of two sample files found one silent misread: a `Total` row became
 an instrument. It is now refused. So is a header such as `max_order_qty`, which would otherwise be ignored
 as an extra column and leave the limit off.
+
+## Variants of the sample files
+
+189 variants of an account, an instrument and a trace file (delimiters, encodings, title rows, number formats, damaged
+cells) gave no misread and no crash: 103 loaded equal, 2 differed as intended, and 84 were refused with the cause.
+Exponents and `1,500` stay refused, because a spreadsheet may have rounded the first and the second has two readings.
