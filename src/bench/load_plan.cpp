@@ -20,11 +20,10 @@ Result<std::vector<LoginPlan>> select_logins(const BenchOptions& options,
     return credential.is_broker() != (options.session_mode == SessionMode::kBroker);
   });
   const auto [shard_index, shard_count] = options.shard;
-  const std::size_t gateway_count = deployment.count_nodes(Role::kGateway);
   std::vector<LoginPlan> logins;
   for (std::size_t index = credentials->size() * shard_index / shard_count;
        index < credentials->size() * (shard_index + 1) / shard_count; ++index) {
-    logins.push_back({std::move((*credentials)[index]), index % gateway_count});
+    logins.push_back({std::move((*credentials)[index])});
   }
   if (logins.empty()) {
     return make_error("{} has {} logins of the selected kind, which leaves none for shard {}/{}",
@@ -85,10 +84,8 @@ std::vector<ThreadPlan> create_threads(const BenchOptions& options, const Deploy
   return threads;
 }
 
-/// Assigns each login, the most expensive first, to the least loaded thread. A login costs its
-/// share of the requests plus an equal share of the system calls.
-void distribute_logins(std::span<LoginPlan> logins, const AccountShares& shares,
-                       std::span<ThreadPlan> threads) {
+/// A login costs its share of the requests plus an equal share of the system calls.
+std::vector<double> estimate_costs(std::span<const LoginPlan> logins, const AccountShares& shares) {
   std::vector<double> costs;
   for (std::size_t index = 0; index < logins.size(); ++index) {
     double cost = 1 / static_cast<double>(logins.size());
@@ -96,6 +93,18 @@ void distribute_logins(std::span<LoginPlan> logins, const AccountShares& shares,
       cost += shares.at(account_id);
     }
     costs.push_back(cost);
+  }
+  return costs;
+}
+
+/// Assigns each login, the most expensive first, to the least loaded gateway and thread. Each shard
+/// starts at another gateway, so that their most expensive logins do not meet.
+void distribute_logins(std::span<LoginPlan> logins, const AccountShares& shares,
+                       std::size_t gateway_count, Shard shard, std::span<ThreadPlan> threads) {
+  const std::vector<double> costs = estimate_costs(logins, shares);
+  const std::size_t first_gateway_index = gateway_count * shard.index / shard.count;
+  for (const auto& [login_index, bin_index] : assign_to_bins(costs, gateway_count)) {
+    logins[login_index].gateway_index = (first_gateway_index + bin_index) % gateway_count;
   }
   for (const auto& [login_index, thread_index] : assign_to_bins(costs, threads.size())) {
     threads[thread_index].logins.push_back(std::move(logins[login_index]));
@@ -144,15 +153,16 @@ Result<LoadPlan> plan_load(const BenchOptions& options, const Deployment& deploy
   auto logins = select_logins(options, deployment);
   KESTREL_RETURN_IF_ERROR(logins);
   AccountShares shares = make_equal_shares(*logins);
+  const std::size_t gateway_count = deployment.count_nodes(Role::kGateway);
   LoadPlan plan{.threads = create_threads(options, deployment, logins->size()),
                 .session_count = logins->size(),
                 .account_count = shares.size()};
   if (options.trace_directory.empty()) {
     plan.top_account_share = assign_workload_shares(options.workload, genesis, shares);
-    distribute_logins(*logins, shares, plan.threads);
+    distribute_logins(*logins, shares, gateway_count, options.shard, plan.threads);
     attach_workloads(options.workload, genesis, shares, plan);
   } else {
-    distribute_logins(*logins, shares, plan.threads);
+    distribute_logins(*logins, shares, gateway_count, options.shard, plan.threads);
     KESTREL_RETURN_IF_ERROR(attach_trace(options.trace_directory, genesis, plan));
   }
   if (plan.end_time <= options.warmup) {
