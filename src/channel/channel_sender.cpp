@@ -13,9 +13,13 @@ constexpr std::uint64_t kMaxPacedBytes = 28 << 10;
 // A confirmation without messages costs a group one log entry, so it waits for some to carry it.
 constexpr Duration kConfirmationDelay = 2ms;
 
+// A full datagram still has room for these, and is close enough to the MTU to be padded for GSO.
+constexpr std::size_t kMinMarkCount = 24;
+
 std::size_t get_max_messages_size(const ClusterConfig& config) {
   return std::min(Replica::get_max_command_size(config) - sizeof(CommandHeader),
-                  config.get_max_payload_size() - sizeof(ChannelDatagramHeader));
+                  config.get_max_payload_size() - sizeof(ChannelDatagramHeader) -
+                      kMinMarkCount * sizeof(CommitMark));
 }
 
 Pacer make_pacer(const NodeContext& context, NodeId peer) {

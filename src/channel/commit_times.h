@@ -13,7 +13,7 @@ namespace kestrel {
 /// precision is lost the time becomes later, so accept latency is never understated.
 class CommitTimeLog {
  public:
-  static constexpr std::size_t kMaxMarkCount = 32;
+  static constexpr std::size_t kMaxMarkCount = 128;
 
   /// The messages below `end_offset` that have no earlier record existed at `time`.
   void record_time(std::uint64_t end_offset, WallTime time) {
