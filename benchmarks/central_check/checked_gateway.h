@@ -31,6 +31,7 @@ class CheckedGateway final : public Node, private ConnectionTransport {
   }
 
   void on_flush(ClockReading now) override { gateway_.on_flush(now); }
+  bool has_deferred_work() const override { return gateway_.has_deferred_work(); }
   void on_stop() override { gateway_.on_stop(); }
 
  private:

@@ -17,6 +17,7 @@ class ServiceHost final : public Node, private StateMachine {
   void on_datagram(const Datagram& datagram, ClockReading now) override;
   void on_poll(ClockReading now) override;
   void on_flush(ClockReading now) override;
+  bool has_deferred_work() const override { return replica_.has_unapplied_entries(); }
   void on_stop() override { replica_.on_stop(); }
 
   [[nodiscard]] const Replica& get_replica() const { return replica_; }

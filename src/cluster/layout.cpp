@@ -122,14 +122,13 @@ void enable_pacing(Deployment& deployment) {
       deployment.find_node(make_gateway_node({}))->idle_mode == IdleMode::kYield;
   ClusterConfig& config = deployment.cluster;
   const bool has_rings = deployment.transport == TransportKind::kSharedMemory;
+  config.pacing = {
+      .replication_interval = 200us, .response_interval = 500us, .report_delay = 150us};
   if (has_shared_cpus) {
-    config.pacing = {
-        .replication_interval = 1ms, .response_interval = 500us, .report_interval = 500us};
+    config.pacing.replication_interval = 1ms;
   } else if (has_rings) {
-    config.pacing = {.replication_interval = 50us, .report_interval = 500us};
-  } else {
-    config.pacing = {
-        .replication_interval = 200us, .response_interval = 400us, .report_interval = 400us};
+    config.pacing.replication_interval = 50us;
+    config.pacing.response_interval = 300us;
   }
   config.stream.publish_interval = 500us;
 }

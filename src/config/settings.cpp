@@ -93,7 +93,7 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_setting("pacing.order_interval", pacing.order_interval, 0s),
       bind_setting("pacing.replication_interval", pacing.replication_interval, 0s),
       bind_setting("pacing.response_interval", pacing.response_interval, 0s),
-      bind_setting("pacing.report_interval", pacing.report_interval, 0s),
+      bind_setting("pacing.report_delay", pacing.report_delay, 0s),
 
       bind_enum("stream.fanout", stream.fanout, {"multicast", "unicast", "partitioned"}),
       bind_setting("stream.publish_interval", stream.publish_interval, 0s),

@@ -45,7 +45,8 @@ struct PacingConfig {
   Duration order_interval{};        // Gateway to engine. Unlike the others, it delays accepts.
   Duration replication_interval{};  // Acks, and entries to the backup that does not respond.
   Duration response_interval{};     // Replica group to each of its peers.
-  Duration report_interval{};       // Gateway to each client session.
+  /// How long a gateway's reports wait for other engines' responses, to share one write.
+  Duration report_delay{};
 };
 
 struct StreamConfig {

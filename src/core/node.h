@@ -70,6 +70,9 @@ class Node {
   /// after the work of that poll.
   virtual void on_flush(ClockReading /*now*/) {}
 
+  /// Returns whether on_poll left work for the next poll, to let new input go first.
+  [[nodiscard]] virtual bool has_deferred_work() const { return false; }
+
   /// Called once before a clean stop. The runtime then completes pending disk operations.
   virtual void on_stop() {}
 };

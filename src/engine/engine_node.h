@@ -16,6 +16,7 @@ class EngineNode final : public Node {
   }
   void on_poll(ClockReading now) override { host_.on_poll(now); }
   void on_flush(ClockReading now) override { host_.on_flush(now); }
+  bool has_deferred_work() const override { return host_.has_deferred_work(); }
   void on_stop() override { host_.on_stop(); }
 
   [[nodiscard]] const Replica& get_replica() const { return host_.get_replica(); }

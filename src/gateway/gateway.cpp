@@ -70,7 +70,7 @@ void Gateway::on_poll(ClockReading now) {
     channel.on_poll(now);
   }
   sessions_.run_timers();
-  sessions_.flush_sessions();
+  write_reports();
 
   stream_.on_poll(now.monotonic);
   update_stream_status();
@@ -79,6 +79,17 @@ void Gateway::on_poll(ClockReading now) {
     run_periodic_tasks();
   }
   context_.sequencer_channel.on_poll(now);
+}
+
+void Gateway::write_reports() {
+  gateway::EngineSet busy_engines;
+  for (std::size_t index = 0; index < context_.engine_channels.size(); ++index) {
+    busy_engines[index] = context_.engine_channels[index].get_unconfirmed_bytes() > 0;
+  }
+  if (write_schedule_.try_release(busy_engines, context_.now.monotonic)) {
+    sessions_.release_sessions();
+  }
+  sessions_.flush_sessions(write_schedule_.take_write_count(context_.now.monotonic));
 }
 
 void Gateway::on_connect(ConnectionId connection_id, ClockReading now) {
@@ -110,6 +121,9 @@ void Gateway::on_engine_datagram(EngineId engine_id, const Datagram& datagram) {
   ChannelClient::Delivery delivery = channel.on_datagram(datagram, context_.now.monotonic);
   if (delivery.is_reset) [[unlikely]] {
     on_engine_reset(engine_id);
+  }
+  if (!delivery.messages.empty()) {
+    write_schedule_.on_responses(engine_id, context_.now.monotonic);
   }
 
   for (std::size_t index = 0; !delivery.messages.empty(); ++index) {

@@ -17,6 +17,7 @@
 #include "gateway/request_dispatcher.h"
 #include "gateway/session_server.h"
 #include "gateway/withdrawals.h"
+#include "gateway/write_schedule.h"
 #include "stream/stream_subscriber.h"
 
 namespace kestrel {
@@ -33,6 +34,7 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
 
   void on_datagram(const Datagram& datagram, ClockReading now) override;
   void on_poll(ClockReading now) override;
+  bool has_deferred_work() const override { return sessions_.has_due_sessions(); }
 
   void on_connect(ConnectionId connection_id, ClockReading now) override;
   void on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) override;
@@ -60,6 +62,7 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
                             std::optional<EventSpan> reports) override;
   void on_reference_event(const StreamEvent& event);
 
+  void write_reports();
   void set_time(ClockReading now);
   void update_stream_status();
   void on_gap_repaired();
@@ -80,6 +83,7 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
   gateway::Withdrawals withdrawals_;
   gateway::RequestDispatcher dispatcher_;
   gateway::SessionServer sessions_;
+  gateway::WriteSchedule write_schedule_{context_.node.config.pacing.report_delay};
   MonotonicTime periodic_task_time_;
   StageTimer risk_check_timer_{context_.node.metrics, OrderStage::kRiskCheck};
   Metric& channel_reset_count_;

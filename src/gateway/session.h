@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "core/connection.h"
-#include "core/pacer.h"
 #include "gateway/account.h"
 #include "gateway/report_log.h"
 #include "gateway/work_list.h"
@@ -41,7 +40,6 @@ struct Session : ListHook<DirtyTag> {
 
   WorkList<Session, DirtyTag>& dirty_sessions;
   ReportLog reports;
-  Pacer write_pacer;
   std::vector<std::unique_ptr<Account>> accounts;  // Indexed by UserRefIdx.
   std::optional<ConnectionId> connection_id;
   SessionState state = SessionState::kOpen;

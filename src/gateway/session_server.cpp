@@ -93,6 +93,7 @@ void SessionServer::set_isolated(bool is_isolated) {
 
 void SessionServer::abort_sessions() {
   visit_sessions([](Session& session) { session.request_close(SessionState::kAborted); });
+  release_sessions();
   flush_sessions();
 }
 
@@ -114,15 +115,8 @@ void SessionServer::run_timers() {
   }
 }
 
-void SessionServer::flush_sessions() {
-  dirty_sessions_.drain([this](Session& session) {
-    if (session.state != SessionState::kOpen ||
-        session.write_pacer.try_send(context_.now.monotonic)) {
-      flush_session(session);
-    } else {
-      session.mark_dirty();
-    }
-  });
+void SessionServer::flush_sessions(std::size_t max_count) {
+  due_sessions_.drain([this](Session& session) { flush_session(session); }, max_count);
 }
 
 bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet) {

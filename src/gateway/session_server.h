@@ -51,8 +51,11 @@ class SessionServer {
   void abort_sessions();
   [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
   void run_timers();
-  /// Writes the backlog of every dirty session, and closes those that requested it.
-  void flush_sessions();
+  /// Makes every dirty session due.
+  void release_sessions() { due_sessions_.take_all(dirty_sessions_); }
+  /// Writes the backlog of up to `max_count` due sessions, and closes those that requested it.
+  void flush_sessions(std::size_t max_count = SIZE_MAX);
+  [[nodiscard]] bool has_due_sessions() const { return !due_sessions_.is_empty(); }
 
   void visit_sessions(auto&& visitor) {
     for (auto& [name, session] : sessions_) {
@@ -111,6 +114,7 @@ class SessionServer {
   std::uint64_t session_number_;
   ReportMemory report_memory_;
   WorkList<Session, DirtyTag> dirty_sessions_;
+  WorkList<Session, DirtyTag> due_sessions_;
   std::map<soup::SessionName, Session> sessions_;
   std::vector<std::unique_ptr<Connection>> connections_;  // Indexed by ConnectionId.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;

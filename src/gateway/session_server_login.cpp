@@ -98,7 +98,6 @@ void SessionServer::attach_session(Connection& connection, Session& session,
   connection.receive_time = context_.now.monotonic;
   soup::append_login_accepted(connection.control_output, {session.name, sequence_number});
   session.connection_id = connection.id;
-  session.write_pacer = {context_.node.config.pacing.report_interval, to_underlying(connection.id)};
   session.mark_dirty();
 }
 

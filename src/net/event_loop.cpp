@@ -124,6 +124,9 @@ void EventLoop::wait_after_round(BatchStatus status) {
     ::sched_yield();
     return;
   }
+  if (node_->has_deferred_work()) {
+    return;
+  }
   sleep_timeout_ = status == BatchStatus::kEmpty ? std::min(2 * sleep_timeout_, kMaxSleepTimeout)
                                                  : kMinSleepTimeout;
   const std::array descriptors{request_event_.get(),

@@ -40,10 +40,9 @@ Result<LogPosition> Applier::load_checkpoint() {
   return applied_position_;
 }
 
-void Applier::poll() {
+void Applier::poll(std::uint64_t last_index) {
   std::size_t applied_bytes = 0;
-  while (applied_position_.index < log_.get_commit_index() &&
-         applied_bytes < kMaxAppliedBytesPerPoll) {
+  while (applied_position_.index < last_index && applied_bytes < kMaxAppliedBytesPerPoll) {
     const auto entry = log_.read_entry(applied_position_.index + 1);
     if (!group_.check_result(entry)) {
       return;

@@ -34,8 +34,9 @@ class Applier {
 
   /// Loads the newest intact checkpoint, if any, and returns its position. Blocks.
   [[nodiscard]] Result<LogPosition> load_checkpoint();
-  /// Applies a bounded amount of the committed log, and advances a checkpoint in progress.
-  void poll();
+  /// Applies a bounded amount of the log through the committed `last_index`, and advances a
+  /// checkpoint in progress.
+  void poll(std::uint64_t last_index);
 
   [[nodiscard]] std::uint64_t get_applied_index() const { return applied_position_.index; }
   [[nodiscard]] std::uint64_t get_applied_view() const { return applied_position_.view; }

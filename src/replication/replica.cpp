@@ -6,6 +6,12 @@ namespace kestrel {
 
 using namespace replication;
 
+namespace {
+
+constexpr std::uint64_t kApplyPollCount = 32;
+
+}  // namespace
+
 Replica::Replica(const NodeContext& context, Disk& disk, StateMachine& state_machine)
     : group_{context},
       disk_{disk},
@@ -146,12 +152,23 @@ void Replica::run_protocol(WallTime time) {
   } else if (backup_) {
     backup_->poll();
   }
-  applier_.poll();
+  applier_.poll(choose_last_applied_index());
   if (backup_) {
     backup_->on_entries_applied();
   }
   applier_.trim_log(leader_ ? leader_->get_needed_index() : UINT64_MAX);
   digests_.poll();
+}
+
+/// Paced acks commit many entries at once. A leader for which a backup responds spreads them over
+/// its next polls, so that new commands do not wait.
+std::uint64_t Replica::choose_last_applied_index() const {
+  const PacingConfig& pacing = group_.node.config.pacing;
+  if (!is_leader() || !pacing.respond_from_backup || pacing.replication_interval == Duration{}) {
+    return log_.get_commit_index();
+  }
+  const std::uint64_t unapplied_count = log_.get_commit_index() - applier_.get_applied_index();
+  return applier_.get_applied_index() + (unapplied_count + kApplyPollCount - 1) / kApplyPollCount;
 }
 
 void Replica::on_stop() {

@@ -39,6 +39,9 @@ class Replica {
   }
   /// True for the leader, and for a voting backup that has caught up with it in this view.
   [[nodiscard]] bool is_serving() const;
+  [[nodiscard]] bool has_unapplied_entries() const {
+    return is_leader() && applier_.get_applied_index() < log_.get_commit_index();
+  }
   /// Returns the replica that leads the current view, if any does.
   [[nodiscard]] std::uint8_t get_leader_index() const {
     return replication::get_view_owner(get_view());
@@ -60,6 +63,7 @@ class Replica {
   [[nodiscard]] bool accept_leader_message(std::uint8_t peer_index, std::uint64_t view);
   void update_role();
   void run_protocol(WallTime time);
+  [[nodiscard]] std::uint64_t choose_last_applied_index() const;
   void leave_group();
   void publish_state();
 

@@ -14,6 +14,7 @@ class SequencerNode final : public Node, private Service {
   void on_datagram(const Datagram& datagram, ClockReading now) override;
   void on_poll(ClockReading now) override;
   void on_flush(ClockReading now) override { host_.on_flush(now); }
+  bool has_deferred_work() const override { return host_.has_deferred_work(); }
   void on_stop() override;
 
   [[nodiscard]] const Replica& get_replica() const { return host_.get_replica(); }

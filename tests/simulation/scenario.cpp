@@ -22,7 +22,7 @@ void draw_replication_config(Random& random, ClusterConfig& config) {
 void draw_pacing_config(Random& random, PacingConfig& pacing) {
   pacing.respond_from_backup = random.draw_value({true, true, false});
   for (Duration* interval : {&pacing.order_interval, &pacing.replication_interval,
-                             &pacing.response_interval, &pacing.report_interval}) {
+                             &pacing.response_interval, &pacing.report_delay}) {
     *interval = random.draw_value({0us, 400us});
   }
 }
