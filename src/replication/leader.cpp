@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kDiskStallTimeout = 500ms;
 /// How long a backup may take, beyond its pacing, to acknowledge an entry that is committed.
 constexpr Duration kLagTolerance = 500us;
+/// Added in fsync mode, where the backups' syncs of one entry end milliseconds apart.
+constexpr Duration kSyncLagTolerance = 20ms;
 // A change of the first backup resends every unconfirmed response, so network jitter must not
 // cause one. These scale the tolerance, and the time before changing back, with the round trip.
 constexpr int kLagRoundTripCount = 4;
@@ -76,11 +78,13 @@ void Leader::select_first_sender() {
   const Duration round_trip_time =
       std::min(senders_[0].get_round_trip_time(), senders_[1].get_round_trip_time());
   const Duration network_delay = std::max(round_trip_time - kLagTolerance, Duration{});
+  const Duration sync_delay =
+      group_.config.durability == Durability::kFsync ? kSyncLagTolerance : Duration{};
   if (group_.active_time >= lag_threshold_deadline_) {
     lag_threshold_index_ = std::max(lag_threshold_index_, next_lag_threshold_index_);
     next_lag_threshold_index_ = log_.get_commit_index();
-    lag_threshold_deadline_ =
-        group_.active_time + kLagTolerance + pacing_delay + kLagRoundTripCount * network_delay;
+    lag_threshold_deadline_ = group_.active_time + kLagTolerance + pacing_delay + sync_delay +
+                              kLagRoundTripCount * network_delay;
   }
   if (senders_[0].get_quorum_index() < lag_threshold_index_) {
     first_sender_index_ = 1;

@@ -155,5 +155,16 @@ TEST(CommittedLogReaderTest, ReturnsExactlyTheCommittedCommandsAcrossATruncation
   EXPECT_EQ(chain.get_command_count(), group.history.size());
 }
 
+TEST(FsyncReplicationTest, FirstBackupChangesOnlyAfterALongSync) {
+  SimulatedGroup group{Durability::kFsync};
+  group.start_missing_replicas();
+  group.run_for(1s);
+  const auto has_changed = [&] { return group.get_replica(0).get_first_backup_index() != 1; };
+  ASSERT_FALSE(has_changed());
+  group.hosts[1].is_disk_stalled = true;
+  EXPECT_FALSE(group.run_until(has_changed, 15ms));
+  EXPECT_TRUE(group.run_until(has_changed, 35ms));
+}
+
 }  // namespace
 }  // namespace kestrel
