@@ -78,10 +78,13 @@ Result<Disk*> NodeRuntime::open_disk() {
   const bool needs_reserve =
       is_replicated(node_config_.id.role) && node_config_.idle_mode != IdleMode::kSleep;
   const std::size_t journal_count = node_config_.id.role == Role::kSequencer ? 2 : 1;
-  const std::size_t reserved_bytes = needs_reserve ? journal_count * kJournalReserveBytes : 0;
+  const PosixDiskOptions options{
+      .reserved_bytes = needs_reserve ? journal_count * kJournalReserveBytes : 0,
+      .is_commit_synced = deployment_.cluster.replication.durability == Durability::kFsync};
   KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {
-    return open_posix_disk(directory, marker_path, reserved_bytes)
-        .map([this](std::unique_ptr<Disk> disk) { disk_ = std::move(disk); });
+    return open_posix_disk(directory, marker_path, options).map([this](std::unique_ptr<Disk> disk) {
+      disk_ = std::move(disk);
+    });
   }));
   return disk_.get();
 }

@@ -27,11 +27,12 @@ constexpr std::string_view kTemporarySuffix = ".partial";
 /// wakes the other threads so that the event loop does not have to.
 class PosixDisk final : public PosixReader<Disk> {
  public:
-  PosixDisk(const fs::path& data_directory, const fs::path& marker_path, std::size_t reserved_bytes)
+  PosixDisk(const fs::path& data_directory, const fs::path& marker_path,
+            const PosixDiskOptions& options)
       : PosixReader{data_directory},
         directory_{data_directory},
         marker_{marker_path},
-        prefaulter_{reserved_bytes} {
+        prefaulter_{options} {
     ::pthread_setname_np(tick_thread_.native_handle(), "disk-prefault");
   }
 
@@ -268,9 +269,9 @@ class PosixDisk final : public PosixReader<Disk> {
 
 Result<std::unique_ptr<Disk>> open_posix_disk(const fs::path& data_directory,
                                               const fs::path& marker_path,
-                                              std::size_t reserved_bytes) {
+                                              const PosixDiskOptions& options) {
   KESTREL_RETURN_IF_ERROR(create_durable_directories(data_directory));
-  auto disk = std::make_unique<PosixDisk>(data_directory, marker_path, reserved_bytes);
+  auto disk = std::make_unique<PosixDisk>(data_directory, marker_path, options);
   KESTREL_RETURN_IF_ERROR(disk->open());
   return disk;
 }

@@ -13,9 +13,6 @@
 namespace kestrel {
 namespace {
 
-/// A sync that ends within this distance of the append offset counts as a tail sync.
-constexpr std::size_t kTailDistance = 64 << 10;
-
 std::size_t align_down_to_page(std::size_t offset) { return offset - offset % ::getpagesize(); }
 
 }  // namespace
@@ -106,10 +103,6 @@ Result<> PosixFile::sync_range(std::size_t begin, std::size_t end) {
   // Writeback write-protects mapped pages one by one, and each time interrupts the appending CPU
   // to flush its TLB. Unmapping the range first takes one flush, and keeps the dirty data.
   KESTREL_RETURN_IF_ERROR(advise_range(begin, end, MADV_DONTNEED));
-  const std::size_t append_offset = get_append_offset();
-  if (append_offset < bytes_.size() && end + kTailDistance > append_offset) {
-    ++tail_sync_count_;
-  }
   // Unlike fdatasync, msync leaves the pre-faulted pages after `end` dirty and writable.
   Result<> result = check_status(::msync(&bytes_[begin], end - begin, MS_SYNC), "sync");
   has_synced_range_ = result.has_value();
@@ -128,7 +121,7 @@ Result<> PosixFile::zero_suffix(std::size_t offset) {
   return allocate(bytes_.size());
 }
 
-Result<> PosixFile::prefault_range(std::size_t begin, std::size_t end, bool prefers_huge_page) {
+Result<> PosixFile::select_page_size(std::size_t begin, bool prefers_huge_page) {
   std::atomic<PageSize>& page_size = page_sizes_[begin / kHugePageSize];
   if (page_size == PageSize::kUnselected) {
     page_size = prefers_huge_page && begin % kHugePageSize == 0 ? PageSize::kHuge : PageSize::kBase;
@@ -141,6 +134,10 @@ Result<> PosixFile::prefault_range(std::size_t begin, std::size_t end, bool pref
     std::ignore = advise_range(0, bytes_.size(),
                                page_size == PageSize::kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   }
+  return {};
+}
+
+Result<> PosixFile::prefault_range(std::size_t begin, std::size_t end) {
   return advise_range(begin, end, MADV_POPULATE_WRITE);
 }
 

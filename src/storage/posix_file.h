@@ -34,9 +34,11 @@ class PosixFile final : public MappedFile {
   // The following methods need the mapping.
   [[nodiscard]] Result<> sync_range(std::size_t begin, std::size_t end);
   [[nodiscard]] Result<> zero_suffix(std::size_t offset);
-  /// Makes the pages of [`begin`, `end`) writable without a fault. This dirties them. The range is
-  /// within one block of kHugePageSize, whose first call selects the block's page size.
-  [[nodiscard]] Result<> prefault_range(std::size_t begin, std::size_t end, bool prefers_huge_page);
+  /// The first call for each block of kHugePageSize selects its page size. Precedes prefault_range.
+  [[nodiscard]] Result<> select_page_size(std::size_t begin, bool prefers_huge_page);
+  /// Makes the pages of [`begin`, `end`), within one block, writable without a fault. This dirties
+  /// them.
+  [[nodiscard]] Result<> prefault_range(std::size_t begin, std::size_t end);
   /// Lets evict_next_block evict the blocks within the first `size` bytes, except the first one.
   void request_eviction(std::size_t size) { eviction_size_ = size; }
   /// Returns false if no block can be evicted.
@@ -53,8 +55,6 @@ class PosixFile final : public MappedFile {
   [[nodiscard]] bool is_in_new_block(std::size_t offset) const {
     return page_sizes_[offset / kHugePageSize] == PageSize::kUnselected;
   }
-  /// Returns the number of syncs since the last call that reached the page being appended to.
-  [[nodiscard]] std::size_t take_tail_sync_count() { return tail_sync_count_.exchange(0); }
   /// Returns at least the file's size unless appends are in progress.
   [[nodiscard]] std::size_t get_append_offset() const {
     return append_offset_.load(std::memory_order_relaxed);
@@ -77,7 +77,6 @@ class PosixFile final : public MappedFile {
   bool has_synced_range_ = false;
   std::atomic<std::size_t> eviction_size_{0};
   std::size_t next_eviction_offset_ = kHugePageSize;
-  std::atomic<std::size_t> tail_sync_count_{0};
   std::vector<std::atomic<PageSize>> page_sizes_;  // By block of kHugePageSize.
   PageSize advised_page_size_ = PageSize::kUnselected;
 };

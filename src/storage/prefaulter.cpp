@@ -39,7 +39,7 @@ void Prefaulter::add_file(const std::shared_ptr<PosixFile>& file) {
 Result<> Prefaulter::extend_windows(MonotonicTime now) {
   const std::lock_guard lock{mutex_};
   if (now >= period_deadline_) {
-    previous_period_ = std::exchange(period_, {});
+    previous_period_bytes_ = std::exchange(period_bytes_, 0);
     period_deadline_ = now + kRatePeriod;
   }
   std::erase_if(windows_, [](const Window& window) { return window.file.expired(); });
@@ -72,7 +72,8 @@ Result<> Prefaulter::prefault_range(PosixFile& file, std::size_t begin, std::siz
   if (file.is_in_new_block(begin)) {
     KESTREL_RETURN_IF_ERROR(release_block());
   }
-  return file.prefault_range(begin, end, prefers_huge_pages_);
+  KESTREL_RETURN_IF_ERROR(file.select_page_size(begin, prefers_huge_pages_));
+  return is_commit_synced_ ? Result<>{} : file.prefault_range(begin, end);
 }
 
 Result<> Prefaulter::extend_window(Window& window, PosixFile& file, MonotonicTime now) {
@@ -83,16 +84,14 @@ Result<> Prefaulter::extend_window(Window& window, PosixFile& file, MonotonicTim
     return {};
   }
   const bool has_advanced = offset > previous_offset;
-  period_.tail_sync_count += file.take_tail_sync_count();
-  period_.appended_bytes += has_advanced ? offset - previous_offset : 0;
+  period_bytes_ += has_advanced ? offset - previous_offset : 0;
   if (offset < previous_offset || offset > window.end ||
       (has_advanced && now >= window.refresh_deadline)) {
     window.end = offset;
     window.refresh_deadline = now + kRefreshInterval;
   }
-  const std::size_t recent_bytes = period_.appended_bytes + previous_period_.appended_bytes;
-  const std::size_t tail_sync_count = period_.tail_sync_count + previous_period_.tail_sync_count;
-  prefers_huge_pages_ = recent_bytes >= kMinWindowSize + tail_sync_count * kHugePageSize;
+  const std::size_t recent_bytes = period_bytes_ + previous_period_bytes_;
+  prefers_huge_pages_ = !is_commit_synced_ && recent_bytes >= kMinWindowSize;
   const std::size_t window_size = std::clamp(recent_bytes, kMinWindowSize, kMaxWindowSize);
   while (window.end < std::min(offset + window_size, file_size)) {
     const std::size_t chunk_end = std::min((window.end / kChunkSize + 1) * kChunkSize, file_size);

@@ -6,6 +6,7 @@
 
 #include "core/time.h"
 #include "storage/page_reserve.h"
+#include "storage/posix_disk.h"
 #include "storage/posix_file.h"
 
 namespace kestrel {
@@ -14,9 +15,13 @@ namespace kestrel {
 /// dirty, and the kernel eventually writes them even if they hold only zeros, so the window
 /// follows the append rate. So does the page size: huge pages cost far less CPU time per byte, but
 /// each sync of a partly filled one writes all of it.
+///
+/// With `is_commit_synced` it only evicts old pages and selects base pages.
 class Prefaulter {
  public:
-  explicit Prefaulter(std::size_t reserved_bytes) : reserve_{reserved_bytes} {}
+  explicit Prefaulter(const PosixDiskOptions& options)
+      : is_commit_synced_{options.is_commit_synced},
+        reserve_{is_commit_synced_ ? 0 : options.reserved_bytes} {}
 
   /// Pre-faults the smallest window of a new `file`, before add_file. Thread-safe.
   [[nodiscard]] Result<> prefault_start(PosixFile& file);
@@ -33,22 +38,17 @@ class Prefaulter {
     MonotonicTime refresh_deadline;
   };
 
-  /// Totals of all files.
-  struct PeriodCounts {
-    std::size_t appended_bytes = 0;
-    std::size_t tail_sync_count = 0;
-  };
-
   Result<> prefault_range(PosixFile& file, std::size_t begin, std::size_t end);
   Result<> release_block();
   Result<> extend_window(Window& window, PosixFile& file, MonotonicTime now);
 
+  bool is_commit_synced_;
   PageReserve reserve_;
   std::mutex mutex_;
   std::vector<Window> windows_;
   MonotonicTime period_deadline_;
-  PeriodCounts period_;
-  PeriodCounts previous_period_;
+  std::size_t period_bytes_ = 0;  // Appended to all files.
+  std::size_t previous_period_bytes_ = 0;
   std::atomic<bool> prefers_huge_pages_{false};
 };
 

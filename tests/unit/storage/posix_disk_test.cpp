@@ -34,14 +34,14 @@ bool mount_small_file_system(const std::string& path) {
   return ::mount("tmpfs", path.c_str(), "tmpfs", 0, "size=1m") == 0;
 }
 
-class PosixDiskTest : public testing::Test {
+class PosixDiskTest : public testing::TestWithParam<PosixDiskOptions> {
  protected:
   void SetUp() override { ASSERT_NE(::mkdtemp(directory_.data()), nullptr); }
   void TearDown() override { std::filesystem::remove_all(directory_); }
 
   [[nodiscard]] std::string get_data_directory() const { return directory_ + "/data/node"; }
   Result<std::unique_ptr<Disk>> open_disk() {
-    return open_posix_disk(get_data_directory(), directory_ + "/marker");
+    return open_posix_disk(get_data_directory(), directory_ + "/marker", GetParam());
   }
 
   /// Appends records, each followed by a marker that repeats its index, until SIGKILL interrupts.
@@ -110,14 +110,21 @@ class PosixDiskTest : public testing::Test {
   JournalOptions options_{.segment_bytes = 256 << 10};
 };
 
-TEST_F(PosixDiskTest, LocksTheDirectoryUntilDestroyed) {
+INSTANTIATE_TEST_SUITE_P(, PosixDiskTest,
+                         testing::Values(PosixDiskOptions{},
+                                         PosixDiskOptions{.is_commit_synced = true}),
+                         [](const auto& test) {
+                           return test.param.is_commit_synced ? "Fsync" : "Replicated";
+                         });
+
+TEST_P(PosixDiskTest, LocksTheDirectoryUntilDestroyed) {
   auto disk = get_value(open_disk());
   EXPECT_THAT(get_error_message(open_disk()), HasSubstr("is locked by another process"));
   disk = nullptr;
   EXPECT_TRUE(open_disk());
 }
 
-TEST_F(PosixDiskTest, DestructorCompletesPendingOperations) {
+TEST_P(PosixDiskTest, DestructorCompletesPendingOperations) {
   auto disk = get_value(open_disk());
   disk->remove_file("segment", disk->create_file("segment", 4'096).operation);
   write_checksummed_file(*disk, "state", 1, make_payload(7), DiskQueue::kBulk);
@@ -127,7 +134,7 @@ TEST_F(PosixDiskTest, DestructorCompletesPendingOperations) {
   EXPECT_EQ(get_value(read_checksummed_file(*reader, "state", 1)).payload, make_payload(7));
 }
 
-TEST_F(PosixDiskTest, UrgentWriteCompletesWhileABulkWriteIsBlocked) {
+TEST_P(PosixDiskTest, UrgentWriteCompletesWhileABulkWriteIsBlocked) {
   std::promise<SharedBuffer> bulk_payload;
   const auto disk = get_value(open_disk());
   const auto wait_for_payload = [future = bulk_payload.get_future().share()] {
@@ -141,12 +148,12 @@ TEST_F(PosixDiskTest, UrgentWriteCompletesWhileABulkWriteIsBlocked) {
   EXPECT_TRUE(disk->wait_for(bulk));
 }
 
-TEST_F(PosixDiskTest, FailedAllocationIsAPermanentError) {
+TEST_P(PosixDiskTest, FailedAllocationIsAPermanentError) {
   EXPECT_EXIT(exit_after_failed_allocation(), testing::ExitedWithCode(0),
               "cannot allocate .*segment");
 }
 
-TEST_F(PosixDiskTest, FullFileSystemIsAnErrorAndLosesNoData) {
+TEST_P(PosixDiskTest, FullFileSystemIsAnErrorAndLosesNoData) {
   std::fflush(stdout);
   const pid_t child = ::fork();
   if (child == 0) {
@@ -165,7 +172,7 @@ TEST_F(PosixDiskTest, FullFileSystemIsAnErrorAndLosesNoData) {
   EXPECT_EQ(status, 0);
 }
 
-TEST_F(PosixDiskTest, EvictedRecordsCanBeReadTruncatedAndRecovered) {
+TEST_P(PosixDiskTest, EvictedRecordsCanBeReadTruncatedAndRecovered) {
   constexpr std::size_t kPayloadSize = 10'000;
   options_ = {.segment_bytes = 16 << 20, .cached_bytes = 1 << 20};
   const auto disk = get_value(open_disk());
@@ -185,7 +192,7 @@ TEST_F(PosixDiskTest, EvictedRecordsCanBeReadTruncatedAndRecovered) {
   expect_records(*get_value(Journal::open(*disk, options_)), 1, 1'601, kPayloadSize);
 }
 
-TEST_F(PosixDiskTest, JournalReachesAnIntactMarkerAfterSigkill) {
+TEST_P(PosixDiskTest, JournalReachesAnIntactMarkerAfterSigkill) {
   EXPECT_TRUE(get_value(open_disk())->read_marker().empty());
   for (int round = 0; round < 3; ++round) {
     ASSERT_EXIT(append_until_killed(), testing::KilledBySignal(SIGKILL), "");
@@ -198,7 +205,7 @@ TEST_F(PosixDiskTest, JournalReachesAnIntactMarkerAfterSigkill) {
   }
 }
 
-TEST_F(PosixDiskTest, TruncationAndResetSurviveReopening) {
+TEST_P(PosixDiskTest, TruncationAndResetSurviveReopening) {
   const auto disk = get_value(open_disk());
   auto journal = get_value(Journal::open(*disk, options_));
   append_through(*journal, 7'000);
@@ -213,7 +220,7 @@ TEST_F(PosixDiskTest, TruncationAndResetSurviveReopening) {
   expect_records(*get_value(Journal::open(*disk, options_)), 90, 95);
 }
 
-TEST_F(PosixDiskTest, ReaderTailsAConcurrentWriter) {
+TEST_P(PosixDiskTest, ReaderTailsAConcurrentWriter) {
   constexpr std::uint64_t kLastIndex = 20'000;
   const auto disk = get_value(open_disk());
   const auto directory = get_value(open_posix_disk_reader(get_data_directory()));
