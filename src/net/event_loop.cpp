@@ -110,6 +110,7 @@ void EventLoop::poll_node() {
     stalls_.add();
   }
   node_->on_poll(now);
+  transport_.flush();
   node_->on_flush({now.monotonic, std::chrono::system_clock::now()});
   transport_.flush();
 }
