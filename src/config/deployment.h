@@ -48,8 +48,6 @@ struct Deployment {
   TransportKind transport = TransportKind::kUdp;
   std::string multicast_group;  // IPv4, in dotted decimal.
   std::uint16_t multicast_port = 0;
-  /// Engines that one datagram from a gateway reaches. 1 sends by unicast.
-  std::size_t order_multicast_size = 1;
   /// Every file of this cluster in /dev/shm is named "<shared_memory_prefix>-<anything>".
   std::string shared_memory_prefix;
   bool fault_injection = false;  // Lets holders of admin_token inject faults over HTTP.

@@ -70,7 +70,6 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_setting("mtu", deployment.cluster.mtu, 1'280, 65'535),
       bind_setting("multicast_group", deployment.multicast_group),
       bind_setting("multicast_port", deployment.multicast_port, 0, UINT16_MAX),
-      bind_setting("channel.multicast_size", deployment.order_multicast_size, 1, 8),
       bind_setting("shared_memory_prefix", deployment.shared_memory_prefix),
       bind_cpus("background_cpus", deployment.background_cpus),
       bind_cpus("load_generator_cpus", deployment.load_generator_cpus),

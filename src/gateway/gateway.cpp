@@ -70,6 +70,7 @@ void Gateway::on_poll(ClockReading now) {
     channel.on_poll(now);
   }
   sessions_.run_timers();
+  write_reports();
 
   stream_.on_poll(now.monotonic);
   update_stream_status();
@@ -80,7 +81,7 @@ void Gateway::on_poll(ClockReading now) {
   context_.sequencer_channel.on_poll(now);
 }
 
-void Gateway::on_flush(ClockReading /*now*/) {
+void Gateway::write_reports() {
   gateway::EngineSet busy_engines;
   for (std::size_t index = 0; index < context_.engine_channels.size(); ++index) {
     busy_engines[index] = context_.engine_channels[index].get_unconfirmed_bytes() > 0;

@@ -34,7 +34,6 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
 
   void on_datagram(const Datagram& datagram, ClockReading now) override;
   void on_poll(ClockReading now) override;
-  void on_flush(ClockReading now) override;
   bool has_deferred_work() const override { return sessions_.has_due_sessions(); }
 
   void on_connect(ConnectionId connection_id, ClockReading now) override;
@@ -63,6 +62,7 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
                             std::optional<EventSpan> reports) override;
   void on_reference_event(const StreamEvent& event);
 
+  void write_reports();
   void set_time(ClockReading now);
   void update_stream_status();
   void on_gap_repaired();

@@ -110,7 +110,6 @@ void EventLoop::poll_node() {
     stalls_.add();
   }
   node_->on_poll(now);
-  transport_.flush();
   node_->on_flush({now.monotonic, std::chrono::system_clock::now()});
   transport_.flush();
 }

@@ -44,17 +44,6 @@ Result<std::unique_ptr<NetworkTransport>> NetworkTransport::open(const Deploymen
     transport->multicast_.emplace(std::move(*group_socket), get_min_batch_size(deployment, node_id),
                                   metrics);
   }
-  if (deployment.order_multicast_size > 1 && node_id.role == Role::kGateway) {
-    KESTREL_RETURN_IF_ERROR(transport->order_sender_.open_groups(deployment, *address));
-  }
-  if (deployment.order_multicast_size > 1 && node_id.role == Role::kEngine &&
-      node_id.replica_index == 0) {
-    auto group_socket = open_order_multicast_socket(deployment, node_id, *address);
-    KESTREL_RETURN_IF_ERROR(group_socket);
-    transport->member_index_ = node_id.index % deployment.order_multicast_size;
-    transport->multicast_.emplace(std::move(*group_socket), get_min_batch_size(deployment, node_id),
-                                  metrics);
-  }
   KESTREL_RETURN_IF_ERROR(transport->load_peers(deployment));
   return transport;
 }
@@ -67,7 +56,6 @@ NetworkTransport::NetworkTransport(const Deployment& deployment, NodeId node_id,
       codec_{deployment.cluster_key, node_id, fingerprint, metrics},
       unicast_{std::move(socket), get_min_batch_size(deployment, node_id), metrics},
       sender_{unicast_.get_socket(), codec_, max_payload_size_, metrics},
-      order_sender_{codec_, metrics},
       faults_{codec_, metrics},
       ring_sent_{metrics.add_counter("ring_packets_sent_total", "Packets written to rings")},
       ring_received_{metrics.add_counter("ring_packets_received_total", "Packets read from rings")},
@@ -104,9 +92,7 @@ void NetworkTransport::send(NodeId destination, MessageKind kind, Bytes header, 
       return;
     }
   }
-  if (!order_sender_.try_send(datagram)) {
-    sender_.send(datagram);
-  }
+  sender_.send(datagram);
 }
 
 BatchStatus NetworkTransport::receive_from_rings(const Handler& handler) {
@@ -132,19 +118,6 @@ BatchStatus NetworkTransport::receive_from_rings(const Handler& handler) {
 }
 
 BatchStatus NetworkTransport::receive_multicast(const Handler& handler) {
-  if (multicast_ && node_id_.role == Role::kEngine) {
-    const UdpReceiver::Batch batch = multicast_->receive_batch();
-    for (const UdpReceiver::Packet& bundle : batch.packets) {
-      Bytes entries = bundle.bytes.subspan(sizeof(BundleHeader));
-      for (Bytes packet = consume_bundled_packet(entries, member_index_); !packet.empty();
-           packet = consume_bundled_packet(entries, member_index_)) {
-        if (const auto datagram = codec_.verify_and_decode(packet)) {
-          deliver_datagram(packet, *datagram, handler);
-        }
-      }
-    }
-    return batch.status;
-  }
   return multicast_ ? receive_udp(*multicast_, handler) : BatchStatus::kEmpty;
 }
 

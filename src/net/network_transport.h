@@ -10,7 +10,6 @@
 #include "config/deployment.h"
 #include "core/node.h"
 #include "net/fault_injector.h"
-#include "net/order_multicast.h"
 #include "net/shared_memory_link.h"
 #include "net/udp_receiver.h"
 #include "net/udp_sender.h"
@@ -35,10 +34,7 @@ class NetworkTransport final : public Transport {
 
   void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
   /// Sends what UdpSender has held back. Call it after each batch of sends.
-  void flush() {
-    order_sender_.flush();
-    sender_.flush();
-  }
+  void flush() { sender_.flush(); }
 
   /// Each passes one bounded batch to `handler`, which may call `send`. None blocks.
   BatchStatus receive_from_rings(const Handler& handler);
@@ -64,8 +60,6 @@ class NetworkTransport final : public Transport {
   UdpReceiver unicast_;
   std::optional<UdpReceiver> multicast_;
   UdpSender sender_;
-  OrderMulticastSender order_sender_;
-  std::size_t member_index_ = 0;
   std::vector<SharedMemoryLink> links_;
   NodeMap<SharedMemoryLink*> links_by_peer_;
   std::size_t link_index_ = 0;  // The link polled last; batches continue round-robin from it.
