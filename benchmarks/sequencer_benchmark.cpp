@@ -14,6 +14,7 @@
 
 #include "accounts/account_service.h"
 #include "channel/channel_client.h"
+#include "core/heap.h"
 #include "net/event_loop.h"
 #include "sequencer/sequencer_node.h"
 #include "storage/posix_disk.h"
@@ -189,6 +190,7 @@ class Cluster {
   void start_nodes(Role role) {
     for (Process* process : open_processes(role)) {
       const std::string name = format_node_name(process->context->node_id);
+      reserve_heap(96 << 20);  // For the ledgers, as a node does.
       process->disk = open_posix_disk(directory_ / name, directory_ / name / "marker").value();
       process->node = std::make_unique<StoringNode>(*process->context, *process->disk);
       process->thread = std::jthread{[process] { process->loop->run(*process->node); }};

@@ -7,7 +7,7 @@
 namespace kestrel {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 1;  // An array of AccountLedger.
+constexpr std::uint32_t kCheckpointVersion = 2;  // An array of AccountLedger.
 constexpr Duration kReportInterval = 100ms;
 
 }  // namespace
@@ -77,11 +77,11 @@ void AccountService::load_checkpoint() {
   LedgerCopy copy{saved_sequence_, saved_sequence_};
   const bool is_whole = decode_array((*checkpoint)->payload, copy.ledgers);
   KESTREL_ASSERT(is_whole, "checkpoint {} ends inside a ledger", saved_sequence_);
-  install_ledgers(std::move(copy));
+  install_ledgers(copy);
 }
 
-void AccountService::install_ledgers(LedgerCopy copy) {
-  table_.replace_ledgers(std::move(copy.ledgers));
+void AccountService::install_ledgers(const LedgerCopy& copy) {
+  table_.replace_ledgers(copy.ledgers);
   receiver_.get_fetcher().skip_through(copy.first_sequence);
   consistent_sequence_ = copy.last_sequence;
   has_initial_state_ = true;
@@ -94,7 +94,8 @@ void AccountService::save_checkpoint() {
     return;
   }
   const Bytes ledgers = std::as_bytes(table_.get_ledgers());
-  checkpoints_.save(to_underlying(sequence), ByteBuffer{ledgers.begin(), ledgers.end()});
+  checkpoint_buffer_->assign(ledgers.begin(), ledgers.end());
+  checkpoints_.save(to_underlying(sequence), [buffer = checkpoint_buffer_] { return buffer; });
   saved_sequence_ = sequence;
   checkpoint_count_.add();
 }
@@ -150,7 +151,7 @@ void AccountService::on_transfer_reply(const Datagram& datagram, MonotonicTime n
   if (copy->first_sequence > get_applied_sequence()) {
     spdlog::info("copied {} ledgers at sequence {} from {}", copy->ledgers.size(),
                  copy->first_sequence, format_node_name(datagram.source));
-    install_ledgers(std::move(*copy));
+    install_ledgers(*copy);
     transfer_count_.add();
   }
 }

@@ -33,7 +33,7 @@ class AccountService final : public Node {
 
  private:
   void load_checkpoint();
-  void install_ledgers(LedgerCopy copy);
+  void install_ledgers(const LedgerCopy& copy);
   void save_checkpoint();
   void report_checkpoint(MonotonicTime now);
   void update_state(MonotonicTime now);
@@ -49,6 +49,8 @@ class AccountService final : public Node {
   LedgerTable table_;
   StreamReceiver receiver_;
   CheckpointStore checkpoints_;
+  /// Reused, because page faults would take longer than the copy.
+  std::shared_ptr<ByteBuffer> checkpoint_buffer_ = std::make_shared<ByteBuffer>();
   std::optional<LedgerTransfer> transfer_;
   bool is_ready_ = false;
   bool has_initial_state_ = false;          // From a checkpoint or a transfer.

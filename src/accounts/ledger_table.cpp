@@ -1,18 +1,18 @@
 #include "accounts/ledger_table.h"
 
-#include "stream/send_array.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
 
 LedgerTable::LedgerTable(const Genesis& genesis) : generation_{genesis.generation} {
+  ledgers_.reserve(genesis.accounts.size());
   for (const GenesisAccount& account : genesis.accounts) {
     add_ledger(account);
   }
 }
 
-void LedgerTable::replace_ledgers(std::vector<AccountLedger> ledgers) {
-  ledgers_ = std::move(ledgers);
+void LedgerTable::replace_ledgers(std::span<const AccountLedger> ledgers) {
+  ledgers_.assign(ledgers.begin(), ledgers.end());  // Keeps the table on its huge pages.
   indexes_ = {};
   for (const AccountLedger& ledger : ledgers_) {
     indexes_.add_account(ledger.account_id);
@@ -20,23 +20,23 @@ void LedgerTable::replace_ledgers(std::vector<AccountLedger> ledgers) {
 }
 
 void LedgerTable::apply_events(EventSpan events) {
-  while (!events.empty()) {
-    const EventSpan batch = consume_prefix(events, kPrefetchBatchSize);
-    for (const StreamEvent& event : batch) {
-      if (const AccountIndex index = indexes_.find_index(event.account_id);
-          index != kNoAccountIndex) {
-        ledgers_[index].prefetch_fields();
-      }
+  for (std::size_t index = 0; index < events.size() + kPrefetchBatchSize; ++index) {
+    if (index < events.size()) {
+      prefetch_ledger(events[index].account_id);
     }
-    for (const StreamEvent& event : batch) {
-      if (!is_reference_event(event)) [[likely]] {
-        apply_account_event(event);
-      }
+    if (index >= kPrefetchBatchSize && !is_reference_event(events[index - kPrefetchBatchSize])) {
+      apply_account_event(events[index - kPrefetchBatchSize]);
     }
   }
 }
 
-void LedgerTable::apply_account_event(const StreamEvent& event) {
+inline void LedgerTable::prefetch_ledger(AccountId account_id) const {
+  if (const AccountIndex index = indexes_.find_index(account_id); index != kNoAccountIndex) {
+    ledgers_[index].prefetch_fields();
+  }
+}
+
+[[gnu::always_inline]] inline void LedgerTable::apply_account_event(const StreamEvent& event) {
   const AccountIndex index = indexes_.find_index(event.account_id);
   const bool exists = index != kNoAccountIndex;
   KESTREL_ASSERT(exists || event.type == EventType::kAccountCreated,

@@ -15,7 +15,7 @@ class LedgerTable {
  public:
   explicit LedgerTable(const Genesis& genesis);
 
-  void replace_ledgers(std::vector<AccountLedger> ledgers);
+  void replace_ledgers(std::span<const AccountLedger> ledgers);
   /// Skips the events that a ledger already reflects. Aborts if an account's chain is broken.
   void apply_events(EventSpan events);
 
@@ -24,6 +24,7 @@ class LedgerTable {
   [[nodiscard]] std::span<const AccountLedger> get_ledgers() const { return ledgers_; }
 
  private:
+  void prefetch_ledger(AccountId account_id) const;
   void apply_account_event(const StreamEvent& event);
   AccountLedger& add_ledger(const GenesisAccount& account);
 

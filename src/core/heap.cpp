@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <cstdlib>
+#include <memory>
 #include <mutex>
 
 namespace kestrel {
@@ -27,6 +28,13 @@ void reserve_heap(std::size_t byte_count) {
   ::madvise(block, byte_count, MADV_HUGEPAGE);
   ::madvise(block, byte_count, MADV_POPULATE_WRITE);
   std::free(block);
+}
+
+void advise_huge_pages(void* address, std::size_t byte_count) {
+  constexpr std::size_t kHugePageBytes = 2 << 20;
+  if (std::align(kHugePageBytes, kHugePageBytes, address, byte_count) != nullptr) {
+    ::madvise(address, byte_count - byte_count % kHugePageBytes, MADV_HUGEPAGE);
+  }
 }
 
 }  // namespace kestrel

@@ -10,4 +10,7 @@ namespace kestrel {
 /// `byte_count` is a multiple of 4 KiB, and below 64 MiB outside the main thread.
 void reserve_heap(std::size_t byte_count);
 
+/// Asks for transparent huge pages for the parts of an allocation that are not touched yet.
+void advise_huge_pages(void* address, std::size_t byte_count);
+
 }  // namespace kestrel

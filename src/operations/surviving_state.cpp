@@ -157,14 +157,16 @@ Genesis make_genesis(const ExchangeState& state, std::uint8_t generation) {
 
 Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Source> sources) {
   std::optional<Sequence> conflict_sequence;
-  const auto compare_event = [&](const StreamEvent& event) {
-    if (!conflict_sequence &&
-        find_journaled_event(sources, event.sequence).value_or(event) != event) {
-      conflict_sequence = event.sequence;
+  const auto compare_events = [&](EventSpan events) {
+    for (const StreamEvent& event : events) {
+      if (!conflict_sequence &&
+          find_journaled_event(sources, event.sequence).value_or(event) != event) {
+        conflict_sequence = event.sequence;
+      }
     }
   };
   ChannelTable channels{context};
-  Sequencer sequencer{context, channels, compare_event};
+  Sequencer sequencer{context, channels, compare_events};
   Source& newest = *std::ranges::max_element(
       sources, {}, [](const Source& source) { return source.summary.log_position; });
   KESTREL_RETURN_IF_ERROR(replay_log(newest, channels, sequencer));

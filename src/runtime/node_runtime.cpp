@@ -18,7 +18,8 @@ namespace {
 /// Descriptors that clients cannot take, besides one for each peer: for HTTP, files and listeners.
 constexpr std::size_t kReservedDescriptorCount = 64;
 constexpr std::size_t kMaxPreallocatedDescriptorCount = 65'536;
-constexpr std::size_t kHeapReserveBytes = 96 << 20;     // Covers any role at 40,000 accounts.
+constexpr std::size_t kHeapReserveBytes = 96 << 20;  // Covers any role at 40,000 accounts.
+constexpr std::size_t kAccountsPerReservedMiB = 4096;
 constexpr std::size_t kJournalReserveBytes = 48 << 20;  // Its cached and pre-faulted pages.
 
 sigset_t make_control_signal_set() {
@@ -138,6 +139,10 @@ Result<> NodeRuntime::load_config(const NodeOptions& options) {
   auto genesis = load_genesis(deployment_.genesis_path);
   KESTREL_RETURN_IF_ERROR(genesis);
   genesis_ = std::move(*genesis);
+  if (options.role == Role::kSequencer || options.role == Role::kAccountService) {
+    // Each report touches a random ledger, which on base pages costs a TLB miss.
+    reserve_heap((genesis_.accounts.size() / kAccountsPerReservedMiB + 1) << 20);
+  }
   return {};
 }
 

@@ -23,20 +23,21 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
   }
 }
 
-Sequence ExchangeState::publish_in_place(StreamEvent& event) {
-  last_sequence_ = last_sequence_ + 1;
-  event.sequence = last_sequence_;
-  if (event.account_id == kNoAccount) [[unlikely]] {
-    apply_reference_event(event);
-  } else {
-    link_account_event(event);
+void ExchangeState::publish_events(std::span<StreamEvent> events) {
+  for (StreamEvent& event : events) {
+    last_sequence_ = last_sequence_ + 1;
+    event.sequence = last_sequence_;
+    if (event.account_id == kNoAccount) [[unlikely]] {
+      apply_reference_event(event);
+    } else {
+      link_account_event(event);
+    }
   }
-  sink_(event);
-  return event.sequence;
+  sink_(events);
 }
 
 ExchangeState ExchangeState::copy_for_dry_run(std::span<const AdminRequest> batch) const {
-  ExchangeState copy{{generation_, instruments_}, [](const StreamEvent&) {}};
+  ExchangeState copy{{generation_, instruments_}, [](EventSpan) {}};
   copy.last_sequence_ = last_sequence_;
   copy.market_ = market_;
   for (const AdminRequest& request : batch) {
@@ -50,11 +51,6 @@ ExchangeState ExchangeState::copy_for_dry_run(std::span<const AdminRequest> batc
     }
   }
   return copy;
-}
-
-const AccountLedger* ExchangeState::find_ledger(AccountId account_id) const {
-  const AccountIndex index = ledger_indexes_.find_index(account_id);
-  return index == kNoAccountIndex ? nullptr : &ledgers_[index];
 }
 
 const Instrument* ExchangeState::find_instrument(const Symbol& symbol) const {
@@ -128,7 +124,7 @@ void ExchangeState::copy_login(const ExchangeState& source, const Username& user
   }
 }
 
-void ExchangeState::link_account_event(StreamEvent& event) {
+[[gnu::always_inline]] inline void ExchangeState::link_account_event(StreamEvent& event) {
   if (event.type == EventType::kAccountCreated) [[unlikely]] {
     add_ledger(make_ledger({.id = event.account_id}, generation_));
   }

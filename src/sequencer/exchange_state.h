@@ -9,30 +9,36 @@
 #include "core/account_index_map.h"
 #include "core/snapshot_vector.h"
 #include "stream/account_ledger.h"
+#include "stream/event_ring.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel {
 
-using EventSink = std::function<void(const StreamEvent&)>;
+using EventSink = std::function<void(EventSpan)>;
 
-/// What the trade stream says up to its newest event. publish_event is the only mutator, so this
+/// What the trade stream says up to its newest event. publish_events is the only mutator, so this
 /// state cannot differ from a subscriber's replay.
 class ExchangeState {
  public:
   ExchangeState(const Genesis& genesis, EventSink sink);
 
-  /// Gives a validated `event` the next sequence, links it into its account's chain, applies it and
-  /// passes it to the sink. Only an epoch change sets `event.owner` itself.
-  Sequence publish_event(StreamEvent event) { return publish_in_place(event); }
-  /// As publish_event, without the copy.
-  Sequence publish_in_place(StreamEvent& event);
+  /// Gives each validated event the next sequence, links it into its account's chain and applies
+  /// it. Then passes all to the sink. Only an epoch change sets its `owner` itself.
+  void publish_events(std::span<StreamEvent> events);
+  Sequence publish_event(StreamEvent event) {
+    publish_events({&event, 1});
+    return event.sequence;
+  }
 
   /// Returns a state on which `batch` can be tried without publishing anything. It has only the
   /// accounts and logins that `batch` names.
   [[nodiscard]] ExchangeState copy_for_dry_run(std::span<const AdminRequest> batch) const;
 
   /// The find functions return nullptr for an unknown key.
-  [[nodiscard]] const AccountLedger* find_ledger(AccountId account_id) const;
+  [[nodiscard]] const AccountLedger* find_ledger(AccountId account_id) const {
+    const AccountIndex index = ledger_indexes_.find_index(account_id);
+    return index == kNoAccountIndex ? nullptr : &ledgers_[index];
+  }
   [[nodiscard]] const Instrument* find_instrument(const Symbol& symbol) const;
   [[nodiscard]] const Login* find_login(const Username& username) const;
 

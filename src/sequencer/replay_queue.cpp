@@ -44,8 +44,10 @@ std::size_t ReplayQueue::serve_queue(Queue& queue, std::size_t max_cost, Sequenc
       continue;
     } else {
       const std::size_t cost = kCostPerRequest + request->send_reply();
+      // An account service must be able to catch up with the stream at the design target.
+      const bool is_service = request->source.role == Role::kAccountService;
       eligible_time = std::max(eligible_time, now - kBurstDuration) +
-                      kTimePerCostUnit * static_cast<std::int64_t>(cost);
+                      kTimePerCostUnit / (is_service ? 2 : 1) * static_cast<std::int64_t>(cost);
       total_cost += cost;
       served_count_.add();
     }

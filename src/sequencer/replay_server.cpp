@@ -4,7 +4,7 @@
 #include <map>
 
 #include "sequencer/event_selection.h"
-#include "stream/send_array.h"
+#include "sequencer/send_range.h"
 
 namespace kestrel {
 namespace {
@@ -19,8 +19,7 @@ constexpr std::size_t kMaxChainEventsPerStep = 512;
 
 ReplayServer::ReplayServer(const NodeContext& context, TradeStore& store, JournalReadQueue& reads,
                            JournalRepairer& repairer, const ReferenceLog& reference_log)
-    : config_{context.config},
-      transport_{context.transport},
+    : context_{context},
       store_{store},
       reads_{reads},
       repairer_{repairer},
@@ -202,9 +201,9 @@ void ReplayServer::read_journaled_chains(HistoryTask task) {
 
 void ReplayServer::send_history_events(const HistoryTask& task,
                                        const std::vector<StreamEvent>& events) {
-  send_array(transport_, task.source, MessageKind::kHistoryReply,
+  send_array(context_.transport, task.source, MessageKind::kHistoryReply,
              HistoryHeader{.request_time = task.request_time}, events,
-             get_array_capacity<HistoryHeader, StreamEvent>(config_));
+             get_array_capacity<HistoryHeader, StreamEvent>(context_.config));
   history_count_.add(events.size());
 }
 
@@ -215,7 +214,7 @@ void ReplayServer::refuse_queries(const HistoryTask& task) {
     refusals[is_trimmed ? RangeStatus::kTrimmed : RangeStatus::kUnavailable].push_back(query);
   }
   for (const auto& [status, queries] : refusals) {
-    send_array(transport_, task.source, MessageKind::kHistoryReply,
+    send_array(context_.transport, task.source, MessageKind::kHistoryReply,
                HistoryHeader{.status = status, .request_time = task.request_time}, queries,
                kMaxHistoryQueryCount);
   }
@@ -223,7 +222,7 @@ void ReplayServer::refuse_queries(const HistoryTask& task) {
 }
 
 std::size_t ReplayServer::send_reference(NodeId destination, const ReferenceRequest& request) {
-  const std::size_t capacity = get_array_capacity<RangeHeader, StreamEvent>(config_);
+  const std::size_t capacity = get_array_capacity<RangeHeader, StreamEvent>(context_.config);
   const std::vector<StreamEvent> events = reference_log_.read_events(request.after, capacity);
   const Sequence last =
       events.size() == capacity ? events.back().sequence : store_.get_last_sequence();
@@ -234,22 +233,14 @@ std::size_t ReplayServer::send_reference(NodeId destination, const ReferenceRequ
 
 /// Returns std::nullopt if `destination` is due every event.
 std::optional<GatewayId> ReplayServer::get_partition(NodeId destination) const {
-  return is_partitioned(config_, destination) ? std::optional{GatewayId{destination.index}}
-                                              : std::nullopt;
+  return is_partitioned(context_.config, destination) ? std::optional{GatewayId{destination.index}}
+                                                      : std::nullopt;
 }
 
-/// Each datagram states the part of `header.range` that it covers, so each is usable alone.
 void ReplayServer::send_range(NodeId destination, MessageKind kind, RangeHeader header,
                               EventSpan events) {
-  const Sequence last = header.range.last;
   header.last_sequence = store_.get_last_sequence();
-  do {
-    const EventSpan part =
-        consume_prefix(events, get_array_capacity<RangeHeader, StreamEvent>(config_));
-    header.range.last = events.empty() ? last : part.back().sequence;
-    transport_.send(destination, kind, to_bytes(header), std::as_bytes(part));
-    header.range.after = header.range.last;
-  } while (!events.empty());
+  kestrel::send_range(context_, destination, kind, header, events);
 }
 
 }  // namespace kestrel

@@ -49,8 +49,7 @@ class ReplayServer {
   [[nodiscard]] std::optional<GatewayId> get_partition(NodeId destination) const;
   void send_range(NodeId destination, MessageKind kind, RangeHeader header, EventSpan events);
 
-  const ClusterConfig& config_;
-  Transport& transport_;
+  NodeContext context_;
   TradeStore& store_;
   JournalReadQueue& reads_;
   JournalRepairer& repairer_;

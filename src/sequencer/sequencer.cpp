@@ -11,11 +11,16 @@ Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSi
       grant_count_{context.metrics.add_counter("sequencer_epoch_grants_total", "Epochs granted")} {}
 
 void Sequencer::on_messages(NodeId peer, Bytes messages, WallTime /*time*/) {
-  prefetch_ledgers(messages);
   for (Bytes message = consume_message(messages); !message.empty();
        message = consume_message(messages)) {
-    on_message(peer, message);
+    if (get_message_type(message) == MessageType::kTrade) [[likely]] {
+      on_trade(load_value<Trade>(message));
+    } else {
+      publish_reports();
+      on_message(peer, message);
+    }
   }
+  publish_reports();
 }
 
 void Sequencer::save_state(CheckpointWriter& checkpoint) const {
@@ -30,21 +35,8 @@ void Sequencer::load_state(Bytes& checkpoint) {
   admin_.load_state(checkpoint);
 }
 
-void Sequencer::prefetch_ledgers(Bytes messages) const {
-  for (auto trade = consume_value<Trade>(messages); trade && trade->type == MessageType::kTrade;
-       trade = consume_value<Trade>(messages)) {
-    for (const AccountId account_id : {trade->maker.account_id, trade->taker.account_id}) {
-      if (const AccountLedger* const ledger = state_.find_ledger(account_id)) {
-        ledger->prefetch_fields();
-      }
-    }
-  }
-}
-
 void Sequencer::on_message(NodeId peer, Bytes message) {
   switch (get_message_type(message)) {
-    case MessageType::kTrade:
-      return on_trade(load_value<Trade>(message));
     case MessageType::kAcquireRequest:
       return channels_.send_message(
           peer, acquire_account(GatewayId{peer.index}, load_value<AcquireRequest>(message)));
@@ -60,15 +52,23 @@ void Sequencer::on_message(NodeId peer, Bytes message) {
 }
 
 void Sequencer::on_trade(const Trade& trade) {
-  publish_report(trade, trade.maker, trade.maker_side, Liquidity::kAdded);
-  publish_report(trade, trade.taker, trade.taker_side, Liquidity::kRemoved);
-  report_count_.add(2);
+  add_report(trade, trade.maker, trade.maker_side, Liquidity::kAdded);
+  add_report(trade, trade.taker, trade.taker_side, Liquidity::kRemoved);
+  if (reports_.size() == reports_.capacity()) {
+    publish_reports();
+  }
 }
 
-void Sequencer::publish_report(const Trade& trade, const TradeParty& party, Side side,
-                               Liquidity liquidity) {
+[[gnu::always_inline]] inline void Sequencer::add_report(const Trade& trade,
+                                                         const TradeParty& party, Side side,
+                                                         Liquidity liquidity) {
+  if (const AccountLedger* const ledger = state_.find_ledger(party.account_id)) {
+    ledger->prefetch_fields();
+  }
   // Constructed in place: each copy of a struct that was just written stalls on store forwarding.
-  StreamEvent event{.account_id = party.account_id, .type = EventType::kTradeReport};
+  StreamEvent& event = reports_.emplace_back();
+  event.account_id = party.account_id;
+  event.type = EventType::kTradeReport;
   new (event.body.data()) TradeReport{.match_number = trade.match_number,
                                       .time = trade.time,
                                       .order_id = party.order_id,
@@ -78,7 +78,12 @@ void Sequencer::publish_report(const Trade& trade, const TradeParty& party, Side
                                       .instrument_id = trade.instrument_id,
                                       .side = side,
                                       .liquidity = liquidity};
-  state_.publish_in_place(event);
+}
+
+void Sequencer::publish_reports() {
+  state_.publish_events({reports_.data(), reports_.size()});
+  report_count_.add(reports_.size());
+  reports_.clear();
 }
 
 bool Sequencer::has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "channel/service.h"
 #include "sequencer/admin_processor.h"
 #include "sequencer/exchange_state.h"
@@ -25,11 +27,10 @@ class Sequencer final : public Service {
   [[nodiscard]] const RequestLog& get_request_log() const { return admin_.get_request_log(); }
 
  private:
-  /// Starts loading the ledgers of the trades at the start of `messages`.
-  void prefetch_ledgers(Bytes messages) const;
   void on_message(NodeId peer, Bytes message);
   void on_trade(const Trade& trade);
-  void publish_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
+  void add_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
+  void publish_reports();
   [[nodiscard]] AcquireReply acquire_account(GatewayId gateway_id, const AcquireRequest& request);
   /// Returns whether another session has taken the account since `expected_epoch`.
   [[nodiscard]] bool has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,
@@ -39,6 +40,9 @@ class Sequencer final : public Service {
   ExchangeState state_;
   SuspendedOwners suspended_owners_;
   AdminProcessor admin_;
+  /// Not published yet, so that their ledgers' cache misses overlap. Empty between messages of
+  /// other types, and between commands.
+  boost::container::static_vector<StreamEvent, 128> reports_;
   Metric& report_count_;
   Metric& grant_count_;
 };

@@ -6,7 +6,11 @@ SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
     : channels_{context},
       stream_server_{context, disk},
       sequencer_{context, channels_,
-                 [this](const StreamEvent& event) { stream_server_.append_event(event); }},
+                 [this](EventSpan events) {
+                   for (const StreamEvent& event : events) {
+                     stream_server_.append_event(event);
+                   }
+                 }},
       host_{context, disk, channels_, *this} {}
 
 void SequencerNode::on_datagram(const Datagram& datagram, ClockReading now) {

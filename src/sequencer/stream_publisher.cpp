@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "stream/send_array.h"
+#include "sequencer/send_range.h"
 #include "wire/mold.h"
 
 namespace kestrel {
@@ -12,18 +12,19 @@ namespace {
 constexpr Duration kMinIntervalPerGateway = 20us;
 // Each announcement causes a request, of which an account service has only 32 in flight.
 constexpr Duration kMinAnnouncementInterval = 2ms;
+// At a small MTU, the datagrams of a burst leave in one system call.
+constexpr std::size_t kPartitionBurstEventCount = 512;
 
 }  // namespace
 
 StreamPublisher::StreamPublisher(const NodeContext& context, TradeStore& store)
-    : config_{context.config},
-      transport_{context.transport},
+    : context_{context},
       store_{store},
-      mold_capacity_{get_mold_capacity(config_.get_max_payload_size())},
-      partition_capacity_{get_array_capacity<RangeHeader, StreamEvent>(config_)},
+      mold_capacity_{get_mold_capacity(context_.config.get_max_payload_size())},
+      partition_capacity_{compute_burst_event_count(context.config, kPartitionBurstEventCount)},
       partitions_(kMaxGatewayCount),
-      packet_count_{context.metrics.add_counter("stream_published_packets_total",
-                                                "Live stream packets, with heartbeats")} {}
+      packet_count_{context.metrics.add_counter(
+          "stream_published_packets_total", "Live stream packets or bursts, with heartbeats")} {}
 
 void StreamPublisher::add_gateway(GatewayId gateway_id) {
   const std::size_t index = to_underlying(gateway_id);
@@ -41,7 +42,7 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
   if (!was_leader) {
     restart_stream();
   }
-  if (config_.stream.fanout == StreamFanout::kPartitioned) {
+  if (context_.config.stream.fanout == StreamFanout::kPartitioned) {
     route_events(now);
     flush_partitions(now);
     announce_last_sequence(now);
@@ -74,7 +75,7 @@ void StreamPublisher::publish_whole_stream(MonotonicTime now) {
   while (last - sent_sequence_ >= min_count) {
     const SequenceRange range{sent_sequence_, std::min(last, sent_sequence_ + mold_capacity_)};
     send_mold_packet(read_unsent_events(range), now);
-    flush_time_ = now + config_.stream.publish_interval;
+    flush_time_ = now + context_.config.stream.publish_interval;
   }
   if (now >= heartbeat_time_) {
     send_heartbeat(now);
@@ -86,7 +87,7 @@ void StreamPublisher::publish_whole_stream(MonotonicTime now) {
 void StreamPublisher::announce_last_sequence(MonotonicTime now) {
   if (now >= (sent_sequence_ < routed_sequence_ ? flush_time_ : heartbeat_time_)) {
     sent_sequence_ = routed_sequence_;
-    flush_time_ = now + std::max(config_.stream.publish_interval, kMinAnnouncementInterval);
+    flush_time_ = now + std::max(context_.config.stream.publish_interval, kMinAnnouncementInterval);
     send_heartbeat(now);
   }
 }
@@ -99,16 +100,16 @@ void StreamPublisher::send_heartbeat(MonotonicTime now) {
 }
 
 void StreamPublisher::send_mold_packet(EventSpan events, MonotonicTime now) {
-  encode_mold_packet(sent_sequence_, events, config_.get_max_payload_size(), packet_);
-  if (config_.stream.fanout == StreamFanout::kPartitioned) {
-    for (std::size_t index = 0; index < config_.account_service_count; ++index) {
-      transport_.send(make_account_service_node(index), MessageKind::kStream, {}, packet_);
+  encode_mold_packet(sent_sequence_, events, context_.config.get_max_payload_size(), packet_);
+  if (context_.config.stream.fanout == StreamFanout::kPartitioned) {
+    for (std::size_t index = 0; index < context_.config.account_service_count; ++index) {
+      context_.transport.send(make_account_service_node(index), MessageKind::kStream, {}, packet_);
     }
   } else {
-    transport_.send(kAllSubscribers, MessageKind::kStream, {}, packet_);
+    context_.transport.send(kAllSubscribers, MessageKind::kStream, {}, packet_);
   }
   sent_sequence_ = sent_sequence_ + events.size();
-  heartbeat_time_ = now + config_.stream.heartbeat_interval;
+  heartbeat_time_ = now + context_.config.stream.heartbeat_interval;
   packet_count_.add();
 }
 
@@ -124,7 +125,8 @@ void StreamPublisher::route_events(MonotonicTime now) {
 }
 
 /// Queues `event` for each gateway for which is_in_partition holds.
-void StreamPublisher::route_event(const StreamEvent& event, MonotonicTime now) {
+[[gnu::always_inline]] inline void StreamPublisher::route_event(const StreamEvent& event,
+                                                                MonotonicTime now) {
   if (is_reference_event(event)) [[unlikely]] {
     route_reference_event(event, now);
     return;
@@ -146,16 +148,19 @@ void StreamPublisher::route_reference_event(const StreamEvent& event, MonotonicT
   }
 }
 
-void StreamPublisher::queue_event(GatewayId gateway_id, const StreamEvent& event,
-                                  MonotonicTime now) {
+[[gnu::always_inline]] inline void StreamPublisher::queue_event(GatewayId gateway_id,
+                                                                const StreamEvent& event,
+                                                                MonotonicTime now) {
   if (to_underlying(gateway_id) >= kMaxGatewayCount) {
     return;
   }
-  add_gateway(gateway_id);
   std::vector<StreamEvent>& events = partitions_[to_underlying(gateway_id)].events;
+  if (events.empty()) [[unlikely]] {
+    add_gateway(gateway_id);
+  }
   events.push_back(event);
   // The hardware prefetcher cannot follow a hundred interleaved buffers.
-  __builtin_prefetch(events.data() + std::min(events.size() + 1, events.capacity()), 1);
+  __builtin_prefetch(events.data() + std::min(events.size() + 2, events.capacity()), 1);
   if (events.size() == partition_capacity_) {
     send_partition(gateway_id, event.sequence, now);
   }
@@ -166,7 +171,7 @@ void StreamPublisher::flush_partitions(MonotonicTime now) {
     return;
   }
   const Duration min_interval = kMinIntervalPerGateway * std::ssize(active_gateway_ids_);
-  partition_flush_time_ = now + std::max(config_.stream.publish_interval, min_interval);
+  partition_flush_time_ = now + std::max(context_.config.stream.publish_interval, min_interval);
   for (const GatewayId gateway_id : active_gateway_ids_) {
     const Partition& partition = partitions_[to_underlying(gateway_id)];
     if (!partition.events.empty() || now >= partition.heartbeat_time) {
@@ -178,11 +183,11 @@ void StreamPublisher::flush_partitions(MonotonicTime now) {
 void StreamPublisher::send_partition(GatewayId gateway_id, Sequence last, MonotonicTime now) {
   Partition& partition = partitions_[to_underlying(gateway_id)];
   const RangeHeader header{.range = {partition.sent_sequence, last}, .last_sequence = last};
-  transport_.send(make_gateway_node(gateway_id), MessageKind::kStream, to_bytes(header),
-                  std::as_bytes(EventSpan{partition.events}));
+  send_range(context_, make_gateway_node(gateway_id), MessageKind::kStream, header,
+             partition.events);
   partition.events.clear();
   partition.sent_sequence = last;
-  partition.heartbeat_time = now + config_.stream.heartbeat_interval;
+  partition.heartbeat_time = now + context_.config.stream.heartbeat_interval;
   packet_count_.add();
 }
 

@@ -38,8 +38,7 @@ class StreamPublisher {
   void flush_partitions(MonotonicTime now);
   void send_partition(GatewayId gateway_id, Sequence last, MonotonicTime now);
 
-  const ClusterConfig& config_;
-  Transport& transport_;
+  NodeContext context_;
   TradeStore& store_;
   std::size_t mold_capacity_;
   std::size_t partition_capacity_;

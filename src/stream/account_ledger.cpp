@@ -56,9 +56,9 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
 AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation) {
   AccountLedger ledger{.balance = account.balance,
                        .filled = account.filled,
-                       .limits = account.limits,
                        .account_id = account.id,
                        .is_killed = account.is_killed,
+                       .limits = account.limits,
                        .epoch = Epoch{get_generation_base(generation) + 1}};
   for (const InstrumentId instrument_id : account.restricted_instruments) {
     apply_restriction(ledger, {instrument_id});

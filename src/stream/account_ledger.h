@@ -18,17 +18,18 @@ struct AccountLedger {
   Money filled;
   MoneyCounter consumed;
   Sequence last_sequence{};  // The newest event applied; 0 for none.
-  AccountLimits limits;
   AccountId account_id{};
   GatewayId owner = kNoGateway;
   Flag is_killed = false;
   std::uint8_t restricted_count = 0;
+  AccountLimits limits;
   Epoch epoch{};  // Never zero for an account that exists.
   std::array<InstrumentId, kMaxRestrictedInstruments> restricted_instruments{};
 
   bool operator==(const AccountLedger&) const = default;
 
-  /// Starts loading the fields that a trade report touches.
+  /// Starts loading the fields that a trade report touches. They are adjacent, so that they
+  /// usually share a cache line.
   void prefetch_fields() const {
     prefetch_line(&filled);
     prefetch_line(&owner);

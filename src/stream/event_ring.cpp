@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/heap.h"
 #include "stream/send_array.h"
 
 namespace kestrel {
@@ -39,6 +40,7 @@ EventSpan get_events_after(EventSpan events, Sequence after) {
 
 EventRing::EventRing(std::size_t capacity) : capacity_{std::max<std::size_t>(capacity, 1)} {
   events_.reserve(capacity_);
+  advise_huge_pages(events_.data(), capacity_ * sizeof(StreamEvent));
 }
 
 void EventRing::append_events(EventSpan events) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <span>
 #include <vector>
 
+#include "core/prefetch.h"
 #include "wire/stream_event.h"
 
 namespace kestrel {
@@ -23,6 +25,8 @@ class EventRing {
       events_.push_back(event);
       return;
     }
+    constexpr std::size_t kPrefetchDistance = 32;
+    prefetch_line(events_.data() + std::min(oldest_index_ + kPrefetchDistance, capacity_));
     events_[oldest_index_] = event;
     advance_oldest_index(1);
   }

@@ -5,20 +5,29 @@
 namespace kestrel {
 namespace {
 
-// A full window is about 1 MiB of replies: 8 million events a second at a 2 ms round trip.
 constexpr std::size_t kWindowSize = 32;
-constexpr std::uint64_t kRequestSize = 512;
 
-/// Returns a size near kRequestSize that fills whole datagrams.
+/// A window of small requests is about 1 MiB of replies: 8 million events a second at a 2 ms round
+/// trip. An account service can fetch the whole stream, and a partition is sparse.
 std::uint64_t compute_request_size(const NodeContext& context) {
+  constexpr std::size_t kSmallRequestSize = 512;
   if (is_partitioned(context.config, context.node_id)) {
     return kMaxRetransmitCount;
   }
-  const std::uint64_t capacity = get_array_capacity<RangeHeader, StreamEvent>(context.config);
-  return std::min(std::max(capacity, kRequestSize / capacity * capacity), kMaxRetransmitCount);
+  const bool is_service = context.node_id.role == Role::kAccountService;
+  return compute_burst_event_count(context.config,
+                                   is_service ? kMaxRetransmitCount : kSmallRequestSize);
 }
 
+/// Only a gateway holds orders for a reply. Other requests have a lower priority at the replica.
+Duration get_timeout_margin(NodeId node_id) { return node_id.role == Role::kGateway ? 200us : 5ms; }
+
 }  // namespace
+
+std::size_t compute_burst_event_count(const ClusterConfig& config, std::size_t max_count) {
+  const std::size_t capacity = get_array_capacity<RangeHeader, StreamEvent>(config);
+  return std::max(capacity, max_count / capacity * capacity);
+}
 
 Metric& add_malformed_counter(Metrics& metrics) {
   return metrics.add_counter("stream_malformed_total", "Stream datagrams that failed to decode");
@@ -31,6 +40,7 @@ RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHand
       delivered_sequence_{after},
       last_sequence_{after},
       selector_{context.node_id},
+      timer_{get_timeout_margin(context.node_id)},
       request_count_{
           context.metrics.add_counter("stream_repair_requests_total", "Retransmit requests sent")},
       retry_count_{context.metrics.add_counter("stream_repair_retries_total",

@@ -92,7 +92,7 @@ class RangeFetcher {
   std::size_t buffered_count_ = 0;           // Events, plus one for each packet.
   std::vector<StreamEvent> reply_events_;
   ReplicaSelector selector_;
-  RetryTimer timer_{200us};
+  RetryTimer timer_;
   Metric& request_count_;
   Metric& retry_count_;
   Metric& refusal_count_;
@@ -100,6 +100,10 @@ class RangeFetcher {
   Metric& overflow_count_;
   Metric& malformed_count_;
 };
+
+/// Returns the events of as many full datagrams as `max_count` fills, or else of one.
+[[nodiscard]] std::size_t compute_burst_event_count(const ClusterConfig& config,
+                                                    std::size_t max_count);
 
 /// Returns the counter that every decoder of stream datagrams shares.
 [[nodiscard]] Metric& add_malformed_counter(Metrics& metrics);

@@ -7,6 +7,7 @@ namespace kestrel {
 StreamSubscriber::StreamSubscriber(const NodeContext& context, StreamListener& listener)
     : listener_{listener},
       gateway_id_{context.node_id.index},
+      max_repair_count_{get_max_repair_count(context.config.stream)},
       receiver_{context,
                 [this](EventSpan events, Sequence last) { dispatch_events(events, last); }},
       partition_{get_base_sequence(context.genesis), get_base_sequence(context.genesis)},
@@ -98,7 +99,8 @@ bool StreamSubscriber::needs_join() const {
     return receiver_.has_heard_leader() && !reference_loader_.is_loading();
   }
   const RangeFetcher& fetcher = receiver_.get_fetcher();
-  return fetcher.has_gap() && (fetcher.get_lag() > kMaxRepairCount || fetcher.is_gap_unfillable());
+  return fetcher.has_gap() &&
+         (fetcher.get_lag() > max_repair_count_ || fetcher.is_gap_unfillable());
 }
 
 void StreamSubscriber::complete_join(const ReferenceSnapshot& snapshot) {

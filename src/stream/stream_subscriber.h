@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -17,8 +18,11 @@ namespace kestrel {
 /// by itself when a gap is unfillable or too long.
 class StreamSubscriber {
  public:
-  /// Beyond this lag, rejoining is faster than repair.
-  static constexpr std::uint64_t kMaxRepairCount = 4'000'000;
+  /// Beyond this lag a gateway rejoins. With the default retention that is 600 ms at the opening
+  /// rate: orders have long been refused, and the gap is about to leave the replicas' memory.
+  [[nodiscard]] static std::uint64_t get_max_repair_count(const StreamConfig& config) {
+    return 3 * std::max(config.retention_event_count, StreamConfig{}.retention_event_count);
+  }
 
   StreamSubscriber(const NodeContext& context, StreamListener& listener);
   StreamSubscriber(const StreamSubscriber&) = delete;
@@ -70,6 +74,7 @@ class StreamSubscriber {
 
   StreamListener& listener_;
   GatewayId gateway_id_;
+  std::uint64_t max_repair_count_;
   bool is_ready_ = false;
   bool is_joined_ = false;
   StreamReceiver receiver_;

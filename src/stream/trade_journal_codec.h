@@ -22,6 +22,7 @@ class TradeJournalCodec {
 
  private:
   ByteBuffer payload_;
+  ByteBuffer padded_rows_;
   std::vector<StreamEvent> events_;
 };
 

@@ -70,7 +70,8 @@ class SequencerTest : public testing::Test {
 
   ServiceHarness harness_{make_sequencer_node(), {.accounts = {{kAccount, Money{1'000}}}}};
   std::vector<StreamEvent> events_;
-  EventSink sink_{[this](const StreamEvent& event) { events_.push_back(event); }};
+  EventSink sink_{
+      [this](EventSpan events) { events_.insert(events_.end(), events.begin(), events.end()); }};
   std::optional<Sequencer> sequencer_{std::in_place, harness_.context, harness_.channels, sink_};
 };
 

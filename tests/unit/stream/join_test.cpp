@@ -71,7 +71,7 @@ TEST_F(JoinTest, GatewaySkipsGapThatExceedsTheRepairLimit) {
   config_.stream.fanout = StreamFanout::kPartitioned;
   start_nodes();
   drop_packets(MessageKind::kRetransmitReply, kGatewayNode);
-  const Sequence last_sequence{StreamSubscriber::kMaxRepairCount + 1};
+  const Sequence last_sequence{StreamSubscriber::get_max_repair_count(config_.stream) + 1};
   const std::array<std::uint64_t, 2> saved_state{0, to_underlying(last_sequence)};
   for (auto& server : servers_) {
     Bytes checkpoint = to_bytes(saved_state);
