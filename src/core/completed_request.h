@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/flag.h"
 #include "core/ids.h"
 
 namespace kestrel {
@@ -36,7 +37,7 @@ struct CompletedRequest {
   std::uint64_t engine_mask = 0;  // The engines to which its event was forwarded.
   std::uint32_t refused_index = 0;
   RequestStatus status = RequestStatus::kOk;
-  bool is_transfer = false;  // A deposit or a withdrawal.
+  Flag is_transfer = false;  // A deposit or a withdrawal.
   std::array<std::uint8_t, 2> padding{};
 };
 
