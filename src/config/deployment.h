@@ -15,10 +15,14 @@ namespace kestrel {
 
 inline constexpr const char* kSharedMemoryDirectory = "/dev/shm";
 
-/// What an event loop does when it has no input.
+/// What an event loop does when it has no input. Yielding instead of sleeping cut the median accept
+/// latency from 1,459 to 474 us. Sleeping is the default because polling occupies a CPU; poll where
+/// nodes are pinned. See journal/cpu-placement.md.
 enum class IdleMode : std::uint8_t { kSleep, kYield, kSpin };
 
-/// What carries the order path between nodes of one host.
+/// What carries the order path between nodes of one host. Shared memory cut the median accept
+/// latency from 102 to 37 us. It is off because it gains nothing across hosts or with sleeping
+/// nodes; turn it on for polling nodes on one host. See journal/transport-system-calls.md.
 enum class TransportKind : std::uint8_t { kUdp, kSharedMemory };
 
 struct HostConfig {
@@ -50,8 +54,10 @@ struct Deployment {
   std::uint16_t multicast_port = 0;
   /// Every file of this cluster in /dev/shm is named "<shared_memory_prefix>-<anything>".
   std::string shared_memory_prefix;
-  bool fault_injection = false;  // Lets holders of admin_token inject faults over HTTP.
-  SecretKey cluster_key{};       // Authenticates datagrams.
+  /// Lets holders of admin_token inject faults over HTTP. Off because they could then stop trading;
+  /// turn it on only for test clusters. See journal/audit.md.
+  bool fault_injection = false;
+  SecretKey cluster_key{};  // Authenticates datagrams.
   std::string admin_token;
   std::filesystem::path config_path;
   std::filesystem::path genesis_path;

@@ -15,6 +15,10 @@ enum class Durability : std::uint8_t {
   kFsync,       // Committed once two replicas have synced it.
 };
 
+/// Multicast is the default on one host, because the leader sends each event once. Choose another
+/// where multicast is not routed. kPartitioned also spares a gateway the load and the losses of
+/// other gateways' events, but is not MoldUDP64. See journal/gap-repair.md and
+/// journal/multi-host.md.
 enum class StreamFanout : std::uint8_t {
   kMulticast,    // One datagram reaches every subscriber.
   kUnicast,      // Each subscriber gets a copy of the whole stream.
@@ -55,7 +59,10 @@ struct StreamConfig {
   Duration heartbeat_interval = 5ms;
   Duration silence_timeout = 150ms;  // A stream that is silent this long counts as a gap.
   std::uint64_t retention_event_count = 240'000;
-  std::uint64_t journal_retention_bytes = 0;  // 0 keeps the whole trade journal.
+  /// Bounds the trade journal's disk use. The default, 0, keeps everything, because trimmed trades
+  /// cannot be exported or restated. Set it once they are archived. See
+  /// journal/gap-repair.md.
+  std::uint64_t journal_retention_bytes = 0;
   std::uint64_t ledger_checkpoint_event_count = 4'000'000;
 };
 
