@@ -3,7 +3,9 @@
 namespace kestrel {
 
 ChannelClient::ChannelClient(const NodeContext& context, NodeId group)
-    : sender_{context, group}, nonce_{context.nonce} {}
+    : sender_{context, group},
+      nonce_{context.nonce},
+      overload_timeout_{context.config.gateway.overload_timeout} {}
 
 ChannelClient::Delivery ChannelClient::on_datagram(const Datagram& datagram, MonotonicTime now) {
   const auto decoded = decode_channel_datagram(datagram.payload);
@@ -29,16 +31,24 @@ ChannelClient::Delivery ChannelClient::on_datagram(const Datagram& datagram, Mon
 
 void ChannelClient::flush(ClockReading now) {
   flush_deadline_ = now.monotonic + kTimerInterval;
-  if (get_unconfirmed_bytes() <= sender_.get_window_bytes()) {
-    backlog_start_time_ = now.monotonic;
-  }
-  backlog_duration_ = now.monotonic - backlog_start_time_;
+  update_saturation(now.monotonic);
   if (state_.is_open() && !sender_.flush(state_, {}, now)) {
     flush_deadline_ = now.monotonic;
   } else if (!state_.is_open() && now.monotonic >= open_deadline_) {
     sender_.send_handshake(
         {.type = SegmentType::kOpen, .session = state_.session, .offset = nonce_}, {});
     open_deadline_ = now.monotonic + kProbeInterval;
+  }
+}
+
+// Saturation starts when a backlog has lasted for the timeout, and ends when there has been none
+// for as long. Ending it at once would let the queue grow to its limit again and again.
+void ChannelClient::update_saturation(MonotonicTime now) {
+  if (now > saturation_deadline_) {
+    is_saturated_ = has_backlog();
+  }
+  if (is_saturated_ == has_backlog()) {
+    saturation_deadline_ = now + overload_timeout_;
   }
 }
 

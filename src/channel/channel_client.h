@@ -28,8 +28,8 @@ class ChannelClient {
   }
 
   [[nodiscard]] std::size_t get_unconfirmed_bytes() const { return state_.outbound.get_size(); }
-  /// Returns for how long more has been queued than the channel may have in flight.
-  [[nodiscard]] Duration get_backlog_duration() const { return backlog_duration_; }
+  /// Returns whether more is queued than the channel may have in flight, and not just for a burst.
+  [[nodiscard]] bool is_overloaded() const { return is_saturated_ && has_backlog(); }
   [[nodiscard]] bool is_open() const { return state_.is_open(); }
   [[nodiscard]] const ChannelState& get_state() const { return state_; }
 
@@ -42,17 +42,22 @@ class ChannelClient {
   }
 
  private:
+  [[nodiscard]] bool has_backlog() const {
+    return get_unconfirmed_bytes() > sender_.get_window_bytes();
+  }
   void flush(ClockReading now);
+  void update_saturation(MonotonicTime now);
   Delivery on_session(const SegmentHeader& segment, MonotonicTime now);
 
   MonotonicTime flush_deadline_;
-  Duration backlog_duration_{};
+  bool is_saturated_ = false;
   ChannelState state_;
   ChannelSender sender_;
   std::uint64_t nonce_;  // Of the session that is open or being opened.
   std::uint32_t group_view_ = 0;
   MonotonicTime open_deadline_;
-  MonotonicTime backlog_start_time_;
+  Duration overload_timeout_;
+  MonotonicTime saturation_deadline_;
 };
 
 }  // namespace kestrel

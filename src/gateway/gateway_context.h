@@ -28,8 +28,7 @@ struct GatewayContext {
 
   [[nodiscard]] bool is_overloaded(EngineId engine_id) const {
     const ChannelClient& channel = engine_channels[to_underlying(engine_id)];
-    return channel.get_unconfirmed_bytes() > kMaxEngineBacklogBytes ||
-           channel.get_backlog_duration() > config.overload_timeout;
+    return channel.get_unconfirmed_bytes() > kMaxEngineBacklogBytes || channel.is_overloaded();
   }
 
   /// P5: while a gap is open, a spend is decided only in the step that repairs an earlier gap, and

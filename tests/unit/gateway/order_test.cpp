@@ -201,6 +201,26 @@ TEST_F(OrderTest, LastingBacklogRefusesOrdersUntilItDrains) {
   EXPECT_THAT(client.execute_requests(make_buy(6'002, 1)), ElementsAre("accepted 6002 1"));
 }
 
+TEST_F(OrderTest, BacklogIsRefusedAtOnceOnlySoonAfterAnOverload) {
+  TestClient client = start_session("LARGE");
+  std::uint32_t order_id = 0;
+  const auto queue_backlog = [&](Duration duration) {
+    get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
+    for (int count = 0; count < 10'000; ++count) {
+      client.send_requests(make_buy(++order_id, 1));
+    }
+    const Packets packets = client.receive_packets(duration);
+    get_cluster().set_drop_filter({});
+    client.receive_packets(50ms);
+    return packets;
+  };
+  const Duration timeout = GatewayConfig{}.overload_timeout;
+  EXPECT_THAT(queue_backlog(2 * timeout), testing::IsEmpty());
+  EXPECT_THAT(queue_backlog(10ms), testing::Contains("rejected 20000 overloaded"));
+  get_cluster().run_for(2 * timeout);
+  EXPECT_THAT(queue_backlog(10ms), testing::IsEmpty());
+}
+
 TEST_F(OrderTest, OverloadedEngineRefusesOrdersAndMergesCancels) {
   TestClient client = start_session("LARGE");
   client.execute_requests(make_buy(1, 1000), make_sell(2, 1, 110));
