@@ -113,6 +113,7 @@ Result<> apply_assignments(Deployment& deployment, const std::vector<std::string
 void tune_for_network(ClusterConfig& config) {
   config.channel.window_bytes = 1 << 20;
   config.replication.leader_timeout = 150ms;
+  config.replication.prefer_first_replica = true;
   config.stream.silence_timeout = 400ms;  // Outlasts a change of the sequencer's leader.
 }
 

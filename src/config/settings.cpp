@@ -78,6 +78,7 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_enum("replication.durability", replication.durability, {"replicated", "fsync"}),
       bind_setting("replication.heartbeat_interval", replication.heartbeat_interval),
       bind_setting("replication.leader_timeout", replication.leader_timeout),
+      bind_setting("replication.prefer_first_replica", replication.prefer_first_replica),
       bind_setting("replication.segment_bytes", replication.segment_bytes, 1 << 17,
                    kMaxBufferBytes),
       bind_setting("replication.checkpoint_interval_bytes", replication.checkpoint_interval_bytes,

@@ -91,12 +91,12 @@ void Backup::append_chunk(Bytes message) {
   ++transfer_->chunk_count;
 }
 
-void Backup::poll() {
+void Backup::poll(bool can_lead) {
   const std::uint64_t matched_index = get_matched_index();
   const std::uint64_t quorum_index = std::min(matched_index, log_.get_quorum_index());
   if ((pending_ack_ || quorum_index > acknowledged_quorum_index_) &&
       ack_pacer_.try_send(MonotonicTime{group_.active_time})) {
-    send_ack(quorum_index);
+    send_ack(quorum_index, can_lead);
   }
   // This copy and the leader's are a quorum, so the commit needs no message from the leader.
   log_.on_quorum(std::min(quorum_index, leader_quorum_index_));
@@ -129,10 +129,12 @@ Ack& Backup::schedule_ack(Duration send_time, std::uint64_t checkpoint_index) {
   return *pending_ack_;
 }
 
-void Backup::send_ack(std::uint64_t quorum_index) {
+void Backup::send_ack(std::uint64_t quorum_index, bool can_lead) {
   Ack ack = std::exchange(pending_ack_, std::nullopt).value_or(Ack{});
   ack.checkpoint_index = transfer_ ? ack.checkpoint_index : 0;  // It may have ended while paced.
   const bool is_chunk_ack = ack.checkpoint_index != 0;
+  ack.requests_leadership =
+      can_lead && group_.replica_index == 0 && group_.config.prefer_first_replica;
   ack.view = view_;
   ack.nonce = group_.node.nonce;
   ack.matched_index = get_matched_index();

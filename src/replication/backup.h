@@ -18,7 +18,8 @@ class Backup {
   void on_prepare(Bytes message);
   void on_chunk(Bytes message);
   /// Sends one ack for all messages since the last call, then advances the commit index.
-  void poll();
+  /// `can_lead`: this replica is healthy and has applied every entry that it knows is committed.
+  void poll(bool can_lead);
   void on_entries_applied();
 
   [[nodiscard]] std::uint64_t get_view() const { return view_; }
@@ -40,7 +41,7 @@ class Backup {
   void append_chunk(Bytes message);
   void advance_transfer();
   Ack& schedule_ack(Duration send_time, std::uint64_t checkpoint_index);
-  void send_ack(std::uint64_t quorum_index);
+  void send_ack(std::uint64_t quorum_index, bool can_lead);
 
   GroupContext& group_;
   ReplicatedLog& log_;

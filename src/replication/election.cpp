@@ -61,6 +61,14 @@ bool Election::on_backup_message(std::uint64_t view) {
   return true;
 }
 
+/// Any voter may stand at any time: the pre-vote only avoids needless elections.
+void Election::on_handover(std::uint64_t view) {
+  if (role_ == ReplicaRole::kBackup && view == state_.get_view() && state_.is_voter() &&
+      state_.is_synced()) {
+    enter_view(get_next_view(view, group_.replica_index), ReplicaRole::kCandidate);
+  }
+}
+
 void Election::poll() {
   check_timeout();
   if (!state_.is_voter()) {

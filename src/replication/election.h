@@ -20,6 +20,7 @@ class Election {
   /// These return whether the message belongs to the current view and role.
   [[nodiscard]] bool on_leader_message(std::uint8_t peer_index, std::uint64_t view);
   [[nodiscard]] bool on_backup_message(std::uint64_t view);
+  void on_handover(std::uint64_t view);
   void poll();
 
   /// Stops leading, or standing for, the current view.

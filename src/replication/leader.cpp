@@ -33,6 +33,9 @@ Leader::Leader(GroupContext& group, ReplicatedLog& log, Applier& applier, std::u
 }
 
 bool Leader::propose(Bytes header, Bytes body, WallTime time) {
+  if (handover_.is_active()) [[unlikely]] {
+    return false;
+  }
   const auto command_size = static_cast<CommandSize>(header.size() + body.size());
   const std::size_t entry_size = open_entry_.size() + sizeof(CommandSize) + command_size;
   if (entry_size > get_max_entry_size(group_.node.config) && !append_open_entry()) {
@@ -50,11 +53,20 @@ bool Leader::propose(Bytes header, Bytes body, WallTime time) {
 
 void Leader::on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps) {
   senders_[peer_index == group_.peer_indexes[0] ? 0 : 1].on_ack(ack, gaps);
+  if (!ack.requests_leadership) {
+    return;
+  }
+  handover_.on_ready_ack(ack.quorum_index);
+  if (handover_.is_active() && ack.matched_index == log_.get_last_index()) {
+    group_.send_message(peer_index, Handover{.view = view_});
+  }
 }
 
 void Leader::poll(WallTime time) {
+  handover_.poll(group_.active_time, log_.get_last_index());
   // When traffic stops, an entry without commands tells journal readers that all is committed.
-  if (open_entry_.empty() && unrecorded_index_ && *unrecorded_index_ <= log_.get_commit_index() &&
+  if (open_entry_.empty() && !handover_.is_active() && unrecorded_index_ &&
+      *unrecorded_index_ <= log_.get_commit_index() &&
       group_.active_time - last_append_time_ >= group_.config.heartbeat_interval) {
     start_entry(time);
   }

@@ -5,6 +5,7 @@
 
 #include "core/pacer.h"
 #include "replication/backup_sender.h"
+#include "replication/handover_timer.h"
 
 namespace kestrel::replication {
 
@@ -13,7 +14,8 @@ class Leader {
  public:
   Leader(GroupContext& group, ReplicatedLog& log, Applier& applier, std::uint64_t view);
 
-  /// Returns false if the uncommitted log is at its limit or the disk is behind.
+  /// Returns false if the uncommitted log is at its limit, the disk is behind or a handover
+  /// is in progress.
   [[nodiscard]] bool propose(Bytes header, Bytes body, WallTime time);
   void on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps);
   /// Appends and sends the proposals.
@@ -42,6 +44,7 @@ class Leader {
   /// The last entry with commands, until a later entry's header records that it is committed.
   std::optional<std::uint64_t> unrecorded_index_;
   Pacer second_backup_pacer_;
+  HandoverTimer handover_{group_.config.leader_timeout};
   std::uint64_t lag_threshold_index_;  // A backup lags if it has not acknowledged this entry.
   std::uint64_t next_lag_threshold_index_ = 0;
   Duration lag_threshold_deadline_{};

@@ -33,7 +33,7 @@ enum class Integrity : std::uint8_t {
 enum class ReplicaRole : std::uint8_t { kLeaderless, kCandidate, kLeader, kBackup, kStopped };
 
 /// The first field of every message.
-enum class MessageTag : std::uint32_t { kPrepare, kChunk, kAck, kStatus, kDigest };
+enum class MessageTag : std::uint32_t { kPrepare, kChunk, kAck, kStatus, kDigest, kHandover };
 
 /// Leader to backup; the entries after `previous` follow. With none it is a probe, which serves
 /// as the heartbeat and asks for every gap through `previous`.
@@ -73,7 +73,8 @@ struct Gap {
 struct Ack {
   MessageTag tag = MessageTag::kAck;
   Flag is_probe_reply = false;
-  std::array<std::uint8_t, 3> padding{};
+  Flag requests_leadership = false;
+  std::array<std::uint8_t, 2> padding{};
   std::uint64_t view = 0;
   std::uint64_t nonce = 0;          // Changes when the backup restarts.
   Duration echoed_send_time{};      // 0 if no message caused this ack.
@@ -96,6 +97,13 @@ struct Status {
   std::uint64_t echoed_nonce = 0;  // Proves that this was sent after the recipient started.
   std::uint64_t voter_view = 0;    // The highest view in which the sender may have acknowledged.
   LogPosition last_position;
+};
+
+/// Leader to replica 0, which has its whole log: start an election without a pre-vote.
+struct Handover {
+  MessageTag tag = MessageTag::kHandover;
+  std::uint32_t padding = 0;
+  std::uint64_t view = 0;
 };
 
 struct Digest {

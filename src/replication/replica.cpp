@@ -83,6 +83,14 @@ bool Replica::dispatch_message(std::uint8_t peer_index, Bytes message) {
       }
       return status.has_value();
     }
+    case MessageTag::kHandover: {
+      const auto handover = consume_value<Handover>(body);
+      if (handover) {
+        election_.on_handover(handover->view);
+        update_role();
+      }
+      return handover.has_value();
+    }
     case MessageTag::kDigest: {
       const auto digest = consume_value<Digest>(body);
       if (digest) {
@@ -150,7 +158,8 @@ void Replica::run_protocol(WallTime time) {
   if (leader_) {
     leader_->update_commit_index();
   } else if (backup_) {
-    backup_->poll();
+    backup_->poll(is_serving() && !state_machine_.is_backfilling() &&
+                  applier_.get_applied_index() == log_.get_commit_index());
   }
   applier_.poll(choose_last_applied_index());
   if (backup_) {
