@@ -38,7 +38,7 @@ def run_bench(arguments: argparse.Namespace, check: str, rate: int, seed: int) -
                f"--seed {seed} --warmup 1 --duration {arguments.duration}")
     process = subprocess.run(
         ["taskset", "--cpu-list", ",".join(map(str, cpus)),
-         arguments.build_directory / executable, "bench", *options.split()],
+         arguments.build_directory.resolve() / executable, "bench", *options.split()],
         env=os.environ | {"CENTRAL_CHECK": check, "CENTRAL_CHECK_CPU": str(service_cpu)},
         capture_output=True, text=True)
     report = json.loads(process.stdout or "{}")
