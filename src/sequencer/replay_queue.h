@@ -23,7 +23,7 @@ enum class ReplayPriority : std::uint8_t {
 class ReplayQueue {
  public:
   static constexpr std::size_t kCostPerRequest = 64;
-  static constexpr std::size_t kMaxCostPerPoll = 4096;
+  static constexpr std::size_t kMaxCostPerPoll = 2048;
   static constexpr Duration kTimePerCostUnit = 64ns;  // 15.6 million events a second.
   static constexpr Duration kBurstDuration = 2ms;
   static constexpr std::size_t kMaxQueuedCount = 128;  // For each requester and priority.

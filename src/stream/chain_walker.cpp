@@ -8,8 +8,7 @@
 namespace kestrel {
 namespace {
 
-// Each step of a walk can miss the cache, and orders wait for the poll to end.
-constexpr std::size_t kMaxStepsPerPoll = 2048;
+constexpr std::size_t kStepsPerWalk = 8;  // The cost of completing a walk, or of requesting a page.
 
 }  // namespace
 
@@ -74,9 +73,10 @@ void ChainWalker::on_reply(const Datagram& datagram, MonotonicTime now) {
 }
 
 void ChainWalker::on_poll(MonotonicTime now) {
-  run_ready_walks();
+  const std::size_t max_step_count = budget_.start_poll(now);
+  run_ready_walks(max_step_count);
   if (!requests_.is_empty()) {
-    send_requests(now);
+    send_requests(now, max_step_count / kStepsPerWalk);
   }
 }
 
@@ -84,14 +84,15 @@ void ChainWalker::advance_walk(Walk& walk, const StreamEvent& event) {
   walk.range.last = walk.visit_event(event) ? event.previous_sequence : Sequence{};
 }
 
-void ChainWalker::run_ready_walks() {
+void ChainWalker::run_ready_walks(std::size_t max_step_count) {
   // Newest first: the walk that a completion handler starts, to catch up with the live stream,
   // then ends before the stream advances again.
-  for (std::size_t step = 0; step < kMaxStepsPerPoll && !ready_walk_ids_.empty(); ++step) {
+  for (std::size_t step = 0; step < max_step_count && !ready_walk_ids_.empty();
+       step += kStepsPerWalk) {
     const auto entry = walks_.find(ready_walk_ids_.back());
     if (entry != walks_.end()) {
-      step += walk_retention(entry->second, kMaxStepsPerPoll - step);
-      if (step == kMaxStepsPerPoll) {
+      step += walk_retention(entry->second, max_step_count - step);
+      if (step == max_step_count) {
         return;
       }
     }
@@ -121,20 +122,23 @@ std::size_t ChainWalker::walk_retention(Walk& walk, std::size_t max_count) const
   return count;
 }
 
-void ChainWalker::send_requests(MonotonicTime now) {
+void ChainWalker::send_requests(MonotonicTime now, std::size_t max_count) {
   std::array<std::vector<HistoryQuery>, kReplicaCount> queries;
   std::vector<WalkId> failed_walk_ids;
-  requests_.send_due_requests(now, timer_.get_timeout(), [&](WalkId walk_id) {
-    Walk& walk = walks_.at(walk_id);
-    if (walk.attempt_count == walk.max_attempt_count) {
-      failed_walk_ids.push_back(walk_id);
-      return;
-    }
-    const NodeId replica = selector_.select_replica(walk.attempt_count++);
-    queries[replica.replica_index].push_back({walk.range, walk_id.account_id, walk.page_size});
-    walk.expected_count = walk.page_size;
-    query_count_.add();
-  });
+  requests_.send_due_requests(
+      now, timer_.get_timeout(),
+      [&](WalkId walk_id) {
+        Walk& walk = walks_.at(walk_id);
+        if (walk.attempt_count == walk.max_attempt_count) {
+          failed_walk_ids.push_back(walk_id);
+          return;
+        }
+        const NodeId replica = selector_.select_replica(walk.attempt_count++);
+        queries[replica.replica_index].push_back({walk.range, walk_id.account_id, walk.page_size});
+        walk.expected_count = walk.page_size;
+        query_count_.add();
+      },
+      max_count);
   for (const WalkId walk_id : failed_walk_ids) {
     fail_walk(walk_id);
   }

@@ -7,6 +7,7 @@
 
 #include "core/node_context.h"
 #include "stream/event_ring.h"
+#include "stream/poll_budget.h"
 #include "stream/replica_selector.h"
 #include "stream/request_window.h"
 #include "stream/retry_timer.h"
@@ -57,9 +58,9 @@ class ChainWalker {
   };
 
   static void advance_walk(Walk& walk, const StreamEvent& event);
-  void run_ready_walks();
+  void run_ready_walks(std::size_t max_step_count);
   std::size_t walk_retention(Walk& walk, std::size_t max_count) const;
-  void send_requests(MonotonicTime now);
+  void send_requests(MonotonicTime now, std::size_t max_count);
   void on_fetched_event(const StreamEvent& event);
   void on_refusal(const HistoryQuery& query, RangeStatus status);
   void fail_walk(WalkId walk_id);
@@ -72,6 +73,7 @@ class ChainWalker {
   std::map<WalkId, Walk> walks_;  // Each is in `ready_walk_ids_` or in `requests_`.
   std::vector<WalkId> ready_walk_ids_;
   RequestWindow<WalkId> requests_{256};
+  PollBudget budget_{500ns};  // For each step of a walk, which can miss the cache.
   RetryTimer timer_{5ms};
   std::uint64_t walk_count_ = 0;
   std::vector<StreamEvent> reply_events_;

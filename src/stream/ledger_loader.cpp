@@ -63,23 +63,29 @@ void LedgerLoader::on_reply(const Datagram& datagram, MonotonicTime now) {
 
 void LedgerLoader::on_poll(MonotonicTime now) {
   poll_time_ = now;
-  while (!waiting_loads_.empty() && waiting_loads_.begin()->first <= partition_.applied_sequence) {
+  const std::size_t max_count = budget_.start_poll(now);
+  for (std::size_t count = 0; count < max_count && !waiting_loads_.empty() &&
+                              waiting_loads_.begin()->first <= partition_.applied_sequence;
+       ++count) {
     continue_replay(waiting_loads_.extract(waiting_loads_.begin()).value().second);
   }
   if (!requests_.is_empty()) {
-    send_requests(now);
+    send_requests(now, max_count);
   }
 }
 
-void LedgerLoader::send_requests(MonotonicTime now) {
+void LedgerLoader::send_requests(MonotonicTime now, std::size_t max_count) {
   std::map<std::size_t, std::vector<AccountId>> batches;  // By account service.
-  requests_.send_due_requests(now, timer_.get_timeout(), [&](AccountId account_id) {
-    std::optional<std::size_t>& service_index = loads_.at(account_id).service_index;
-    service_index =
-        (service_index ? *service_index + 1 : preferred_service_index_) % service_count_;
-    batches[*service_index].push_back(account_id);
-    request_count_.add();
-  });
+  requests_.send_due_requests(
+      now, timer_.get_timeout(),
+      [&](AccountId account_id) {
+        std::optional<std::size_t>& service_index = loads_.at(account_id).service_index;
+        service_index =
+            (service_index ? *service_index + 1 : preferred_service_index_) % service_count_;
+        batches[*service_index].push_back(account_id);
+        request_count_.add();
+      },
+      max_count);
   for (const auto& [index, account_ids] : batches) {
     send_array(transport_, make_account_service_node(index), MessageKind::kSnapshotRequest,
                SnapshotRequest{now}, account_ids, kMaxSnapshotCount);

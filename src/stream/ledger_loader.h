@@ -39,7 +39,7 @@ class LedgerLoader {
     std::optional<std::size_t> service_index;  // Of the last attempt.
   };
 
-  void send_requests(MonotonicTime now);
+  void send_requests(MonotonicTime now, std::size_t max_count);
   void on_snapshot(const AccountLedger& ledger, Sequence snapshot_sequence);
   void continue_replay(AccountId account_id);
   void on_walk_completion(AccountId account_id, bool is_complete);
@@ -55,6 +55,7 @@ class LedgerLoader {
   std::map<AccountId, Load> loads_;
   RequestWindow<AccountId> requests_{2048};
   std::set<std::pair<Sequence, AccountId>> waiting_loads_;  // By Load::min_sequence.
+  PollBudget budget_{5us};                                  // For each load.
   RetryTimer timer_{5ms};
   MonotonicTime poll_time_;
   std::vector<AccountLedger> reply_ledgers_;

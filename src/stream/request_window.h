@@ -33,12 +33,14 @@ class RequestWindow {
     }
   }
 
-  /// Calls `send_request(key)`, which must not change this object, for each request that is due.
-  void send_due_requests(MonotonicTime now, Duration timeout, auto&& send_request) {
+  /// Calls `send_request(key)`, which must not change this object, for each request that is due,
+  /// up to `max_count`.
+  void send_due_requests(MonotonicTime now, Duration timeout, auto&& send_request,
+                         std::size_t max_count = SIZE_MAX) {
     while (is_due(in_flight_, now)) {
       queued_.insert(in_flight_.extract(in_flight_.begin()));
     }
-    while (in_flight_.size() < window_size_ && is_due(queued_, now)) {
+    for (; max_count > 0 && in_flight_.size() < window_size_ && is_due(queued_, now); --max_count) {
       const Key key = queued_.extract(queued_.begin()).value().second;
       requests_[key] = now + timeout;
       in_flight_.emplace(now + timeout, key);
