@@ -56,19 +56,15 @@ std::vector<Trade> generate_trades() {
   return trades;
 }
 
-/// Returns the CPU time of this process's threads by name. Of several, it takes the mean.
-std::map<std::string, Duration> read_thread_times() {
-  std::map<std::string, std::vector<std::int64_t>> samples;
+/// Returns the CPU time of this process's threads by name and thread id.
+auto read_thread_times() {
+  std::map<std::pair<std::string, fs::path>, double> times_ns;
   for (const auto& task : fs::directory_iterator{"/proc/self/task"}) {
     std::string name;
     std::ifstream{task.path() / "comm"} >> name;
-    std::ifstream{task.path() / "schedstat"} >> samples[name].emplace_back();
+    std::ifstream{task.path() / "schedstat"} >> times_ns[{name, task.path()}];
   }
-  std::map<std::string, Duration> times;
-  for (const auto& [name, values] : samples) {
-    times[name] = Duration{std::reduce(values.begin(), values.end()) / std::ssize(values)};
-  }
-  return times;
+  return times_ns;
 }
 
 void wait_until(const auto& condition, const char* description) {
@@ -293,7 +289,8 @@ void start_trading(Cluster& cluster, std::span<const Trade> trades, double repor
   });
 }
 
-/// Each thread's counter is its CPU time in ns for each report that the gateways received.
+/// A thread name's counter is the CPU time in ns of its busiest thread, for each report that the
+/// gateways received.
 void run_sequencer(benchmark::State& state) {
   spdlog::set_level(spdlog::level::err);
   const std::vector<Trade> trades = generate_trades();
@@ -307,9 +304,9 @@ void run_sequencer(benchmark::State& state) {
     std::this_thread::sleep_for(kMeasuredDuration);
   }
   const std::uint64_t report_count = cluster.sum_metric(Role::kGateway, "events") - start_count;
-  for (const auto& [name, time] : read_thread_times()) {
-    if (const double cost = (time - start_times.at(name)) / 1.0ns / report_count; cost >= 1) {
-      state.counters[name] = cost;
+  for (const auto& [thread, time_ns] : read_thread_times()) {
+    if (const double cost = (time_ns - start_times.at(thread)) / report_count; cost >= 2) {
+      state.counters[thread.first] = std::max<double>(state.counters[thread.first], cost);
     }
   }
   state.SetItemsProcessed(static_cast<std::int64_t>(report_count));

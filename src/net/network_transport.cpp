@@ -23,6 +23,21 @@ std::size_t get_min_batch_size(const Deployment& deployment, NodeId node_id) {
   return node != nullptr && node->idle_mode == IdleMode::kSpin ? 1 : kMaxBatchSize;
 }
 
+/// A partitioned stream is for the rates at which one thread cannot both order and send. Threads
+/// would share the CPU of a pinned node.
+bool needs_background_senders(const Deployment& deployment, NodeId node_id) {
+  const NodeConfig* node = deployment.find_node(node_id);
+  return node != nullptr && !node->cpu && node_id.role == Role::kSequencer &&
+         deployment.cluster.stream.fanout == StreamFanout::kPartitioned;
+}
+
+/// Returns whether a commit or a gateway's gap repair waits for `datagram`.
+bool is_urgent(const OutboundDatagram& datagram) {
+  return datagram.kind == MessageKind::kReplication || datagram.kind == MessageKind::kChannel ||
+         (datagram.kind == MessageKind::kRetransmitReply &&
+          datagram.destination.role == Role::kGateway);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<NetworkTransport>> NetworkTransport::open(const Deployment& deployment,
@@ -60,7 +75,14 @@ NetworkTransport::NetworkTransport(const Deployment& deployment, NodeId node_id,
       ring_sent_{metrics.add_counter("ring_packets_sent_total", "Packets written to rings")},
       ring_received_{metrics.add_counter("ring_packets_received_total", "Packets read from rings")},
       ring_dropped_{
-          metrics.add_counter("ring_send_drops_total", "Packets dropped at a full ring")} {}
+          metrics.add_counter("ring_send_drops_total", "Packets dropped at a full ring")} {
+  if (needs_background_senders(deployment, node_id)) {
+    for (const char* thread_name : {"send-urgent", "send-bulk"}) {
+      background_senders_.emplace_back(deployment, node_id, fingerprint, unicast_.get_socket(),
+                                       metrics, thread_name);
+    }
+  }
+}
 
 Result<> NetworkTransport::load_peers(const Deployment& deployment) {
   const NodeConfig* node = deployment.find_node(node_id_);
@@ -73,6 +95,9 @@ Result<> NetworkTransport::load_peers(const Deployment& deployment) {
   }
   KESTREL_RETURN_IF_ERROR(links);
   KESTREL_RETURN_IF_ERROR(sender_.load_routes(deployment, node_id_));
+  for (BackgroundSender& sender : background_senders_) {
+    KESTREL_RETURN_IF_ERROR(sender.load_routes(deployment, node_id_));
+  }
   links_ = std::move(*links);
   links_by_peer_.clear();
   for (SharedMemoryLink& link : links_) {
@@ -92,7 +117,24 @@ void NetworkTransport::send(NodeId destination, MessageKind kind, Bytes header, 
       return;
     }
   }
-  sender_.send(datagram);
+  if (background_senders_.empty()) [[likely]] {
+    sender_.send(datagram);
+  } else {
+    send_in_background(datagram);
+  }
+}
+
+void NetworkTransport::flush() {
+  sender_.flush();
+  for (BackgroundSender& sender : background_senders_) {
+    sender.flush();
+  }
+}
+
+void NetworkTransport::send_in_background(const OutboundDatagram& datagram) {
+  const auto tool = tool_addresses_.find(datagram.destination);
+  background_senders_[is_urgent(datagram) ? 0 : 1].send(
+      datagram, tool == tool_addresses_.end() ? nullptr : &tool->second);
 }
 
 BatchStatus NetworkTransport::receive_from_rings(const Handler& handler) {
@@ -170,6 +212,7 @@ BatchStatus NetworkTransport::receive_udp(UdpReceiver& receiver, const Handler& 
     if (const auto datagram = codec_.verify_and_decode(packet)) {
       if (datagram->source.role == Role::kTool) {
         sender_.set_tool_address(datagram->source, source_address);
+        tool_addresses_[datagram->source] = source_address;
       }
       deliver_datagram(packet, *datagram, handler);
     }

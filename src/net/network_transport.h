@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -9,6 +10,7 @@
 
 #include "config/deployment.h"
 #include "core/node.h"
+#include "net/background_sender.h"
 #include "net/fault_injector.h"
 #include "net/shared_memory_link.h"
 #include "net/udp_receiver.h"
@@ -34,7 +36,7 @@ class NetworkTransport final : public Transport {
 
   void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
   /// Sends what UdpSender has held back. Call it after each batch of sends.
-  void flush() { sender_.flush(); }
+  void flush();
 
   /// Each passes one bounded batch to `handler`, which may call `send`. None blocks.
   BatchStatus receive_from_rings(const Handler& handler);
@@ -49,6 +51,7 @@ class NetworkTransport final : public Transport {
   NetworkTransport(const Deployment& deployment, NodeId node_id, std::uint64_t fingerprint,
                    FileDescriptor socket, Metrics& metrics);
 
+  void send_in_background(const OutboundDatagram& datagram);
   void send_to_ring(SharedMemoryLink& link, const OutboundDatagram& datagram);
   BatchStatus receive_udp(UdpReceiver& receiver, const Handler& handler);
   void deliver_datagram(Bytes packet, const Datagram& datagram, const Handler& handler);
@@ -60,6 +63,8 @@ class NetworkTransport final : public Transport {
   UdpReceiver unicast_;
   std::optional<UdpReceiver> multicast_;
   UdpSender sender_;
+  std::deque<BackgroundSender> background_senders_;  // None, or the urgent and the bulk one.
+  NodeMap<SocketAddress> tool_addresses_;
   std::vector<SharedMemoryLink> links_;
   NodeMap<SharedMemoryLink*> links_by_peer_;
   std::size_t link_index_ = 0;  // The link polled last; batches continue round-robin from it.

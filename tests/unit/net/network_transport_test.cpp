@@ -107,6 +107,34 @@ TEST_P(NetworkTransportTest, DropsAndCountsWhenReceiverIsFull) {
             0);
 }
 
+TEST(BackgroundSenderTest, DeliversBeyondItsQueueInOrderAndRepliesToTool) {
+  TestNetwork network;
+  network.deployment.cluster.stream.fanout = StreamFanout::kPartitioned;
+  auto sequencer = network.open_node(kSequencer);
+  const auto gateway = network.open_node(kGateway);
+  for (int round = 0; round < 200; ++round) {
+    const std::vector texts{std::string(30'000, static_cast<char>(round)), std::to_string(round)};
+    for (const std::string& text : texts) {
+      send_text(*sequencer, kGateway, text, MessageKind::kStream);
+    }
+    sequencer->flush();
+    ASSERT_EQ(receive_texts(*gateway, texts.size()), texts);
+  }
+  EXPECT_GT(network.metrics[kSequencer].get_value("udp_packets_sent_total"), 0);
+
+  const auto tool = take_value(ToolEndpoint::open(network.deployment, kFingerprint));
+  send_text(*tool, kSequencer, "request");
+  EXPECT_THAT(receive_texts(*sequencer, 1), ElementsAre("request"));
+  for (int index = 0; index < 200; ++index) {  // Fills the queue, without a flush.
+    send_text(*sequencer, kEngine, std::string(30'000, 'x'));
+  }
+  send_text(*sequencer, tool->get_node_id(), "reply");
+  sequencer.reset();
+  std::string reply;
+  tool->receive(kTestTimeout, [&](const Datagram& datagram) { reply = to_text(datagram.payload); });
+  EXPECT_EQ(reply, "reply");
+}
+
 TEST(StreamFanoutTest, SendsBurstToEachRouteInOneSystemCall) {
   for (const auto& [fanout, expected_call_count] :
        {std::pair{StreamFanout::kMulticast, 1}, {StreamFanout::kUnicast, 2}}) {
