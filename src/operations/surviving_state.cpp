@@ -143,7 +143,8 @@ Genesis make_genesis(const ExchangeState& state, std::uint8_t generation) {
   if (genesis.market.phase == MarketPhase::kClosing) {
     genesis.market.phase = MarketPhase::kClosed;
   }
-  for (const AccountLedger& ledger : state.get_ledgers()) {
+  for (AccountIndex index = 0; index < state.get_ledgers().get_count(); ++index) {
+    const AccountLedger ledger = state.get_ledgers().get_ledger(index);
     const auto restricted = std::span{ledger.restricted_instruments}.first(ledger.restricted_count);
     genesis.accounts.push_back({ledger.account_id,
                                 ledger.balance,

@@ -194,7 +194,7 @@ void AdminProcessor::apply_batch(NodeId peer, CompletedRequest request, Batch ba
 }
 
 void AdminProcessor::begin_withdrawal(PendingWithdrawal withdrawal) {
-  const AccountLedger& ledger = *state_.find_ledger(withdrawal.event.account_id);
+  const AccountLedger ledger = *state_.find_ledger(withdrawal.event.account_id);
   const std::optional<NodeId> gateway =
       select_gateway(suspended_owners_.get_owner(ledger).gateway_id);
   if (!gateway || pending_withdrawals_.size() >= kMaxPendingCount) {
@@ -254,7 +254,8 @@ void AdminProcessor::complete_request(NodeId peer, const CompletedRequest& reque
 
 // The market is closed: no order rests, and every trade of the previous day is in the stream.
 void AdminProcessor::reset_day() {
-  for (const AccountLedger& ledger : state_.get_ledgers()) {
+  for (AccountIndex index = 0; index < state_.get_ledgers().get_count(); ++index) {
+    const AccountLedger ledger = state_.get_ledgers().get_ledger(index);
     if (ledger.filled != Money{}) {
       state_.publish_event({.account_id = ledger.account_id, .type = EventType::kFilledReset});
     }

@@ -39,8 +39,8 @@ RequestStatus check_restriction(SymbolRestriction restriction, const AccountLedg
 }
 
 RequestStatus check_account_event(const StreamEvent& event, const ExchangeState& state) {
-  const AccountLedger* ledger = state.find_ledger(event.account_id);
-  if (ledger == nullptr) {
+  const auto ledger = state.find_ledger(event.account_id);
+  if (!ledger) {
     return event.type == EventType::kAccountCreated ? check_transfer(event, {}) : kUnknownAccount;
   }
   switch (event.type) {
@@ -86,7 +86,7 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
     event.set_body(merge_limits(event.get_body<AccountLimits>(),
                                 state.find_ledger(event.account_id)->limits, request.kept_fields));
   } else if (event.type == EventType::kAccountKilled) {
-    const AccountLedger& ledger = *state.find_ledger(event.account_id);
+    const AccountLedger ledger = *state.find_ledger(event.account_id);
     event.set_body(EpochChange{Epoch{to_underlying(ledger.epoch) + 1}, ledger.owner});
   } else if (event.type == EventType::kAccountCreated || event.type == EventType::kDeposit ||
              event.type == EventType::kWithdrawal) {
@@ -162,7 +162,7 @@ RequestStatus complete_binding(StreamEvent& event, const ExchangeState& state) {
   if (login == nullptr) {
     return kUnknownLogin;
   }
-  if (state.find_ledger(binding.account_id) == nullptr) {
+  if (!state.find_ledger(binding.account_id)) {
     return kUnknownAccount;
   }
   if (std::ranges::count(login->account_ids, binding.account_id) != 0) {

@@ -11,9 +11,10 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
       sink_{std::move(sink)},
       last_sequence_{get_generation_base(genesis.generation)},
       market_{genesis.market},
-      instruments_{genesis.instruments} {
+      instruments_{genesis.instruments},
+      ledgers_{genesis.generation} {
   for (const GenesisAccount& account : genesis.accounts) {
-    add_ledger(make_ledger(account, generation_));
+    ledgers_.add_ledger(make_ledger(account, generation_));
   }
   for (const Instrument& instrument : instruments_) {
     instrument_ids_.emplace(instrument.symbol, instrument.id);
@@ -29,9 +30,12 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
     event.sequence = last_sequence_;
     if (event.account_id == kNoAccount) [[unlikely]] {
       apply_reference_event(event);
-    } else {
-      link_account_event(event);
+      continue;
     }
+    if (event.type == EventType::kAccountCreated) [[unlikely]] {
+      ledgers_.add_ledger(make_ledger({.id = event.account_id}, generation_));
+    }
+    ledgers_.link_event(event);
   }
   sink_(events);
 }
@@ -80,7 +84,8 @@ std::vector<Login> ExchangeState::list_logins() const {
 }
 
 void ExchangeState::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, last_sequence_, market_, instruments_, ledgers_);
+  save_fields(checkpoint, last_sequence_, market_, instruments_);
+  ledgers_.save_state(checkpoint);
   save_field(checkpoint, std::uint64_t{changed_logins_.size()});
   for (const auto& [username, login] : changed_logins_) {
     save_fields(checkpoint, login.credential, login.account_ids);
@@ -89,7 +94,9 @@ void ExchangeState::save_state(CheckpointWriter& checkpoint) const {
 
 void ExchangeState::load_state(Bytes& checkpoint) {
   std::uint64_t login_count = 0;
-  load_fields(checkpoint, last_sequence_, market_, instruments_, ledgers_, login_count);
+  load_fields(checkpoint, last_sequence_, market_, instruments_);
+  ledgers_.load_state(checkpoint);
+  load_field(checkpoint, login_count);
   changed_logins_.clear();
   while (changed_logins_.size() < login_count) {
     Login login;
@@ -100,21 +107,12 @@ void ExchangeState::load_state(Bytes& checkpoint) {
   for (const Instrument& instrument : instruments_) {
     instrument_ids_.emplace(instrument.symbol, instrument.id);
   }
-  ledger_indexes_ = {};
-  for (std::uint32_t index = 0; index < ledgers_.size(); ++index) {
-    ledger_indexes_.add_account(ledgers_[index].account_id);
-  }
-}
-
-void ExchangeState::add_ledger(const AccountLedger& ledger) {
-  ledger_indexes_.add_account(ledger.account_id);
-  ledgers_.push_back(ledger);
 }
 
 void ExchangeState::copy_ledger(const ExchangeState& source, AccountId account_id) {
-  const AccountLedger* ledger = source.find_ledger(account_id);
-  if (ledger != nullptr && find_ledger(account_id) == nullptr) {
-    add_ledger(*ledger);
+  const auto ledger = source.find_ledger(account_id);
+  if (ledger && !find_ledger(account_id)) {
+    ledgers_.add_ledger(*ledger);
   }
 }
 
@@ -122,21 +120,6 @@ void ExchangeState::copy_login(const ExchangeState& source, const Username& user
   if (const Login* login = source.find_login(username)) {
     changed_logins_.try_emplace(username, *login);
   }
-}
-
-[[gnu::always_inline]] inline void ExchangeState::link_account_event(StreamEvent& event) {
-  if (event.type == EventType::kAccountCreated) [[unlikely]] {
-    add_ledger(make_ledger({.id = event.account_id}, generation_));
-  }
-  const AccountIndex index = ledger_indexes_.find_index(event.account_id);
-  KESTREL_ASSERT(index != kNoAccountIndex, "account {} is unknown", event.account_id);
-  AccountLedger& ledger = ledgers_[index];
-  event.previous_sequence = ledger.last_sequence;
-  if (event.type != EventType::kEpochGranted && event.type != EventType::kAccountKilled) {
-    event.owner = ledger.owner;
-  }
-  const bool is_applied = apply_event(ledger, event);
-  KESTREL_ASSERT(is_applied, "event {} does not follow its account's chain", event.sequence);
 }
 
 void ExchangeState::apply_reference_event(const StreamEvent& event) {

@@ -6,9 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "core/account_index_map.h"
-#include "core/snapshot_vector.h"
-#include "stream/account_ledger.h"
+#include "sequencer/ledger_store.h"
 #include "stream/event_ring.h"
 #include "wire/sequencer_messages.h"
 
@@ -34,15 +32,14 @@ class ExchangeState {
   /// accounts and logins that `batch` names.
   [[nodiscard]] ExchangeState copy_for_dry_run(std::span<const AdminRequest> batch) const;
 
-  /// The find functions return nullptr for an unknown key.
-  [[nodiscard]] const AccountLedger* find_ledger(AccountId account_id) const {
-    const AccountIndex index = ledger_indexes_.find_index(account_id);
-    return index == kNoAccountIndex ? nullptr : &ledgers_[index];
+  [[nodiscard]] std::optional<AccountLedger> find_ledger(AccountId account_id) const {
+    return ledgers_.find_ledger(account_id);
   }
+  /// These return nullptr for an unknown key.
   [[nodiscard]] const Instrument* find_instrument(const Symbol& symbol) const;
   [[nodiscard]] const Login* find_login(const Username& username) const;
 
-  [[nodiscard]] auto get_ledgers() const { return ledgers_.get_view(); }
+  [[nodiscard]] const LedgerStore& get_ledgers() const { return ledgers_; }
   [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] MarketState get_market() const { return market_; }
@@ -53,10 +50,8 @@ class ExchangeState {
   void load_state(Bytes& checkpoint);
 
  private:
-  void add_ledger(const AccountLedger& ledger);
   void copy_ledger(const ExchangeState& source, AccountId account_id);
   void copy_login(const ExchangeState& source, const Username& username);
-  void link_account_event(StreamEvent& event);
   void apply_reference_event(const StreamEvent& event);
   Login& get_changed_login(const Username& username);
 
@@ -66,8 +61,7 @@ class ExchangeState {
   MarketState market_;
   std::vector<Instrument> instruments_;
   boost::unordered_flat_map<Symbol, InstrumentId> instrument_ids_;
-  SnapshotVector<AccountLedger> ledgers_;
-  AccountIndexMap ledger_indexes_;
+  LedgerStore ledgers_;
   // Kept apart so that a checkpoint holds only the logins that differ from the genesis.
   boost::unordered_flat_map<Username, const Login*> genesis_logins_;
   std::map<Username, Login> changed_logins_;

@@ -62,9 +62,7 @@ void Sequencer::on_trade(const Trade& trade) {
 [[gnu::always_inline]] inline void Sequencer::add_report(const Trade& trade,
                                                          const TradeParty& party, Side side,
                                                          Liquidity liquidity) {
-  if (const AccountLedger* const ledger = state_.find_ledger(party.account_id)) {
-    ledger->prefetch_fields();
-  }
+  state_.get_ledgers().prefetch_account(party.account_id);
   // Constructed in place: each copy of a struct that was just written stalls on store forwarding.
   StreamEvent& event = reports_.emplace_back();
   event.account_id = party.account_id;
@@ -105,10 +103,11 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
   AcquireReply reply{.status = RequestStatus::kUnknownAccount,
                      .account_id = request.account_id,
                      .tag = request.tag};
-  const AccountLedger* ledger = state_.find_ledger(request.account_id);
-  if (ledger == nullptr) {
+  const auto ledger = state_.find_ledger(request.account_id);
+  if (!ledger) {
     return reply;
   }
+  reply.epoch = ledger->epoch;
   const bool is_login = request.expected_epoch == Epoch{};
   if (!is_login && has_later_owner(*ledger, gateway_id, request.expected_epoch)) {
     reply.status = RequestStatus::kStaleEpoch;
@@ -123,10 +122,10 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
     StreamEvent event = make_event(EventType::kEpochGranted, request.account_id, change);
     event.owner = gateway_id;
     reply.status = RequestStatus::kOk;
+    reply.epoch = change.epoch;
     reply.grant_sequence = state_.publish_event(event);
     grant_count_.add();
   }
-  reply.epoch = ledger->epoch;
   return reply;
 }
 

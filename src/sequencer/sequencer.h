@@ -20,7 +20,7 @@ class Sequencer final : public Service {
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
   [[nodiscard]] std::size_t estimate_state_size() const override {
-    return state_.get_ledgers().size() * sizeof(AccountLedger);
+    return state_.get_ledgers().get_state_size();
   }
 
   [[nodiscard]] const ExchangeState& get_state() const { return state_; }

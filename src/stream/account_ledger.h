@@ -51,8 +51,9 @@ static_assert(WireValue<AccountLedger>);
 /// The part of apply_event for every event but a trade report.
 void apply_control_event(AccountLedger& ledger, const StreamEvent& event);
 
-/// Applies one of the account's events; every role uses this function. Returns false, and changes
-/// nothing, unless `event` directly follows `ledger.last_sequence` in the account's chain.
+/// Applies one of the account's events; every role uses this function, but the sequencer not for
+/// reports. Returns false, and changes nothing, unless `event` directly follows
+/// `ledger.last_sequence` in the account's chain.
 [[nodiscard]] inline bool apply_event(AccountLedger& ledger, const StreamEvent& event) {
   if (event.previous_sequence != ledger.last_sequence) [[unlikely]] {
     return false;
