@@ -67,15 +67,12 @@ std::vector<ThreadPlan> create_threads(const BenchOptions& options, const Deploy
                                        std::size_t login_count) {
   constexpr double kRatePerThread = 150'000;
   constexpr std::size_t kLoginsPerThread = 5'000;
-  constexpr std::size_t kMinCpuCountForFeeder = 4;
   const std::vector<int>& cpus = deployment.load_generator_cpus;
   const std::size_t count_for_rate =
       std::min(static_cast<std::size_t>(options.workload.rates.rate / kRatePerThread),
                get_thread_affinity().size() / 2);
-  const std::size_t feeder_cpu_count = cpus.size() >= kMinCpuCountForFeeder ? 1 : 0;
   const std::size_t default_count =
-      cpus.empty() ? 1 + std::max(count_for_rate, login_count / kLoginsPerThread)
-                   : cpus.size() - feeder_cpu_count;
+      cpus.empty() ? 1 + std::max(count_for_rate, login_count / kLoginsPerThread) : cpus.size();
   std::vector<ThreadPlan> threads(
       std::min({options.thread_count.value_or(default_count), login_count, kMaxThreadCount}));
   for (std::size_t index = 0; threads.size() <= cpus.size() && index < threads.size(); ++index) {

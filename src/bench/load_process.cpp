@@ -94,16 +94,6 @@ Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) 
   return result;
 }
 
-/// Moves the calling thread, and so the log feeder that it starts, to the load generator CPUs that
-/// have no load thread. While the feeder lags, the checker must retain every order and execution.
-Result<> move_to_spare_cpus(const LoadTask& task) {
-  const std::vector<int>& cpus = task.deployment.load_generator_cpus;
-  if (task.plans.size() >= cpus.size()) {
-    return {};
-  }
-  return set_thread_affinity(std::vector(cpus.begin() + std::ssize(task.plans), cpus.end()));
-}
-
 Result<LoadResult> run_task(const LoadTask& task) {
   if (!task.deployment.load_generator_cpus.empty()) {
     reserve_heap(kProcessHeapReserveBytes);
@@ -118,7 +108,6 @@ Result<LoadResult> run_task(const LoadTask& task) {
     KESTREL_RETURN_IF_ERROR(checker.record_history(task.history_directory));
   }
   const auto running_feeder = std::move(*feeder);  // Destroyed before `checker`.
-  KESTREL_RETURN_IF_ERROR(move_to_spare_cpus(task));
   running_feeder->start_feeding(checker);
   auto result = run_threads(task, checker);
   KESTREL_RETURN_IF_ERROR(result);

@@ -27,6 +27,15 @@ Cpus take_cpus(Cpus& cpus, std::size_t count) {
   return taken_cpus;
 }
 
+// Device interrupts usually go to the lowest CPUs, or to the highest.
+std::vector<int> take_background_cpus(Cpus& cpus, std::size_t count) {
+  const Cpus lowest_cpus = take_cpus(cpus, count - count / 2);
+  std::vector<int> taken_cpus{lowest_cpus.begin(), lowest_cpus.end()};
+  std::ranges::copy(cpus.last(count / 2), std::back_inserter(taken_cpus));
+  cpus = cpus.first(cpus.size() - count / 2);
+  return taken_cpus;
+}
+
 void distribute_nodes(const Nodes& nodes, Cpus cpus, std::size_t first_index = 0) {
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     nodes[index]->cpu = cpus[(first_index + index) % cpus.size()];
@@ -72,14 +81,12 @@ bool assign_cpus(Deployment& deployment, Cpus cpus) {
   constexpr std::size_t kMaxNodesPerCpu = 3;
   const std::size_t dedicated_count = deployment.count_nodes(Role::kGateway) +
                                       deployment.count_nodes(Role::kEngine) + kSequencerCpuCount;
-  // At least three tenths of the CPUs run clients and background work.
-  const std::size_t node_cpu_count = std::min(dedicated_count, cpus.size() * 7 / 10);
+  // At least 9 of 32 CPUs run clients and background work.
+  const std::size_t node_cpu_count = std::min(dedicated_count, cpus.size() * 23 / 32);
   if (cpus.size() < kMinCpuCount || dedicated_count > kMaxNodesPerCpu * node_cpu_count) {
     return false;
   }
-  // The lowest CPUs usually handle the most interrupts, so they get the background work.
-  const Cpus background_cpus = take_cpus(cpus, (cpus.size() - node_cpu_count) / 5);
-  deployment.background_cpus.assign(background_cpus.begin(), background_cpus.end());
+  deployment.background_cpus = take_background_cpus(cpus, (cpus.size() - node_cpu_count) * 3 / 10);
   const auto assign =
       node_cpu_count == dedicated_count ? assign_dedicated_cpus : assign_shared_cpus;
   assign(deployment, take_cpus(cpus, node_cpu_count));
