@@ -7,6 +7,8 @@
 
 namespace kestrel::history {
 
+inline constexpr std::size_t kDefaultRetainedTradeCount = 1 << 22;
+
 struct AccountConfig {
   AccountId id{};
   std::uint16_t shard_index = 0;       // The shard that gets all of the account's sessions.
@@ -30,6 +32,8 @@ struct CheckerConfig {
   bool has_engine_logs = true;  // Without them, P2 and P4 are mostly unchecked.
   /// Clients outside this history trade other accounts, and may go on after on_quiescence.
   bool has_other_clients = false;
+  /// Of all shards together, at most. It bounds how far the stream may lead a gateway's answer.
+  std::size_t retained_trade_count = kDefaultRetainedTradeCount;
 };
 
 /// Returns the config for a new cluster, with one shard and all sources.

@@ -7,9 +7,6 @@
 namespace kestrel::history {
 namespace {
 
-/// Of all shards together, at most. It bounds how far the stream may lead a gateway's answer.
-constexpr std::size_t kRetainedTradeCount = 1 << 22;
-
 /// advance_checks takes the backlog divided by this, rounded up. Its share of the thread thus rises
 /// until it keeps up, while a burst of requests is checked after it has been sent.
 constexpr std::size_t kBacklogDivisor = 16;
@@ -18,14 +15,15 @@ constexpr std::size_t kBacklogDivisor = 16;
 
 CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
                            LogQueue& log_queue)
-    : accounts_{std::make_unique<ShardAccounts>(ShardState{
-          .engine_count = config.engine_count,
-          .has_other_clients = config.has_other_clients,
-          .stream_sequence = config.start_sequence,
-          .result = {.is_stream_checked = config.has_stream,
-                     .are_engine_logs_checked = config.has_engine_logs,
-                     .starts_at_genesis = config.starts_at_genesis},
-          .trades = TradeRing{std::bit_floor(kRetainedTradeCount / config.shard_count)}})},
+    : accounts_{std::make_unique<ShardAccounts>(
+          ShardState{.engine_count = config.engine_count,
+                     .has_other_clients = config.has_other_clients,
+                     .stream_sequence = config.start_sequence,
+                     .result = {.is_stream_checked = config.has_stream,
+                                .are_engine_logs_checked = config.has_engine_logs,
+                                .starts_at_genesis = config.starts_at_genesis},
+                     .trades = TradeRing{std::bit_floor(std::max<std::size_t>(
+                         config.retained_trade_count / config.shard_count, 1))}})},
       log_queue_{log_queue} {
   for (const AccountConfig& account : config.accounts) {
     if (account.shard_index == shard_index) {

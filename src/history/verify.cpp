@@ -31,7 +31,14 @@ Result<CheckerConfig> read_config(HistoryReader& reader) {
   for (; record && is_record<AccountConfig>(*record, RecordType::kAccount);
        record = reader.read_record()) {
     accounts.push_back(load_value<AccountConfig>(record->payload));
-    highest_shard_index = std::max(highest_shard_index, accounts.back().shard_index);
+    const AccountConfig& account = accounts.back();
+    if (std::min(account.balance, account.filled) < Money{} ||
+        std::max(account.balance, account.filled) > kMaxBalance) {
+      return reader.make_damage_error(fmt::format("account {} has invalid balance {} or filled {}",
+                                                  account.id, account.balance.units,
+                                                  account.filled.units));
+    }
+    highest_shard_index = std::max(highest_shard_index, account.shard_index);
   }
   KESTREL_RETURN_IF_ERROR(record);
   if (!is_record<ConfigRecord>(*record, RecordType::kConfig)) {
@@ -113,11 +120,13 @@ Result<bool> replay_client_records(ClientFile& file, CheckerShard& shard) {
 
 }  // namespace
 
-Result<CheckResult> verify_history(const std::filesystem::path& directory) {
+Result<CheckResult> verify_history(const std::filesystem::path& directory,
+                                   std::size_t retained_trade_count) {
   HistoryReader log_reader;
   KESTREL_RETURN_IF_ERROR(log_reader.open_file(get_log_path(directory)));
   Result<CheckerConfig> config = read_config(log_reader);
   KESTREL_RETURN_IF_ERROR(config);
+  config->retained_trade_count = retained_trade_count;
   std::vector<ClientFile> client_files(config->shard_count);
   for (std::size_t index = 0; index < client_files.size(); ++index) {
     KESTREL_RETURN_IF_ERROR(

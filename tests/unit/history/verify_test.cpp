@@ -58,6 +58,25 @@ TEST_P(Scenario, EveryDamagedByteAndTruncationIsAnError) {
   }
 }
 
+TEST_P(Scenario, GenesisAmountOutOfRangeIsAnError) {
+  for (const Money amount : {Money{INT64_MIN}, Money{-1}, kMaxBalance + Money{1}}) {
+    std::filesystem::remove_all(directory_);
+    Checker checker{{.accounts = {{.balance = Money{1}}}}};
+    ASSERT_TRUE(checker.record_history(directory_));
+    ASSERT_TRUE(checker.finish_checks());
+    std::filesystem::remove(get_log_path(directory_));
+    HistoryWriter writer;
+    ASSERT_TRUE(writer.open_file(get_log_path(directory_)));
+    writer.write_record({RecordType::kAccount, 0, to_bytes(AccountConfig{.filled = amount})});
+    writer.write_record({RecordType::kConfig, 0, to_bytes(ConfigRecord{Sequence{}, 1, 1, 1})});
+    ASSERT_TRUE(writer.close_file());
+
+    const auto result = verify_history(directory_);
+    ASSERT_FALSE(result) << amount.units;
+    EXPECT_THAT(result.error().message, testing::HasSubstr("invalid balance 0 or filled"));
+  }
+}
+
 TEST_P(Scenario, ExistingHistoryIsNotOverwritten) {
   ASSERT_TRUE(checker_->record_history(directory_));
   expect_findings({});
