@@ -23,6 +23,24 @@ In a run of 60 s on a busy machine, the packet and text targets took 26,000 to 8
 only 694, `history` 869 and the leaders' datagram targets about 2,000. A further 2,900, 5,000 and about 12,000 each
 found nothing. Those targets need much longer runs.
 
+## Reaching the request and checking paths
+
+| Target | Harness | Inputs | Lines | Branches |
+|---|---|---|---|---|
+| `gateway_session`, of `src/gateway` | Four reads on one connection, 60 s | 1,127 | 72% | 52% |
+| | A script of logins, faults and framed messages, 2 x 7 min | 52,000 | 88% | 75% |
+| `history`, of `src/history` | One written seed, 60 s | 1,225 | 58% | 47% |
+| | Twelve simulator histories as seeds, 2 x 7 min | 88,000 | 76% | 76% |
+
+The figures are `llvm-cov` over each final corpus, on a busy machine, so they combine the better harness and the longer
+run. At an equal 60 s, libFuzzer's covered edges in those directories rose from 1,141 to 1,253 (with fewer inputs) and
+from 1,128 to 1,692. Most of the uncovered history lines read live logs or format results, which no file reaches.
+
+`history` took 20 inputs a second, because each allocated a ring for 4 million trades. With a ring of 16 it takes over 100
+of inputs that are 20 times as large. It then found that `kestrel verify` aborted on a genesis amount whose difference
+overflows; that is now a damage error. Sums that overflow only after ten maximal transfers, or thousands of maximal
+trades, still stop it with an assertion. `gateway_session` found nothing.
+
 ## Sanitizers
 
 `scripts/check-sanitizers` ran to its end once for each preset, and both runs failed.
@@ -46,3 +64,10 @@ The script has not run again since these changes, so no cluster has yet passed u
 After those changes, TSan reported two more races, both inside uninstrumented libraries. The log thread
 is now joined before its logger is released, and calls from cpp-httplib are suppressed. On 394ec11,
 `scripts/check-sanitizers` passes with both presets.
+
+## Invalid `bool` values
+
+Validating in the loader would need a field list for each struct, and a branch for each field on the order path. `Flag`
+needs neither. To keep new `bool` members out, `WireValue` casts all-ones bytes to the type in a constant expression.
+Clang diagnoses that and GCC 12 does not. It found one member that a search had missed, in the history file, and
+another that was added minutes later. Both presets now have the check enabled.

@@ -65,6 +65,9 @@ compares the request with what the packets had shown at its arrival. It needs no
 Seeds 1 to 600 approve 83 requests during a later gap, all correctly. `approve_later_request_on_repair` changes only
 the formerly exempt step, and fails at seed 26. The same pairing of arrival and decision checks the account limits.
 
+`keep_interrupted_import` first needed 3,322 seeds, because a whole import left the admin node in one poll. The simulated
+admin node now sends two requests a poll, so that a crash can interrupt one.
+
 ## Wrong guesses
 
 - The liveness steps first accepted an exact balance from any gateway. In seed 25601 a competing login

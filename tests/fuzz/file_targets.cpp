@@ -3,22 +3,15 @@
 #include "config/genesis_file.h"
 #include "config/whole_file.h"
 #include "fuzz/fuzz_target.h"
-#include "history/checker_config.h"
-#include "history/history_file.h"
-#include "history/log_batch.h"
-#include "history/verify.h"
 #include "storage/checksummed_file.h"
 #include "storage/file_name.h"
 #include "storage/journal.h"
 #include "storage/journal_reader.h"
 #include "storage/segment_format.h"
 #include "support/memory_disk.h"
-#include "wire/ouch.h"
 
 namespace kestrel::fuzz {
 namespace {
-
-using history::RecordType;
 
 constexpr std::uint64_t kSegmentBytes = 512;
 constexpr std::size_t kGenesisChecksumOffset = 16;
@@ -117,96 +110,11 @@ Seeds make_genesis_seeds() {
   return {to_buffer(read_whole_file(path).value())};
 }
 
-void write_history_file(const std::filesystem::path& path, Bytes input, bool is_client_file) {
-  std::filesystem::remove(path);
-  history::HistoryWriter writer;
-  KESTREL_ASSERT(writer.open_file(path).has_value(), "cannot create {}", path.c_str());
-  while (const auto header = consume_value<std::array<std::uint8_t, 2>>(input)) {
-    const RecordType type{header->front()};
-    const ByteBuffer payload = consume_chunk(input);
-    if ((type >= RecordType::kSessionStart) == is_client_file) {
-      writer.write_record({type, header->back(), payload});
-    }
-  }
-  KESTREL_ASSERT(writer.close_file().has_value(), "cannot write {}", path.c_str());
-}
-
-/// Reads the input first as records (type, id, chunk) for intact files, then as a raw log file.
-void run_history(Bytes input) {
-  const std::filesystem::path& directory = get_scratch_directory();
-  write_history_file(history::get_log_path(directory), input, false);
-  write_history_file(history::get_client_path(directory, 0), input, true);
-  std::ignore = history::verify_history(directory);
-  write_file(history::get_log_path(directory), input);
-  std::ignore = history::verify_history(directory);
-}
-
-void append_record(ByteBuffer& seed, RecordType type, Bytes payload = {}) {
-  append_value(seed, type);  // Its high byte is the id, 0.
-  append_chunk(seed, payload);
-}
-
-template <typename Message>
-void append_message(ByteBuffer& seed, const Message& message) {
-  ByteBuffer packet;
-  ouch::append_packet(packet, message);
-  append_record(seed, ouch::ReportMessage<Message> ? RecordType::kReport : RecordType::kRequest,
-                Bytes{packet}.subspan(soup::kHeaderSize));
-}
-
-void append_log_records(ByteBuffer& seed, AccountId account_id) {
-  using namespace history;
-  append_record(seed, RecordType::kAccount,
-                to_bytes(AccountConfig{.id = account_id, .balance = Money{1'000}}));
-  append_record(seed, RecordType::kConfig, to_bytes(ConfigRecord{Sequence{}, 1, 1, 1, 1, 1}));
-  const TradeReport trade{MatchNumber{1}, {}, OrderId{1}, 1, Price{100}, Price{100}};
-  Sequence sequence{};
-  for (StreamEvent event : {make_event(EventType::kEpochGranted, account_id, EpochChange{Epoch{2}}),
-                            make_event(EventType::kDeposit, account_id, Transfer{{}, Money{1}}),
-                            make_event(EventType::kTradeReport, account_id, trade)}) {
-    event.previous_sequence = std::exchange(sequence, sequence + 1);
-    event.sequence = sequence;
-    event.owner = GatewayId{};
-    append_record(seed, RecordType::kStreamEvent, to_bytes(event));
-  }
-  for (const auto type : {EngineRecordType::kFence, EngineRecordType::kEnter}) {
-    const EngineRecord record{type,       {}, {},         account_id, Epoch{2},
-                              OrderId{1}, 2,  Price{100}, Price{100}};
-    append_record(seed, RecordType::kEngineRecord, to_bytes(record));
-  }
-  append_record(seed, RecordType::kBatchPublished);
-}
-
-Seeds make_history_seeds() {
-  constexpr AccountId kAccountId{1};
-  ByteBuffer seed;
-  append_log_records(seed, kAccountId);
-  append_record(seed, RecordType::kSessionStart, to_bytes(kAccountId));
-  append_message(seed, ouch::AccountQuery{.is_restated = true, .is_balance_query = true});
-  append_message(seed,
-                 ouch::AccountQueryResponse{0, OrderId{1}, 0, false, ouch::ExecutionCursor{},
-                                            Money{1'000}, Money{}, Money{}, Sequence{1}, Epoch{2}});
-  append_message(seed, ouch::EnterOrder{OrderId{1}, Side::kBuy, 2, kSymbol, 100});
-  append_message(seed, ouch::Accepted{0, OrderId{1}, Side::kBuy, 2, kSymbol, 100});
-  append_record(seed, RecordType::kBatchApplied);
-  append_message(seed, ouch::Executed{0, OrderId{1}, 1, 100, Liquidity::kAdded, MatchNumber{1}});
-  append_message(seed, ouch::ReplaceOrder{OrderId{1}, OrderId{2}, 99, 100});
-  append_message(seed, ouch::Rejected{0, OrderId{2}, RejectReason::kInsufficientBalance});
-  append_message(seed, ouch::CancelOrder{OrderId{1}});
-  append_message(seed, ouch::Canceled{0, OrderId{1}, 1});
-  append_record(seed, RecordType::kQuiescence);
-  append_record(seed, RecordType::kSessionEnd);
-  const auto path = history::get_log_path(get_scratch_directory());
-  write_history_file(path, seed, false);
-  return {seed, to_buffer(read_whole_file(path).value())};
-}
-
 }  // namespace
 
 std::vector<Target> list_file_targets() {
   return {{"checksummed_file", run_checksummed_file, make_checksummed_file_seeds},
           {"genesis", run_genesis, make_genesis_seeds},
-          {"history", run_history, make_history_seeds},
           {"journal", run_journal, make_journal_seeds}};
 }
 

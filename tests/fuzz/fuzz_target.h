@@ -23,6 +23,8 @@ struct Target {
 [[nodiscard]] std::vector<Target> list_node_targets();
 [[nodiscard]] std::vector<Target> list_text_targets();
 [[nodiscard]] std::vector<Target> list_wire_targets();
+[[nodiscard]] Target make_history_target();
+[[nodiscard]] Target make_session_target();
 /// Returns all targets, and turns logging off.
 [[nodiscard]] std::vector<Target> prepare_targets();
 

@@ -2,7 +2,7 @@
 
 #include "accounts/account_service.h"
 #include "engine/engine_node.h"
-#include "fuzz/fuzz_target.h"
+#include "fuzz/cluster_target.h"
 #include "gateway/gateway.h"
 #include "sequencer/sequencer_node.h"
 #include "storage/checksummed_file.h"
@@ -14,118 +14,7 @@ namespace {
 using gateway::TestCluster;
 using Process = TestCluster::Process;
 
-constexpr std::uint32_t kSessionsPerCluster = 500;
 constexpr std::size_t kChecksummedHeaderSize = 24;
-
-ClusterConfig make_config() {
-  ClusterConfig config{.engine_count = 1, .mtu = 1'500};
-  config.replication.segment_bytes = 64 << 10;
-  config.stream.retention_event_count = 1'024;
-  config.gateway.resume_timeout = 10ms;
-  return config;
-}
-
-ByteBuffer make_requests() {
-  ByteBuffer packets;
-  const auto append_requests = [&](const auto&... requests) {
-    (ouch::append_packet(packets, requests), ...);
-  };
-  append_requests(ouch::EnterOrder{OrderId{1}, Side::kBuy, 9, kSymbol, 100},
-                  ouch::EnterOrder{OrderId{2}, Side::kSell, 2, kSymbol, 99},
-                  ouch::ReplaceOrder{OrderId{1}, OrderId{3}, 8, 101},
-                  ouch::CancelOrder{OrderId{3}, 1}, ouch::ModifyOrder{OrderId{3}},
-                  ouch::MassCancel{.order_id = OrderId{4}, .side_filter = Side::kSell},
-                  ouch::DisableOrderEntry{OrderId{5}},
-                  ouch::AccountQuery{0, true, true, ouch::ExecutionCursor{}});
-  soup::append_packet(packets, soup::PacketType::kClientHeartbeat);
-  return packets;
-}
-
-/// A client connection. It logs in unless `account_id` is 0.
-class Connection {
- public:
-  Connection(Process& process, std::uint32_t account_id, ClockReading now)
-      : handler_{dynamic_cast<ConnectionHandler&>(*process.node)},
-        id_{static_cast<ConnectionId>(process.connections.sockets.size())},
-        socket_{process.connections.sockets.emplace_back()} {
-    handler_.on_connect(id_, now);
-    ByteBuffer login;
-    soup::append_login_request(login, {*pad_text<Username>(std::to_string(account_id)), kPassword});
-    send_bytes(account_id == 0 ? Bytes{} : login, now);
-  }
-
-  void send_bytes(Bytes bytes, ClockReading now) {
-    if (!socket_.is_closed && !bytes.empty()) {
-      handler_.on_data(id_, bytes, now);
-    }
-  }
-
-  void disconnect(ClockReading now) {
-    if (!std::exchange(socket_.is_closed, true)) {
-      handler_.on_disconnect(id_, now);
-    }
-  }
-
-  /// Requires that the output is well-formed and shows no exposure above the balance.
-  void check_output() {
-    Bytes output = socket_.received;
-    while (const auto packet = soup::PacketReader::consume_packet(output)) {
-      if (packet->type == soup::PacketType::kSequencedData) {
-        check_report(ouch::decode_report(packet->payload).value());
-      }
-    }
-    KESTREL_ASSERT(output.empty(), "{} bytes of output are not a packet", output.size());
-  }
-
- private:
-  static void check_report(const ouch::Report& report) {
-    const auto* const answer = std::get_if<ouch::AccountQueryResponse>(&report);
-    if (answer != nullptr && answer->balance) {
-      KESTREL_ASSERT(
-          *answer->reserved >= Money{} && *answer->reserved + *answer->filled <= *answer->balance,
-          "reserved {}, filled {}", answer->reserved->units, answer->filled->units);
-    }
-  }
-
-  ConnectionHandler& handler_;
-  ConnectionId id_;
-  gateway::TestSocket& socket_;
-};
-
-/// Each chunk is one read, on a connection without a login and then on one with a login. Inputs
-/// share a cluster, because it is slow to start, but each has an unused account.
-void run_gateway_session(Bytes input) {
-  static std::optional<TestCluster> cluster;
-  static std::uint32_t input_count = 0;
-  const std::uint32_t unused_account_id = input_count++ % kSessionsPerCluster + 1;
-  if (unused_account_id == 1) {
-    cluster.emplace(make_config(), make_genesis(kSessionsPerCluster + 1)).run_for(100ms);
-  }
-  for (const std::uint32_t account_id : {0U, unused_account_id}) {
-    Connection connection{cluster->get_gateway(0), account_id, cluster->get_time()};
-    Bytes remainder = input;
-    for (int count = 0; count < 4 && !remainder.empty(); ++count) {
-      connection.send_bytes(consume_chunk(remainder), cluster->get_time());
-      cluster->run_for(account_id == 0 ? 0ms : 2ms);
-    }
-    connection.disconnect(cluster->get_time());
-    connection.check_output();
-  }
-}
-
-Seeds make_gateway_session_seeds() {
-  ByteBuffer login;
-  soup::append_login_request(
-      login, {*pad_text<Username>(std::to_string(kSessionsPerCluster + 1)), kPassword});
-  Seeds seeds;
-  for (const ByteBuffer& first_chunk : {ByteBuffer{}, make_requests(), login}) {
-    ByteBuffer& seed = seeds.emplace_back();
-    append_chunk(seed, first_chunk);
-    append_chunk(seed, make_requests());
-    append_chunk(seed, make_requests());
-  }
-  return seeds;
-}
 
 void run_trading_session(TestCluster& cluster) {
   Connection connection{cluster.get_gateway(0), 1, cluster.get_time()};
@@ -291,8 +180,7 @@ Target make_checkpoint_target(const char* name, NodeId node_id) {
 }  // namespace
 
 std::vector<Target> list_node_targets() {
-  return {{"gateway_session", run_gateway_session, make_gateway_session_seeds},
-          make_datagram_target("account_service_datagrams", kAccountService),
+  return {make_datagram_target("account_service_datagrams", kAccountService),
           make_datagram_target("engine_backup_datagrams", get_replica(kEngine, 1)),
           make_datagram_target("engine_leader_datagrams", kEngine),
           make_datagram_target("gateway_datagrams", kGateway),

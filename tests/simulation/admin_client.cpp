@@ -7,6 +7,9 @@
 namespace kestrel::simulation {
 namespace {
 
+// Makes an import last long enough for a crash to interrupt it.
+constexpr int kMaxRequestsPerPoll = 2;
+
 /// The sequencer completes the bodies of other types.
 bool is_event_of_request(const StreamEvent* event, const StreamEvent& expected) {
   using enum EventType;
@@ -42,8 +45,10 @@ class AdminClient::AdminNode final : public Node {
   }
 
   void on_poll(ClockReading now) override {
-    for (const AdminRequest& request : std::exchange(client_.unsent_requests_, {})) {
-      channel_.send_message(request);
+    auto& requests = client_.unsent_requests_;
+    for (int count = 0; count < kMaxRequestsPerPoll && !requests.empty(); ++count) {
+      channel_.send_message(requests.front());
+      requests.pop_front();
     }
     channel_.on_poll(now);
   }

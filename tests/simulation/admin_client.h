@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -66,7 +67,7 @@ class AdminClient {
   GroundTruth& truth_;
   history::CheckerShard& history_;
   std::map<RequestId, Request> requests_;
-  std::vector<AdminRequest> unsent_requests_;
+  std::deque<AdminRequest> unsent_requests_;
 };
 
 }  // namespace kestrel::simulation

@@ -61,8 +61,12 @@ void finish_history_checks(SimulatedCluster& cluster, bool is_complete) {
   environment.coverage["history_skipped_checks"] = result.counts.skipped_check_count;
 }
 
-void run_cluster(Environment& environment) {
+void run_cluster(Environment& environment, const std::filesystem::path& history_directory) {
   SimulatedCluster cluster{environment};
+  if (!history_directory.empty()) {
+    const Result<> result = cluster.history.record_history(history_directory);
+    KESTREL_ASSERT(result.has_value(), "{}", result.error().message);
+  }
   Administrator administrator{cluster.truth, cluster.admin,
                               [&](const Login& login) { cluster.add_primary_client(login); }};
   administrator.schedule_actions(environment.scenario.fault_phase_duration);
@@ -87,7 +91,7 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   }
   RunResult result;
   try {
-    run_cluster(environment);
+    run_cluster(environment, options.history_directory);
   } catch (const CheckFailure& failure) {
     result.failure = failure.what();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 
@@ -12,6 +13,7 @@ struct RunOptions {
   bool is_large = false;    // 100 gateways and 32 engines.
   bool is_tracing = false;  // Logs each event with its simulated time. Not thread-safe.
   std::optional<Check> only_check;
+  std::filesystem::path history_directory;  // If set, the history checker records its input there.
 };
 
 struct RunResult {
