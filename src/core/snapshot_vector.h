@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/serialization.h"
+#include "core/stable_vector.h"
 
 namespace kestrel {
 
@@ -14,57 +15,40 @@ namespace kestrel {
 template <WireValue Value>
 class SnapshotVector final : private SnapshotSource {
  public:
-  [[nodiscard]] std::size_t size() const { return size_; }
-  [[nodiscard]] bool empty() const { return size_ == 0; }
-  [[nodiscard]] const Value& back() const { return (*this)[size_ - 1]; }
+  [[nodiscard]] std::size_t size() const { return values_.size(); }
 
-  const Value& operator[](std::size_t index) const {
-    return blocks_[index / kBlockLength][index % kBlockLength];
-  }
+  const Value& operator[](std::size_t index) const { return values_[index]; }
 
   Value& operator[](std::size_t index) {
     preserve_element(index);
-    return blocks_[index / kBlockLength][index % kBlockLength];
+    return values_[index];
   }
 
   /// Returns a read-only range of the elements.
   [[nodiscard]] auto get_view() const {
-    return std::views::iota(std::size_t{0}, size_) |
+    return std::views::iota(std::size_t{0}, size()) |
            std::views::transform([this](std::size_t index) -> auto& { return (*this)[index]; });
   }
 
-  void push_back(const Value& value) {
-    if (size_ == blocks_.size() * kBlockLength) [[unlikely]] {
-      blocks_.emplace_back().reserve(kBlockLength);
-    }
-    blocks_[size_ / kBlockLength].push_back(value);
-    ++size_;
-  }
-
-  void pop_back() {
-    preserve_element(size_ - 1);
-    --size_;
-    blocks_[size_ / kBlockLength].pop_back();
-  }
+  void push_back(const Value& value) { values_.push_back(value); }
 
   /// Starts a snapshot, in the format of a std::vector.
   friend void save_field(CheckpointWriter& checkpoint, const SnapshotVector& values) {
     values.assert_no_snapshot();
-    save_field(checkpoint, std::uint64_t{values.size_});
+    save_field(checkpoint, std::uint64_t{values.size()});
     Snapshot& snapshot = values.snapshot_;
     snapshot.writer = &checkpoint;
-    snapshot.offset = checkpoint.reserve_range(values, values.size_ * sizeof(Value));
-    snapshot.pending_count = values.size_;
-    snapshot.copied_flags.assign(values.size_ / kChunkLength + 1, false);
+    snapshot.offset = checkpoint.reserve_range(values, values.size() * sizeof(Value));
+    snapshot.pending_count = values.size();
+    snapshot.copied_flags.assign(values.size() / kChunkLength + 1, false);
   }
 
   friend void load_field(Bytes& checkpoint, SnapshotVector& values) {
     values.assert_no_snapshot();
-    values.blocks_.clear();
-    values.size_ = 0;
+    values.values_.clear();
     std::uint64_t count = 0;
     load_field(checkpoint, count);
-    while (values.size_ < count) {
+    while (values.size() < count) {
       Value value{};
       load_field(checkpoint, value);
       values.push_back(value);
@@ -72,10 +56,9 @@ class SnapshotVector final : private SnapshotSource {
   }
 
  private:
-  static constexpr std::size_t kBlockLength = 1'024;  // Elements per allocation.
-  static constexpr std::size_t kChunkBytes = 512;     // At most this much is copied on a write.
+  static constexpr std::size_t kChunkBytes = 512;  // At most this much is copied on a write.
   static constexpr std::size_t kChunkLength = std::bit_floor(kChunkBytes / sizeof(Value));
-  static_assert(kChunkLength > 0 && kBlockLength % kChunkLength == 0);
+  static_assert(kChunkLength > 0 && StableVector<Value>::kBlockLength % kChunkLength == 0);
 
   struct Snapshot {
     std::size_t pending_count = 0;  // The elements from this index on are copied.
@@ -115,8 +98,7 @@ class SnapshotVector final : private SnapshotSource {
     snapshot_.writer->fill_range(snapshot_.offset + first * sizeof(Value), std::as_bytes(chunk));
   }
 
-  std::vector<std::vector<Value>> blocks_;
-  std::size_t size_ = 0;
+  StableVector<Value> values_;
   mutable Snapshot snapshot_;
 };
 

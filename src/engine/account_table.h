@@ -3,10 +3,11 @@
 #include <span>
 #include <vector>
 
+#include "core/account_index_map.h"
 #include "core/flag.h"
+#include "core/prefetch.h"
 #include "core/reference_data.h"
 #include "core/snapshot_vector.h"
-#include "engine/order_store.h"
 
 namespace kestrel {
 
@@ -33,10 +34,10 @@ class EngineAccountTable {
     }
   }
 
-  /// Adds the account if it is new.
-  AccountIndex get_index(AccountId account_id) {
-    const AccountIndex index = find_index(account_id);
-    return index != kNoAccountIndex ? index : add_account(account_id);
+  /// `account_id` is new. Returns its index.
+  AccountIndex add_account(AccountId account_id) {
+    accounts_.push_back({.account_id = account_id});
+    return indexes_.add_account(account_id);
   }
 
   /// Returns kNoAccountIndex if the account is new.
@@ -47,6 +48,10 @@ class EngineAccountTable {
   void prefetch_account(AccountIndex index) const { prefetch_line(&accounts_[index]); }
 
   EngineAccount& operator[](AccountIndex index) { return accounts_[index]; }
+  /// Unlike operator[], it never copies the account into a checkpoint.
+  [[nodiscard]] const EngineAccount& read_account(AccountIndex index) const {
+    return accounts_[index];
+  }
 
   [[nodiscard]] AccountIndex get_account_count() const {
     return static_cast<AccountIndex>(accounts_.size());
@@ -63,11 +68,6 @@ class EngineAccountTable {
   }
 
  private:
-  AccountIndex add_account(AccountId account_id) {
-    accounts_.push_back({.account_id = account_id});
-    return indexes_.add_account(account_id);
-  }
-
   SnapshotVector<EngineAccount> accounts_;
   AccountIndexMap indexes_;
 };

@@ -43,6 +43,7 @@ TakerTerms make_taker_terms(const auto& request, WallTime time) {
 Engine::Engine(const NodeContext& context, ChannelTable& channels)
     : channels_{channels},
       accounts_{context.genesis.accounts},
+      orders_{context.nonce},
       responses_{channels},
       matcher_{context, accounts_, orders_, responses_, channels},
       market_phase_{context.genesis.market.phase},
@@ -54,53 +55,83 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
       fence_count_{context.metrics.add_counter("engine_fences_total", "Fences committed")},
       open_order_count_{context.metrics.add_gauge("engine_open_orders", "Resting orders")} {
   for (const Instrument& instrument : context.genesis.instruments) {
-    set_halted(instrument);
+    set_instrument(instrument);
   }
   orders_.reserve_accounts(accounts_.get_account_count());
 }
 
 void Engine::on_messages(NodeId peer, Bytes messages, WallTime time) {
   command_time_ = time;
-  for (Bytes batch = prefetch_requests(messages, accounts_, orders_); !batch.empty();
-       batch = prefetch_requests(messages, accounts_, orders_)) {
-    apply_batch(peer, batch);
+  if (peer.role == Role::kGateway) {
+    on_gateway_messages(GatewayId{peer.index}, messages);
+  } else if (peer.role == Role::kSequencer) {
+    on_sequencer_messages(messages);
   }
   open_order_count_.set(orders_.get_order_count());
 }
 
-void Engine::apply_batch(NodeId peer, Bytes messages) {
+[[gnu::flatten]] void Engine::on_gateway_messages(GatewayId gateway_id, Bytes messages) {
+  responses_.begin_command(gateway_id);
+  RequestBatch batch;
+  do {
+    batch.read_and_prefetch(messages, accounts_, orders_);
+    for (const std::byte* const message : batch.get_messages()) {
+      on_gateway_message(gateway_id, message);
+    }
+  } while (batch.get_messages().size() == kPrefetchBatchSize);
+  responses_.end_command();
+}
+
+void Engine::on_sequencer_messages(Bytes messages) {
   for (Bytes message = consume_message(messages); !message.empty();
        message = consume_message(messages)) {
-    if (peer.role == Role::kGateway) {
-      on_gateway_message(GatewayId{peer.index}, message);
-    } else if (peer.role == Role::kSequencer &&
-               get_message_type(message) == MessageType::kEngineCommand) {
+    if (get_message_type(message) == MessageType::kEngineCommand) {
       on_command(load_value<EngineCommand>(message).event);
     }
   }
 }
 
+inline AccountIndex Engine::get_account_index(AccountId account_id) {
+  AccountIndex index = accounts_.find_index(account_id);
+  if (index == kNoAccountIndex) [[unlikely]] {
+    index = add_account(account_id);
+  }
+  return index;
+}
+
+[[gnu::noinline]] AccountIndex Engine::add_account(AccountId account_id) {
+  orders_.reserve_accounts(accounts_.get_account_count() + 1);
+  return accounts_.add_account(account_id);
+}
+
 void Engine::on_channel_closed(NodeId peer) {
   for (AccountIndex index = 0; index < accounts_.get_account_count(); ++index) {
-    if (accounts_[index].cancel_on_disconnect &&
-        make_gateway_node(accounts_[index].owner) == peer) {
+    const EngineAccount& account = accounts_.read_account(index);
+    if (account.cancel_on_disconnect && make_gateway_node(account.owner) == peer) {
       matcher_.cancel_orders(index, CancelReason::kSystem);
     }
   }
 }
 
 void Engine::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, halt_flags_, market_phase_, last_order_reference_);
+  save_fields(checkpoint, instruments_, market_phase_, last_order_reference_);
   matcher_.save_state(checkpoint);
   accounts_.save_state(checkpoint);
   orders_.save_state(checkpoint);
 }
 
 void Engine::load_state(Bytes& checkpoint) {
-  load_fields(checkpoint, halt_flags_, market_phase_, last_order_reference_);
+  load_fields(checkpoint, instruments_, market_phase_, last_order_reference_);
   matcher_.load_state(checkpoint);
   accounts_.load_state(checkpoint);
   orders_.load_state(checkpoint);
+  orders_.reserve_accounts(accounts_.get_account_count());
+  for (std::size_t index = 0; index < instruments_.size(); ++index) {
+    if (instruments_[index].tick_size != Price{}) {
+      orders_.add_instrument(static_cast<InstrumentId>(index), instruments_[index].tick_size);
+    }
+  }
+  orders_.rebuild_indexes();
 }
 
 void Engine::reject_stale_request(GatewayId gateway_id, const auto& request) {
@@ -112,7 +143,7 @@ void Engine::reject_stale_request(GatewayId gateway_id, const auto& request) {
 
 // P2: every order request passes this check, after it is committed and in log order.
 void Engine::admit_request(GatewayId gateway_id, const auto& request) {
-  const AccountIndex account_index = accounts_.get_index(request.account_id);
+  const AccountIndex account_index = get_account_index(request.account_id);
   EngineAccount& account = accounts_[account_index];
   if (request.epoch != account.epoch || gateway_id != account.owner) [[unlikely]] {
     reject_stale_request(gateway_id, request);
@@ -120,30 +151,35 @@ void Engine::admit_request(GatewayId gateway_id, const auto& request) {
   }
   request_count_.add();
   account.net_reserved += get_reservation(request);
-  responses_.begin_request(account);
-  on_request(account_index, request);
+  on_request(account, account_index, request);
   responses_.complete_request(request.type);
 }
 
-void Engine::on_gateway_message(GatewayId gateway_id, Bytes message) {
-  switch (get_message_type(message)) {
-    case MessageType::kEnterRequest:
-      return admit_request(gateway_id, load_value<EnterRequest>(message));
-    case MessageType::kReplaceRequest:
-      return admit_request(gateway_id, load_value<ReplaceRequest>(message));
-    case MessageType::kCancelRequest:
-      return admit_request(gateway_id, load_value<CancelRequest>(message));
-    case MessageType::kMassCancelRequest:
-      return admit_request(gateway_id, load_value<MassCancelRequest>(message));
-    case MessageType::kFenceRequest:
-      return on_fence(gateway_id, load_value<FenceRequest>(message));
-    default:
-      return;
+void Engine::on_gateway_message(GatewayId gateway_id, const std::byte* message) {
+  // Conditional branches are predicted better than a jump table.
+  const auto type = load_unaligned<MessageType>(message);
+  if (type == MessageType::kEnterRequest) {
+    admit_request(gateway_id, load_unaligned<EnterRequest>(message));
+  } else if (type == MessageType::kCancelRequest) {
+    admit_request(gateway_id, load_unaligned<CancelRequest>(message));
+  } else if (type == MessageType::kReplaceRequest) {
+    admit_request(gateway_id, load_unaligned<ReplaceRequest>(message));
+  } else {
+    on_account_message(gateway_id, message);
+  }
+}
+
+[[gnu::noinline]] void Engine::on_account_message(GatewayId gateway_id, const std::byte* message) {
+  const auto type = load_unaligned<MessageType>(message);
+  if (type == MessageType::kMassCancelRequest) {
+    admit_request(gateway_id, load_unaligned<MassCancelRequest>(message));
+  } else if (type == MessageType::kFenceRequest) {
+    on_fence(gateway_id, load_unaligned<FenceRequest>(message));
   }
 }
 
 void Engine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
-  const AccountIndex account_index = accounts_.get_index(request.account_id);
+  const AccountIndex account_index = get_account_index(request.account_id);
   EngineAccount& account = accounts_[account_index];
   // An epoch is granted once and a channel delivers once, so a valid fence is strictly higher.
   if (request.epoch <= account.epoch) {
@@ -165,7 +201,7 @@ void Engine::send_fence_reply(AccountIndex account_index) {
   const EngineAccount& account = accounts_[account_index];
   const NodeId gateway = make_gateway_node(account.owner);
   orders_.visit_account_orders(account_index, [&](OrderIndex index) {
-    const Order& order = orders_.get_order(index);
+    const Order& order = orders_.read_order(index);
     channels_.send_message(gateway, OpenOrder{.side = order.side,
                                               .instrument_id = order.instrument_id,
                                               .account_id = account.account_id,
@@ -185,40 +221,39 @@ void Engine::send_fence_reply(AccountIndex account_index) {
                                              .highest_order_id = account.highest_order_id});
 }
 
-void Engine::on_request(AccountIndex account_index, const EnterRequest& request) {
-  EngineAccount& account = accounts_[account_index];
-  // A mass cancel may overtake held orders, so a lower id alone does not make a duplicate.
-  if (request.order_id <= account.highest_order_id &&
-      !orders_.is_id_available(account_index, request.order_id)) {
+void Engine::on_request(EngineAccount& account, AccountIndex account_index,
+                        const EnterRequest& request) {
+  if (!is_id_available(account, account_index, request.order_id)) {
     return responses_.write_response(account, make_refusal(request));
   }
   account.highest_order_id = std::max(account.highest_order_id, request.order_id);
-  if (const auto reason = check_trading_state(request.instrument_id)) {
+  if (const auto reason = check_order(request.instrument_id, request.price)) {
     return responses_.write_response(account, make_refusal(request, reason));
   }
-  Order order{.account_index = account_index,
-              .order_id = request.order_id,
-              .open_quantity = request.quantity,
-              .price = request.price,
-              .instrument_id = request.instrument_id,
-              .side = request.side,
-              .order_reference = ++last_order_reference_,
-              .attributes = request.attributes};
+  const OrderIndex index = orders_.allocate_slot();
+  Order& order = *new (&orders_.get_order(index)) Order{.account_index = account_index,
+                                                        .order_id = request.order_id,
+                                                        .open_quantity = request.quantity,
+                                                        .price = request.price,
+                                                        .instrument_id = request.instrument_id,
+                                                        .side = request.side,
+                                                        .order_reference = ++last_order_reference_,
+                                                        .attributes = request.attributes};
   responses_.write_response(account, {.outcome = Outcome::kAccepted,
                                       .order_id = order.order_id,
                                       .quantity = order.open_quantity,
                                       .reference = order.order_reference});
-  matcher_.match_order(order, make_taker_terms(request, command_time_));
+  matcher_.match_order(account, order, index, make_taker_terms(request, command_time_));
 }
 
-void Engine::on_request(AccountIndex account_index, const ReplaceRequest& request) {
-  EngineAccount& account = accounts_[account_index];
-  const OrderIndex index = orders_.find_order(account_index, request.original_order_id);
-  if (index == kNoOrder || !orders_.is_id_available(account_index, request.order_id)) {
+void Engine::on_request(EngineAccount& account, AccountIndex account_index,
+                        const ReplaceRequest& request) {
+  const OrderIndex index = orders_.get_ids().find_order(account_index, request.original_order_id);
+  if (index == kNoOrder || !is_id_available(account, account_index, request.order_id)) {
     return responses_.write_response(account, make_refusal(request));
   }
   account.highest_order_id = std::max(account.highest_order_id, request.order_id);
-  if (const auto reason = check_trading_state(orders_.get_order(index).instrument_id)) {
+  if (const auto reason = check_order(orders_.read_order(index).instrument_id, request.price)) {
     return responses_.write_response(account, make_refusal(request, reason));
   }
   replace_order(account, index, request);
@@ -226,17 +261,18 @@ void Engine::on_request(AccountIndex account_index, const ReplaceRequest& reques
 
 void Engine::replace_order(EngineAccount& account, OrderIndex index,
                            const ReplaceRequest& request) {
-  Order order = orders_.get_order(index);
+  Order& order = orders_.get_order(index);
   const Money available =
       compute_notional(order.price, order.open_quantity) + request.additional_reserved;
-  order.open_quantity = request.quantity - std::min(request.quantity, order.executed_quantity);
-  const Money required = compute_notional(request.reserve_price, order.open_quantity);
+  const Quantity quantity = request.quantity - std::min(request.quantity, order.executed_quantity);
+  const Money required = compute_notional(request.reserve_price, quantity);
   // P1: the gateway sized `additional_reserved` from a view that may predate fills and cancels.
   if (required > available) {
     return responses_.write_response(account,
                                      make_refusal(request, RejectReason::kReplaceNotAllowed));
   }
-  orders_.erase_order(index);
+  orders_.unlink_order(index);
+  order.open_quantity = quantity;
   order.order_id = request.order_id;
   order.price = request.price;
   order.order_reference = ++last_order_reference_;
@@ -247,36 +283,49 @@ void Engine::replace_order(EngineAccount& account, OrderIndex index,
                                       .quantity = order.open_quantity,
                                       .released = available - required,
                                       .reference = order.order_reference});
-  matcher_.match_order(order, make_taker_terms(request, command_time_));
+  matcher_.match_order(account, order, index, make_taker_terms(request, command_time_));
 }
 
-void Engine::on_request(AccountIndex account_index, const CancelRequest& request) {
-  const OrderIndex index = orders_.find_order(account_index, request.order_id);
-  if (index == kNoOrder || request.quantity >= orders_.get_order(index).open_quantity) {
-    return responses_.write_response(accounts_[account_index], make_refusal(request));
+void Engine::on_request(EngineAccount& account, AccountIndex account_index,
+                        const CancelRequest& request) {
+  const OrderIndex index = orders_.get_ids().find_order(account_index, request.order_id);
+  if (index == kNoOrder || request.quantity >= orders_.read_order(index).open_quantity) {
+    return responses_.write_response(account, make_refusal(request));
   }
-  matcher_.reduce_order(index, request.quantity, request.reason);
+  matcher_.reduce_order(account, index, request.quantity, request.reason);
 }
 
-void Engine::on_request(AccountIndex account_index, const MassCancelRequest& request) {
-  EngineAccount& account = accounts_[account_index];
+void Engine::on_request(EngineAccount& account, AccountIndex account_index,
+                        const MassCancelRequest& request) {
   account.highest_order_id = std::max(account.highest_order_id, request.order_id);
   matcher_.cancel_orders(account_index, request.reason, request.instrument_id, request.side);
   responses_.write_response(account, {.outcome = Outcome::kIgnored, .order_id = request.order_id});
 }
 
+// A mass cancel may overtake held orders, so a lower id alone does not make a duplicate.
+inline bool Engine::is_id_available(const EngineAccount& account, AccountIndex account_index,
+                                    OrderId order_id) const {
+  return order_id > account.highest_order_id ||
+         (order_id != OrderId{} &&
+          orders_.get_ids().find_order(account_index, order_id) == kNoOrder);
+}
+
 // Inlined because GCC returns a small optional through the stack, which defeats store forwarding.
-[[gnu::always_inline]] inline std::optional<RejectReason> Engine::check_trading_state(
-    InstrumentId instrument_id) {
+[[gnu::always_inline]] inline std::optional<RejectReason> Engine::check_order(
+    InstrumentId instrument_id, Price price) {
   if (market_phase_ != MarketPhase::kOpen) {
     return RejectReason::kMarketClosed;
   }
   // A gateway can learn of a new instrument before its engine does.
-  if (to_underlying(instrument_id) >= halt_flags_.size()) {
+  const std::size_t index = to_underlying(instrument_id);
+  if (index >= instruments_.size() || instruments_[index].tick_size == Price{}) {
     return RejectReason::kUnknownSymbol;
   }
-  if (halt_flags_[to_underlying(instrument_id)] != 0) {
+  if (instruments_[index].is_halted) {
     return RejectReason::kHalted;
+  }
+  if (to_underlying(price) % to_underlying(instruments_[index].tick_size) != 0) {
+    return RejectReason::kInvalidTick;
   }
   if (channels_.is_congested(make_sequencer_node())) {
     return RejectReason::kOverloaded;
@@ -287,16 +336,16 @@ void Engine::on_request(AccountIndex account_index, const MassCancelRequest& req
 void Engine::on_command(const StreamEvent& event) {
   switch (event.type) {
     case EventType::kInstrumentChanged:
-      set_halted(event.get_body<Instrument>());
+      set_instrument(event.get_body<Instrument>());
       break;
     case EventType::kMarketChanged:
       set_market_phase(event.get_body<MarketState>().phase);
       break;
     case EventType::kAccountKilled:
-      kill_account(accounts_.get_index(event.account_id), event.get_body<EpochChange>().epoch);
+      kill_account(get_account_index(event.account_id), event.get_body<EpochChange>().epoch);
       break;
     case EventType::kMassCancelOrdered:
-      matcher_.cancel_orders(accounts_.get_index(event.account_id), CancelReason::kSupervisory,
+      matcher_.cancel_orders(get_account_index(event.account_id), CancelReason::kSupervisory,
                              event.get_body<MassCancelOrder>().instrument_id);
       break;
     default:
@@ -305,10 +354,12 @@ void Engine::on_command(const StreamEvent& event) {
   channels_.send_message(make_sequencer_node(), CommandApplied{.sequence = event.sequence});
 }
 
-void Engine::set_halted(const Instrument& instrument) {
+void Engine::set_instrument(const Instrument& instrument) {
+  KESTREL_ASSERT(instrument.tick_size != Price{}, "instrument {} has tick_size 0", instrument.id);
   const std::size_t index = to_underlying(instrument.id);
-  halt_flags_.resize(std::max(halt_flags_.size(), index + 1));
-  halt_flags_[index] = instrument.is_halted ? 1 : 0;
+  instruments_.resize(std::max(instruments_.size(), index + 1));
+  instruments_[index] = {instrument.tick_size, instrument.is_halted};
+  orders_.add_instrument(instrument.id, instrument.tick_size);
 }
 
 // Cancels first, so that the previous owner can report the cancels to its client.

@@ -20,11 +20,33 @@ class Matcher {
   Matcher(const NodeContext& context, EngineAccountTable& accounts, OrderStore& orders,
           ResponseWriter& responses, ChannelTable& channels);
 
-  /// Executes an accepted order, then rests or cancels its remainder.
-  void match_order(Order& taker, const TakerTerms& terms);
+  /// Executes the accepted order `taker`, which is in slot `index`, then rests or cancels its
+  /// remainder.
+  void match_order(EngineAccount& account, Order& taker, OrderIndex index,
+                   const TakerTerms& terms) {
+    const PriceLevels::Key key = orders_.make_key(taker);
+    const bool can_rest_at_once = terms.time_in_force == TimeInForce::kDay &&
+                                  taker.open_quantity > 0 &&
+                                  !orders_.get_levels().has_order_within(key.get_opposite());
+    if (!can_rest_at_once && !take_liquidity(account, taker, key.get_opposite(), terms)) {
+      return orders_.free_slot(taker, index);
+    }
+    // A resting order executes at its own price, so a sell no longer needs its surplus.
+    responses_.add_release(account, compute_notional(terms.reserve_price, taker.open_quantity) -
+                                        compute_notional(taker.price, taker.open_quantity));
+    orders_.link_order(taker, index, key);
+  }
 
   /// Cancels all but `remaining_quantity`, which is less than the order's open quantity.
-  void reduce_order(OrderIndex index, Quantity remaining_quantity, CancelReason reason);
+  void reduce_order(EngineAccount& account, OrderIndex index, Quantity remaining_quantity,
+                    CancelReason reason) {
+    Order& order = orders_.get_order(index);
+    write_canceled(account, order, order.open_quantity - remaining_quantity, order.price, reason);
+    order.open_quantity = remaining_quantity;
+    if (remaining_quantity == 0) {
+      orders_.erase_order(order, index);
+    }
+  }
 
   /// Cancels the account's orders. kNoInstrument and Side{} select all.
   void cancel_orders(AccountIndex account_index, CancelReason reason,
@@ -36,12 +58,26 @@ class Matcher {
   void load_state(Bytes& checkpoint) { load_field(checkpoint, last_match_number_); }
 
  private:
+  /// Executes `taker` against the orders within `limit`, and cancels a remainder that must not
+  /// rest. Returns whether a remainder is left.
+  bool take_liquidity(EngineAccount& account, Order& taker, PriceLevels::Key limit,
+                      const TakerTerms& terms);
   /// Returns the reason for which the remainder must not rest, if there is one.
-  std::optional<CancelReason> take_liquidity(Order& taker, const TakerTerms& terms);
-  void execute_match(Order& maker, Order& taker, const TakerTerms& terms);
-  void record_execution(Order& order, Quantity quantity, Price price, Liquidity liquidity);
-  void write_canceled(const Order& order, Quantity quantity, Price reserve_price,
-                      CancelReason reason);
+  std::optional<CancelReason> execute_matches(EngineAccount& account, Order& taker,
+                                              PriceLevels::Key limit, const TakerTerms& terms);
+  void execute_match(Order& maker, EngineAccount& taker_account, Order& taker,
+                     const TakerTerms& terms);
+  void record_execution(EngineAccount& account, Order& order, Quantity quantity, Price price,
+                        Liquidity liquidity);
+
+  void write_canceled(EngineAccount& account, const Order& order, Quantity quantity,
+                      Price reserve_price, CancelReason reason) {
+    responses_.write_response(account, {.outcome = Outcome::kCanceled,
+                                        .code = static_cast<std::uint16_t>(reason),
+                                        .order_id = order.order_id,
+                                        .quantity = quantity,
+                                        .released = compute_notional(reserve_price, quantity)});
+  }
 
   EngineAccountTable& accounts_;
   OrderStore& orders_;

@@ -1,133 +1,128 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <cstdint>
-#include <memory_resource>
-#include <span>
-#include <vector>
+#include <utility>
 
-#include "core/account_index_map.h"
-#include "core/flag.h"
-#include "core/probing_table.h"
 #include "core/snapshot_vector.h"
+#include "engine/order_id_index.h"
+#include "engine/price_levels.h"
 #include "wire/order_messages.h"
 
 namespace kestrel {
 
-using OrderIndex = std::uint32_t;
-
-inline constexpr OrderIndex kNoOrder = UINT32_MAX;
-
-/// A resting order. It reserves `price` * `open_quantity`.
+/// A resting order reserves `price` * `open_quantity`.
 struct Order {
   AccountIndex account_index = 0;
   OrderId order_id{};
-  Quantity open_quantity = 0;
+  Quantity open_quantity = 0;      // 0 in a free slot.
   Quantity executed_quantity = 0;  // Of its replace chain.
   Price price{};
   InstrumentId instrument_id{};
   Side side{};
-  Flag is_first_at_price = false;  // Maintained by OrderStore.
+  std::uint8_t padding = 0;
+  /// Also its time priority. In a free slot, it is the index of the next free one.
   std::uint64_t order_reference = 0;
   OrderAttributes attributes;
 };
 
-/// An engine's resting orders, indexed by price-time priority, by id and by account. An insert or
-/// erase is O(log price levels) and allocates only to exceed the previous peak size.
+/// An engine's orders, indexed by price-time priority, by id and by account. It allocates only to
+/// exceed its previous peak size.
+///
+/// An order is built and matched in its slot: a block copy of a struct that was just written
+/// cannot use store forwarding, and would wait for the cache misses of all earlier stores.
 class OrderStore {
  public:
-  /// Allocates the id tables that insert_order would otherwise add on demand.
+  explicit OrderStore(std::uint64_t hash_seed);
+
+  /// Every resting order has an account index below `account_count`.
   void reserve_accounts(std::size_t account_count);
-
-  /// Adds `order` behind the others at its price.
-  void insert_order(const Order& order);
-  void erase_order(OrderIndex index);
-
-  [[nodiscard]] Order& get_order(OrderIndex index) { return slots_[index].order; }
-  [[nodiscard]] const Order& get_order(OrderIndex index) const { return slots_[index].order; }
-
-  /// The find functions return kNoOrder if there is none.
-  [[nodiscard]] OrderIndex find_order(AccountIndex account_index, OrderId order_id) const;
-
-  [[nodiscard]] bool is_id_available(AccountIndex account_index, OrderId order_id) const {
-    return order_id != OrderId{} && find_order(account_index, order_id) == kNoOrder;
+  void add_instrument(InstrumentId instrument_id, Price tick_size) {
+    levels_.add_instrument(instrument_id, tick_size);
   }
 
-  /// Finds the order with the highest priority that a taker with these terms can execute against.
-  [[nodiscard]] OrderIndex find_match(InstrumentId instrument_id, Side side, Price price) const;
-  [[nodiscard]] OrderIndex find_first_at_price(InstrumentId instrument_id, Side side,
-                                               Price price) const;
+  /// Returns a slot whose order is in no index.
+  [[nodiscard]] OrderIndex allocate_slot() {
+    if (first_free_index_ == kNoOrder) [[unlikely]] {
+      return add_slot();
+    }
+    const auto next_index = std::as_const(orders_)[first_free_index_].order_reference;
+    return std::exchange(first_free_index_, static_cast<OrderIndex>(next_index));
+  }
 
-  // Each prefetch function reads memory that is best requested by an earlier pass.
+  // Where a function takes both, `order` is the result of get_order(index).
+
+  /// The order is in no index.
+  void free_slot(Order& order, OrderIndex index) {
+    order.open_quantity = 0;
+    order.order_reference = std::exchange(first_free_index_, index);
+  }
+
+  /// Makes the order rest, behind the others at `key`. It is the newest resting order.
+  void link_order(const Order& order, OrderIndex index, PriceLevels::Key key) {
+    OrderNode& node = nodes_[index];
+    node.account_index = order.account_index;
+    node.order_id = order.order_id;
+    ids_.insert_order(node, index);
+    levels_.insert_order(node, index, key);
+    account_orders_[order.account_index].append_order(nodes_, node, index);
+    ++order_count_;
+  }
+
+  /// Removes a resting order from the indexes, and keeps its slot.
+  void unlink_order(OrderIndex index) {
+    const OrderNode& node = nodes_[index];
+    ids_.erase_order(node, index);
+    account_orders_[node.account_index].remove_order(nodes_, node);
+    levels_.erase_order(node);
+    --order_count_;
+  }
+
+  void erase_order(Order& order, OrderIndex index) {
+    unlink_order(index);
+    free_slot(order, index);
+  }
+
+  [[nodiscard]] Order& get_order(OrderIndex index) { return orders_[index]; }
+  /// Unlike get_order, it never copies the order into a checkpoint.
+  [[nodiscard]] const Order& read_order(OrderIndex index) const { return orders_[index]; }
+  [[nodiscard]] const OrderNode& get_node(OrderIndex index) const { return nodes_[index]; }
+  [[nodiscard]] const OrderIdIndex& get_ids() const { return ids_; }
+  [[nodiscard]] const PriceLevels& get_levels() const { return levels_; }
+
+  [[nodiscard]] PriceLevels::Key make_key(const Order& order) const {
+    return levels_.make_key(order.instrument_id, is_buy(order.side), order.price);
+  }
+
   void prefetch_account(AccountIndex account_index) const {
-    if (account_index < id_tables_.size()) {
-      prefetch_line(&id_tables_[account_index]);
-    }
-  }
-  void prefetch_id(AccountIndex account_index, OrderId order_id) const {
-    if (account_index < id_tables_.size()) {
-      id_tables_[account_index].prefetch(order_id);
-    }
-  }
-  void prefetch_neighbors(OrderIndex index) const {
-    prefetch_line(&slots_[slots_[index].previous]);
-    prefetch_line(&slots_[slots_[index].next]);
+    prefetch_line(&account_orders_[account_index]);
   }
 
   /// Calls `visit(OrderIndex)` on the account's orders, oldest first. It may erase that order.
   void visit_account_orders(AccountIndex account_index, auto visit) {
-    for (const auto& [order_reference, index] : sort_account_orders(account_index)) {
-      visit(index);
+    for (OrderIndex index = account_orders_[account_index].get_first(); index != kNoOrder;) {
+      visit(std::exchange(index, nodes_[index].account_links.next));
     }
   }
 
   [[nodiscard]] std::size_t get_order_count() const { return order_count_; }
 
-  [[nodiscard]] std::size_t estimate_state_size() const {
-    return slots_.size() * sizeof(Slot) + free_indexes_.size() * sizeof(OrderIndex);
-  }
+  [[nodiscard]] std::size_t estimate_state_size() const { return orders_.size() * sizeof(Order); }
   void save_state(CheckpointWriter& checkpoint) const;
+  /// Removes the instruments and accounts. Add them again, and then call rebuild_indexes.
   void load_state(Bytes& checkpoint);
+  void rebuild_indexes();
 
  private:
-  struct alignas(64) Slot {
-    Order order;  // `open_quantity` is 0 in a free slot.
-    // The orders at one price form a circular list.
-    OrderIndex previous = kNoOrder;
-    OrderIndex next = kNoOrder;
-    std::uint64_t padding = 0;
-  };
-  static_assert(sizeof(Slot) == 64);
+  OrderIndex add_slot();
 
-  struct IdEntry {
-    OrderId id{};
-    OrderIndex index = kNoOrder;
-  };
+  SnapshotVector<Order> orders_;
+  OrderIndex first_free_index_ = kNoOrder;
 
-  using SortEntry = std::pair<std::uint64_t, OrderIndex>;  // The key is the order reference.
-
-  /// Maps a priority key, best first, to the oldest order at that price.
-  using Levels =
-      absl::btree_map<std::uint32_t, OrderIndex, std::less<std::uint32_t>,
-                      std::pmr::polymorphic_allocator<std::pair<const std::uint32_t, OrderIndex>>>;
-
-  Levels& get_levels(InstrumentId instrument_id, bool is_bid);
-  OrderIndex allocate_slot();
-  void insert_id(const Order& order, OrderIndex index);
-  /// The result is valid until the next call.
-  std::span<const SortEntry> sort_account_orders(AccountIndex account_index);
-  void link_to_level(const Order& order, OrderIndex index);
-  void unlink_from_level(OrderIndex index);
-
-  SnapshotVector<Slot> slots_;
-  SnapshotVector<OrderIndex> free_indexes_;
-
-  // Derived from slots_.
-  std::pmr::unsynchronized_pool_resource level_memory_;
-  std::vector<Levels> levels_;
-  std::vector<ProbingTable<IdEntry>> id_tables_;  // Indexed by AccountIndex.
-  std::vector<SortEntry> sort_buffer_;
+  // Derived from orders_.
+  OrderNodes nodes_;
+  OrderIdIndex ids_;
+  PriceLevels levels_{nodes_};
+  StableVector<OrderList<&OrderNode::account_links>> account_orders_;  // Indexed by AccountIndex.
   std::size_t order_count_ = 0;
 };
 

@@ -1,19 +1,13 @@
 #include "engine/request_prefetch.h"
 
-#include <boost/container/static_vector.hpp>
+#include <array>
 
-// A request follows a chain of dependent cache misses: account, id table, order, adjacent orders.
-// Each pass takes one step for the whole batch, so that the misses of that step overlap.
+// A request follows a chain of dependent cache misses. Applying it also mispredicts branches, which
+// keeps the CPU from starting the next request's chain. So each kind of request has a loop that
+// follows its chains without a data-dependent branch, and the misses of a whole batch overlap.
 
 namespace kestrel {
 namespace {
-
-/// A request, with its account and the resting order that it will touch.
-struct Target {
-  Bytes message;
-  AccountIndex account_index = 0;
-  OrderIndex order_index = kNoOrder;
-};
 
 // Every order request starts like a cancel.
 constexpr std::size_t kAccountIdOffset = offsetof(CancelRequest, account_id);
@@ -21,77 +15,135 @@ constexpr std::size_t kOrderIdOffset = offsetof(CancelRequest, order_id);
 static_assert(offsetof(EnterRequest, account_id) == kAccountIdOffset &&
               offsetof(EnterRequest, order_id) == kOrderIdOffset &&
               offsetof(ReplaceRequest, account_id) == kAccountIdOffset &&
-              offsetof(ReplaceRequest, order_id) == kOrderIdOffset);
+              offsetof(ReplaceRequest, order_id) == kOrderIdOffset &&
+              offsetof(ReplaceRequest, original_order_id) == kOrderIdOffset + sizeof(OrderId));
 
-bool is_order_request(MessageType type) {
-  return type == MessageType::kEnterRequest || type == MessageType::kReplaceRequest ||
-         type == MessageType::kCancelRequest;
-}
-
-/// Returns the id that the request looks up first.
-OrderId get_order_id(Bytes message) {
-  const bool is_replace = get_message_type(message) == MessageType::kReplaceRequest;
-  return load_value<OrderId>(
-      message.subspan(is_replace ? offsetof(ReplaceRequest, original_order_id) : kOrderIdOffset));
-}
-
-/// Returns the resting order that the request will probably touch first, or kNoOrder.
-OrderIndex predict_order(const Target& target, const OrderStore& orders) {
-  if (get_message_type(target.message) != MessageType::kEnterRequest) {
-    return orders.find_order(target.account_index, get_order_id(target.message));
+/// A list that can be appended to conditionally without a branch.
+template <typename Value>
+class BatchList {
+ public:
+  void append_if(bool condition, Value value) {
+    values_[size_] = value;
+    size_ += condition;
   }
-  const auto request = load_value<EnterRequest>(target.message);
-  return request.time_in_force == TimeInForce::kImmediateOrCancel
-             ? orders.find_match(request.instrument_id, request.side, request.price)
-             : orders.find_first_at_price(request.instrument_id, request.side, request.price);
-}
+  [[nodiscard]] std::span<Value> get_values() { return {values_.data(), size_}; }
 
-void prefetch_orders(std::span<Target> targets, const EngineAccountTable& accounts,
-                     const OrderStore& orders) {
-  for (const Target& target : targets) {
-    orders.prefetch_id(target.account_index, get_order_id(target.message));
+ private:
+  std::array<Value, kPrefetchBatchSize> values_;
+  std::size_t size_ = 0;
+};
+
+struct OrderKey {
+  AccountIndex account_index;
+  OrderId order_id;
+};
+
+class BatchPrefetcher {
+ public:
+  BatchPrefetcher(const EngineAccountTable& accounts, const OrderStore& orders)
+      : accounts_{accounts},
+        orders_{orders},
+        ids_{orders.get_ids()},
+        levels_{orders.get_levels()} {}
+
+  void add_request(const std::byte* message) {
+    const auto type = load_unaligned<MessageType>(message);
+    if (type > MessageType::kCancelRequest) [[unlikely]] {
+      return;
+    }
+    const AccountIndex account_index =
+        accounts_.find_index(load_unaligned<AccountId>(message + kAccountIdOffset));
+    if (account_index == kNoAccountIndex) [[unlikely]] {
+      return;
+    }
+    accounts_.prefetch_account(account_index);
+    orders_.prefetch_account(account_index);
+    ids_.prefetch_bucket(account_index, load_unaligned<OrderId>(message + kOrderIdOffset));
+
+    const bool is_enter = type == MessageType::kEnterRequest;
+    const bool is_replace = type == MessageType::kReplaceRequest;
+    const bool is_day = load_unaligned<TimeInForce>(
+                            message + offsetof(EnterRequest, time_in_force)) == TimeInForce::kDay;
+    day_orders_.append_if(is_enter & is_day, message);
+    takers_.append_if(is_enter & !is_day, message);
+    const auto target_id =
+        load_unaligned<OrderId>(message + kOrderIdOffset + is_replace * sizeof(OrderId));
+    targets_.append_if(!is_enter, {account_index, target_id});
   }
-  for (Target& target : targets) {
-    target.order_index = predict_order(target, orders);
-    if (target.order_index != kNoOrder) {
-      prefetch_line(&orders.get_order(target.order_index));
+
+  void prefetch_orders() {
+    BatchList<OrderIndex> removed_orders;
+    for (const std::byte* const message : takers_.get_values()) {
+      const auto request = load_unaligned<EnterRequest>(message);
+      if (levels_.has_instrument(request.instrument_id)) [[likely]] {
+        const auto book_index =
+            PriceLevels::get_book_index(request.instrument_id, !is_buy(request.side));
+        removed_orders.append_if(true, prefetch_order(levels_.find_best_order(book_index)));
+      }
+    }
+    for (const auto [account_index, order_id] : targets_.get_values()) {
+      removed_orders.append_if(true, prefetch_order(ids_.predict_order(account_index, order_id)));
+    }
+    for (const std::byte* const message : day_orders_.get_values()) {
+      const auto request = load_unaligned<EnterRequest>(message);
+      if (levels_.has_instrument(request.instrument_id)) [[likely]] {
+        levels_.prefetch_insertion(
+            levels_.make_key(request.instrument_id, is_buy(request.side), request.price));
+      }
+    }
+    for (const OrderIndex index : removed_orders.get_values()) {
+      prefetch_removal(orders_.get_node(index));
     }
   }
-  for (const Target& target : targets) {
-    if (target.order_index != kNoOrder) {
-      const Order& order = orders.get_order(target.order_index);
-      orders.prefetch_neighbors(target.order_index);
-      accounts.prefetch_account(order.account_index);  // A maker's.
-      orders.prefetch_id(order.account_index, order.order_id);
-    }
+
+ private:
+  [[nodiscard]] OrderIndex prefetch_order(OrderIndex index) const {
+    prefetch_line(&orders_.get_node(index));
+    prefetch_line(&orders_.read_order(index));
+    prefetch_line(&orders_.read_order(index).order_reference);
+    return index;
   }
-}
+
+  void prefetch_removal(const OrderNode& node) const {
+    accounts_.prefetch_account(node.account_index);
+    orders_.prefetch_account(node.account_index);
+    ids_.prefetch_bucket(node.account_index, node.order_id);
+    levels_.prefetch_level(node.level_index);
+    std::ignore = prefetch_order(node.level_links.next);
+    prefetch_line(&orders_.get_node(node.level_links.previous));
+    prefetch_line(&orders_.get_node(node.account_links.previous));
+    prefetch_line(&orders_.get_node(node.account_links.next));
+    std::ignore = prefetch_order(node.next_in_bucket);
+  }
+
+  const EngineAccountTable& accounts_;
+  const OrderStore& orders_;
+  const OrderIdIndex& ids_;
+  const PriceLevels& levels_;
+  BatchList<const std::byte*> day_orders_;
+  BatchList<const std::byte*> takers_;  // IOC orders.
+  BatchList<OrderKey> targets_;         // Of cancels and replaces.
+};
 
 }  // namespace
 
-Bytes prefetch_requests(Bytes& messages, const EngineAccountTable& accounts,
-                        const OrderStore& orders) {
-  const Bytes all_messages = messages;
-  boost::container::static_vector<Target, kPrefetchBatchSize> targets;
-  for (std::size_t count = 0; count < kPrefetchBatchSize; ++count) {
-    const Bytes message = consume_message(messages);
+[[gnu::flatten]] void RequestBatch::read_and_prefetch(Bytes& messages,
+                                                      const EngineAccountTable& accounts,
+                                                      const OrderStore& orders) {
+  BatchPrefetcher prefetcher{accounts, orders};
+  Bytes remainder = messages;
+  std::size_t count = 0;
+  for (; count < kPrefetchBatchSize; ++count) {
+    const Bytes message = consume_message(remainder);
     if (message.empty()) {
       break;
     }
-    if (!is_order_request(get_message_type(message))) {
-      continue;
-    }
-    const auto account_id = load_value<AccountId>(message.subspan(kAccountIdOffset));
-    if (const AccountIndex index = accounts.find_index(account_id); index != kNoAccountIndex) {
-      accounts.prefetch_account(index);
-      orders.prefetch_account(index);
-      targets.emplace_back(message, index);
-    }
+    messages_[count] = message.data();
+    prefetcher.add_request(message.data());
   }
-  if (targets.size() > 1) {
-    prefetch_orders({targets.data(), targets.size()}, accounts, orders);
-  }
-  return all_messages.first(all_messages.size() - messages.size());
+  messages = remainder;
+  size_ = count;
+  prefetcher.prefetch_orders();
 }
 
 }  // namespace kestrel

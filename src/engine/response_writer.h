@@ -2,35 +2,35 @@
 
 #include "channel/channel_table.h"
 #include "engine/account_table.h"
+#include "wire/order_messages.h"
 
 namespace kestrel {
 
 /// Tags each response with the account's current fence, routes it to that fence's gateway, and
 /// applies its release. Engine and gateway therefore subtract the same amounts from net_reserved.
+///
+/// A request has at least one response, and its last one is for the requesting account.
 class ResponseWriter {
  public:
   explicit ResponseWriter(ChannelTable& channels) : channels_{channels} {}
 
-  /// The channel of `account.owner` is open, because it has just delivered the request.
-  void begin_request(EngineAccount& account) {
-    requester_ = &account;
-    requester_queue_ = &channels_.get_channel(make_gateway_node(account.owner)).state.outbound;
+  /// Most responses go to the gateway that sent the command, so its queue is looked up only once.
+  void begin_command(GatewayId gateway_id) {
+    source_gateway_ = gateway_id;
+    source_queue_ = find_queue(gateway_id);
   }
+  void end_command() { begin_command(kNoGateway); }
 
   /// Inlined and copied by field, so that `fields` never exists in memory: a block copy of a struct
   /// that was just written cannot use store forwarding, and waits for every earlier store.
   [[gnu::always_inline]] void write_response(EngineAccount& account, const OrderResponse& fields) {
     account.net_reserved -= fields.released;
-    MessageQueue* const queue = account.owner == kNoGateway
-                                    ? nullptr
-                                    : channels_.prepare_queue(make_gateway_node(account.owner));
+    MessageQueue* const queue =
+        account.owner == source_gateway_ ? source_queue_ : find_queue(account.owner);
     if (queue == nullptr) [[unlikely]] {
       return;
     }
-    if (&account == requester_) {
-      last_offset_ = queue->get_end_offset();
-    }
-    new (queue->allocate_message<OrderResponse>())
+    last_response_ = new (queue->allocate_message<OrderResponse>())
         OrderResponse{.outcome = fields.outcome,
                       .code = fields.code,
                       .account_id = account.account_id,
@@ -43,27 +43,27 @@ class ResponseWriter {
                       .reference = fields.reference};
   }
 
-  /// Adds `amount` to the release of the request's newest response.
-  void add_release(Money amount) {
-    requester_->net_reserved -= amount;
-    get_last_response().released += amount;
+  /// Adds `amount` to the release of the newest response, which is for the requesting `account`.
+  void add_release(EngineAccount& account, Money amount) {
+    account.net_reserved -= amount;
+    last_response_->released += amount;
   }
 
-  /// Marks the last of the request's responses, of which there is at least one.
+  /// Marks the request's last response.
   void complete_request(MessageType request_type) {
-    get_last_response().completed_request = request_type;
-    requester_ = nullptr;
+    last_response_->completed_request = request_type;
   }
 
  private:
-  OrderResponse& get_last_response() {
-    return requester_queue_->get_message<OrderResponse>(last_offset_);
+  MessageQueue* find_queue(GatewayId gateway_id) {
+    return gateway_id == kNoGateway ? nullptr
+                                    : channels_.prepare_queue(make_gateway_node(gateway_id));
   }
 
   ChannelTable& channels_;
-  EngineAccount* requester_ = nullptr;
-  MessageQueue* requester_queue_ = nullptr;
-  std::uint64_t last_offset_ = 0;  // Of the requester's newest response.
+  GatewayId source_gateway_ = kNoGateway;
+  MessageQueue* source_queue_ = nullptr;
+  OrderResponse* last_response_ = nullptr;  // Valid until its queue gets another message.
 };
 
 }  // namespace kestrel

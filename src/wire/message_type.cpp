@@ -13,14 +13,12 @@ constexpr auto make_size_table() {
   return sizes;
 }
 
-constexpr auto kMessageSizes =
+}  // namespace
+
+constinit const std::array<std::uint8_t, 256> kMessageSizes =
     make_size_table<EnterRequest, ReplaceRequest, CancelRequest, MassCancelRequest, FenceRequest,
                     OrderResponse, OpenOrder, FenceReply, Trade, CommandApplied, EngineCommand,
                     AcquireRequest, WithdrawalDecision, AcquireReply, WithdrawalRequest,
                     AdminRequest, AdminReply>();
-
-}  // namespace
-
-std::size_t get_message_size(MessageType type) { return kMessageSizes[to_underlying(type)]; }
 
 }  // namespace kestrel

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -36,8 +37,12 @@ enum class MessageType : std::uint8_t {
   kAdminReply,
 };
 
+extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.
+
 /// Returns the size of a message of `type`, or 0 if `type` is unknown.
-[[nodiscard]] std::size_t get_message_size(MessageType type);
+[[nodiscard]] inline std::size_t get_message_size(MessageType type) {
+  return kMessageSizes[static_cast<std::uint8_t>(type)];
+}
 
 [[nodiscard]] inline MessageType get_message_type(Bytes message) {
   return load_value<MessageType>(message);

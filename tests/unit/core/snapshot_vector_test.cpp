@@ -25,10 +25,6 @@ class SnapshotVectorTest : public testing::Test {
   }
 
   void change_rows() {
-    for (std::size_t count = random_() % 30; count > 0 && rows_.size() > 1; --count) {
-      rows_.pop_back();
-      expected_rows_.pop_back();
-    }
     push_rows(random_() % 30);
     const std::size_t index = random_() % rows_.size();
     ++rows_[index][4];

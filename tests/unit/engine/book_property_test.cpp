@@ -13,10 +13,14 @@ class BookPropertyTest : public EngineTest, public testing::WithParamInterface<u
   EnterRequest draw_order(std::uint32_t order_id) {
     const std::uint32_t account = draw_below(4);
     const Side side = draw_below(2) == 0 ? Side::kBuy : Side::kSell;
-    const std::uint32_t price = (is_buy(side) ? 90 : 97) + draw_below(12);
+    // Odd seeds keep to a few levels. Even seeds span more pages of levels than a book caches.
+    const std::uint32_t step = GetParam() % 2 == 1 ? 25 : 25 * 17;
+    const std::uint32_t level_count = GetParam() % 2 == 1 ? 12 : 60;
+    const std::uint32_t price =
+        step * (90 + (is_buy(side) ? 0 : level_count * 7 / 12) + draw_below(level_count));
     EnterRequest order = make_order(account, order_id, side, 1 + draw_below(20), price);
-    order.reserve_price = Price{price + (is_buy(side) ? 0 : draw_below(6))};
-    order.instrument_id = static_cast<InstrumentId>(draw_below(2));
+    order.reserve_price = Price{price + (is_buy(side) ? 0 : step * draw_below(6))};
+    order.instrument_id = static_cast<InstrumentId>(3 * draw_below(2));
     order.self_trade_prevention = static_cast<SelfTradePrevention>(draw_below(3));
     order.time_in_force = draw_below(6) == 0 ? TimeInForce::kImmediateOrCancel : TimeInForce::kDay;
     return order;
@@ -43,7 +47,7 @@ class BookPropertyTest : public EngineTest, public testing::WithParamInterface<u
                                       .quantity = order.quantity,
                                       .price = order.price,
                                       .reserve_price = order.price,
-                                      .additional_reserved = Money{5'000}});
+                                      .additional_reserved = compute_notional(order.price, 50)});
     } else {
       compare_outcomes(MassCancelRequest{.instrument_id = target.instrument_id,
                                          .account_id = target.account_id,
@@ -97,6 +101,31 @@ TEST_P(BookPropertyTest, MatchesNaiveBookAndConservesReservationsAcrossCheckpoin
   for (std::uint32_t account = 0; account < expected.size(); ++account) {
     send_message(FenceRequest{.account_id = AccountId{account}, .epoch = Epoch{3}}, kGatewayB);
     EXPECT_EQ(harness_.take_messages<FenceReply>(kGatewayB).at(0).net_reserved, expected[account]);
+  }
+}
+
+// The indexes are derived state, so neither a restart nor the hash seed may affect the result.
+TEST_P(BookPropertyTest, RestartedReplicaHasTheSameCheckpoints) {
+  ServiceHarness harness{harness_.context.node_id, harness_.genesis};
+  harness.context.nonce = random_();
+  harness.open_channel(kGatewayA);
+  Engine replica{harness.context, harness.channels};
+  for (std::uint32_t order_id = 1; order_id <= 1'000; ++order_id) {
+    if (order_id % 200 == 1) {
+      const ByteBuffer checkpoint = serialize_state(*engine_);
+      ASSERT_TRUE(order_id == 1 || serialize_state(replica) == checkpoint) << "order " << order_id;
+      Bytes bytes = checkpoint;
+      replica.load_state(bytes);
+    }
+    const EnterRequest order = draw_order(order_id);
+    ByteBuffer messages;
+    append_value(messages, order);
+    if (draw_below(50) == 0) {
+      append_value(messages,
+                   MassCancelRequest{.account_id = order.account_id, .epoch = kFirstEpoch});
+    }
+    engine_->on_messages(kGatewayA, messages, {});
+    replica.on_messages(kGatewayA, messages, {});
   }
 }
 

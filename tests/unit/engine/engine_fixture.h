@@ -13,7 +13,7 @@ inline constexpr NodeId kGatewayA = make_gateway_node(GatewayId{0});
 inline constexpr NodeId kGatewayB = make_gateway_node(GatewayId{1});
 inline constexpr Epoch kFirstEpoch{2};
 
-/// An engine with two instruments, and accounts 0 to 3 fenced to kGatewayA.
+/// An engine with instruments 0, 1 and 3, and accounts 0 to 3 fenced to kGatewayA.
 class EngineTest : public testing::Test {
  protected:
   EngineTest() {
@@ -58,7 +58,9 @@ class EngineTest : public testing::Test {
   }
 
   ServiceHarness harness_{make_engine_node(EngineId{1}),
-                          {.instruments = {{.id = InstrumentId{0}}, {.id = InstrumentId{1}}}}};
+                          {.instruments = {{.id = InstrumentId{0}, .tick_size = Price{1}},
+                                           {.id = InstrumentId{1}, .tick_size = Price{1}},
+                                           {.id = InstrumentId{3}, .tick_size = Price{25}}}}};
   std::optional<Engine> engine_{std::in_place, harness_.context, harness_.channels};
 
  private:

@@ -101,6 +101,30 @@ TEST_F(EngineTest, EndOfDayExpiresOrdersAndRejectsNewOnes) {
               ElementsAre("canceled:T 0/1 4 released 400", "rejected:2 0/2 0 released 100"));
 }
 
+TEST_F(EngineTest, RejectsUnknownInstrumentsAndPricesBetweenTicks) {
+  const auto send_order = [&](std::uint32_t order_id, std::uint16_t instrument,
+                              std::uint32_t price) {
+    EnterRequest order = make_order(0, order_id, Side::kBuy, 1, price);
+    order.instrument_id = InstrumentId{instrument};
+    send_message(order);
+  };
+  restart_from_checkpoint();
+  send_order(1, 2, 100);
+  send_order(2, 4, 100);
+  send_order(3, 3, 101);
+  send_order(4, 3, 100);
+  send_message(ReplaceRequest{.epoch = kFirstEpoch,
+                              .order_id = OrderId{5},
+                              .original_order_id = OrderId{4},
+                              .quantity = 1,
+                              .price = Price{99},
+                              .reserve_price = Price{99}});
+  EXPECT_THAT(take_responses(),
+              ElementsAre("rejected:17 0/1 0 released 100", "rejected:17 0/2 0 released 100",
+                          "rejected:106 0/3 0 released 101", "accepted 0/4 1 released 0",
+                          "rejected:106 0/5 0 released 0"));
+}
+
 TEST_F(EngineTest, IgnoresOrderIdZero) {
   send_message(make_order(0, 0, Side::kBuy, 1, 100));
   send_message(make_order(0, 1, Side::kBuy, 1, 100));
