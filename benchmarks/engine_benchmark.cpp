@@ -114,7 +114,8 @@ void measure_pauses(benchmark::State& state) {
     CheckpointWriter checkpoint{ByteBuffer(engine.engine.estimate_state_size() + (1 << 20))};
     counters["checkpoint_start"] = time_operation([&] { engine.engine.save_state(checkpoint); });
     counters["1000_commands_in_checkpoint"] = time_commands();
-    const ByteBuffer image = checkpoint.take_bytes();
+    ByteBuffer image;
+    counters["checkpoint_copy"] = time_operation([&] { image = checkpoint.take_bytes(); });
     Bytes unread_image = image;
     counters["checkpoint_load"] =
         time_operation([&] { engines[1].engine.load_state(unread_image); });

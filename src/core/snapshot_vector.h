@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <ranges>
 #include <vector>
@@ -39,7 +40,8 @@ class SnapshotVector final : private SnapshotSource {
     Snapshot& snapshot = values.snapshot_;
     snapshot.writer = &checkpoint;
     snapshot.offset = checkpoint.reserve_range(values, values.size() * sizeof(Value));
-    snapshot.pending_count = values.size();
+    snapshot.size = values.size();
+    snapshot.next_index = 0;
     snapshot.copied_flags.assign(values.size() / kChunkLength + 1, false);
   }
 
@@ -56,45 +58,45 @@ class SnapshotVector final : private SnapshotSource {
   }
 
  private:
-  static constexpr std::size_t kChunkBytes = 512;  // At most this much is copied on a write.
-  static constexpr std::size_t kChunkLength = std::bit_floor(kChunkBytes / sizeof(Value));
-  static_assert(kChunkLength > 0 && StableVector<Value>::kBlockLength % kChunkLength == 0);
+  /// The first write to an element copies its chunk. A longer one would add cache misses to it.
+  static constexpr std::size_t kChunkLength =
+      std::bit_floor(std::max<std::size_t>(64 / sizeof(Value), 1));
+  static_assert(StableVector<Value>::kBlockLength % kChunkLength == 0);
 
   struct Snapshot {
-    std::size_t pending_count = 0;  // The elements from this index on are copied.
+    std::size_t size = 0;        // In elements; 0 once all are copied.
+    std::size_t next_index = 0;  // The elements below it are copied.
     CheckpointWriter* writer = nullptr;
     std::size_t offset = 0;
     std::vector<bool> copied_flags;  // By chunk.
   };
 
   void assert_no_snapshot() const {
-    KESTREL_ASSERT(snapshot_.pending_count == 0, "a snapshot has pending_count {}",
-                   snapshot_.pending_count);
+    KESTREL_ASSERT(snapshot_.size == 0, "a snapshot of {} elements is incomplete", snapshot_.size);
   }
 
-  void preserve_element(std::size_t index) {
-    if (index < snapshot_.pending_count) [[unlikely]] {
+  void preserve_element(std::size_t index) const {
+    if (index < snapshot_.size && !snapshot_.copied_flags[index / kChunkLength]) [[unlikely]] {
       copy_chunk(index / kChunkLength);
     }
   }
 
   bool copy_snapshot_part(std::size_t max_size) const override {
-    for (std::size_t size = 0; size <= max_size && snapshot_.pending_count > 0;
+    for (std::size_t size = 0; size <= max_size && snapshot_.next_index < snapshot_.size;
          size += kChunkLength * sizeof(Value)) {
-      const std::size_t chunk_index = (snapshot_.pending_count - 1) / kChunkLength;
-      copy_chunk(chunk_index);
-      snapshot_.pending_count = chunk_index * kChunkLength;
+      preserve_element(snapshot_.next_index);
+      snapshot_.next_index += kChunkLength;
     }
-    return snapshot_.pending_count == 0;
+    if (snapshot_.next_index >= snapshot_.size) {
+      snapshot_.size = 0;
+    }
+    return snapshot_.size == 0;
   }
 
   [[gnu::noinline]] void copy_chunk(std::size_t chunk_index) const {
-    if (snapshot_.copied_flags[chunk_index]) {
-      return;
-    }
     snapshot_.copied_flags[chunk_index] = true;
     const std::size_t first = chunk_index * kChunkLength;
-    const std::span chunk{&(*this)[first], std::min(kChunkLength, snapshot_.pending_count - first)};
+    const std::span chunk{&(*this)[first], std::min(kChunkLength, snapshot_.size - first)};
     snapshot_.writer->fill_range(snapshot_.offset + first * sizeof(Value), std::as_bytes(chunk));
   }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 namespace kestrel {
@@ -13,6 +14,20 @@ template <typename Value>
 class StableVector {
  public:
   static constexpr std::size_t kBlockLength = 4'096;  // This many elements are contiguous.
+
+  StableVector() = default;
+  StableVector(const StableVector& other) {
+    while (size_ < other.size_) {
+      push_back(other[size_]);
+    }
+  }
+  StableVector(StableVector&& other) noexcept
+      : blocks_{std::move(other.blocks_)}, size_{std::exchange(other.size_, 0)} {}
+  StableVector& operator=(StableVector other) noexcept {
+    blocks_ = std::move(other.blocks_);
+    size_ = other.size_;
+    return *this;
+  }
 
   [[nodiscard]] std::size_t size() const { return size_; }
 

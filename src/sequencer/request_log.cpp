@@ -61,7 +61,7 @@ bool RequestLog::may_be_expired_transfer(RequestId request_id) const {
   const auto is_set = [&](std::uint64_t bit_index) {
     return (filter_words_[bit_index / kWordBitCount] & make_bit_mask(bit_index)) != 0;
   };
-  return !filter_words_.empty() &&
+  return filter_words_.size() > 0 &&
          std::ranges::all_of(compute_bit_indexes(request_id, filter_words_.size()), is_set);
 }
 
@@ -85,7 +85,7 @@ void RequestLog::load_state(Bytes& checkpoint) {
 }
 
 void RequestLog::add_expired_transfer(RequestId request_id) {
-  if (filter_words_.empty()) {
+  if (filter_words_.size() == 0) {
     for (std::size_t index = 0; index < kFilterWordCount; ++index) {
       filter_words_.push_back(0);
     }
