@@ -102,12 +102,12 @@ class CommandGenerator final : bench::OrderView {
     } else {
       const Instrument& instrument = instruments_.at(request.symbol);
       append_message(EnterRequest{
-          .side = request.side,
           .time_in_force = request.time_in_force,
+          .instrument_id = instrument.id,
           .quantity = request.quantity,
+          .side = request.side,
           .price = request.price,
-          .reserve_price = is_buy(request.side) ? request.price : instrument.upper_band,
-          .instrument_id = instrument.id});
+          .reserve_price = is_buy(request.side) ? request.price : instrument.upper_band});
     }
   }
 

@@ -201,14 +201,14 @@ void OrderRouter::approve_enter(Account& account, const ouch::EnterOrder& reques
                     .attributes = {request.client_order_id, request.display, request.capacity},
                     .arrival_time_us = to_wrapping_microseconds(arrival_time)};
   record_approval(account, order, reservation.amount);
-  const EnterRequest message{.side = order.side,
-                             .time_in_force = order.time_in_force,
+  const EnterRequest message{.time_in_force = order.time_in_force,
+                             .instrument_id = order.instrument_id,
                              .self_trade_prevention = account.ledger.limits.self_trade_prevention,
                              .order_id = request.order_id,
                              .quantity = request.quantity,
+                             .side = order.side,
                              .price = order.price,
                              .reserve_price = reservation.reserve_price,
-                             .instrument_id = order.instrument_id,
                              .attributes = order.attributes};
   context_.send_request(account, order.engine_id, message);
 }

@@ -13,6 +13,12 @@
 
 namespace kestrel {
 
+// The most frequent messages use bit-fields, because three replicas journal each request.
+inline constexpr int kEpochBitCount = 56;
+inline constexpr int kQuantityBitCount = 24;
+static_assert(get_generation_base(UINT8_MAX) >> kEpochBitCount == 0 &&
+              kMaxQuantity >> kQuantityBitCount == 0);
+
 /// Client fields that an engine stores only to restate them.
 struct OrderAttributes {
   ClientOrderId client_order_id{};
@@ -23,19 +29,19 @@ struct OrderAttributes {
 /// The gateway has reserved `reserve_price` * `quantity`.
 struct EnterRequest {
   MessageType type = MessageType::kEnterRequest;
-  Side side{};
   TimeInForce time_in_force = TimeInForce::kDay;
-  SelfTradePrevention self_trade_prevention{};
+  InstrumentId instrument_id{};
   AccountId account_id{};
-  Epoch epoch{};
+  Epoch epoch : kEpochBitCount{};
+  SelfTradePrevention self_trade_prevention : 8 {};
   OrderId order_id{};
-  Quantity quantity = 0;
+  Quantity quantity : kQuantityBitCount = 0;
+  Side side : 8 {};
   Price price{};
   Price reserve_price{};  // At least `price`; equal to it for a buy.
-  InstrumentId instrument_id{};
-  std::array<std::uint8_t, 6> padding{};
   OrderAttributes attributes;
 };
+static_assert(sizeof(EnterRequest) == 48);
 
 /// The gateway has reserved `additional_reserved`. The engine rejects the request with
 /// kReplaceNotAllowed unless that amount and the original order's remaining reservation cover
@@ -107,14 +113,14 @@ struct OrderResponse {
   Epoch epoch{};
   OrderId order_id{};
   OrderId original_order_id{};  // Also set when a replace is rejected or ignored.
-  Quantity quantity = 0;
+  Quantity quantity : kQuantityBitCount = 0;
+  /// Set on the last response to each request, to the type of that request; else MessageType{}.
+  MessageType completed_request : 8 {};
   Price price{};
   Money released;  // To subtract from net_reserved, whatever the outcome.
   std::uint64_t reference = 0;
-  /// Set on the last response to each request, to the type of that request; else MessageType{}.
-  MessageType completed_request{};
-  std::array<std::uint8_t, 7> padding{};
 };
+static_assert(sizeof(OrderResponse) == 48);
 
 /// One of the resting orders that precede a FenceReply.
 struct OpenOrder {

@@ -27,13 +27,13 @@ class EngineTest : public testing::Test {
   static EnterRequest make_order(std::uint32_t account, std::uint32_t order_id, Side side,
                                  Quantity quantity, std::uint32_t price,
                                  std::uint32_t reserve_price = 0) {
-    return {.side = side,
-            .account_id = AccountId{account},
-            .epoch = kFirstEpoch,
-            .order_id = OrderId{order_id},
-            .quantity = quantity,
-            .price = Price{price},
-            .reserve_price = Price{std::max(price, reserve_price)}};
+    return EnterRequest{.account_id = AccountId{account},
+                        .epoch = kFirstEpoch,
+                        .order_id = OrderId{order_id},
+                        .quantity = quantity,
+                        .side = side,
+                        .price = Price{price},
+                        .reserve_price = Price{std::max(price, reserve_price)}};
   }
 
   void send_message(const auto& message, NodeId peer = kGatewayA) {
