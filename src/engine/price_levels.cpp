@@ -6,7 +6,7 @@ namespace kestrel {
 
 void PriceLevels::clear() {
   books_.clear();
-  free_pages_.clear();
+  first_free_page_ = kEmptyBookPage;
   page_tree_.clear();
   pages_.clear();
   pages_.push_back({.occupancy = 1});  // kEmptyBookPage.
@@ -35,15 +35,13 @@ PriceLevels::PageIndex PriceLevels::find_or_add_page(Key key) {
 }
 
 PriceLevels::PageIndex PriceLevels::allocate_page() {
-  if (free_pages_.empty()) {
+  if (first_free_page_ == kEmptyBookPage) {
     KESTREL_ASSERT(pages_.size() <= UINT32_MAX / kPageLength, "{} pages overflow a LevelIndex",
                    pages_.size());
     pages_.push_back({});
     return static_cast<PageIndex>(pages_.size() - 1);
   }
-  const PageIndex page_index = free_pages_.back();
-  free_pages_.pop_back();
-  return page_index;
+  return std::exchange(first_free_page_, pages_[first_free_page_].book_index);
 }
 
 void PriceLevels::remove_page(PageIndex page_index) {
@@ -54,7 +52,7 @@ void PriceLevels::remove_page(PageIndex page_index) {
     best_page = has_next ? next->second : kEmptyBookPage;
   }
   page.number = kNoPageNumber;
-  free_pages_.push_back(page_index);
+  page.book_index = std::exchange(first_free_page_, page_index);
 }
 
 }  // namespace kestrel

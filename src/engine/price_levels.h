@@ -112,7 +112,7 @@ class PriceLevels {
   struct Page {
     std::uint64_t occupancy = 0;           // One bit for each level that has an order.
     std::uint32_t number = kNoPageNumber;  // Its ranks / kPageLength; kNoPageNumber while unused.
-    std::uint32_t book_index = 0;
+    std::uint32_t book_index = 0;          // While unused, the index of the next unused page.
     std::array<Level, kPageLength> levels{};
 
     [[nodiscard]] unsigned get_best_offset() const { return __builtin_ctzll(occupancy); }
@@ -138,7 +138,7 @@ class PriceLevels {
   OrderNodes& nodes_;
   std::vector<Book> books_;
   StableVector<Page> pages_;
-  std::vector<PageIndex> free_pages_;
+  PageIndex first_free_page_ = kEmptyBookPage;
   std::pmr::unsynchronized_pool_resource tree_memory_;
   absl::btree_map<PageKey, PageIndex, std::less<PageKey>,
                   std::pmr::polymorphic_allocator<std::pair<const PageKey, PageIndex>>>
