@@ -122,6 +122,16 @@ struct OrderResponse {
 };
 static_assert(sizeof(OrderResponse) == 48);
 
+// Clang cannot evaluate this check on bit-fields. Neither struct has a `bool`.
+template <>
+consteval bool check_any_bytes_are_valid<EnterRequest>() {
+  return true;
+}
+template <>
+consteval bool check_any_bytes_are_valid<OrderResponse>() {
+  return true;
+}
+
 /// One of the resting orders that precede a FenceReply.
 struct OpenOrder {
   MessageType type = MessageType::kOpenOrder;

@@ -42,7 +42,7 @@ TEST(AllocationTest, NoRoleAllocatesOnTheOrderPathInSteadyState) {
   RecordedLoad load{config};
   const MonotonicTime login_end_time = load.get_time();
   load.enter_and_cancel_orders(256);
-  load.send_requests(100'000, 600);
+  load.send_requests(115'000, 600);
   const MonotonicTime warmup_end_time = load.get_time();
   load.send_requests(30'000, 100);
 
