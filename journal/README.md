@@ -23,6 +23,8 @@ One entry for each key decision: the problem, the options with their figures, an
 ## Speed
 
 - [Who answers, and how often each link sends](pacing.md)
+- [Letting new orders go first](ingress-priority.md)
+- [Refusing orders in an overload](overload.md)
 - [Placing 54 nodes on 32 CPUs](cpu-placement.md)
 - [The cost of a request is its memory accesses](memory-access.md)
 - [What one hop costs, and how the event loop reads](transport-system-calls.md)

@@ -30,8 +30,8 @@ in fresh pages (`storage-cost.md`).
 | `pause` while spinning; one client write a poll | The same | 230 / 1,126; 202 / 973 | No: within the noise |
 | Flush after every two client reads | The same | Saturated the leader with datagrams | No |
 
-Not built: one multicast from a gateway to all engines. From the measured costs it would save about
-2.4 of the cores below. AF_XDP and AF_UNIX were not tried either.
+One multicast from a gateway to all engines was estimated to save 2.4 of the cores below. It was
+[built later, and lost](ingress-priority.md). AF_XDP and AF_UNIX were not tried.
 
 A paced response would carry a late commit time, so each datagram lists when its parts were applied.
 Where that list overflows, the time errs late.
