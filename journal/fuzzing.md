@@ -17,6 +17,7 @@ each of those would hide memory errors, so behind a tag or checksum an assertion
 | `client_reports` | A restated order with UserRefNum 0 dereferenced a null pointer | A protocol error |
 | `engine_checkpoint`, `sequencer_checkpoint` | A payload shorter than its header gave a span of nearly 2^64 bytes | Read the header first |
 | `account_service_datagrams` | A transferred ledger with over 32 restrictions indexed past its array | Assertion |
+| `account_service_datagrams` | A ledger transfer allocated 43 GB for the account count in one reply | Memory grows with the pages received |
 | `engine_backup_datagrams` | A replicated command with an invalid peer indexed past the channel table | Assertion, also for checkpoints |
 
 In a run of 60 s on a busy machine, the packet and text targets took 26,000 to 820,000 inputs, but `gateway_session`

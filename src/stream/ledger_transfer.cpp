@@ -37,16 +37,18 @@ std::optional<LedgerCopy> LedgerTransfer::on_reply(const Datagram& datagram, Mon
   if (!copy_) {
     start_copy(*header);
   }
-  std::span destination = std::span{copy_->ledgers}.subspan(header->first_index);
-  destination = consume_prefix(destination, page_size_);
-  if (header->sequence < copy_->first_sequence || page.size() < destination.size()) {
+  const std::size_t ledger_count = std::min(page_size_, account_count_ - header->first_index);
+  if (header->sequence < copy_->first_sequence || page.size() < ledger_count) {
     return std::nullopt;
   }
   timer_.on_reply(header->request_time, now);
   source_deadline_ = now + timer_.get_timeout();
-  std::copy_n(page.begin(), destination.size(), destination.begin());
+  std::vector<AccountLedger>& ledgers = copy_->ledgers;
+  ledgers.resize(std::max(ledgers.size(), header->first_index + ledger_count));
+  std::copy_n(page.begin(), ledger_count, ledgers.begin() + header->first_index);
   copy_->last_sequence = std::max(copy_->last_sequence, header->sequence);
   requests_.remove_request(header->first_index);
+  request_next_page();
   return requests_.is_empty() ? std::exchange(copy_, std::nullopt) : std::nullopt;
 }
 
@@ -65,10 +67,18 @@ void LedgerTransfer::on_poll(MonotonicTime now) {
 }
 
 void LedgerTransfer::start_copy(const SnapshotReply& header) {
-  copy_ = LedgerCopy{header.sequence, header.sequence,
-                     std::vector<AccountLedger>(header.account_count)};
-  for (std::uint32_t index = page_size_; index < header.account_count; index += page_size_) {
-    requests_.add_request(index);
+  copy_ = LedgerCopy{header.sequence, header.sequence};
+  account_count_ = header.account_count;
+  next_index_ = page_size_;
+  for (std::size_t count = 1; count < kWindowSize; ++count) {
+    request_next_page();
+  }
+}
+
+/// Memory thus grows with the pages received, not with the count that a reply claims.
+void LedgerTransfer::request_next_page() {
+  if (next_index_ < account_count_) {
+    requests_.add_request(std::exchange(next_index_, next_index_ + page_size_));
   }
 }
 

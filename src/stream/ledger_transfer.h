@@ -32,6 +32,7 @@ class LedgerTransfer {
 
  private:
   void start_copy(const SnapshotReply& header);
+  void request_next_page();
 
   Transport& transport_;
   std::vector<NodeId> sources_;  // The first is in use.
@@ -40,6 +41,8 @@ class LedgerTransfer {
   RequestWindow<std::uint32_t> requests_;  // By first index.
   RetryTimer timer_{5ms};
   std::optional<LedgerCopy> copy_;
+  std::uint32_t account_count_ = 0;
+  std::uint32_t next_index_ = 0;  // Of the first page that has no request yet.
 };
 
 }  // namespace kestrel
