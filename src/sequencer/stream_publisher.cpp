@@ -36,15 +36,14 @@ void StreamPublisher::add_gateway(GatewayId gateway_id) {
 
 void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
   const bool was_leader = std::exchange(is_leader_, is_leader);
-  is_routing_ = is_leader && context_.config.stream.fanout == StreamFanout::kPartitioned;
-  poll_time_ = now;
   if (!is_leader) {
     return;
   }
   if (!was_leader) {
     restart_stream();
   }
-  if (is_routing_) {
+  if (context_.config.stream.fanout == StreamFanout::kPartitioned) {
+    route_events(now);
     flush_partitions(now);
     announce_last_sequence(now);
   } else {
@@ -54,6 +53,7 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
 
 void StreamPublisher::restart_stream() {
   sent_sequence_ = store_.get_last_sequence();
+  routed_sequence_ = sent_sequence_;
   heartbeat_time_ = {};
   for (Partition& partition : partitions_) {
     partition = {.is_active = partition.is_active, .sent_sequence = sent_sequence_};
@@ -85,8 +85,8 @@ void StreamPublisher::publish_whole_stream(MonotonicTime now) {
 /// Account services need every event. They fetch them from the backups, which halves the bytes that
 /// the leader sends.
 void StreamPublisher::announce_last_sequence(MonotonicTime now) {
-  if (now >= (sent_sequence_ < store_.get_last_sequence() ? flush_time_ : heartbeat_time_)) {
-    sent_sequence_ = store_.get_last_sequence();
+  if (now >= (sent_sequence_ < routed_sequence_ ? flush_time_ : heartbeat_time_)) {
+    sent_sequence_ = routed_sequence_;
     flush_time_ = now + std::max(context_.config.stream.publish_interval, kMinAnnouncementInterval);
     send_heartbeat(now);
   }
@@ -113,22 +113,56 @@ void StreamPublisher::send_mold_packet(EventSpan events, MonotonicTime now) {
   packet_count_.add();
 }
 
-/// Queues `event` for each gateway for which is_in_partition holds.
-void StreamPublisher::route_control_event(const StreamEvent& event) {
-  if (!is_reference_event(event)) {
-    queue_event(event.owner, event.sequence);
-    if (const GatewayId previous_owner = get_previous_owner(event); previous_owner != event.owner) {
-      queue_event(previous_owner, event.sequence);
+void StreamPublisher::route_events(MonotonicTime now) {
+  const Sequence last = store_.get_last_sequence();
+  while (routed_sequence_ < last) {
+    const EventSpan events = read_unsent_events({routed_sequence_, last});
+    for (const StreamEvent& event : events) {
+      route_event(event, now);
     }
+    routed_sequence_ = routed_sequence_ + events.size();
+  }
+}
+
+/// Queues `event` for each gateway for which is_in_partition holds.
+[[gnu::always_inline]] inline void StreamPublisher::route_event(const StreamEvent& event,
+                                                                MonotonicTime now) {
+  if (is_reference_event(event)) [[unlikely]] {
+    route_reference_event(event, now);
     return;
   }
+  queue_event(event.owner, event, now);
+  if (const GatewayId previous_owner = get_previous_owner(event); previous_owner != event.owner) {
+    queue_event(previous_owner, event, now);
+  }
+}
+
+void StreamPublisher::route_reference_event(const StreamEvent& event, MonotonicTime now) {
   for (const GatewayId gateway_id : active_gateway_ids_) {
-    queue_event(gateway_id, event.sequence);
+    queue_event(gateway_id, event, now);
   }
   for (Partition& partition : partitions_) {
     if (!partition.is_active) {
       partition.sent_sequence = event.sequence;  // Its first packet must not cover this event.
     }
+  }
+}
+
+[[gnu::always_inline]] inline void StreamPublisher::queue_event(GatewayId gateway_id,
+                                                                const StreamEvent& event,
+                                                                MonotonicTime now) {
+  if (to_underlying(gateway_id) >= kMaxGatewayCount) {
+    return;
+  }
+  std::vector<StreamEvent>& events = partitions_[to_underlying(gateway_id)].events;
+  if (events.empty()) [[unlikely]] {
+    add_gateway(gateway_id);
+  }
+  events.push_back(event);
+  // The hardware prefetcher cannot follow a hundred interleaved buffers.
+  __builtin_prefetch(events.data() + std::min(events.size() + 2, events.capacity()), 1);
+  if (events.size() == partition_capacity_) {
+    send_partition(gateway_id, event.sequence, now);
   }
 }
 
@@ -140,43 +174,21 @@ void StreamPublisher::flush_partitions(MonotonicTime now) {
   partition_flush_time_ = now + std::max(context_.config.stream.publish_interval, min_interval);
   for (const GatewayId gateway_id : active_gateway_ids_) {
     const Partition& partition = partitions_[to_underlying(gateway_id)];
-    if (!partition.sequences.empty() || now >= partition.heartbeat_time) {
-      send_partition(gateway_id);
+    if (!partition.events.empty() || now >= partition.heartbeat_time) {
+      send_partition(gateway_id, routed_sequence_, now);
     }
   }
 }
 
-/// If an event is unreadable, the packet covers no sequence, and the gateway repairs the gap.
-void StreamPublisher::send_partition(GatewayId gateway_id) {
+void StreamPublisher::send_partition(GatewayId gateway_id, Sequence last, MonotonicTime now) {
   Partition& partition = partitions_[to_underlying(gateway_id)];
-  const Sequence last = store_.get_last_sequence();
-  RangeHeader header{.range = {partition.sent_sequence, last}, .last_sequence = last};
-  if (!gather_events(partition.sequences)) [[unlikely]] {
-    header.range.after = last;
-    events_.clear();
-  }
-  send_range(context_, make_gateway_node(gateway_id), MessageKind::kStream, header, events_);
-  partition.sequences.clear();
+  const RangeHeader header{.range = {partition.sent_sequence, last}, .last_sequence = last};
+  send_range(context_, make_gateway_node(gateway_id), MessageKind::kStream, header,
+             partition.events);
+  partition.events.clear();
   partition.sent_sequence = last;
-  partition.heartbeat_time = poll_time_ + context_.config.stream.heartbeat_interval;
+  partition.heartbeat_time = now + context_.config.stream.heartbeat_interval;
   packet_count_.add();
-}
-
-/// Replaces `events_`. Returns false if an event is unreadable.
-bool StreamPublisher::gather_events(std::span<const Sequence> sequences) {
-  events_.clear();
-  while (!sequences.empty()) {
-    const Sequence first = sequences.front();
-    const EventSpan events = store_.read_events({first - 1, sequences.back()});
-    if (events.empty()) {
-      return false;
-    }
-    const auto end = std::ranges::lower_bound(sequences, first + events.size());
-    for (const Sequence sequence : consume_prefix(sequences, end - sequences.begin())) {
-      events_.push_back(events[sequence - first]);
-    }
-  }
-  return true;
 }
 
 }  // namespace kestrel

@@ -14,17 +14,6 @@ class StreamPublisher {
 
   /// Includes a gateway in the partitioned fan-out. Owning an account that has an event does too.
   void add_gateway(GatewayId gateway_id);
-  /// Takes each event after the store has.
-  void on_event(const StreamEvent& event) {
-    if (!is_routing_) {
-      return;
-    }
-    if (event.type == EventType::kTradeReport) [[likely]] {
-      queue_event(event.owner, event.sequence);
-    } else {
-      route_control_event(event);
-    }
-  }
   void on_poll(MonotonicTime now, bool is_leader);
   /// Continues after the store's last event. Subscribers repair what they have missed.
   void restart_stream();
@@ -34,7 +23,7 @@ class StreamPublisher {
     bool is_active = false;
     Sequence sent_sequence{};
     MonotonicTime heartbeat_time;
-    std::vector<Sequence> sequences;  // Not sent yet. Copies of the events would leave the cache.
+    std::vector<StreamEvent> events;  // Not sent yet.
   };
 
   EventSpan read_unsent_events(SequenceRange range);
@@ -42,23 +31,12 @@ class StreamPublisher {
   void announce_last_sequence(MonotonicTime now);
   void send_heartbeat(MonotonicTime now);
   void send_mold_packet(EventSpan events, MonotonicTime now);
-  void route_control_event(const StreamEvent& event);
-  void queue_event(GatewayId gateway_id, Sequence sequence) {
-    if (to_underlying(gateway_id) >= kMaxGatewayCount) {
-      return;
-    }
-    std::vector<Sequence>& sequences = partitions_[to_underlying(gateway_id)].sequences;
-    if (sequences.empty()) [[unlikely]] {
-      add_gateway(gateway_id);
-    }
-    sequences.push_back(sequence);
-    if (sequences.size() == partition_capacity_) [[unlikely]] {
-      send_partition(gateway_id);
-    }
-  }
+  void route_events(MonotonicTime now);
+  void route_event(const StreamEvent& event, MonotonicTime now);
+  void route_reference_event(const StreamEvent& event, MonotonicTime now);
+  void queue_event(GatewayId gateway_id, const StreamEvent& event, MonotonicTime now);
   void flush_partitions(MonotonicTime now);
-  void send_partition(GatewayId gateway_id);
-  [[nodiscard]] bool gather_events(std::span<const Sequence> sequences);
+  void send_partition(GatewayId gateway_id, Sequence last, MonotonicTime now);
 
   NodeContext context_;
   TradeStore& store_;
@@ -69,9 +47,7 @@ class StreamPublisher {
   MonotonicTime flush_time_;
   MonotonicTime heartbeat_time_;
   ByteBuffer packet_;
-  bool is_routing_ = false;  // This replica leads a partitioned stream.
-  MonotonicTime poll_time_;
-  std::vector<StreamEvent> events_;  // Of the partition being sent.
+  Sequence routed_sequence_{};
   MonotonicTime partition_flush_time_;
   std::vector<Partition> partitions_;  // By gateway.
   std::vector<GatewayId> active_gateway_ids_;

@@ -19,7 +19,6 @@ class StreamServer {
   /// base + 1, or from the last sequence of load_state + 1.
   void append_event(const StreamEvent& event) {
     store_.append_event(event);
-    publisher_.on_event(event);
     if (is_reference_event(event)) [[unlikely]] {
       reference_log_.append_event(event);
     }
