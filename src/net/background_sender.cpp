@@ -7,7 +7,7 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kRingBytes = 2 << 20;
+constexpr std::size_t kRingBytes = 4 << 20;
 constexpr std::size_t kRingMemoryBytes = PacketRing::kHeaderSize + kRingBytes;
 constexpr std::size_t kRingAlignment = 128;
 constexpr std::size_t kMaxBatchSize = 256;

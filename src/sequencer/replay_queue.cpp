@@ -1,6 +1,7 @@
 #include "sequencer/replay_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel {
 
@@ -22,11 +23,16 @@ void ReplayQueue::add_request(ReplayPriority priority, Request request) {
 }
 
 void ReplayQueue::serve_requests(Sequence last_sequence, MonotonicTime now) {
-  std::size_t cost = 0;
+  const std::size_t event_count = last_sequence - std::exchange(credited_sequence_, last_sequence);
+  bulk_credit_ = std::min(bulk_credit_ + kBulkCreditPerEvent * event_count, kMaxBulkCredit);
+  std::size_t total_cost = 0;
   for (Queue& queue : queues_) {
+    const std::size_t credit = &queue == &queues_.back() ? bulk_credit_ : 0;
     // Each priority may always send one reply, so a login storm cannot stall an account service.
-    const std::size_t max_cost = kMaxCostPerPoll - std::min(cost, kMaxCostPerPoll - 1);
-    cost += serve_queue(queue, max_cost, last_sequence, now);
+    const std::size_t max_cost = kMaxCostPerPoll - std::min(total_cost, kMaxCostPerPoll - 1);
+    const std::size_t cost = serve_queue(queue, std::max(max_cost, credit), last_sequence, now);
+    bulk_credit_ -= std::min(cost, credit);
+    total_cost += cost;
   }
 }
 

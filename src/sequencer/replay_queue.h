@@ -24,6 +24,10 @@ class ReplayQueue {
  public:
   static constexpr std::size_t kCostPerRequest = 64;
   static constexpr std::size_t kMaxCostPerPoll = 2048;
+  /// Each committed event adds this much to what bulk requests may cost in later polls, up to the
+  /// maximum. Otherwise long polls would starve the requesters that follow the whole stream.
+  static constexpr std::size_t kBulkCreditPerEvent = 4;
+  static constexpr std::size_t kMaxBulkCredit = 32'768;
   static constexpr Duration kTimePerCostUnit = 64ns;  // 15.6 million events a second.
   static constexpr Duration kBurstDuration = 2ms;
   static constexpr std::size_t kMaxQueuedCount = 128;  // For each requester and priority.
@@ -56,6 +60,8 @@ class ReplayQueue {
                           MonotonicTime now);
 
   std::array<Queue, 3> queues_;  // By priority.
+  Sequence credited_sequence_{};
+  std::size_t bulk_credit_ = 0;
   Metric& served_count_;
   Metric& dropped_count_;
 };

@@ -12,7 +12,6 @@ namespace {
 
 /// Retained events are rarely read, so they should not evict the order path's data from the cache.
 void copy_without_caching(EventSpan events, StreamEvent* destination) {
-  static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ % sizeof(__m128i) == 0);
   const auto* input = reinterpret_cast<const __m128i*>(events.data());
   auto* output = reinterpret_cast<__m128i*>(destination);
   for (std::size_t index = 0; index < events.size_bytes() / sizeof(__m128i); ++index) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/align/aligned_allocator.hpp>
 #include <cstddef>
 #include <span>
 #include <vector>
@@ -25,7 +26,7 @@ class EventRing {
       events_.push_back(event);
       return;
     }
-    constexpr std::size_t kPrefetchDistance = 32;
+    constexpr std::size_t kPrefetchDistance = 128;
     prefetch_line(events_.data() + std::min(oldest_index_ + kPrefetchDistance, capacity_));
     events_[oldest_index_] = event;
     advance_oldest_index(1);
@@ -46,7 +47,9 @@ class EventRing {
 
   std::size_t capacity_;
   std::size_t oldest_index_ = 0;
-  std::vector<StreamEvent> events_;
+  /// An event is one cache line.
+  std::vector<StreamEvent, boost::alignment::aligned_allocator<StreamEvent, sizeof(StreamEvent)>>
+      events_;
 };
 
 }  // namespace kestrel

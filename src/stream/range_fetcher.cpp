@@ -41,6 +41,10 @@ RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHand
       last_sequence_{after},
       selector_{context.node_id},
       timer_{get_timeout_margin(context.node_id)},
+      window_{kWindowSize * request_size_ * sizeof(StreamEvent)},
+      // A gateway's orders wait for its repair, and its early retries do not indicate congestion.
+      reduction_time_{context.node_id.role == Role::kGateway ? MonotonicTime::max()
+                                                             : MonotonicTime::min()},
       request_count_{
           context.metrics.add_counter("stream_repair_requests_total", "Retransmit requests sent")},
       retry_count_{context.metrics.add_counter("stream_repair_retries_total",
@@ -122,6 +126,7 @@ std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, M
     on_refusal(*header, now);
   } else if (!header->range.is_empty()) {
     selector_.on_reply(datagram.source);
+    window_.on_progress(datagram.payload.size());
     add_events(header->range, reply_events_);
   }
   return header;
@@ -192,8 +197,12 @@ void RangeFetcher::on_refusal(const RangeHeader& header, MonotonicTime now) {
 
 void RangeFetcher::send_requests(MonotonicTime now) {
   auto entry = gaps_.begin();
-  for (std::size_t count = 0; count < kWindowSize && entry != gaps_.end(); ++count, ++entry) {
+  std::size_t byte_count = 0;
+  for (std::size_t count = 0;
+       count < kWindowSize && byte_count < window_.get_bytes() && entry != gaps_.end();
+       ++count, ++entry) {
     const Sequence after = entry->second.after;
+    byte_count += std::min(entry->first - after, request_size_) * sizeof(StreamEvent);
     if (after >= get_repair_limit() || now < entry->second.deadline) {
       continue;
     }
@@ -210,6 +219,10 @@ void RangeFetcher::send_request(Gap& gap, Sequence last, MonotonicTime now) {
                   to_bytes(RetransmitRequest{now, {gap.after, last}}), {});
   request_count_.add();
   retry_count_.add(gap.attempt_count > 0 ? 1 : 0);
+  if (gap.attempt_count > 0 && !gap.was_refused && now >= reduction_time_) {
+    window_.on_loss();
+    reduction_time_ = now + timer_.get_timeout();
+  }
   gap.request_time = now;
   gap.deadline = now + timer_.get_timeout(gap.attempt_count);
   ++gap.attempt_count;

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "core/congestion_window.h"
 #include "core/node_context.h"
 #include "stream/event_ring.h"
 #include "stream/replica_selector.h"
@@ -93,6 +94,8 @@ class RangeFetcher {
   std::vector<StreamEvent> reply_events_;
   ReplicaSelector selector_;
   RetryTimer timer_;
+  CongestionWindow window_;
+  MonotonicTime reduction_time_;  // A retry from then on reduces `window_`.
   Metric& request_count_;
   Metric& retry_count_;
   Metric& refusal_count_;

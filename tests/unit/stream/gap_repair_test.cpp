@@ -213,6 +213,18 @@ INSTANTIATE_TEST_SUITE_P(Fanouts, GapRepairTest,
 
 using RangeFetcherTest = StreamFixture;
 
+TEST_F(RangeFetcherTest, ToolReducesItsWindowWhileRequestsTimeOut) {
+  RangeFetcher fetcher{make_context(kToolNode), Sequence{}, [](EventSpan, Sequence) {}};
+  fetcher.extend_range(Sequence{1'000'000});
+  std::vector<std::size_t> request_counts;
+  for (int round = 0; round < 5; ++round) {
+    now_ += RetryTimer::kMaxTimeout;
+    fetcher.on_poll(now_);
+    request_counts.push_back(endpoints_[kToolNode].transport.take_datagrams().size());
+  }
+  EXPECT_EQ(request_counts, (std::vector<std::size_t>{32, 16, 8, 4, 4}));
+}
+
 TEST_F(RangeFetcherTest, BoundsItsBufferWhileGapStaysOpen) {
   RangeFetcher fetcher{make_context(kToolNode), Sequence{}, [](EventSpan, Sequence) {}};
   std::vector<StreamEvent> events(512);

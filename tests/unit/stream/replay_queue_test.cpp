@@ -39,6 +39,16 @@ TEST_F(ReplayQueueTest, ServesGapRepairFirstAndLimitsWorkPerPollWithoutStarvatio
   EXPECT_EQ(serve_requests(), (std::vector{5, 3}));
 }
 
+TEST_F(ReplayQueueTest, BulkWorkPerPollGrowsWithTheCommittedEvents) {
+  for (std::uint16_t index = 0; index < 10; ++index) {
+    add_request(ReplayPriority::kBulk, index, ReplayQueue::kMaxCostPerPoll);
+  }
+  const Sequence last_sequence{ReplayQueue::kMaxCostPerPoll};
+  EXPECT_EQ(serve_requests().size(), 1);
+  EXPECT_EQ(serve_requests({}, last_sequence).size(), ReplayQueue::kBulkCreditPerEvent);
+  EXPECT_EQ(serve_requests({}, last_sequence).size(), 1);
+}
+
 TEST_F(ReplayQueueTest, RateLimitDelaysOnlyTheRequesterThatExceedsIt) {
   add_request(ReplayPriority::kBulk, 1, 10ms / ReplayQueue::kTimePerCostUnit);
   add_request(ReplayPriority::kBulk, 1, 1);
