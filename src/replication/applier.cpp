@@ -12,6 +12,7 @@ constexpr std::size_t kMaxRetainedCheckpointIntervals = 4;
 constexpr Duration kPrepareInterval = 10ms;
 /// Allows for the channels' queues, which StateMachine::estimate_state_size omits.
 constexpr std::size_t kMaxUnestimatedBytes = 2 << 20;
+constexpr std::size_t kMaxUnpreparedBytes = 1 << 20;
 /// Copying the state is spread over this time, so that no single poll is delayed much.
 constexpr Duration kCopyTime = 250ms;
 constexpr Duration kMaxCopyCreditTime = 1ms;
@@ -72,24 +73,33 @@ void Applier::apply_entry(const LogEntry& entry) {
   interval_bytes_ += entry.bytes.size();
   if (interval_bytes_ >= group_.config.checkpoint_interval_bytes) {
     interval_bytes_ = 0;
-    take_checkpoint();
+    if (is_checkpoint_in_progress() || !is_buffer_ready()) {
+      group_.metrics.skipped_checkpoints.add();
+    } else {
+      take_checkpoint();
+    }
   }
+}
+
+std::size_t Applier::estimate_checkpoint_size() const {
+  return std::max(state_machine_.estimate_state_size(), image_ ? image_->bytes.size() : 0);
+}
+
+/// Without a prepared buffer, the event loop would allocate and page in the whole checkpoint.
+bool Applier::is_buffer_ready() {
+  const std::size_t size = estimate_checkpoint_size();
+  return size <= kMaxUnpreparedBytes || spare_buffer_.get_ready_size() >= size + size / 16;
 }
 
 void Applier::prepare_buffer() {
   next_prepare_time_ = group_.active_time + kPrepareInterval;
-  const std::size_t size =
-      std::max(state_machine_.estimate_state_size(), image_ ? image_->bytes.size() : 0);
+  const std::size_t size = estimate_checkpoint_size();
   const std::size_t margin =
       std::min(kMaxUnestimatedBytes, group_.config.checkpoint_interval_bytes);
   spare_buffer_.grow_to(size + size / 8 + margin);
 }
 
 void Applier::take_checkpoint() {
-  if (is_checkpoint_in_progress()) {
-    group_.metrics.skipped_checkpoints.add();
-    return;
-  }
   writer_.emplace(spare_buffer_.take_buffer());
   writer_->write_bytes(to_bytes(CheckpointHeader{applied_position_, interval_bytes_}));
   state_machine_.save_state(*writer_);

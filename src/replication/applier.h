@@ -63,6 +63,8 @@ class Applier {
   enum class Phase : std::uint8_t { kIdle, kCopying, kAwaitingRelease, kStoring, kInstalling };
 
   void apply_entry(const LogEntry& entry);
+  [[nodiscard]] std::size_t estimate_checkpoint_size() const;
+  [[nodiscard]] bool is_buffer_ready();
   void prepare_buffer();
   void take_checkpoint();
   void copy_state(std::size_t applied_bytes);

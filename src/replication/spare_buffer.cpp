@@ -20,6 +20,11 @@ void SpareBuffer::recycle_buffer(ByteBuffer buffer) {
   }
 }
 
+std::size_t SpareBuffer::get_ready_size() {
+  collect_buffer();
+  return ready_buffer_.size();
+}
+
 ByteBuffer SpareBuffer::take_buffer() {
   collect_buffer();
   return std::exchange(ready_buffer_, {});

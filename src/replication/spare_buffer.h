@@ -16,6 +16,7 @@ class SpareBuffer {
   void grow_to(std::size_t required_size);
   /// Offers the memory of `buffer` for reuse.
   void recycle_buffer(ByteBuffer buffer);
+  [[nodiscard]] std::size_t get_ready_size();
   /// Returns the prepared buffer, which is empty if there is none.
   [[nodiscard]] ByteBuffer take_buffer();
 

@@ -29,6 +29,7 @@ class HashChain final : public StateMachine {
   }
 
   void save_state(CheckpointWriter& checkpoint) const override {
+    ++save_count;
     save_field(checkpoint, command_count_);
     for (std::uint32_t index = 0; index < kCheckpointWordCount; ++index) {
       save_field(checkpoint, hash_ + index);
@@ -36,6 +37,7 @@ class HashChain final : public StateMachine {
     save_field(checkpoint, has_diverged);
   }
 
+  std::size_t estimate_state_size() const override { return estimated_size; }
   bool is_checkpoint_releasable() override { return is_releasable; }
   bool is_backfilling() const override { return has_pending_backfill; }
 
@@ -51,6 +53,8 @@ class HashChain final : public StateMachine {
   [[nodiscard]] std::uint64_t get_command_count() const { return command_count_; }
   [[nodiscard]] WallTime get_last_time() const { return last_time_; }
 
+  std::size_t estimated_size = 0;
+  mutable std::size_t save_count = 0;
   bool is_releasable = true;
   bool has_pending_backfill = false;
   bool has_diverged = false;

@@ -83,6 +83,22 @@ TEST_F(ReplicationTest, CheckpointIsStoredOnlyAfterItsRelease) {
   EXPECT_GT(process.metrics.get_value("replication_checkpoints_total"), initial_count);
 }
 
+TEST_F(ReplicationTest, LargeCheckpointIsSkippedUntilItsBufferIsPrepared) {
+  Process& process = *hosts[1].process;
+  const auto run_until_counted = [&](const char* name) {
+    const std::uint64_t initial_count = process.metrics.get_value(name);
+    return run_until([&] { return process.metrics.get_value(name) > initial_count; }, 2s);
+  };
+  ASSERT_TRUE(run_until_counted("replication_checkpoints_total"));
+  const std::size_t initial_save_count = process.state_machine.save_count;
+  process.state_machine.estimated_size = 2 << 20;
+  hosts[1].is_disk_stalled = true;
+  ASSERT_TRUE(run_until_counted("replication_skipped_checkpoints_total"));
+  EXPECT_EQ(process.state_machine.save_count, initial_save_count);
+  hosts[1].is_disk_stalled = false;
+  EXPECT_TRUE(run_until_counted("replication_checkpoints_total"));
+}
+
 TEST_F(ReplicationTest, DiskUsageStaysBoundedWhileABackupIsDown) {
   kill_replica(2);
   for (int second = 0; second < 10; ++second) {
