@@ -78,11 +78,16 @@ class BatchPrefetcher {
       if (levels_.has_instrument(request.instrument_id)) [[likely]] {
         const auto book_index =
             PriceLevels::get_book_index(request.instrument_id, !is_buy(request.side));
-        removed_orders.append_if(true, prefetch_order(levels_.find_best_order(book_index)));
+        const OrderIndex index = levels_.find_best_order(book_index);
+        prefetch_order(index);
+        removed_orders.append_if(true, index);
       }
     }
+    const std::size_t maker_count = removed_orders.get_values().size();
     for (const auto [account_index, order_id] : targets_.get_values()) {
-      removed_orders.append_if(true, prefetch_order(ids_.predict_order(account_index, order_id)));
+      const OrderIndex index = ids_.predict_order(account_index, order_id);
+      prefetch_order(index);
+      removed_orders.append_if(true, index);
     }
     for (const std::byte* const message : day_orders_.get_values()) {
       const auto request = load_unaligned<EnterRequest>(message);
@@ -94,14 +99,17 @@ class BatchPrefetcher {
     for (const OrderIndex index : removed_orders.get_values()) {
       prefetch_removal(orders_.get_node(index));
     }
+    // A taker often executes against the second order too.
+    for (const OrderIndex index : removed_orders.get_values().first(maker_count)) {
+      prefetch_removal(orders_.get_node(orders_.get_node(index).level_links.next));
+    }
   }
 
  private:
-  [[nodiscard]] OrderIndex prefetch_order(OrderIndex index) const {
+  void prefetch_order(OrderIndex index) const {
     prefetch_line(&orders_.get_node(index));
     prefetch_line(&orders_.read_order(index));
     prefetch_line(&orders_.read_order(index).order_reference);
-    return index;
   }
 
   void prefetch_removal(const OrderNode& node) const {
@@ -109,11 +117,11 @@ class BatchPrefetcher {
     orders_.prefetch_account(node.account_index);
     ids_.prefetch_bucket(node.account_index, node.order_id);
     levels_.prefetch_level(node.level_index);
-    std::ignore = prefetch_order(node.level_links.next);
+    prefetch_order(node.level_links.next);
     prefetch_line(&orders_.get_node(node.level_links.previous));
     prefetch_line(&orders_.get_node(node.account_links.previous));
     prefetch_line(&orders_.get_node(node.account_links.next));
-    std::ignore = prefetch_order(node.next_in_bucket);
+    prefetch_order(node.next_in_bucket);
   }
 
   const EngineAccountTable& accounts_;

@@ -44,9 +44,9 @@ struct ReplicaMetrics {
                            "Corrupt journal records, checkpoints and state files found");
   Metric& checkpoints =
       registry.add_counter("replication_checkpoints_total", "Checkpoints taken and stored");
-  Metric& skipped_checkpoints =
-      registry.add_counter("replication_skipped_checkpoints_total",
-                           "Checkpoints skipped because the previous one was not stored yet");
+  Metric& skipped_checkpoints = registry.add_counter(
+      "replication_skipped_checkpoints_total",
+      "Checkpoints skipped because the previous one or the buffer was not ready");
   Metric& checkpoint_transfers = registry.add_counter("replication_checkpoint_transfers_total",
                                                       "Checkpoint transfers started as leader");
   Metric& installed_checkpoints = registry.add_counter("replication_installed_checkpoints_total",
