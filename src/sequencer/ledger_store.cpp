@@ -29,7 +29,9 @@ void LedgerStore::load_state(Bytes& checkpoint) {
 }
 
 LedgerStore::ChainHead LedgerStore::make_head(const AccountLedger& ledger) {
-  return {ledger.filled, to_underlying(ledger.last_sequence), to_underlying(ledger.owner)};
+  ChainHead head{ledger.filled};
+  head.set_link(ledger.last_sequence, ledger.owner);
+  return head;
 }
 
 void LedgerStore::link_control_event(AccountIndex index, StreamEvent& event) {

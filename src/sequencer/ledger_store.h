@@ -33,10 +33,10 @@ class LedgerStore {
     }
     ChainHead& head = heads_[index];
     event.previous_sequence = get_last_sequence(head);
-    event.owner = static_cast<GatewayId>(head.owner);
+    event.owner = head.get_owner();
     const auto report = event.get_body<TradeReport>();
     head.filled += compute_notional(report.price, report.quantity);
-    head.sequence_offset = to_underlying(event.sequence);
+    head.set_link(event.sequence, event.owner);
   }
 
   [[nodiscard]] std::optional<AccountLedger> find_ledger(AccountId account_id) const;
@@ -52,15 +52,24 @@ class LedgerStore {
  private:
   struct ChainHead {
     Money filled;
-    std::uint64_t sequence_offset : 48 = 0;  // From the generation's base; 0 for no event.
-    std::uint64_t owner : 16 = 0;
+    /// The sequence's offset from the generation's base (0 for no event) above 16 bits of owner.
+    /// Not bit-fields, which Clang cannot check as a WireValue.
+    std::uint64_t packed_link = 0;
+
+    void set_link(Sequence sequence, GatewayId owner) {
+      packed_link = to_underlying(sequence) << 16 | to_underlying(owner);
+    }
+    [[nodiscard]] std::uint64_t get_sequence_offset() const { return packed_link >> 16; }
+    [[nodiscard]] GatewayId get_owner() const {
+      return static_cast<GatewayId>(packed_link & 0xFFFF);
+    }
   };
   static_assert(get_generation_base(1) == std::uint64_t{1} << 48);
 
   static ChainHead make_head(const AccountLedger& ledger);
   [[nodiscard]] Sequence get_last_sequence(ChainHead head) const {
-    return head.sequence_offset == 0 ? Sequence{}
-                                     : base_sequence_ + std::uint64_t{head.sequence_offset};
+    return head.get_sequence_offset() == 0 ? Sequence{}
+                                           : base_sequence_ + head.get_sequence_offset();
   }
   void link_control_event(AccountIndex index, StreamEvent& event);
 
