@@ -100,10 +100,7 @@ class OrderStore {
   /// Calls `visit(OrderIndex)` on the account's orders, oldest first. It may erase that order.
   void visit_account_orders(AccountIndex account_index, auto visit) {
     for (OrderIndex index = account_orders_[account_index].get_first(); index != kNoOrder;) {
-      const OrderIndex next_index = nodes_[index].account_links.next;
-      prefetch_line(&nodes_[next_index]);
-      prefetch_line(&read_order(next_index));
-      visit(std::exchange(index, next_index));
+      visit(std::exchange(index, nodes_[index].account_links.next));
     }
   }
 

@@ -34,7 +34,7 @@ class HashChain final : public StateMachine {
     for (std::uint32_t index = 0; index < kCheckpointWordCount; ++index) {
       save_field(checkpoint, hash_ + index);
     }
-    save_field(checkpoint, has_diverged);
+    save_field(checkpoint, std::uint8_t{has_diverged});
   }
 
   std::size_t estimate_state_size() const override { return estimated_size; }
