@@ -27,6 +27,7 @@ One entry for each key decision: the problem, the options with their figures, an
 - [Refusing orders in an overload](overload.md)
 - [Placing 54 nodes on 32 CPUs](cpu-placement.md)
 - [The cost of a request is its memory accesses](memory-access.md)
+- [Order indexes without searches or pauses](order-indexes.md)
 - [What one hop costs, and how the event loop reads](transport-system-calls.md)
 - [Which MAC authenticates packets](packet-authentication.md)
 - [The load generator](load-generator.md)

@@ -36,4 +36,4 @@ a peer stops confirming responses or many logins are added after genesis.
 At 300,000 orders/s on the `pinned` profile, with a checkpoint every 12 MB of log, the p99 of each
 second was 499-531 us for `deep-book` and 486-544 us for 400,000 accounts (one run each). That
 excludes the old stalls, but cannot show an effect of a few microseconds. With both loads on one
-engine, p99 was about 200 ms before and after this change; we did not find the cause.
+engine, p99 was about 200 ms before and after this change; [order-indexes.md](order-indexes.md) has the cause.

@@ -7,7 +7,7 @@ take a checkpoint without a long stall.
 
 ## Decisions
 
-Chosen by reasoning; `docs/performance.md` has the measured result.
+Chosen by reasoning. [order-indexes.md](order-indexes.md) later replaced the first three.
 
 - **Orders in one array of 64-byte slots**, linked by index into their price level. A checkpoint is
   then a copy, and equal histories give equal bytes, so its hash is the state digest. The accounts'
