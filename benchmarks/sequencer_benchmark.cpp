@@ -159,6 +159,7 @@ class Cluster {
     config.mtu = mtu;
     config.stream.fanout = StreamFanout::kPartitioned;
     config.stream.publish_interval = kStubInterval;
+    config.stream.retention_event_count = 1'200'000;  // 100 ms at the design target.
     config.replication.leader_timeout = 1s;
     config.stream.silence_timeout = 2s;
     for (std::uint32_t id = 0; id < kAccountCount; ++id) {
@@ -315,7 +316,7 @@ void run_sequencer(benchmark::State& state) {
 }
 BENCHMARK(run_sequencer)
     ->ArgNames({"million_reports", "mtu"})
-    ->ArgsProduct({{4, 12, 24}, {32'768, 9000, 1500}})
+    ->ArgsProduct({{4, 8, 12}, {32'768, 9000, 1500}})
     ->Iterations(1)
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);
