@@ -18,6 +18,7 @@ One entry for each key decision: the problem, the options with their figures, an
 - [One exactly-once channel for every link to a replica group](channels.md)
 - [Appending to the journal without stalls](journal-append-path.md)
 - [The CPU and bandwidth cost of journals](storage-cost.md)
+- [Two copies of every event, repair, and bounded request ids](trade-journal-safety.md)
 - [Checkpoints without a stall](incremental-checkpoints.md)
 
 ## Speed
@@ -29,6 +30,8 @@ One entry for each key decision: the problem, the options with their figures, an
 - [The cost of a request is its memory accesses](memory-access.md)
 - [Order indexes without searches or pauses](order-indexes.md)
 - [What one hop costs, and how the event loop reads](transport-system-calls.md)
+- [A trade report in 83 ns](sequencer-scale.md)
+- [Catch-up and logins must not delay other accounts](replay-isolation.md)
 - [Which MAC authenticates packets](packet-authentication.md)
 - [The load generator](load-generator.md)
 - [Cost of a request in the load threads](load-thread-cost.md)
