@@ -39,6 +39,7 @@ struct UnsupportedRequest {
 struct HeldRequest {
   std::variant<ouch::EnterOrder, ouch::ReplaceOrder, ouch::MassCancel, UnsupportedRequest> request;
   MonotonicTime arrival_time;
+  std::uint64_t sent_count = 0;  // Of the account's PendingRequests, at the arrival.
 };
 
 /// A cancel whose order may be held, or may yet be restated by an engine.

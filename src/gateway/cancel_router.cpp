@@ -77,6 +77,7 @@ void CancelRouter::on_cancel_answered(Account& account, Order& order) {
   order.has_pending_cancel = false;
   if (order.has_unsent_cancel) {
     send_cancel(account, order, CancelReason::kUser);
+    account.pending_requests.clear_barrier();  // The client may have sent it before a held order.
   }
 }
 

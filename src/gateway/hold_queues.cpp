@@ -38,9 +38,10 @@ void HoldQueues::retry_account(Account& account) {
     const auto route_request = [&](const auto& request) {
       return router_.route_request(account, request, held.arrival_time);
     };
+    const std::uint64_t sent_count = account.pending_requests.get_sent_count();
     const HoldReason hold_reason = std::visit(route_request, held.request);
     if (hold_reason == HoldReason::kNone) {
-      pop_oldest_request(account);
+      pop_oldest_request(account, sent_count);
     } else if (const auto reject_reason = check_expiry(account, hold_reason)) {
       expiry_count_.add();
       reject_oldest_request(account, *reject_reason);
@@ -149,24 +150,37 @@ std::optional<RejectReason> HoldQueues::check_expiry(const Account& account,
 void HoldQueues::reject_oldest_request(Account& account, RejectReason reason) {
   std::visit([&](const auto& request) { router_.reject_request(account, request, reason); },
              account.holds.requests.front().request);
-  pop_oldest_request(account);
+  pop_oldest_request(account, account.pending_requests.get_sent_count());
 }
 
-void HoldQueues::pop_oldest_request(Account& account) {
-  AccountHolds& holds = account.holds;
-  const auto entry = holds.deferred_cancels.find(get_order_id(holds.requests.front()));
+void HoldQueues::apply_deferred_cancel(Account& account, OrderId order_id) {
+  auto& deferred_cancels = account.holds.deferred_cancels;
+  const auto entry = deferred_cancels.find(order_id);
   // An ignored replace leaves its number, and so the cancel, to a later request.
-  if (entry != holds.deferred_cancels.end() && entry->first <= account.highest_order_id &&
-      account.unrestated_engines.none()) {
-    if (entry->second.follows_held_request) {
-      cancels_.cancel_order(account, entry->first, entry->second.quantity);
-    }
-    holds.deferred_cancels.erase(entry);
-    --deferred_cancel_count_;
+  if (entry == deferred_cancels.end() || order_id > account.highest_order_id ||
+      account.unrestated_engines.any()) {
+    return;
   }
+  if (entry->second.follows_held_request) {
+    cancels_.cancel_order(account, order_id, entry->second.quantity);
+  }
+  deferred_cancels.erase(entry);
+  --deferred_cancel_count_;
+}
+
+void HoldQueues::pop_oldest_request(Account& account, std::uint64_t sent_count) {
+  AccountHolds& holds = account.holds;
+  apply_deferred_cancel(account, get_order_id(holds.requests.front()));
   holds.requests.pop_front();
   --held_request_count_;
-  account.pending_requests.clear_barrier();
+  // One barrier serves every request that was queued when it was set, unless one of them is sent.
+  // A new barrier for each would cost a round trip for each, while cancels keep passing them.
+  PendingRequests& pending = account.pending_requests;
+  if (holds.requests.empty() || pending.get_sent_count() != sent_count) {
+    pending.clear_barrier();
+  } else {
+    pending.require_barrier_through(holds.requests.front().sent_count);
+  }
   if (!holds.requests.empty()) {
     return;
   }

@@ -21,7 +21,7 @@ class HoldQueues {
     const MonotonicTime now = context_.now.monotonic;
     if (account.has_held_requests ||
         router_.route_request(account, request, now) != HoldReason::kNone) [[unlikely]] {
-      hold_request(account, {request, now});
+      hold_request(account, {request, now, account.pending_requests.get_sent_count()});
     }
   }
 
@@ -52,7 +52,9 @@ class HoldQueues {
   [[nodiscard]] std::optional<RejectReason> check_expiry(const Account& account,
                                                          HoldReason reason) const;
   void reject_oldest_request(Account& account, RejectReason reason);
-  void pop_oldest_request(Account& account);
+  /// `sent_count` is that of the account's PendingRequests before the request was decided.
+  void pop_oldest_request(Account& account, std::uint64_t sent_count);
+  void apply_deferred_cancel(Account& account, OrderId order_id);
   void clear_deferred_cancels(Account& account);
 
   GatewayContext& context_;

@@ -14,6 +14,7 @@ namespace kestrel::gateway {
 class PendingRequests {
  public:
   void add(EngineId engine_id) {
+    ++sent_count_;
     ++total_count_;
     ++counts_[to_underlying(engine_id)];
   }
@@ -35,12 +36,20 @@ class PendingRequests {
       return;
     }
     has_barrier_ = true;
+    barrier_sent_count_ = sent_count_;
     total_barrier_count_ = total_count_;
     barrier_counts_.assign(counts_.begin(), counts_.end());
   }
 
   void clear_barrier() { has_barrier_ = false; }
 
+  /// Clears the barrier unless it marks all of the first `sent_count` requests that are pending.
+  void require_barrier_through(std::uint64_t sent_count) {
+    has_barrier_ &= sent_count <= barrier_sent_count_;
+  }
+
+  /// Counts answered requests too.
+  [[nodiscard]] std::uint64_t get_sent_count() const { return sent_count_; }
   [[nodiscard]] bool is_empty() const { return total_count_ == 0; }
 
   /// Without a barrier, every pending request counts.
@@ -49,11 +58,13 @@ class PendingRequests {
   }
 
  private:
+  std::uint64_t sent_count_ = 0;
   std::uint32_t total_count_ = 0;
   std::uint32_t total_barrier_count_ = 0;
   bool has_barrier_ = false;
   std::array<std::uint32_t, kMaxEngineCount> counts_{};
   std::vector<std::uint32_t> barrier_counts_;
+  std::uint64_t barrier_sent_count_ = 0;
 };
 
 }  // namespace kestrel::gateway

@@ -44,6 +44,44 @@ TEST_F(HoldTest, LaterCancelDoesNotProlongTheHold) {
               ElementsAre("accepted 2 9", "rejected 3 insufficient_balance"));
 }
 
+TEST_F(HoldTest, CancelDoesNotProlongTheHoldOfAnyQueuedOrder) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol));
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 1));
+  EXPECT_THAT(
+      client.execute_requests(make_buy(2, 9), make_buy(3, 5), make_buy(4, 5), make_cancel(1)),
+      ElementsAre("accepted 2 9", "rejected 3 insufficient_balance",
+                  "rejected 4 insufficient_balance"));
+}
+
+TEST_F(HoldTest, QueuedOrderWaitsForTheCancelThatPrecedesIt) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol));
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 1));
+  EXPECT_THAT(
+      client.execute_requests(make_buy(2, 9), make_buy(3, 5), make_cancel(1), make_buy(4, 1)),
+      ElementsAre("accepted 2 9", "rejected 3 insufficient_balance"));
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("canceled 1 1 U", "accepted 4 1"));
+}
+
+TEST_F(HoldTest, OrderWaitsForACancelThatWasMergedWithAnother) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 10));
+  TestClient other_client = start_session("LARGE");
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
+  for (std::uint32_t order_id = 1; order_id <= 10'000; ++order_id) {
+    other_client.send_requests(make_buy(order_id, 1));
+  }
+  get_cluster().run_for(2 * config.gateway.overload_timeout);
+  EXPECT_THAT(client.execute_requests(make_cancel(1, 5), make_cancel(1, 2),
+                                      make_buy(2, 8, 100, kEngine1Symbol)),
+              IsEmpty());
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(client.receive_packets(100ms),
+              ElementsAre("canceled 1 5 U", "canceled 1 3 U", "accepted 2 8"));
+}
+
 TEST_F(HoldTest, OrderHeldByGapIsDecidedOnTheRepairedLedger) {
   TestClient client = start_session();
   get_cluster().set_drop_filter(select_stream(kGateway0));
