@@ -76,3 +76,13 @@ The variants ran at the same time, three times at each load.
 All changes together halve the median. Request prefetch helped in both sets. Response prefetch alone
 lost in one and won in the other, so its gain is unproven. A single later run of the last variant by
 itself took 598 ns, and 363 ns with 250 accounts. The aim of 150 ns was not reached.
+
+## One barrier for a queue of held orders
+
+An order that does not fit waits for the answers to the requests before it. That barrier was cleared
+after every decision, so each order in the queue waited a new round trip for the cancels that had
+passed it meanwhile. Across hosts, at 12 ms, an account at its limit got 80 decisions a second and
+then `unavailable`. The barrier now stays while it covers the next order and nothing has been sent.
+
+Reading that code found a wrong refusal. Under overload, a second reduction of an order is sent only
+when the first is answered, which is after the barrier was set. Sending it now clears the barrier.

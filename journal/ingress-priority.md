@@ -31,6 +31,10 @@ one gateway share a phase, and the gateway writes as soon as the last busy engin
 second timer with a fixed offset was rejected on paper: a response that just missed it would wait a
 whole period.
 
+Writing one session a poll had a cost elsewhere. With 40,000 connections, reports queued behind
+thousands of heartbeats, and at 300,000 orders/s the median round trip rose from 0.9 to 5.2 ms.
+Heartbeats now wait up to half their interval while reports are due, which gave 0.8 ms.
+
 ## Wrong guesses
 
 - Multicast was expected to win. One send to three members cost 7.3 us, against about 9 for the 2.2

@@ -69,7 +69,6 @@ void Gateway::on_poll(ClockReading now) {
   for (ChannelClient& channel : context_.engine_channels) {
     channel.on_poll(now);
   }
-  sessions_.run_timers();
   write_reports();
 
   stream_.on_poll(now.monotonic);
@@ -82,6 +81,8 @@ void Gateway::on_poll(ClockReading now) {
 }
 
 void Gateway::write_reports() {
+  const std::size_t write_count = write_schedule_.take_write_count(context_.now.monotonic);
+  sessions_.run_timers(write_count);
   gateway::EngineSet busy_engines;
   for (std::size_t index = 0; index < context_.engine_channels.size(); ++index) {
     busy_engines[index] = context_.engine_channels[index].get_unconfirmed_bytes() > 0;
@@ -89,7 +90,7 @@ void Gateway::write_reports() {
   if (write_schedule_.try_release(busy_engines, context_.now.monotonic)) {
     sessions_.release_sessions();
   }
-  sessions_.flush_sessions(write_schedule_.take_write_count(context_.now.monotonic));
+  sessions_.flush_sessions(write_count);
 }
 
 void Gateway::on_connect(ConnectionId connection_id, ClockReading now) {

@@ -10,7 +10,7 @@ namespace kestrel::gateway {
 namespace {
 
 constexpr std::size_t kMaxEarlyInputBytes = 4 << 10;
-constexpr int kMaxTimersPerPoll = 256;
+constexpr std::size_t kMaxTimersPerPoll = 256;
 // Limits the logins that a drain causes elsewhere to 10,000 accounts a second.
 constexpr Duration kDrainIntervalPerAccount = 100us;
 
@@ -97,10 +97,13 @@ void SessionServer::abort_sessions() {
   flush_sessions();
 }
 
-void SessionServer::run_timers() {
-  for (int count = 0; count < kMaxTimersPerPoll && !timers_.empty(); ++count) {
+void SessionServer::run_timers(std::size_t max_count) {
+  // Thousands of heartbeats can be due together, so they give way to reports for a while.
+  const Duration delay = has_due_sessions() ? context_.config.heartbeat_interval / 2 : Duration{};
+  max_count = std::min(max_count, kMaxTimersPerPoll);
+  for (std::size_t count = 0; count < max_count && !timers_.empty(); ++count) {
     const auto [deadline, connection_id] = timers_.top();
-    if (deadline > context_.now.monotonic) {
+    if (deadline + delay > context_.now.monotonic) {
       break;
     }
     timers_.pop();

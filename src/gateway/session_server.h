@@ -50,7 +50,8 @@ class SessionServer {
   void set_isolated(bool is_isolated);
   void abort_sessions();
   [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
-  void run_timers();
+  /// Runs at most `max_count` connection timers, each of which may queue a heartbeat.
+  void run_timers(std::size_t max_count);
   /// Makes every dirty session due.
   void release_sessions() { due_sessions_.take_all(dirty_sessions_); }
   /// Writes the backlog of up to `max_count` due sessions, and closes those that requested it.
