@@ -229,7 +229,7 @@ class Cluster {
     std::jthread thread;
   };
 
-  void add_nodes(NodeId node_id, std::size_t count) {
+  void add_nodes(NodeId node_id, std::uint16_t count) {
     for (; node_id.index < count; ++node_id.index) {
       const auto port = static_cast<std::uint16_t>(9100 + deployment_.nodes.size());
       deployment_.nodes.push_back({.id = node_id, .host = "local", .udp_port = port});
