@@ -20,7 +20,7 @@ constexpr std::size_t kReservedDescriptorCount = 64;
 constexpr std::size_t kMaxPreallocatedDescriptorCount = 65'536;
 constexpr std::size_t kHeapReserveBytes = 96 << 20;  // Covers any role at 40,000 accounts.
 constexpr std::size_t kAccountsPerReservedMiB = 4096;
-constexpr std::size_t kJournalReserveBytes = 48 << 20;  // Its cached and pre-faulted pages.
+constexpr std::size_t kJournalReserveBytes = 96 << 20;  // Its cached and pre-faulted pages.
 
 sigset_t make_control_signal_set() {
   sigset_t signals;

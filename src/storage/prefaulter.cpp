@@ -15,7 +15,7 @@ constexpr Duration kRefreshInterval = 1s;
 /// Bounds the time for which one system call holds the process's memory map lock.
 constexpr std::size_t kChunkSize = 128 << 10;
 constexpr std::size_t kMinWindowSize = 1 << 20;
-constexpr std::size_t kMaxWindowSize = 8 << 20;
+constexpr std::size_t kMaxWindowSize = 16 << 20;  // About 200 ms of a log at 6M orders/s.
 
 }  // namespace
 
