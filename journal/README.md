@@ -19,6 +19,7 @@ One entry for each key decision: the problem, the options with their figures, an
 - [Appending to the journal without stalls](journal-append-path.md)
 - [The CPU and bandwidth cost of journals](storage-cost.md)
 - [Two copies of every event, repair, and bounded request ids](trade-journal-safety.md)
+- [Commit latency in fsync mode](fsync-commit.md)
 - [Checkpoints without a stall](incremental-checkpoints.md)
 
 ## Speed

@@ -59,3 +59,33 @@ of 16 KiB.
 The sequencer's event loop encodes, so we took the faster of the last two; they share one format.
 Decoding takes 29 ns per event. Bit widths instead of byte widths would save a further 15%. LZ4
 shrinks engine logs to 54%, but at 2 ns per byte on the order path, so they stay uncompressed.
+
+## Storage's share at 3M and 6M orders/s
+
+`perf record -a -e cpu-clock` for 2 s of `pinned` in the default mode, at d4d585d; one run each.
+
+| | 3M/s | 6M/s offered |
+|---|---|---|
+| Pre-faulting and eviction, CPUs | 0.29 | 0.59 |
+| Syncs | 0.13 | 0.18 |
+| Checkpoints, allocation and cleanup | 0.06 | 0.20 |
+| Kernel workers, mostly on the CPU with the disk's interrupt | 0.06 | 0.10 |
+| TLB shootdowns a second: a gateway; an engine replica | 1; 35 | 1; 55 |
+| Page faults on a node's thread | No sample | Two of 10 ms |
+
+A 15 s run at 5M wrote 220 bytes an order, with no append stall and 18 MB unsynced at its end. So 6M needs
+1.3 GB/s, about three quarters of the disk.
+
+The two faults were appenders that had overtaken the pre-faulter. It had spent the previous 100 ms on pages
+that the host had reclaimed, at 10 ms for each 2 MiB, in competition with the other replicas' pre-faulters.
+The likely reason is that eviction follows the syncs, so a slow sync leaves no page to reuse. We doubled the
+largest window to 16 MiB and the reserve to 96 MiB together. In three alternating 12 s runs at 6M on a busy host,
+major faults on the replicas' threads were 113, 1,651 and 1,712 before, and 11, 297 and 1 after.
+
+Left as it is:
+
+- Those runs were overloaded, and four of the six had append stalls with at most 34 MB unsynced, so
+  probably a spare segment was late. We did not confirm that.
+- The logins before the load cause up to 12,000 faults on base pages, because the window starts at 1 MiB.
+- The checker's reader remaps a segment every 2 MiB, which interrupts each load thread 100 to 250 times a second.
+- After large builds, `kcompactd` took 0.8 of a CPU in one run and interrupted every CPU 600 times a second.
