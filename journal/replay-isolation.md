@@ -32,6 +32,13 @@ accounts that stayed logged in. The transport and the engine changed between the
 | | All | 130 | 512 |
 | `gateway-crash` | All | 21 | 422 |
 
+## 400,000 logins at two gateways
+
+These never finished. Each grant and each cancellation updated three trees of 200,000 entries, the loop stalled, and
+clients moved to the other gateway, which multiplied the work. Loads now wait in a FIFO queue and a hash table until the
+poll budget admits them. Three runs on a busy machine then finished, one after 149 login timeouts. Session starts and
+acquire replies still have no limit for each poll.
+
 ## Too little for bulk requesters
 
 A limit of 2,048 events a poll starved the account services when a backup's polls took a millisecond: they ended

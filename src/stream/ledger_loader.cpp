@@ -1,6 +1,7 @@
 #include "stream/ledger_loader.h"
 
 #include <algorithm>
+#include <map>
 
 #include "stream/range_fetcher.h"
 #include "stream/send_array.h"
@@ -35,7 +36,7 @@ LedgerLoader::LedgerLoader(const NodeContext& context, const PartitionState& par
 void LedgerLoader::start_load(AccountId account_id, Sequence min_sequence) {
   cancel_load(account_id);
   loads_.emplace(account_id, Load{.min_sequence = min_sequence});
-  requests_.add_request(account_id);
+  queued_account_ids_.push_back(account_id);
 }
 
 void LedgerLoader::cancel_load(AccountId account_id) {
@@ -69,8 +70,19 @@ void LedgerLoader::on_poll(MonotonicTime now) {
        ++count) {
     continue_replay(waiting_loads_.extract(waiting_loads_.begin()).value().second);
   }
+  admit_loads(max_count);
   if (!requests_.is_empty()) {
     send_requests(now, max_count);
+  }
+}
+
+void LedgerLoader::admit_loads(std::size_t max_count) {
+  for (; max_count > 0 && !queued_account_ids_.empty(); --max_count) {
+    const auto entry = loads_.find(queued_account_ids_.front());
+    queued_account_ids_.pop_front();
+    if (entry != loads_.end() && std::exchange(entry->second.is_queued, false)) {
+      requests_.add_request(entry->first);
+    }
   }
 }
 

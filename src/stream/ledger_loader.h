@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <deque>
 #include <set>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -29,9 +30,11 @@ class LedgerLoader {
   void on_poll(MonotonicTime now);
 
  private:
-  /// A load is in `requests_`, then in `waiting_loads_`, then has a walk.
+  /// A load is in `queued_account_ids_`, then in `requests_`, then in `waiting_loads_`, then has a
+  /// walk.
   struct Load {
     Sequence min_sequence{};  // The replay waits for the stream to reach this.
+    bool is_queued = true;
     Sequence snapshot_sequence{};
     AccountLedger ledger;
     ChainWalker::WalkId walk_id;
@@ -39,6 +42,7 @@ class LedgerLoader {
     std::optional<std::size_t> service_index;  // Of the last attempt.
   };
 
+  void admit_loads(std::size_t max_count);
   void send_requests(MonotonicTime now, std::size_t max_count);
   void on_snapshot(const AccountLedger& ledger, Sequence snapshot_sequence);
   void continue_replay(AccountId account_id);
@@ -52,7 +56,9 @@ class LedgerLoader {
   std::uint8_t generation_;
   std::size_t service_count_;
   std::size_t preferred_service_index_;
-  std::map<AccountId, Load> loads_;
+  std::unordered_map<AccountId, Load> loads_;
+  /// Keeps a login storm out of the ordered containers below. Can name canceled loads.
+  std::deque<AccountId> queued_account_ids_;
   RequestWindow<AccountId> requests_{2048};
   std::set<std::pair<Sequence, AccountId>> waiting_loads_;  // By Load::min_sequence.
   PollBudget budget_{5us};                                  // For each load.
