@@ -10,6 +10,7 @@ constexpr Money kGeneratedBalance{1'000'000 * kUnitsPerCurrency};
 constexpr Price kGeneratedTickSize{kUnitsPerCurrency / 100};
 constexpr Price kGeneratedReferencePrice{100 * kUnitsPerCurrency};
 constexpr std::size_t kMaxAccountsPerBroker = 250;
+constexpr std::size_t kMinBrokerCount = 4;
 
 std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -55,8 +56,8 @@ ClientCredential generate_credential(char prefix, std::size_t number) {
 
 /// A multiple of the gateway count, so that all gateways get equally many sessions.
 std::size_t count_brokers(const Profile& profile, std::size_t account_count) {
-  const std::size_t min_count = std::max(profile.min_broker_login_count,
-                                         divide_rounding_up(account_count, kMaxAccountsPerBroker));
+  const std::size_t min_count =
+      std::max(kMinBrokerCount, divide_rounding_up(account_count, kMaxAccountsPerBroker));
   return std::min(divide_rounding_up(min_count, profile.gateway_count) * profile.gateway_count,
                   account_count);
 }

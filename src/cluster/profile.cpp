@@ -10,11 +10,11 @@ namespace {
 
 constexpr std::size_t kMaxAdminCount = 8;
 constexpr std::array<Profile, 4> kProfiles{{
-    // Name, gateways, engines, accounts, instruments, broker logins, polling.
-    {"small", 2, 2, 100, 8, 4, false},
-    {"pinned", 10, 3, 40'000, 600, 160, true},
-    {"fleet", 24, 8, 40'000, 600, 160, true},
-    {"scale", 100, 32, 400'000, 6'000, 1'600, false},
+    // Name, gateways, engines, accounts, instruments, polling.
+    {"small", 2, 2, 100, 8, false},
+    {"pinned", 10, 3, 40'000, 600, true},
+    {"fleet", 24, 8, 40'000, 600, true},
+    {"scale", 100, 32, 400'000, 6'000, false},
 }};
 
 Result<> override_count(const char* option_name, std::optional<std::size_t> value,

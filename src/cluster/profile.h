@@ -15,7 +15,6 @@ struct Profile {
   std::size_t engine_count = 0;
   std::size_t account_count = 0;
   std::size_t instrument_count = 0;
-  std::size_t min_broker_login_count = 0;
   bool is_polling = false;  // Order-path nodes poll on assigned CPUs if the host has enough.
   std::size_t account_service_count = 2;
   std::size_t admin_count = 1;
