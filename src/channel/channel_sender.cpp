@@ -10,6 +10,10 @@ namespace {
 // A batch of this size already amortizes its system call.
 constexpr std::uint64_t kMaxPacedBytes = 28 << 10;
 
+// Responses are about twice the size of their requests, and both windows reopen through the same
+// log. With equal windows, a backlog of requests would grow an unbounded one of responses.
+constexpr std::uint64_t kResponseWindowFactor = 2;
+
 // A confirmation without messages costs a group one log entry, so it waits for some to carry it.
 constexpr Duration kConfirmationDelay = 2ms;
 
@@ -40,6 +44,7 @@ ChannelSender::ChannelSender(const NodeContext& context, NodeId peer)
       max_messages_size_{get_max_messages_size(context.config)},
       max_payload_size_{context.config.get_max_payload_size()},
       window_bytes_{context.config.channel.window_bytes},
+      congestion_window_{(peer.role == Role::kGateway ? kResponseWindowFactor : 1) * window_bytes_},
       heartbeat_interval_{context.config.channel.heartbeat_interval},
       pacer_{make_pacer(context, peer)} {}
 

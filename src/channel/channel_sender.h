@@ -67,7 +67,7 @@ class ChannelSender {
   std::size_t max_messages_size_;
   std::size_t max_payload_size_;
   std::uint64_t window_bytes_;
-  CongestionWindow congestion_window_{window_bytes_};
+  CongestionWindow congestion_window_;
   Duration heartbeat_interval_;
   Pacer pacer_;
   CommitTimeLog commit_times_;

@@ -72,9 +72,9 @@ void BackupSender::on_entry_appended(std::size_t size) {
   has_new_entries_ = true;
 }
 
-void BackupSender::poll(bool is_group_committing) {
+void BackupSender::poll(bool is_urgent) {
   select_stream();
-  add_catch_up_credit(is_group_committing);
+  add_catch_up_credit(is_urgent);
   send_new_data();
   send_probe_if_due();
 }
@@ -150,14 +150,14 @@ void BackupSender::retransmit_gaps(Bytes gaps) {
   }
 }
 
-void BackupSender::add_catch_up_credit(bool is_group_committing) {
+void BackupSender::add_catch_up_credit(bool is_urgent) {
   const Duration elapsed = group_.active_time - std::exchange(last_poll_time_, group_.active_time);
   const bool is_busy = std::exchange(has_new_entries_, false);
   const Duration paced_time = std::min(elapsed, is_busy ? kMaxBusyCreditTime : kMaxIdleCreditTime);
   const std::int64_t cpu_credit =
-      (is_group_committing ? paced_time : kMaxIdleCreditTime) / kCatchUpTimePerByte;
+      (is_urgent ? kMaxIdleCreditTime : paced_time) / kCatchUpTimePerByte;
   const std::int64_t bytes_per_round_trip =
-      is_group_committing ? kCatchUpBytesPerRoundTrip : kUrgentBytesPerRoundTrip;
+      is_urgent ? kUrgentBytesPerRoundTrip : kCatchUpBytesPerRoundTrip;
   const std::int64_t link_credit = bytes_per_round_trip * elapsed / (round_trip_time_ + 1ns);
   credit_bytes_ += std::min(cpu_credit, link_credit);
 }

@@ -17,8 +17,8 @@ class BackupSender {
   /// Retransmits `gaps` at once.
   void on_ack(const Ack& ack, Bytes gaps);
   /// Sends what the window and the pacing allow. Pacing protects the latency of commits, so
-  /// it is looser while there are none: they may be waiting for this backup.
-  void poll(bool is_group_committing);
+  /// it is looser if they may be waiting for this backup, which `is_urgent` says.
+  void poll(bool is_urgent);
   void on_entry_appended(std::size_t size);
 
   /// Returns whether the last poll left data unsent.
@@ -42,7 +42,7 @@ class BackupSender {
   void acknowledge_through(std::uint64_t number);
   void reset_probe_timer();
   void retransmit_gaps(Bytes gaps);
-  void add_catch_up_credit(bool is_group_committing);
+  void add_catch_up_credit(bool is_urgent);
   void send_new_data();
   void send_probe_if_due();
 
@@ -67,7 +67,7 @@ class BackupSender {
   std::shared_ptr<const CheckpointImage> checkpoint_;  // Set during a transfer.
   std::uint64_t sent_number_;
   std::uint64_t acknowledged_number_ = 0;
-  SendWindow window_;
+  SendWindow window_{kWindowBytes};
   std::int64_t credit_bytes_ = 0;
   bool has_new_entries_ = false;
   bool has_backlog_ = false;

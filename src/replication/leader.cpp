@@ -77,11 +77,11 @@ void Leader::poll(WallTime time) {
   const std::size_t first = get_first_sender_index();
   const bool is_committing =
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
-  senders_[first].poll(is_committing);
+  senders_[first].poll(true);  // Commits wait for it.
   // A backlog fills its datagrams without batching, and earns its credit by the poll.
   if (senders_[1 - first].has_backlog() ||
       second_backup_pacer_.try_send(MonotonicTime{group_.active_time})) {
-    senders_[1 - first].poll(is_committing);
+    senders_[1 - first].poll(!is_committing);
   }
 }
 

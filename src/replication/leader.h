@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -8,6 +9,12 @@
 #include "replication/handover_timer.h"
 
 namespace kestrel::replication {
+
+/// A refused proposal makes its channel resend a whole window, which wastes the leader's link when
+/// that is already the limit. So the channels' windows, not this, normally bound the backlog.
+[[nodiscard]] inline std::size_t get_max_uncommitted_bytes(const ClusterConfig& config) {
+  return std::clamp<std::size_t>(32 * config.channel.window_bytes, kWindowBytes, 64 << 20);
+}
 
 /// The leader's work in one view: batches proposals into entries, sends and commits them.
 class Leader {
@@ -39,7 +46,7 @@ class Leader {
   ReplicatedLog& log_;
   std::uint64_t view_;
   std::array<BackupSender, 2> senders_;  // In the order of GroupContext::peer_indexes.
-  SendWindow uncommitted_entries_;
+  SendWindow uncommitted_entries_{get_max_uncommitted_bytes(group_.node.config)};
   ByteBuffer open_entry_;  // Empty, or the entry that proposals are added to.
   /// The last entry with commands, until a later entry's header records that it is committed.
   std::optional<std::uint64_t> unrecorded_index_;

@@ -14,6 +14,9 @@ inline constexpr std::size_t kWindowBytes = 2 << 20;
 /// Bounds the total size of numbered items that are not acknowledged yet.
 class SendWindow {
  public:
+  explicit SendWindow(std::size_t max_bytes)
+      : items_{max_bytes / kItemOverhead + 1}, limit_{max_bytes} {}
+
   [[nodiscard]] bool is_full() const { return used_bytes_ >= limit_.get_bytes(); }
   [[nodiscard]] bool is_empty() const { return items_.empty(); }
 
@@ -54,9 +57,9 @@ class SendWindow {
     std::size_t cost = 0;
   };
 
-  boost::circular_buffer<Item> items_{kWindowBytes / kItemOverhead + 1};
+  boost::circular_buffer<Item> items_;
   std::size_t used_bytes_ = 0;
-  CongestionWindow limit_{kWindowBytes};
+  CongestionWindow limit_;
   std::uint64_t reduced_number_ = 0;  // The last item when the window last shrank.
 };
 

@@ -65,7 +65,7 @@ TEST_F(ReplicationTest, LeaderWithoutAcksRefusesProposalsAndAppliesNone) {
   std::size_t accepted_bytes = 0;
   while (get_replica(0).propose({}, command, {})) {
     accepted_bytes += command.size();
-    ASSERT_LT(accepted_bytes, replication::kWindowBytes);
+    ASSERT_LT(accepted_bytes, replication::get_max_uncommitted_bytes(config));
   }
   run_for(1s);
   EXPECT_EQ(history.size(), initial_count);
