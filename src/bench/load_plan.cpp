@@ -21,8 +21,8 @@ Result<std::vector<LoginPlan>> select_logins(const BenchOptions& options,
   });
   const auto [shard_index, shard_count] = options.shard;
   std::vector<LoginPlan> logins;
-  for (std::size_t index = credentials->size() * shard_index / shard_count;
-       index < credentials->size() * (shard_index + 1) / shard_count; ++index) {
+  // `cluster init` deals accounts to logins in turn too, so an AccountFilter can select a shard.
+  for (std::size_t index = shard_index; index < credentials->size(); index += shard_count) {
     logins.push_back({std::move((*credentials)[index])});
   }
   if (logins.empty()) {
@@ -67,9 +67,14 @@ std::vector<ThreadPlan> create_threads(const BenchOptions& options, const Deploy
                                        std::size_t login_count) {
   constexpr double kRatePerThread = 150'000;
   constexpr std::size_t kLoginsPerThread = 5'000;
+  // With many sessions each request has a system call of its own, which also wakes a gateway.
+  constexpr double kUnbatchedRatePerThread = 12'000;
+  constexpr std::size_t kMaxBatchedLoginCount = 1'000;
   const std::vector<int>& cpus = deployment.load_generator_cpus;
+  const double rate_per_thread =
+      login_count > kMaxBatchedLoginCount ? kUnbatchedRatePerThread : kRatePerThread;
   const std::size_t count_for_rate =
-      std::min(static_cast<std::size_t>(options.workload.rates.rate / kRatePerThread),
+      std::min(static_cast<std::size_t>(options.workload.rates.rate / rate_per_thread),
                get_thread_affinity().size() / 2);
   const std::size_t default_count =
       cpus.empty() ? 1 + std::max(count_for_rate, login_count / kLoginsPerThread) : cpus.size();

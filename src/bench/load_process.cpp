@@ -46,6 +46,18 @@ void assign_checker_shards(std::span<const ThreadPlan> plans, history::CheckerCo
   }
 }
 
+/// Shard 0 reads the whole stream, because some checks span all accounts.
+AccountFilter select_fetched_accounts(const LoadTask& task) {
+  if (task.options.shard.index == 0) {
+    return {};
+  }
+  std::vector<AccountId> account_ids;
+  for (const ThreadPlan& plan : task.plans) {
+    std::ranges::copy(list_account_ids(plan), std::back_inserter(account_ids));
+  }
+  return history::make_account_filter(account_ids);
+}
+
 [[noreturn]] void exit_with_error(const Error& error) {
   fmt::print(stderr, "error: {}\n", error.message);
   ::_exit(EXIT_FAILURE);
@@ -101,6 +113,7 @@ Result<LoadResult> run_task(const LoadTask& task) {
   auto config = history::make_checker_config(task.genesis, task.deployment.cluster.engine_count);
   assign_checker_shards(task.plans, config);
   config.has_other_clients = task.has_other_clients;
+  config.fetched_accounts = select_fetched_accounts(task);
   auto feeder = history::LogFeeder::open(task.deployment, task.genesis, config);
   KESTREL_RETURN_IF_ERROR(feeder);
   history::Checker checker{std::move(config)};

@@ -1,8 +1,20 @@
 #include "history/checker_config.h"
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <numeric>
 
 namespace kestrel::history {
+
+AccountFilter make_account_filter(std::span<const AccountId> account_ids) {
+  const std::uint32_t lowest_id = to_underlying(std::ranges::min(account_ids));
+  std::uint32_t modulus = 0;
+  for (const AccountId account_id : account_ids) {
+    modulus = std::gcd(modulus, to_underlying(account_id) - lowest_id);
+  }
+  return modulus == 0 ? AccountFilter{UINT32_MAX, lowest_id}
+                      : AccountFilter{modulus, lowest_id % modulus};
+}
 
 CheckerConfig make_checker_config(const Genesis& genesis, std::size_t engine_count) {
   boost::unordered_flat_set<AccountId> cancel_on_disconnect_ids;

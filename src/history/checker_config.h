@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "core/reference_data.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel::history {
 
@@ -34,7 +36,12 @@ struct CheckerConfig {
   bool has_other_clients = false;
   /// Of all shards together, at most. It bounds how far the stream may lead a gateway's answer.
   std::size_t retained_trade_count = kDefaultRetainedTradeCount;
+  /// What LogFeeder fetches from another host. It must select every account of this history.
+  AccountFilter fetched_accounts;
 };
+
+/// Returns the narrowest filter that selects all of `account_ids`, which must not be empty.
+[[nodiscard]] AccountFilter make_account_filter(std::span<const AccountId> account_ids);
 
 /// Returns the config for a new cluster, with one shard and all sources.
 [[nodiscard]] CheckerConfig make_checker_config(const Genesis& genesis, std::size_t engine_count);

@@ -23,6 +23,7 @@ enum class RecordType : std::uint16_t {
   kEngineRecord,
   kSourceError,
   kBatchPublished,
+  kStreamSkip,
   // In a client file.
   kSessionStart = 32,
   kSessionEnd,

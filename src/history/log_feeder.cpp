@@ -60,7 +60,7 @@ Result<> LogFeeder::open_stream(const Deployment& deployment, const Genesis& gen
                                 CheckerConfig& config) {
   auto reader = is_role_local(deployment, Role::kSequencer)
                     ? make_journal_stream_reader(deployment, genesis.generation)
-                    : open_network_stream_reader(deployment, genesis);
+                    : open_network_stream_reader(deployment, genesis, config.fetched_accounts);
   KESTREL_RETURN_IF_ERROR(reader);
   const Result<Sequence> last_sequence = (*reader)->find_last_sequence();
   KESTREL_RETURN_IF_ERROR(last_sequence);
@@ -92,8 +92,10 @@ void LogFeeder::start_feeding(Checker& checker) {
 
 void LogFeeder::finish_feeding() {
   thread_ = {};
-  // Only idle time counts, so a backlog does not use up the timeout.
-  for (Duration idle_time{}; idle_time < kFinishTimeout; idle_time += kMinFinishTime) {
+  // Only idle time counts, so a backlog does not use up the timeout. A fetch that makes no progress
+  // ends as a failed feed.
+  const auto is_fetching = [](const Feed& feed) { return feed.reader->is_fetching(); };
+  for (Duration idle_time{}; idle_time < kFinishTimeout;) {
     for (auto idle_count = kMinFinishTime / kIdleInterval; idle_count > 0;) {
       idle_count -= feed_or_sleep() ? 0 : 1;
       checker_->drain_logs();
@@ -101,6 +103,7 @@ void LogFeeder::finish_feeding() {
     if (!checker_->is_awaiting_logs()) {
       return;
     }
+    idle_time += std::ranges::any_of(feeds_, is_fetching) ? Duration{} : kMinFinishTime;
   }
   remove_failed_feeds(read_clocks().monotonic, Duration{});
 }

@@ -17,6 +17,9 @@ class LogReader {
   /// Feeds a bounded number of records to `router`. Returns true if more may be ready.
   virtual bool poll_log(LogRouter& router, MonotonicTime now) = 0;
 
+  /// Returns whether records are known to exist that have yet to arrive.
+  [[nodiscard]] virtual bool is_fetching() const { return false; }
+
   /// Returns an error while the reader cannot tell whether more records exist, or cannot get them.
   [[nodiscard]] virtual Result<> check_health(MonotonicTime now) const = 0;
 };
@@ -38,6 +41,6 @@ class StreamReader : public LogReader {
     const Deployment& deployment, EngineId engine_id);
 
 [[nodiscard]] Result<std::unique_ptr<StreamReader>> open_network_stream_reader(
-    const Deployment& deployment, const Genesis& genesis);
+    const Deployment& deployment, const Genesis& genesis, AccountFilter accounts);
 
 }  // namespace kestrel::history

@@ -83,7 +83,7 @@ void LogRouter::on_stream_event(const StreamEvent& event) {
                           "stream sequence {} follows {}", event.sequence, stream_sequence_);
   }
   stream_sequence_ = event.sequence;
-  if (event.type == EventType::kTradeReport) {
+  if (event.type == EventType::kTradeReport && has_whole_stream_) {
     check_match(event);
   }
   if (event.account_id == kNoAccount) {
@@ -94,6 +94,15 @@ void LogRouter::on_stream_event(const StreamEvent& event) {
     get_batch(event.account_id).stream_events.push_back(event);
   }
   count_record();
+}
+
+void LogRouter::skip_stream_through(Sequence sequence) {
+  if (sequence > stream_sequence_) {
+    writer_.write_record({RecordType::kStreamSkip, 0, to_bytes(sequence)});
+    stream_sequence_ = sequence;
+    has_whole_stream_ = false;
+    count_record();
+  }
 }
 
 void LogRouter::on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages) {
@@ -185,7 +194,7 @@ void LogRouter::report_unpaired_event(MatchState& match) {
 }
 
 void LogRouter::finish_checks() {
-  if (batches_.front().has_stream) {
+  if (batches_.front().has_stream && has_whole_stream_) {
     for (MatchState& match : matches_) {
       const bool is_last_event =
           match.unpaired_event && match.unpaired_event->sequence == stream_sequence_;

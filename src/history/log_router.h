@@ -22,6 +22,9 @@ class LogRouter {
 
   /// Takes each committed event once, in order.
   void on_stream_event(const StreamEvent& event);
+  /// Declares that the events not yet given, through `sequence`, belong to other clients' accounts.
+  /// If there are any, matches are no longer paired.
+  void skip_stream_through(Sequence sequence);
 
   /// Takes whole channel messages from `sender` that the engine has committed: each once, in the
   /// order of that engine's log.
@@ -62,6 +65,7 @@ class LogRouter {
   Sequence stream_sequence_;
   Sequence split_match_sequence_;  // The counterpart of this report may precede the history.
   bool has_other_clients_;
+  bool has_whole_stream_ = true;
   std::array<MatchState, 256> matches_{};  // Indexed by EngineId.
   CheckResult result_;
   HistoryWriter writer_;

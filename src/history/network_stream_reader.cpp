@@ -14,12 +14,15 @@ constexpr Duration kReplyTimeout = 3s;
 class NetworkStreamReader final : public StreamReader {
  public:
   NetworkStreamReader(const ClusterConfig& config, const Genesis& genesis,
-                      std::unique_ptr<ToolEndpoint> endpoint)
-      : endpoint_{std::move(endpoint)},
+                      std::unique_ptr<ToolEndpoint> endpoint, AccountFilter accounts)
+      : is_filtered_{!accounts.selects_all()},
+        endpoint_{std::move(endpoint)},
         fetcher_{NodeContext{endpoint_->get_node_id(), 1, config, genesis, *endpoint_, metrics_},
-                 get_base_sequence(genesis), [this](EventSpan events, Sequence /*last*/) {
+                 get_base_sequence(genesis),
+                 [this](EventSpan events, Sequence /*last*/) {
                    events_.insert(events_.end(), events.begin(), events.end());
-                 }} {}
+                 },
+                 accounts} {}
 
   Result<Sequence> find_last_sequence() override {
     MonotonicTime now = read_clocks().monotonic;
@@ -38,16 +41,25 @@ class NetworkStreamReader final : public StreamReader {
   bool poll_log(LogRouter& router, MonotonicTime now) override {
     exchange_datagrams(now, Duration{});
     fetcher_.on_poll(now);
+    const Sequence previous_sequence = router.get_stream_sequence();
     for (const StreamEvent& event : events_) {
+      if (is_filtered_) {
+        router.skip_stream_through(event.sequence - 1);
+      }
       router.on_stream_event(event);
     }
-    const bool has_events = !events_.empty();
+    if (is_filtered_) {
+      router.skip_stream_through(fetcher_.get_delivered_sequence());
+    }
+    const bool has_events = router.get_stream_sequence() != previous_sequence;
     events_.clear();
     if (has_events || !fetcher_.has_gap()) {
       progress_deadline_ = now + kReplyTimeout;
     }
     return has_events;
   }
+
+  bool is_fetching() const override { return fetcher_.has_gap(); }
 
   Result<> check_health(MonotonicTime now) const override {
     if (!has_quorum(now)) {
@@ -84,6 +96,7 @@ class NetworkStreamReader final : public StreamReader {
     });
   }
 
+  bool is_filtered_;
   std::unique_ptr<ToolEndpoint> endpoint_;
   Metrics metrics_;
   RangeFetcher fetcher_;
@@ -97,11 +110,13 @@ class NetworkStreamReader final : public StreamReader {
 }  // namespace
 
 Result<std::unique_ptr<StreamReader>> open_network_stream_reader(const Deployment& deployment,
-                                                                 const Genesis& genesis) {
+                                                                 const Genesis& genesis,
+                                                                 AccountFilter accounts) {
   auto endpoint =
       ToolEndpoint::open(deployment, compute_fingerprint(genesis, deployment.cluster.engine_count));
   KESTREL_RETURN_IF_ERROR(endpoint);
-  return std::make_unique<NetworkStreamReader>(deployment.cluster, genesis, std::move(*endpoint));
+  return std::make_unique<NetworkStreamReader>(deployment.cluster, genesis, std::move(*endpoint),
+                                               accounts);
 }
 
 }  // namespace kestrel::history

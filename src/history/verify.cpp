@@ -69,6 +69,8 @@ Result<bool> replay_log_batch(HistoryReader& reader, LogRouter& router) {
       router.on_engine_record(load_value<EngineRecord>(payload));
     } else if (is_record<StreamEvent>(*record, RecordType::kStreamEvent)) {
       router.on_stream_event(load_value<StreamEvent>(payload));
+    } else if (is_record<Sequence>(*record, RecordType::kStreamSkip)) {
+      router.skip_stream_through(load_value<Sequence>(payload));
     } else if (record->type == RecordType::kSourceError) {
       router.on_source_error(static_cast<LogSource>(record->id),
                              {reinterpret_cast<const char*>(payload.data()), payload.size()});

@@ -5,10 +5,10 @@
 
 namespace kestrel {
 
-void select_events(EventSpan events, std::optional<GatewayId> partition,
-                   std::vector<StreamEvent>& output) {
+void select_events(EventSpan events, EventFilter filter, std::vector<StreamEvent>& output) {
   std::ranges::copy_if(events, std::back_inserter(output), [&](const StreamEvent& event) {
-    return !partition || is_in_partition(event, *partition);
+    return (!filter.partition || is_in_partition(event, *filter.partition)) &&
+           filter.accounts.selects(event.account_id);
   });
 }
 
@@ -53,7 +53,7 @@ void RangeSelection::read_journal(TradeJournalReader& reader) {
     if (!part || part->empty()) {
       return;
     }
-    select_events(*part, partition, events);
+    select_events(*part, filter, events);
     unread_range.after = unread_range.after + part->size();
   }
 }

@@ -11,9 +11,15 @@
 
 namespace kestrel {
 
-/// Appends to `output` the `events` that are in `partition`, or all of them without one.
-void select_events(EventSpan events, std::optional<GatewayId> partition,
-                   std::vector<StreamEvent>& output);
+struct EventFilter {
+  std::optional<GatewayId> partition;
+  AccountFilter accounts;
+
+  [[nodiscard]] bool selects_all() const { return !partition && accounts.selects_all(); }
+};
+
+/// Appends to `output` the `events` that pass `filter`.
+void select_events(EventSpan events, EventFilter filter, std::vector<StreamEvent>& output);
 
 /// Returns the event with that sequence and any that follow, or an empty span.
 using EventFinder = std::function<EventSpan(Sequence)>;
@@ -30,7 +36,7 @@ using EventFinder = std::function<EventSpan(Sequence)>;
 
 struct RangeSelection {
   SequenceRange unread_range;
-  std::optional<GatewayId> partition;
+  EventFilter filter;
   std::vector<StreamEvent> events;
   bool has_read_error = false;
 

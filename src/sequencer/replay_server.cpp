@@ -47,14 +47,15 @@ void ReplayServer::on_request(const Datagram& datagram, MonotonicTime now) {
 bool ReplayServer::queue_retransmit(NodeId source, Bytes payload, MonotonicTime now) {
   const auto request = consume_value<RetransmitRequest>(payload);
   if (!request || !payload.empty() || request->range.last < request->range.after ||
-      request->range.get_count() > kMaxRetransmitCount) {
+      request->range.get_count() > kMaxRetransmitCount || request->accounts.modulus == 0) {
     return false;
   }
   if (source.role == Role::kAccountService && request->range.is_empty()) {
     store_.set_checkpoint_sequence(source.index, request->checkpoint_sequence);
   }
   const RangeHeader header{.request_time = request->request_time, .range = request->range};
-  const auto send_reply = [=, this] { return send_retransmit(source, header); };
+  const EventFilter filter{get_partition(source), request->accounts};
+  const auto send_reply = [=, this] { return send_retransmit(source, header, filter); };
   queue_.add_request(
       source.role == Role::kGateway ? ReplayPriority::kGapRepair : ReplayPriority::kBulk,
       {source, request->range.last, send_reply, now});
@@ -94,21 +95,21 @@ bool ReplayServer::queue_reference(NodeId source, Bytes payload, MonotonicTime n
   return true;
 }
 
-std::size_t ReplayServer::send_retransmit(NodeId destination, RangeHeader header) {
+std::size_t ReplayServer::send_retransmit(NodeId destination, RangeHeader header,
+                                          EventFilter filter) {
   const SequenceRange range = header.range;
   if (!range.is_empty() && store_.find_recent_events(range.after + 1).empty()) {
-    read_journaled_range(destination, header);
+    read_journaled_range(destination, header, filter);
     return range.get_count() / kScannedEventsPerCostUnit;
   }
-  const std::optional<GatewayId> partition = get_partition(destination);
   std::size_t sent_count = 0;
   do {  // Repeats where the ring wraps.
     EventSpan remainder = store_.find_recent_events(header.range.after + 1);
     EventSpan events = consume_prefix(remainder, range.last - header.range.after);
     header.range.last = header.range.after + events.size();
-    if (partition) {
+    if (!filter.selects_all()) {
       events_.clear();
-      select_events(events, partition, events_);
+      select_events(events, filter, events_);
       events = events_;
     }
     send_range(destination, MessageKind::kRetransmitReply, header, events);
@@ -119,11 +120,12 @@ std::size_t ReplayServer::send_retransmit(NodeId destination, RangeHeader header
   return std::max(sent_count, range.get_count() / kScannedEventsPerCostUnit);
 }
 
-void ReplayServer::read_journaled_range(NodeId destination, RangeHeader header) {
+void ReplayServer::read_journaled_range(NodeId destination, RangeHeader header,
+                                        EventFilter filter) {
   if (!store_.is_journaled(header.range.after + 1)) {
     return refuse_range(destination, header);
   }
-  const auto selection = std::make_shared<RangeSelection>(header.range, get_partition(destination));
+  const auto selection = std::make_shared<RangeSelection>(header.range, filter);
   const auto send_reply = [=, this] {
     RangeHeader part = header;
     part.range.last = selection->unread_range.after;
@@ -136,7 +138,7 @@ void ReplayServer::read_journaled_range(NodeId destination, RangeHeader header) 
       repairer_.on_read_error(part.range.after + 1);
       refuse_range(destination, part);
     } else if (!part.range.is_empty()) {
-      send_retransmit(destination, part);
+      send_retransmit(destination, part, filter);
     }
   };
   reads_.add_read(destination,

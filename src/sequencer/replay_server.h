@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "sequencer/event_selection.h"
 #include "sequencer/journal_repairer.h"
 #include "sequencer/reference_log.h"
 #include "sequencer/replay_queue.h"
@@ -36,12 +37,12 @@ class ReplayServer {
   bool queue_history(NodeId source, Bytes payload, MonotonicTime now);
   bool queue_reference(NodeId source, Bytes payload, MonotonicTime now);
   // These return their cost.
-  std::size_t send_retransmit(NodeId destination, RangeHeader header);
+  std::size_t send_retransmit(NodeId destination, RangeHeader header, EventFilter filter);
   std::size_t send_history(HistoryTask task);
   std::size_t send_reference(NodeId destination, const ReferenceRequest& request);
 
   void queue_history_task(const HistoryTask& task);
-  void read_journaled_range(NodeId destination, RangeHeader header);
+  void read_journaled_range(NodeId destination, RangeHeader header, EventFilter filter);
   void read_journaled_chains(HistoryTask task);
   void refuse_range(NodeId destination, RangeHeader header);
   void refuse_queries(const HistoryTask& task);

@@ -33,10 +33,12 @@ Metric& add_malformed_counter(Metrics& metrics) {
   return metrics.add_counter("stream_malformed_total", "Stream datagrams that failed to decode");
 }
 
-RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHandler handler)
+RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHandler handler,
+                           AccountFilter accounts)
     : transport_{context.transport},
       handler_{std::move(handler)},
-      request_size_{compute_request_size(context)},
+      accounts_{accounts},
+      request_size_{accounts.selects_all() ? compute_request_size(context) : kMaxRetransmitCount},
       delivered_sequence_{after},
       last_sequence_{after},
       selector_{context.node_id},
@@ -216,7 +218,9 @@ void RangeFetcher::send_requests(MonotonicTime now) {
 
 void RangeFetcher::send_request(Gap& gap, Sequence last, MonotonicTime now) {
   transport_.send(selector_.select_replica(gap.attempt_count), MessageKind::kRetransmitRequest,
-                  to_bytes(RetransmitRequest{now, {gap.after, last}}), {});
+                  to_bytes(RetransmitRequest{
+                      .request_time = now, .range = {gap.after, last}, .accounts = accounts_}),
+                  {});
   request_count_.add();
   retry_count_.add(gap.attempt_count > 0 ? 1 : 0);
   if (gap.attempt_count > 0 && !gap.was_refused && now >= reduction_time_) {

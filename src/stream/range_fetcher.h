@@ -19,15 +19,16 @@ namespace kestrel {
 /// has_gap is false. StreamReceiver adds the live packets.
 class RangeFetcher {
  public:
-  /// Receives the next events, which complete the stream through `last`. Only a partitioned stream
-  /// omits sequences. The handler must not call the fetcher's non-const methods.
+  /// Receives the next events, which complete the stream through `last`. Only a partition or an
+  /// account filter omits sequences. The handler must not call the fetcher's non-const methods.
   using EventHandler = std::function<void(EventSpan events, Sequence last)>;
 
   /// Out-of-order events beyond this count are discarded, and fetched when their turn comes.
   static constexpr std::size_t kMaxBufferedEventCount = 1 << 19;
 
   /// The first event delivered is `after` + 1.
-  RangeFetcher(const NodeContext& context, Sequence after, EventHandler handler);
+  RangeFetcher(const NodeContext& context, Sequence after, EventHandler handler,
+               AccountFilter accounts = {});
 
   /// Declares that the events through `last` exist, or soon will.
   void extend_range(Sequence last);
@@ -83,6 +84,7 @@ class RangeFetcher {
 
   Transport& transport_;
   EventHandler handler_;
+  AccountFilter accounts_;
   std::uint64_t request_size_;  // In sequences.
   Sequence delivered_sequence_;
   Sequence last_sequence_;

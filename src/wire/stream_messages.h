@@ -32,11 +32,24 @@ enum class RangeStatus : std::uint8_t {
 
 inline constexpr std::uint64_t kMaxRetransmitCount = 2048;
 
+/// Selects the events without an account, and those whose account id is congruent to `remainder`.
+struct AccountFilter {
+  std::uint32_t modulus = 1;  // Not 0.
+  std::uint32_t remainder = 0;
+
+  [[nodiscard]] bool selects_all() const { return modulus == 1; }
+  [[nodiscard]] bool selects(AccountId account_id) const {
+    return selects_all() || account_id == kNoAccount ||
+           to_underlying(account_id) % modulus == remainder;
+  }
+};
+
 /// MessageKind::kRetransmitRequest. An empty range asks only for RangeHeader::last_sequence.
 struct RetransmitRequest {
   MonotonicTime request_time;
   SequenceRange range;             // At most kMaxRetransmitCount sequences.
   Sequence checkpoint_sequence{};  // With an empty range: what an account service has released.
+  AccountFilter accounts;
 };
 
 /// MessageKind::kRetransmitReply, kReferenceReply and the partitioned kStream. Followed, in

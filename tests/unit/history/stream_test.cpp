@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "scenario.h"
 
 namespace kestrel::history {
@@ -58,6 +60,39 @@ TEST_P(Scenario, BrokenAccountChainIsCaught) {
   last_sequences_.clear();
   publish_transfer(EventType::kDeposit, 1);
   expect_findings({{Promise::kExactBalance, "previous_sequence 0"}});
+}
+
+TEST_P(Scenario, SkippedEventsMayBeCounterpartsButNotTheAccountsOwn) {
+  const auto skip_event = [&] {
+    sequence_ = sequence_ + 1;
+    checker_->get_router().skip_stream_through(sequence_);
+  };
+  log_in();
+  accept_order(1, {});
+  const TradeReport trade = make_trade(1, 1, 1);
+  skip_event();
+  publish_event(make_event(EventType::kTradeReport, kAccount, trade));
+  receive_execution(trade);
+  skip_event();
+  receive_balance(kBalance, 0, 1);
+  last_sequences_[kAccount] = sequence_;
+  publish_transfer(EventType::kDeposit, 1);
+  expect_findings({{Promise::kExactBalance, "previous_sequence 4"}});
+}
+
+TEST(AccountFilterTest, SelectsEveryGivenAccountAndFewOthers) {
+  const auto list_selected_ids = [](const std::vector<AccountId>& account_ids) {
+    std::vector<std::uint32_t> ids(12);
+    std::iota(ids.begin(), ids.end(), 0);
+    const AccountFilter filter = make_account_filter(account_ids);
+    std::erase_if(ids, [&](std::uint32_t id) { return !filter.selects(AccountId{id}); });
+    return ids;
+  };
+  using Ids = std::vector<std::uint32_t>;
+  EXPECT_EQ(list_selected_ids({AccountId{7}}), Ids{7});
+  EXPECT_EQ(list_selected_ids({AccountId{11}, AccountId{7}}), (Ids{3, 7, 11}));
+  EXPECT_EQ(list_selected_ids({AccountId{4}, AccountId{0}, AccountId{10}}),
+            (Ids{0, 2, 4, 6, 8, 10}));
 }
 
 TEST_P(Scenario, MatchWithOneReportIsCaught) {

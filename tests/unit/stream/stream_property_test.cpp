@@ -68,6 +68,7 @@ TEST_F(MalformedDatagramTest, InvalidRequestsAreCountedAndNotAnswered) {
   const NodeId service = make_account_service_node(0);
   using enum MessageKind;
   expect_malformed(server, kRetransmitRequest, std::uint8_t{});
+  expect_malformed(server, kRetransmitRequest, RetransmitRequest{.accounts = {.modulus = 0}});
   expect_malformed(server, kRetransmitRequest, RetransmitRequest{.range = {Sequence{1}}});
   expect_malformed(server, kRetransmitRequest,
                    RetransmitRequest{.range = {.last = Sequence{kMaxRetransmitCount + 1}}});

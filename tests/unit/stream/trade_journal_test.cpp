@@ -38,10 +38,13 @@ class TradeJournalTest : public StreamFixture {
   }
 
   /// Leaves the requests of a tool for every event in progress.
-  void start_tool_fetch() {
-    fetcher_.emplace(make_context(kToolNode), Sequence{}, [this](EventSpan events, Sequence) {
-      fetched_events_.insert(fetched_events_.end(), events.begin(), events.end());
-    });
+  void start_tool_fetch(AccountFilter accounts = {}) {
+    fetcher_.emplace(
+        make_context(kToolNode), Sequence{},
+        [this](EventSpan events, Sequence) {
+          fetched_events_.insert(fetched_events_.end(), events.begin(), events.end());
+        },
+        accounts);
     on_tool_datagram_ = [this](const Datagram& datagram) { fetcher_->on_datagram(datagram, now_); };
     fetcher_->extend_range(get_last_sequence());
     fetched_events_.clear();
@@ -90,6 +93,25 @@ class TradeJournalTest : public StreamFixture {
   std::optional<RangeFetcher> fetcher_;
   std::vector<StreamEvent> fetched_events_;
 };
+
+TEST_F(TradeJournalTest, ToolFetchesOnlyTheSelectedAccountsFromJournalAndMemory) {
+  config_.stream.retention_event_count = 256;
+  start_nodes();
+  for (int round = 0; round < 100; ++round) {
+    commit_trades(kAccount, 30);
+    commit_trades(kOtherAccount, 30);
+    commit_instrument(0, round % 2 == 0);
+    run_for(1ms);
+  }
+  commit_trades(kAccount, 1);
+  start_tool_fetch({.modulus = 8, .remainder = 1});
+  ASSERT_TRUE(run_tool_fetch());
+  std::vector<StreamEvent> expected_events = events_;
+  std::erase_if(expected_events, [](const StreamEvent& event) {
+    return event.account_id != kOtherAccount && event.account_id != kNoAccount;
+  });
+  EXPECT_EQ(fetched_events_, expected_events);
+}
 
 TEST_F(TradeJournalTest, SyncedEventsSurvivePowerLossAndReplayDoublesNone) {
   start_nodes();
