@@ -54,10 +54,10 @@ void assign_dedicated_cpus(Deployment& deployment, Cpus cpus) {
 // so they share no CPU with a node for which orders wait. A responder is busier than a leader, so
 // each is paired with another group's leader.
 void assign_shared_cpus(Deployment& deployment, Cpus cpus) {
-  const Cpus batching_cpus = take_cpus(cpus, cpus.size() / 7);
+  const Cpus batching_cpus = take_cpus(cpus, cpus.size() / 11);
   distribute_nodes(select_nodes(deployment, Role::kSequencer), batching_cpus);
   distribute_nodes(select_nodes(deployment, Role::kEngine, 2), batching_cpus, 1);
-  const Cpus engine_cpus = take_cpus(cpus, cpus.size() * 4 / 9);
+  const Cpus engine_cpus = take_cpus(cpus, cpus.size() * 2 / 5);
   const Nodes leaders = select_nodes(deployment, Role::kEngine, 0);
   distribute_nodes(leaders, engine_cpus);
   distribute_nodes(select_nodes(deployment, Role::kEngine, 1), engine_cpus,
@@ -81,12 +81,12 @@ bool assign_cpus(Deployment& deployment, Cpus cpus) {
   constexpr std::size_t kMaxNodesPerCpu = 3;
   const std::size_t dedicated_count = deployment.count_nodes(Role::kGateway) +
                                       deployment.count_nodes(Role::kEngine) + kSequencerCpuCount;
-  // At least 9 of 32 CPUs run clients and background work.
-  const std::size_t node_cpu_count = std::min(dedicated_count, cpus.size() * 23 / 32);
+  // At least 10 of 32 CPUs run clients and background work.
+  const std::size_t node_cpu_count = std::min(dedicated_count, cpus.size() * 22 / 32);
   if (cpus.size() < kMinCpuCount || dedicated_count > kMaxNodesPerCpu * node_cpu_count) {
     return false;
   }
-  deployment.background_cpus = take_background_cpus(cpus, (cpus.size() - node_cpu_count) * 3 / 10);
+  deployment.background_cpus = take_background_cpus(cpus, (cpus.size() - node_cpu_count) * 3 / 11);
   const auto assign =
       node_cpu_count == dedicated_count ? assign_dedicated_cpus : assign_shared_cpus;
   assign(deployment, take_cpus(cpus, node_cpu_count));

@@ -127,6 +127,8 @@ void enable_pacing(Deployment& deployment) {
       .replication_interval = 200us, .response_interval = 500us, .report_delay = 150us};
   if (has_shared_cpus) {
     config.pacing.replication_interval = 1ms;
+    config.stream.fanout = StreamFanout::kPartitioned;
+    config.replication.prefer_first_replica = true;  // The CPU placement assumes that it leads.
   } else if (has_rings) {
     config.pacing.replication_interval = 50us;
     config.pacing.response_interval = 300us;

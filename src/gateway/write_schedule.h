@@ -33,14 +33,16 @@ class WriteSchedule {
   }
 
   /// Returns how many sessions this poll may write. New orders are read between polls, so one
-  /// write is best, but writes must keep a share of the time when polls are far apart.
+  /// write is best, but writes need a rising share of the time as polls get further apart.
   [[nodiscard]] std::size_t take_write_count(MonotonicTime now) {
-    const Duration elapsed = now - std::exchange(poll_time_, now);
-    return max_delay_ == Duration{} ? SIZE_MAX : 1 + elapsed / kTimePerExtraWrite;
+    const Duration elapsed = std::min(now - std::exchange(poll_time_, now), kMaxCountedTime);
+    const std::size_t step_count = elapsed / kStepTime;
+    return max_delay_ == Duration{} ? SIZE_MAX : 1 + step_count * step_count;
   }
 
  private:
-  static constexpr Duration kTimePerExtraWrite = 40us;
+  static constexpr Duration kStepTime = 35us;
+  static constexpr Duration kMaxCountedTime = 1ms;
 
   Duration max_delay_;
   EngineSet answered_engines_;  // Since the last release.
