@@ -35,3 +35,33 @@ run, so part of that is lower load.
 Dealing Zipf-skewed instruments round-robin gave one of three engines 51% of the requests, which
 saturated it. The built-in workload now places instruments by expected volume, as an operator does
 with the `engine` column of `instruments.csv`. Accounts are not placed by load.
+
+## Rebalancing `fleet`
+
+With [new orders going first](ingress-priority.md), the report by gateway showed what set p99: 24 gateways on
+11 CPUs left two CPUs with three each, and those six had a p99 of 800 to 2,100 against about 500 for the rest.
+A twelfth CPU took the fleet from 182 / 742 to 155 / 499. It came from the checker's log reader, which now runs on
+the background CPUs.
+
+The seven load threads were then 95% busy, and their delay decided the round trip. The faster engine allowed taking
+a CPU from the second backups. These are two alternating 3 s runs each, on a quiet host, with round-trip p99 last:
+
+| Second backups' CPUs, load CPUs | Fan-out | One extra write for each | Results |
+|---|---|---|---|
+| 3, 7 | Partitioned | 40 us | 214 / 557 / 2,074; 181 / 544 / 1,971 |
+| 3, 7 | Partitioned | 15 us | 200 / 557 / 2,125; 174 / 531 / 1,869 |
+| 2, 8 | Multicast | 15 us | 234 / 736 / 2,176; 203 / 666 / 1,946 |
+| 2, 8 | Partitioned | 15 us | 211 / 614 / 1,843; 192 / 550 / 1,766. Chosen |
+| The same, orders paced at 120 us | | | 221 / 582 / 1,818; 211 / 582 / 1,766 |
+| The same, responses every 650 us | | | 221 / 640 / 1,971; 205 / 582 / 1,869 |
+| The same, responses every 400 us and acks every 500 us | | | 272 / 723 / 1,818; 237 / 608 / 1,843 |
+
+`pinned` was better with 40 us, so the number of writes now grows with the square of the time between polls.
+Seven engine CPUs saturated (371 / 6,861). A third round ran while the hypervisor withheld CPU time, and its
+round-trip p99 was 2 to 10 ms in every layout: the fleet has no reserve for that.
+
+All rows but the first also let the checker's backlog grow 16 times longer before it took priority. Alone, that gave
+211 / 614 / 1,843 and 192 / 550 / 1,766 against 221 / 602 / 1,920 and 198 / 557 / 1,741, so it was not kept.
+
+The price of two shared CPUs is paid after a failure, when a second backup has to respond from there. Leadership
+therefore returns to replica 0 in this profile.

@@ -33,7 +33,8 @@ struct ReplicationConfig {
   Duration heartbeat_interval = 5ms;
   Duration leader_timeout = 50ms;
   /// Returns the leadership to replica 0, so that leaders do not collect on one host. Each return
-  /// pauses the group for an election, so it is off on one machine. See journal/three-hosts.md.
+  /// pauses the group for an election, so turn it on only where replicas share hosts or CPUs with
+  /// other groups'. See journal/three-hosts.md.
   bool prefer_first_replica = false;
   std::uint64_t segment_bytes = 64 << 20;
   std::uint64_t checkpoint_interval_bytes = 128 << 20;  // Bounds what a restart reads.
