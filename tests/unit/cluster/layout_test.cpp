@@ -34,7 +34,7 @@ TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
   EXPECT_GE(deployment.load_generator_cpus.size(), 4U);
 }
 
-TEST(LayoutTest, FleetSharesCpusButNotWithinAGroup) {
+TEST(LayoutTest, FleetSharesCpusButNotWithinAnEngine) {
   const Deployment deployment = plan_for_cpus({.profile = "fleet"}, 32).value();
   std::set<std::pair<NodeId, int>> group_cpus;
   for (const NodeConfig& node : deployment.nodes) {
@@ -43,7 +43,7 @@ TEST(LayoutTest, FleetSharesCpusButNotWithinAGroup) {
       group_cpus.emplace(get_replica(node.id, 0), *node.cpu);
     }
   }
-  EXPECT_EQ(group_cpus.size(), 24U + 8 * 3 + 3);
+  EXPECT_EQ(group_cpus.size(), 24U + 8 * 3 + 2);  // The sequencer has two, as in `pinned`.
 }
 
 TEST(LayoutTest, SleepsWithLongerTimeoutsIfSmallOrShortOfCpus) {
