@@ -13,7 +13,7 @@ from kestrel_audit.record import read_events
 
 AUDIT_SCRIPT = Path(__file__).parents[2] / "scripts/audit"
 FAULT_NAMES = ["gateway-pause", "stream-gap", "engine-old-disk", "sequencer-empty-disk",
-               "datagram-loss", "cluster-kill"]
+               "datagram-loss", "cluster-kill", "gateway-isolation", "admin-empty-disk"]
 
 
 @pytest.fixture(scope="module")
@@ -122,6 +122,11 @@ def extend_gap_to_whole_run(events):
     events.extend(select_events(events, "gap_end"))
 
 
+def change_events(events, event_type, **fields):
+    for event in select_events(events, event_type):
+        event.update(fields)
+
+
 def change_requests(events, **fields):
     for event in select_events(events, "request"):
         event["request"].update(fields)
@@ -151,6 +156,12 @@ MUTATIONS = {
     "order_has_one_outcome acks_keep_request_order": repeat_first_ack,
     "repeated_action_has_same_outcome": apply_repeated_actions,
     "resume_repeats_reports": change_resumed_reports,
+    "only_isolated_gateway_closes_sessions":
+        lambda events: change_events(events, "isolation", is_closed=False),
+    "first_replica_leads_again":
+        lambda events: events.append({"type": "leaders", "backup_names": ["sequencer-0"]}),
+    "answered_action_is_audited": lambda events: change_events(events, "audit_record", outcomes=[]),
+    "account_was_probed": lambda events: change_events(events, "probe", type="ignored"),
 }
 
 

@@ -84,18 +84,18 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
     generator = random.Random(arguments.seed)
     desk = RiskDesk(cluster, recorder)
     addresses = [node["address"] for node in cluster.get_nodes("gateway")][:arguments.gateway_count]
-    injector = FaultInjector(cluster, recorder, addresses, generator.random())
+    engine_count = len({node["id"] for node in cluster.get_nodes("engine")})
+    workload = Workload(desk, recorder, addresses, engine_count, ACCOUNT_PAIR_COUNT)
+    injector = FaultInjector(cluster, recorder, addresses, workload.idle_login, generator.random())
     fault_names = arguments.fault or list(injector.faults)
     if not injector.faults.keys() >= set(fault_names):
         sys.exit(f"--fault must be one of: {', '.join(injector.faults)}")
-    engine_count = len({node["id"] for node in cluster.get_nodes("engine")})
-    workload = Workload(desk, recorder, addresses, engine_count, ACCOUNT_PAIR_COUNT)
     stop_event = threading.Event()
     with ThreadPoolExecutor(3 * ACCOUNT_PAIR_COUNT + 1) as executor:
         futures = [executor.submit(workload.run_sessions, logins, generator.random(), stop_event)
                    for logins in workload.login_groups]
         futures += [executor.submit(desk.run_workload, account_id, generator.random(), stop_event)
-                    for account_id in workload.account_ids]
+                    for account_id in workload.account_ids[:-1]]
         if arguments.rate:
             futures.append(executor.submit(run_background_load, arguments, cluster, recorder))
         try:
@@ -104,15 +104,19 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
             else:
                 time.sleep(3 if arguments.rate else 0)  # The load generator logs in and warms up.
                 injector.run_faults(fault_names, arguments.duration)
-                injector.record_crashes()
+            if cluster.config["replication"]["prefer_first_replica"]:
+                recorder.add_event("leaders", backup_names=cluster.wait_for_first_replicas())
         finally:
             stop_event.set()
         for future in futures:
             future.result()
-        list(executor.map(workload.settle_account,
-                          [login for logins in workload.login_groups for login in logins[:2]]))
+        single_logins = [login for logins in workload.login_groups for login in logins[:2]]
+        list(executor.map(workload.settle_account, [*single_logins, workload.idle_login]))
         list(executor.map(lambda account: desk.export_trades(account, workload.start_sequence),
                           workload.account_ids))
+        list(executor.map(desk.export_audit_record, workload.account_ids))
+    if not arguments.config:
+        injector.record_crashes()
 
 
 def check_record(path: Path) -> bool:

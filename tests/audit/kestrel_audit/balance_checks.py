@@ -116,6 +116,10 @@ def check_exposure(history: History, account: Account) -> None:
 def check_final_probe(history: History, account: Account) -> None:
     """After the faults, orders that sum to the available amount fit, and 0.0001 more does not."""
     acked_ids = {report.order_id for view in account.views for _, report in view.list_live_acks()}
-    results = [order_id in acked_ids for order_id in account.probe_order_ids]
-    history.check_rule("whole_balance_is_spendable", results[-1:] == [False] and all(results[:-1]),
-                       account_id=account.account_id, results=results)
+    history.check_rule("account_was_probed", bool(account.probe_order_ids),
+                       account_id=account.account_id)
+    for address, order_ids in account.probe_order_ids.items():
+        results = [order_id in acked_ids for order_id in order_ids]
+        history.check_rule("whole_balance_is_spendable",
+                           results[-1:] == [False] and all(results[:-1]),
+                           account_id=account.account_id, address=address, results=results)

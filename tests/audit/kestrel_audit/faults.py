@@ -8,27 +8,26 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from functools import partial
+from pathlib import Path
 
 from .cluster import Cluster, Node
 from .record import Recorder
+from .session import Login, Session
 
 FAULT_SECONDS = 2
-SECONDS_PER_UNIT = {"s": 1, "ms": 1e-3, "us": 1e-6, "ns": 1e-9}
-
-
-def parse_seconds(duration: str) -> float:
-    number = duration.rstrip("mnsu")
-    return float(number) * SECONDS_PER_UNIT[duration[len(number):]]
+RECOVERY_COUNTER_NAMES = ["stream_resets_total", "replication_installed_checkpoints_total",
+                          "trade_journal_backfilled_events_total", "trade_journal_repairs_total"]
 
 
 class FaultInjector:
     def __init__(self, cluster: Cluster, recorder: Recorder, addresses: list[str],
-                 seed: float) -> None:
+                 idle_login: Login, seed: float) -> None:
         self._cluster = cluster
         self._recorder = recorder
         self._addresses = addresses
+        self._idle_login = idle_login
         self._generator = random.Random(seed)
         self._node_names = self._fetch_node_names()
         self.faults: dict[str, Callable[[], None]] = {
@@ -39,6 +38,12 @@ class FaultInjector:
             "account-service-kill": partial(self._kill_node, "account-service"),
             "account-service-empty-disk": partial(self._delete_disk, "account-service"),
             "admin-kill": partial(self._kill_node, "admin"),
+            "admin-empty-disk": partial(self._delete_disk, "admin"),
+            "gateway-long-pause": partial(self._pause_node, "gateway",
+                                          cluster.get_seconds("channel", "timeout") + 1),
+            "gateway-isolation": self._isolate_gateway,
+            "sequencer-every-disk": self._replace_sequencer_disks,
+            "sequencer-corrupt-trades": self._corrupt_trade_journal,
         }
         for role in ("gateway", "engine", "sequencer"):
             self.faults[f"{role}-kill"] = partial(self._kill_node, role)
@@ -75,6 +80,13 @@ class FaultInjector:
         self.record_crashes()
         self._cluster.start_nodes()
         self._node_names = self._fetch_node_names()
+        self._record_recovery_counters()
+
+    def _record_recovery_counters(self) -> None:
+        """Record which recovery paths each process has taken. No rule reads these counts."""
+        self._recorder.add_event("counters", values=[
+            (node["pid"], name, node["metrics"][name]) for node in self._cluster.fetch_nodes()
+            for name in RECOVERY_COUNTER_NAMES if node["metrics"].get(name)])
 
     def _kill_processes(self, nodes: list[Node]) -> None:
         descriptors = [os.pidfd_open(node["pid"]) for node in nodes]
@@ -111,10 +123,10 @@ class FaultInjector:
         self._kill_processes([self._select_node(role)])
         time.sleep(self._generator.uniform(0, 1))
 
-    def _pause_node(self, role: str) -> None:
+    def _pause_node(self, role: str, pause_seconds: float = FAULT_SECONDS) -> None:
         pid = self._select_node(role)["pid"]
         os.kill(pid, signal.SIGSTOP)
-        time.sleep(FAULT_SECONDS)
+        time.sleep(pause_seconds)
         os.kill(pid, signal.SIGCONT)
 
     def _partition_node(self, role: str) -> None:
@@ -124,6 +136,38 @@ class FaultInjector:
         with self._apply_rule([node], drop=drops_input):
             with self._apply_rule(peers, sources=[node["name"]], drop=drops_output):
                 time.sleep(FAULT_SECONDS)
+
+    def _isolate_gateway(self) -> None:
+        """Drop a gateway's input, and record whether it closes a session and then a new login."""
+        node = self._select_node("gateway")
+        isolation_seconds = max(2 * self._cluster.get_seconds("stream", "silence_timeout"),
+                                5 * self._cluster.get_seconds("channel", "heartbeat_interval"))
+        sessions = [Session(self._recorder, self._idle_login, node["address"]) for _ in range(2)]
+        with closing(sessions[0]), closing(sessions[1]):
+            sessions[0].connect()
+            was_open = not sessions[0].wait_for_close(0.3)
+            with self._apply_rule([node], drop=1):
+                is_closed = sessions[0].wait_for_close(isolation_seconds + FAULT_SECONDS)
+                sessions[1].connect()
+                is_refused = sessions[1].wait_for_close(FAULT_SECONDS) and not sessions[1].name
+        self._recorder.add_event("isolation", was_open=was_open, is_closed=is_closed,
+                                 is_refused=is_refused)
+
+    def _replace_sequencer_disks(self) -> None:
+        """Delete each replica's data as soon as the previous replica is healthy again."""
+        for node in self._cluster.fetch_nodes():
+            if node["role"] == "sequencer":
+                self._restart_nodes()
+                self._remove_files(node)
+
+    def _corrupt_trade_journal(self) -> None:
+        """Invert one written byte of a running replica's oldest segment."""
+        path = min(Path(self._select_node("sequencer")["data_directory"]).glob("trades.*.segment"))
+        data = path.read_bytes().rstrip(b"\0")
+        offset = self._generator.randrange(len(data))
+        self._recorder.add_event("corruption", path=str(path), offset=offset)
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes([data[offset] ^ 0xFF]), offset)
 
     def _delete_disk(self, role: str) -> None:
         self._remove_files(self._select_node(role))
@@ -166,7 +210,7 @@ class FaultInjector:
         """Lose the stream until the gateway must know it, then restore all but retransmits."""
         node = self._select_node("gateway")
         with self._apply_rule([node], kinds=["stream", "retransmit_reply"], drop=1):
-            time.sleep(parse_seconds(self._cluster.config["stream"]["silence_timeout"]) + 0.5)
+            time.sleep(self._cluster.get_seconds("stream", "silence_timeout") + 0.5)
             self._recorder.add_event("gap_start", address=node["address"])
             time.sleep(0.5)
             with self._apply_rule([node], kinds=["retransmit_reply", "reference_reply"], drop=1):

@@ -29,6 +29,7 @@ class Trade:
 
 @dataclass
 class Action:
+    request_id: str
     name: str
     balance_change: int
     start_index: int
@@ -72,7 +73,7 @@ class Account:
     trades: list[Trade] = field(default_factory=list)
     order_trades: dict[int, list[Trade]] = field(default_factory=lambda: defaultdict(list))
     actions: list[Action] = field(default_factory=list)
-    probe_order_ids: list[int] = field(default_factory=list)
+    probe_order_ids: dict[str, list[int]] = field(default_factory=dict)  # By gateway address.
 
     def list_owners(self) -> list[View]:
         """Return the views that received their end marker, in epoch order."""
@@ -93,6 +94,7 @@ class History:
         self._sessions: dict[str, list[tuple[Account, View]]] = {}
         self._messages: dict[str, list[str]] = defaultdict(list)
         self._actions: dict[str, Action] = {}
+        self._counter_values: Counter[tuple[int, str]] = Counter()  # By pid and name.
         self._gap_start_index = NEVER
         for index, event in enumerate(events):
             self.coverage[event["type"]] += 1
@@ -151,12 +153,31 @@ class History:
     def _on_crashes(self, index: int, event: Event) -> None:
         self.check_rule("no_node_crashes", not event["names"], index=index, names=event["names"])
 
+    def _on_counters(self, index: int, event: Event) -> None:
+        for pid, name, value in event["values"]:
+            self.coverage[name] += value - self._counter_values[pid, name]
+            self._counter_values[pid, name] = value
+
+    def _on_isolation(self, index: int, event: Event) -> None:
+        self.check_rule("only_isolated_gateway_closes_sessions",
+                        event["was_open"] and event["is_closed"] and event["is_refused"],
+                        event=event)
+
+    def _on_leaders(self, index: int, event: Event) -> None:
+        self.check_rule("first_replica_leads_again", not event["backup_names"], event=event)
+
+    def _on_audit_record(self, index: int, event: Event) -> None:
+        outcomes = set(map(tuple, event["outcomes"]))
+        for action in self.accounts[event["account_id"]].actions:
+            self.check_rule("answered_action_is_audited",
+                            (action.request_id, action.sequence) in outcomes, action=action)
+
     def _on_action(self, index: int, event: Event) -> None:
         if event["request_id"] in self._actions:
             return
         name = event["action"].removeprefix("account/")
         amount = parse_amount(event.get("amount", "0"))
-        action = Action(name, -amount if name == "withdraw" else amount, index)
+        action = Action(event["request_id"], name, -amount if name == "withdraw" else amount, index)
         self._actions[event["request_id"]] = action
         if "account_id" in event:
             self.accounts[event["account_id"]].actions.append(action)
@@ -185,7 +206,7 @@ class History:
             account.order_trades[trade.order_id].append(trade)
 
     def _on_probe(self, index: int, event: Event) -> None:
-        self.accounts[event["account_id"]].probe_order_ids = event["order_ids"]
+        self.accounts[event["account_id"]].probe_order_ids[event["address"]] = event["order_ids"]
 
     def _on_gap_start(self, index: int, event: Event) -> None:
         self._gap_start_index = index

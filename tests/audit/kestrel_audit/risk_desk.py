@@ -1,4 +1,4 @@
-"""Risk desk actions with retries, and the trade export. See docs/risk-desk.md."""
+"""Risk desk actions with retries, the trade export and the audit record. See docs/risk-desk.md."""
 
 import csv
 import http.client
@@ -71,6 +71,13 @@ class RiskDesk:
             if name == "kill":
                 time.sleep(generator.choice([0, 0.2]))
                 self.apply_action("account/reinstate", account_id=account_id)
+
+    def export_audit_record(self, account_id: int) -> None:
+        text = self._cluster.run_command("audit", "list", "--config", self._cluster.directory,
+                                         "--account-id", account_id, "--limit", 10_000, "--json")
+        self._recorder.add_event("audit_record", account_id=account_id, outcomes=[
+            (record["request_id"], record["sequence"]) for record in json.loads(text)["records"]
+            if record["outcome"] != "unknown"])
 
     def export_trades(self, account_id: int, after_sequence: int) -> None:
         text = self._cluster.run_command("trades", "export", "--config", self._cluster.directory,

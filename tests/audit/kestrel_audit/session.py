@@ -21,7 +21,7 @@ class Login:
 
 
 class Session:
-    """Every method that uses the connection raises OSError once it has ended."""
+    """Sending or receiving raises OSError once the connection has ended."""
 
     def __init__(self, recorder: Recorder, login: Login, address: str) -> None:
         self._recorder = recorder
@@ -48,6 +48,16 @@ class Session:
 
     def close(self) -> None:
         self._socket.close()
+
+    def wait_for_close(self, timeout_seconds: float) -> bool:
+        """Return whether the gateway closed the connection within `timeout_seconds`."""
+        deadline = time.monotonic() + timeout_seconds
+        try:
+            while time.monotonic() < deadline:
+                self.receive_reports(0.05)
+        except ConnectionError:
+            return True
+        return False
 
     def send_requests(self, requests: list[Request]) -> None:
         for request in requests:

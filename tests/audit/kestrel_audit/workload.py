@@ -41,7 +41,7 @@ class Workload:
         self._addresses = addresses
         prefix = "".join(random.choices(string.ascii_uppercase, k=3))
         first_id = random.randrange(10**9, 4 * 10**9)
-        self.account_ids = list(range(first_id, first_id + 2 * pair_count))
+        self.account_ids = list(range(first_id, first_id + 2 * pair_count + 1))
         self._symbols = [f"AU{prefix}{engine_id}" for engine_id in range(engine_count)]
         self._order_ids = {account_id: itertools.count(1) for account_id in self.account_ids}
         self._cursors = {account_id: Counter[int]() for account_id in self.account_ids}
@@ -66,7 +66,9 @@ class Workload:
         # A two-account session stays connected, and sending, after one of its accounts has moved.
         self.login_groups = [
             [create_login(first), create_login(first + 1), create_login(first, first + 1)]
-            for first in self.account_ids[::2]]
+            for first in self.account_ids[:-1:2]]
+        # No other session takes this account, so only a gateway can end its session.
+        self.idle_login = create_login(self.account_ids[-1])
 
     def run_sessions(self, logins: list[Login], seed: float, stop_event: threading.Event) -> None:
         generator = random.Random(seed)
@@ -80,16 +82,18 @@ class Workload:
                 future.result()
 
     def settle_account(self, login: Login) -> None:
-        """Restate the account, cancel its orders, and probe its exact limit."""
+        """Restate the account, cancel its orders, and probe its exact limit, at each gateway."""
         deadline = time.monotonic() + TIMEOUT_SECONDS
-        for address in itertools.cycle(self._addresses):
-            if time.monotonic() > deadline:
-                return  # The checker reports the account as unsettled.
-            with suppress(OSError), closing(Session(self._recorder, login, address)) as session:
-                return self._probe_limit(session, login.account_ids[0])
-            time.sleep(0.2)
+        for address in self._addresses:
+            order_ids: list[int] = []  # Stays empty after a timeout, which the checker reports.
+            while not order_ids and time.monotonic() < deadline:
+                with suppress(OSError), closing(Session(self._recorder, login, address)) as session:
+                    order_ids = self._probe_limit(session, login.account_ids[0])
+                time.sleep(0 if order_ids else 0.2)
+            self._recorder.add_event("probe", account_id=login.account_ids[0], address=address,
+                                     order_ids=order_ids)
 
-    def _probe_limit(self, session: Session, account_id: int) -> None:
+    def _probe_limit(self, session: Session, account_id: int) -> list[int]:
         deadline = time.monotonic() + 10
         order_ids = self._order_ids[account_id]
 
@@ -114,8 +118,7 @@ class Workload:
                   for terms in [(quantity, price), (1, remainder), (1, 1)] if min(terms) > 0]
         if any(fetch_reply(order).reason >= 0x100 for order in orders):
             raise ConnectionError("the gateway is temporarily unavailable")
-        self._recorder.add_event("probe", account_id=account_id,
-                                 order_ids=[order.order_id for order in orders])
+        return [order.order_id for order in orders]
 
     def _run_session(self, login: Login, generator: random.Random,
                      stop_event: threading.Event) -> None:
