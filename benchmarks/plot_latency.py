@@ -9,7 +9,7 @@ from typing import Any
 from matplotlib import pyplot  # type: ignore[import]
 
 CONFIGURATIONS = [("fleet", "udp"), ("pinned", "udp"), ("pinned", "shm")]
-RATES = [100_000, 1_000_000, 2_000_000, 3_000_000, 4_000_000]
+RATES = [100_000, 1_000_000, 2_000_000, 3_000_000, 4_000_000, 5_000_000]
 FIGURES = {"accept_latency_us": "Accept latency", "round_trip_us": "Round trip"}
 
 
@@ -40,7 +40,8 @@ def main() -> None:
         plot.grid(alpha=0.3)
     plots[0].axhline(20, color="black", linewidth=0.8, label="goal")
     plots[0].set_ylabel("Microseconds")
-    plots[0].legend(fontsize=8, ncols=2)
+    figure.legend(*plots[0].get_legend_handles_labels(), loc="center right", fontsize=8)
+    figure.subplots_adjust(right=0.86)
     figure.savefig(arguments.output_path, bbox_inches="tight")
 
 
