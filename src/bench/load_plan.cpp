@@ -86,11 +86,15 @@ std::vector<ThreadPlan> create_threads(const BenchOptions& options, const Deploy
   return threads;
 }
 
-/// A login costs its share of the requests plus an equal share of the system calls.
-std::vector<double> estimate_costs(std::span<const LoginPlan> logins, const AccountShares& shares) {
+/// A login costs its share of the requests plus an equal share of the system calls. Batching keeps
+/// their number constant, so they weigh less at a higher `rate`.
+std::vector<double> estimate_costs(std::span<const LoginPlan> logins, const AccountShares& shares,
+                                   double rate) {
+  constexpr double kEqualCostRate = 3e6;
+  const double system_call_cost = std::min(1.0, kEqualCostRate / rate);
   std::vector<double> costs;
   for (std::size_t index = 0; index < logins.size(); ++index) {
-    double cost = 1 / static_cast<double>(logins.size());
+    double cost = system_call_cost / static_cast<double>(logins.size());
     for (const AccountId account_id : logins[index].credential.account_ids) {
       cost += shares.at(account_id);
     }
@@ -102,9 +106,10 @@ std::vector<double> estimate_costs(std::span<const LoginPlan> logins, const Acco
 /// Assigns each login, the most expensive first, to the least loaded gateway and thread. Each shard
 /// starts at another gateway, so that their most expensive logins do not meet.
 void distribute_logins(std::span<LoginPlan> logins, const AccountShares& shares,
-                       std::size_t gateway_count, Shard shard, std::span<ThreadPlan> threads) {
-  const std::vector<double> costs = estimate_costs(logins, shares);
-  const std::size_t first_gateway_index = gateway_count * shard.index / shard.count;
+                       std::size_t gateway_count, const BenchOptions& options,
+                       std::span<ThreadPlan> threads) {
+  const std::vector<double> costs = estimate_costs(logins, shares, options.workload.rates.rate);
+  const std::size_t first_gateway_index = gateway_count * options.shard.index / options.shard.count;
   for (const auto& [login_index, bin_index] : assign_to_bins(costs, gateway_count)) {
     logins[login_index].gateway_index = (first_gateway_index + bin_index) % gateway_count;
   }
@@ -161,10 +166,10 @@ Result<LoadPlan> plan_load(const BenchOptions& options, const Deployment& deploy
                 .account_count = shares.size()};
   if (options.trace_directory.empty()) {
     plan.top_account_share = assign_workload_shares(options.workload, genesis, shares);
-    distribute_logins(*logins, shares, gateway_count, options.shard, plan.threads);
+    distribute_logins(*logins, shares, gateway_count, options, plan.threads);
     attach_workloads(options.workload, genesis, shares, plan);
   } else {
-    distribute_logins(*logins, shares, gateway_count, options.shard, plan.threads);
+    distribute_logins(*logins, shares, gateway_count, options, plan.threads);
     KESTREL_RETURN_IF_ERROR(attach_trace(options.trace_directory, genesis, plan));
   }
   if (plan.end_time <= options.warmup) {
