@@ -182,7 +182,7 @@ Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json value
       return output.sync_file();
     }
     values["after"] = page->last_sequence;
-    if (page->last_sequence == page->end_sequence) {
+    if (page->last_sequence >= page->end_sequence) {
       std::this_thread::sleep_for(kFollowInterval);
     } else {
       progress.report_progress(fmt::format("exported through sequence {} of {}",

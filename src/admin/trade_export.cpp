@@ -35,13 +35,14 @@ ApiResult<TradePage> export_trades(Call& call) {
   const auto newest_sequence = wait_for_events(call, after);
   KESTREL_RETURN_IF_ERROR(newest_sequence);
   const Sequence through = call.find_value<Sequence>("through").value_or(*newest_sequence);
-  const Sequence end_sequence = std::max(after, std::min(through, *newest_sequence));
+  const Sequence end_sequence = std::min(through, *newest_sequence);
   const auto format =
       static_cast<TradeFormat>(call.find_value<ChoiceIndex>("format").value_or(ChoiceIndex{}));
-  TradePage page{.rows = std::string{format == TradeFormat::kCsv ? kTradeCsvHeader : ""},
-                 .content_type = format == TradeFormat::kCsv ? "text/csv" : "application/jsonl",
-                 .last_sequence = std::min(end_sequence, after + kPageSequenceCount),
-                 .end_sequence = end_sequence};
+  TradePage page{
+      .rows = std::string{format == TradeFormat::kCsv ? kTradeCsvHeader : ""},
+      .content_type = format == TradeFormat::kCsv ? "text/csv" : "application/jsonl",
+      .last_sequence = std::max(after, std::min(end_sequence, after + kPageSequenceCount)),
+      .end_sequence = end_sequence};
 
   std::optional<TradeFormatter> formatter;
   const auto create_formatter = [&](const ReferenceData& data) {
