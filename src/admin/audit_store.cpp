@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/arguments.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
 
@@ -17,9 +18,20 @@ bool is_audit_file_name(const std::string& name) {
          });
 }
 
+/// The arguments are as the caller sent them: one value or an array, of numbers or strings.
+bool lists_account(const Json& record, const Json& account_id) {
+  const Json listed_ids = record.value(Json::json_pointer{"/arguments/account_ids"}, Json());
+  return std::ranges::any_of(listed_ids, [&](const Json& listed_id) {
+    return listed_id.is_string()
+               ? parse_unsigned(listed_id.get<std::string>()) == account_id.get<std::uint64_t>()
+               : listed_id == account_id;
+  });
+}
+
 bool matches_filter(const Json& record, const Json& filter) {
   for (const auto& [key, value] : filter.items()) {
-    if (record.value(key, Json()) != value) {
+    if (record.value(key, Json()) != value &&
+        (key != "account_id" || !lists_account(record, value))) {
       return false;
     }
   }
@@ -150,7 +162,8 @@ Result<> AuditStore::collect_records(const FileSizes::value_type& file, const Js
   std::set<std::uint64_t> numbers;
   bool is_valid = true;
   KESTREL_RETURN_IF_ERROR(visit_lines_backward(file.first, file.second, [&](std::string_view line) {
-    if (line.find(required_text) != std::string_view::npos) {
+    if (line.find(required_text) != std::string_view::npos ||
+        line.find("\"account_ids\":") != std::string_view::npos) {
       Json record = Json::parse(line, nullptr, false);
       is_valid = record.is_object() && record["version"] == kFormatVersion;
       if (is_valid && matches_filter(record, filter) &&

@@ -29,6 +29,7 @@ class AuditStore {
   [[nodiscard]] Result<> write_record(std::uint64_t number, Json record);
 
   /// Returns the newest `limit` records, by "time", whose top-level fields include `filter`.
+  /// A filter's "account_id" also matches an element of the argument "account_ids".
   [[nodiscard]] Result<std::vector<Json>> read_records(const Json& filter, std::size_t limit) const;
 
   [[nodiscard]] const std::string& get_own_file_name() const { return own_file_name_; }

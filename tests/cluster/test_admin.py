@@ -123,6 +123,8 @@ def test_login_lifecycle(cluster, desk):
     assert desk.fetch_json("login list --account-id 777")["logins"] == [
         {"username": "FIRM", "enabled": False, "cancel_on_disconnect": True,
          "account_ids": [777, 2]}]
+    assert [record["action"] for record in desk.fetch_audit_records("--account-id", 2)] == [
+        "login bind"]
     audit_text = json.dumps(desk.fetch_audit_records())
     assert password not in audit_text and new_password not in audit_text
 

@@ -37,6 +37,19 @@ TEST_F(AuditStoreTest, OutcomeSupersedesItsAttemptAndFilterMatchesWholeValues) {
   EXPECT_THAT(read_outcomes(*store, 10, {{"account_id", 7}}), ElementsAre("applied"));
 }
 
+TEST_F(AuditStoreTest, AccountFilterMatchesTheAccountsOfALogin) {
+  const auto store = open_store("a", "a.jsonl");
+  for (const std::string account_ids : {R"(["1","7"])", "[7]", "7", R"(["77",null])"}) {
+    const std::uint64_t number = store->allocate_number();
+    ASSERT_TRUE(
+        store->write_record(number, {{"time", std::to_string(number)},
+                                     {"arguments", {{"account_ids", Json::parse(account_ids)}}},
+                                     {"outcome", account_ids}}));
+  }
+  EXPECT_THAT(read_outcomes(*store, 10, {{"account_id", 7}}),
+              ElementsAre(R"(["1","7"])", "[7]", "7"));
+}
+
 TEST_F(AuditStoreTest, RestartDropsOnlyATornLastLine) {
   ASSERT_TRUE(open_store("a", "a.jsonl")->write_record(1, {{"time", "1"}, {"outcome", "first"}}));
   std::ofstream{directory_ / "a/a.jsonl", std::ios::app} << R"({"time":"2","outc)";
