@@ -68,8 +68,14 @@ const formatCompact = (value) => value == null ? NO_VALUE :
   value.toLocaleString("en-US", {notation: "compact", maximumSignificantDigits: 3});
 
 // Works on the decimal string, because a double cannot hold every balance.
-const formatAmount = (text) => text == null ? NO_VALUE :
-  text.replace(/\B(?=(\d{3})+\.)/g, ",").replace(/00$/, "");
+const groupDigits = (text) => text.replace(/\B(?=(\d{3})+\.)/g, ",");
+const formatAmount = (text) => text == null ? NO_VALUE : groupDigits(text).replace(/00$/, "");
+
+// Gives a column two decimal places, or four if any amount needs them, so that its digits align.
+function formatAmountColumn(texts) {
+  const isWholeCents = texts.every((text) => text == null || text.endsWith("00"));
+  return texts.map((text) => isWholeCents || text == null ? formatAmount(text) : groupDigits(text));
+}
 
 function formatLatency(microseconds) {
   if (microseconds == null) {

@@ -72,7 +72,7 @@ function renderTotals(sample, gateways) {
   const getValues = (name) => gateways.map((node) => node.metrics?.[name] ?? 0);
   const gapCount = sumValues(getValues("gateway_stream_gap"));
   renderInto("totals",
-    makeTile("Orders/s", formatCount(sample.orderRate), "committed by engines"),
+    makeTile("Orders/s", formatCount(sample.orderRate), "committed, with cancels"),
     makeTile("Trade reports/s", formatCount(sample.reportRate), "sequenced"),
     makeTile("Rejects/s", formatCount(sample.rejectRate), "by gateway checks"),
     makeTile("Latency p99", formatLatency(sample.p99), `p50 ${formatLatency(sample.p50)}`),
@@ -151,13 +151,15 @@ function makeMetricsRenderer() {
 function renderTopAccounts({accounts, account_count: accountCount, killed_count: killedCount}) {
   renderInto("account-counts",
     makeText(`of ${formatCount(accountCount)}; ${formatCount(killedCount)} killed`));
-  const rows = accounts.map((account) => [
+  const [filled, reserved, balances] = ["filled", "reserved", "balance"].map(
+    (name) => formatAmountColumn(accounts.map((account) => account[name])));
+  const rows = accounts.map((account, index) => [
     makeAccountLink(account.account_id),
     account.killed ? makeBadge("killed", "error") : makeExposureBar(account),
     `${account.used_percent}%`,
-    makeText(formatAmount(account.filled), "info"),
-    makeText(formatAmount(account.reserved), "warning"),
-    formatAmount(account.balance),
+    makeText(filled[index], "info"),
+    makeText(reserved[index], "warning"),
+    balances[index],
   ]);
   renderInto("top-accounts",
     makeTable(["Account", "", ">Used", ">Filled", ">Reserved", ">Balance"], rows, "No accounts"));
