@@ -7,7 +7,7 @@
 namespace kestrel {
 namespace {
 
-using Row = std::array<std::uint64_t, 5>;
+using Row = std::array<std::uint16_t, 5>;  // Several rows share a chunk.
 
 ByteBuffer serialize_field(const auto& field) {
   CheckpointWriter checkpoint;
@@ -19,13 +19,13 @@ class SnapshotVectorTest : public testing::Test {
  protected:
   void push_rows(std::size_t row_count) {
     for (std::size_t index = 0; index < row_count; ++index) {
-      expected_rows_.push_back({random_()});
+      expected_rows_.push_back({static_cast<std::uint16_t>(random_())});
       rows_.push_back(expected_rows_.back());
     }
   }
 
   void change_rows() {
-    push_rows(random_() % 30);
+    push_rows(random_() % 8);  // Far fewer than a step copies, because growth compounds by round.
     const std::size_t index = random_() % rows_.size();
     ++rows_[index][4];
     ++expected_rows_[index][4];
