@@ -7,8 +7,8 @@
 namespace kestrel::replication {
 namespace {
 
-/// A lagging backup gets the live traffic's rate plus one byte per this time (200 MB/s).
-constexpr Duration kCatchUpTimePerByte = 5ns;
+/// A lagging backup gets the live traffic's rate plus one byte per this time (50 MB/s).
+constexpr Duration kCatchUpTimePerByte = 20ns;
 /// It also gets at most this much more in a round trip, which bounds the queue that it builds on a
 /// slower link. The second value applies while commits may be waiting for it.
 constexpr std::int64_t kCatchUpBytesPerRoundTrip = 128 << 10;
@@ -16,8 +16,9 @@ constexpr std::int64_t kUrgentBytesPerRoundTrip = 512 << 10;
 /// Pacing charges this for each datagram's system call, which dominates at a small MTU.
 constexpr std::int64_t kDatagramCostBytes = 4 << 10;
 /// The most time that one poll converts to credit. Without a limit, long polls lengthen the next.
-constexpr Duration kMaxBusyCreditTime = 100us;
+constexpr Duration kMaxBusyCreditTime = 400us;
 constexpr Duration kMaxIdleCreditTime = 1ms;
+constexpr std::int64_t kUrgentBytesPerPoll = 192 << 10;
 /// Bounds one burst of retransmits.
 constexpr std::size_t kMaxRetransmitBytesPerAck = 256 << 10;
 constexpr Duration kMinProbeTimeout = 250us;
@@ -154,8 +155,7 @@ void BackupSender::add_catch_up_credit(bool is_urgent) {
   const Duration elapsed = group_.active_time - std::exchange(last_poll_time_, group_.active_time);
   const bool is_busy = std::exchange(has_new_entries_, false);
   const Duration paced_time = std::min(elapsed, is_busy ? kMaxBusyCreditTime : kMaxIdleCreditTime);
-  const std::int64_t cpu_credit =
-      (is_urgent ? kMaxIdleCreditTime : paced_time) / kCatchUpTimePerByte;
+  const std::int64_t cpu_credit = is_urgent ? kUrgentBytesPerPoll : paced_time / kCatchUpTimePerByte;
   const std::int64_t bytes_per_round_trip =
       is_urgent ? kUrgentBytesPerRoundTrip : kCatchUpBytesPerRoundTrip;
   const std::int64_t link_credit = bytes_per_round_trip * elapsed / (round_trip_time_ + 1ns);
