@@ -56,7 +56,7 @@ void LedgerUpdater::reconcile_accounts(Duration period) {
     const AccountId account_id = round_account_ids_.back();
     round_account_ids_.pop_back();
     if (is_active(account_id)) {
-      stream_.load_ledger(account_id);
+      stream_.try_load_ledger(account_id);
       comparison_deadlines_.emplace_back(now + kComparisonTimeout, account_id);
     }
   }

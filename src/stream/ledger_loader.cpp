@@ -39,6 +39,11 @@ void LedgerLoader::start_load(AccountId account_id, Sequence min_sequence) {
   queued_account_ids_.push_back(account_id);
 }
 
+void LedgerLoader::start_optional_load(AccountId account_id) {
+  start_load(account_id, {});
+  loads_.at(account_id).is_optional = true;
+}
+
 void LedgerLoader::cancel_load(AccountId account_id) {
   if (const auto load = loads_.extract(account_id)) {
     requests_.remove_request(account_id);
@@ -131,7 +136,7 @@ void LedgerLoader::continue_replay(AccountId account_id) {
           return load.events.size() < kMaxReplayCount;
         },
         [this, account_id](bool is_complete) { on_walk_completion(account_id, is_complete); },
-        kMaxHistoryAttemptCount);
+        load.is_optional ? 0 : kMaxHistoryAttemptCount);
   } else if (chain_head == Sequence{} && load.snapshot_sequence < partition_.join_sequence) {
     // Nothing shows whether the account had events between the snapshot and the join.
     request_newer_snapshot(account_id);
@@ -155,7 +160,11 @@ void LedgerLoader::on_walk_completion(AccountId account_id, bool is_complete) {
 
 void LedgerLoader::request_newer_snapshot(AccountId account_id) {
   discard_count_.add();
-  requests_.add_request(account_id, poll_time_ + kNewerSnapshotDelay);
+  if (loads_.at(account_id).is_optional) {
+    loads_.erase(account_id);
+  } else {
+    requests_.add_request(account_id, poll_time_ + kNewerSnapshotDelay);
+  }
 }
 
 }  // namespace kestrel

@@ -23,6 +23,9 @@ class LedgerLoader {
                StreamListener& listener);
 
   void start_load(AccountId account_id, Sequence min_sequence);
+  /// Ends without a callback unless the snapshot's later events are all in retention. Background
+  /// work must not query the replicas while an account service needs them to catch up.
+  void start_optional_load(AccountId account_id);
   void cancel_load(AccountId account_id);
 
   /// Handles a kSnapshotReply.
@@ -35,6 +38,7 @@ class LedgerLoader {
   struct Load {
     Sequence min_sequence{};  // The replay waits for the stream to reach this.
     bool is_queued = true;
+    bool is_optional = false;
     Sequence snapshot_sequence{};
     AccountLedger ledger;
     ChainWalker::WalkId walk_id;

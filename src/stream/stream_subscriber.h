@@ -51,6 +51,8 @@ class StreamSubscriber {
   void load_ledger(AccountId account_id, Sequence min_sequence = {}) {
     ledger_loader_.start_load(account_id, min_sequence);
   }
+  /// See LedgerLoader::start_optional_load.
+  void try_load_ledger(AccountId account_id) { ledger_loader_.start_optional_load(account_id); }
   void cancel_ledger_load(AccountId account_id) { ledger_loader_.cancel_load(account_id); }
 
   /// Leads to one on_executions_loaded. `chain_head` is the `last_sequence` of the account's loaded

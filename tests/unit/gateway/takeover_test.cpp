@@ -147,6 +147,28 @@ TEST_F(TakeoverTest, SequencerChannelResetClosesOnlySessionsWithGrantsInDoubt) {
   EXPECT_THAT(active.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
 }
 
+TEST_F(TakeoverTest, ReconciliationWithLaggingAccountServicesQueriesNoHistory) {
+  config.gateway.reconcile_interval = 100ms;
+  config.stream.retention_event_count = 2;
+  TestClient client = start_session();
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind) {
+    return source.role == Role::kSequencer && destination.role == Role::kAccountService;
+  });
+  const std::uint64_t query_count = get_metric("stream_history_queries_total");
+  for (std::uint32_t order_id = 1; order_id <= 6; order_id += 2) {
+    client.execute_requests(make_buy(order_id, 1), make_sell(order_id + 1, 1));
+  }
+  get_cluster().run_for(1s);
+  EXPECT_GT(get_metric("snapshots_discarded_total"), 0);
+  EXPECT_EQ(get_metric("stream_history_queries_total"), query_count);
+
+  const std::uint64_t comparison_count = get_metric("gateway_reconciliations_total");
+  get_cluster().set_drop_filter({});
+  get_cluster().run_for(1s);
+  EXPECT_GT(get_metric("gateway_reconciliations_total"), comparison_count);
+  EXPECT_EQ(get_metric("gateway_ledger_mismatches_total"), 0);
+}
+
 TEST_F(TakeoverTest, ReconciliationRepairsWrongLedgerWithoutInterruptingTheSession) {
   config.gateway.reconcile_interval = 200ms;
   get_cluster().set_payload_editor([](MessageKind kind, ByteBuffer& payload) {
