@@ -50,6 +50,8 @@ One entry for each key decision: the problem, the options with their figures, an
 ## Operation
 
 - [Running on separate machines](multi-host.md)
+- [Three hosts: congestion, catch-up and leaders](three-hosts.md)
+- [What bounds throughput across hosts](hosts-at-scale.md)
 - [Changing a running cluster, and accepting data loss](operator-commands.md)
 - [Administration](administration.md)
 - [FIX adapter: exactly once across restarts](fix-adapter.md)

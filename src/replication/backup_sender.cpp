@@ -155,7 +155,8 @@ void BackupSender::add_catch_up_credit(bool is_urgent) {
   const Duration elapsed = group_.active_time - std::exchange(last_poll_time_, group_.active_time);
   const bool is_busy = std::exchange(has_new_entries_, false);
   const Duration paced_time = std::min(elapsed, is_busy ? kMaxBusyCreditTime : kMaxIdleCreditTime);
-  const std::int64_t cpu_credit = is_urgent ? kUrgentBytesPerPoll : paced_time / kCatchUpTimePerByte;
+  const std::int64_t cpu_credit =
+      is_urgent ? kUrgentBytesPerPoll : paced_time / kCatchUpTimePerByte;
   const std::int64_t bytes_per_round_trip =
       is_urgent ? kUrgentBytesPerRoundTrip : kCatchUpBytesPerRoundTrip;
   const std::int64_t link_credit = bytes_per_round_trip * elapsed / (round_trip_time_ + 1ns);
