@@ -65,3 +65,15 @@ All rows but the first also let the checker's backlog grow 16 times longer befor
 
 The price of two shared CPUs is paid after a failure, when a second backup has to respond from there. Leadership
 therefore returns to replica 0 in this profile.
+
+## An eleventh gateway for `pinned`
+
+Once the engines were faster, the gateways were the bottleneck, and the third background CPU was mostly idle.
+
+| Gateways | Three alternating runs | Three more, with a partitioned stream |
+|---|---|---|
+| 10 | 107 / 291, 84 / 234, 84 / 278 | 104 / 467, 89 / 275, 72 / 246 |
+| 11. Chosen | 92 / 224, 75 / 221, 74 / 211 | 95 / 333, 88 / 259, 66 / 227 |
+
+At 6M orders/s the load generator needs the CPUs instead. With a partitioned stream, round-trip p99 was 2,560, 2,330
+and 2,074 with ten gateways, 2,227, 1,946 and 2,074 with nine, and 2,714, 2,150 and 1,869 with eight.

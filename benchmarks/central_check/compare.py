@@ -34,8 +34,9 @@ def run_bench(arguments: argparse.Namespace, check: str, rate: int, seed: int) -
     cpus = sorted(os.sched_getaffinity(0))
     service_cpu = cpus.pop(len(cpus) // 2)  # The first and last CPUs tend to get the interrupts.
     executable = "kestrel" if check == "gateway" else "kestrel_central_check"
-    options = (f"--json --profile pinned --transport {arguments.transport} --rate {rate} "
-               f"--seed {seed} --warmup 1 --duration {arguments.duration}")
+    # Ten gateways still have a CPU each when one of 32 is set aside.
+    options = (f"--json --profile pinned --gateways 10 --transport {arguments.transport} "
+               f"--rate {rate} --seed {seed} --warmup 1 --duration {arguments.duration}")
     process = subprocess.run(
         ["taskset", "--cpu-list", ",".join(map(str, cpus)),
          arguments.build_directory.resolve() / executable, "bench", *options.split()],

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxAdminCount = 8;
 constexpr std::array<Profile, 4> kProfiles{{
     // Name, gateways, engines, accounts, instruments, polling.
     {"small", 2, 2, 100, 8, false},
-    {"pinned", 10, 3, 40'000, 600, true},
+    {"pinned", 11, 3, 40'000, 600, true},
     {"fleet", 24, 8, 40'000, 600, true},
     {"scale", 100, 32, 400'000, 6'000, false},
 }};

@@ -36,7 +36,7 @@ TEST_F(InitTest, ClientPasswordsMatchTheHashesThatNodesStore) {
 
 TEST_F(InitTest, BrokerLoginsCoverEachAccountOnce) {
   for (const auto& [profile, account_count, expected_broker_count] :
-       {std::tuple{"pinned", 40'000U, 160U},
+       {std::tuple{"pinned", 40'000U, 165U},
         {"fleet", 40'000U, 168U},
         {"scale", 400'000U, 1'600U}}) {
     ASSERT_TRUE(init_cluster(directory_ / profile, {.profile = profile}));
