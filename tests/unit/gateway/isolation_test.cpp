@@ -28,6 +28,7 @@ TEST_F(IsolationTest, GatewayThatCannotSendClosesSessionsAfterChannelTimeout) {
   get_cluster().set_drop_filter(
       [](NodeId source, NodeId, MessageKind) { return source == kGateway0; });
   EXPECT_THAT(client.receive_packets(config.channel.timeout + 600ms), ElementsAre("closed"));
+  EXPECT_THAT(connect_client(make_login("TRADER")).receive_packets(), ElementsAre("closed"));
 }
 
 TEST_F(IsolationTest, OutageOfTheSequencerOrOfAllEnginesKeepsSessions) {
