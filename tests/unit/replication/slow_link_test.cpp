@@ -35,6 +35,7 @@ TEST_F(SlowLinkTest, BackupCatchesUpWithoutFillingASlowerLink) {
   link_time_per_byte = 50ns;
   EXPECT_TRUE(run_until_healthy(4s));
   EXPECT_EQ(get_total("retransmits"), 0);
+  EXPECT_LT(max_queue_delay, 50ms);  // A full window takes 100 ms.
 }
 
 TEST_F(SlowLinkTest, OverloadedLinkCarriesFewRetransmits) {
