@@ -5,7 +5,7 @@
 namespace kestrel::gateway {
 
 AccountTable::AccountTable(std::span<const GenesisAccount> genesis_accounts)
-    : current_(genesis_accounts.size()) {
+    : current_(genesis_accounts.size()), rate_limiters_(genesis_accounts.size()) {
   for (const GenesisAccount& account : genesis_accounts) {
     indexes_.add_account(account.id);
   }
@@ -16,8 +16,11 @@ void AccountTable::insert(Account& account) {
   KESTREL_ASSERT(is_new, "account {} is already current", account.id);
   if (indexes_.find_index(account.id) == kNoAccountIndex) {
     current_.resize(indexes_.add_account(account.id) + 1);
+    rate_limiters_.resize(current_.size());
   }
-  current_[indexes_.find_index(account.id)] = &account;
+  const AccountIndex index = indexes_.find_index(account.id);
+  current_[index] = &account;
+  account.rate_limiter = rate_limiters_[index];
 }
 
 void AccountTable::retire(Account& account) {
@@ -27,7 +30,9 @@ void AccountTable::retire(Account& account) {
 
 void AccountTable::erase(Account& account) {
   if (find_current(account.id) == &account) {
-    current_[indexes_.find_index(account.id)] = nullptr;
+    const AccountIndex index = indexes_.find_index(account.id);
+    current_[index] = nullptr;
+    rate_limiters_[index] = account.rate_limiter;
     current_ids_.erase(account.id);
     return;
   }

@@ -15,7 +15,8 @@ class AccountTable {
  public:
   explicit AccountTable(std::span<const GenesisAccount> genesis_accounts);
 
-  /// No other account with the same id may be current.
+  /// No other account with the same id may be current. `account` inherits the rate limiter of the
+  /// last one, so that a new login does not refill it.
   void insert(Account& account);
   /// Leaves `account` visible to find_by_epoch only, so that its last responses still arrive.
   void retire(Account& account);
@@ -48,7 +49,8 @@ class AccountTable {
   [[nodiscard]] Account* find_retired(AccountId account_id, Epoch epoch) const;
 
   AccountIndexMap indexes_;
-  std::vector<Account*> current_;  // By AccountIndex; null unless the account is current.
+  std::vector<Account*> current_;           // By AccountIndex; null unless the account is current.
+  std::vector<RateLimiter> rate_limiters_;  // By AccountIndex; stale while the account is current.
   boost::unordered_flat_set<AccountId> current_ids_;  // Saves a scan of all accounts.
   std::multimap<AccountId, Account*> retired_;
   WorkList<Account, ChangedTag> changed_;

@@ -183,6 +183,17 @@ TEST_F(IntradayChangeTest, EachLimitHasItsOwnRejectReason) {
   EXPECT_THAT(client.execute_requests(make_buy(9, 1)), ElementsAre("rejected 9 restricted_symbol"));
 }
 
+TEST_F(IntradayChangeTest, NewLoginDoesNotRefillTheMessageRateBucket) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 1});
+  EXPECT_THAT(start_session().execute_requests(make_buy(1, 1), make_cancel(1)),
+              ElementsAre("accepted 1 1", "canceled 1 1 U"));
+  TestClient client = start_session();
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1)),
+              ElementsAre("rejected 2 message_rate_limit"));
+  client.receive_packets(1s);
+  EXPECT_THAT(client.execute_requests(make_buy(3, 1)), ElementsAre("accepted 3 1"));
+}
+
 TEST_F(IntradayChangeTest, NewInstrumentTradesUntilItIsHalted) {
   TestClient client = start_session();
   Instrument instrument = genesis.instruments[1];
