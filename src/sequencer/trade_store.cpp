@@ -77,8 +77,14 @@ bool TradeStore::sync_through(Sequence sequence) {
 
 void TradeStore::on_backfill_reply(const Datagram& datagram, MonotonicTime now) {
   const auto header = backfill_.on_datagram(datagram, now);
-  if (header && header->status == RangeStatus::kTrimmed &&
-      datagram.source.replica_index < kReplicaCount) {
+  if (!header || datagram.source.replica_index >= kReplicaCount) {
+    return;
+  }
+  if (header->status == RangeStatus::kOk ||
+      std::ranges::max(peer_trimmed_sequences_) <= get_journaled_sequence()) {
+    second_peer_deadline_ = now + kPeerTimeout;
+  }
+  if (header->status == RangeStatus::kTrimmed) {
     peer_trimmed_sequences_[datagram.source.replica_index] = header->range.last;
   }
 }
@@ -163,11 +169,12 @@ bool TradeStore::write_events(EventSpan events) {
 }
 
 void TradeStore::run_backfill(MonotonicTime now) {
-  // A peer trims only what the retention limit and every account service have released. Without a
-  // limit, its first segment may be corrupt instead, and the other peer may have those events.
+  // A peer also reports a corrupt first segment as trimmed, so the other peer may have the events.
+  // With a retention limit one report suffices in the end, because the other peer may be down.
+  const bool is_one_report_sufficient = retention_bytes_ > 0 && now >= second_peer_deadline_;
   auto trimmed_sequences = peer_trimmed_sequences_;
   std::ranges::sort(trimmed_sequences, std::greater{});
-  const Sequence trimmed_sequence = trimmed_sequences[retention_bytes_ > 0 ? 0 : 1];
+  const Sequence trimmed_sequence = trimmed_sequences[is_one_report_sufficient ? 0 : 1];
   if (trimmed_sequence > get_journaled_sequence() &&
       !journal_->reset(to_underlying(trimmed_sequence + 1))) {
     return;

@@ -18,6 +18,9 @@ namespace kestrel {
 /// behind the events in memory, and is filled from the other replicas until it reaches them.
 class TradeStore {
  public:
+  /// How long a backfill waits for the second peer to supply events that the first has trimmed.
+  static constexpr Duration kPeerTimeout = 2s;
+
   /// Opens the journal, and aborts if the disk fails.
   TradeStore(const NodeContext& context, Disk& disk);
   TradeStore(const TradeStore&) = delete;
@@ -102,6 +105,7 @@ class TradeStore {
   TradeJournalCodec codec_;
   RangeFetcher backfill_;
   std::array<Sequence, kReplicaCount> peer_trimmed_sequences_{};
+  MonotonicTime second_peer_deadline_;
   std::vector<Sequence> checkpoint_sequences_;  // By account service.
   MonotonicTime write_time_;
   MonotonicTime maintenance_time_;

@@ -78,6 +78,23 @@ class TradeJournalTest : public StreamFixture {
     }
   }
 
+  /// Replica 2 reports its corrupt first segment as trimmed.
+  void expect_complete_backfill_beside_corrupt_peer() {
+    start_nodes();
+    commit_trades(kAccount, 20'000);
+    run_for(300ms);
+    servers_[2].reset();
+    MemoryDisk& peer_disk = endpoints_[make_sequencer_node(2)].disk;
+    peer_disk.corrupt_file(peer_disk.list_files().value().front(), 20);
+    start_server(2);
+    const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+    ASSERT_TRUE(try_install(2, checkpoint));
+    wipe_replica(kReplicaIndex);
+    install_leader_checkpoint();
+    ASSERT_TRUE(run_until_synced());
+    EXPECT_EQ(read_journal(), events_);
+  }
+
   std::vector<StreamEvent> read_journal() {
     auto reader = TradeJournalReader::open(get_disk(), genesis_.generation).value();
     std::vector<StreamEvent> events;
@@ -259,19 +276,28 @@ TEST_F(TradeJournalTest, InstallsBeforeBackfillOnlyIfBothPeersHaveTheEvents) {
 }
 
 TEST_F(TradeJournalTest, BackfillDoesNotTakeCorruptFirstSegmentForTrimming) {
+  expect_complete_backfill_beside_corrupt_peer();
+}
+
+TEST_F(TradeJournalTest, BackfillWithRetentionLimitPrefersThePeerThatHasTheEvents) {
+  config_.stream.journal_retention_bytes = 1 << 30;
+  expect_complete_backfill_beside_corrupt_peer();
+}
+
+TEST_F(TradeJournalTest, BackfillSkipsWhatOnePeerTrimmedIfTheOtherIsDown) {
+  config_.stream.journal_retention_bytes = 2 * config_.replication.segment_bytes;
+  config_.stream.ledger_checkpoint_event_count = 1000;
   start_nodes();
-  commit_trades(kAccount, 20'000);
-  run_for(300ms);
+  for (int batch_index = 0; batch_index < 10; ++batch_index) {
+    commit_trades(kAccount, 1000);
+    run_for(200ms);
+  }
   servers_[2].reset();
-  MemoryDisk& peer_disk = endpoints_[make_sequencer_node(2)].disk;
-  peer_disk.corrupt_file(peer_disk.list_files().value().front(), 20);
-  start_server(2);
-  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
-  ASSERT_TRUE(try_install(2, checkpoint));
   wipe_replica(kReplicaIndex);
   install_leader_checkpoint();
+  run_for(TradeStore::kPeerTimeout);
   ASSERT_TRUE(run_until_synced());
-  EXPECT_EQ(read_journal(), events_);
+  EXPECT_LT(read_journal().size(), 4000);
 }
 
 TEST_F(TradeJournalTest, ToolFetchesRangeAroundCorruptRecordWhichIsThenRepaired) {
