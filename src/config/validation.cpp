@@ -152,9 +152,12 @@ Result<> validate_timeout(const char* key, Duration timeout, Duration heartbeat_
 }
 
 Result<> validate_timeouts(const ClusterConfig& config) {
-  if (config.gateway.heartbeat_interval > 1s) {
-    return make_error("gateway.heartbeat_interval ({}) must be at most 1s, as SoupBinTCP requires",
-                      format_config_duration(config.gateway.heartbeat_interval));
+  // A busy gateway delays a heartbeat by up to half an interval.
+  if (config.gateway.heartbeat_interval > 500ms) {
+    return make_error(
+        "gateway.heartbeat_interval ({}) must be at most 500ms, because SoupBinTCP requires a "
+        "heartbeat every second",
+        format_config_duration(config.gateway.heartbeat_interval));
   }
   KESTREL_RETURN_IF_ERROR(validate_timeout("replication.leader_timeout",
                                            config.replication.leader_timeout,

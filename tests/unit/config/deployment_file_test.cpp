@@ -119,13 +119,13 @@ TEST_F(DeploymentFileTest, NamesTheCauseOfEachInvalidEdit) {
   }
 }
 
-TEST_F(DeploymentFileTest, LimitsGatewayHeartbeatIntervalToOneSecond) {
+TEST_F(DeploymentFileTest, LimitsGatewayHeartbeatIntervalToHalfASecond) {
   deployment_.cluster.engine_count = 1;
   deployment_.cluster.account_service_count = 1;
-  deployment_.cluster.gateway.heartbeat_interval = 1s;
+  deployment_.cluster.gateway.heartbeat_interval = 500ms;
   EXPECT_EQ(get_error_text(validate_deployment(deployment_)), "");
-  deployment_.cluster.gateway.heartbeat_interval = 1001ms;
-  EXPECT_THAT(get_error_text(validate_deployment(deployment_)), HasSubstr("must be at most 1s"));
+  deployment_.cluster.gateway.heartbeat_interval = 501ms;
+  EXPECT_THAT(get_error_text(validate_deployment(deployment_)), HasSubstr("must be at most 500ms"));
 }
 
 TEST_F(DeploymentFileTest, RejectsFileWithoutSize) {
