@@ -8,17 +8,21 @@ namespace {
 
 constexpr Duration kStep = 100us;
 
-/// Omits the few steps that start the journal's periodic background sync, which allocates its job.
+std::uint64_t count_syncs_and_new_segments(const MemoryDisk& disk) {
+  return disk.get_sync_count() + disk.get_last_operation(DiskQueue::kAllocation).number;
+}
+
+/// Omits the few steps that start a journal's background sync or its next segment. Both allocate.
 std::size_t count_allocations(NodeReplay& replay, MonotonicTime start_time,
                               MonotonicTime end_time) {
   replay.run_until(start_time);
   std::size_t allocation_count = 0;
   Duration omitted_duration{};
   for (MonotonicTime time = start_time + kStep; time <= end_time; time += kStep) {
-    const std::size_t initial_sync_count = replay.get_disk().get_sync_count();
+    const std::uint64_t initial_job_count = count_syncs_and_new_segments(replay.get_disk());
     const std::size_t initial_allocation_count = get_allocation_count();
     replay.run_until(time);
-    if (replay.get_disk().get_sync_count() == initial_sync_count) {
+    if (count_syncs_and_new_segments(replay.get_disk()) == initial_job_count) {
       allocation_count += get_allocation_count() - initial_allocation_count;
     } else {
       omitted_duration += kStep;
@@ -29,8 +33,7 @@ std::size_t count_allocations(NodeReplay& replay, MonotonicTime start_time,
 }
 
 // Tables and buffers allocate only to exceed their previous peak size, so the warm-up has more
-// open orders and a higher rate. Reconciliation, checkpoints and journal rollover are periodic and
-// do allocate.
+// open orders and a higher rate. Reconciliation and checkpoints are periodic and do allocate.
 TEST(AllocationTest, NoRoleAllocatesOnTheOrderPathInSteadyState) {
   RecordedLoadConfig config{.cluster = {.engine_count = 1},
                             .account_count = 16,
@@ -42,7 +45,7 @@ TEST(AllocationTest, NoRoleAllocatesOnTheOrderPathInSteadyState) {
   RecordedLoad load{config};
   const MonotonicTime login_end_time = load.get_time();
   load.enter_and_cancel_orders(256);
-  load.send_requests(115'000, 600);
+  load.send_requests(100'000, 600);
   const MonotonicTime warmup_end_time = load.get_time();
   load.send_requests(30'000, 100);
 

@@ -1,0 +1,68 @@
+#include "stream/trade_journal_reader.h"
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr NodeId kCurrentBackup = make_sequencer_node(1);
+constexpr NodeId kLaggingBackup = make_sequencer_node(2);
+
+/// The sequencer's install rule, through Replica and ServiceHost.
+class CheckpointInstallTest : public GatewayTest {
+ protected:
+  static constexpr std::uint64_t kDepositCount = 2'000;
+
+  /// Commits deposits without kLaggingBackup until the leader has trimmed its log.
+  void SetUp() override {
+    config.replication.checkpoint_interval_bytes = 16 << 10;
+    get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+      return source == kLaggingBackup || destination == kLaggingBackup;
+    });
+    for (std::uint64_t count = 0; count < kDepositCount; ++count) {
+      get_cluster().send_admin_request(
+          make_event(EventType::kDeposit, kAccountId, Transfer{.amount = Money{1}}));
+      get_cluster().run_for(500us);
+    }
+  }
+
+  /// Prevents the backfill of kLaggingBackup, and disconnects `failed_node`.
+  void run_without_backfill(std::optional<NodeId> failed_node) {
+    get_cluster().set_drop_filter([=](NodeId source, NodeId destination, MessageKind kind) {
+      return source == failed_node || destination == failed_node ||
+             (destination == kLaggingBackup && kind == MessageKind::kRetransmitReply);
+    });
+    get_cluster().run_for(500ms);
+  }
+
+  std::uint64_t get_install_count() {
+    return get_cluster()
+        .get_processes()
+        .at(kLaggingBackup)
+        .metrics.get_value("replication_installed_checkpoints_total");
+  }
+
+  Sequence read_last_journaled_sequence() {
+    MemoryDisk& disk = get_cluster().get_processes().at(kLaggingBackup).disk;
+    return TradeJournalReader::open(disk, genesis.generation).value().get_last_sequence();
+  }
+};
+
+TEST_F(CheckpointInstallTest, BackupInstallsBeforeItsBackfillIfBothPeersHaveTheEvents) {
+  run_without_backfill(std::nullopt);
+  EXPECT_GT(get_install_count(), 0);
+  EXPECT_EQ(read_last_journaled_sequence(), Sequence{});
+}
+
+TEST_F(CheckpointInstallTest, BackupWaitsForItsBackfillIfOnlyTheLeaderHasTheEvents) {
+  run_without_backfill(kCurrentBackup);
+  EXPECT_EQ(get_install_count(), 0);
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source == kCurrentBackup || destination == kCurrentBackup;
+  });
+  get_cluster().run_for(500ms);
+  EXPECT_GT(get_install_count(), 0);
+  EXPECT_EQ(read_last_journaled_sequence(), Sequence{kDepositCount});
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
