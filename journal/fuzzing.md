@@ -40,7 +40,7 @@ from 1,128 to 1,692. Most of the uncovered history lines read live logs or forma
 `history` took 20 inputs a second, because each allocated a ring for 4 million trades. With a ring of 16 it takes over 100
 of inputs that are 20 times as large. It then found that `kestrel verify` aborted on a genesis amount whose difference
 overflows; that is now a damage error. Sums that overflow only after ten maximal transfers, or thousands of maximal
-trades, still stop it with an assertion. `gateway_session` found nothing.
+trades, still stopped it with an assertion, until the [second review](specification-review.md#second-review). `gateway_session` found nothing.
 
 ## Sanitizers
 

@@ -16,7 +16,8 @@ AccountChecker::AccountChecker(ShardState& shard, const AccountConfig& config)
 }
 
 void AccountChecker::on_stream_event(const StreamEvent& event) {
-  if (!balance_check_.apply_event(state_, event)) {
+  if (!state_.check_sum_range(state_.reserved_volume) ||
+      !balance_check_.apply_event(state_, event)) {
     return;
   }
   if (event.type == EventType::kTradeReport) {

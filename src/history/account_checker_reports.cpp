@@ -42,6 +42,9 @@ void AccountChecker::mark_acked(Order& order) {
 }
 
 Money AccountChecker::set_open_quantity(Order& order, Quantity quantity) {
+  if (quantity > order.open_quantity && !state_.check_sum_range(state_.open_value)) {
+    quantity = order.open_quantity;
+  }
   const Money change = compute_notional(order.price, quantity) - order.get_open_value();
   state_.open_value += change;
   order.open_quantity = quantity;
@@ -153,6 +156,9 @@ std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& r
       (is_buy(order->side) ? execution.price > order->price : execution.price < order->price)) {
     state_.add_violation(Promise::kProtocol, order->id, "executed at {}, through its limit {}",
                          format_price(execution.price), format_price(order->price));
+  }
+  if (!state_.check_sum_range(state_.executed_value)) {
+    return std::nullopt;
   }
   if (state_.shard.has_stream() && !pair_execution(execution)) {
     if (is_continuous_) {

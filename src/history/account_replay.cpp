@@ -27,11 +27,15 @@ void AccountReplay::apply_trade(Sequence sequence, const TradeReport& report, Tr
                                               report.price, report.reserve_price})};
 }
 
-void AccountReplay::apply_transfer(Sequence sequence, Money amount) {
+bool AccountReplay::apply_transfer(Sequence sequence, Money amount) {
   Period period = periods_.back();
   period.net_deposits += amount;
-  period.withdrawn_amount -= std::min(amount, Money{});
+  if (std::abs(period.net_deposits.units) > kMaxBalance.units) {
+    return false;
+  }
+  period.withdrawn_amount -= std::min(amount, Money{}).units;
   append_period(sequence, period);
+  return true;
 }
 
 void AccountReplay::reset_filled(Sequence sequence) {
@@ -78,7 +82,7 @@ Money AccountReplay::get_highest_limit(Sequence first, Sequence last) const {
   return limit;
 }
 
-Money AccountReplay::get_withdrawn_amount(Sequence sequence) const {
+WithdrawalSum AccountReplay::get_withdrawn_amount(Sequence sequence) const {
   return find_period(sequence)->withdrawn_amount;
 }
 

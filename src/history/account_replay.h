@@ -8,6 +8,9 @@
 
 namespace kestrel::history {
 
+/// A sum of withdrawals, in the units of Money. Ten of the largest overflow 64 bits.
+using WithdrawalSum = __int128_t;
+
 /// The latest trade reports of one shard, linked backwards by account. It lets a replay go back to
 /// a sequence that a lagging gateway names.
 class TradeRing {
@@ -61,8 +64,9 @@ class AccountReplay {
   };
 
   void apply_trade(Sequence sequence, const TradeReport& report, TradeRing& ring);
-  /// A negative `amount` is a withdrawal.
-  void apply_transfer(Sequence sequence, Money amount);
+  /// A negative `amount` is a withdrawal. Returns false, and changes nothing, if the balance would
+  /// differ from the initial one by more than kMaxBalance.
+  [[nodiscard]] bool apply_transfer(Sequence sequence, Money amount);
   void reset_filled(Sequence sequence);
 
   /// Until the amounts at the start of the history are set, they count as 0.
@@ -80,14 +84,14 @@ class AccountReplay {
   /// Returns the highest limit at any sequence from `first` through `last`.
   [[nodiscard]] Money get_highest_limit(Sequence first, Sequence last) const;
   /// Returns the sum of the withdrawals through `sequence`.
-  [[nodiscard]] Money get_withdrawn_amount(Sequence sequence) const;
+  [[nodiscard]] WithdrawalSum get_withdrawn_amount(Sequence sequence) const;
 
  private:
   /// Totals since the start of the history. They hold from `first_sequence` to the next period.
   struct Period {
     Sequence first_sequence{};
     Money net_deposits;
-    Money withdrawn_amount;
+    WithdrawalSum withdrawn_amount = 0;
     std::optional<Money> traded_value_at_reset;
   };
 

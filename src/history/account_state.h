@@ -1,7 +1,9 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <utility>
 
+#include "core/decimal.h"
 #include "history/account_replay.h"
 #include "history/check_result.h"
 #include "history/execution_matcher.h"
@@ -40,7 +42,20 @@ struct AccountState {
   OrderId highest_accepted_id{};
   RequestIndex mass_cancel_request_index = 0;  // Of the latest one; 0 for none.
   Epoch spent_epoch{};                         // The highest with a valid order in an engine's log.
+  bool has_range_error = false;
   AccountReplay replay;
+  Money reserved_volume;  // Of all trade reports, at their reserve prices.
+
+  /// Returns whether `sum` leaves room for another order or trade. The first false result adds a
+  /// source error, because the caller then omits that order or trade.
+  [[nodiscard]] bool check_sum_range(Money sum) {
+    constexpr Money kMaxSum{2 * kMaxBalance.units};
+    if (sum > kMaxSum && !std::exchange(has_range_error, true)) [[unlikely]] {
+      shard.result.source_errors.push_back(fmt::format(
+          "the orders or trades of account {} sum to more than {}", id, format_money(kMaxSum)));
+    }
+    return sum <= kMaxSum;
+  }
 
   /// Returns what the clients' reports show to have been spent, to compare with a replay's limit.
   [[nodiscard]] Money get_exposure() const { return open_value + executed_value; }

@@ -36,6 +36,8 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
         return false;
       }
       account.replay.apply_trade(event.sequence, report, account.shard.trades);
+      account.reserved_volume +=
+          compute_notional(std::max(report.price, report.reserve_price), report.quantity);
       return true;
     }
     case EventType::kAccountCreated:
@@ -47,9 +49,8 @@ bool BalanceCheck::apply_body(AccountState& account, const StreamEvent& event) {
       if (amount < Money{} || amount > kMaxBalance) {
         return false;
       }
-      account.replay.apply_transfer(
+      return account.replay.apply_transfer(
           event.sequence, event.type == EventType::kWithdrawal ? Money{} - amount : amount);
-      return true;
     }
     case EventType::kFilledReset:
       account.replay.reset_filled(event.sequence);

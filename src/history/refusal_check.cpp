@@ -40,6 +40,10 @@ RequestIndex find_oldest_pending_request(OrderTable& orders) {
   return oldest_index;
 }
 
+Money clamp_to_balance(WithdrawalSum sum) {
+  return Money{static_cast<std::int64_t>(std::clamp<WithdrawalSum>(sum, 0, kMaxBalance.units))};
+}
+
 bool is_replayed(const AccountState& account, Sequence sequence) {
   return account.shard.has_stream() && sequence <= account.shard.stream_sequence &&
          account.replay.has_baseline();
@@ -85,8 +89,7 @@ void RefusalCheck::on_trade_report(Sequence sequence, const TradeReport& report)
 }
 
 void RefusalCheck::on_withdrawal_request(Money amount) {
-  requested_withdrawals_ =
-      std::min(requested_withdrawals_ + std::clamp(amount, Money{}, kMaxBalance), kMaxBalance);
+  requested_withdrawals_ += std::clamp(amount, Money{}, kMaxBalance).units;
 }
 
 void RefusalCheck::on_withdrawals_settled(Sequence sequence) {
@@ -112,10 +115,10 @@ Money RefusalCheck::compute_available_amount(const AccountState& account,
                                              const Refusal& refusal) const {
   const AccountReplay& replay = account.replay;
   const Money concurrent_withdrawals =
-      replay.get_withdrawn_amount(refusal.last_concurrent_sequence) -
-      replay.get_withdrawn_amount(refusal.sequence);
+      clamp_to_balance(replay.get_withdrawn_amount(refusal.last_concurrent_sequence) -
+                       replay.get_withdrawn_amount(refusal.sequence));
   const Money uncommitted_withdrawals =
-      std::max(Money{}, requested_withdrawals_ - replay.get_withdrawn_amount(kMaxSequence));
+      clamp_to_balance(requested_withdrawals_ - replay.get_withdrawn_amount(kMaxSequence));
   return replay.get_highest_limit(refusal.sequence, refusal.sequence) - refusal.exposure -
          concurrent_withdrawals - uncommitted_withdrawals;
 }

@@ -50,7 +50,7 @@ class RefusalCheck {
 
   std::vector<Refusal> refusals_;  // In request order.
   std::size_t prune_size_ = 0;
-  Money requested_withdrawals_;
+  WithdrawalSum requested_withdrawals_ = 0;
 };
 
 }  // namespace kestrel::history

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include <numeric>
 
 #include "scenario.h"
@@ -33,6 +35,44 @@ TEST_P(Scenario, AnswerThatSkipsAWithdrawalIsCaught) {
   publish_transfer(EventType::kWithdrawal, 1);
   receive_balance(kBalance, 0, 0);
   expect_findings({{Promise::kExactBalance, "the replay has 0.0999"}});
+}
+
+TEST_P(Scenario, WithdrawalsMaySumBeyondTheRangeOfMoney) {
+  constexpr std::int64_t kAmount = kMaxBalance.units - kBalance;
+  log_in();
+  for (int count = 0; count < 20; ++count) {
+    publish_transfer(EventType::kDeposit, kAmount);
+    get_shard().on_withdrawal_request(kAccount, Money{kAmount});
+    publish_transfer(EventType::kWithdrawal, kAmount);
+  }
+  receive_balance(kBalance, 0, 0);
+  get_shard().on_withdrawal_request(kAccount, Money{1});
+  refuse_order(1, {1, kBalance});
+  refuse_order(2, {1, kBalance - 1});
+  expect_findings({{Promise::kNoWrongRefusal, "order 2"}});
+}
+
+TEST_P(Scenario, DepositsBeyondTheMaximumBalanceAreCaught) {
+  for (int count = 0; count < 10; ++count) {
+    publish_transfer(EventType::kDeposit, kMaxBalance.units - kBalance);
+  }
+  expect_findings(std::vector<ExpectedFinding>(9, {Promise::kExactBalance, "out of range"}));
+}
+
+TEST_P(Scenario, SumsOfOrdersOrTradesBeyondTheRangeOfMoneyAreAnError) {
+  constexpr TestOrder kLargestOrder{kMaxQuantity, to_underlying(kMaxPrice)};
+  for (const bool is_executed : {false, true}) {
+    reset_checker();
+    log_in();
+    for (std::uint32_t id = 1; id <= 5'000; ++id) {
+      accept_order(id, kLargestOrder);
+      if (is_executed) {
+        execute_trade(make_trade(id, kLargestOrder.quantity, kLargestOrder.price));
+      }
+    }
+    EXPECT_THAT(checker_->finish_checks().value().source_errors,
+                testing::Contains(testing::HasSubstr("of account 7 sum to more than")));
+  }
 }
 
 TEST_P(Scenario, AnswerBeyondTheCommittedStreamIsCaught) {
