@@ -41,6 +41,13 @@ void DecisionChecker::check_order_approval(const auto& message,
   limits_.check_approval(decision, message.epoch);
 }
 
+void DecisionChecker::on_datagram(const Datagram& datagram) {
+  const Sequence complete_sequence = monitor_.get_complete_sequence();
+  const bool had_gap = monitor_.has_gap() || monitor_.is_silent(now_);
+  monitor_.on_datagram(datagram, now_);
+  has_repaired_gap_ |= had_gap && monitor_.get_complete_sequence() > complete_sequence;
+}
+
 void DecisionChecker::on_client_request(const ouch::Request& request,
                                         std::span<const AccountId> account_ids) {
   if (const auto* order = std::get_if<ouch::EnterOrder>(&request)) {
@@ -94,6 +101,9 @@ void DecisionChecker::check_stream_complete(const GapMonitor::Arrival& arrival,
       "a spend of account {} was approved with the stream through {}; {} was known at its arrival",
       account_id, monitor_.get_complete_sequence(), required_sequence);
   if (monitor_.has_gap()) {
+    environment.checks.require(has_repaired_gap_, Check::kGapRefusal,
+                               "a spend of account {} was approved during a gap, without a repair",
+                               account_id);
     ++environment.coverage["sim_approvals_during_later_gap"];
   }
 }

@@ -19,7 +19,9 @@ class DecisionChecker {
 
   void set_time(MonotonicTime now) { now_ = now; }
 
-  void on_datagram(const Datagram& datagram) { monitor_.on_datagram(datagram, now_); }
+  void on_datagram(const Datagram& datagram);
+  /// Call after the poll that follows a batch of datagrams.
+  void end_datagram_batch() { has_repaired_gap_ = false; }
   /// `account_ids` belongs to the connection's login.
   void on_client_request(const ouch::Request& request, std::span<const AccountId> account_ids);
   void on_sequencer_message(Bytes message);
@@ -43,6 +45,7 @@ class DecisionChecker {
   GapMonitor monitor_;
   LimitChecker limits_{truth_};
   MonotonicTime now_;
+  bool has_repaired_gap_ = false;                         // In the current batch of datagrams.
   std::map<ClientOrderId, OrderRequest> order_requests_;  // A resend keeps the first arrival.
   std::map<RequestId, GapMonitor::Arrival> withdrawal_arrivals_;
 };

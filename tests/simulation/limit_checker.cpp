@@ -73,7 +73,7 @@ void LimitChecker::check_approval(const Decision& decision, Epoch epoch) {
   const AccountLimits& limits = ledgers.back().limits;
   truth_.environment.coverage["sim_approvals_at_quantity_limit"] +=
       decision.quantity == limits.max_order_quantity ? 1 : 0;
-  check_message_rate(decision, epoch);
+  check_message_rate(decision);
 }
 
 void LimitChecker::check_reject(const Decision& decision, RejectReason reason) const {
@@ -113,7 +113,7 @@ std::size_t LimitChecker::count_open_orders(AccountId account_id, Epoch epoch) c
 }
 
 /// Any interval may contain its own length's share of messages, plus a burst of one second's.
-void LimitChecker::check_message_rate(const Decision& decision, Epoch epoch) {
+void LimitChecker::check_message_rate(const Decision& decision) {
   Duration cost = Duration::max();
   for (const TrueLedger& ledger : get_ledgers(decision)) {
     const std::uint32_t limit = ledger.limits.max_messages_per_second;
@@ -123,7 +123,7 @@ void LimitChecker::check_message_rate(const Decision& decision, Epoch epoch) {
     return;
   }
   ++truth_.environment.coverage["sim_approvals_under_rate_limit"];
-  std::vector<RateSample>& samples = rate_samples_[{decision.account_id, epoch}];
+  std::vector<RateSample>& samples = rate_samples_[decision.account_id];
   samples.push_back({decision.arrival_time, cost});
   Duration total_cost{};
   for (const RateSample& sample : samples | std::views::reverse) {

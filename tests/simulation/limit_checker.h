@@ -40,10 +40,10 @@ class LimitChecker {
   /// Returns no ledgers if the ground truth does not yet reach `decision.max_sequence`.
   [[nodiscard]] std::span<const TrueLedger> get_ledgers(const Decision& decision) const;
   [[nodiscard]] std::size_t count_open_orders(AccountId account_id, Epoch epoch) const;
-  void check_message_rate(const Decision& decision, Epoch epoch);
+  void check_message_rate(const Decision& decision);
 
   GroundTruth& truth_;
-  std::map<std::pair<AccountId, Epoch>, std::vector<RateSample>> rate_samples_;
+  std::map<AccountId, std::vector<RateSample>> rate_samples_;
 };
 
 }  // namespace kestrel::simulation

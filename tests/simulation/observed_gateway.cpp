@@ -46,7 +46,8 @@ void ObservedGateway::on_poll(ClockReading now) {
   checker_.set_time(now.monotonic);
   if (std::exchange(has_datagram_batch_, false)) {
     gateway_.on_poll(now);
-    gateway_.on_flush(now);
+    on_flush(now);
+    checker_.end_datagram_batch();
   }
   listener_.deliver_events(*this, now);
   gateway_.on_poll(now);
