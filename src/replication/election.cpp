@@ -65,6 +65,7 @@ bool Election::on_backup_message(std::uint64_t view) {
 void Election::on_handover(std::uint64_t view) {
   if (role_ == ReplicaRole::kBackup && view == state_.get_view() && state_.is_voter() &&
       state_.is_synced()) {
+    group_.metrics.handovers.add();
     enter_view(get_next_view(view, group_.replica_index), ReplicaRole::kCandidate);
   }
 }

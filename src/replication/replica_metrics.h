@@ -21,6 +21,8 @@ struct ReplicaMetrics {
   Metric& elections_won = registry.add_counter("replication_elections_won_total", "Views led");
   Metric& resignations = registry.add_counter(
       "replication_resignations_total", "Times this replica gave up leading or its candidacy");
+  Metric& handovers = registry.add_counter("replication_handovers_total",
+                                           "Times a leader offered this replica the leadership");
   Metric& group_restarts = registry.add_counter("replication_group_restarts_total",
                                                 "Elections won without two intact replicas");
   Metric& recoveries = registry.add_counter("replication_recoveries_total",

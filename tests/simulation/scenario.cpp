@@ -12,6 +12,7 @@ void draw_replication_config(Random& random, ClusterConfig& config) {
   ReplicationConfig& replication = config.replication;
   replication.durability = random.draw_value({Durability::kReplicated, Durability::kFsync});
   replication.leader_timeout = random.draw_value({25ms, 50ms});
+  replication.prefer_first_replica = random.draw_chance(0.5);
   replication.segment_bytes = config.mtu + random.draw_value({18 << 10, 18 << 10, 64 << 10});
   replication.checkpoint_interval_bytes =
       random.draw_value({4 << 10, 16 << 10, 64 << 10, 256 << 20});

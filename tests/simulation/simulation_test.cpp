@@ -37,6 +37,7 @@ constexpr const char* kRequiredCounters[] = {
     "replication_digest_matches_total",
     "replication_failures_total",
     "replication_group_restarts_total",
+    "replication_handovers_total",
     "replication_installed_checkpoints_total",
     "replication_leader_timeouts_total",
     "replication_recoveries_total",
