@@ -40,3 +40,71 @@ event ever has, so nothing else changes. A leader that cannot read its last even
 
 Three deviations stay, and docs/protocol.md states each: a blank session name starts a new session, orders for
 different engines can be accepted in either order, and payloads are limited to 1,024 bytes.
+
+## Second review
+
+A model that wrote none of it read the changes after d4ddabd to the sequencer, stream, replication, channels, engine,
+gateway, storage and transport. It read madvise(2), msync(2) and send(2) again. The OUCH, SoupBinTCP and MoldUDP64
+codecs had not changed, so only their callers were compared with the protocol summary.
+
+### Faults
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A login refilled the account's message-rate bucket | With a limit of 1 a second, a second login's order was accepted at once | A gateway keeps each account's bucket |
+| With a retention limit, a backfill believed one peer's "trimmed", which a corrupt first segment also causes | The new journal began at event 1,025, although the other peer had all | Both peers must say so, or the other must supply nothing for 2 s |
+| `kestrel verify` aborted on ten maximal transfers, or about 4,600 maximal orders or trades | Assertions in `Money` | Withdrawals sum in 128 bits; an impossible balance is a violation; larger order sums are an error that names the account |
+| The checker capped the sum of withdrawal requests but not that of withdrawals | By reading: past the cap, a pending withdrawal no longer justified a refusal | The same 128-bit sums |
+| A busy gateway delays heartbeats by half an interval, so the permitted 1 s broke SoupBinTCP's limit | By reading; the default is 100 ms | At most 500 ms |
+
+Two alternatives were rejected. A bucket that starts empty would also stop a client that moves between gateways, but
+it would refuse the first orders after every failover. So a client can still get its limit once at each gateway, and
+docs/protocol.md says that each counts separately. Always requiring both peers' "trimmed" would block a lagging
+replica, and with it the stream, for as long as the third replica is down.
+
+`CheckpointInstallTest` now drives the install rule through `Replica` with real nodes. It fails if `SequencerNode`
+permits every install.
+
+### Checked, with no change
+
+| Topic | Why it holds |
+|---|---|
+| Sending threads | They copy a datagram when the event loop sends it, so nothing leaves earlier than before. Each has its own random nonce. The destructor drains the queue before the socket closes |
+| Skipped checkpoints | An idle applier requests 1.69 times the estimated size every 10 ms, and needs 1.06 times. Skips continue only while the state grows by half during each preparation, or a checkpoint awaits its journal |
+| Packed messages | `static_assert` covers the epoch and the quantity, and the gateway validates a quantity before it packs one |
+| Engine indexes | No checkpoint contains them. They are rebuilt in order of reference, and the hash seed affects no result |
+| Request log | A transfer cannot be part of a batch, so a request's last event decides whether it is one |
+| Leadership return | A handover only starts an ordinary election, so it can cost time but no entry |
+| MADV_DONTNEED before each sync | On a shared file mapping it keeps the data, also under a concurrent append. No page is locked |
+| No MADV_POPULATE_WRITE in `fsync` mode | Blocks are reserved, so a full disk is still an error. A device error on a page fault is SIGBUS, which is a crash |
+
+With a retention limit, the scrub cannot tell a lost first segment from a trimmed one, so it does not repair it. The
+simulator produced no unreadable trade record in 600 seeds: only unit tests cover patches.
+
+### Tests that changed after d4ddabd
+
+| Test | Change | Verdict |
+|---|---|---|
+| Simulator, P5 | Pairs each approval with its request's arrival | Stricter for late requests, but **looser** for one held before a gap, which could be approved during it. Restored; that rule catches the new mutant `approve_earlier_request_during_gap` in 7 of 300 seeds, and the silence rule in 3 |
+| `AllocationTest` | Warm-up from 100,000 to 115,000 requests | No allocation on the order path was hidden: at 100,000, all 10 are in the step that starts a journal segment. The warm-up is 100,000 again, and that step is omitted as a sync's is |
+| `OverloadedEngineRefusesOrdersAndMergesCancels` | 80,000 to 95,000 orders | Justified by 48-byte requests, but the excess over the 4 MiB limit rose from 6.8% to 8.7%. Now 93,000, or 6.4% |
+| `GapRepairTest` | Account services keep running; exact counts; heartbeats are decoded | Stricter. The added waits follow the timed assertions, and only let the counters settle |
+| `JoinTest` | The lower rejoin limit, and the checkpoint's field order | As strict: still the limit plus one |
+| `LeaderWithoutAcksRefusesProposalsAndAppliesNone` | The bound is the new limit on uncommitted bytes | As strict, for an intended change |
+| `SnapshotVectorTest` | No `pop_back` | The method is gone |
+| `BookPropertyTest` | Ticks of 25, and wide books on even seeds | Stricter; odd seeds keep the dense book |
+| `TradeJournalTest`, corrupt record | Also requires the repair | Stricter |
+| `PosixDiskTest` | Runs in both durability modes | Stricter |
+| `test_retransmitted_order_is_checked_once_and_stays_refused` | Two central operations instead of one | Still an exact count; the second is the intended repeat of a refusal |
+| `LimitsGatewayHeartbeatIntervalToHalfASecond` | 500 ms instead of 1 s | Changed by this review, with the limit |
+
+The other changes add cases or follow a renamed interface. The simulator's message-rate check now spans logins.
+
+### Sanitizers
+
+On ad74e67 neither preset reported anything.
+
+| Preset | Ran |
+|---|---|
+| `asan` | The unit tests of `channel`, `engine`, `gateway`, `net`, `replication`, `sequencer`, `storage` and `stream` |
+| `tsan` | Those of `net`, `replication`, `storage` and `stream`. Two runs of `kestrel bench --profile small` with a sequencer crash, `partitioned` fan-out and a retention of 256 events; one of them in `fsync` mode, with a gateway pause |
