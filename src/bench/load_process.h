@@ -6,6 +6,7 @@
 #include "bench/load_plan.h"
 #include "bench/load_result.h"
 #include "core/file_descriptor.h"
+#include "core/result.h"
 
 namespace kestrel::bench {
 

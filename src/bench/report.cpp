@@ -4,7 +4,6 @@
 
 #include "bench/stage_report.h"
 #include "cluster/host_addresses.h"
-#include "core/duration_units.h"
 #include "wire/ouch.h"
 
 namespace kestrel::bench {

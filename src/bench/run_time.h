@@ -11,14 +11,6 @@ using RunTime = Duration;
 
 inline constexpr RunTime kNever = RunTime::max();
 
-[[nodiscard]] constexpr double to_seconds(Duration duration) {
-  return std::chrono::duration<double>{duration}.count();
-}
-
-[[nodiscard]] constexpr Duration from_seconds(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>{seconds});
-}
-
 /// Makes SIGINT and SIGTERM end the waits below, so that faults are undone before exit.
 void install_interrupt_handler();
 [[nodiscard]] bool is_interrupted();

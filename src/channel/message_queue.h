@@ -29,13 +29,6 @@ class MessageQueue {
     return &buffer_[tail_ - sizeof(Message)];
   }
 
-  /// Returns the message at `offset`, which has not been sent yet, for modification.
-  template <WireValue Message>
-  [[nodiscard]] Message& get_message(std::uint64_t offset) {
-    KESTREL_ASSERT(offset - begin_offset_ < get_size(), "offset {} is not queued", offset);
-    return *std::launder(reinterpret_cast<Message*>(&buffer_[head_ + (offset - begin_offset_)]));
-  }
-
   /// Discards the messages below `offset`.
   void confirm_offset(std::uint64_t offset);
 

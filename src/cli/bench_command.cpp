@@ -40,7 +40,7 @@ Result<> check_range(const char* name, double value, double min, double max) {
 /// Rounds to the period of the statistics, so that no period lies on both sides of the result.
 Duration round_to_period(double seconds) {
   constexpr Duration kPeriod = bench::LoadStatistics::kPeriod;
-  return (bench::from_seconds(seconds) + kPeriod / 2) / kPeriod * kPeriod;
+  return (from_seconds(seconds) + kPeriod / 2) / kPeriod * kPeriod;
 }
 
 Result<> add_surge(const BenchArguments& arguments, bench::BenchOptions& options) {
@@ -83,7 +83,7 @@ Result<bench::BenchOptions> resolve_options(const BenchArguments& arguments) {
                                                             : bench::SessionMode::kPerAccount;
   options.workload = {.shape = *shape,
                       .rates = {rate / static_cast<double>(options.shard.count)},
-                      .end_time = options.warmup + bench::from_seconds(arguments.duration_seconds),
+                      .end_time = options.warmup + from_seconds(arguments.duration_seconds),
                       .seed = arguments.seed.value_or(std::random_device{}())};
   // One send for each request would take more CPU than the cluster has; see journal/pacing.md.
   constexpr double kRatePerDelayMicrosecond = 15'000;

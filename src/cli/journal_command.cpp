@@ -1,6 +1,5 @@
 #include "cli/journal_command.h"
 
-#include "core/file_descriptor.h"
 #include "inspection/journal_inspection.h"
 #include "inspection/text_output.h"
 #include "storage/posix_disk.h"

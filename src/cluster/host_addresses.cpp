@@ -41,16 +41,14 @@ Result<std::string> resolve_host_name(const std::string& name) {
   return inet_ntop(AF_INET, &address, text.data(), text.size());
 }
 
-bool is_loopback(const HostConfig& host) { return host.address.starts_with("127."); }
-
 Result<> add_host(std::vector<HostConfig>& hosts, const std::string& entry) {
   const auto separator_index = entry.find('=');
   const bool has_address = separator_index != std::string::npos;
   const auto address = resolve_host_name(has_address ? entry.substr(separator_index + 1) : entry);
   KESTREL_RETURN_IF_ERROR(address);
   hosts.push_back({entry.substr(0, separator_index), *address});
-  const auto loopback_host = std::ranges::find_if(hosts, is_loopback);
-  if (loopback_host != hosts.end() && !std::ranges::all_of(hosts, is_loopback)) {
+  const auto loopback_host = std::ranges::find_if(hosts, &HostConfig::is_loopback);
+  if (loopback_host != hosts.end() && !std::ranges::all_of(hosts, &HostConfig::is_loopback)) {
     return make_error(
         "host \"{0}\" resolves to {1}, which other hosts cannot reach; pass {0}=ADDRESS",
         loopback_host->name, loopback_host->address);

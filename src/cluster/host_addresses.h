@@ -11,8 +11,6 @@ namespace kestrel {
 /// Returns the first IPv4 address of `name`, in dotted decimal.
 [[nodiscard]] Result<std::string> resolve_host_name(const std::string& name);
 
-[[nodiscard]] bool is_loopback(const HostConfig& host);
-
 /// Appends the host that `entry` describes as "NAME", "ADDRESS" or "NAME=ADDRESS".
 [[nodiscard]] Result<> add_host(std::vector<HostConfig>& hosts, const std::string& entry);
 

@@ -71,7 +71,7 @@ Result<> assign_ports(Deployment& deployment, std::optional<std::uint16_t> reque
   const std::size_t port_count = gateway_count + 2 * deployment.nodes.size() + 1;
   const HostConfig& host = deployment.hosts.front();
   Result<std::uint16_t> base_port = requested_base_port.value_or(kRemoteBasePort);
-  if (!requested_base_port && is_loopback(host)) {
+  if (!requested_base_port && host.is_loopback()) {
     base_port = find_free_ports(host.address, port_count);
   }
   KESTREL_RETURN_IF_ERROR(base_port);
@@ -164,7 +164,7 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
     KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options.settings));
     enable_pacing(deployment);
   }
-  if (is_multi_host && !is_loopback(deployment.hosts.front())) {
+  if (is_multi_host && !deployment.hosts.front().is_loopback()) {
     tune_for_network(deployment.cluster);
   }
   KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options.settings));

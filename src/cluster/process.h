@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/file_descriptor.h"
+#include "core/result.h"
 #include "core/time.h"
 
 namespace kestrel {

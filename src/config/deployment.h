@@ -28,6 +28,8 @@ enum class TransportKind : std::uint8_t { kUdp, kSharedMemory };
 struct HostConfig {
   std::string name;
   std::string address;  // IPv4, in dotted decimal. The host's nodes bind all their ports to it.
+
+  [[nodiscard]] bool is_loopback() const { return address.starts_with("127."); }
 };
 
 struct NodeConfig {

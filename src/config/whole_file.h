@@ -5,8 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
-
-#include "core/file_descriptor.h"
+#include "core/result.h"
 
 namespace kestrel {
 

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "core/node.h"
 #include "core/time.h"
 
 namespace kestrel {
@@ -19,8 +20,8 @@ enum class Durability : std::uint8_t {
 };
 
 /// Multicast is the default on one host, because the leader sends each event once. Choose another
-/// where multicast is not routed. kPartitioned also spares a gateway the load and the losses of
-/// other gateways' events, but is not MoldUDP64. See journal/gap-repair.md and
+/// where multicast is not routed. With kPartitioned, a gateway neither processes nor repairs
+/// other gateways' events, but the format is not MoldUDP64. See journal/gap-repair.md and
 /// journal/multi-host.md.
 enum class StreamFanout : std::uint8_t {
   kMulticast,    // One datagram reaches every subscriber.
@@ -88,7 +89,7 @@ struct GatewayConfig {
 /// The settings that state machines read. Addresses, paths and CPUs are in config/deployment.h.
 struct ClusterConfig {
   /// Bytes of each packet that the IPv4 header, UDP header and datagram trailer may use.
-  static constexpr std::size_t kPacketOverhead = 20 + 8 + 48;
+  static constexpr std::size_t kPacketOverhead = 20 + 8 + kPacketTrailerSize;
 
   std::size_t engine_count = 2;
   std::size_t account_service_count = 2;

@@ -32,7 +32,7 @@ enum class RequestStatus : std::uint8_t {
 /// The final outcome of an administrative request.
 struct CompletedRequest {
   RequestId request_id{};
-  std::uint64_t request_hash = 0;  // Tells a duplicate from another request with the same id.
+  std::uint64_t request_hash = 0;  // Distinguishes a duplicate from a reuse of the id.
   Sequence sequence{};
   std::uint64_t engine_mask = 0;  // The engines to which its event was forwarded.
   std::uint32_t refused_index = 0;

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <sched.h>
 
-#include "core/file_descriptor.h"
-
 namespace kestrel {
 
 std::vector<int> get_thread_affinity() {

@@ -2,11 +2,7 @@
 
 #include <unistd.h>
 
-#include <cerrno>
-#include <system_error>
 #include <utility>
-
-#include "core/result.h"
 
 namespace kestrel {
 
@@ -32,14 +28,5 @@ class FileDescriptor {
  private:
   int value_ = -1;
 };
-
-/// As make_error, followed by ": " and the description of errno.
-template <typename... Arguments>
-[[nodiscard]] tl::unexpected<Error> make_errno_error(fmt::format_string<Arguments...> format,
-                                                     Arguments&&... arguments) {
-  const std::error_code code{errno, std::generic_category()};
-  return make_error("{}: {}", fmt::format(format, std::forward<Arguments>(arguments)...),
-                    code.message());
-}
 
 }  // namespace kestrel

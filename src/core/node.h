@@ -35,12 +35,14 @@ struct Datagram {
   Bytes payload;  // Unaligned; valid only during the call that receives it.
 };
 
-/// Returns the bytes that follow a payload in its UDP packet: 48 that authenticate it and, if the
+inline constexpr std::size_t kPacketTrailerSize = 48;  // Addresses and authenticates a payload.
+
+/// Returns the number of bytes that follow a payload in its UDP packet: the trailer and, if the
 /// packet is nearly full, padding that gives the segments of a burst equal sizes.
 [[nodiscard]] constexpr std::size_t compute_trailer_size(std::size_t payload_size,
                                                          std::size_t max_payload_size) {
   const std::size_t free_size = max_payload_size - payload_size;
-  return 48 + (free_size <= UINT8_MAX ? free_size : 0);
+  return kPacketTrailerSize + (free_size <= UINT8_MAX ? free_size : 0);
 }
 
 /// Carries datagrams between nodes. It may drop, duplicate, delay or reorder them, but it never

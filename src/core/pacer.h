@@ -7,7 +7,8 @@
 namespace kestrel {
 
 /// Allows one send in each period of `interval`, so that a busy link batches and an idle one adds
-/// no delay. Periods of different keys start at evenly spread times, so their sends do not bunch.
+/// no delay. Periods of different keys start at evenly spread times, so their sends do not
+/// coincide.
 class Pacer {
  public:
   Pacer() = default;

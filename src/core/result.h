@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <cerrno>
 #include <string>
+#include <system_error>
 #include <tl/expected.hpp>
 #include <utility>
 
@@ -20,6 +22,15 @@ template <typename... Arguments>
 [[nodiscard]] tl::unexpected<Error> make_error(fmt::format_string<Arguments...> format,
                                                Arguments&&... arguments) {
   return tl::unexpected{Error{fmt::format(format, std::forward<Arguments>(arguments)...)}};
+}
+
+/// As make_error, followed by ": " and the description of errno.
+template <typename... Arguments>
+[[nodiscard]] tl::unexpected<Error> make_errno_error(fmt::format_string<Arguments...> format,
+                                                     Arguments&&... arguments) {
+  const std::error_code code{errno, std::generic_category()};
+  return make_error("{}: {}", fmt::format(format, std::forward<Arguments>(arguments)...),
+                    code.message());
 }
 
 }  // namespace kestrel

@@ -16,6 +16,18 @@ struct ClockReading {
   WallTime wall;            // For timestamps only. May jump in either direction.
 };
 
+[[nodiscard]] constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>{duration}.count();
+}
+
+[[nodiscard]] constexpr Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>{seconds});
+}
+
+[[nodiscard]] constexpr double to_microseconds(Duration duration) {
+  return static_cast<double>(duration.count()) / 1e3;
+}
+
 /// Returns a compact timestamp. The difference of two is exact for up to 71 minutes.
 [[nodiscard]] constexpr std::uint32_t to_wrapping_microseconds(MonotonicTime time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);

@@ -4,8 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/duration_units.h"
-
 namespace kestrel {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSettings, descriptor_limit, rmem_max, wmem_max, somaxconn,

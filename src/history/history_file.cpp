@@ -4,8 +4,6 @@
 
 #include <array>
 
-#include "core/file_descriptor.h"
-
 namespace kestrel::history {
 namespace {
 

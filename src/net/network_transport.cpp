@@ -13,8 +13,7 @@ Result<SocketAddress> get_bind_address(const Deployment& deployment, NodeId node
   if (const NodeConfig* node = deployment.find_node(node_id)) {
     return parse_socket_address(deployment.get_address(*node), node->udp_port);
   }
-  const bool is_loopback_cluster = std::ranges::all_of(
-      deployment.hosts, [](const HostConfig& host) { return host.address.starts_with("127."); });
+  const bool is_loopback_cluster = std::ranges::all_of(deployment.hosts, &HostConfig::is_loopback);
   return parse_socket_address(is_loopback_cluster ? "127.0.0.1" : "0.0.0.0", 0);
 }
 

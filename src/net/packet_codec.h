@@ -21,7 +21,7 @@ struct PacketTrailer {
   Gmac::Nonce nonce{};
   Gmac::Tag tag{};  // Covers all preceding bytes of the packet.
 };
-static_assert(WireValue<PacketTrailer> && sizeof(PacketTrailer) == compute_trailer_size(0, 0));
+static_assert(WireValue<PacketTrailer> && sizeof(PacketTrailer) == kPacketTrailerSize);
 
 inline constexpr std::size_t kMaxPacketSize = 65'507;  // The UDP limit over IPv4.
 

@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/file_descriptor.h"
 #include "core/time.h"
 
 namespace kestrel {

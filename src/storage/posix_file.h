@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/file_descriptor.h"
+#include "core/result.h"
 #include "storage/disk.h"
 
 namespace kestrel {
