@@ -40,8 +40,7 @@ std::vector<std::string> choose_settings(const BenchOptions& options) {
   return settings;
 }
 
-/// Does what an operator would with expected volumes: each instrument, the busiest first, goes to
-/// the least loaded engine.
+/// Assigns each instrument, in the order of falling volume, to the least loaded engine.
 void assign_instruments(const WorkloadConfig& workload, std::size_t engine_count,
                         std::span<Instrument> instruments) {
   const std::vector<double> shares = draw_instrument_shares(workload, instruments.size());
@@ -101,7 +100,7 @@ Result<> run_load(const LocalCluster& cluster, const Genesis& genesis,
   ClusterMonitor monitor{cluster, options.warmup};
   const RunTime fault_time =
       options.warmup + std::min(kFirstFaultDelay, (plan.end_time - options.warmup) / 3);
-  wait_for(fault_time - load.get_run_time());
+  sleep_unless_interrupted(fault_time - load.get_run_time());
   run.faults = run_faults(fault_rounds, cluster, load, options.workload.seed);
   if (is_extensible) {
     plan.end_time = std::max(plan.end_time, load.get_run_time());

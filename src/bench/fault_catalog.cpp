@@ -27,13 +27,13 @@ std::function<void()> expect_election(FaultContext& context, const NodeIds& lead
 void pause_gateway(FaultContext& context) {
   const NodeIds gateway = context.choose_node(Role::kGateway, "ready");
   context.pause_nodes(gateway);
-  wait_for(kFaultDuration);
+  sleep_unless_interrupted(kFaultDuration);
   context.resume_nodes(gateway);
 }
 
 void crash_nodes(FaultContext& context, const NodeIds& node_ids, Duration restart_delay) {
   context.kill_nodes(node_ids);
-  wait_for(restart_delay);
+  sleep_unless_interrupted(restart_delay);
   context.start_nodes(node_ids);
 }
 
@@ -50,7 +50,7 @@ void crash_cluster(FaultContext& context) { crash_nodes(context, context.list_no
 /// Restarts a killed `replica` with an empty disk, and waits until it has caught up.
 void rebuild_replica(FaultContext& context, const NodeIds& replica) {
   context.delete_files(replica);
-  wait_for(kRestartDelay);
+  sleep_unless_interrupted(kRestartDelay);
   const std::string metric_name = "replication_commit_index";
   std::uint64_t commit_index = 1;
   for (const NodeId peer : list_peers(replica)) {
@@ -83,7 +83,7 @@ void pause_leader(FaultContext& context) {
   const NodeIds leader = context.choose_node(kRole, "leader");
   const auto confirm_election = expect_election(context, leader);
   context.pause_nodes(leader);
-  wait_for(kFaultDuration);
+  sleep_unless_interrupted(kFaultDuration);
   confirm_election();
   context.resume_nodes(leader);
 }
@@ -96,7 +96,7 @@ void log_in_with_stale_snapshots(FaultContext& context) {
   context.set_rules(services, {{.kinds = {MessageKind::kStream, MessageKind::kRetransmitReply},
                                 .delay_ms = kSnapshotAge / 1.0ms}});
   confirm_delay();
-  wait_for(kSnapshotAge);
+  sleep_unless_interrupted(kSnapshotAge);
   const auto confirm_replay =
       context.expect_increase(context.list_nodes(Role::kGateway), "snapshot_replayed_events_total");
   context.move_sessions(kSessionStride);
@@ -112,7 +112,7 @@ void apply_rule(FaultContext& context, const NodeIds& node_ids, const FaultRule&
     confirmations.push_back(context.expect_increase(node_ids, name));
   }
   context.set_rules(node_ids, {rule});
-  wait_for(kFaultDuration);
+  sleep_unless_interrupted(kFaultDuration);
   for (const auto& confirm_increase : confirmations) {
     confirm_increase();
   }
@@ -160,7 +160,7 @@ void isolate_leader(FaultContext& context, bool blocks_input, bool blocks_output
     if (blocks_output) {
       context.set_rules(other_nodes, {{.sources = {format_node_name(leader)}, .drop = 1}});
     }
-    wait_for(kFaultDuration);
+    sleep_unless_interrupted(kFaultDuration);
     confirm_drops();
     confirm_election();
     context.set_rules(context.list_nodes(), {});

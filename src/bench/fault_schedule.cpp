@@ -58,7 +58,7 @@ Result<FaultRound> parse_round(std::string_view text) {
 }
 
 FaultOutcome inject_fault(const Fault& fault, FaultContext context, Duration delay) {
-  wait_for(delay);
+  sleep_unless_interrupted(delay);
   fmt::print(stderr, "injecting {}\n", fault.name);
   fault.inject(context);
   return {.name = fault.name, .evidence = context.get_evidence(), .errors = context.get_errors()};
@@ -90,9 +90,9 @@ std::vector<FaultOutcome> run_round(const FaultRound& round, const LocalCluster&
   std::ranges::transform(futures, outcomes.begin(), [](auto& future) { return future.get(); });
 
   const bool is_recovered = wait_for_recovery(cluster, load);
-  wait_for(kObservationTime);
+  sleep_unless_interrupted(kObservationTime);
   const RunTime end_time = load.get_run_time();
-  wait_for(LoadStatistics::kPeriod);  // No period belongs to two rounds.
+  sleep_unless_interrupted(LoadStatistics::kPeriod);  // No period belongs to two rounds.
   for (FaultOutcome& outcome : outcomes) {
     outcome.start_time = start_time;
     outcome.end_time = end_time;

@@ -74,7 +74,7 @@ void LoadGenerator::finish_load(RunTime end_time) {
 
 Result<LoadResult> LoadGenerator::collect_result() {
   state_->control.is_drained = run_phase(Phase::kDrain, kReplyTimeout);
-  wait_for(kExecutionDelay);
+  sleep_unless_interrupted(kExecutionDelay);
   run_phase(Phase::kAudit, kReplyTimeout);
   state_->control.phase = Phase::kStop;
   wait_until([&] { return std::ranges::all_of(processes_, &LoadProcess::has_exited); }, kNever);

@@ -29,7 +29,7 @@ struct PeriodStatistics {
   Latencies uninterrupted;  // The account stayed logged in from the scheduled time to the reply.
   Latencies interrupted;
 
-  // Of the events that clients saw in the period.
+  // Of the events that clients received in the period.
   std::uint64_t received_accept_count = 0;
   std::uint64_t execution_count = 0;
   std::uint64_t resolved_count = 0;    // Requests whose outcome is known without a reply.

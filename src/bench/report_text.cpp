@@ -41,20 +41,20 @@ std::string format_p99(const Report& entry) {
 }
 
 std::string format_load(const Report& report) {
-  const auto get_figure = [&](const char* key) { return get_number(report, key); };
+  const auto get_value = [&](const char* key) { return get_number(report, key); };
   return format_line("cluster", "{} gateways, {} engines, {} transport, {} accounts on {} sessions",
-                     get_figure("gateway_count"), get_figure("engine_count"),
-                     get_text(report, "transport"), get_figure("account_count"),
-                     get_figure("session_count")) +
+                     get_value("gateway_count"), get_value("engine_count"),
+                     get_text(report, "transport"), get_value("account_count"),
+                     get_value("session_count")) +
          format_line("workload", "{}, seed {}, {:.1f} s", get_text(report, "workload"),
-                     report["seed"].dump(), get_figure("duration_seconds")) +
-         format_line("rate", "{} orders/s, {} trade reports/s", get_figure("orders_per_second"),
-                     get_figure("trade_reports_per_second")) +
-         format_line("sent", "{} ({})", get_figure("sent_count"),
+                     report["seed"].dump(), get_value("duration_seconds")) +
+         format_line("rate", "{} orders/s, {} trade reports/s", get_value("orders_per_second"),
+                     get_value("trade_reports_per_second")) +
+         format_line("sent", "{} ({})", get_value("sent_count"),
                      format_members(report["sent_by_action"])) +
          format_line("outcomes", "accepted {} ({:.1f}% of new), unanswered {}, unavailable {}",
-                     get_figure("accepted_count"), 100 * get_figure("accepted_share"),
-                     get_figure("unanswered_count"), get_figure("unavailable_count")) +
+                     get_value("accepted_count"), 100 * get_value("accepted_share"),
+                     get_value("unanswered_count"), get_value("unavailable_count")) +
          format_line("rejected", "{}", format_members(report["rejected_by_reason"]));
 }
 

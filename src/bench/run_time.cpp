@@ -32,7 +32,7 @@ bool wait_until(const std::function<bool()>& condition, Duration timeout, Durati
   return true;
 }
 
-void wait_for(Duration duration) {
+void sleep_unless_interrupted(Duration duration) {
   wait_until([] { return false; }, duration);
 }
 

@@ -20,6 +20,6 @@ bool wait_until(const std::function<bool()>& condition, Duration timeout,
                 Duration poll_interval = 10ms);
 
 /// Sleeps for `duration` or until an interrupt.
-void wait_for(Duration duration);
+void sleep_unless_interrupted(Duration duration);
 
 }  // namespace kestrel::bench

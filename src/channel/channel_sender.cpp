@@ -17,7 +17,8 @@ constexpr std::uint64_t kResponseWindowFactor = 2;
 // A confirmation without messages costs a group one log entry, so it waits for some to carry it.
 constexpr Duration kConfirmationDelay = 2ms;
 
-// A full datagram still has room for these, and is close enough to the MTU to be padded for GSO.
+// Space reserved for commit marks. Without them, a full datagram is still padded to the MTU for
+// GSO.
 constexpr std::size_t kMinMarkCount = 24;
 
 std::size_t get_max_messages_size(const ClusterConfig& config) {
@@ -164,10 +165,10 @@ void ChannelSender::update_deadlines(const ChannelState& state, MonotonicTime no
 
 void ChannelSender::send_to_leader(ChannelDatagramHeader header, Bytes messages,
                                    MonotonicTime now) {
-  const std::size_t spare_size = max_payload_size_ - sizeof(header) - messages.size();
+  const std::size_t free_size = max_payload_size_ - sizeof(header) - messages.size();
   header_buffer_.resize(sizeof(header));
   header.mark_count =
-      commit_times_.append_marks(header_buffer_, header, spare_size / sizeof(CommitMark));
+      commit_times_.append_marks(header_buffer_, header, free_size / sizeof(CommitMark));
   std::ranges::copy(to_bytes(header), header_buffer_.begin());
   transport_.send(peer_, MessageKind::kChannel, header_buffer_, messages);
   announced_offset_ = header.segment.confirmed_offset;

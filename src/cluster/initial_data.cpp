@@ -64,7 +64,7 @@ std::size_t count_brokers(const Profile& profile, std::size_t account_count) {
 
 std::vector<ClientCredential> generate_credentials(const Profile& profile,
                                                    const std::vector<GenesisAccount>& accounts) {
-  // A username has room for five digits, so the prefix encodes the sixth.
+  // A username holds only five digits, so the prefix encodes the sixth.
   constexpr std::string_view kUserPrefixes = "UVWXYZPQRS";
   constexpr std::size_t kUsersPerPrefix = 100'000;
   static_assert(kMaxGenesisAccountCount < kUserPrefixes.size() * kUsersPerPrefix);

@@ -58,10 +58,10 @@ void AccountQueries::answer_queries(Account& account) {
   }
   while (!account.queries.empty() && account.execution_load_tag == 0) {
     const auto& [request, arrival_time] = account.queries.front();
-    const bool is_settled =
+    const bool is_state_known =
         is_active || account.state == AccountState::kMoved || account.was_killed_at(arrival_time);
     // The restatement of an aborted session may be incomplete, so it must get no end marker.
-    if (!is_settled || account.session->state == SessionState::kAborted) {
+    if (!is_state_known || account.session->state == SessionState::kAborted) {
       return;
     }
     if (is_active && request.execution_cursor &&

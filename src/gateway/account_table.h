@@ -41,7 +41,7 @@ class AccountTable {
   [[nodiscard]] std::vector<AccountId> get_current_ids() const;
   [[nodiscard]] std::size_t get_current_count() const { return current_ids_.size(); }
 
-  /// Requests that the next poll looks at everything that waits for `account`.
+  /// Makes the next poll retry the held requests and the queries of `account`.
   void mark_changed(Account& account) { changed_.add(account); }
   void drain_changed(auto&& handler) { changed_.drain(handler); }
 

@@ -50,17 +50,18 @@ void CancelRouter::cancel_all_orders(Account& account) {
   const MassCancelRequest request{
       .reason = CancelReason::kSystem, .account_id = account.id, .epoch = account.epoch};
   if (account.state == AccountState::kMoved) {
-    deferred_cancels_.push_back({context_.now.monotonic + context_.config.login_timeout, request});
+    delayed_mass_cancels_.push_back(
+        {context_.now.monotonic + context_.config.login_timeout, request});
   } else {
     send_mass_cancel(account, request, context_.all_engines);
   }
 }
 
-void CancelRouter::send_deferred_cancels() {
-  for (;
-       !deferred_cancels_.empty() && deferred_cancels_.front().send_time <= context_.now.monotonic;
-       deferred_cancels_.pop_front()) {
-    const MassCancelRequest& request = deferred_cancels_.front().request;
+void CancelRouter::send_delayed_mass_cancels() {
+  for (; !delayed_mass_cancels_.empty() &&
+         delayed_mass_cancels_.front().send_time <= context_.now.monotonic;
+       delayed_mass_cancels_.pop_front()) {
+    const MassCancelRequest& request = delayed_mass_cancels_.front().request;
     // An account whose session still exists receives the responses, so it must count the requests.
     if (Account* const account =
             context_.accounts.find_by_epoch(request.account_id, request.epoch)) {

@@ -40,13 +40,13 @@ class CancelRouter {
   /// account has moved, the cancel waits for `login_timeout`, so that the new owner's fence
   /// precedes it. It then takes effect only at engines that the new owner has failed to fence.
   void cancel_all_orders(Account& account);
-  void send_deferred_cancels();
+  void send_delayed_mass_cancels();
 
   void on_cancel_answered(Account& account, Order& order);
   void on_mass_cancel_answered(Account& account, OrderId order_id, bool is_stale);
 
  private:
-  struct DeferredCancel {
+  struct DelayedMassCancel {
     MonotonicTime send_time;
     MassCancelRequest request;
   };
@@ -57,7 +57,7 @@ class CancelRouter {
   void send_mass_cancel(Account& account, const MassCancelRequest& request, EngineSet engines);
 
   GatewayContext& context_;
-  std::deque<DeferredCancel> deferred_cancels_;  // Ordered by `send_time`.
+  std::deque<DelayedMassCancel> delayed_mass_cancels_;  // Ordered by `send_time`.
 };
 
 }  // namespace kestrel::gateway

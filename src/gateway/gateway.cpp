@@ -157,7 +157,7 @@ void Gateway::dispatch_engine_message(EngineId engine_id, Bytes bytes) {
     ownership_.on_fence_reply(*account, engine_id, message);
   } else {
     reporter_.on_response(*account, engine_id, message);
-    // The conditional acquire fails, and its status tells a kill from a move.
+    // The conditional acquire fails, and its status distinguishes a kill from a move.
     if (is_stale_epoch_reject(message) && message.epoch == account->epoch) [[unlikely]] {
       ownership_.reacquire_account(*account);
     }
@@ -276,7 +276,7 @@ void Gateway::run_periodic_tasks() {
   isolation_.advance_time(context_.now.monotonic);
   sessions_.set_isolated(isolation_.is_isolated());
   ownership_.probe_killed_accounts();
-  cancels_.send_deferred_cancels();
+  cancels_.send_delayed_mass_cancels();
   withdrawals_.decide_requests();
   ledgers_.reconcile_accounts(kPeriodicTaskInterval);
   publish_status();

@@ -6,7 +6,7 @@
 
 namespace kestrel::gateway {
 
-// When either limit is reached, a new request pushes out its account's oldest held request.
+// When either limit is reached, a new request evicts its account's oldest held request.
 inline constexpr std::size_t kMaxHeldRequests = 1 << 18;
 inline constexpr std::size_t kMaxHeldRequestsPerAccount = 1 << 16;
 
@@ -42,7 +42,7 @@ class HoldQueues {
   /// Applies the waiting cancels to the orders that an engine has just restated.
   void on_orders_restated(Account& account);
 
-  /// Rejects every held request and forgets the deferred cancels.
+  /// Rejects every held request and discards the deferred cancels.
   void reject_all_requests(Account& account, RejectReason reason);
 
  private:

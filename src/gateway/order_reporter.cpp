@@ -89,8 +89,8 @@ inline void OrderReporter::update_order(Account& account, Order& order,
                                         const OrderResponse& response) {
   switch (response.outcome) {
     case Outcome::kAccepted:
-      latency_.record_value(to_wrapping_microseconds(context_.now.monotonic) -
-                            order.arrival_time_us);
+      latency_histogram_.record_value(to_wrapping_microseconds(context_.now.monotonic) -
+                                      order.arrival_time_us);
       send_report(account, make_order_report<ouch::Accepted>(order, response.reference));
       break;
     case Outcome::kReplaced:

@@ -14,7 +14,7 @@ class OrderReporter {
       : context_{context},
         reference_data_{reference_data},
         cancels_{cancels},
-        latency_{context.node.metrics.add_histogram(
+        latency_histogram_{context.node.metrics.add_histogram(
             "gateway_order_latency_microseconds",
             "From reading a new order to receiving its engine's accept, holds included")} {}
 
@@ -43,7 +43,7 @@ class OrderReporter {
   GatewayContext& context_;
   const ReferenceData& reference_data_;
   CancelRouter& cancels_;
-  HistogramMetric& latency_;
+  HistogramMetric& latency_histogram_;
   ouch::Timestamp timestamp_ = 0;
 };
 

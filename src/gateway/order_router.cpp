@@ -99,7 +99,8 @@ HoldReason OrderRouter::hold_or_reject(Account& account, const auto& request, Re
   }
   const AccountLedger& ledger = account.ledger;
   if (compute_notional(terms.price, terms.quantity) > ledger.balance - ledger.filled) {
-    return reject_request(account, request, RejectReason::kInsufficientBalance);  // No hold helps.
+    return reject_request(account, request,
+                          RejectReason::kInsufficientBalance);  // No release suffices.
   }
   if (ledger.limits.max_open_orders != 0 &&
       account.orders.size() >= ledger.limits.max_open_orders) {

@@ -20,7 +20,7 @@ enum class HoldReason : std::uint8_t {
 };
 
 /// Decides client requests: validates them, runs the risk checks, reserves, and sends them to an
-/// engine. This is the only place that approves an order.
+/// engine. This is the only class that approves an order.
 class OrderRouter {
  public:
   OrderRouter(GatewayContext& context, const ReferenceData& reference_data, CancelRouter& cancels);

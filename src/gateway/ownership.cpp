@@ -96,7 +96,7 @@ void Ownership::on_epoch_event(Account& account, const StreamEvent& event) {
     return;
   }
   // The stream can overtake an acquire reply, so the event may be this account's own grant or
-  // follow it. The reply and the ledger load then settle the state.
+  // follow it. The reply and the ledger load then determine the state.
   const bool is_kill = event.type == EventType::kAccountKilled;
   const bool prevents_own_grant = !is_kill && epoch == get_next_epoch(account.expected_epoch) &&
                                   make_gateway_node(event.owner) != context_.node.node_id;

@@ -8,7 +8,7 @@
 
 namespace kestrel::gateway {
 
-/// Takes accounts over and gives them up (P2). It makes every change of AccountState.
+/// Acquires and releases accounts (P2). It makes every change of AccountState.
 ///
 /// A takeover is a grant from the sequencer, then a fence at every engine and, meanwhile, a ledger
 /// load through the grant. See journal/takeover-and-fencing.md.

@@ -10,7 +10,8 @@
 namespace kestrel::gateway {
 
 /// Counts one account's unanswered engine requests. Each engine answers in order, so a copy of the
-/// counts (the barrier) tells a held order's earlier requests from the cancels that bypass it.
+/// counts (the barrier) distinguishes a held order's earlier requests from the cancels that bypass
+/// it.
 class PendingRequests {
  public:
   void add(EngineId engine_id) {

@@ -10,7 +10,7 @@ namespace kestrel::gateway {
 
 /// Decides when reports are written to clients. A write costs as much as checking a hundred orders.
 /// Engines pace their responses to a gateway in the same phase, so waiting briefly for all of them
-/// lets one write a session carry a whole period.
+/// lets a single write per session carry the reports of a whole period.
 class WriteSchedule {
  public:
   /// A `max_delay` of zero writes everything at every poll.

@@ -20,8 +20,8 @@ EventLoop::EventLoop(NetworkTransport& transport, IdleMode idle_mode, Metrics& m
     : transport_{transport},
       idle_mode_{idle_mode},
       sleep_timeout_{kMinSleepTimeout},
-      batches_{metrics.add_counter("loop_batches_total", "Non-empty batches of input")},
-      stalls_{metrics.add_counter("loop_stalls_total", "Intervals over 10 ms between polls")},
+      batch_count_{metrics.add_counter("loop_batches_total", "Non-empty batches of input")},
+      stall_count_{metrics.add_counter("loop_stalls_total", "Intervals over 10 ms between polls")},
       request_event_{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)} {
   KESTREL_ASSERT(request_event_.is_open(), "eventfd failed with errno {}", errno);
   datagram_handler_ = [this](const Datagram& datagram) {
@@ -97,7 +97,7 @@ BatchStatus EventLoop::read_clients() {
 
 BatchStatus EventLoop::finish_batch(BatchStatus status) {
   if (status != BatchStatus::kEmpty) {
-    batches_.add();
+    batch_count_.add();
     batch_time_.reset();
     poll_node();
   }
@@ -107,7 +107,7 @@ BatchStatus EventLoop::finish_batch(BatchStatus status) {
 void EventLoop::poll_node() {
   const ClockReading now = read_clocks();
   if (now.monotonic - std::exchange(last_poll_time_, now.monotonic) > kStallThreshold) {
-    stalls_.add();
+    stall_count_.add();
   }
   node_->on_poll(now);
   node_->on_flush({now.monotonic, std::chrono::system_clock::now()});

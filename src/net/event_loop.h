@@ -49,8 +49,8 @@ class EventLoop {
   std::optional<ClockReading> batch_time_;  // Read at the first datagram of a batch.
   MonotonicTime last_poll_time_;
   Duration sleep_timeout_;
-  Metric& batches_;
-  Metric& stalls_;
+  Metric& batch_count_;
+  Metric& stall_count_;
 
   FileDescriptor request_event_;  // An eventfd that is readable while has_requests_ is set.
   std::atomic<bool> has_requests_{false};

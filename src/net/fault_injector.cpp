@@ -21,12 +21,14 @@ Duration get_delay(const FaultRule& rule) {
 
 FaultInjector::FaultInjector(PacketCodec& codec, Metrics& metrics)
     : codec_{codec},
-      dropped_{metrics.add_counter("fault_dropped_total", "Packets dropped by a fault rule")},
-      duplicated_{
+      drop_count_{metrics.add_counter("fault_dropped_total", "Packets dropped by a fault rule")},
+      duplicate_count_{
           metrics.add_counter("fault_duplicated_total", "Packets duplicated by a fault rule")},
-      reordered_{metrics.add_counter("fault_reordered_total", "Packets reordered by a fault rule")},
-      corrupted_{metrics.add_counter("fault_corrupted_total", "Packets corrupted by a fault rule")},
-      delayed_{metrics.add_counter("fault_delayed_total", "Packets delayed by a fault rule")} {}
+      reorder_count_{
+          metrics.add_counter("fault_reordered_total", "Packets reordered by a fault rule")},
+      corruption_count_{
+          metrics.add_counter("fault_corrupted_total", "Packets corrupted by a fault rule")},
+      delay_count_{metrics.add_counter("fault_delayed_total", "Packets delayed by a fault rule")} {}
 
 void FaultInjector::set_rules(FaultRules rules) {
   random_.seed(rules.seed);
@@ -40,7 +42,7 @@ bool FaultInjector::admit_packet(Bytes packet, const Datagram& datagram, Monoton
     return true;
   }
   if (draw_outcome(rule->drop)) {
-    dropped_.add();
+    drop_count_.add();
     return false;
   }
   const MonotonicTime due_time = now + get_delay(*rule);
@@ -59,7 +61,7 @@ bool FaultInjector::admit_packet(Bytes packet, const Datagram& datagram, Monoton
     auto entry = queue_.extract(*std::exchange(held_key, std::nullopt));
     entry.key() = {due_time, ++insertion_count_};
     queue_.insert(std::move(entry));
-    reordered_.add();
+    reorder_count_.add();
   }
   return is_due;
 }
@@ -80,7 +82,7 @@ bool FaultInjector::draw_outcome(double probability) {
 std::optional<FaultInjector::QueueKey> FaultInjector::enqueue_copy(Bytes packet,
                                                                    MonotonicTime due_time) {
   if (queued_bytes_ + packet.size() > kMaxQueuedBytes) {
-    dropped_.add();
+    drop_count_.add();
     return std::nullopt;
   }
   queued_bytes_ += packet.size();
@@ -95,17 +97,17 @@ void FaultInjector::enqueue_corrupt_copy(Bytes packet, MonotonicTime due_time) {
   if (const auto key = enqueue_copy(packet, due_time)) {
     const std::size_t bit_index = random_() % (packet.size() * 8);
     queue_.at(*key)[bit_index / 8] ^= std::byte{1} << (bit_index % 8);
-    corrupted_.add();
+    corruption_count_.add();
   }
 }
 
 bool FaultInjector::schedule_delivery(const FaultRule& rule, Bytes packet, MonotonicTime due_time) {
   const bool is_delayed = rule.delay_ms > 0;
   if (is_delayed && enqueue_copy(packet, due_time)) {
-    delayed_.add();
+    delay_count_.add();
   }
   if (draw_outcome(rule.duplicate) && enqueue_copy(packet, due_time)) {
-    duplicated_.add();
+    duplicate_count_.add();
   }
   return !is_delayed;
 }

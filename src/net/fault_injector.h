@@ -47,11 +47,11 @@ class FaultInjector {
   std::map<Flow, std::optional<QueueKey>> held_keys_;  // Each flow's last packet held to reorder.
   std::uint64_t insertion_count_ = 0;
   std::size_t queued_bytes_ = 0;
-  Metric& dropped_;
-  Metric& duplicated_;
-  Metric& reordered_;
-  Metric& corrupted_;
-  Metric& delayed_;
+  Metric& drop_count_;
+  Metric& duplicate_count_;
+  Metric& reorder_count_;
+  Metric& corruption_count_;
+  Metric& delay_count_;
 };
 
 }  // namespace kestrel

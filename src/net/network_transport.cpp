@@ -71,9 +71,10 @@ NetworkTransport::NetworkTransport(const Deployment& deployment, NodeId node_id,
       unicast_{std::move(socket), get_min_batch_size(deployment, node_id), metrics},
       sender_{unicast_.get_socket(), codec_, max_payload_size_, metrics},
       faults_{codec_, metrics},
-      ring_sent_{metrics.add_counter("ring_packets_sent_total", "Packets written to rings")},
-      ring_received_{metrics.add_counter("ring_packets_received_total", "Packets read from rings")},
-      ring_dropped_{
+      ring_send_count_{metrics.add_counter("ring_packets_sent_total", "Packets written to rings")},
+      ring_receive_count_{
+          metrics.add_counter("ring_packets_received_total", "Packets read from rings")},
+      ring_drop_count_{
           metrics.add_counter("ring_send_drops_total", "Packets dropped at a full ring")} {
   if (needs_background_senders(deployment, node_id)) {
     for (const char* thread_name : {"send-urgent", "send-bulk"}) {
@@ -154,7 +155,7 @@ BatchStatus NetworkTransport::receive_from_rings(const Handler& handler) {
     consecutive_empty_count = 0;
     ++packet_count;
   }
-  ring_received_.add(packet_count);
+  ring_receive_count_.add(packet_count);
   return get_batch_status(packet_count, kMaxBatchSize);
 }
 
@@ -194,12 +195,12 @@ void NetworkTransport::wait_for_input(Duration timeout, std::span<const int> oth
 void NetworkTransport::send_to_ring(SharedMemoryLink& link, const OutboundDatagram& datagram) {
   const MutableBytes packet = link.outbound.reserve(datagram.get_packet_size());
   if (packet.empty()) {
-    ring_dropped_.add();
+    ring_drop_count_.add();
     return;
   }
   codec_.encode(datagram, packet);
   link.outbound.publish();
-  ring_sent_.add();
+  ring_send_count_.add();
   if (link.can_peer_sleep && link.outbound.take_wakeup_request()) {
     sender_.send_wakeup(link.peer);
   }

@@ -70,9 +70,9 @@ class NetworkTransport final : public Transport {
   std::size_t link_index_ = 0;  // The link polled last; batches continue round-robin from it.
   FaultInjector faults_;
   std::vector<pollfd> poll_entries_;
-  Metric& ring_sent_;
-  Metric& ring_received_;
-  Metric& ring_dropped_;
+  Metric& ring_send_count_;
+  Metric& ring_receive_count_;
+  Metric& ring_drop_count_;
 };
 
 }  // namespace kestrel

@@ -25,10 +25,12 @@ PacketCodec::PacketCodec(const SecretKey& key, NodeId node_id, std::uint64_t fin
     : gmac_{key},
       node_id_{node_id},
       fingerprint_{fingerprint},
-      unauthenticated_{metrics, "packets_unauthenticated_total", "Packets with an invalid tag"},
-      incompatible_{metrics, "packets_incompatible_total",
-                    "Packets with another protocol version or genesis fingerprint"},
-      misaddressed_{metrics, "packets_misaddressed_total", "Packets addressed to another node"} {
+      unauthenticated_count_{metrics, "packets_unauthenticated_total",
+                             "Packets with an invalid tag"},
+      incompatible_count_{metrics, "packets_incompatible_total",
+                          "Packets with another protocol version or genesis fingerprint"},
+      misaddressed_count_{metrics, "packets_misaddressed_total",
+                          "Packets addressed to another node"} {
   KESTREL_ASSERT(sodium_init() >= 0, "sodium_init failed");
   randombytes_buf(nonce_.data(), nonce_.size());
 }
@@ -62,20 +64,20 @@ bool PacketCodec::verify_tag(Bytes packet) {
       return true;
     }
   }
-  unauthenticated_.report("refused a packet of {} bytes: it is corrupt or uses another cluster key",
-                          packet.size());
+  unauthenticated_count_.report(
+      "refused a packet of {} bytes: it is corrupt or uses another cluster key", packet.size());
   return false;
 }
 
 std::optional<Datagram> PacketCodec::decode(Bytes packet) {
   const PacketTrailer trailer = load_trailer(packet);
   if (trailer.version != kProtocolVersion) {
-    incompatible_.report("refused {}: its protocol version is {}, this node's is {}",
-                         format_node_name(trailer.source), trailer.version, kProtocolVersion);
+    incompatible_count_.report("refused {}: its protocol version is {}, this node's is {}",
+                               format_node_name(trailer.source), trailer.version, kProtocolVersion);
     return std::nullopt;
   }
   if (trailer.fingerprint != fingerprint_) {
-    incompatible_.report(
+    incompatible_count_.report(
         "refused {}: its genesis fingerprint is {:016x}, this node's is {:016x}; the genesis file "
         "or the engine count differs",
         format_node_name(trailer.source), trailer.fingerprint, fingerprint_);
@@ -83,8 +85,9 @@ std::optional<Datagram> PacketCodec::decode(Bytes packet) {
   }
   const bool is_subscribed = trailer.destination == kAllSubscribers && is_subscriber(node_id_.role);
   if (trailer.destination != node_id_ && !is_subscribed) {
-    misaddressed_.report("refused a packet from {}: it is addressed to {}",
-                         format_node_name(trailer.source), format_node_name(trailer.destination));
+    misaddressed_count_.report("refused a packet from {}: it is addressed to {}",
+                               format_node_name(trailer.source),
+                               format_node_name(trailer.destination));
     return std::nullopt;
   }
   const std::size_t overhead = std::min(sizeof(trailer) + trailer.padding_size, packet.size());

@@ -65,9 +65,9 @@ class PacketCodec {
   Gmac::Nonce nonce_{};  // A 96-bit counter with a random start.
   NodeId node_id_;
   std::uint64_t fingerprint_;
-  WarningCounter unauthenticated_;
-  WarningCounter incompatible_;
-  WarningCounter misaddressed_;
+  WarningCounter unauthenticated_count_;
+  WarningCounter incompatible_count_;
+  WarningCounter misaddressed_count_;
 };
 
 }  // namespace kestrel

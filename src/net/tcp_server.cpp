@@ -33,21 +33,22 @@ TcpServer::TcpServer(FileDescriptor listener, Epoll epoll, std::size_t max_conne
     : listener_{std::move(listener)},
       epoll_{std::move(epoll)},
       max_connection_count_{max_connection_count},
-      socket_wait_{metrics, OrderStage::kSocketWait},
+      socket_wait_timer_{metrics, OrderStage::kSocketWait},
       connection_count_{metrics.add_gauge("tcp_connections", "Open client connections")},
-      reads_{metrics.add_counter("tcp_reads_total", "Reads from client connections")},
-      writes_{metrics.add_counter("tcp_writes_total", "Writes to client connections")},
-      short_writes_{metrics.add_counter("tcp_short_writes_total", "Writes that left bytes unsent")},
-      accept_errors_{metrics, "tcp_accept_errors_total",
-                     "Connections refused or postponed for lack of resources"} {}
+      read_count_{metrics.add_counter("tcp_reads_total", "Reads from client connections")},
+      write_count_{metrics.add_counter("tcp_writes_total", "Writes to client connections")},
+      short_write_count_{
+          metrics.add_counter("tcp_short_writes_total", "Writes that left bytes unsent")},
+      accept_error_count_{metrics, "tcp_accept_errors_total",
+                          "Connections refused or postponed for lack of resources"} {}
 
 std::size_t TcpServer::write(ConnectionId connection_id, Bytes bytes) {
-  writes_.add();
+  write_count_.add();
   // After a failed write, epoll reports the connection and its next read ends it.
   const std::size_t size =
       write_socket(get_open_connection(connection_id).socket, bytes).value_or(0);
   if (size < bytes.size()) {
-    short_writes_.add();
+    short_write_count_.add();
     set_write_blocked(connection_id, true);
   }
   return size;
@@ -110,8 +111,8 @@ void TcpServer::accept_connections(ConnectionHandler& handler, ClockReading now)
     if (!socket.is_open()) {
       if (is_resource_exhausted(errno)) {
         // The connection stays queued, so a polled listener would be ready without end.
-        accept_errors_.report("cannot accept a connection: {}",
-                              std::generic_category().message(errno));
+        accept_error_count_.report("cannot accept a connection: {}",
+                                   std::generic_category().message(errno));
         accept_retry_time_ = now.monotonic + kAcceptRetryInterval;
         set_events(listener_, 0, kListenerToken);
       }
@@ -120,7 +121,7 @@ void TcpServer::accept_connections(ConnectionHandler& handler, ClockReading now)
     if (const auto connection_id = add_connection(std::move(socket))) {
       handler.on_connect(*connection_id, now);
     } else {
-      accept_errors_.report("refused a connection: {}", connection_id.error().message);
+      accept_error_count_.report("refused a connection: {}", connection_id.error().message);
     }
   }
 }
@@ -152,7 +153,7 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
   if (event.events == EPOLLOUT || !connection.socket.is_open()) {
     return 0;
   }
-  reads_.add();
+  read_count_.add();
   WallTime receive_time = WallTime::max();
   const auto size = read_socket(connection.socket, read_buffer_, &receive_time);
   const ClockReading now = read_clocks();
@@ -163,8 +164,8 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
       handler.on_disconnect(connection_id, now);
     }
   } else if (*size > 0 && is_open) {
-    socket_wait_.add_item(receive_time, *size);
-    socket_wait_.finish_batch(now.wall);
+    socket_wait_timer_.add_item(receive_time, *size);
+    socket_wait_timer_.finish_batch(now.wall);
     handler.on_data(connection_id, Bytes{read_buffer_}.first(*size), now);
   }
   return size.value_or(0);

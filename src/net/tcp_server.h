@@ -70,12 +70,12 @@ class TcpServer final : public ConnectionTransport {
   std::optional<MonotonicTime> accept_retry_time_;  // Set while the listener is not polled.
   std::array<epoll_event, 32> events_{};
   std::array<std::byte, kMaxReadSize> read_buffer_{};
-  StageTimer socket_wait_;
+  StageTimer socket_wait_timer_;
   Metric& connection_count_;
-  Metric& reads_;
-  Metric& writes_;
-  Metric& short_writes_;
-  WarningCounter accept_errors_;
+  Metric& read_count_;
+  Metric& write_count_;
+  Metric& short_write_count_;
+  WarningCounter accept_error_count_;
 };
 
 }  // namespace kestrel

@@ -61,10 +61,10 @@ UdpReceiver::UdpReceiver(FileDescriptor socket, std::size_t min_batch_size, Metr
       min_batch_size_{min_batch_size},
       batch_size_{min_batch_size},
       slots_{std::make_unique<Slot[]>(kMaxBatchSize)},
-      received_{metrics.add_counter("udp_packets_received_total", "UDP packets received")},
-      overflowed_{metrics.add_counter("udp_receive_drops_total",
-                                      "Datagrams that the kernel dropped at a receive buffer")},
-      errors_{metrics, "udp_receive_errors_total", "Failed or truncated UDP reads"} {
+      receive_count_{metrics.add_counter("udp_packets_received_total", "UDP packets received")},
+      overflow_count_{metrics.add_counter("udp_receive_drops_total",
+                                          "Datagrams that the kernel dropped at a receive buffer")},
+      error_count_{metrics, "udp_receive_errors_total", "Failed or truncated UDP reads"} {
   for (std::size_t index = 0; index < kMaxBatchSize; ++index) {
     reset_header(index);
   }
@@ -73,7 +73,7 @@ UdpReceiver::UdpReceiver(FileDescriptor socket, std::size_t min_batch_size, Metr
 UdpReceiver::Batch UdpReceiver::receive_batch() {
   const int result = ::recvmmsg(socket_.get(), headers_.data(), batch_size_, 0, nullptr);
   if (result < 0 && errno != EAGAIN && errno != EINTR) {
-    errors_.report("recvmmsg failed: {}", std::generic_category().message(errno));
+    error_count_.report("recvmmsg failed: {}", std::generic_category().message(errno));
   }
   const std::size_t message_count = std::max(result, 0);
   packets_.clear();
@@ -81,7 +81,7 @@ UdpReceiver::Batch UdpReceiver::receive_batch() {
     append_packets(index);
     reset_header(index);
   }
-  received_.add(packets_.size());
+  receive_count_.add(packets_.size());
   const BatchStatus status = get_batch_status(message_count, batch_size_);
   batch_size_ = std::clamp(kBatchGrowthFactor * message_count, min_batch_size_, kMaxBatchSize);
   return {status, packets_};
@@ -101,10 +101,10 @@ void UdpReceiver::reset_header(std::size_t index) {
 void UdpReceiver::append_packets(std::size_t index) {
   auto& [header, message_size] = headers_[index];
   if (const auto drop_count = find_control_value(header, SOL_SOCKET, SO_RXQ_OVFL)) {
-    overflowed_.add(*drop_count - std::exchange(kernel_drop_count_, *drop_count));
+    overflow_count_.add(*drop_count - std::exchange(kernel_drop_count_, *drop_count));
   }
   if ((header.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) {
-    errors_.report("discarded a truncated datagram: msg_flags is {:#x}", header.msg_flags);
+    error_count_.report("discarded a truncated datagram: msg_flags is {:#x}", header.msg_flags);
     return;
   }
   // With GRO, one message holds several packets of `segment_size` bytes. The last may be shorter.

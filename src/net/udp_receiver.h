@@ -55,9 +55,9 @@ class UdpReceiver {
   std::array<mmsghdr, kMaxBatchSize> headers_{};
   std::vector<Packet> packets_;
   std::uint32_t kernel_drop_count_ = 0;
-  Metric& received_;
-  Metric& overflowed_;
-  WarningCounter errors_;
+  Metric& receive_count_;
+  Metric& overflow_count_;
+  WarningCounter error_count_;
 };
 
 }  // namespace kestrel

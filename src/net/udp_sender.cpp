@@ -43,10 +43,11 @@ UdpSender::UdpSender(const FileDescriptor& bound_socket, PacketCodec& codec,
       max_burst_bytes_{std::min(kMaxPacketSize / max_packet_size_, kMaxSegmentCount) *
                        max_packet_size_},
       packet_buffer_(max_packet_size_),
-      sent_{metrics.add_counter("udp_packets_sent_total", "UDP packets submitted for sending")},
-      system_calls_{
+      send_count_{
+          metrics.add_counter("udp_packets_sent_total", "UDP packets submitted for sending")},
+      system_call_count_{
           metrics.add_counter("udp_send_calls_total", "System calls that send UDP packets")},
-      errors_{metrics, "udp_send_errors_total", "UDP sends that failed or had no route"} {
+      error_count_{metrics, "udp_send_errors_total", "UDP sends that failed or had no route"} {
   KESTREL_ASSERT(max_packet_size_ <= kMaxPacketSize, "max_payload_size is {}", max_payload_size);
 }
 
@@ -115,10 +116,11 @@ void UdpSender::flush() {
 void UdpSender::send_packet(NodeId destination, Bytes packet) {
   const auto position = routes_.find(destination);
   if (position == routes_.end()) {
-    errors_.report("cannot send to {}: it is not in the config", format_node_name(destination));
+    error_count_.report("cannot send to {}: it is not in the config",
+                        format_node_name(destination));
     return;
   }
-  sent_.add();
+  send_count_.add();
   Route& route = position->second;
   const bool ends_burst = packet.size() < max_packet_size_ || !route.supports_gso;
   if (route.burst.empty()) {
@@ -161,7 +163,7 @@ int UdpSender::transmit(Route& route, Bytes packets) {
   // The second attempt follows EINTR, or an earlier packet's ICMP error, which a connected socket
   // returns instead of sending.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    system_calls_.add();
+    system_call_count_.add();
     if (send_segments(socket, address, packets, max_packet_size_) >= 0) {
       return 0;
     }
@@ -174,8 +176,9 @@ int UdpSender::transmit(Route& route, Bytes packets) {
 
 void UdpSender::report_error(const Route& route, int error) {
   if (error != 0) {
-    errors_.report("dropped a packet for {} at {}: {}", format_node_name(route.destination),
-                   format_socket_address(route.address), std::generic_category().message(error));
+    error_count_.report("dropped a packet for {} at {}: {}", format_node_name(route.destination),
+                        format_socket_address(route.address),
+                        std::generic_category().message(error));
   }
 }
 

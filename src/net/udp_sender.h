@@ -55,9 +55,9 @@ class UdpSender {
   NodeMap<Route> routes_;
   std::vector<NodeId> subscriber_routes_;  // With multicast, only kAllSubscribers.
   std::vector<NodeId> unflushed_routes_;
-  Metric& sent_;
-  Metric& system_calls_;
-  WarningCounter errors_;
+  Metric& send_count_;
+  Metric& system_call_count_;
+  WarningCounter error_count_;
 };
 
 }  // namespace kestrel
