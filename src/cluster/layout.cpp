@@ -1,9 +1,11 @@
 #include "cluster/layout.h"
 
+#include <algorithm>
 #include <map>
 #include <random>
 
 #include "cluster/cpu_placement.h"
+#include "cluster/default_settings.h"
 #include "cluster/host_addresses.h"
 #include "config/settings.h"
 #include "config/validation.h"
@@ -12,7 +14,6 @@ namespace kestrel {
 namespace {
 
 constexpr std::uint16_t kRemoteBasePort = 17'000;  // Ports of other machines cannot be probed.
-constexpr std::size_t kEthernetMtu = 1'500;
 
 unsigned draw_octet() { return 1 + std::random_device{}() % 254; }
 
@@ -90,50 +91,16 @@ Result<> assign_ports(Deployment& deployment, std::optional<std::uint16_t> reque
   return {};
 }
 
-/// A node without a CPU of its own can be descheduled for longer than the default timeouts.
-void extend_timeouts(ClusterConfig& config) {
-  config.replication.heartbeat_interval = 20ms;
-  config.replication.leader_timeout = 400ms;
-  config.stream.heartbeat_interval = 20ms;
-  config.stream.silence_timeout = 1s;
-  config.gateway.gap_timeout = 1s;
-  config.gateway.hold_timeout = 3s;
-  config.gateway.overload_timeout = 3s;
-  config.gateway.login_timeout = 10s;
+/// Returns whether `assignment` sets an input of choose_default_settings.
+bool affects_defaults(const std::string& assignment) {
+  return assignment.starts_with("transport=") || assignment.starts_with("nodes.");
 }
 
-Result<> apply_assignments(Deployment& deployment, const std::vector<std::string>& assignments) {
+Result<> apply_assignments(Deployment& deployment, std::span<const std::string> assignments) {
   for (const std::string& assignment : assignments) {
     KESTREL_RETURN_IF_ERROR(apply_assignment(deployment, assignment));
   }
   return {};
-}
-
-/// For hosts that are separate machines; journal/multi-host.md has the measurements.
-void tune_for_network(ClusterConfig& config) {
-  config.channel.window_bytes = 1 << 20;
-  config.replication.leader_timeout = 150ms;
-  config.replication.prefer_first_replica = true;
-  config.stream.silence_timeout = 400ms;  // Outlasts a change of the sequencer's leader.
-}
-
-/// journal/pacing.md has the measurements behind these values.
-void enable_pacing(Deployment& deployment) {
-  const bool has_shared_cpus =
-      deployment.find_node(make_gateway_node({}))->idle_mode == IdleMode::kYield;
-  ClusterConfig& config = deployment.cluster;
-  const bool has_rings = deployment.transport == TransportKind::kSharedMemory;
-  config.pacing = {
-      .replication_interval = 200us, .response_interval = 500us, .report_delay = 150us};
-  if (has_shared_cpus) {
-    config.pacing.replication_interval = 1ms;
-    config.stream.fanout = StreamFanout::kPartitioned;
-    config.replication.prefer_first_replica = true;  // The CPU placement assumes that it leads.
-  } else if (has_rings) {
-    config.pacing.replication_interval = 50us;
-    config.pacing.response_interval = 300us;
-  }
-  config.stream.publish_interval = 500us;
 }
 
 }  // namespace
@@ -152,22 +119,14 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
   assign_hosts(deployment);
   KESTREL_RETURN_IF_ERROR(assign_ports(deployment, options.base_port));
 
-  const bool is_multi_host = deployment.hosts.size() > 1;
-  if (is_multi_host) {
-    deployment.cluster.stream.fanout = StreamFanout::kPartitioned;
-    deployment.cluster.mtu = kEthernetMtu;
-  }
-  if (is_multi_host || !profile.is_polling || !assign_cpus(deployment, cpus)) {
-    extend_timeouts(deployment.cluster);
-  } else {
-    // The defaults depend on the transport and idle modes that the settings choose.
-    KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options.settings));
-    enable_pacing(deployment);
-  }
-  if (is_multi_host && !deployment.hosts.front().is_loopback()) {
-    tune_for_network(deployment.cluster);
-  }
-  KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options.settings));
+  const bool is_polling =
+      deployment.hosts.size() == 1 && profile.is_polling && assign_cpus(deployment, cpus);
+
+  std::vector<std::string> assignments = options.settings;
+  const auto overrides = std::ranges::stable_partition(assignments, affects_defaults);
+  KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, {assignments.begin(), overrides.begin()}));
+  choose_default_settings(deployment, is_polling);
+  KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, overrides));
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
   return deployment;
 }
