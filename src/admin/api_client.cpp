@@ -6,8 +6,8 @@
 #include <future>
 #include <regex>
 
-#include "admin/node_http.h"
 #include "admin/progress_reporter.h"
+#include "runtime/node_client.h"
 
 namespace kestrel::admin {
 namespace {

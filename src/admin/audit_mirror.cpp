@@ -3,8 +3,8 @@
 #include <condition_variable>
 
 #include "admin/arguments.h"
-#include "admin/node_http.h"
 #include "runtime/http_server.h"
+#include "runtime/node_client.h"
 
 namespace kestrel::admin {
 namespace {
@@ -20,7 +20,7 @@ std::string format_lines_target(const std::string& file_name, std::uint64_t offs
 
 Result<AuditStore::FileSizes> fetch_file_sizes(const Deployment& deployment,
                                                const NodeConfig& peer) {
-  const auto body = fetch_from_node(deployment, peer, kSizesPath, kPeerTimeout);
+  const auto body = send_node_request(deployment, peer, {"GET", kSizesPath, kPeerTimeout});
   KESTREL_RETURN_IF_ERROR(body);
   const Json sizes = Json::parse(*body, nullptr, false);
   if (!sizes.is_object() || !std::ranges::all_of(sizes, &Json::is_number_unsigned)) {
@@ -104,8 +104,8 @@ Result<> AuditMirror::copy_from_peer(const Deployment& deployment, const NodeCon
   AuditStore::FileSizes sizes = store_.get_file_sizes();
   for (const auto& [file_name, peer_size] : *peer_sizes) {
     for (std::uint64_t offset = sizes[file_name]; offset < peer_size;) {
-      const auto lines =
-          fetch_from_node(deployment, peer, format_lines_target(file_name, offset), kPeerTimeout);
+      const auto lines = send_node_request(
+          deployment, peer, {"GET", format_lines_target(file_name, offset), kPeerTimeout});
       KESTREL_RETURN_IF_ERROR(lines);
       KESTREL_RETURN_IF_ERROR(store_.copy_lines(file_name, offset, *lines));
       offset += lines->size();
@@ -127,8 +127,9 @@ Result<> AuditMirror::copy_to_peer(const Deployment& deployment, const NodeConfi
     }
     const auto lines = store_.read_lines(file_name, offset);
     KESTREL_RETURN_IF_ERROR(lines);
-    KESTREL_RETURN_IF_ERROR(fetch_from_node(
-        deployment, peer, format_lines_target(file_name, offset), kPeerTimeout, *lines));
+    const std::string target = format_lines_target(file_name, offset);
+    KESTREL_RETURN_IF_ERROR(send_node_request(
+        deployment, peer, {"POST", target, kPeerTimeout, *lines, "application/jsonl"}));
   }
 }
 

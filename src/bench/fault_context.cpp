@@ -1,16 +1,16 @@
 #include "bench/fault_context.h"
 
-#include <httplib.h>
-
 #include <csignal>
 #include <fstream>
 
 #include "bench/cluster_monitor.h"
+#include "runtime/node_client.h"
 
 namespace kestrel::bench {
 namespace {
 
 constexpr Duration kConfirmationTimeout = 30s;
+constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kPollInterval = 50ms;
 
 bool is_process_stopped(std::optional<pid_t> pid) {
@@ -22,14 +22,8 @@ bool is_process_stopped(std::optional<pid_t> pid) {
 
 Result<> put_fault_rules(const Deployment& deployment, NodeId node_id, const FaultRules& rules) {
   const NodeConfig& node = *deployment.find_node(node_id);
-  httplib::Client client{deployment.get_address(node), node.http_port};
-  client.set_connection_timeout(5s);
-  client.set_bearer_token_auth(deployment.admin_token);
-  const auto response = client.Put("/faults", format_fault_rules(rules), "application/json");
-  if (!response || response->status != 200) {
-    return make_error("PUT /faults of {} failed: {}", format_node_name(node_id),
-                      response ? response->body : httplib::to_string(response.error()));
-  }
+  KESTREL_RETURN_IF_ERROR(send_node_request(
+      deployment, node, {"PUT", "/faults", kRequestTimeout, format_fault_rules(rules)}));
   return {};
 }
 

@@ -1,2 +1,1 @@
-kestrel_add_library(cluster kestrel_config kestrel_net
-                    nlohmann_json::nlohmann_json PkgConfig::httplib)
+kestrel_add_library(cluster kestrel_config kestrel_net kestrel_runtime nlohmann_json::nlohmann_json)

@@ -1,23 +1,19 @@
 #include "cluster/node_status.h"
 
-#include <httplib.h>
-
 #include <nlohmann/json.hpp>
+#include "runtime/node_client.h"
 
 namespace kestrel {
 
 Result<NodeStatus> fetch_node_status(const Deployment& deployment, const NodeConfig& node,
                                      Duration timeout) {
   const std::string name = format_node_name(node.id);
-  httplib::Client client{deployment.get_address(node), node.http_port};
-  client.set_connection_timeout(timeout);
-  client.set_read_timeout(timeout);
-  const auto response = client.Get("/status");
-  if (!response) {
-    return make_error("GET /status of {} failed: {}", name, httplib::to_string(response.error()));
-  }
+  // A node of another cluster may have the port.
+  const auto response = send_node_request(
+      deployment, node, {.target = "/status", .timeout = timeout, .has_admin_token = false});
+  KESTREL_RETURN_IF_ERROR(response);
   try {
-    const auto body = nlohmann::json::parse(response->body);
+    const auto body = nlohmann::json::parse(*response);
     if (body.at("name") != name) {
       return make_error("{} answered on the HTTP port of {}", body.at("name").dump(), name);
     }

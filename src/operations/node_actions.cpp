@@ -1,11 +1,10 @@
 #include "operations/node_actions.h"
 
-#include <httplib.h>
-
 #include <algorithm>
 #include <thread>
 
 #include "cluster/host_addresses.h"
+#include "runtime/node_client.h"
 
 namespace kestrel {
 namespace {
@@ -15,15 +14,7 @@ constexpr Duration kRequestTimeout = 10s;
 
 Result<> post_action(const Deployment& deployment, NodeId node_id, const char* path) {
   const NodeConfig& node = *deployment.find_node(node_id);
-  httplib::Client client{deployment.get_address(node), node.http_port};
-  client.set_connection_timeout(kRequestTimeout);
-  client.set_read_timeout(kRequestTimeout);
-  client.set_bearer_token_auth(deployment.admin_token);
-  const auto response = client.Post(path);
-  if (!response || response->status != 200) {
-    return make_error("POST {} of {} failed: {}", path, format_node_name(node_id),
-                      response ? response->body : httplib::to_string(response.error()));
-  }
+  KESTREL_RETURN_IF_ERROR(send_node_request(deployment, node, {"POST", path, kRequestTimeout}));
   return {};
 }
 
