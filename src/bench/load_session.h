@@ -4,6 +4,7 @@
 #include <map>
 
 #include "bench/load_statistics.h"
+#include "bench/request_tag.h"
 #include "bench/timed_socket.h"
 #include "client/client_session.h"
 #include "config/credentials.h"

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/report_checks.h"
 #include "bench/stage_report.h"
 #include "cluster/host_addresses.h"
 #include "wire/ouch.h"
@@ -10,22 +11,19 @@ namespace kestrel::bench {
 namespace {
 
 constexpr Duration kLatencyGoal = 20us;
-constexpr Duration kSustainedDuration = 60s;
-constexpr double kSustainedAcceptedShare = 0.95;
 constexpr Duration kPeriod = LoadStatistics::kPeriod;
 
 struct Trend {
   const char* name;
   SampleSeries NodeRecord::* series;
   std::uint64_t tolerance;
-  bool must_be_constant;  // For a sustained rate.
 };
 
 constexpr std::array<Trend, 4> kTrends{{
-    {"stream_lag_events", &NodeRecord::stream_lag_events, 10'000, true},
-    {"journal_lag_bytes", &NodeRecord::journal_lag_bytes, 64 << 20, true},
-    {"memory_bytes", &NodeRecord::memory_bytes, 8 << 20, true},
-    {"disk_bytes", &NodeRecord::disk_bytes, 256 << 20, false},
+    {"stream_lag_events", &NodeRecord::stream_lag_events, 10'000},
+    {"journal_lag_bytes", &NodeRecord::journal_lag_bytes, 64 << 20},
+    {"memory_bytes", &NodeRecord::memory_bytes, 8 << 20},
+    {"disk_bytes", &NodeRecord::disk_bytes, 256 << 20},
 }};
 
 double to_milliseconds(Duration duration) { return static_cast<double>(duration / 1us) / 1e3; }
@@ -67,8 +65,8 @@ class ReportBuilder {
     add_seconds();
     add_gateways();
     add_nodes();
-    add_sustained();
-    add_failures();
+    add_sustained(report_, get_round_trip_limit());
+    add_failures(report_, run_);
     return std::move(report_);
   }
 
@@ -258,60 +256,6 @@ class ReportBuilder {
     report_["view_change_count"] = view_change_count;
     report_["checkpoint_count"] = checkpoint_count;
     report_["nodes"] = std::move(nodes);
-  }
-
-  /// Appends a message to the array `key` unless `is_met`.
-  template <typename... Arguments>
-  void check_condition(const char* key, bool is_met, fmt::format_string<Arguments...> format,
-                       Arguments&&... arguments) {
-    report_.emplace(key, Report::array());
-    if (!is_met) {
-      report_[key].push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
-    }
-  }
-
-  void add_sustained() {
-    const char* key = "not_sustained_because";
-    const Duration round_trip = total_.combine_latencies().round_trip.compute_quantile(0.99);
-    check_condition(key, end_time_ - start_time_ >= kSustainedDuration, "shorter than {} s",
-                    kSustainedDuration / 1s);
-    for (const char* name : {"unanswered_count", "unavailable_count"}) {
-      check_condition(key, report_[name] == 0, "{} is not 0", name);
-    }
-    check_condition(key, report_["accepted_share"] >= kSustainedAcceptedShare,
-                    "accepted_share is below {}", kSustainedAcceptedShare);
-    check_condition(key, round_trip < get_round_trip_limit(), "round-trip p99 is not under {} ms",
-                    get_round_trip_limit() / 1ms);
-    for (const Trend& trend : kTrends) {
-      const auto node_count = std::ranges::count_if(run_.nodes, [&](const NodeRecord& record) {
-        return trend.must_be_constant && (record.*trend.series).has_growth(trend.tolerance);
-      });
-      check_condition(key, node_count == 0, "{} grows on {} nodes", trend.name, node_count);
-    }
-    report_["sustained"] = report_[key].empty();
-  }
-
-  void add_failures() {
-    const char* key = "failures";
-    report_["unrecovered_account_count"] = run_.load.unrecovered_account_count;
-    for (const char* name : {"violation_count", "wrong_refusal_count", "unanswered_count",
-                             "unrecovered_account_count"}) {
-      check_condition(key, report_[name] == 0, "{} is {}", name, report_[name].dump());
-    }
-    check_condition(key, statistics_.reused_order_id_count == 0,
-                    "{} requests were not sent because the cluster had seen their order ids",
-                    statistics_.reused_order_id_count);
-    const auto& source_errors = run_.load.check.source_errors;
-    check_condition(key, source_errors.empty(), "the history is incomplete: {}",
-                    fmt::join(source_errors, "; "));
-    for (const FaultOutcome& fault : run_.faults) {
-      check_condition(key, fault.has_fired(), "{} did not fire: {}", fault.name,
-                      fmt::join(fault.errors, "; "));
-      check_condition(key, fault.is_recovered, "the cluster did not recover from {}", fault.name);
-    }
-    if (run_.cluster_error) {
-      report_[key].push_back(run_.cluster_error->message);
-    }
   }
 
   const RunRecord& run_;

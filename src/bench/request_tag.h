@@ -1,10 +1,6 @@
 #pragma once
 
-#include <optional>
-#include <vector>
-
 #include "bench/run_time.h"
-#include "core/prefetch.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel::bench {
@@ -45,41 +41,6 @@ inline constexpr std::size_t kTimeDigitCount = 8;
   return {RunTime{decode_digits(0, kTimeDigitCount)},
           static_cast<std::uint32_t>(decode_digits(kTimeDigitCount, text.size()))};
 }
-
-/// The wall clock just before the send call of each recent request.
-class SendTimeLog {
- public:
-  static constexpr std::uint32_t kCapacity = 1 << 16;
-
-  [[nodiscard]] std::uint32_t allocate_serial_number() {
-    send_times_[next_serial_number_ % kCapacity] = {};
-    return next_serial_number_++;
-  }
-
-  void set_send_time(std::uint32_t serial_number, WallTime time) {
-    if (is_retained(serial_number)) {
-      send_times_[serial_number % kCapacity] = time;
-    }
-  }
-
-  void prefetch_send_time(std::uint32_t serial_number) const {
-    prefetch_line(&send_times_[serial_number % kCapacity]);
-  }
-
-  /// Returns std::nullopt if no time was set, and after kCapacity later requests.
-  [[nodiscard]] std::optional<WallTime> find_send_time(std::uint32_t serial_number) const {
-    const WallTime time = send_times_[serial_number % kCapacity];
-    return is_retained(serial_number) && time != WallTime{} ? std::optional{time} : std::nullopt;
-  }
-
- private:
-  [[nodiscard]] bool is_retained(std::uint32_t serial_number) const {
-    return next_serial_number_ - serial_number <= kCapacity;
-  }
-
-  std::vector<WallTime> send_times_{kCapacity};
-  std::uint32_t next_serial_number_ = 0;
-};
 
 /// Returns the time from `start_time` to the nearest instant whose time of day is `timestamp`.
 [[nodiscard]] inline Duration compute_time_until(WallTime start_time, ouch::Timestamp timestamp) {

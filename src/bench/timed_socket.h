@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bench/request_tag.h"
+#include "bench/send_time_log.h"
 #include "client/client_transport.h"
 #include "net/epoll.h"
 #include "net/socket.h"

@@ -5,6 +5,7 @@
 #include "bench/cluster_monitor.h"
 #include "bench/load_result.h"
 #include "bench/request_tag.h"
+#include "bench/send_time_log.h"
 
 namespace kestrel::bench {
 namespace {
