@@ -16,10 +16,11 @@ struct AdapterContext {
   Metric& session_count = metrics.add_gauge("fix_sessions", "Authenticated FIX connections");
   Metric& unready_session_count =
       metrics.add_gauge("fix_unready_sessions", "FIX sessions without a ready gateway session");
-  Metric& logon_refusals = metrics.add_counter("fix_logon_refusals_total", "Logons refused");
-  Metric& requests = metrics.add_counter("fix_requests_total", "Application messages received");
-  Metric& reports = metrics.add_counter("fix_reports_total", "Application messages created");
-  Metric& recoveries =
+  Metric& logon_refusal_count = metrics.add_counter("fix_logon_refusals_total", "Logons refused");
+  Metric& request_count =
+      metrics.add_counter("fix_requests_total", "Application messages received");
+  Metric& report_count = metrics.add_counter("fix_reports_total", "Application messages created");
+  Metric& recovery_count =
       metrics.add_counter("fix_recoveries_total", "Gateway sessions started by logon or failover");
 };
 

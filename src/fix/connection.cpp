@@ -104,7 +104,7 @@ void Connection::close(const std::string& reason) {
     engine->send_logout(reason);
     return;
   }
-  context_.logon_refusals.add();
+  context_.logon_refusal_count.add();
   // An initiator counts this Logout, and would later skip a stored report unless it resets.
   if (is_reset_requested_) {
     output_ += format_logon_refusal(client_comp_id_, reason);

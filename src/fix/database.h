@@ -13,7 +13,7 @@
 namespace kestrel::fix {
 
 /// The adapter's SQLite file. All statements between two commits form one transaction. A failure
-/// is permanent and is returned by `commit`, because QuickFIX would swallow an exception.
+/// is permanent and is returned by `commit`, because QuickFIX would catch and discard an exception.
 class Database {
  public:
   enum class Durability : std::uint8_t {

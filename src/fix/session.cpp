@@ -52,7 +52,7 @@ void Session::flush_gateway_output() {
 }
 
 void Session::on_fix_request(const Message& request) {
-  context_.requests.add();
+  context_.request_count.add();
   request_handler_.on_request(request);
 }
 
@@ -61,7 +61,7 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
   is_authenticated_ = true;
   must_resend_cancels_ = true;
   if (!is_resumed) {
-    context_.recoveries.add();
+    context_.recovery_count.add();
     tracker_.start_recovery();
   }
 }
@@ -69,7 +69,7 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
 void Session::send_report(const Message& report) {
   // Reports follow the recovery query, which is flushed after the engine has started.
   KESTREL_ASSERT(engine_, "login {} has a report before its logon", get_username());
-  context_.reports.add();
+  context_.report_count.add();
   engine_->send_message(report);
 }
 
