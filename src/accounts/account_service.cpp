@@ -112,7 +112,7 @@ void AccountService::report_checkpoint(MonotonicTime now) {
 }
 
 void AccountService::update_state(MonotonicTime now) {
-  if (!ready_sequence_ && receiver_.has_heard_leader()) {
+  if (!ready_sequence_ && receiver_.has_received_from_leader()) {
     ready_sequence_ = receiver_.get_fetcher().get_last_sequence();
   }
   is_ready_ =

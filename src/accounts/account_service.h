@@ -54,7 +54,7 @@ class AccountService final : public Node {
   std::optional<LedgerTransfer> transfer_;
   bool is_ready_ = false;
   bool has_initial_state_ = false;          // From a checkpoint or a transfer.
-  std::optional<Sequence> ready_sequence_;  // The stream's end when the service first heard it.
+  std::optional<Sequence> ready_sequence_;  // The stream's end at the first live datagram.
   Sequence consistent_sequence_{};          // Below this, some transferred ledgers are ahead.
   Sequence saved_sequence_;
   MonotonicTime report_time_;

@@ -51,7 +51,7 @@ void add_owner_views(ClusterReader& reader, Sequence min_sequence, std::vector<A
   }
 }
 
-void keep_first_rows(std::vector<AccountRow>& rows, std::size_t limit, auto get_sort_key) {
+void truncate_rows(std::vector<AccountRow>& rows, std::size_t limit, auto get_sort_key) {
   const std::size_t row_count = std::min(rows.size(), limit);
   std::ranges::partial_sort(rows, rows.begin() + row_count, {}, get_sort_key);
   rows.resize(row_count);
@@ -85,8 +85,8 @@ ApiResult<Json> list_accounts(Call& call) {
     return (after && row.ledger->account_id <= *after) ||
            (is_killed && row.ledger->is_killed != *is_killed);
   });
-  keep_first_rows(rows, call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX),
-                  [](const AccountRow& row) { return row.ledger->account_id; });
+  truncate_rows(rows, call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX),
+                [](const AccountRow& row) { return row.ledger->account_id; });
   add_owner_views(call.get_reader(), copy->first_sequence, rows);
   return describe_rows(rows, *copy);
 }
@@ -96,10 +96,10 @@ ApiResult<Json> list_top_accounts(Call& call) {
   KESTREL_RETURN_IF_ERROR(copy);
   std::vector<AccountRow> rows = make_rows(*copy);
   add_owner_views(call.get_reader(), copy->first_sequence, rows);
-  keep_first_rows(rows, call.find_value<std::uint32_t>("limit").value_or(kDefaultTopCount),
-                  [](const AccountRow& row) {
-                    return std::pair{-row.get_utilization(), row.ledger->account_id};
-                  });
+  truncate_rows(rows, call.find_value<std::uint32_t>("limit").value_or(kDefaultTopCount),
+                [](const AccountRow& row) {
+                  return std::pair{-row.get_utilization(), row.ledger->account_id};
+                });
   return describe_rows(rows, *copy);
 }
 

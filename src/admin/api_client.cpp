@@ -113,7 +113,7 @@ Result<httplib::Response> ApiClient::send_with_failover(const Attempt& attempt) 
   }
 }
 
-// A request can be slow for good reasons, so a separate probe tells whether the node is alive.
+// A valid request can be slow, so a separate probe detects whether the node has failed.
 Result<httplib::Response> ApiClient::send_to_node(const std::string& url,
                                                   const Attempt& attempt) const {
   const std::chrono::duration<double> timeout{options_.timeout_seconds};

@@ -64,7 +64,7 @@ struct ChannelDatagram {
 /// Precedes the messages of one command in a replicated log.
 struct CommandHeader {
   SegmentHeader segment;
-  NodeId peer;                         // Replica 0 stands for a group.
+  NodeId peer;                         // Replica 0 identifies a group.
   std::uint8_t responder_index = 0;    // The replica that sends on all channels from here on.
   std::uint8_t peer_leader_index = 0;  // Logged because the responder gets no datagrams itself.
   std::uint16_t padding = 0;

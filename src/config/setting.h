@@ -16,7 +16,7 @@
 
 namespace kestrel {
 
-/// A value as a config file spells it. std::monostate stands for none.
+/// A value as a config file spells it. std::monostate means none.
 using SettingValue =
     std::variant<std::monostate, bool, std::int64_t, std::string, std::vector<std::int64_t>>;
 

@@ -12,7 +12,7 @@ namespace kestrel::history {
 class EngineLogCheck {
  public:
   void on_record(AccountState& account, const EngineRecord& record);
-  /// Forgets the stale requests whose orders have left the table without an ack.
+  /// Erases the stale requests whose orders have left the table without an ack.
   void prune_stale_requests(AccountState& account);
   [[nodiscard]] bool is_awaiting_logs(const AccountState& account) const;
   void finish_checks(const AccountState& account) const;

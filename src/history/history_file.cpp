@@ -122,17 +122,17 @@ Result<Record> HistoryReader::read_record() {
   }
   const auto header = consume_value<RecordHeader>(unread_bytes_);
   if (!header || header->payload_size > unread_bytes_.size()) {
-    return make_damage_error("a record extends past its block");
+    return make_corruption_error("a record extends past its block");
   }
   const Record record{header->type, header->id, unread_bytes_.first(header->payload_size)};
   unread_bytes_ = unread_bytes_.subspan(header->payload_size);
   if (record.type == RecordType::kEnd && (!unread_bytes_.empty() || file_.peek() != EOF)) {
-    return make_damage_error("data follows the end record");
+    return make_corruption_error("data follows the end record");
   }
   return record;
 }
 
-tl::unexpected<Error> HistoryReader::make_damage_error(std::string_view cause) const {
+tl::unexpected<Error> HistoryReader::make_corruption_error(std::string_view cause) const {
   return make_error("{} is damaged in block {}: {}", path_.string(), block_count_ - 1, cause);
 }
 
@@ -144,14 +144,14 @@ bool HistoryReader::read_bytes(std::size_t size) {
 Result<> HistoryReader::read_block() {
   const std::uint64_t block_index = block_count_++;
   if (!read_bytes(sizeof(BlockHeader))) {
-    return make_damage_error("the file is truncated before its end record");
+    return make_corruption_error("the file is truncated before its end record");
   }
   const auto header = load_value<BlockHeader>(buffer_);
   if (header.payload_size > kMaxBlockSize || !read_bytes(header.payload_size)) {
-    return make_damage_error("the block is truncated or has an invalid size");
+    return make_corruption_error("the block is truncated or has an invalid size");
   }
   if (compute_checksum(block_index, buffer_) != header.checksum) {
-    return make_damage_error("checksum mismatch");
+    return make_corruption_error("checksum mismatch");
   }
   unread_bytes_ = buffer_;
   return {};

@@ -91,7 +91,7 @@ class HistoryReader {
   [[nodiscard]] Result<Record> read_record();
 
   /// Returns an error that names the file, the current block and `cause`.
-  [[nodiscard]] tl::unexpected<Error> make_damage_error(std::string_view cause) const;
+  [[nodiscard]] tl::unexpected<Error> make_corruption_error(std::string_view cause) const;
 
  private:
   [[nodiscard]] bool read_bytes(std::size_t size);

@@ -20,7 +20,8 @@ class LogReader {
   /// Returns whether records are known to exist that have yet to arrive.
   [[nodiscard]] virtual bool is_fetching() const { return false; }
 
-  /// Returns an error while the reader cannot tell whether more records exist, or cannot get them.
+  /// Returns an error while the reader cannot determine whether more records exist, or cannot get
+  /// them.
   [[nodiscard]] virtual Result<> check_health(MonotonicTime now) const = 0;
 };
 

@@ -12,7 +12,7 @@ namespace kestrel::history {
 
 /// Keeps a `Journal` open on one replica of a group, and changes replica when it stops growing. A
 /// replica that was killed or lost its files looks idle, and one that was rebuilt has new files, so
-/// each change opens the directory anew.
+/// each change reopens the directory.
 template <typename Journal>
 class ReplicaCursor {
  public:

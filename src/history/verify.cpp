@@ -19,9 +19,9 @@ bool is_record(const Record& record, RecordType type) {
 }
 
 tl::unexpected<Error> make_record_error(const HistoryReader& reader, const Record& record) {
-  return reader.make_damage_error(fmt::format("unexpected record of type {}, id {} and size {}",
-                                              to_underlying(record.type), record.id,
-                                              record.payload.size()));
+  return reader.make_corruption_error(fmt::format("unexpected record of type {}, id {} and size {}",
+                                                  to_underlying(record.type), record.id,
+                                                  record.payload.size()));
 }
 
 Result<CheckerConfig> read_config(HistoryReader& reader) {
@@ -34,9 +34,9 @@ Result<CheckerConfig> read_config(HistoryReader& reader) {
     const AccountConfig& account = accounts.back();
     if (std::min(account.balance, account.filled) < Money{} ||
         std::max(account.balance, account.filled) > kMaxBalance) {
-      return reader.make_damage_error(fmt::format("account {} has invalid balance {} or filled {}",
-                                                  account.id, account.balance.units,
-                                                  account.filled.units));
+      return reader.make_corruption_error(
+          fmt::format("account {} has invalid balance {} or filled {}", account.id,
+                      account.balance.units, account.filled.units));
     }
     highest_shard_index = std::max(highest_shard_index, account.shard_index);
   }
@@ -46,8 +46,8 @@ Result<CheckerConfig> read_config(HistoryReader& reader) {
   }
   const auto fields = load_value<ConfigRecord>(record->payload);
   if (highest_shard_index >= fields.shard_count || fields.engine_count > kMaxEngineCount) {
-    return reader.make_damage_error(fmt::format("invalid shard_count {} or engine_count {}",
-                                                fields.shard_count, fields.engine_count));
+    return reader.make_corruption_error(fmt::format("invalid shard_count {} or engine_count {}",
+                                                    fields.shard_count, fields.engine_count));
   }
   return CheckerConfig{.shard_count = fields.shard_count,
                        .engine_count = fields.engine_count,
@@ -143,7 +143,7 @@ Result<CheckResult> verify_history(const std::filesystem::path& directory,
       const auto is_applied = replay_client_records(client_files[index], checker.get_shard(index));
       KESTREL_RETURN_IF_ERROR(is_applied);
       if (*is_applied != *is_published) {
-        return client_files[index].reader.make_damage_error(
+        return client_files[index].reader.make_corruption_error(
             "its batch count differs from the log file's");
       }
     }

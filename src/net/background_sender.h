@@ -11,7 +11,7 @@
 
 namespace kestrel {
 
-/// A UdpSender on a thread of its own. The caller pays for one copy, instead of the tag and the
+/// A UdpSender on a thread of its own. The caller performs one copy, instead of the tag and the
 /// system call. The destructor sends what is queued.
 class BackgroundSender {
  public:

@@ -17,7 +17,7 @@ class BackupSender {
   /// Retransmits `gaps` at once.
   void on_ack(const Ack& ack, Bytes gaps);
   /// Sends what the window and the pacing allow. Pacing protects the latency of commits, so
-  /// it is looser if they may be waiting for this backup, which `is_urgent` says.
+  /// its limit is higher if `is_urgent`, which means that they may be waiting for this backup.
   void poll(bool is_urgent);
   void on_entry_appended(std::size_t size);
 

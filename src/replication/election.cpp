@@ -61,7 +61,7 @@ bool Election::on_backup_message(std::uint64_t view) {
   return true;
 }
 
-/// Any voter may stand at any time: the pre-vote only avoids needless elections.
+/// Any voter may become a candidate at any time: the pre-vote only avoids needless elections.
 void Election::on_handover(std::uint64_t view) {
   if (role_ == ReplicaRole::kBackup && view == state_.get_view() && state_.is_voter() &&
       state_.is_synced()) {
@@ -82,9 +82,9 @@ void Election::poll() {
     count_votes();
   }
   const bool has_new_vote = !std::exchange(was_synced_, state_.is_synced()) && was_synced_;
-  const bool is_settled =
+  const bool is_steady_state =
       state_.is_voter() && (role_ == ReplicaRole::kLeader || role_ == ReplicaRole::kBackup);
-  if (has_new_vote || (!is_settled && group_.active_time >= next_status_time_)) {
+  if (has_new_vote || (!is_steady_state && group_.active_time >= next_status_time_)) {
     broadcast_status();
   }
 }
@@ -147,7 +147,7 @@ void Election::enter_view(std::uint64_t view, ReplicaRole role) {
 
 void Election::adopt_view(std::uint64_t view) {
   if (view > state_.get_view()) {
-    // An own view that only a peer remembers was led, if at all, before this replica lost data.
+    // An own view that only a peer has stored was led, if at all, before this replica lost data.
     const bool is_owner = get_view_owner(view) == group_.replica_index;
     enter_view(view, is_owner ? ReplicaRole::kLeaderless : ReplicaRole::kBackup);
   }
@@ -203,7 +203,7 @@ bool Election::is_preferred_to(std::uint8_t peer_index) const {
 
 /// The pre-vote: the view rises only if enough reachable peers have no leader either.
 bool Election::should_start_election() {
-  std::size_t supporter_count = 0;
+  std::size_t pre_vote_count = 0;
   std::size_t voter_count = state_.is_voter() ? 1 : 0;
   for (const std::uint8_t peer_index : group_.peer_indexes) {
     const Status* status = find_connected_status(peer_index);
@@ -217,7 +217,7 @@ bool Election::should_start_election() {
     if (is_voter && state_.is_voter() && !is_preferred_to(peer_index)) {
       return false;
     }
-    ++supporter_count;
+    ++pre_vote_count;
     voter_count += is_voter ? 1 : 0;
   }
   // A replica joins a new group only while all views are 0, so the first view waits for all.
@@ -227,7 +227,7 @@ bool Election::should_start_election() {
   if (voter_count >= 2) {
     return state_.is_voter();
   }
-  return supporter_count == 2 && is_restart_safe() && is_preferred_to(group_.peer_indexes[0]) &&
+  return pre_vote_count == 2 && is_restart_safe() && is_preferred_to(group_.peer_indexes[0]) &&
          is_preferred_to(group_.peer_indexes[1]);
 }
 
@@ -274,7 +274,7 @@ void Election::count_votes() {
   }
 }
 
-/// Both peers must answer: either may hold a vote or an ack that this replica has forgotten.
+/// Both peers must answer: either may hold a vote or an ack that this replica has lost.
 void Election::advance_recovery() {
   const auto statuses = get_group_status();
   if (!statuses) {

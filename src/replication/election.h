@@ -23,9 +23,9 @@ class Election {
   void on_handover(std::uint64_t view);
   void poll();
 
-  /// Stops leading, or standing for, the current view.
+  /// Stops being the leader or candidate of the current view.
   void resign_view(const char* reason);
-  /// Tells the peers that this replica has left, so that they need not wait for a timeout.
+  /// Notifies the peers that this replica has left, so that they need not wait for a timeout.
   void leave_group();
 
   [[nodiscard]] ReplicaRole get_role() const { return role_; }

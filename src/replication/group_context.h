@@ -45,7 +45,7 @@ struct GroupContext {
       static_cast<std::uint8_t>((replica_index + 2) % kReplicaCount)};
   ReplicaMetrics metrics{node.metrics};
 
-  /// The clock of every timer. It omits this process's stalls, which say nothing about its peers.
+  /// The clock of every timer. It omits this process's stalls, which must not time out its peers.
   Duration active_time = 1ns;
   /// Once set, the replica leaves its group until the process restarts.
   std::optional<Error> failure;

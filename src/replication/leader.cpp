@@ -64,7 +64,7 @@ void Leader::on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps) {
 
 void Leader::poll(WallTime time) {
   handover_.poll(group_.active_time, log_.get_last_index());
-  // When traffic stops, an entry without commands tells journal readers that all is committed.
+  // When traffic stops, an entry without commands records the last commit for journal readers.
   if (open_entry_.empty() && !handover_.is_active() && unrecorded_index_ &&
       *unrecorded_index_ <= log_.get_commit_index() &&
       group_.active_time - last_append_time_ >= group_.config.heartbeat_interval) {
@@ -78,7 +78,7 @@ void Leader::poll(WallTime time) {
   const bool is_committing =
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
   senders_[first].poll(true);  // Commits wait for it.
-  // A backlog fills its datagrams without batching, and earns its credit by the poll.
+  // A backlog fills its datagrams without batching, and its credit accrues per poll.
   if (senders_[1 - first].has_backlog() ||
       second_backup_pacer_.try_send(MonotonicTime{group_.active_time})) {
     senders_[1 - first].poll(!is_committing);

@@ -27,7 +27,7 @@ enum class Integrity : std::uint8_t {
   kSynced,    // Clean stop or fsync mode: intact, unless the disk is an old copy.
   kUnsynced,  // Power loss: the end of the journal may be missing.
   kDamaged,   // Acknowledged entries are missing or corrupt. The view is known.
-  kEmpty,     // New or wiped: even the view is unknown.
+  kEmpty,     // New or erased: even the view is unknown.
 };
 
 enum class ReplicaRole : std::uint8_t { kLeaderless, kCandidate, kLeader, kBackup, kStopped };

@@ -19,8 +19,8 @@ struct ReplicaMetrics {
   Metric& leader_timeouts = registry.add_counter(
       "replication_leader_timeouts_total", "Times the leader was silent for the leader timeout");
   Metric& elections_won = registry.add_counter("replication_elections_won_total", "Views led");
-  Metric& resignations = registry.add_counter(
-      "replication_resignations_total", "Times this replica gave up leading or its candidacy");
+  Metric& resignations = registry.add_counter("replication_resignations_total",
+                                              "Times this replica resigned as leader or candidate");
   Metric& handovers = registry.add_counter("replication_handovers_total",
                                            "Times a leader offered this replica the leadership");
   Metric& group_restarts = registry.add_counter("replication_group_restarts_total",

@@ -39,19 +39,19 @@ std::string describe_replicas(const GroupStatus& statuses) {
 
 Result<> check_group_restart(const GroupStatus& statuses) {
   const std::uint64_t uncertain_view = find_first_uncertain_view(statuses);
-  std::size_t bad_disk_count = 0;
+  std::size_t faulty_disk_count = 0;
   bool has_lost_tail = false;
   for (const Status& status : statuses) {
     const bool has_acknowledged = status.voter_view >= uncertain_view;
     has_lost_tail |= status.integrity == Integrity::kUnsynced && has_acknowledged;
     if (status.integrity == Integrity::kEmpty ||
         (status.integrity == Integrity::kDamaged && has_acknowledged)) {
-      ++bad_disk_count;
+      ++faulty_disk_count;
     }
   }
   // An entry has two copies. One lost tail already blocks the restart, because the other copy may
   // have been on a disk that was replaced by an old one, which nothing reveals.
-  if (has_lost_tail || bad_disk_count > 1) {
+  if (has_lost_tail || faulty_disk_count > 1) {
     return make_error("acknowledged entries of view {} or later may be lost{}", uncertain_view,
                       describe_replicas(statuses));
   }

@@ -14,7 +14,7 @@ namespace kestrel {
 
 using EventSink = std::function<void(EventSpan)>;
 
-/// What the trade stream says up to its newest event. publish_events is the only mutator, so this
+/// The state after the trade stream's newest event. publish_events is the only mutator, so this
 /// state cannot differ from a subscriber's replay.
 class ExchangeState {
  public:

@@ -10,8 +10,8 @@
 namespace kestrel {
 
 /// The outcomes of the newest administrative requests, so that none applies twice, and no delayed
-/// copy applies after the requester has been told of a refusal. The id of an older deposit or
-/// withdrawal stays in a Bloom filter, which never forgets one.
+/// copy applies after the requester has received a refusal. The id of an older deposit or
+/// withdrawal stays in a Bloom filter, which has no false negatives.
 class RequestLog {
  public:
   static constexpr std::size_t kCapacity = 100'000;

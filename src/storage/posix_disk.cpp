@@ -180,7 +180,7 @@ class PosixDisk final : public PosixReader<Disk> {
     return false;
   }
 
-  /// After a failed sync the files may lack data that the marker vouches for.
+  /// After a failed sync the files may lack data that the marker records as stored.
   Result<> check_sync(Result<> sync_result) {
     if (!sync_result) {
       marker_.invalidate();

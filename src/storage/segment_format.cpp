@@ -128,10 +128,10 @@ bool has_record_from(Bytes record_area, SegmentPosition position) {
     const Bytes bytes = record_area.subspan(offset);
     const auto header = load_value<RecordHeader>(bytes);
     // Avoids computing a checksum at most offsets inside a payload.
-    const bool is_index_plausible =
+    const bool is_index_in_range =
         header.first_index > position.index && header.first_index - position.index <= UINT32_MAX;
     if (offset == position.offset ? header.checksum != 0
-                                  : is_index_plausible && parse_record(bytes)) {
+                                  : is_index_in_range && parse_record(bytes)) {
       return true;
     }
   }

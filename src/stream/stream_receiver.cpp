@@ -56,7 +56,7 @@ void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now)
   }
   // A delayed packet, or a deposed leader's heartbeat, does not show that the stream is alive.
   if (range->last >= fetcher_.get_last_sequence()) {
-    if (now >= silence_deadline_ && has_heard_leader()) [[unlikely]] {
+    if (now >= silence_deadline_ && has_received_from_leader()) [[unlikely]] {
       silence_count_.add();
       is_probing_ = is_gateway_;
       probe_start_time_ = now;
@@ -85,8 +85,8 @@ void StreamReceiver::on_reply(const Datagram& datagram, MonotonicTime now) {
   }
 }
 
-/// A partitioned publisher sends to the gateways that it has heard from, and any replica can become
-/// the publisher.
+/// A partitioned publisher sends to the gateways that have sent it a request, and any replica can
+/// become the publisher.
 void StreamReceiver::renew_subscription(MonotonicTime now) {
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     fetcher_.request_last_sequence(make_sequencer_node(index), now);

@@ -22,7 +22,9 @@ class StreamReceiver {
   /// like live ones.
   [[nodiscard]] bool is_live(MonotonicTime now) const { return !is_silent(now) && !is_probing_; }
   [[nodiscard]] bool is_silent(MonotonicTime now) const { return now >= silence_deadline_; }
-  [[nodiscard]] bool has_heard_leader() const { return silence_deadline_ != MonotonicTime::min(); }
+  [[nodiscard]] bool has_received_from_leader() const {
+    return silence_deadline_ != MonotonicTime::min();
+  }
   [[nodiscard]] RangeFetcher& get_fetcher() { return fetcher_; }
   [[nodiscard]] const RangeFetcher& get_fetcher() const { return fetcher_; }
 

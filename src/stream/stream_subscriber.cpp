@@ -96,7 +96,7 @@ void StreamSubscriber::deliver_events(EventSpan events) {
 
 bool StreamSubscriber::needs_join() const {
   if (!is_joined_) {
-    return receiver_.has_heard_leader() && !reference_loader_.is_loading();
+    return receiver_.has_received_from_leader() && !reference_loader_.is_loading();
   }
   const RangeFetcher& fetcher = receiver_.get_fetcher();
   return fetcher.has_gap() &&

@@ -37,14 +37,14 @@ void Administrator::schedule_actions(Duration end_time) {
          end_time - scheduler.get_time()) {
     scheduler.schedule_task(delay, [this] {
       if (random_.draw_chance(0.2)) {
-        lift_restrictions();
+        remove_restrictions();
       }
       (this->*random_.draw_element(actions_))();
     });
   }
 }
 
-bool Administrator::lift_restrictions() {
+bool Administrator::remove_restrictions() {
   const std::vector<AdminRequest> requests = list_lifting_requests();
   for (const AdminRequest& request : requests) {
     client_.submit_request(request);

@@ -16,9 +16,9 @@ class Administrator {
   Administrator(GroundTruth& truth, AdminClient& client, LoginHandler on_new_login);
 
   void schedule_actions(Duration end_time);
-  /// Requests the removal of every halt, limit, kill and other obstacle to trading. Returns false
+  /// Requests the removal of every halt, limit, kill and other trading restriction. Returns false
   /// if there is none.
-  bool lift_restrictions();
+  bool remove_restrictions();
 
  private:
   using Action = void (Administrator::*)();

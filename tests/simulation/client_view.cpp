@@ -122,7 +122,7 @@ void ClientView::on_history_unavailable() {
   has_lost_history_ = true;
 }
 
-Result<> ClientView::check_settled() const {
+Result<> ClientView::check_converged() const {
   for (const auto& [order_id, order] : orders_) {
     if (!order.is_answered || order.open_quantity > order.requested_quantity) {
       return make_error("{} {} of account {} has no outcome",

@@ -49,7 +49,7 @@ class ClientView {
   [[nodiscard]] bool has_pending_query() const { return !query_times_.empty(); }
 
   /// Succeeds if every request has its outcome, and the open orders and executions are complete.
-  [[nodiscard]] Result<> check_settled() const;
+  [[nodiscard]] Result<> check_converged() const;
   /// Succeeds if a query sent at `min_query_time` or later got the true epoch and amounts.
   [[nodiscard]] Result<> check_balance_exact(Duration min_query_time) const;
 

@@ -47,7 +47,8 @@ Duration schedule_faults(SimulatedCluster& cluster) {
   Random& random = environment.random;
   const std::vector<Fault> faults = draw_enabled_faults(cluster);
   Duration end_time = scenario.fault_phase_duration;
-  Duration time = random.draw_value({0ms, 50ms, 50ms});  // Some seeds disturb the first election.
+  Duration time =
+      random.draw_value({0ms, 50ms, 50ms});  // A fault at 0 overlaps the first election.
   while (!faults.empty() && (time += random.draw_duration(2 * scenario.fault_interval)) <
                                 scenario.fault_phase_duration) {
     const Fault& fault = random.draw_element(faults);

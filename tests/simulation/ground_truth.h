@@ -39,7 +39,7 @@ struct TrueExecution {
   auto operator<=>(const TrueExecution&) const = default;
 };
 
-/// What the stream says about an account from `sequence` until its next event.
+/// An account's state on the stream from `sequence` until its next event.
 struct TrueLedger {
   Sequence sequence{};
   std::int64_t balance = 0;

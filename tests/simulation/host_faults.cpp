@@ -104,13 +104,13 @@ class HostFaults {
   }
 
   Repair corrupt_file(Host& host) {
-    return damage_disk(host, [](MemoryDisk& disk) {
+    return inject_disk_fault(host, [](MemoryDisk& disk) {
       const auto name = disk.corrupt_random_file();
       spdlog::debug("corrupted {}", name.value_or("no file"));
     });
   }
 
-  Repair wipe_disk(Host& host) { return damage_disk(host, &MemoryDisk::wipe_files); }
+  Repair erase_disk(Host& host) { return inject_disk_fault(host, &MemoryDisk::erase_files); }
 
   Repair restore_old_disk(Host& host) {
     std::optional<MemoryDisk::Image>& image = get_state(host).old_image;
@@ -118,11 +118,11 @@ class HostFaults {
       image = host.get_disk().copy_image();
       return {};
     }
-    return damage_disk(host, [&](MemoryDisk& disk) { disk.restore_image(*image); });
+    return inject_disk_fault(host, [&](MemoryDisk& disk) { disk.restore_image(*image); });
   }
 
-  /// Wipes the other two replicas of the group, which is beyond the failure model.
-  Repair wipe_two_disks(Host& host) {
+  /// Erases the other two replicas of the group, which is beyond the failure model.
+  Repair erase_two_disks(Host& host) {
     std::vector<Host*> peers = cluster_.list_group(host);
     std::erase_if(peers, [&](Host* peer) { return peer == &host || get_state(*peer).is_faulted; });
     if (!scenario_.may_exceed_failure_model || !is_replicated(host.get_node_id().role) ||
@@ -133,7 +133,7 @@ class HostFaults {
     Repair repair = cut_power(peers);
     for (Host* peer : peers) {
       get_state(*peer).data_loss = DataLoss::kSyncedWrites;
-      peer->get_disk().wipe_files();
+      peer->get_disk().erase_files();
     }
     return repair;
   }
@@ -204,12 +204,12 @@ class HostFaults {
     }
   }
 
-  Repair damage_disk(Host& host, const std::function<void(MemoryDisk&)>& apply_damage) {
+  Repair inject_disk_fault(Host& host, const std::function<void(MemoryDisk&)>& apply_fault) {
     if (!admit_data_loss(host, DataLoss::kSyncedWrites)) {
       return {};
     }
     Repair repair = random_.draw_chance(0.5) ? cut_power({&host}) : kill_process(host);
-    apply_damage(host.get_disk());
+    apply_fault(host.get_disk());
     return repair;
   }
 
@@ -258,9 +258,9 @@ std::vector<Fault> list_host_faults(SimulatedCluster& cluster) {
           make_fault("power_loss", &HostFaults::cut_host_power),
           make_fault("group_power_loss", &HostFaults::cut_group_power),
           make_fault("corrupt_file", &HostFaults::corrupt_file),
-          make_fault("empty_disk", &HostFaults::wipe_disk),
+          make_fault("empty_disk", &HostFaults::erase_disk),
           make_fault("old_disk", &HostFaults::restore_old_disk),
-          make_fault("two_empty_disks", &HostFaults::wipe_two_disks)};
+          make_fault("two_empty_disks", &HostFaults::erase_two_disks)};
 }
 
 }  // namespace kestrel::simulation

@@ -15,7 +15,7 @@ class LimitChecker {
  public:
   struct Decision {
     AccountId account_id{};
-    std::optional<InstrumentId> instrument_id;  // Absent if the ground truth cannot tell.
+    std::optional<InstrumentId> instrument_id;  // Absent if the ground truth lacks it.
     std::int64_t quantity = 0;
     std::int64_t price = 0;
     bool is_replace = false;

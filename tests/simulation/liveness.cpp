@@ -35,14 +35,14 @@ class LivenessCheck {
 
   Result<> run_steps() {
     KESTREL_RETURN_IF_ERROR(wait_for_channels());
-    KESTREL_RETURN_IF_ERROR(lift_restrictions());
-    KESTREL_RETURN_IF_ERROR(wait_until_settled("finish the requests"));
+    KESTREL_RETURN_IF_ERROR(remove_restrictions());
+    KESTREL_RETURN_IF_ERROR(wait_until_converged("finish the requests"));
     KESTREL_RETURN_IF_ERROR(cancel_all_orders());
     KESTREL_RETURN_IF_ERROR(set_available_balances(2 * kMidPrice));
     KESTREL_RETURN_IF_ERROR(trade_available_balances());
     cluster_.history.drain_logs();
     cluster_.history.get_shard(0).on_quiescence();
-    return wait_until_settled("query the final balances");
+    return wait_until_converged("query the final balances");
   }
 
  private:
@@ -57,10 +57,10 @@ class LivenessCheck {
     return {};
   }
 
-  Result<> lift_restrictions() {
-    return wait_until("lift the restrictions", [this]() -> Result<> {
+  Result<> remove_restrictions() {
+    return wait_until("remove the restrictions", [this]() -> Result<> {
       KESTREL_RETURN_IF_ERROR(cluster_.admin.check_all_answered());
-      if (administrator_.lift_restrictions()) {
+      if (administrator_.remove_restrictions()) {
         return make_error("a restriction remains");
       }
       return {};
@@ -86,7 +86,7 @@ class LivenessCheck {
         client.log_in();
       }
     }
-    return wait_until_settled("release every reservation");
+    return wait_until_converged("release every reservation");
   }
 
   Result<> set_available_balances(std::int64_t amount) {
@@ -96,7 +96,7 @@ class LivenessCheck {
       cluster_.admin.submit_transfer(EventType::kWithdrawal, account_id,
                                      account.get_available() + 1);
     }
-    KESTREL_RETURN_IF_ERROR(wait_until_settled("deposit and withdraw"));
+    KESTREL_RETURN_IF_ERROR(wait_until_converged("deposit and withdraw"));
     return check_accounts("available balance after the withdrawal", &TrueAccount::get_available,
                           amount);
   }
@@ -116,14 +116,14 @@ class LivenessCheck {
         }
       }
     }
-    KESTREL_RETURN_IF_ERROR(wait_until_settled("trade"));
+    KESTREL_RETURN_IF_ERROR(wait_until_converged("trade"));
     KESTREL_RETURN_IF_ERROR(
         check_accounts("available balance after trading", &TrueAccount::get_available, 0));
     return check_accounts("open order value after trading", &TrueAccount::open_value, 0);
   }
 
   /// Waits until every client and gateway agrees exactly with the ground truth.
-  Result<> wait_until_settled(const char* step) {
+  Result<> wait_until_converged(const char* step) {
     const Duration start_time = scheduler_.get_time();
     return wait_until(step, [&] {
       Result<> result = cluster_.admin.check_all_answered();
@@ -149,7 +149,7 @@ class LivenessCheck {
     }
     for (const ClientView& view : views) {
       KESTREL_RETURN_IF_ERROR(view.check_balance_exact(start_time));
-      KESTREL_RETURN_IF_ERROR(view.check_settled());
+      KESTREL_RETURN_IF_ERROR(view.check_converged());
     }
     return {};
   }

@@ -23,7 +23,7 @@ class MemoryDisk::File final : public MappedFile {
   void set_append_offset(std::size_t /*offset*/) override {}
   [[nodiscard]] bool is_name_durable() const { return is_name_durable_; }
 
-  /// Exact to the byte, so that a caller cannot rely on a neighbor's sync by accident.
+  /// Exact to the byte, so that a caller cannot rely on an adjacent range's sync by accident.
   void sync_range(std::size_t begin, std::size_t end) {
     visit_dirty_sectors(begin, end, [](MutableBytes cached, MutableBytes durable) {
       std::memcpy(durable.data(), cached.data(), cached.size());

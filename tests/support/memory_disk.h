@@ -45,7 +45,7 @@ class MemoryDisk final : public Disk {
   [[nodiscard]] Image copy_image() const;
   /// As crash_process, and replaces all files. Keeps the marker, which is not on the disk.
   void restore_image(const Image& image);
-  void wipe_files() { restore_image({}); }
+  void erase_files() { restore_image({}); }
   void erase_marker() { marker_.clear(); }
 
   /// Flips one bit of the byte at `offset`.

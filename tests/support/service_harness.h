@@ -9,7 +9,7 @@
 
 namespace kestrel {
 
-/// The surroundings of a Service, without replication: the test plays every peer.
+/// The environment of a Service, without replication: the test simulates every peer.
 struct ServiceHarness {
   explicit ServiceHarness(NodeId node_id, Genesis initial_state)
       : genesis{std::move(initial_state)},

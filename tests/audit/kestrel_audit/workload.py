@@ -22,7 +22,7 @@ REFERENCE_PRICE = 100 * UNITS_PER_DOLLAR
 
 @dataclass
 class AccountState:
-    """What one session knows of one account. It steers the workload; no check reads it."""
+    """What one session knows of one account. Only the workload reads it; no check does."""
 
     account_id: int
     account_index: int

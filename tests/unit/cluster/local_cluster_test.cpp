@@ -42,7 +42,7 @@ class LocalClusterTest : public ScratchFilesTest {
     EXPECT_FALSE(fs::exists(deployment_.find_node(kReplica)->marker_path));
   }
 
-  FileDescriptor occupy_http_port(NodeId node_id) const {
+  FileDescriptor bind_http_port(NodeId node_id) const {
     const NodeConfig& node = *deployment_.find_node(node_id);
     return parse_socket_address(deployment_.get_address(node), node.http_port)
         .and_then(open_tcp_listener)
@@ -85,7 +85,7 @@ TEST_F(LocalClusterTest, StopsPausedAndCrashedNodesCleanly) {
 TEST_F(LocalClusterTest, KeepsTheMarkerOfAReplicaThatCannotRestart) {
   ASSERT_TRUE(cluster_.start_all());
   ASSERT_TRUE(cluster_.signal_node(kReplica, SIGKILL));
-  const FileDescriptor listener = occupy_http_port(kReplica);
+  const FileDescriptor listener = bind_http_port(kReplica);
   EXPECT_THAT(get_error_text(cluster_.stop_all()), HasSubstr("markers were kept"));
   EXPECT_TRUE(fs::exists(deployment_.find_node(kReplica)->marker_path));
 }
@@ -98,7 +98,7 @@ TEST_F(LocalClusterTest, IgnoresAPidFileThatNamesAnotherProcess) {
 }
 
 TEST_F(LocalClusterTest, ReportsTheLogOfANodeThatExits) {
-  const FileDescriptor listener = occupy_http_port(kGateway);
+  const FileDescriptor listener = bind_http_port(kGateway);
   EXPECT_THAT(get_error_text(cluster_.start_all()),
               testing::AllOf(HasSubstr("gateway-0 exited"), HasSubstr("Address already in use")));
 }

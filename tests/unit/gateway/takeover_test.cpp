@@ -117,7 +117,7 @@ TEST_F(TakeoverTest, SnapshotOlderThanRetentionGivesExactBalance) {
       ElementsAre("login 1", "event S", "open 1 2", "balance 1000 reserved 200 filled 800"));
 }
 
-TEST_F(TakeoverTest, EngineChannelResetForgetsTheSession) {
+TEST_F(TakeoverTest, EngineChannelResetDiscardsTheSession) {
   config.channel.timeout = 300ms;
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 1));

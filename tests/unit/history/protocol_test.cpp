@@ -54,7 +54,7 @@ TEST_P(Scenario, ExecutionsThroughTheLimitAreCaught) {
                    {Promise::kProtocol, "at 0.0009, through its limit"}});
 }
 
-TEST_P(Scenario, ReplaceThatForgetsEarlierFillsIsCaught) {
+TEST_P(Scenario, ReplaceThatOmitsEarlierFillsIsDetected) {
   log_in();
   accept_order(1, {8, 10});
   execute_trade(make_trade(1, 3, 10));

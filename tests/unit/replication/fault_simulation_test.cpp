@@ -80,9 +80,9 @@ class FaultSimulation {
     }
     has_overlapping_loss_ |= is_overlapping;
     is_recovering_[index] = true;
-    if (bad_disk_index_.value_or(index) == index && group.draw_chance(0.5)) {
-      bad_disk_index_ = index;
-      damage_disk(index);
+    if (faulty_disk_index_.value_or(index) == index && group.draw_chance(0.5)) {
+      faulty_disk_index_ = index;
+      inject_disk_fault(index);
     } else if (group.draw_chance(0.4)) {
       group.stop_replica(index);
       old_images_[index] = group.hosts[index].disk.copy_image();
@@ -97,7 +97,7 @@ class FaultSimulation {
     }
   }
 
-  void damage_disk(std::uint8_t index) {
+  void inject_disk_fault(std::uint8_t index) {
     MemoryDisk& disk = group.hosts[index].disk;
     if (group.draw_chance(0.5)) {
       group.cut_power(index);
@@ -126,8 +126,8 @@ class FaultSimulation {
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
       if (group.hosts[index].process && group.get_replica(index).is_serving()) {
         is_recovering_[index] = false;
-        if (bad_disk_index_ == index) {
-          bad_disk_index_.reset();
+        if (faulty_disk_index_ == index) {
+          faulty_disk_index_.reset();
         }
       }
     }
@@ -150,7 +150,7 @@ class FaultSimulation {
   double overlap_probability_;  // Of a data loss while another replica recovers from one.
   bool has_overlapping_loss_ = false;
   std::array<bool, kReplicaCount> is_recovering_{};
-  std::optional<std::uint8_t> bad_disk_index_;
+  std::optional<std::uint8_t> faulty_disk_index_;
   std::array<MemoryDisk::Image, kReplicaCount> old_images_;
 };
 
@@ -159,7 +159,7 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(FaultSimulationTest, KeepsEveryCommitAndRegainsLiveness) {
+TEST(FaultSimulationTest, KeepsEveryCommitAndRecoversLiveness) {
   constexpr std::uint64_t kDefaultSeedCount = 60;
   const std::uint64_t first_seed = read_environment_number("KESTREL_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_environment_number("KESTREL_SEED_COUNT", kDefaultSeedCount);

@@ -21,7 +21,7 @@ class JournalTest : public testing::Test {
 
   void recreate_journal(std::size_t segment_bytes) {
     options_.segment_bytes = segment_bytes;
-    disk_.wipe_files();
+    disk_.erase_files();
     reopen_journal();
   }
 
@@ -218,7 +218,7 @@ TEST_F(JournalTest, DropPrefixKeepsTheRequestedIndexAndSize) {
   EXPECT_EQ(disk_.get_used_bytes(), 4 * options_.segment_bytes);
 }
 
-TEST_F(JournalTest, ReaderNoticesDroppedPrefixAfterAFailedRead) {
+TEST_F(JournalTest, ReaderDetectsDroppedPrefixAfterAFailedRead) {
   append_through(*journal_, 25);
   journal_->request_sync();
   append_through(*journal_, 35);

@@ -54,7 +54,7 @@ TEST_F(AccountServiceTest, CopiesFromPeerWhenJournalNoLongerReachesOldDisk) {
 }
 
 TEST_F(AccountServiceTest, EmptyDiskCopiesExactStateFromPeerThatKeepsChanging) {
-  get_disk().wipe_files();
+  get_disk().erase_files();
   start_service(0);
   loss_rate_ = 0.05;
   std::uint32_t account_count = kAccountCount;

@@ -71,7 +71,7 @@ TEST_F(ExecutionLoaderTest, SurvivesRefusalsOfABackfillingReplica) {
   log_in(kAccount);
   constexpr NodeId kEmptyReplica = make_sequencer_node(1);
   servers_[1].reset();
-  endpoints_[kEmptyReplica].disk.wipe_files();
+  endpoints_[kEmptyReplica].disk.erase_files();
   start_server(1);
   const ByteBuffer checkpoint = serialize_state(*servers_[0]);
   Bytes checkpoint_bytes = checkpoint;

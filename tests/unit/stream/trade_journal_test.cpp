@@ -22,9 +22,9 @@ class TradeJournalTest : public StreamFixture {
   }
 
   /// Restarts the replica with an empty disk.
-  void wipe_replica(std::uint8_t index) {
+  void erase_replica(std::uint8_t index) {
     servers_.at(index).reset();
-    endpoints_[make_sequencer_node(index)].disk.wipe_files();
+    endpoints_[make_sequencer_node(index)].disk.erase_files();
     start_server(index);
   }
 
@@ -89,7 +89,7 @@ class TradeJournalTest : public StreamFixture {
     start_server(2);
     const ByteBuffer checkpoint = serialize_state(*servers_[0]);
     ASSERT_TRUE(try_install(2, checkpoint));
-    wipe_replica(kReplicaIndex);
+    erase_replica(kReplicaIndex);
     install_leader_checkpoint();
     ASSERT_TRUE(run_until_synced());
     EXPECT_EQ(read_journal(), events_);
@@ -191,7 +191,7 @@ TEST_F(TradeJournalTest, TrimsOnlyWhatBothServicesCheckpointedAndBackfillsTheRes
   EXPECT_LT(read_journal().size(), 4000);
 
   servers_[kReplicaIndex].reset();
-  get_disk().wipe_files();
+  get_disk().erase_files();
   start_server(kReplicaIndex);
   install_leader_checkpoint();
   ASSERT_TRUE(run_until_synced());
@@ -255,7 +255,7 @@ TEST_F(TradeJournalTest, LeaderDiskLossAfterBothBackupsLaggedLosesNoEvent) {
     start_server(index);
     ASSERT_TRUE(try_install(index, checkpoint));
   }
-  wipe_replica(0);
+  erase_replica(0);
   ASSERT_TRUE(run_until_synced());
   EXPECT_EQ(read_journal(), events_);
 }
@@ -265,10 +265,10 @@ TEST_F(TradeJournalTest, InstallsBeforeBackfillOnlyIfBothPeersHaveTheEvents) {
   commit_trades(kAccount, 3000);
   const ByteBuffer checkpoint = serialize_state(*servers_[0]);
   drop_packets(MessageKind::kRetransmitReply, kReplicaNode);
-  wipe_replica(kReplicaIndex);
+  erase_replica(kReplicaIndex);
   EXPECT_TRUE(try_install(kReplicaIndex, checkpoint));
-  wipe_replica(kReplicaIndex);
-  wipe_replica(2);
+  erase_replica(kReplicaIndex);
+  erase_replica(2);
   EXPECT_FALSE(try_install(kReplicaIndex, checkpoint));
   should_drop_ = {};
   EXPECT_TRUE(try_install(kReplicaIndex, checkpoint));
@@ -293,7 +293,7 @@ TEST_F(TradeJournalTest, BackfillSkipsWhatOnePeerTrimmedIfTheOtherIsDown) {
     run_for(200ms);
   }
   servers_[2].reset();
-  wipe_replica(kReplicaIndex);
+  erase_replica(kReplicaIndex);
   install_leader_checkpoint();
   run_for(TradeStore::kPeerTimeout);
   ASSERT_TRUE(run_until_synced());
