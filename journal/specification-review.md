@@ -91,11 +91,13 @@ simulator produced no unreadable trade record in 600 seeds: only unit tests cove
 | `GapRepairTest` | Account services keep running; exact counts; heartbeats are decoded | Stricter. The added waits follow the timed assertions, and only let the counters settle |
 | `JoinTest` | The lower rejoin limit, and the checkpoint's field order | As strict: still the limit plus one |
 | `LeaderWithoutAcksRefusesProposalsAndAppliesNone` | The bound is the new limit on uncommitted bytes | As strict, for an intended change |
-| `SnapshotVectorTest` | No `pop_back` | The method is gone |
+| `SnapshotVectorTest` | No `pop_back`; smaller rows, which grow more slowly | The method is gone. Stricter, because rows now share a chunk |
 | `BookPropertyTest` | Ticks of 25, and wide books on even seeds | Stricter; odd seeds keep the dense book |
 | `TradeJournalTest`, corrupt record | Also requires the repair | Stricter |
 | `PosixDiskTest` | Runs in both durability modes | Stricter |
 | `test_retransmitted_order_is_checked_once_and_stays_refused` | Two central operations instead of one | Still an exact count; the second is the intended repeat of a refusal |
+| `FleetSharesCpusButNotWithinAnEngine`, `BrokerLoginsCoverEachAccountOnce` | New layouts | Still exact. The first now permits two sequencer replicas on one CPU, which is intended |
+| The audit | More faults, an idle account, and a probe at every gateway | Stricter |
 | `LimitsGatewayHeartbeatIntervalToHalfASecond` | 500 ms instead of 1 s | Changed by this review, with the limit |
 
 The other changes add cases or follow a renamed interface. The simulator's message-rate check now spans logins.
@@ -106,5 +108,5 @@ On ad74e67 neither preset reported anything.
 
 | Preset | Ran |
 |---|---|
-| `asan` | The unit tests of `channel`, `engine`, `gateway`, `net`, `replication`, `sequencer`, `storage` and `stream` |
+| `asan` | The unit tests of `channel`, `engine`, `gateway`, `net`, `replication`, `sequencer`, `storage` and `stream`; after the fixes, those of `gateway`, `history` and `stream` |
 | `tsan` | Those of `net`, `replication`, `storage` and `stream`. Two runs of `kestrel bench --profile small` with a sequencer crash, `partitioned` fan-out and a retention of 256 events; one of them in `fsync` mode, with a gateway pause |
