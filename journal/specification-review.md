@@ -98,6 +98,7 @@ simulator produced no unreadable trade record in 600 seeds: only unit tests cove
 | `test_retransmitted_order_is_checked_once_and_stays_refused` | Two central operations instead of one | Still an exact count; the second is the intended repeat of a refusal |
 | `FleetSharesCpusButNotWithinAnEngine`, `BrokerLoginsCoverEachAccountOnce` | New layouts | Still exact. The first now permits two sequencer replicas on one CPU, which is intended |
 | The audit | More faults, an idle account, and a probe at every gateway | Stricter |
+| `test_search_brackets_the_highest_sustained_rate` | New; its bound went from 1.15 to 1.2 before its commit | The first bound was wrong: four steps, rounded to 10,000, bracket 120,000 by 110,000 and 130,000, a ratio of 1.18 |
 | `LimitsGatewayHeartbeatIntervalToHalfASecond` | 500 ms instead of 1 s | Changed by this review, with the limit |
 
 The other changes add cases or follow a renamed interface. The simulator's message-rate check now spans logins.
