@@ -57,6 +57,19 @@ TEST(LayoutTest, SleepsWithLongerTimeoutsIfSmallOrShortOfCpus) {
   }
 }
 
+TEST(LayoutTest, DefaultsFollowTheTransportAndIdleModesUnlessOverridden) {
+  const auto plan_pacing = [](std::vector<std::string> settings) {
+    return plan_for_cpus({.profile = "pinned", .settings = std::move(settings)}, 32)
+        .value()
+        .cluster.pacing;
+  };
+  const Duration udp_interval = plan_pacing({}).replication_interval;
+  const PacingConfig ring_pacing = plan_pacing({"pacing.response_interval=7us", "transport=shm"});
+  EXPECT_LT(ring_pacing.replication_interval, udp_interval);
+  EXPECT_EQ(ring_pacing.response_interval, 7us);
+  EXPECT_GT(plan_pacing({"nodes.gateway.idle_mode=yield"}).replication_interval, udp_interval);
+}
+
 TEST(LayoutTest, SeparatesReplicasOnThreeOrMoreHosts) {
   ClusterOptions options{
       .profile = "fleet", .hosts = {"a=127.0.1.1", "127.0.1.2"}, .base_port = 9'000};
