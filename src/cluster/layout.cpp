@@ -1,6 +1,7 @@
 #include "cluster/layout.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <random>
 
@@ -96,9 +97,12 @@ bool affects_defaults(const std::string& assignment) {
   return assignment.starts_with("transport=") || assignment.starts_with("nodes.");
 }
 
-Result<> apply_assignments(Deployment& deployment, std::span<const std::string> assignments) {
-  for (const std::string& assignment : assignments) {
-    KESTREL_RETURN_IF_ERROR(apply_assignment(deployment, assignment));
+Result<> apply_assignments(Deployment& deployment, const ClusterOptions& options,
+                           auto is_selected) {
+  for (const std::string& assignment : options.settings) {
+    if (is_selected(assignment)) {
+      KESTREL_RETURN_IF_ERROR(apply_assignment(deployment, assignment));
+    }
   }
   return {};
 }
@@ -122,11 +126,9 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
   const bool is_polling =
       deployment.hosts.size() == 1 && profile.is_polling && assign_cpus(deployment, cpus);
 
-  std::vector<std::string> assignments = options.settings;
-  const auto overrides = std::ranges::stable_partition(assignments, affects_defaults);
-  KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, {assignments.begin(), overrides.begin()}));
+  KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options, affects_defaults));
   choose_default_settings(deployment, is_polling);
-  KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, overrides));
+  KESTREL_RETURN_IF_ERROR(apply_assignments(deployment, options, std::not_fn(affects_defaults)));
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
   return deployment;
 }
