@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kIdleInterval = 1ms;
 constexpr Duration kFailureTimeout = 30s;  // Longer than any outage that a fault test injects.
 constexpr Duration kMinFinishTime = 100ms;
-constexpr Duration kFinishTimeout = 5s;
 
 /// A used cluster's stream is replayed from genesis up to this length, which takes about a second.
 constexpr std::uint64_t kMaxReplayedEventCount = 4'000'000;
@@ -38,6 +37,7 @@ struct LogFeeder::Feed {
 };
 
 LogFeeder::LogFeeder() = default;
+LogFeeder::LogFeeder(std::unique_ptr<LogReader> reader) { feeds_.push_back({std::move(reader)}); }
 LogFeeder::~LogFeeder() = default;
 
 Result<std::unique_ptr<LogFeeder>> LogFeeder::open(const Deployment& deployment,
@@ -90,12 +90,12 @@ void LogFeeder::start_feeding(Checker& checker) {
   }};
 }
 
-void LogFeeder::finish_feeding() {
+void LogFeeder::finish_feeding(Duration idle_timeout) {
   thread_ = {};
   // Only idle time counts, so a backlog does not use up the timeout. A fetch that makes no progress
   // ends as a failed feed.
   const auto is_fetching = [](const Feed& feed) { return feed.reader->is_fetching(); };
-  for (Duration idle_time{}; idle_time < kFinishTimeout;) {
+  for (Duration idle_time{}; idle_time < idle_timeout;) {
     for (auto idle_count = kMinFinishTime / kIdleInterval; idle_count > 0;) {
       idle_count -= feed_or_sleep() ? 0 : 1;
       checker_->drain_logs();

@@ -9,6 +9,8 @@
 
 namespace kestrel::history {
 
+class LogReader;
+
 /// Feeds a checker from a running cluster, on a thread of its own.
 ///
 ///   auto config = make_checker_config(genesis, engine_count);  // Then assign the shards.
@@ -26,6 +28,7 @@ class LogFeeder {
   [[nodiscard]] static Result<std::unique_ptr<LogFeeder>> open(const Deployment& deployment,
                                                                const Genesis& genesis,
                                                                CheckerConfig& config);
+  explicit LogFeeder(std::unique_ptr<LogReader> reader);
   ~LogFeeder();
 
   /// First replays the stream of a used cluster, so no other thread may use `checker` yet.
@@ -34,7 +37,8 @@ class LogFeeder {
 
   /// Reads the logs to their committed end. Call while the cluster is still up, after all other
   /// threads have stopped using the checker. Failures go to CheckResult::source_errors.
-  void finish_feeding();
+  /// `idle_timeout` bounds the wait for records that no reader is fetching.
+  void finish_feeding(Duration idle_timeout = 5s);
 
  private:
   struct Feed;
