@@ -31,6 +31,9 @@ constexpr std::size_t kStubThreadCount = 4;  // For each of the two kinds of stu
 constexpr Duration kStubInterval = 1ms;      // As pacing.response_interval across hosts.
 constexpr Duration kWarmupDuration = 1s;
 constexpr Duration kMeasuredDuration = 2s;
+constexpr Duration kSampleInterval = 5ms;
+constexpr Duration kPauseDuration = 1s;  // The replicas' memory holds 0.4 s at the design target.
+constexpr Duration kCatchUpTimeout = 4s;
 
 /// Accounts are Zipf-distributed with exponent 1, in a random order.
 std::vector<Trade> generate_trades() {
@@ -218,6 +221,25 @@ class Cluster {
     return sum;
   }
 
+  /// Returns the events that the slower account service has yet to apply.
+  [[nodiscard]] std::uint64_t get_service_lag() const {
+    std::uint64_t applied_sequence = UINT64_MAX;
+    std::uint64_t last_sequence = 0;
+    for (const auto& [node_id, process] : processes_) {
+      if (node_id.role == Role::kAccountService) {
+        applied_sequence =
+            std::min(applied_sequence, process.metrics.get_value("stream_applied_sequence"));
+      } else if (node_id.role == Role::kSequencer) {
+        last_sequence = std::max(last_sequence, process.metrics.get_value("stream_last_sequence"));
+      }
+    }
+    return last_sequence - std::min(last_sequence, applied_sequence);
+  }
+
+  void pause_node(NodeId node_id, Duration duration) {
+    processes_.at(node_id).loop->execute_task([=] { std::this_thread::sleep_for(duration); });
+  }
+
  private:
   struct Process {
     Metrics metrics;
@@ -290,19 +312,42 @@ void start_trading(Cluster& cluster, std::span<const Trade> trades, double repor
   });
 }
 
+double measure_mean_lag(const Cluster& cluster) {
+  double lag_sum = 0;
+  std::size_t sample_count = 0;
+  for (const MonotonicTime end = read_clocks().monotonic + kMeasuredDuration;
+       read_clocks().monotonic < end; ++sample_count) {
+    std::this_thread::sleep_for(kSampleInterval);
+    lag_sum += cluster.get_service_lag();
+  }
+  return lag_sum / sample_count;
+}
+
+/// Pauses one account service. Returns the time until its lag is 10 ms, or kCatchUpTimeout.
+Duration measure_catch_up(Cluster& cluster, double report_rate) {
+  cluster.pause_node(make_account_service_node(0), kPauseDuration);
+  const MonotonicTime start_time = read_clocks().monotonic;
+  while (cluster.get_service_lag() > report_rate / 100 &&
+         read_clocks().monotonic - start_time < kCatchUpTimeout) {
+    std::this_thread::sleep_for(kSampleInterval);
+  }
+  return read_clocks().monotonic - start_time;
+}
+
 /// A thread name's counter is the CPU time in ns of its busiest thread, for each report that the
 /// gateways received.
 void run_sequencer(benchmark::State& state) {
   spdlog::set_level(spdlog::level::err);
   const std::vector<Trade> trades = generate_trades();
   Cluster cluster(state.range(1));
-  start_trading(cluster, trades, 1e6 * static_cast<double>(state.range(0)));
+  const double report_rate = 1e6 * static_cast<double>(state.range(0));
+  start_trading(cluster, trades, report_rate);
   std::this_thread::sleep_for(kWarmupDuration);
 
   const auto start_times = read_thread_times();
   const std::uint64_t start_count = cluster.sum_metric(Role::kGateway, "events");
   for ([[maybe_unused]] auto iteration : state) {
-    std::this_thread::sleep_for(kMeasuredDuration);
+    state.counters["service_lag"] = measure_mean_lag(cluster);
   }
   const std::uint64_t report_count = cluster.sum_metric(Role::kGateway, "events") - start_count;
   for (const auto& [thread, time_ns] : read_thread_times()) {
@@ -311,12 +356,12 @@ void run_sequencer(benchmark::State& state) {
     }
   }
   state.SetItemsProcessed(static_cast<std::int64_t>(report_count));
+  state.counters["catch_up_ms"] = measure_catch_up(cluster, report_rate) / 1.0ms;
   state.counters["gaps"] = cluster.sum_metric(Role::kGateway, "stream_gaps_total");
-  state.counters["service_lag"] = cluster.sum_metric(Role::kAccountService, "stream_lag_events");
 }
 BENCHMARK(run_sequencer)
     ->ArgNames({"million_reports", "mtu"})
-    ->ArgsProduct({{4, 8, 12}, {32'768, 9000, 1500}})
+    ->ArgsProduct({{4, 8, 10, 12}, {32'768, 9000, 1500}})
     ->Iterations(1)
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);

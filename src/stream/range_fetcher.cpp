@@ -38,12 +38,16 @@ RangeFetcher::RangeFetcher(const NodeContext& context, Sequence after, EventHand
     : transport_{context.transport},
       handler_{std::move(handler)},
       accounts_{accounts},
+      is_service_{context.node_id.role == Role::kAccountService},
       request_size_{accounts.selects_all() ? compute_request_size(context) : kMaxRetransmitCount},
       delivered_sequence_{after},
       last_sequence_{after},
       selector_{context.node_id},
       timer_{get_timeout_margin(context.node_id)},
-      window_{kWindowSize * request_size_ * sizeof(StreamEvent)},
+      // At the default growth, a service's window would need 128 round trips to undo one halving.
+      window_{kWindowSize * request_size_ * sizeof(StreamEvent),
+              is_service_ ? request_size_ * sizeof(StreamEvent)
+                          : CongestionWindow::kDefaultGrowthBytes},
       // A gateway's orders wait for its repair, and its early retries do not indicate congestion.
       reduction_time_{context.node_id.role == Role::kGateway ? MonotonicTime::max()
                                                              : MonotonicTime::min()},
@@ -128,6 +132,7 @@ std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, M
     on_refusal(*header, now);
   } else if (!header->range.is_empty()) {
     selector_.on_reply(datagram.source);
+    newest_reply_ = std::max(newest_reply_, {header->request_time, header->range.last});
     window_.on_progress(datagram.payload.size());
     add_events(header->range, reply_events_);
   }
@@ -197,6 +202,19 @@ void RangeFetcher::on_refusal(const RangeHeader& header, MonotonicTime now) {
   }
 }
 
+/// While an account service has a backlog, a short stall of the replica, its disk or the link would
+/// repeat every request in flight and reduce the window. It therefore retries before kMaxTimeout
+/// only if a later reply indicates a loss, as in TCP's RACK.
+bool RangeFetcher::is_request_due(const Gap& gap, Sequence last, MonotonicTime now) const {
+  if (now < gap.deadline) {
+    return false;
+  }
+  const bool has_backlog = is_service_ && get_lag() > request_size_;
+  return !has_backlog || gap.attempt_count == 0 || gap.was_refused ||
+         newest_reply_ > std::pair{gap.request_time, last} ||
+         now - gap.request_time >= RetryTimer::kMaxTimeout;
+}
+
 void RangeFetcher::send_requests(MonotonicTime now) {
   auto entry = gaps_.begin();
   std::size_t byte_count = 0;
@@ -205,7 +223,7 @@ void RangeFetcher::send_requests(MonotonicTime now) {
        ++count, ++entry) {
     const Sequence after = entry->second.after;
     byte_count += std::min(entry->first - after, request_size_) * sizeof(StreamEvent);
-    if (after >= get_repair_limit() || now < entry->second.deadline) {
+    if (after >= get_repair_limit() || !is_request_due(entry->second, entry->first, now)) {
       continue;
     }
     if (entry->first - after > request_size_) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "core/congestion_window.h"
@@ -78,6 +79,7 @@ class RangeFetcher {
   void deliver_events(EventSpan events, Sequence last);
   void deliver_buffered_events();
   void on_refusal(const RangeHeader& header, MonotonicTime now);
+  [[nodiscard]] bool is_request_due(const Gap& gap, Sequence last, MonotonicTime now) const;
   void send_requests(MonotonicTime now);
   void send_request(Gap& gap, Sequence last, MonotonicTime now);
   [[nodiscard]] Sequence get_repair_limit() const;
@@ -85,6 +87,7 @@ class RangeFetcher {
   Transport& transport_;
   EventHandler handler_;
   AccountFilter accounts_;
+  bool is_service_;
   std::uint64_t request_size_;  // In sequences.
   Sequence delivered_sequence_;
   Sequence last_sequence_;
@@ -98,6 +101,8 @@ class RangeFetcher {
   RetryTimer timer_;
   CongestionWindow window_;
   MonotonicTime reduction_time_;  // A retry from then on reduces `window_`.
+  // The maximum of request time and last sequence over all replies with events.
+  std::pair<MonotonicTime, Sequence> newest_reply_;
   Metric& request_count_;
   Metric& retry_count_;
   Metric& refusal_count_;
