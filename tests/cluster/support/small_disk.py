@@ -1,12 +1,16 @@
 """A size-limited tmpfs in a private mount namespace."""
 
 import errno
+import os
 import pathlib
 import subprocess
 
 import pytest
 
 from .cluster import KESTREL
+
+# Root needs no user namespace, and Linux creates none inside a chroot.
+NEEDS_USER_NAMESPACE = os.geteuid() != 0
 
 
 class SmallDisk:
@@ -15,8 +19,9 @@ class SmallDisk:
     def __init__(self, cluster, directory):
         directory.mkdir(parents=True, exist_ok=True)
         script = 'mount -t tmpfs -o size=64m tmpfs "$0" && echo mounted && exec cat'
+        user_options = ["--map-root-user"] if NEEDS_USER_NAMESPACE else []
         self._process = subprocess.Popen(
-            ["unshare", "--map-root-user", "--mount", "sh", "-c", script, directory],
+            ["unshare", *user_options, "--mount", "sh", "-c", script, directory],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert self._process.stdout.readline() == b"mounted\n", "cannot mount a private tmpfs"
         self._filler_path = pathlib.Path(f"/proc/{self._process.pid}/root{directory}/filler")
@@ -29,9 +34,9 @@ class SmallDisk:
         self._process.communicate()
 
     def start_nodes(self):
-        subprocess.check_call(["nsenter", f"--target={self._process.pid}", "--user", "--mount",
-                               "--preserve-credentials", KESTREL, "cluster", "up",
-                               self._cluster.directory])
+        user_options = ["--user", "--preserve-credentials"] if NEEDS_USER_NAMESPACE else []
+        subprocess.check_call(["nsenter", f"--target={self._process.pid}", *user_options, "--mount",
+                               "--root", "--wd", KESTREL, "cluster", "up", self._cluster.directory])
 
     def fill_free_space(self):
         with open(self._filler_path, "wb", buffering=0) as file, pytest.raises(OSError) as error:
