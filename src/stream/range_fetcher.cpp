@@ -6,6 +6,8 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kWindowSize = 32;
+/// Bounds the timeouts that leaving a lagging backup costs while the other backup is down.
+constexpr Duration kMinSwitchInterval = 500ms;
 
 /// A window of small requests is about 1 MiB of replies: 8 million events a second at a 2 ms round
 /// trip. An account service can fetch the whole stream, and a partition is sparse.
@@ -131,7 +133,7 @@ std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, M
   if (header->status != RangeStatus::kOk) {
     on_refusal(*header, now);
   } else if (!header->range.is_empty()) {
-    selector_.on_reply(datagram.source);
+    update_selector(datagram.source, *header, now);
     newest_reply_ = std::max(newest_reply_, {header->request_time, header->range.last});
     window_.on_progress(datagram.payload.size());
     add_events(header->range, reply_events_);
@@ -183,6 +185,20 @@ void RangeFetcher::deliver_buffered_events() {
   while (!packets_.empty() && packets_.begin()->first <= delivered_sequence_) {
     const Packet packet = take_first_packet();
     deliver_events(packet.events, packet.last);
+  }
+}
+
+/// A lagging backup answers each request once it has the events, so no timeout occurs and an
+/// account service would inherit its lag. Replies to requests from before a switch do not revert
+/// it.
+void RangeFetcher::update_selector(NodeId source, const RangeHeader& header, MonotonicTime now) {
+  const bool is_source_lagging =
+      header.last_sequence + kWindowSize * request_size_ < last_sequence_;
+  if (is_service_ && is_source_lagging && now >= switch_time_ + kMinSwitchInterval) {
+    selector_.avoid_replica(source);
+    switch_time_ = now;
+  } else if (header.request_time >= switch_time_) {
+    selector_.on_reply(source);
   }
 }
 

@@ -78,6 +78,7 @@ class RangeFetcher {
   Packet take_first_packet();
   void deliver_events(EventSpan events, Sequence last);
   void deliver_buffered_events();
+  void update_selector(NodeId source, const RangeHeader& header, MonotonicTime now);
   void on_refusal(const RangeHeader& header, MonotonicTime now);
   [[nodiscard]] bool is_request_due(const Gap& gap, Sequence last, MonotonicTime now) const;
   void send_requests(MonotonicTime now);
@@ -98,6 +99,7 @@ class RangeFetcher {
   std::size_t buffered_count_ = 0;           // Events, plus one for each packet.
   std::vector<StreamEvent> reply_events_;
   ReplicaSelector selector_;
+  MonotonicTime switch_time_;  // When `selector_` last left a lagging backup.
   RetryTimer timer_;
   CongestionWindow window_;
   MonotonicTime reduction_time_;  // A retry from then on reduces `window_`.

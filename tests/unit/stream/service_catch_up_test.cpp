@@ -8,7 +8,7 @@ constexpr NodeId kServiceNode = make_account_service_node(0);
 class ServiceFetcherTest : public StreamFixture {
  protected:
   void SetUp() override {
-    fetcher_.extend_range(Sequence{100'000'000});
+    fetcher_.extend_range(replica_sequence_);
     requests_ = poll_fetcher({});
   }
 
@@ -23,8 +23,9 @@ class ServiceFetcherTest : public StreamFixture {
   }
 
   void deliver_reply(const RetransmitRequest& request, RangeStatus status = RangeStatus::kOk) {
-    const RangeHeader header{
+    RangeHeader header{
         .status = status, .request_time = request.request_time, .range = request.range};
+    header.last_sequence = replica_sequence_;
     ByteBuffer payload;
     std::ranges::copy(to_bytes(header), std::back_inserter(payload));
     for (Sequence last = request.range.after;
@@ -35,6 +36,7 @@ class ServiceFetcherTest : public StreamFixture {
         {make_sequencer_node(1), MessageKind::kRetransmitReply, payload}, now_));
   }
 
+  Sequence replica_sequence_{100'000'000};  // Of replica 1, which sends every reply.
   RangeFetcher fetcher_{make_context(kServiceNode), Sequence{}, [](EventSpan, Sequence) {}};
   std::vector<RetransmitRequest> requests_;  // The first window.
 };
@@ -70,6 +72,21 @@ TEST_F(ServiceFetcherTest, HalvedWindowGrowsByOneRequestEachRoundTrip) {
     }
   }
   EXPECT_EQ(requests.size(), requests_.size());
+}
+
+TEST_F(ServiceFetcherTest, LeavesLaggingBackupAndReturnsIfTheOtherIsSilent) {
+  const auto get_preferred_index = [&] {
+    return fetcher_.get_selector().select_replica(0).replica_index;
+  };
+  deliver_reply(requests_[0]);
+  EXPECT_EQ(get_preferred_index(), 1);
+  replica_sequence_ = Sequence{99'000'000};
+  now_ += 1ms;
+  deliver_reply(requests_[1]);
+  deliver_reply(requests_[2]);
+  EXPECT_EQ(get_preferred_index(), 2);
+  deliver_reply(poll_fetcher(RetryTimer::kMaxTimeout).at(0));
+  EXPECT_EQ(get_preferred_index(), 1);
 }
 
 /// Each replica sends at 150 MB/s through a 2 MB tail-drop queue, and stalls for 10 ms in every 50.
