@@ -33,6 +33,7 @@ One entry for each key decision: the problem, the options with their figures, an
 - [What one hop costs, and how the event loop reads](transport-system-calls.md)
 - [A trade report in 83 ns](sequencer-scale.md)
 - [Catch-up and logins must not delay other accounts](replay-isolation.md)
+- [Account services that stayed behind](service-catch-up.md)
 - [Which MAC authenticates packets](packet-authentication.md)
 - [The load generator](load-generator.md)
 - [Cost of a request in the load threads](load-thread-cost.md)
