@@ -88,7 +88,75 @@ and reported a P1 violation.
 - Restarting the missing nodes after each fault also restarted nodes that had failed an assertion, and hid that. The
   `lazy_fence` mutant showed it. An unexpected exit is now a violation.
 
-## After the last fix
+## After the first audit's last fix
 
 On 394ec11, `scripts/audit --profile fleet --rate 3e6 --duration 13` found no violation on either
 transport.
+
+## Second audit
+
+Another model that wrote none of the product repeated the audit after the changes since d4ddabd. It found no violation
+and changed no product code. These promises were new, or had no check:
+
+| Promise | Addition | Shown to fail |
+|---|---|---|
+| An isolated gateway closes its sessions and new logins | `gateway-isolation`, with a login that no other session takes | On a build from before the change: 2 of 2 isolations |
+| A lost admin disk loses no answered action's record | `admin-empty-disk`; each answered action must be in `audit list` | On the same build: 8 actions |
+| Leadership returns to replica 0 | Checked after the last fault | Only on an altered record |
+| A gateway resumes after a long pause | `gateway-long-pause`. The final probe now runs at each audited gateway; the first alone used to satisfy it | Only on an altered record |
+| The export stays complete after lost or corrupt sequencer disks | `sequencer-every-disk`, `sequencer-corrupt-trades`, under the existing rules | Only on an altered record |
+
+The first trial of `sequencer-every-disk` installed no checkpoint and copied no event, because the whole log still
+existed. The audit now reports those counters, so that a fault that missed its recovery path is visible.
+
+### Small cluster
+
+Each batch is the 12 combinations of transport, durability and fan-out at once, with 3 gateways. The UDP runs added
+5,000 orders/s, 64 KiB checkpoint intervals, 1 MiB segments, a 150 ms `leader_timeout` and `prefer_first_replica`.
+A run draws 8 to 14 faults, so no combination had every fault.
+
+| Commit | Seconds | Faults, kinds | Sessions | Requests |
+|---|---|---|---|---|
+| Shortly before 89c04bd | 36 | 135, all 25 | 4,393 | 157,141 |
+| e4331bc | 30 | 104, six that kill nodes or damage disks | 3,671 | 91,053 |
+| fcd7a96 | 36 | 133, all 25 | 4,372 | 184,393 |
+
+### 3 million orders/s on one machine
+
+`scripts/audit --profile P --transport T --rate 3e6 --duration S --fault ...`, in `replicated` mode. The load generator
+also found no violation and no wrong refusal.
+
+| Commit | Profile, transport, seconds | Faults | Audit requests | Load requests | Unavailable |
+|---|---|---|---|---|---|
+| b513fde | `fleet`, UDP, 40 | `engine-empty-disk`, `stale-snapshot`, `stream-gap`, `gateway-kill`, `sequencer-every-disk` | 38,825 | 120 million | 0.16% |
+| b513fde | `pinned`, shm, 22 | `engine-old-disk`, `sequencer-kill`, `gateway-isolation`, `datagram-loss`, `gateway-long-pause` | 24,725 | 66 million | 0.05% |
+| b513fde | `fleet`, shm, 22 | `account-service-empty-disk`, `gateway-long-pause`, `sequencer-corrupt-trades`, `engine-partition`, `gateway-isolation`, `sequencer-pause` | 21,621 | 66 million | 0.04% |
+| e4331bc | `pinned`, UDP, 22 | `sequencer-partition`, `stream-gap`, `sequencer-empty-disk` twice, `engine-kill`, `admin-empty-disk`, `gateway-pause` | 19,811 | 66 million | 0.50% |
+| fcd7a96 | `fleet`, UDP, 22 | `cluster-kill`, `gateway-isolation`, `engine-pause`, `gateway-long-pause`, `datagram-loss` | 17,654 | 66 million | 0.70% |
+| fcd7a96 | `pinned`, shm, 22 | `engine-empty-disk`, `stale-snapshot`, `gateway-partition`, `sequencer-old-disk`, `account-service-kill` | 18,551 | 66 million | 0.04% |
+| fcd7a96 | `fleet`, UDP, 12 | `engine-empty-disk` four times | 13,156 | 36 million | 0 |
+
+Gateways rejoined the stream five times. In the first run the three emptied sequencer replicas copied 149 million
+events, the second took 21 s to become healthy, and the export still matched.
+
+### Separate machines
+
+6e13b14 with `--config`: 8 gateways and 4 engines on 25 virtual machines, with the tunneled network and pacing of
+[the deployment page](../docs/deployment.md#measured). Five more ran the audit and four shards of `kestrel bench`.
+2.4 million orders/s had no refusal in a 6 s trial; higher rates were not tried. Both runs ended with every node
+healthy, replica 0 leading each group, and no error in a surviving log. This mode does not check P5.
+
+| Durability, orders/s, time | Faults | Audit sessions, requests | Load requests | Unavailable |
+|---|---|---|---|---|
+| `replicated`, 2.4 million, 100 s | Power loss of the sequencer's replica 0 and an engine's; a gateway cut off for 4 s, another paused for 3 s; a one-way partition of an engine replica; an engine machine replaced | 830; 68,892 | 240 million | 0 |
+| `fsync`, 2.0 million, 80 s | Power loss of all 15 replicas; a sequencer replica, an engine replica and a gateway partitioned together for 3 s; a sequencer machine replaced | 692; 50,635 | 160 million | 0.016% |
+
+Both also had 1% loss, 1% duplication and 2% reordering on every link for 4 to 5 s, and an engine's disk limited to
+1 MiB/s and 20 operations a second for 5 to 7 s.
+
+### Not explained
+
+- In the first `fleet` run, the round trip's p99 was 294 to 878 ms for five seconds after an engine leader lost its disk,
+  partly during `stale-snapshot`. The last run repeated the disk loss alone and stayed within 14 ms.
+- In the `replicated` run on separate machines, one of four load shards exited 91 s after the others, without a failure.
+- An export of one account reads the whole stream. Nine at once took about 200 s for 107 million events across machines.
