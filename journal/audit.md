@@ -136,7 +136,7 @@ also found no violation and no wrong refusal.
 | fcd7a96 | `pinned`, shm, 22 | `engine-empty-disk`, `stale-snapshot`, `gateway-partition`, `sequencer-old-disk`, `account-service-kill` | 18,551 | 66 million | 0.04% |
 | fcd7a96 | `fleet`, UDP, 12 | `engine-empty-disk` four times | 13,156 | 36 million | 0 |
 
-Gateways rejoined the stream five times. In the first run the three emptied sequencer replicas copied 149 million
+Gateways rejoined the stream six times. In the first run the three emptied sequencer replicas copied 149 million
 events, the second took 21 s to become healthy, and the export still matched.
 
 ### Separate machines
