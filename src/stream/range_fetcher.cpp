@@ -1,13 +1,15 @@
 #include "stream/range_fetcher.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "stream/send_array.h"
 
 namespace kestrel {
 namespace {
 
 constexpr std::size_t kWindowSize = 32;
-/// Bounds the timeouts that leaving a lagging backup costs while the other backup is down.
-constexpr Duration kMinSwitchInterval = 500ms;
+constexpr Duration kAvoidanceDuration = 500ms;
 
 /// A window of small requests is about 1 MiB of replies: 8 million events a second at a 2 ms round
 /// trip. An account service can fetch the whole stream, and a partition is sparse.
@@ -121,7 +123,8 @@ void RangeFetcher::request_last_sequence(NodeId replica, MonotonicTime now) {
 }
 
 std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, MonotonicTime now) {
-  if (datagram.kind != MessageKind::kRetransmitReply || datagram.source.role != Role::kSequencer) {
+  if (datagram.kind != MessageKind::kRetransmitReply || datagram.source.role != Role::kSequencer ||
+      datagram.source.replica_index >= kReplicaCount) {
     return std::nullopt;
   }
   const auto header = decode_range_packet(datagram.payload, reply_events_);
@@ -133,8 +136,8 @@ std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, M
   if (header->status != RangeStatus::kOk) {
     on_refusal(*header, now);
   } else if (!header->range.is_empty()) {
-    update_selector(datagram.source, *header, now);
-    newest_reply_ = std::max(newest_reply_, {header->request_time, header->range.last});
+    selector_.on_reply(datagram.source);
+    update_replica_state(replicas_[datagram.source.replica_index], *header, now);
     window_.on_progress(datagram.payload.size());
     add_events(header->range, reply_events_);
   }
@@ -189,17 +192,15 @@ void RangeFetcher::deliver_buffered_events() {
 }
 
 /// A lagging backup answers each request once it has the events, so no timeout occurs and an
-/// account service would inherit its lag. Replies to requests from before a switch do not revert
-/// it.
-void RangeFetcher::update_selector(NodeId source, const RangeHeader& header, MonotonicTime now) {
-  const bool is_source_lagging =
-      header.last_sequence + kWindowSize * request_size_ < last_sequence_;
-  if (is_service_ && is_source_lagging && now >= switch_time_ + kMinSwitchInterval) {
-    selector_.avoid_replica(source);
-    switch_time_ = now;
-  } else if (header.request_time >= switch_time_) {
-    selector_.on_reply(source);
-  }
+/// account service would inherit its lag.
+void RangeFetcher::update_replica_state(ReplicaState& state, const RangeHeader& header,
+                                        MonotonicTime now) const {
+  const std::uint64_t window_count = kWindowSize * request_size_;
+  const bool is_lagging = header.last_sequence + window_count < last_sequence_ &&
+                          header.last_sequence < header.range.last + window_count;
+  state.newest_reply = std::max(state.newest_reply, {header.request_time, header.range.last});
+  state.silence_end = {};
+  state.lag_end = is_lagging ? now + kAvoidanceDuration : MonotonicTime{};
 }
 
 void RangeFetcher::on_refusal(const RangeHeader& header, MonotonicTime now) {
@@ -225,10 +226,27 @@ bool RangeFetcher::is_request_due(const Gap& gap, Sequence last, MonotonicTime n
   if (now < gap.deadline) {
     return false;
   }
-  const bool has_backlog = is_service_ && get_lag() > request_size_;
-  return !has_backlog || gap.attempt_count == 0 || gap.was_refused ||
-         newest_reply_ > std::pair{gap.request_time, last} ||
-         now - gap.request_time >= RetryTimer::kMaxTimeout;
+  return !has_service_backlog() || gap.attempt_count == 0 || gap.was_refused ||
+         has_later_reply(gap, last) || now - gap.request_time >= RetryTimer::kMaxTimeout;
+}
+
+/// An account service with a backlog uses both backups, because one path may carry less than the
+/// stream. Selecting the fewest requests in flight gives the faster path more of them.
+NodeId RangeFetcher::select_destination(const Gap& gap, MonotonicTime now) const {
+  const NodeId replica = selector_.select_replica(gap.attempt_count);
+  if (!has_service_backlog() || replica == selector_.get_leader()) {
+    return replica;
+  }
+  const auto compute_rank = [&](NodeId backup) {
+    const std::uint8_t index = backup.replica_index;
+    const auto request_count =
+        std::count_if(gaps_.begin(), std::next(gaps_.begin(), std::min(gaps_.size(), kWindowSize)),
+                      [&](const auto& entry) { return entry.second.replica_index == index; });
+    return std::tuple{index == gap.replica_index, now < replicas_[index].silence_end,
+                      now < replicas_[index].lag_end, request_count};
+  };
+  return std::ranges::min({selector_.select_replica(0), selector_.select_replica(1)}, {},
+                          compute_rank);
 }
 
 void RangeFetcher::send_requests(MonotonicTime now) {
@@ -251,7 +269,12 @@ void RangeFetcher::send_requests(MonotonicTime now) {
 }
 
 void RangeFetcher::send_request(Gap& gap, Sequence last, MonotonicTime now) {
-  transport_.send(selector_.select_replica(gap.attempt_count), MessageKind::kRetransmitRequest,
+  if (gap.attempt_count > 0 && !has_later_reply(gap, last)) {
+    replicas_[gap.replica_index].silence_end = now + kAvoidanceDuration;
+  }
+  const NodeId destination = select_destination(gap, now);
+  gap.replica_index = destination.replica_index;
+  transport_.send(destination, MessageKind::kRetransmitRequest,
                   to_bytes(RetransmitRequest{
                       .request_time = now, .range = {gap.after, last}, .accounts = accounts_}),
                   {});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -68,6 +69,14 @@ class RangeFetcher {
     MonotonicTime deadline;
     std::uint32_t attempt_count = 0;
     bool was_refused = false;
+    std::uint8_t replica_index = kReplicaCount;  // Of the last attempt, if there was one.
+  };
+  struct ReplicaState {
+    /// The maximum of request time and last sequence over its replies with events.
+    std::pair<MonotonicTime, Sequence> newest_reply;
+    // A service with a backlog avoids the replica until these times.
+    MonotonicTime silence_end;
+    MonotonicTime lag_end;
   };
   struct Packet {
     Sequence last{};
@@ -78,8 +87,16 @@ class RangeFetcher {
   Packet take_first_packet();
   void deliver_events(EventSpan events, Sequence last);
   void deliver_buffered_events();
-  void update_selector(NodeId source, const RangeHeader& header, MonotonicTime now);
+  void update_replica_state(ReplicaState& state, const RangeHeader& header,
+                            MonotonicTime now) const;
   void on_refusal(const RangeHeader& header, MonotonicTime now);
+  [[nodiscard]] bool has_service_backlog() const {
+    return is_service_ && get_lag() > request_size_;
+  }
+  [[nodiscard]] bool has_later_reply(const Gap& gap, Sequence last) const {
+    return replicas_[gap.replica_index].newest_reply > std::pair{gap.request_time, last};
+  }
+  [[nodiscard]] NodeId select_destination(const Gap& gap, MonotonicTime now) const;
   [[nodiscard]] bool is_request_due(const Gap& gap, Sequence last, MonotonicTime now) const;
   void send_requests(MonotonicTime now);
   void send_request(Gap& gap, Sequence last, MonotonicTime now);
@@ -99,12 +116,10 @@ class RangeFetcher {
   std::size_t buffered_count_ = 0;           // Events, plus one for each packet.
   std::vector<StreamEvent> reply_events_;
   ReplicaSelector selector_;
-  MonotonicTime switch_time_;  // When `selector_` last left a lagging backup.
   RetryTimer timer_;
   CongestionWindow window_;
   MonotonicTime reduction_time_;  // A retry from then on reduces `window_`.
-  // The maximum of request time and last sequence over all replies with events.
-  std::pair<MonotonicTime, Sequence> newest_reply_;
+  std::array<ReplicaState, kReplicaCount> replicas_;
   Metric& request_count_;
   Metric& retry_count_;
   Metric& refusal_count_;

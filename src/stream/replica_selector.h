@@ -27,13 +27,6 @@ class ReplicaSelector {
     }
   }
 
-  /// Prefers the backup other than `replica`. Has no effect if `replica` is the leader.
-  void avoid_replica(NodeId replica) {
-    if (replica.replica_index != leader_index_) {
-      stride_ = (leader_index_ + kReplicaCount - replica.replica_index) % kReplicaCount;
-    }
-  }
-
   [[nodiscard]] NodeId get_leader() const { return make_sequencer_node(leader_index_); }
 
   /// `attempt_count` is the number of earlier attempts of the same request.

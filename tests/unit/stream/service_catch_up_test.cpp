@@ -5,6 +5,14 @@ namespace {
 
 constexpr NodeId kServiceNode = make_account_service_node(0);
 
+struct Request : RetransmitRequest {
+  NodeId destination;
+};
+
+std::size_t count_requests(const std::vector<Request>& requests, std::uint8_t replica_index) {
+  return std::ranges::count(requests, make_sequencer_node(replica_index), &Request::destination);
+}
+
 class ServiceFetcherTest : public StreamFixture {
  protected:
   void SetUp() override {
@@ -12,17 +20,17 @@ class ServiceFetcherTest : public StreamFixture {
     requests_ = poll_fetcher({});
   }
 
-  std::vector<RetransmitRequest> poll_fetcher(Duration elapsed) {
+  std::vector<Request> poll_fetcher(Duration elapsed) {
     now_ += elapsed;
     fetcher_.on_poll(now_);
-    std::vector<RetransmitRequest> requests;
+    std::vector<Request> requests;
     for (const auto& datagram : endpoints_[kServiceNode].transport.take_datagrams()) {
-      requests.push_back(load_value<RetransmitRequest>(datagram.payload));
+      requests.push_back({load_value<RetransmitRequest>(datagram.payload), datagram.destination});
     }
     return requests;
   }
 
-  void deliver_reply(const RetransmitRequest& request, RangeStatus status = RangeStatus::kOk) {
+  void deliver_reply(const Request& request, RangeStatus status = RangeStatus::kOk) {
     RangeHeader header{
         .status = status, .request_time = request.request_time, .range = request.range};
     header.last_sequence = replica_sequence_;
@@ -32,13 +40,21 @@ class ServiceFetcherTest : public StreamFixture {
          status == RangeStatus::kOk && last < request.range.last; last = last + 1) {
       std::ranges::copy(to_bytes(StreamEvent{.sequence = last + 1}), std::back_inserter(payload));
     }
-    ASSERT_TRUE(fetcher_.on_datagram(
-        {make_sequencer_node(1), MessageKind::kRetransmitReply, payload}, now_));
+    ASSERT_TRUE(
+        fetcher_.on_datagram({request.destination, MessageKind::kRetransmitReply, payload}, now_));
   }
 
-  Sequence replica_sequence_{100'000'000};  // Of replica 1, which sends every reply.
+  void deliver_replies(std::uint8_t replica_index) {
+    for (const Request& request : requests_) {
+      if (request.destination.replica_index == replica_index) {
+        deliver_reply(request);
+      }
+    }
+  }
+
+  Sequence replica_sequence_{100'000'000};  // Stated in each reply.
   RangeFetcher fetcher_{make_context(kServiceNode), Sequence{}, [](EventSpan, Sequence) {}};
-  std::vector<RetransmitRequest> requests_;  // The first window.
+  std::vector<Request> requests_;  // The first window.
 };
 
 TEST_F(ServiceFetcherTest, RetriesSilentReplicaOnlyAfterTheMaximumTimeout) {
@@ -49,7 +65,7 @@ TEST_F(ServiceFetcherTest, RetriesSilentReplicaOnlyAfterTheMaximumTimeout) {
 }
 
 TEST_F(ServiceFetcherTest, LaterReplyCausesEarlyRetryOfOnlyThePrecedingRequest) {
-  deliver_reply(requests_[1]);
+  deliver_reply(requests_[2]);  // From the same backup as request 0.
   EXPECT_EQ(poll_fetcher(10ms).at(0).range.after, requests_[0].range.after);
   EXPECT_EQ(get_metric(kServiceNode, "stream_repair_retries_total"), 1);
 }
@@ -60,36 +76,47 @@ TEST_F(ServiceFetcherTest, RetriesRefusedRequestAtOnce) {
 }
 
 TEST_F(ServiceFetcherTest, HalvedWindowGrowsByOneRequestEachRoundTrip) {
-  std::vector<RetransmitRequest> requests = poll_fetcher(RetryTimer::kMaxTimeout);
+  std::vector<Request> requests = poll_fetcher(RetryTimer::kMaxTimeout);
   ASSERT_EQ(requests.size(), requests_.size() / 2);
-  for (const RetransmitRequest& request : requests_) {
+  for (const Request& request : requests_) {
     deliver_reply(request);
   }
   for (int round = 0; round < 16; ++round) {
     requests = poll_fetcher(1ms);
-    for (const RetransmitRequest& request : requests) {
+    for (const Request& request : requests) {
       deliver_reply(request);
     }
   }
   EXPECT_EQ(requests.size(), requests_.size());
 }
 
-TEST_F(ServiceFetcherTest, LeavesLaggingBackupAndReturnsIfTheOtherIsSilent) {
-  const auto get_preferred_index = [&] {
-    return fetcher_.get_selector().select_replica(0).replica_index;
-  };
-  deliver_reply(requests_[0]);
-  EXPECT_EQ(get_preferred_index(), 1);
-  replica_sequence_ = Sequence{99'000'000};
-  now_ += 1ms;
-  deliver_reply(requests_[1]);
-  deliver_reply(requests_[2]);
-  EXPECT_EQ(get_preferred_index(), 2);
-  deliver_reply(poll_fetcher(RetryTimer::kMaxTimeout).at(0));
-  EXPECT_EQ(get_preferred_index(), 1);
+TEST_F(ServiceFetcherTest, DividesRequestsBetweenTheBackupsByTheirReplies) {
+  EXPECT_EQ(count_requests(requests_, 1), 16);
+  EXPECT_EQ(count_requests(requests_, 2), 16);
+  deliver_replies(2);
+  EXPECT_EQ(count_requests(poll_fetcher(1ms), 2), 16);
 }
 
-/// Each replica sends at 150 MB/s through a 2 MB tail-drop queue, and stalls for 10 ms in every 50.
+TEST_F(ServiceFetcherTest, AvoidsLaggingBackup) {
+  deliver_replies(2);
+  replica_sequence_ = requests_.back().range.last;
+  deliver_replies(1);
+  EXPECT_EQ(count_requests(poll_fetcher(1ms), 2), 32);
+}
+
+TEST_F(ServiceFetcherTest, AvoidsSilentBackupForHalfASecond) {
+  deliver_replies(2);
+  requests_ = poll_fetcher(RetryTimer::kMaxTimeout);
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_EQ(count_requests(requests_, 2), requests_.size());
+    deliver_replies(2);
+    requests_ = poll_fetcher(100ms);
+  }
+  EXPECT_GT(count_requests(requests_, 1), 0);
+}
+
+/// Each replica sends at 75 MB/s, less than the stream, through a 1 MB tail-drop queue. It stalls
+/// for 10 ms in every 50.
 class ServiceCatchUpTest : public StreamFixture {
  protected:
   static constexpr std::size_t kEventsPerTick = 65;  // 1.3 million a second.
@@ -121,7 +148,7 @@ class ServiceCatchUpTest : public StreamFixture {
     if (idle_time > now_ + kQueueDuration) {
       return false;
     }
-    idle_time = std::max(idle_time, now_) + Duration{1us} * std::ssize(packet.payload) / 150;
+    idle_time = std::max(idle_time, now_) + Duration{1us} * std::ssize(packet.payload) / 75;
     return true;
   }
 
