@@ -56,7 +56,9 @@ a CPU from the second backups. These are two alternating 3 s runs each, on a qui
 | The same, responses every 650 us | | | 221 / 640 / 1,971; 205 / 582 / 1,869 |
 | The same, responses every 400 us and acks every 500 us | | | 272 / 723 / 1,818; 237 / 608 / 1,843 |
 
-`pinned` was better with 40 us, so the number of writes now grows with the square of the time between polls.
+`pinned` was better with 40 us. A count that grew with the square of the time between polls served both, but many
+writes make the next poll late: `pinned` had 71 / 349, 70 / 187 and 73 / 218 with it, against 70 / 205, 67 / 179 and
+68 / 211. The time now follows from the number of engines, which sets the cost of a poll.
 Seven engine CPUs saturated (371 / 6,861). A third round ran while the hypervisor withheld CPU time, and its
 round-trip p99 was 2 to 10 ms in every layout: the fleet has no reserve for that.
 

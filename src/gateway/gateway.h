@@ -83,7 +83,8 @@ class Gateway final : public Node, public ConnectionHandler, private StreamListe
   gateway::Withdrawals withdrawals_;
   gateway::RequestDispatcher dispatcher_;
   gateway::SessionServer sessions_;
-  gateway::WriteSchedule write_schedule_{context_.node.config.pacing.report_delay};
+  gateway::WriteSchedule write_schedule_{context_.node.config.pacing.report_delay,
+                                         std::ssize(context_.engine_channels)};
   MonotonicTime periodic_task_time_;
   StageTimer risk_check_timer_{context_.node.metrics, OrderStage::kRiskCheck};
   Metric& channel_reset_count_;

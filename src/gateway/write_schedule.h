@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <utility>
 
 #include "core/time.h"
@@ -14,7 +16,9 @@ namespace kestrel::gateway {
 class WriteSchedule {
  public:
   /// A `max_delay` of zero writes everything at every poll.
-  explicit WriteSchedule(Duration max_delay) : max_delay_{max_delay} {}
+  WriteSchedule(Duration max_delay, std::int64_t engine_count)
+      : max_delay_{max_delay},
+        time_per_extra_write_{std::min<Duration>(40us, 120'000ns / engine_count)} {}
 
   void on_responses(EngineId engine_id, MonotonicTime now) {
     if (answered_engines_.none()) {
@@ -33,19 +37,16 @@ class WriteSchedule {
   }
 
   /// Returns how many sessions this poll may write. New orders are read between polls, so one
-  /// write is best, but writes need a rising share of the time as polls get further apart.
+  /// write is best, but writes must keep a share of the time when polls are far apart.
   [[nodiscard]] std::size_t take_write_count(MonotonicTime now) {
-    const Duration elapsed = std::min(now - std::exchange(poll_time_, now), kMaxCountedTime);
-    const std::size_t step_count = elapsed / kStepTime;
-    return max_delay_ == Duration{} ? SIZE_MAX : 1 + step_count * step_count;
+    const Duration elapsed = now - std::exchange(poll_time_, now);
+    return max_delay_ == Duration{} ? SIZE_MAX : 1 + elapsed / time_per_extra_write_;
   }
 
  private:
-  static constexpr Duration kStepTime = 35us;
-  static constexpr Duration kMaxCountedTime = 1ms;
-
   Duration max_delay_;
-  EngineSet answered_engines_;  // Since the last release.
+  Duration time_per_extra_write_;  // Shorter with more engines, because a poll sends to each.
+  EngineSet answered_engines_;     // Since the last release.
   MonotonicTime deadline_;
   MonotonicTime poll_time_;
 };
