@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "net/node_health.h"
+
 namespace kestrel {
 namespace {
 
@@ -22,6 +24,7 @@ EventLoop::EventLoop(NetworkTransport& transport, IdleMode idle_mode, Metrics& m
       sleep_timeout_{kMinSleepTimeout},
       batch_count_{metrics.add_counter("loop_batches_total", "Non-empty batches of input")},
       stall_count_{metrics.add_counter("loop_stalls_total", "Intervals over 10 ms between polls")},
+      poll_time_{metrics.add_gauge(kPollTimeMetricName, "Monotonic time of the last poll")},
       request_event_{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)} {
   KESTREL_ASSERT(request_event_.is_open(), "eventfd failed with errno {}", errno);
   datagram_handler_ = [this](const Datagram& datagram) {
@@ -109,6 +112,7 @@ void EventLoop::poll_node() {
   if (now.monotonic - std::exchange(last_poll_time_, now.monotonic) > kStallThreshold) {
     stall_count_.add();
   }
+  poll_time_.set(now.monotonic.time_since_epoch() / 1s);
   node_->on_poll(now);
   node_->on_flush({now.monotonic, std::chrono::system_clock::now()});
   transport_.flush();

@@ -51,6 +51,7 @@ class EventLoop {
   Duration sleep_timeout_;
   Metric& batch_count_;
   Metric& stall_count_;
+  Metric& poll_time_;
 
   FileDescriptor request_event_;  // An eventfd that is readable while has_requests_ is set.
   std::atomic<bool> has_requests_{false};

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "net/event_loop.h"
+#include "net/node_health.h"
 #include "runtime/http_server.h"
 
 namespace kestrel {
@@ -34,10 +35,11 @@ nlohmann::json make_status(const ProcessLabels& labels, const Metrics& metrics) 
       histograms[name]["counts"].push_back(histogram.get_count(index));
     }
   }
+  const NodeHealth health = assess_health(metrics, read_clocks().monotonic);
   return {{"name", labels.name},
           {"role", labels.role},
-          {"state", metrics.get_state()},
-          {"healthy", metrics.is_healthy()},
+          {"state", health.state},
+          {"healthy", health.is_healthy},
           {"pid", ::getpid()},
           {"resident_bytes", read_resident_bytes()},
           {"monotonic_us", read_clocks().monotonic.time_since_epoch() / 1us},
@@ -94,10 +96,11 @@ std::string format_prometheus_metrics(const ProcessLabels& labels, const Metrics
     families.back().metric.front().histogram =
         make_prometheus_histogram(histogram, convert_to_base_unit(name).divisor);
   }
-  add_family("healthy", "1 if GET /health succeeds", MetricType::kGauge, metrics.is_healthy());
+  const NodeHealth health = assess_health(metrics, read_clocks().monotonic);
+  add_family("healthy", "1 if GET /health succeeds", MetricType::kGauge, health.is_healthy);
   add_family("resident_bytes", "Resident memory", MetricType::kGauge, read_resident_bytes());
   add_family("state", "1, with the node's state as a label", MetricType::kGauge, 1);
-  families.back().metric.front().label.push_back({"state", metrics.get_state()});
+  families.back().metric.front().label.push_back({"state", health.state});
   return prometheus::TextSerializer{}.Serialize(families);
 }
 
@@ -119,9 +122,9 @@ Result<FaultRules> validate_sources(const Deployment& deployment, const FaultRul
 void add_status_routes(httplib::Server& router, const ProcessLabels& labels,
                        const Metrics& metrics) {
   router.Get("/health", [&metrics](const Request&, Response& response) {
-    const bool is_healthy = metrics.is_healthy();
-    set_json_response(response, is_healthy ? 200 : 503,
-                      {{"healthy", is_healthy}, {"state", metrics.get_state()}});
+    const NodeHealth health = assess_health(metrics, read_clocks().monotonic);
+    set_json_response(response, health.is_healthy ? 200 : 503,
+                      {{"healthy", health.is_healthy}, {"state", health.state}});
   });
   router.Get("/status", [labels, &metrics](const Request&, Response& response) {
     set_json_response(response, 200, make_status(labels, metrics));

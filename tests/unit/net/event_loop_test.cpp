@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include "net/node_health.h"
 #include "test_network.h"
 
 namespace kestrel {
@@ -56,6 +57,20 @@ INSTANTIATE_TEST_SUITE_P(, EventLoopTest,
 TEST_P(EventLoopTest, PollsWithoutInput) {
   start_loop();
   EXPECT_TRUE(wait_until([&] { return node_.poll_count > 5; }));
+}
+
+TEST_P(EventLoopTest, NodeIsUnhealthyOnceItsLoopHasNotPolledForTheTimeout) {
+  metrics_.set_state("ready", true);
+  const MonotonicTime start_time = read_clocks().monotonic;
+  start_loop();
+  ASSERT_TRUE(wait_until([&] { return node_.poll_count > 0; }));
+  EXPECT_TRUE(assess_health(metrics_, start_time).is_healthy);
+
+  loop_.request_stop();
+  thread_.join();
+  const NodeHealth health = assess_health(metrics_, read_clocks().monotonic + kLoopHangTimeout);
+  EXPECT_FALSE(health.is_healthy);
+  EXPECT_STREQ(health.state, "hung");
 }
 
 TEST_P(EventLoopTest, ForwardsOrderBeforeReadingEarlierStreamDatagram) {
