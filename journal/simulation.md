@@ -86,3 +86,13 @@ admin node now sends two requests a poll, so that a crash can interrupt one.
   replace, so the ack has no committed order.
 - Most mutants fail within 15 seeds. `skip_grant_wait` took 871, because it needs a withdrawal, a
   move and a lagging stream at once, `vote_after_power_loss` 151, and `ignore_withdrawal_epoch` 86 for P1.
+
+## 100,000 seeds after the limit and P5 checks
+
+Four of seeds 1 to 100,000 failed, each through a fault in a check.
+
+- Seeds 53082, 68117 and 89447: the rate check saw one step's approvals by engine, so an interval that began at a later
+  order's arrival also counted an earlier order. It now sorts them by arrival.
+- Seed 79647: the monitor had seen the missing events before the gateway applied them from a later reply, and so did
+  not count that reply as a repair. Every event known at the request's arrival was applied. A step in which the
+  gateway applies more of the stream during a gap now counts too.

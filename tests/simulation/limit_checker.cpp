@@ -124,7 +124,10 @@ void LimitChecker::check_message_rate(const Decision& decision) {
   }
   ++truth_.environment.coverage["sim_approvals_under_rate_limit"];
   std::vector<RateSample>& samples = rate_samples_[decision.account_id];
-  samples.push_back({decision.arrival_time, cost});
+  // One step's approvals are observed by engine, not in the order of their arrival.
+  samples.insert(
+      std::ranges::upper_bound(samples, decision.arrival_time, {}, &RateSample::arrival_time),
+      {decision.arrival_time, cost});
   Duration total_cost{};
   for (const RateSample& sample : samples | std::views::reverse) {
     total_cost += sample.cost;

@@ -33,7 +33,11 @@ void ObservedGateway::on_datagram(const Datagram& datagram, ClockReading now) {
   }
   checker_.set_time(now.monotonic);
   checker_.on_datagram(datagram);
+  const Sequence applied_sequence = gateway_.get_context().applied_sequence;
   gateway_.on_datagram(datagram, now);
+  if (gateway_.get_context().applied_sequence > applied_sequence) {
+    checker_.on_stream_advanced();
+  }
   for (Bytes messages = channel_taps_.front().take_received_messages(datagram);
        !messages.empty();) {
     checker_.on_sequencer_message(consume_message(messages));
