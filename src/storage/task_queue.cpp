@@ -32,7 +32,7 @@ void TaskQueue::stop() {
 
 void TaskQueue::run_tasks() {
   std::vector<Task> batch;
-  while (!is_stopping_) {
+  while (!is_stopping_ || has_tasks_) {  // A task that releases a file queues another.
     {
       std::unique_lock lock{mutex_};
       condition_.wait(lock, [this] { return !tasks_.empty(); });

@@ -22,7 +22,7 @@ class TaskQueue {
   void push_task(Task task);
   /// Wakes the thread if it has tasks.
   void wake();
-  /// Runs the remaining tasks and joins the thread.
+  /// Runs the remaining tasks, and any that they queue, and joins the thread.
   void stop();
 
  private:
