@@ -160,3 +160,9 @@ Both also had 1% loss, 1% duplication and 2% reordering on every link for 4 to 5
   partly during `stale-snapshot`. The last run repeated the disk loss alone and stayed within 14 ms.
 - In the `replicated` run on separate machines, one of four load shards exited 91 s after the others, without a failure.
 - An export of one account reads the whole stream. Nine at once took about 200 s for 107 million events across machines.
+
+### Repeated on b4d6ee0
+
+`fleet` and `pinned`, each over UDP and shared memory, at 3 million orders/s for 15 s: 180 million load requests,
+17 faults, no violation and no wrong refusal. The `fleet` UDP run, in which an engine lost a disk and a leader, refused
+0.6% of its requests as unavailable; the others refused none.

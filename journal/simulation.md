@@ -96,3 +96,6 @@ Four of seeds 1 to 100,000 failed, each through a fault in a check.
 - Seed 79647: the monitor had seen the missing events before the gateway applied them from a later reply, and so did
   not count that reply as a repair. Every event known at the request's arrival was applied. A step in which the
   gateway applies more of the stream during a gap now counts too.
+
+A second model, which had not written the changes, read both and found that they lose no violation of the rate limit or of
+P5. Why the gateway did not use the first copy of the events in seed 79647 was not traced.
