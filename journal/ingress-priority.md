@@ -62,3 +62,16 @@ socket wait 14, risk check 5, transit 2, commit and apply 7. The roofline's TCP 
 one idle hop. The rest of the socket wait is queueing behind steps that cannot be interrupted: a
 write (9 us), a stream datagram (12 us) or a batch of responses (17 us). Reaching 20 us takes a
 gateway thread that does nothing else, and this machine has no CPUs left for it.
+
+## The same comparison on a second machine
+
+Three alternating 3 s runs of `08b3b94`, on a host with other background work. The baseline was overloaded in
+`fleet` every time, and had a p99 of 1.6 ms to 1.8 s in `pinned`.
+
+| | Accept p50 / p99 | Best floor of five or six |
+|---|---|---|
+| `fleet`, UDP | 173 / 544, 179 / 576, 168 / 736 | 72 / 168 |
+| `pinned`, UDP | 62 / 237, 82 / 358, 66 / 3,635 | 42 / 119 |
+| `pinned`, shm | 26 / 136, 28 / 149, 26 / 112; 22 to 27% under 20 us | 1.1 / 27 |
+
+Runs of 60 s have a p99 1.3 to 2.2 times that of 8 s runs. The cause was not found.
