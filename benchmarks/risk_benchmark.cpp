@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "bench/workload_shape.h"
+#include "gateway/account/reservation.h"
 #include "gateway/account_table.h"
-#include "risk/reservation.h"
 
 // Times the arithmetic and memory accesses of the risk logic on a gateway's own account records.
 // Accounts and instruments are Zipf-distributed. node_benchmark times the whole gateway.

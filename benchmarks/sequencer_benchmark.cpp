@@ -15,7 +15,7 @@
 #include "accounts/account_service.h"
 #include "channel/channel_client.h"
 #include "core/heap.h"
-#include "net/event_loop.h"
+#include "io/event_loop.h"
 #include "sequencer/sequencer_node.h"
 #include "storage/posix_disk.h"
 

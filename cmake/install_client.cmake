@@ -6,12 +6,13 @@ set(header_directory ${CMAKE_INSTALL_INCLUDEDIR}/kestrel)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/kestrel)
 
 add_library(kestrel::client ALIAS kestrel_client)
-foreach(component IN LISTS client_components)
+foreach(directory IN LISTS client_directories)
+  cmake_path(GET directory FILENAME component)
   set_target_properties(kestrel_${component} PROPERTIES EXPORT_NAME ${component})
   target_compile_features(kestrel_${component} INTERFACE cxx_std_20)
   install(TARGETS kestrel_${component} EXPORT kestrel-targets
           INCLUDES DESTINATION ${header_directory})
-  install(DIRECTORY src/${component} DESTINATION ${header_directory} FILES_MATCHING PATTERN *.h)
+  install(DIRECTORY ${directory} DESTINATION ${header_directory} FILES_MATCHING PATTERN *.h)
 endforeach()
 
 write_basic_package_version_file(kestrel-config-version.cmake COMPATIBILITY SameMinorVersion)

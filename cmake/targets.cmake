@@ -9,12 +9,14 @@ function(kestrel_add_subdirectories parent_directory)
   endforeach()
 endfunction()
 
-# Builds the current directory as kestrel_<component>. The other arguments are its dependencies.
+# Builds the current directory and its children as kestrel_<component>, whose headers are included
+# as "<component>/...". The other arguments are its dependencies.
 function(kestrel_add_library component)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
+  list(FILTER sources EXCLUDE REGEX "/fix/(engine|main)/[^/]+$")  # These have their own targets.
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH include_directory)
   add_library(kestrel_${component} STATIC ${sources})
   set_target_properties(kestrel_${component} PROPERTIES LINKER_LANGUAGE CXX)
-  target_include_directories(kestrel_${component}
-                             PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_include_directories(kestrel_${component} PUBLIC $<BUILD_INTERFACE:${include_directory}>)
   target_link_libraries(kestrel_${component} PUBLIC ${ARGN})
 endfunction()

@@ -2,7 +2,7 @@
 
 #include "central_check/order_interceptor.h"
 #include "gateway/gateway.h"
-#include "net/network_transport.h"
+#include "io/network_transport.h"
 
 namespace kestrel::central_check {
 

@@ -9,7 +9,7 @@
 #include "cli/bench_command.h"
 #include "cli/cluster_command.h"
 #include "cli/node_command.h"
-#include "runtime/node_runtime.h"
+#include "io/node_runtime.h"
 
 namespace kestrel::central_check {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/network_transport.h"
+#include "io/network_transport.h"
 
 namespace kestrel::central_check {
 

@@ -1,4 +1,4 @@
-kestrel_add_library(admin kestrel_inspection kestrel_runtime PkgConfig::xxhash)
+kestrel_add_library(admin kestrel_channel kestrel_io kestrel_stream PkgConfig::xxhash)
 
 # The console is one page, compiled into the binary.
 set(console_files console/page.html console/style.css console/dom.js console/api.js

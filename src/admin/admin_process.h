@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/node_runtime.h"
+#include "io/node_runtime.h"
 
 namespace kestrel::admin {
 

@@ -7,7 +7,7 @@
 #include <regex>
 
 #include "admin/progress_reporter.h"
-#include "runtime/node_client.h"
+#include "io/node_client.h"
 
 namespace kestrel::admin {
 namespace {

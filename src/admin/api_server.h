@@ -4,7 +4,7 @@
 
 #include "admin/audit_mirror.h"
 #include "admin/endpoints.h"
-#include "runtime/http_server.h"
+#include "io/http_server.h"
 
 namespace kestrel::admin {
 

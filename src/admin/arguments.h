@@ -6,7 +6,7 @@
 #include <variant>
 
 #include "admin/api_result.h"
-#include "inspection/event_json.h"
+#include "admin/event_json.h"
 
 namespace kestrel::admin {
 

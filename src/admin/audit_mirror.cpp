@@ -3,8 +3,8 @@
 #include <condition_variable>
 
 #include "admin/arguments.h"
-#include "runtime/http_server.h"
-#include "runtime/node_client.h"
+#include "io/http_server.h"
+#include "io/node_client.h"
 
 namespace kestrel::admin {
 namespace {

@@ -6,8 +6,8 @@
 #include <memory>
 #include <mutex>
 
+#include "admin/event_json.h"
 #include "core/result.h"
-#include "inspection/event_json.h"
 
 namespace kestrel::admin {
 

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "config/genesis_file.h"
-#include "net/event_loop.h"
+#include "io/event_loop.h"
 #include "stream/range_fetcher.h"
 
 namespace kestrel::admin {

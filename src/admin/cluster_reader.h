@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "admin/api_result.h"
-#include "net/tool_endpoint.h"
+#include "io/tool_endpoint.h"
 #include "stream/chain_walker.h"
 #include "stream/ledger_transfer.h"
 #include "stream/reference_loader.h"

@@ -3,7 +3,7 @@
 #include "admin/audit_mirror.h"
 #include "admin/call.h"
 #include "admin/handlers.h"
-#include "runtime/node_client.h"
+#include "io/node_client.h"
 
 namespace kestrel::admin {
 namespace {

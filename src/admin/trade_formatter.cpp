@@ -5,7 +5,7 @@
 #include <iomanip>
 #include <sstream>
 
-#include "inspection/event_json.h"
+#include "admin/event_json.h"
 
 namespace kestrel::admin {
 namespace {

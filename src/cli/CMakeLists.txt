@@ -1,7 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
 add_executable(kestrel ${sources})
 target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
-target_link_libraries(kestrel PRIVATE CLI11::CLI11 kestrel_cluster kestrel_doctor kestrel_runtime
+target_link_libraries(kestrel PRIVATE CLI11::CLI11 kestrel_cluster kestrel_doctor kestrel_io
                       kestrel_accounts kestrel_engine kestrel_gateway kestrel_sequencer
-                      kestrel_history kestrel_bench kestrel_admin kestrel_inspection
-                      kestrel_operations)
+                      kestrel_checker kestrel_bench kestrel_admin kestrel_inspection)

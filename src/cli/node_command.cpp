@@ -4,7 +4,7 @@
 #include "admin/admin_process.h"
 #include "engine/engine_node.h"
 #include "gateway/gateway.h"
-#include "runtime/node_runtime.h"
+#include "io/node_runtime.h"
 #include "sequencer/sequencer_node.h"
 
 namespace kestrel {

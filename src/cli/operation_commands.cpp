@@ -1,12 +1,12 @@
 #include "cli/operation_commands.h"
 
 #include "cli/cluster_command.h"
+#include "cluster/layout_changes.h"
+#include "cluster/new_generation.h"
+#include "cluster/node_actions.h"
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
 #include "config/validation.h"
-#include "operations/layout_changes.h"
-#include "operations/new_generation.h"
-#include "operations/node_actions.h"
 
 namespace kestrel {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "history/verify.h"
+#include "checker/verify.h"
 
 namespace kestrel {
 namespace {

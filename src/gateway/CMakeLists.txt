@@ -1,1 +1,1 @@
-kestrel_add_library(gateway kestrel_channel kestrel_risk kestrel_stream kestrel_wire)
+kestrel_add_library(gateway kestrel_channel kestrel_stream kestrel_wire)

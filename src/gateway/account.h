@@ -8,11 +8,11 @@
 #include <variant>
 #include <vector>
 
+#include "gateway/account/exposure.h"
+#include "gateway/account/rate_limiter.h"
 #include "gateway/order_table.h"
 #include "gateway/pending_requests.h"
 #include "gateway/work_list.h"
-#include "risk/exposure.h"
-#include "risk/rate_limiter.h"
 #include "stream/account_ledger.h"
 #include "wire/order_messages.h"
 #include "wire/ouch_messages.h"

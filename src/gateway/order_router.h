@@ -3,9 +3,9 @@
 #include <optional>
 #include <tl/expected.hpp>
 
+#include "gateway/account/reservation.h"
 #include "gateway/cancel_router.h"
 #include "gateway/gateway_context.h"
-#include "risk/reservation.h"
 #include "stream/reference_data.h"
 
 namespace kestrel::gateway {

@@ -1,9 +1,9 @@
+#include "checker/checker_config.h"
+#include "checker/history_file.h"
+#include "checker/log_batch.h"
+#include "checker/verify.h"
 #include "config/whole_file.h"
 #include "fuzz/fuzz_target.h"
-#include "history/checker_config.h"
-#include "history/history_file.h"
-#include "history/log_batch.h"
-#include "history/verify.h"
 #include "simulation/simulation.h"
 #include "wire/ouch.h"
 

@@ -3,7 +3,7 @@
 #include "config/spreadsheet_number.h"
 #include "core/decimal.h"
 #include "fuzz/fuzz_target.h"
-#include "net/fault_rules.h"
+#include "io/fault_rules.h"
 
 namespace kestrel::fuzz {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "client/client_session.h"
 #include "fuzz/fuzz_target.h"
-#include "net/packet_codec.h"
+#include "io/packet_codec.h"
 #include "wire/mold.h"
 
 namespace kestrel::fuzz {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "channel/channel_client.h"
+#include "checker/checker_shard.h"
 #include "core/result.h"
-#include "history/checker_shard.h"
 #include "simulation/ground_truth.h"
 #include "wire/sequencer_messages.h"
 

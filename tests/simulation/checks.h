@@ -19,7 +19,7 @@ enum class Check : std::uint8_t {
   kAccountLimit,
   kProtocol,  // An interface contract other than the five promises.
   kLiveness,
-  kHistory,  // Any finding of the checker in src/history.
+  kHistory,  // Any finding of the checker in tools/checker.
 };
 
 /// Indexed by Check.

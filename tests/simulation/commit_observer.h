@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "channel/command_reader.h"
-#include "history/checker.h"
+#include "checker/checker.h"
 #include "replication/replicated_log.h"
 #include "sequencer/stream_server.h"
 #include "simulation/model_engine.h"

@@ -1,6 +1,6 @@
 #include "simulation/packet_corruption.h"
 
-#include "net/packet_codec.h"
+#include "io/packet_codec.h"
 
 namespace kestrel::simulation {
 

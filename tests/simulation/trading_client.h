@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
+#include "checker/session_tap.h"
 #include "client/client_session.h"
-#include "history/session_tap.h"
 #include "simulation/client_view.h"
 #include "simulation/tcp_listener.h"
 

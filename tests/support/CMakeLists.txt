@@ -1,2 +1,1 @@
 kestrel_add_library(test_support kestrel_core kestrel_storage)
-target_include_directories(kestrel_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "cluster/init.h"
-#include "net/socket.h"
+#include "io/socket.h"
 #include "support/scratch_files.h"
 
 namespace kestrel {

@@ -1,0 +1,101 @@
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+#include "fix/adapter.h"
+#include "io/http_server.h"
+#include "io/json_logging.h"
+#include "io/node_routes.h"
+#include "io/tcp_server.h"
+
+namespace kestrel::fix {
+namespace {
+
+constexpr std::size_t kMaxConnectionCount = 400;  // Each needs two of 1,024 descriptors.
+constexpr std::size_t kHttpThreadCount = 2;
+
+struct Options {
+  std::vector<std::string> gateways;
+  std::string state_directory;
+  std::string address = "127.0.0.1";
+  std::uint16_t port = 9878;
+  std::uint16_t http_port = 0;
+  std::string name = "fix";
+  /// Cuts an order's median round trip from 1.8 to 1.0 ms, but raises p99 and gains no throughput.
+  /// Off because a power loss can then repeat reports. Turn it on only in test environments. See
+  /// journal/fix-adapter.md.
+  bool is_fsync_disabled = false;
+};
+
+std::atomic<bool> is_stop_requested{false};
+
+Result<> serve_clients(AdapterContext& context, TcpServer& server) {
+  Adapter adapter{context, server};
+  context.metrics.set_state("ready", true);
+  spdlog::info("listening on {}", format_socket_address(server.get_address()));
+  while (!is_stop_requested) {
+    adapter.wait_for_event(server.get_descriptor());
+    server.deliver_events(adapter);
+    KESTREL_RETURN_IF_ERROR(adapter.finish_round());
+  }
+  adapter.close_connections("the adapter is stopping");
+  return adapter.finish_round();
+}
+
+Result<> run_adapter(const Options& options) {
+  const auto gateway_addresses = ClientSocket::resolve_addresses(options.gateways);
+  KESTREL_RETURN_IF_ERROR(gateway_addresses);
+  const auto address = parse_socket_address(options.address, options.port);
+  KESTREL_RETURN_IF_ERROR(address);
+  Metrics metrics;
+  const auto server = TcpServer::open(*address, kMaxConnectionCount, metrics);
+  KESTREL_RETURN_IF_ERROR(server);
+  using enum Database::Durability;
+  const auto database =
+      Database::open(options.state_directory, options.is_fsync_disabled ? kWrite : kFsync);
+  KESTREL_RETURN_IF_ERROR(database);
+
+  const JsonLogging logging{options.name};
+  AdapterContext context{**database, *gateway_addresses, metrics};
+  HttpServer http_server{kHttpThreadCount};
+  if (options.http_port != 0) {
+    add_status_routes(http_server.get_router(), {options.name, "fix"}, metrics);
+    KESTREL_RETURN_IF_ERROR(http_server.start(options.address, options.http_port));
+  }
+  return serve_clients(context, **server);
+}
+
+void add_options(CLI::App& app, Options& options) {
+  app.set_version_flag("--version", "kestrel-fix " KESTREL_VERSION);
+  app.add_option("--gateways", options.gateways, "Comma-separated HOST:PORT, in failover order")
+      ->required()
+      ->delimiter(',');
+  app.add_option("--state-directory", options.state_directory, "Where sessions and orders persist")
+      ->required();
+  app.add_option("--address", options.address, "IPv4 address to listen on")->capture_default_str();
+  app.add_option("--port", options.port, "FIX port; 0 selects a free one")->capture_default_str();
+  app.add_option("--http-port", options.http_port, "Serve /health, /status and /metrics");
+  app.add_option("--name", options.name, "Node name in logs and metrics")->capture_default_str();
+  app.add_flag("--no-fsync", options.is_fsync_disabled,
+               "For test environments: a power loss can then lose recent state and repeat reports");
+}
+
+}  // namespace
+}  // namespace kestrel::fix
+
+int main(int argc, char** argv) {
+  using namespace kestrel::fix;
+  // A failed write must return an error instead of ending the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    std::signal(signal_number, [](int) { is_stop_requested = true; });
+  }
+  CLI::App app{"FIX 4.4 order entry for Kestrel gateways", "kestrel-fix"};
+  Options options;
+  add_options(app, options);
+  kestrel::set_action(app, [&] { return run_adapter(options); });
+  CLI11_PARSE(app, argc, argv);
+  return EXIT_SUCCESS;
+}

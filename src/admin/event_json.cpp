@@ -1,0 +1,170 @@
+#include "admin/event_json.h"
+
+#include <fmt/chrono.h>
+
+#include "config/reference_csv.h"
+#include "core/decimal.h"
+#include "core/node_id.h"
+
+namespace kestrel {
+namespace {
+
+Json describe_report(const TradeReport& report) {
+  return {{"time", format_time(report.time)},
+          {"order_id", report.order_id},
+          {"instrument_id", report.instrument_id},
+          {"side", get_side_name(report.side)},
+          {"quantity", report.quantity},
+          {"price", format_price(report.price)},
+          {"reserve_price", format_price(report.reserve_price)},
+          {"liquidity", get_liquidity_name(report.liquidity)},
+          {"match_number", std::to_string(to_underlying(report.match_number))}};
+}
+
+Json describe_transfer(const StreamEvent& event) {
+  const auto transfer = event.get_body<Transfer>();
+  return {{"amount", format_money(transfer.amount)},
+          {"request_key", format_request_key(transfer.request_id)}};
+}
+
+Json describe_epoch_change(const StreamEvent& event) {
+  const auto change = event.get_body<EpochChange>();
+  return {{"epoch", change.epoch},
+          {"owner", describe_gateway(event.owner)},
+          {"previous_owner", describe_gateway(change.previous_owner)}};
+}
+
+Json describe_restriction(SymbolRestriction restriction) {
+  return {{"instrument_id", restriction.instrument_id},
+          {"restricted", bool{restriction.is_restricted}}};
+}
+
+Json describe_mass_cancel(MassCancelOrder order) {
+  return order.instrument_id == kNoInstrument ? Json::object()
+                                              : Json{{"instrument_id", order.instrument_id}};
+}
+
+Json describe_binding(const AccountBinding& binding) {
+  return {{"username", trim_text(binding.username)},
+          {"user_ref_index", binding.user_ref_index},
+          {"account_id", binding.account_id}};
+}
+
+/// Returns the type's name and the body's fields.
+std::pair<const char*, Json> describe_body(const StreamEvent& event) {
+  switch (event.type) {
+    case EventType::kTradeReport:
+      return {"trade_report", describe_report(event.get_body<TradeReport>())};
+    case EventType::kEpochGranted:
+      return {"epoch_granted", describe_epoch_change(event)};
+    case EventType::kAccountCreated:
+      return {"account_created", describe_transfer(event)};
+    case EventType::kDeposit:
+      return {"deposit", describe_transfer(event)};
+    case EventType::kWithdrawal:
+      return {"withdrawal", describe_transfer(event)};
+    case EventType::kLimitsChanged:
+      return {"limits_changed", describe_limits(event.get_body<AccountLimits>())};
+    case EventType::kSymbolRestricted:
+      return {"symbol_restricted", describe_restriction(event.get_body<SymbolRestriction>())};
+    case EventType::kAccountKilled:
+      return {"account_killed", describe_epoch_change(event)};
+    case EventType::kAccountReinstated:
+      return {"account_reinstated", Json::object()};
+    case EventType::kMassCancelOrdered:
+      return {"mass_cancel_ordered", describe_mass_cancel(event.get_body<MassCancelOrder>())};
+    case EventType::kFilledReset:
+      return {"filled_reset", Json::object()};
+    case EventType::kInstrumentChanged:
+      return {"instrument_changed", describe_instrument(event.get_body<Instrument>())};
+    case EventType::kCredentialChanged:
+      return {"credential_changed", describe_credential(event.get_body<Credential>())};
+    case EventType::kAccountBound:
+      return {"account_bound", describe_binding(event.get_body<AccountBinding>())};
+    case EventType::kMarketChanged:
+      return {"market_changed", describe_market(event.get_body<MarketState>())};
+  }
+  return {"unknown", Json::object()};
+}
+
+}  // namespace
+
+std::string format_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string format_time(WallTime time) {
+  const auto second = std::chrono::floor<std::chrono::seconds>(time);
+  return fmt::format("{:%FT%T}.{:09}Z", fmt::gmtime(second.time_since_epoch().count()),
+                     (time - second).count());
+}
+
+std::string format_request_key(RequestId request_id) {
+  return fmt::format("{:016x}", to_underlying(request_id));
+}
+
+std::string_view get_side_name(Side side) {
+  switch (side) {
+    case Side::kBuy:
+      return "buy";
+    case Side::kSell:
+      return "sell";
+    case Side::kSellShort:
+      return "sell_short";
+    case Side::kSellShortExempt:
+      return "sell_short_exempt";
+  }
+  return "any";
+}
+
+std::string_view get_liquidity_name(Liquidity liquidity) {
+  return liquidity == Liquidity::kAdded ? "maker" : "taker";
+}
+
+Json describe_gateway(GatewayId gateway_id) {
+  return gateway_id == kNoGateway ? Json() : Json(format_node_name(make_gateway_node(gateway_id)));
+}
+
+Json describe_limits(const AccountLimits& limits) {
+  return {
+      {"max_order_notional", format_money(limits.max_order_notional)},
+      {"max_order_quantity", limits.max_order_quantity},
+      {"max_open_orders", limits.max_open_orders},
+      {"max_messages_per_second", limits.max_messages_per_second},
+      {"self_trade_prevention", kSelfTradeModes.at(to_underlying(limits.self_trade_prevention))}};
+}
+
+Json describe_instrument(const Instrument& instrument) {
+  return {{"symbol", trim_text(instrument.symbol)},
+          {"instrument_id", instrument.id},
+          {"engine", instrument.engine_id},
+          {"halted", bool{instrument.is_halted}},
+          {"tick_size", format_price(instrument.tick_size)},
+          {"lower_band", format_price(instrument.lower_band)},
+          {"upper_band", format_price(instrument.upper_band)}};
+}
+
+Json describe_credential(const Credential& credential) {
+  return {{"username", trim_text(credential.username)},
+          {"enabled", bool{credential.is_enabled}},
+          {"cancel_on_disconnect", bool{credential.cancel_on_disconnect}}};
+}
+
+Json describe_market(MarketState market) {
+  constexpr std::array kPhaseNames{"open", "closing", "closed"};
+  return {{"day_number", market.day_number},
+          {"phase", kPhaseNames.at(to_underlying(market.phase))}};
+}
+
+Json describe_event(const StreamEvent& event) {
+  const auto [type_name, body] = describe_body(event);
+  Json result{{"sequence", event.sequence}, {"type", type_name}};
+  if (event.account_id != kNoAccount) {
+    result["account_id"] = event.account_id;
+    result["previous_sequence"] = event.previous_sequence;
+  }
+  result.update(body);
+  return result;
+}
+
+}  // namespace kestrel

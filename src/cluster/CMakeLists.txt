@@ -1,1 +1,0 @@
-kestrel_add_library(cluster kestrel_config kestrel_net kestrel_runtime nlohmann_json::nlohmann_json)

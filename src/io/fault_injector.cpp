@@ -1,0 +1,115 @@
+#include "io/fault_injector.h"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+bool matches_rule(const FaultRule& rule, const Datagram& datagram) {
+  const auto names_source = [&](const std::string& name) {
+    return matches_source(name, datagram.source);
+  };
+  return (rule.kinds.empty() || std::ranges::count(rule.kinds, datagram.kind) > 0) &&
+         (rule.sources.empty() || std::ranges::any_of(rule.sources, names_source));
+}
+
+Duration get_delay(const FaultRule& rule) {
+  return std::chrono::ceil<Duration>(rule.delay_ms * 1ms);
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(PacketCodec& codec, Metrics& metrics)
+    : codec_{codec},
+      drop_count_{metrics.add_counter("fault_dropped_total", "Packets dropped by a fault rule")},
+      duplicate_count_{
+          metrics.add_counter("fault_duplicated_total", "Packets duplicated by a fault rule")},
+      reorder_count_{
+          metrics.add_counter("fault_reordered_total", "Packets reordered by a fault rule")},
+      corruption_count_{
+          metrics.add_counter("fault_corrupted_total", "Packets corrupted by a fault rule")},
+      delay_count_{metrics.add_counter("fault_delayed_total", "Packets delayed by a fault rule")} {}
+
+void FaultInjector::set_rules(FaultRules rules) {
+  random_.seed(rules.seed);
+  rules_ = std::move(rules.rules);
+}
+
+bool FaultInjector::admit_packet(Bytes packet, const Datagram& datagram, MonotonicTime now) {
+  const auto rule = std::ranges::find_if(
+      rules_, [&](const FaultRule& candidate) { return matches_rule(candidate, datagram); });
+  if (rule == rules_.end()) {
+    return true;
+  }
+  if (draw_outcome(rule->drop)) {
+    drop_count_.add();
+    return false;
+  }
+  const MonotonicTime due_time = now + get_delay(*rule);
+  if (draw_outcome(rule->corrupt)) {
+    enqueue_corrupt_copy(packet, due_time);
+    return false;
+  }
+  std::optional<QueueKey>& held_key = held_keys_[{datagram.source, datagram.kind}];
+  const bool has_held_packet = held_key && queue_.contains(*held_key) && held_key->first > due_time;
+  if (draw_outcome(rule->reorder) && !has_held_packet) {
+    held_key = enqueue_copy(packet, due_time + kReorderTimeout);
+    return false;
+  }
+  const bool is_due = schedule_delivery(*rule, packet, due_time);
+  if (has_held_packet) {
+    auto entry = queue_.extract(*std::exchange(held_key, std::nullopt));
+    entry.key() = {due_time, ++insertion_count_};
+    queue_.insert(std::move(entry));
+    reorder_count_.add();
+  }
+  return is_due;
+}
+
+std::optional<ByteBuffer> FaultInjector::take_due_packet(MonotonicTime now) {
+  if (queue_.empty() || queue_.begin()->first.first > now) {
+    return std::nullopt;
+  }
+  auto entry = queue_.extract(queue_.begin());
+  queued_bytes_ -= entry.mapped().size();
+  return std::move(entry.mapped());
+}
+
+bool FaultInjector::draw_outcome(double probability) {
+  return std::bernoulli_distribution{probability}(random_);
+}
+
+std::optional<FaultInjector::QueueKey> FaultInjector::enqueue_copy(Bytes packet,
+                                                                   MonotonicTime due_time) {
+  if (queued_bytes_ + packet.size() > kMaxQueuedBytes) {
+    drop_count_.add();
+    return std::nullopt;
+  }
+  queued_bytes_ += packet.size();
+  const QueueKey key{due_time, ++insertion_count_};
+  ByteBuffer& copy = queue_[key];
+  append_bytes(copy, packet);
+  codec_.sign(copy);  // A packet from a ring has no tag yet.
+  return key;
+}
+
+void FaultInjector::enqueue_corrupt_copy(Bytes packet, MonotonicTime due_time) {
+  if (const auto key = enqueue_copy(packet, due_time)) {
+    const std::size_t bit_index = random_() % (packet.size() * 8);
+    queue_.at(*key)[bit_index / 8] ^= std::byte{1} << (bit_index % 8);
+    corruption_count_.add();
+  }
+}
+
+bool FaultInjector::schedule_delivery(const FaultRule& rule, Bytes packet, MonotonicTime due_time) {
+  const bool is_delayed = rule.delay_ms > 0;
+  if (is_delayed && enqueue_copy(packet, due_time)) {
+    delay_count_.add();
+  }
+  if (draw_outcome(rule.duplicate) && enqueue_copy(packet, due_time)) {
+    duplicate_count_.add();
+  }
+  return !is_delayed;
+}
+
+}  // namespace kestrel

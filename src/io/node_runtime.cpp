@@ -1,0 +1,204 @@
+#include "io/node_runtime.h"
+
+#include <fcntl.h>
+
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "config/genesis_file.h"
+#include "core/cpu_affinity.h"
+#include "core/heap.h"
+#include "io/node_routes.h"
+#include "storage/posix_disk.h"
+
+namespace kestrel {
+namespace {
+
+/// Descriptors that clients cannot take, besides one for each peer: for HTTP, files and listeners.
+constexpr std::size_t kReservedDescriptorCount = 64;
+constexpr std::size_t kMaxPreallocatedDescriptorCount = 65'536;
+constexpr std::size_t kHeapReserveBytes = 96 << 20;  // Covers any role at 40,000 accounts.
+constexpr std::size_t kAccountsPerReservedMiB = 4096;
+constexpr std::size_t kJournalReserveBytes = 96 << 20;  // Its cached and pre-faulted pages.
+
+sigset_t make_control_signal_set() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) {
+    ::sigaddset(&signals, signal_number);
+  }
+  return signals;
+}
+
+/// Once a process has threads, each doubling of its descriptor table waits for an RCU grace period,
+/// which would stall the event loop for milliseconds inside accept4 or socket.
+void preallocate_descriptor_table(std::size_t descriptor_limit) {
+  const int highest = std::min(descriptor_limit, kMaxPreallocatedDescriptorCount) - 1;
+  const FileDescriptor duplicate{::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, highest)};
+}
+
+std::uint64_t generate_nonce() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>{1}(device);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<NodeRuntime>> NodeRuntime::open(const NodeOptions& options) {
+  std::unique_ptr<NodeRuntime> runtime{new NodeRuntime{options.http_thread_count}};
+  KESTREL_RETURN_IF_ERROR(runtime->load_config(options));
+  KESTREL_RETURN_IF_ERROR(runtime->prepare_process());
+  KESTREL_RETURN_IF_ERROR(runtime->open_network());
+  return runtime;
+}
+
+void NodeRuntime::add_task_route(const std::string& path, std::function<void()> task) {
+  add_action_route(get_http_router(), path, deployment_, [this, task = std::move(task)] {
+    return loop_->execute_task(task) ? Result<>{} : make_error("the node is stopping");
+  });
+}
+
+Result<std::unique_ptr<TcpServer>> NodeRuntime::open_client_server() {
+  const std::size_t reserved_count = kReservedDescriptorCount + deployment_.nodes.size();
+  if (descriptor_limit_ <= reserved_count) {
+    return make_error("RLIMIT_NOFILE is {}; a gateway needs over {}", descriptor_limit_,
+                      reserved_count);
+  }
+  const auto address =
+      parse_socket_address(deployment_.get_address(node_config_), node_config_.client_port);
+  KESTREL_RETURN_IF_ERROR(address);
+  return TcpServer::open(*address, descriptor_limit_ - reserved_count, metrics_);
+}
+
+Result<Disk*> NodeRuntime::open_disk() {
+  const std::filesystem::path& directory = node_config_.data_directory;
+  // Only replicas write their marker, so only theirs is on tmpfs.
+  const auto marker_path =
+      is_replicated(node_config_.id.role) ? node_config_.marker_path : directory / "marker";
+  const bool needs_reserve =
+      is_replicated(node_config_.id.role) && node_config_.idle_mode != IdleMode::kSleep;
+  const std::size_t journal_count = node_config_.id.role == Role::kSequencer ? 2 : 1;
+  const PosixDiskOptions options{
+      .reserved_bytes = needs_reserve ? journal_count * kJournalReserveBytes : 0,
+      .is_commit_synced = deployment_.cluster.replication.durability == Durability::kFsync};
+  KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {
+    return open_posix_disk(directory, marker_path, options).map([this](std::unique_ptr<Disk> disk) {
+      disk_ = std::move(disk);
+    });
+  }));
+  return disk_.get();
+}
+
+Result<> NodeRuntime::call_on_background_cpus(const std::function<Result<>()>& function) const {
+  const auto call_function = [&] {
+    return set_thread_affinity(background_cpus_).and_then(function);
+  };
+  return std::async(std::launch::async, call_function).get();
+}
+
+Result<> NodeRuntime::run(Node& node) {
+  add_status_routes(get_http_router(),
+                    {format_node_name(node_config_.id), get_role_name(node_config_.id.role)},
+                    metrics_);
+  add_fault_route(get_http_router(), deployment_, *loop_, *transport_);
+  add_action_route(get_http_router(), "/reload", deployment_, [this] { return reload_peers(); });
+  const std::string& address = deployment_.get_address(node_config_);
+  std::thread signal_thread;
+  KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {
+    return http_server_.start(address, node_config_.http_port).map([&] {
+      signal_thread = std::thread{&NodeRuntime::handle_signals, this};
+    });
+  }));
+  spdlog::info("started on {}: UDP port {}, HTTP port {}, transport {}", address,
+               node_config_.udp_port, node_config_.http_port,
+               get_transport_name(deployment_.transport));
+  loop_->run(node);
+  ::kill(::getpid(), SIGTERM);  // Ends signal_thread if no signal has.
+  signal_thread.join();
+  http_server_.stop();
+  if (const auto error = disk_ ? disk_->get_error() : std::nullopt) {
+    return tl::unexpected{*error};
+  }
+  return {};
+}
+
+Result<> NodeRuntime::load_config(const NodeOptions& options) {
+  auto deployment = load_deployment(options.config_path);
+  KESTREL_RETURN_IF_ERROR(deployment);
+  deployment_ = std::move(*deployment);
+  const NodeConfig* node = deployment_.find_node(options.node_name);
+  if (node == nullptr || node->id.role != options.role) {
+    return make_error("{} has no {} named \"{}\"", deployment_.config_path.string(),
+                      get_role_name(options.role), options.node_name);
+  }
+  node_config_ = *node;
+  if (node_config_.idle_mode != IdleMode::kSleep) {
+    reserve_heap(kHeapReserveBytes);
+  }
+  auto genesis = load_genesis(deployment_.genesis_path);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  genesis_ = std::move(*genesis);
+  if (options.role == Role::kSequencer || options.role == Role::kAccountService) {
+    // Each report touches a random ledger, which on base pages costs a TLB miss.
+    reserve_heap((genesis_.accounts.size() / kAccountsPerReservedMiB + 1) << 20);
+  }
+  return {};
+}
+
+Result<> NodeRuntime::prepare_process() {
+  const sigset_t signals = make_control_signal_set();
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  descriptor_limit_ = raise_descriptor_limit();
+  preallocate_descriptor_table(descriptor_limit_);
+  background_cpus_ =
+      deployment_.background_cpus.empty() ? get_thread_affinity() : deployment_.background_cpus;
+  if (node_config_.cpu) {
+    KESTREL_RETURN_IF_ERROR(set_thread_affinity({*node_config_.cpu}));
+  }
+  return call_on_background_cpus([this] {
+    logging_.emplace(format_node_name(node_config_.id));
+    return Result<>{};
+  });
+}
+
+Result<> NodeRuntime::open_network() {
+  const std::uint64_t fingerprint = compute_fingerprint(genesis_, deployment_.cluster.engine_count);
+  auto transport = NetworkTransport::open(deployment_, node_config_.id, fingerprint, metrics_);
+  KESTREL_RETURN_IF_ERROR(transport);
+  transport_ = std::move(*transport);
+  loop_.emplace(*transport_, node_config_.idle_mode, metrics_);
+  context_.emplace(NodeContext{.node_id = node_config_.id,
+                               .nonce = generate_nonce(),
+                               .config = deployment_.cluster,
+                               .genesis = genesis_,
+                               .transport = *transport_,
+                               .metrics = metrics_});
+  return {};
+}
+
+void NodeRuntime::handle_signals() {
+  const sigset_t signals = make_control_signal_set();
+  int signal_number = 0;
+  while (::sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) {
+    std::ignore = reload_peers();  // It logs the result.
+  }
+  spdlog::info("stopping");
+  loop_->request_stop();
+}
+
+Result<> NodeRuntime::reload_peers() {
+  Result<> result = load_deployment(deployment_.config_path).and_then([&](const auto& deployment) {
+    Result<> load_result = make_error("the node is stopping");
+    loop_->execute_task([&] { load_result = transport_->load_peers(deployment); });
+    return load_result;
+  });
+  if (result) {
+    spdlog::info("reloaded the node addresses from {}", deployment_.config_path.string());
+  } else {
+    spdlog::error("kept the previous node addresses: {}", result.error().message);
+  }
+  return result;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "core/connection.h"
+#include "core/order_stages.h"
+#include "io/batch_status.h"
+#include "io/epoll.h"
+#include "io/socket.h"
+#include "io/warning_counter.h"
+
+namespace kestrel {
+
+/// Accepts and serves client connections on one thread. It buffers nothing.
+class TcpServer final : public ConnectionTransport {
+ public:
+  static constexpr std::size_t kMaxReadSize = 16 << 10;
+  static constexpr Duration kLingerTimeout = 2s;
+
+  /// Connections beyond `max_connection_count` are closed at once.
+  [[nodiscard]] static Result<std::unique_ptr<TcpServer>> open(const SocketAddress& address,
+                                                               std::size_t max_connection_count,
+                                                               Metrics& metrics);
+
+  std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  /// Ends the output, and discards input until the client closes or kLingerTimeout expires. Closing
+  /// the socket at once would answer that input with a reset, which destroys the unsent output.
+  void close(ConnectionId connection_id) override;
+
+  /// Delivers one bounded batch of events without blocking. Ready connections take turns, with one
+  /// read each.
+  BatchStatus deliver_events(ConnectionHandler& handler);
+
+  /// The descriptor is readable while there are events to deliver.
+  [[nodiscard]] int get_descriptor() const { return epoll_.get_descriptor(); }
+  [[nodiscard]] SocketAddress get_address() const { return get_local_address(listener_); }
+
+ private:
+  struct Connection {
+    FileDescriptor socket;
+    bool is_write_blocked = false;
+    std::optional<MonotonicTime> linger_deadline;  // Set by close.
+
+    [[nodiscard]] bool is_open() const { return socket.is_open() && !linger_deadline; }
+  };
+
+  TcpServer(FileDescriptor listener, Epoll epoll, std::size_t max_connection_count,
+            Metrics& metrics);
+
+  void accept_connections(ConnectionHandler& handler, ClockReading now);
+  Result<ConnectionId> add_connection(FileDescriptor socket);
+  /// Returns the number of bytes read.
+  std::size_t serve_connection(const epoll_event& event, ConnectionHandler& handler);
+  void release_connection(ConnectionId connection_id);
+  void release_expired_connections();
+  Connection& get_open_connection(ConnectionId connection_id);
+  void set_write_blocked(ConnectionId connection_id, bool is_blocked);
+  void set_events(const FileDescriptor& socket, std::uint32_t events, std::uint64_t token);
+
+  FileDescriptor listener_;
+  Epoll epoll_;
+  std::size_t max_connection_count_;
+  std::vector<Connection> connections_;  // Indexed by ConnectionId.
+  std::vector<ConnectionId> free_ids_;
+  std::set<std::pair<MonotonicTime, ConnectionId>> linger_deadlines_;
+  std::optional<MonotonicTime> accept_retry_time_;  // Set while the listener is not polled.
+  std::array<epoll_event, 32> events_{};
+  std::array<std::byte, kMaxReadSize> read_buffer_{};
+  StageTimer socket_wait_timer_;
+  Metric& connection_count_;
+  Metric& read_count_;
+  Metric& write_count_;
+  Metric& short_write_count_;
+  WarningCounter accept_error_count_;
+};
+
+}  // namespace kestrel

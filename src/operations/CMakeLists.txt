@@ -1,1 +1,0 @@
-kestrel_add_library(operations kestrel_cluster kestrel_sequencer)

@@ -1,1 +1,0 @@
-kestrel_add_library(risk kestrel_stream)

@@ -1,1 +1,0 @@
-kestrel_add_library(runtime kestrel_net kestrel_storage PkgConfig::httplib PkgConfig::prometheus)

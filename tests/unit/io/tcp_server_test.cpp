@@ -1,0 +1,148 @@
+#include "io/tcp_server.h"
+
+#include <sys/resource.h>
+
+#include "test_network.h"
+
+namespace kestrel {
+namespace {
+
+constexpr ConnectionId kFirstId{0};
+constexpr ConnectionId kSecondId{1};
+
+class TcpServerTest : public testing::Test, public ConnectionHandler {
+ protected:
+  void on_connect(ConnectionId, ClockReading) override { ++connect_count_; }
+  void on_writable(ConnectionId) override { ++writable_count_; }
+  void on_disconnect(ConnectionId, ClockReading) override { ++disconnect_count_; }
+  void on_data(ConnectionId connection_id, Bytes bytes, ClockReading) override {
+    received_[connection_id] += to_text(bytes);
+    data_callback_();
+  }
+
+  bool serve_until(const auto& condition) {
+    return wait_until([&] {
+      server_->deliver_events(*this);
+      return condition();
+    });
+  }
+
+  FileDescriptor start_client() { return take_value(start_tcp_connection(server_->get_address())); }
+
+  FileDescriptor connect_client() {
+    const int expected_count = connect_count_ + 1;
+    FileDescriptor client = start_client();
+    EXPECT_TRUE(serve_until([&] { return connect_count_ == expected_count; }));
+    return client;
+  }
+
+  /// Returns the number of bytes written.
+  std::size_t write_until_blocked() {
+    std::size_t total_size = 0;
+    while (metrics_.get_value("tcp_short_writes_total") == 0) {
+      total_size += server_->write(kFirstId, buffer_);
+    }
+    return total_size;
+  }
+
+  Metrics metrics_;
+  std::unique_ptr<TcpServer> server_ =
+      take_value(TcpServer::open(*parse_socket_address("127.0.0.1", 0), 2, metrics_));
+  ByteBuffer buffer_ = ByteBuffer(100'000);
+  std::map<ConnectionId, std::string> received_;
+  std::function<void()> data_callback_ = [] {};
+  int connect_count_ = 0;
+  int writable_count_ = 0;
+  int disconnect_count_ = 0;
+};
+
+TEST_F(TcpServerTest, DeliversDataBeforeDisconnectAndReusesId) {
+  for (int count = 1; count <= 3; ++count) {
+    EXPECT_EQ(write_socket(connect_client(), to_payload("ab")), 2);
+    ASSERT_TRUE(serve_until([&] { return disconnect_count_ == count; }));
+  }
+  EXPECT_EQ(received_[kFirstId], "ababab");
+  EXPECT_EQ(metrics_.get_value("tcp_connections"), 0);
+}
+
+TEST_F(TcpServerTest, ReportsWritableOnceAfterShortWrite) {
+  const FileDescriptor client = connect_client();
+  std::size_t unread_size = write_until_blocked();
+  ASSERT_TRUE(serve_until([&] {
+    unread_size -= read_socket(client, buffer_).value();
+    return unread_size == 0 && writable_count_ > 0;
+  }));
+  EXPECT_EQ(server_->deliver_events(*this), BatchStatus::kEmpty);
+  EXPECT_EQ(writable_count_, 1);
+}
+
+TEST_F(TcpServerTest, ReportsDisconnectAfterFailedWrite) {
+  connect_client();
+  write_until_blocked();
+  EXPECT_EQ(disconnect_count_, 0);
+  EXPECT_TRUE(serve_until([&] { return disconnect_count_ == 1; }));
+}
+
+TEST_F(TcpServerTest, BoundsEachConnectionsShareOfBatch) {
+  const FileDescriptor client = connect_client();
+  ASSERT_GT(write_socket(client, buffer_), TcpServer::kMaxReadSize);
+  ASSERT_TRUE(serve_until([&] { return !received_.empty(); }));
+  EXPECT_LE(received_[kFirstId].size(), TcpServer::kMaxReadSize);
+}
+
+TEST_F(TcpServerTest, DeliversNothingForConnectionClosedEarlierInBatch) {
+  const std::array clients{connect_client(), connect_client()};
+  for (const FileDescriptor& client : clients) {
+    EXPECT_EQ(write_socket(client, to_payload("a")), 1);
+  }
+  data_callback_ = [&] {
+    server_->close(kFirstId);
+    server_->close(kSecondId);
+  };
+  ASSERT_TRUE(serve_until([&] { return !read_socket(clients[1], buffer_); }));
+  EXPECT_EQ(received_.size(), 1);
+  EXPECT_EQ(disconnect_count_, 0);
+}
+
+TEST_F(TcpServerTest, CloseWithUnreadInputDeliversAllOutput) {
+  const FileDescriptor client = connect_client();
+  std::size_t unread_size = write_until_blocked();
+  ASSERT_EQ(write_socket(client, to_payload("a")), 1);
+  server_->close(kFirstId);
+  ASSERT_TRUE(wait_until([&] {
+    const auto size = read_socket(client, buffer_);
+    unread_size -= size.value_or(0);
+    return !size;
+  }));
+  EXPECT_EQ(unread_size, 0);
+
+  // The client never closes, so kLingerTimeout releases the socket.
+  EXPECT_TRUE(serve_until([&] { return metrics_.get_value("tcp_connections") == 0; }));
+  EXPECT_TRUE(received_.empty());
+  EXPECT_EQ(disconnect_count_, 0);
+}
+
+TEST_F(TcpServerTest, ClosesConnectionBeyondLimit) {
+  const std::array clients{connect_client(), connect_client(), start_client()};
+  ASSERT_TRUE(serve_until([&] { return !read_socket(clients[2], buffer_); }));
+  EXPECT_EQ(connect_count_, 2);
+  EXPECT_EQ(metrics_.get_value("tcp_accept_errors_total"), 1);
+}
+
+TEST_F(TcpServerTest, AcceptsAgainAfterDescriptorExhaustion) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "UBSan opens a pipe to check a vptr, which fails without free descriptors";
+#endif
+  const FileDescriptor client = start_client();
+  const rlim_t limit = raise_descriptor_limit();
+  const rlimit exhausted_limit{0, limit};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &exhausted_limit), 0);
+  const bool has_failed =
+      serve_until([&] { return metrics_.get_value("tcp_accept_errors_total") > 0; });
+  raise_descriptor_limit();
+  EXPECT_TRUE(has_failed);
+  EXPECT_TRUE(serve_until([&] { return connect_count_ == 1; }));
+}
+
+}  // namespace
+}  // namespace kestrel

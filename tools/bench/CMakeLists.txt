@@ -1,0 +1,2 @@
+kestrel_add_library(bench kestrel_client kestrel_cluster kestrel_checker kestrel_io
+                    nlohmann_json::nlohmann_json)

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "checker/balance_check.h"
+#include "checker/checker_config.h"
+#include "checker/engine_log_check.h"
+#include "checker/exposure_check.h"
+#include "checker/refusal_check.h"
+#include "checker/restatement_check.h"
+#include "wire/ouch_messages.h"
+
+namespace kestrel::history {
+
+/// An account's state at the fences of a new session.
+struct Restatement {
+  std::uint32_t session_index = 0;
+  Sequence start_sequence{};  // Was committed before the session started.
+  std::map<OrderId, ouch::Accepted> open_orders;
+  std::vector<ouch::Executed> executions;
+  bool has_all_executions = false;  // All that the session's client had missed.
+  OrderId next_order_id{};
+  std::optional<Epoch> epoch;
+};
+
+/// Rebuilds one account's orders from its sessions' messages, and drives the checks.
+///
+/// The *view* follows the session with the latest restatement. Reports that an earlier session
+/// receives afterwards are still evidence of acks and executions, but do not change the view.
+/// Quantities and prices in reports must be in range.
+class alignas(64) AccountChecker {
+ public:
+  AccountChecker(ShardState& shard, const AccountConfig& config);
+
+  // account_checker_logs.cpp
+  void on_stream_event(const StreamEvent& event);
+  void on_engine_record(const EngineRecord& record) { engine_log_check_.on_record(state_, record); }
+  [[nodiscard]] bool is_awaiting_logs() const;
+  /// Call before finish_checks, for each execution that only one source has reported.
+  void on_unpaired_execution(const Execution& execution);
+  void finish_checks();
+
+  // account_checker_requests.cpp
+  void on_request(std::uint32_t session_index, const ouch::EnterOrder& request);
+  void on_request(std::uint32_t session_index, const ouch::ReplaceOrder& request);
+  void on_request(std::uint32_t session_index, const ouch::CancelOrder& request);
+  /// Records a replace whose id is below one that the session has already sent. The gateway may
+  /// still evaluate it, because the later request may have been lost with its connection.
+  void on_resent_replace(std::uint32_t session_index, const ouch::ReplaceOrder& request);
+  void on_mass_cancel();
+
+  // account_checker_reports.cpp
+  void on_report(std::uint32_t session_index, const ouch::Accepted& report);
+  void on_report(std::uint32_t session_index, const ouch::Replaced& report);
+  void on_report(std::uint32_t session_index, const ouch::Canceled& report);
+  void on_report(std::uint32_t session_index, const ouch::Executed& report);
+  void on_report(std::uint32_t session_index, const ouch::Rejected& report);
+  void on_report(std::uint32_t session_index, const BalanceAnswer& answer);
+
+  // account_checker_restatement.cpp
+  void on_session_start(std::uint32_t client_id);
+  void on_restatement(const Restatement& restatement);
+
+  void on_withdrawal_request(Money amount) { refusal_check_.on_withdrawal_request(amount); }
+  void allow_automatic_cancels() { restatement_check_.allow_automatic_cancels(); }
+
+  /// Prefetches the members that an order's messages and engine record use. Only stream events and
+  /// balance answers need the rest.
+  void prefetch_order_state() const {
+    prefetch_bytes(this, reinterpret_cast<const std::byte*>(&exposure_check_) -
+                             reinterpret_cast<const std::byte*>(this));
+  }
+
+  [[nodiscard]] const AccountState& get_state() const { return state_; }
+
+ private:
+  static constexpr std::uint32_t kNoSession = UINT32_MAX;
+
+  void on_trade_report(Sequence sequence, const TradeReport& report);
+  /// Returns false if the same source has reported `execution` before.
+  [[nodiscard]] bool pair_execution(Execution execution);
+
+  void add_request(std::uint32_t session_index, Order& order);
+
+  /// Returns the order that `report` opens in the view, or nullptr if there is none.
+  [[nodiscard]] Order* acknowledge_order(std::uint32_t session_index, const auto& report);
+  void mark_acked(Order& order);
+  /// Returns the change of the account's exposure.
+  Money set_open_quantity(Order& order, Quantity quantity);
+  void open_order(Order& order, Quantity quantity, ouch::OrderState state);
+  /// Returns true if `order`, which may be null, has `quantity` open.
+  [[nodiscard]] bool check_reduction(const Order* order, OrderId order_id, Quantity quantity,
+                                     const char* action) const;
+  /// Adds `report` to the executed value. Returns std::nullopt instead for a duplicate.
+  [[nodiscard]] std::optional<Execution> count_execution(const ouch::Executed& report,
+                                                         const Order* order);
+  /// `execution` precedes the view's restatement, which did not list it.
+  void on_unapplied_execution(const Execution& execution);
+
+  void apply_restated_execution(const ouch::Executed& report);
+  void resolve_order(Order& order, const Restatement& restatement);
+  void restate_order(const ouch::Accepted& report);
+
+  AccountState state_;
+  std::uint32_t view_session_index_ = kNoSession;
+  std::optional<std::uint32_t> client_id_;
+  /// One client has received the account's reports without a hole. Otherwise executions may be
+  /// missed or repeated, and requests may reuse ids.
+  bool is_continuous_ = true;
+  bool has_undelivered_executions_ = false;
+  RefusalCheck refusal_check_;
+  EngineLogCheck engine_log_check_;
+  RestatementCheck restatement_check_;
+  ExposureCheck exposure_check_;
+  BalanceCheck balance_check_;
+  Epoch view_epoch_{};
+  OrderId first_order_id_{};  // Lower ids were used before this history.
+};
+
+}  // namespace kestrel::history

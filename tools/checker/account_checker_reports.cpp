@@ -1,0 +1,222 @@
+#include "checker/account_checker.h"
+#include "core/decimal.h"
+
+// How an AccountChecker applies the live reports of a session.
+
+namespace kestrel::history {
+
+Order* AccountChecker::acknowledge_order(std::uint32_t session_index, const auto& report) {
+  Order* order = state_.orders.find_order(report.order_id);
+  if (session_index != view_session_index_) {
+    // A later session may have sent a different request under the same id.
+    if (order != nullptr && order->session_index == session_index) {
+      mark_acked(*order);
+    }
+    return nullptr;
+  }
+  if (order == nullptr || order->state != OrderState::kUnanswered) {
+    state_.add_violation(Promise::kProtocol, report.order_id,
+                         "acked with reference {}, but already answered or never sent",
+                         report.order_reference);
+    return nullptr;
+  }
+  const auto price = static_cast<Price>(report.price);
+  if (!order->is_ambiguous && (price != order->price || report.side != order->side)) {
+    state_.add_violation(Promise::kProtocol, order->id,
+                         "acked as a {} at {}, but sent as a {} at {}",
+                         is_buy(report.side) ? "buy" : "sell", format_price(price),
+                         is_buy(order->side) ? "buy" : "sell", format_price(order->price));
+  }
+  order->price = price;
+  order->side = report.side;
+  order->is_immediate = report.time_in_force == TimeInForce::kImmediateOrCancel;
+  mark_acked(*order);
+  restatement_check_.on_ack(state_, order->id, report.order_reference);
+  return order;
+}
+
+void AccountChecker::mark_acked(Order& order) {
+  state_.shard.result.counts.logged_ack_count += order.is_logged && !order.is_acked ? 1 : 0;
+  order.is_acked = true;
+  state_.highest_accepted_id = std::max(state_.highest_accepted_id, order.id);
+}
+
+Money AccountChecker::set_open_quantity(Order& order, Quantity quantity) {
+  if (quantity > order.open_quantity && !state_.check_sum_range(state_.open_value)) {
+    quantity = order.open_quantity;
+  }
+  const Money change = compute_notional(order.price, quantity) - order.get_open_value();
+  state_.open_value += change;
+  order.open_quantity = quantity;
+  order.state = quantity > 0 ? OrderState::kOpen : OrderState::kClosed;
+  return change;
+}
+
+void AccountChecker::open_order(Order& order, Quantity quantity, ouch::OrderState state) {
+  const Quantity expected_quantity =
+      order.quantity - std::min(order.quantity, order.executed_quantity);
+  if (quantity != expected_quantity && !order.is_ambiguous) {
+    state_.add_violation(Promise::kProtocol, order.id,
+                         "acked with quantity {}, but {} was requested and {} executed", quantity,
+                         order.quantity, order.executed_quantity);
+  }
+  const Money change = set_open_quantity(order, state == ouch::OrderState::kLive ? quantity : 0);
+  refusal_check_.on_exposure_change(order.request_index, change);
+  exposure_check_.check_exposure(state_, order.id, order.send_sequence);
+}
+
+void AccountChecker::on_report(std::uint32_t session_index, const ouch::Accepted& report) {
+  if (Order* order = acknowledge_order(session_index, report)) {
+    open_order(*order, report.quantity, report.state);
+  }
+}
+
+void AccountChecker::on_report(std::uint32_t session_index, const ouch::Replaced& report) {
+  Order* order = acknowledge_order(session_index, report);
+  if (order == nullptr) {
+    return;
+  }
+  Order* original = state_.orders.find_order(report.original_order_id);
+  if (original != nullptr && original->state == OrderState::kOpen) {
+    order->executed_quantity = original->executed_quantity;
+    if (!is_buy(order->side)) {
+      exposure_check_.on_sell_replaced(order->id);
+    }
+    refusal_check_.on_exposure_change(order->request_index, set_open_quantity(*original, 0));
+  } else {
+    state_.add_violation(Promise::kProtocol, order->id, "replaces order {}, which is not open",
+                         report.original_order_id);
+  }
+  open_order(*order, report.quantity, report.state);
+}
+
+void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled& report) {
+  Order* order = state_.orders.find_order(report.order_id);
+  if (session_index != view_session_index_ ||
+      !check_reduction(order, report.order_id, report.quantity, "canceled")) {
+    return;
+  }
+  const Money change = set_open_quantity(*order, order->open_quantity - report.quantity);
+  if (report.reason == CancelReason::kUser) {
+    // The report does not name its request. The latest candidate favors the gateway.
+    refusal_check_.on_exposure_change(std::max({order->request_index, order->cancel_request_index,
+                                                state_.mass_cancel_request_index}),
+                                      change);
+  } else if (report.reason == CancelReason::kImmediateOrCancel ||
+             report.reason == CancelReason::kReservePrice) {
+    refusal_check_.on_exposure_change(order->request_index, change);
+  }
+}
+
+void AccountChecker::on_report(std::uint32_t session_index, const ouch::Executed& report) {
+  Order* order = state_.orders.find_order(report.order_id);
+  const std::optional<Execution> execution = count_execution(report, order);
+  if (!execution) {
+    return;
+  }
+  if (session_index != view_session_index_) {
+    on_unapplied_execution(*execution);
+  } else if (check_reduction(order, report.order_id, report.quantity, "executed")) {
+    order->executed_quantity += report.quantity;
+    const Money change =
+        execution->get_value() + set_open_quantity(*order, order->open_quantity - report.quantity);
+    if (change != Money{}) {
+      refusal_check_.on_exposure_change(order->request_index, change);
+    }
+    if (change > Money{}) {
+      exposure_check_.check_exposure(state_, order->id, order->send_sequence);
+    }
+  }
+}
+
+bool AccountChecker::check_reduction(const Order* order, OrderId order_id, Quantity quantity,
+                                     const char* action) const {
+  const Quantity open_quantity = order != nullptr ? order->open_quantity : 0;
+  if (quantity == 0 || quantity > open_quantity) {
+    state_.add_violation(Promise::kProtocol, order_id, "{} {} with {} open", action, quantity,
+                         open_quantity);
+    return false;
+  }
+  return true;
+}
+
+std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& report,
+                                                         const Order* order) {
+  const bool has_terms =
+      order != nullptr && (!order->is_ambiguous || order->state == OrderState::kOpen);
+  const Execution execution{
+      .match_number = report.match_number,
+      .account_id = state_.id,
+      .order_id = report.order_id,
+      .quantity = report.quantity,
+      .price = static_cast<Price>(report.price),
+      .liquidity = report.liquidity,
+      .reserve_price = has_terms && is_buy(order->side) ? order->price : Price{}};
+  if (has_terms &&
+      (is_buy(order->side) ? execution.price > order->price : execution.price < order->price)) {
+    state_.add_violation(Promise::kProtocol, order->id, "executed at {}, through its limit {}",
+                         format_price(execution.price), format_price(order->price));
+  }
+  if (!state_.check_sum_range(state_.executed_value)) {
+    return std::nullopt;
+  }
+  if (state_.shard.has_stream() && !pair_execution(execution)) {
+    if (is_continuous_) {
+      state_.add_violation(Promise::kExactBalance, report.order_id,
+                           "match {} reached the client more often than the stream",
+                           report.match_number);
+    }
+    return std::nullopt;
+  }
+  state_.executed_value += execution.get_value();
+  state_.highest_accepted_id = std::max(state_.highest_accepted_id, report.order_id);
+  return execution;
+}
+
+void AccountChecker::on_unapplied_execution(const Execution& execution) {
+  refusal_check_.on_exposure_change(0, execution.get_value());
+  restatement_check_.on_unapplied_execution(execution);
+}
+
+void AccountChecker::on_report(std::uint32_t session_index, const ouch::Rejected& report) {
+  const bool is_balance_reject = report.reason == RejectReason::kInsufficientBalance;
+  state_.shard.result.counts.balance_reject_count += is_balance_reject ? 1 : 0;
+  Order* order = state_.orders.find_order(report.order_id);
+  if (order == nullptr || order->is_ambiguous || order->session_index != session_index) {
+    return;
+  }
+  if (order->is_acked) {
+    state_.add_violation(Promise::kProtocol, order->id, "rejected with reason {:#x} after its ack",
+                         to_underlying(report.reason));
+    return;
+  }
+  order->state = OrderState::kClosed;
+  if (is_balance_reject && !report.stream_sequence) {
+    state_.add_violation(Promise::kProtocol, order->id,
+                         "the balance reject names no stream sequence");
+  } else if (is_balance_reject && session_index == view_session_index_) {
+    refusal_check_.on_balance_reject(state_, *order, *report.stream_sequence);
+  } else if (report.reason == RejectReason::kStaleEpoch ||
+             report.reason == RejectReason::kAccountKilled) {
+    refusal_check_.on_request_in_doubt(state_, order->request_index);
+  }
+  // An engine may have ignored a replace, which frees its id for the resend that is refused here.
+  const bool is_resent_replace = order->is_resent && order->original_id != OrderId{};
+  order->is_refused_for_gap = report.reason == RejectReason::kStreamGap && !is_resent_replace;
+  check_gap_refusal(state_, *order);
+}
+
+void AccountChecker::on_report(std::uint32_t session_index, const BalanceAnswer& answer) {
+  balance_check_.on_answer(state_, answer);
+  if (session_index != view_session_index_) {
+    return;
+  }
+  if (answer.reserved == state_.open_value) {
+    refusal_check_.on_withdrawals_settled(answer.sequence);
+  }
+  if (state_.shard.is_quiescent) {
+    balance_check_.set_final_answer(state_, answer);
+  }
+}
+
+}  // namespace kestrel::history

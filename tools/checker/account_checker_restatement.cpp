@@ -1,0 +1,111 @@
+#include "checker/account_checker.h"
+#include "core/decimal.h"
+
+// How an AccountChecker moves its view to a new session.
+
+namespace kestrel::history {
+
+void AccountChecker::on_session_start(std::uint32_t client_id) {
+  is_continuous_ &= client_id_.value_or(client_id) == client_id;
+  client_id_ = client_id;
+}
+
+void AccountChecker::on_restatement(const Restatement& restatement) {
+  if (restatement.epoch && *restatement.epoch < view_epoch_) {
+    return;  // Two logins raced, and the later one was observed first.
+  }
+  if (view_session_index_ == kNoSession) {
+    // Restated executions are ignored here, because they may precede the history's stream.
+    first_order_id_ = restatement.next_order_id;
+  } else {
+    is_continuous_ &= restatement.has_all_executions;
+    for (const ouch::Executed& report : restatement.executions) {
+      apply_restated_execution(report);
+    }
+  }
+  for (Order& order : state_.orders.get_orders()) {
+    resolve_order(order, restatement);
+  }
+  for (const auto& [order_id, report] : restatement.open_orders) {
+    restate_order(report);
+  }
+  ++state_.shard.result.counts.restatement_count;
+  view_session_index_ = restatement.session_index;
+  view_epoch_ = restatement.epoch.value_or(view_epoch_);
+  engine_log_check_.prune_stale_requests(state_);
+  exposure_check_.check_exposure(state_, state_.highest_accepted_id, restatement.start_sequence);
+}
+
+void AccountChecker::apply_restated_execution(const ouch::Executed& report) {
+  Order* order = state_.orders.find_order(report.order_id);
+  const std::optional<Execution> execution = count_execution(report, order);
+  if (!execution) {
+    return;
+  }
+  if (order != nullptr) {
+    // The execution may have followed a partial cancel whose report was lost.
+    order->cancel_quantity -= std::min(order->cancel_quantity, report.quantity);
+  }
+  if (order != nullptr && order->state == OrderState::kUnanswered) {
+    mark_acked(*order);
+    order->executed_quantity += report.quantity;
+    if (order->executed_quantity > order->quantity && !order->is_ambiguous) {
+      state_.add_violation(Promise::kProtocol, order->id, "executed {} of {}",
+                           order->executed_quantity, order->quantity);
+    }
+  } else if (!is_continuous_) {
+    // An earlier restatement may already have removed this quantity from the view.
+    on_unapplied_execution(*execution);
+    if (order != nullptr) {
+      set_open_quantity(*order,
+                        order->open_quantity - std::min(order->open_quantity, report.quantity));
+    }
+  } else if (check_reduction(order, report.order_id, report.quantity, "executed")) {
+    set_open_quantity(*order, order->open_quantity - report.quantity);
+  }
+}
+
+/// Compares `order` with its restatement, and closes it. restate_order reopens it.
+void AccountChecker::resolve_order(Order& order, const Restatement& restatement) {
+  const auto entry = restatement.open_orders.find(order.id);
+  const bool is_restated = entry != restatement.open_orders.end();
+  const Quantity restated_quantity = is_restated ? entry->second.quantity : 0;
+  const bool is_unanswered = order.state == OrderState::kUnanswered;
+  if (is_unanswered && order.session_index == restatement.session_index && !is_restated) {
+    return;
+  }
+  if (is_unanswered) {
+    refusal_check_.on_request_in_doubt(state_, order.request_index);
+  }
+  const Quantity highest_quantity = is_unanswered ? order.quantity : order.open_quantity;
+  if (is_restated && is_continuous_ && !order.is_ambiguous &&
+      (restated_quantity > highest_quantity || entry->second.price != to_underlying(order.price))) {
+    state_.add_violation(Promise::kDurableAck, order.id,
+                         "restated as {} at {}, but at most {} at {} was open", restated_quantity,
+                         format_price(static_cast<Price>(entry->second.price)), highest_quantity,
+                         format_price(order.price));
+  }
+  restatement_check_.compare_order(state_, order, restated_quantity, restatement.next_order_id);
+  set_open_quantity(order, 0);
+}
+
+void AccountChecker::restate_order(const ouch::Accepted& report) {
+  Order* order = state_.orders.find_order(report.order_id);
+  if (order == nullptr) {
+    if (view_session_index_ != kNoSession && is_continuous_) {
+      state_.add_violation(Promise::kDurableAck, report.order_id,
+                           "restated with {} open, but closed or never sent", report.quantity);
+    }
+    order =
+        &state_.orders.insert_order({.id = report.order_id, .is_acked = true, .is_logged = true});
+  }
+  order->price = static_cast<Price>(report.price);
+  order->side = report.side;
+  order->executed_quantity = report.executed_quantity;
+  // A cancel in doubt takes effect only if it is sent again, after all requests so far.
+  order->cancel_request_index = order->cancel_quantity < report.quantity ? UINT32_MAX : 0;
+  mark_acked(*order);
+  set_open_quantity(*order, report.quantity);
+}
+
+}  // namespace kestrel::history

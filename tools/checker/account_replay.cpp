@@ -1,0 +1,112 @@
+#include "checker/account_replay.h"
+
+#include <algorithm>
+
+#include "core/prefetch.h"
+
+namespace kestrel::history {
+
+std::uint64_t TradeRing::append_entry(const Entry& entry) {
+  constexpr std::size_t kPrefetchDistance = 32;
+  prefetch_line(entries_.data() + ((entry_count_ + kPrefetchDistance) & (capacity_ - 1)));
+  if (entries_.size() < capacity_) {
+    entries_.push_back(entry);
+  } else {
+    entries_[entry_count_ & (capacity_ - 1)] = entry;
+  }
+  return entry_count_++;
+}
+
+const TradeRing::Entry* TradeRing::find_entry(std::uint64_t index) const {
+  return entry_count_ - index <= capacity_ ? &entries_[index & (capacity_ - 1)] : nullptr;
+}
+
+void AccountReplay::apply_trade(Sequence sequence, const TradeReport& report, TradeRing& ring) {
+  traded_value_ += compute_notional(report.price, report.quantity);
+  last_trade_ = {sequence, ring.append_entry({last_trade_, report.order_id, report.quantity,
+                                              report.price, report.reserve_price})};
+}
+
+bool AccountReplay::apply_transfer(Sequence sequence, Money amount) {
+  Period period = periods_.back();
+  period.net_deposits += amount;
+  if (std::abs(period.net_deposits.units) > kMaxBalance.units) {
+    return false;
+  }
+  period.withdrawn_amount -= std::min(amount, Money{}).units;
+  append_period(sequence, period);
+  return true;
+}
+
+void AccountReplay::reset_filled(Sequence sequence) {
+  Period period = periods_.back();
+  period.traded_value_at_reset = traded_value_;
+  append_period(sequence, period);
+}
+
+void AccountReplay::set_baseline(Amounts amounts) {
+  has_baseline_ = true;
+  baseline_ = amounts;
+  latest_limit_ = compute_limit(periods_.back());
+}
+
+std::optional<AccountReplay::LaterTrades> AccountReplay::sum_trades_after(
+    Sequence sequence, const TradeRing& ring, OrderId end_order_id) const {
+  LaterTrades sums;
+  for (TradeRing::Link link = last_trade_; link.sequence > sequence;) {
+    const TradeRing::Entry* entry = ring.find_entry(link.index);
+    if (entry == nullptr) {
+      return std::nullopt;
+    }
+    const Money value = compute_notional(entry->price, entry->quantity);
+    sums.value += value;
+    if (entry->order_id < end_order_id) {
+      sums.surplus += compute_notional(entry->reserve_price, entry->quantity) - value;
+    }
+    link = entry->previous;
+  }
+  return sums;
+}
+
+AccountReplay::Amounts AccountReplay::get_amounts(Sequence sequence,
+                                                  const LaterTrades& later_trades) const {
+  return compute_amounts(*find_period(sequence), traded_value_ - later_trades.value);
+}
+
+Money AccountReplay::get_highest_limit(Sequence first, Sequence last) const {
+  auto period = find_period(first);
+  Money limit = compute_limit(*period);
+  for (++period; period != periods_.end() && period->first_sequence <= last; ++period) {
+    limit = std::max(limit, compute_limit(*period));
+  }
+  return limit;
+}
+
+WithdrawalSum AccountReplay::get_withdrawn_amount(Sequence sequence) const {
+  return find_period(sequence)->withdrawn_amount;
+}
+
+std::vector<AccountReplay::Period>::const_iterator AccountReplay::find_period(
+    Sequence sequence) const {
+  return std::ranges::upper_bound(periods_, sequence, {}, &Period::first_sequence) - 1;
+}
+
+AccountReplay::Amounts AccountReplay::compute_amounts(const Period& period,
+                                                      Money traded_value) const {
+  return {baseline_.balance + period.net_deposits,
+          period.traded_value_at_reset ? traded_value - *period.traded_value_at_reset
+                                       : traded_value + baseline_.filled};
+}
+
+Money AccountReplay::compute_limit(const Period& period) const {
+  const Amounts amounts = compute_amounts(period, Money{});
+  return amounts.balance - amounts.filled;
+}
+
+void AccountReplay::append_period(Sequence sequence, Period period) {
+  period.first_sequence = sequence;
+  periods_.push_back(period);
+  latest_limit_ = compute_limit(period);
+}
+
+}  // namespace kestrel::history

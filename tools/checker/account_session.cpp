@@ -1,0 +1,68 @@
+#include "checker/account_session.h"
+
+namespace kestrel::history {
+
+AccountSession::AccountSession(AccountChecker& account, std::uint32_t session_index)
+    : account_{&account}, session_index_{session_index}, recovery_{std::make_unique<Recovery>()} {
+  recovery_->restatement.session_index = session_index;
+  recovery_->restatement.start_sequence = account.get_state().shard.stream_sequence;
+}
+
+void AccountSession::on_request(const ouch::AccountQuery& request) {
+  if (recovery_ && (request.is_restated || request.execution_cursor)) {
+    recovery_->expects_end_marker = true;
+    recovery_->restatement.has_all_executions = request.execution_cursor.has_value();
+  }
+}
+
+void AccountSession::on_report(const ouch::AccountQueryResponse& report) {
+  if (recovery_ && report.execution_cursor) {
+    Restatement& restatement = recovery_->restatement;
+    restatement.has_all_executions &= !report.is_history_unavailable;
+    restatement.next_order_id = report.next_order_id;
+    restatement.epoch = report.epoch;
+    highest_used_id_ = std::max(highest_used_id_, OrderId{to_underlying(report.next_order_id) - 1});
+    finish_recovery();
+  }
+  if (report.balance && report.reserved && report.filled && report.stream_sequence) {
+    on_report(BalanceAnswer{*report.stream_sequence,
+                            report.epoch.value_or(Epoch{}),
+                            {*report.balance, *report.filled},
+                            *report.reserved});
+  }
+}
+
+void AccountSession::buffer_report(const LiveReport& report) {
+  const auto* accepted = std::get_if<ouch::Accepted>(&report);
+  const auto* executed = std::get_if<ouch::Executed>(&report);
+  const auto* rejected = std::get_if<ouch::Rejected>(&report);
+  if (accepted != nullptr && accepted->is_restated) {
+    if (!recovery_->restatement.open_orders.emplace(accepted->order_id, *accepted).second) {
+      account_->get_state().add_violation(Promise::kProtocol, accepted->order_id,
+                                          "restated twice in one session");
+    }
+  } else if (executed != nullptr && executed->is_restated) {
+    recovery_->restatement.executions.push_back(*executed);
+  } else if (rejected != nullptr && rejected->reason != RejectReason::kInsufficientBalance) {
+    account_->on_report(session_index_, *rejected);  // Does not depend on the view.
+  } else {
+    recovery_->live_reports.push_back(report);
+    // Without an end marker, a decision on the balance shows that every engine has restated.
+    const bool is_decision = executed == nullptr && !std::holds_alternative<ouch::Canceled>(report);
+    if (is_decision && !recovery_->expects_end_marker) {
+      recovery_->restatement.next_order_id = OrderId{UINT32_MAX};
+      finish_recovery();
+    }
+  }
+}
+
+void AccountSession::finish_recovery() {
+  const std::unique_ptr<Recovery> recovery = std::move(recovery_);
+  account_->on_restatement(recovery->restatement);
+  for (const LiveReport& report : recovery->live_reports) {
+    std::visit([this](const auto& message) { account_->on_report(session_index_, message); },
+               report);
+  }
+}
+
+}  // namespace kestrel::history

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <utility>
+
+#include "checker/account_replay.h"
+#include "checker/check_result.h"
+#include "checker/execution_matcher.h"
+#include "checker/order_table.h"
+#include "core/decimal.h"
+
+namespace kestrel::history {
+
+/// Indexed by EngineId. In a cluster of the usual size, it needs no allocation of its own.
+template <typename Value>
+using EngineVector = boost::container::small_vector<Value, 8>;
+
+/// What the accounts of one shard share.
+struct ShardState {
+  std::size_t engine_count = 0;
+  bool has_other_clients = false;
+  bool is_quiescent = false;
+  bool has_new_cancel_on_disconnect = false;  // Some login enabled it after genesis.
+  Sequence stream_sequence{};                 // All events through it have been applied.
+  Sequence expiry_end_sequence{};  // An order sent before it may have expired with its day.
+  CheckResult result;
+  TradeRing trades;
+  ExecutionMatcher executions;
+
+  [[nodiscard]] bool has_stream() const { return result.is_stream_checked; }
+  [[nodiscard]] bool has_engine_logs() const { return result.are_engine_logs_checked; }
+};
+
+/// One account as its clients and the stream show it. All checks read this.
+struct AccountState {
+  ShardState& shard;
+  AccountId id{};
+  RequestIndex request_count = 0;
+  OrderTable orders;
+  Money open_value;      // Of the open orders, at their limit prices.
+  Money executed_value;  // Received by a client, or traded before the first login.
+  OrderId highest_accepted_id{};
+  RequestIndex mass_cancel_request_index = 0;  // Of the latest one; 0 for none.
+  Epoch spent_epoch{};                         // The highest with a valid order in an engine's log.
+  bool has_range_error = false;
+  AccountReplay replay;
+  Money reserved_volume;  // Of all trade reports, at their reserve prices.
+
+  /// Returns whether `sum` leaves room for another order or trade. The first false result adds a
+  /// source error, because the caller then omits that order or trade.
+  [[nodiscard]] bool check_sum_range(Money sum) {
+    constexpr Money kMaxSum{2 * kMaxBalance.units};
+    if (sum > kMaxSum && !std::exchange(has_range_error, true)) [[unlikely]] {
+      shard.result.source_errors.push_back(fmt::format(
+          "the orders or trades of account {} sum to more than {}", id, format_money(kMaxSum)));
+    }
+    return sum <= kMaxSum;
+  }
+
+  /// Returns what the clients' reports show to have been spent, to compare with a replay's limit.
+  [[nodiscard]] Money get_exposure() const { return open_value + executed_value; }
+
+  template <typename... Arguments>
+  void add_violation(Promise promise, OrderId order_id, fmt::format_string<Arguments...> format,
+                     Arguments... arguments) const {
+    shard.result.add_violation(promise, id, order_id, format, std::move(arguments)...);
+  }
+
+  void skip_check() const { ++shard.result.counts.skipped_check_count; }
+};
+
+}  // namespace kestrel::history

@@ -1,0 +1,41 @@
+#include "checker/checker_config.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <numeric>
+
+namespace kestrel::history {
+
+AccountFilter make_account_filter(std::span<const AccountId> account_ids) {
+  const std::uint32_t lowest_id = to_underlying(std::ranges::min(account_ids));
+  std::uint32_t modulus = 0;
+  for (const AccountId account_id : account_ids) {
+    modulus = std::gcd(modulus, to_underlying(account_id) - lowest_id);
+  }
+  return modulus == 0 ? AccountFilter{UINT32_MAX, lowest_id}
+                      : AccountFilter{modulus, lowest_id % modulus};
+}
+
+CheckerConfig make_checker_config(const Genesis& genesis, std::size_t engine_count) {
+  boost::unordered_flat_set<AccountId> cancel_on_disconnect_ids;
+  for (const Login& login : genesis.logins) {
+    if (login.credential.cancel_on_disconnect) {
+      cancel_on_disconnect_ids.insert(login.account_ids.begin(), login.account_ids.end());
+    }
+  }
+  CheckerConfig config{.engine_count = engine_count,
+                       .start_sequence = Sequence{get_generation_base(genesis.generation)}};
+  for (const GenesisAccount& account : genesis.accounts) {
+    const bool prevents_self_trades =
+        account.limits.self_trade_prevention != SelfTradePrevention::kOff;
+    config.accounts.push_back(
+        {.id = account.id,
+         .has_automatic_cancels =
+             prevents_self_trades || cancel_on_disconnect_ids.contains(account.id),
+         .balance = account.balance,
+         .filled = account.filled});
+  }
+  return config;
+}
+
+}  // namespace kestrel::history

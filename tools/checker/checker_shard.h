@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "checker/check_result.h"
+#include "checker/checker_config.h"
+#include "checker/history_file.h"
+#include "checker/input_backlog.h"
+#include "checker/log_queue.h"
+#include "core/bytes.h"
+
+namespace kestrel::history {
+
+class ShardAccounts;
+
+/// Checks a subset of the accounts. One thread calls it, in the order in which that thread sent and
+/// received the messages. Messages and log batches wait in a bounded backlog, so that the thread
+/// can check them when it has nothing to send. Their order, and so the result, stays the same.
+class alignas(64) CheckerShard {
+ public:
+  CheckerShard(const CheckerConfig& config, std::size_t shard_index, LogQueue& log_queue);
+  ~CheckerShard();
+
+  /// Starts a session whose reports are numbered from 1. A reconnect that resumes a session keeps
+  /// its id. `account_ids` is indexed by UserRefIdx. Sessions with equal `client_id` continue each
+  /// other: together they must receive each execution exactly once.
+  [[nodiscard]] SessionId on_session_start(std::uint32_t client_id,
+                                           std::span<const AccountId> account_ids);
+  /// The client will neither read nor resume the session.
+  void on_session_end(SessionId session_id);
+
+  /// `message` is an OUCH message without its SoupBinTCP header. Report a request, and each resend
+  /// of it, before the next advance_checks that follows its transmission.
+  void on_request(SessionId session_id, Bytes message) {
+    queue_message(session_id, /*is_report=*/false, message);
+  }
+  void on_report(SessionId session_id, Bytes message) {
+    queue_message(session_id, /*is_report=*/true, message);
+  }
+
+  /// Reports an attempt to withdraw. One that is reserved but never commits is not on the stream,
+  /// and would make a correct refusal look wrong.
+  void on_withdrawal_request(AccountId account_id, Money amount);
+
+  /// Declares that trading has ended: no request or withdrawal is in flight, and none will follow.
+  /// Query each balance afterwards: `reserved` must then equal the open orders exactly, and the
+  /// account must have received every execution.
+  void on_quiescence();
+
+  /// Appends the published log batches to the backlog, and checks a small part of it. Returns
+  /// false, after one atomic load, if there is no complete batch.
+  bool advance_checks();
+  /// Checks the whole backlog and then the next log batch. Returns false if there is no such batch.
+  bool check_log_batch();
+
+  /// Returns the findings as of the latest log batch. Some appear only in Checker::finish_checks.
+  [[nodiscard]] const CheckResult& get_result() const;
+
+ private:
+  friend class Checker;
+
+  void queue_message(SessionId session_id, bool is_report, Bytes message) {
+    MessageBatch& batch = backlog_.get_open_batch();
+    batch.add_message(session_id, is_report, message);
+    if (batch.is_full()) {
+      close_batch(/*precedes_log_batch=*/false);
+    }
+  }
+  [[nodiscard]] std::size_t count_new_log_batches() const {
+    return log_queue_.get_size() - queued_log_batch_count_;
+  }
+  void queue_log_batch();
+  /// If the backlog is full, first checks its oldest entry.
+  void close_batch(bool precedes_log_batch);
+  void check_backlog();
+  void check_oldest_entry();
+
+  [[nodiscard]] bool is_awaiting_logs() const;
+  void finish_checks();
+
+  std::unique_ptr<ShardAccounts> accounts_;
+  InputBacklog backlog_;
+  LogQueue& log_queue_;
+  std::size_t queued_log_batch_count_ =
+      0;  // In the backlog. They stay in log_queue_ until checked.
+  HistoryWriter writer_;
+};
+
+}  // namespace kestrel::history

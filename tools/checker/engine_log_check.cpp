@@ -1,0 +1,104 @@
+#include "checker/engine_log_check.h"
+
+#include "core/decimal.h"
+
+namespace kestrel::history {
+
+void EngineLogCheck::on_record(AccountState& account, const EngineRecord& record) {
+  const std::size_t engine_index = to_underlying(record.engine_id);
+  if (engine_index >= fences_.size()) {
+    fences_.resize(std::max(engine_index + 1, account.shard.engine_count));
+  }
+  Fence& fence = fences_[engine_index];
+  if (record.type != EngineRecordType::kFence) {
+    on_order_record(account, record, fence);
+  } else if (record.epoch > fence.epoch) {
+    fence = {record.epoch, record.gateway_id};
+  } else if (record.epoch == fence.epoch && record.gateway_id != fence.gateway_id) {
+    account.add_violation(Promise::kSingleOwner, {}, "gateways {} and {} both hold epoch {}",
+                          fence.gateway_id, record.gateway_id, record.epoch);
+  }
+}
+
+void EngineLogCheck::on_order_record(AccountState& account, const EngineRecord& record,
+                                     const Fence& fence) {
+  Order* order = account.orders.find_order(record.order_id);
+  if (order == nullptr) {
+    return;
+  }
+  const bool is_enter = record.type == EngineRecordType::kEnter;
+  const bool has_equal_terms = order->quantity == record.quantity && order->price == record.price &&
+                               is_enter == (order->original_id == OrderId{});
+  if (!has_equal_terms && !order->is_ambiguous) {
+    return;
+  }
+  if (fence != Fence{record.epoch, record.gateway_id} || record.epoch < order->minimum_epoch) {
+    stale_requests_[order->id] = {record, fence};
+    return;
+  }
+  // An order from before this history has request_index 0 and counts as logged from the start.
+  if (order->is_logged && is_enter && !order->is_ambiguous && order->request_index != 0) {
+    account.add_violation(Promise::kProtocol, order->id, "entered a second time, at engine {}",
+                          record.engine_id);
+  }
+  account.shard.result.counts.logged_ack_count += order->is_acked && !order->is_logged ? 1 : 0;
+  order->is_logged = true;
+  account.spent_epoch = std::max(account.spent_epoch, record.epoch);
+  check_gap_refusal(account, *order);
+}
+
+void EngineLogCheck::prune_stale_requests(AccountState& account) {
+  std::erase_if(stale_requests_, [&](const auto& entry) {
+    return account.orders.find_order(entry.first) == nullptr;
+  });
+}
+
+bool EngineLogCheck::is_awaiting_logs(const AccountState& account) const {
+  return account.shard.has_engine_logs() &&
+         (std::ranges::any_of(account.orders.get_orders(), &Order::is_awaiting_log) ||
+          std::ranges::any_of(
+              fences_, [&](const Fence& fence) { return fence.epoch < account.spent_epoch; }));
+}
+
+void EngineLogCheck::finish_checks(const AccountState& account) const {
+  if (!account.shard.has_engine_logs()) {
+    return;
+  }
+  for (const Order& order : account.orders.get_orders()) {
+    if (order.is_awaiting_log()) {
+      report_unlogged_order(account, order);
+    }
+  }
+  for (std::size_t engine_index = 0; engine_index < fences_.size(); ++engine_index) {
+    if (fences_[engine_index].epoch < account.spent_epoch) {
+      account.add_violation(Promise::kSingleOwner, {},
+                            "epoch {} has spent, but engine {} is fenced only at epoch {}",
+                            account.spent_epoch, engine_index, fences_[engine_index].epoch);
+    }
+  }
+}
+
+void EngineLogCheck::report_unlogged_order(const AccountState& account, const Order& order) const {
+  const auto entry = stale_requests_.find(order.id);
+  if (entry == stale_requests_.end()) {
+    account.add_violation(Promise::kDurableAck, order.id,
+                          "acked for {} at {}, but in no engine's committed log", order.quantity,
+                          format_price(order.price));
+    return;
+  }
+  const auto& [record, fence] = entry->second;
+  account.add_violation(Promise::kSingleOwner, order.id,
+                        "accepted under epoch {} of gateway {}, but engine {} was fenced at epoch "
+                        "{} of gateway {}, and epoch {} had spent",
+                        record.epoch, record.gateway_id, record.engine_id, fence.epoch,
+                        fence.gateway_id, order.minimum_epoch);
+}
+
+void check_gap_refusal(const AccountState& account, const Order& order) {
+  if (order.is_refused_for_gap && order.is_logged) {
+    account.add_violation(Promise::kGapRefusal, order.id,
+                          "refused for a stream gap, but in an engine's committed log");
+  }
+}
+
+}  // namespace kestrel::history

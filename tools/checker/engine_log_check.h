@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "checker/account_state.h"
+#include "checker/log_batch.h"
+
+namespace kestrel::history {
+
+/// P2 and P4: each acked order is in an engine's log, under the epoch of that engine's latest
+/// fence, and an epoch that spends has been fenced at every engine.
+class EngineLogCheck {
+ public:
+  void on_record(AccountState& account, const EngineRecord& record);
+  /// Erases the stale requests whose orders have left the table without an ack.
+  void prune_stale_requests(AccountState& account);
+  [[nodiscard]] bool is_awaiting_logs(const AccountState& account) const;
+  void finish_checks(const AccountState& account) const;
+
+ private:
+  struct Fence {
+    Epoch epoch{};
+    GatewayId gateway_id = kNoGateway;
+
+    bool operator==(const Fence&) const = default;
+  };
+
+  /// A logged request that its engine had to reject.
+  struct StaleRequest {
+    EngineRecord record;
+    Fence fence;
+  };
+
+  void on_order_record(AccountState& account, const EngineRecord& record, const Fence& fence);
+  void report_unlogged_order(const AccountState& account, const Order& order) const;
+
+  EngineVector<Fence> fences_;
+  std::map<OrderId, StaleRequest> stale_requests_;
+};
+
+/// P5: an order that was refused for a stream gap must not have reached an engine.
+void check_gap_refusal(const AccountState& account, const Order& order);
+
+}  // namespace kestrel::history

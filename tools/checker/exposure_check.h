@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "checker/account_state.h"
+
+namespace kestrel::history {
+
+/// P1: the exposure that a session's reports show never exceeds the limit.
+///
+/// A gateway reports a cancel before the ack of any order that it funded. It may, however, have
+/// read a deposit, a day roll or a buy's price improvement on the stream before the checker or the
+/// client learns of it. So an excess is a violation only if it remains once the stream has passed
+/// the approval: at a trade of that order or a later one, or at the end of the history.
+class ExposureCheck {
+ public:
+  /// Call after each increase. `send_sequence` was committed before its cause was sent.
+  void check_exposure(const AccountState& account, OrderId order_id, Sequence send_sequence) {
+    if (account.get_exposure() > account.replay.get_latest_limit() && account.shard.has_stream()) {
+      add_excess(account, order_id, send_sequence);
+    }
+  }
+
+  /// Each takes the execution as the first source reported it.
+  void on_first_report(const Execution& execution);
+  void on_second_report(const Execution& execution);
+  /// The current excesses count the original of `order_id`, whose trade reports may yet show that
+  /// the gateway had a release. A replace without trades releases nothing before its ack.
+  void on_sell_replaced(OrderId order_id);
+
+  void on_trade_report(const AccountState& account, const TradeReport& report) {
+    highest_traded_id_ = std::max(highest_traded_id_, report.order_id);
+    if (!excesses_.empty()) {
+      credit_sell_replacement(report);
+      resolve_excesses(account);
+    }
+  }
+
+  /// Call when the limit has changed.
+  void resolve_excesses(const AccountState& account);
+  void finish_checks(const AccountState& account) {
+    highest_traded_id_ = OrderId{UINT32_MAX};
+    resolve_excesses(account);
+  }
+
+ private:
+  struct Excess {
+    Money exposure;
+    Sequence send_sequence{};
+    OrderId order_id{};
+    OrderId last_approved_id{};                 // Of the orders that `exposure` includes.
+    std::vector<OrderId> sell_replacement_ids;  // Approved before, but acked after.
+  };
+
+  void credit_sell_replacement(const TradeReport& report);
+  void add_excess(const AccountState& account, OrderId order_id, Sequence send_sequence);
+  /// Returns false if the result depends on events that have yet to arrive.
+  [[nodiscard]] bool resolve_excess(const AccountState& account, const Excess& excess) const;
+
+  Money undelivered_improvement_;  // On the stream, but not yet at the client.
+  OrderId highest_traded_id_{};
+  std::vector<Excess> excesses_;
+};
+
+}  // namespace kestrel::history

@@ -1,0 +1,123 @@
+#include "channel/command_reader.h"
+#include "checker/log_reader.h"
+#include "checker/replica_cursor.h"
+#include "replication/committed_log_reader.h"
+#include "stream/trade_journal_reader.h"
+
+namespace kestrel::history {
+namespace {
+
+constexpr std::size_t kMaxRecordsPerPoll = 32;
+
+class JournalStreamReader final : public StreamReader {
+ public:
+  JournalStreamReader(const Deployment& deployment, std::uint8_t generation)
+      : cursor_{deployment, make_sequencer_node(), [generation](DiskReader& disk) {
+                  return TradeJournalReader::open(disk, generation);
+                }} {}
+
+  Result<Sequence> find_last_sequence() override {
+    Sequence last_sequence{};
+    KESTREL_RETURN_IF_ERROR(cursor_.visit_replicas([&](const TradeJournalReader& journal) {
+      last_sequence = std::max(last_sequence, journal.get_last_sequence());
+      return Result<>{};
+    }));
+    return last_sequence;
+  }
+
+  void start_after(Sequence sequence) override { next_sequence_ = sequence + 1; }
+
+  bool poll_log(LogRouter& router, MonotonicTime now) override {
+    const auto read_record = [&](TradeJournalReader& journal) {
+      return journal.read_events(next_sequence_).map([&](EventSpan events) {
+        for (const StreamEvent& event : events) {
+          router.on_stream_event(event);
+        }
+        next_sequence_ = next_sequence_ + events.size();
+        return !events.empty();
+      });
+    };
+    return cursor_.poll_records(now, kMaxRecordsPerPoll, read_record);
+  }
+
+  Result<> check_health(MonotonicTime /*now*/) const override { return cursor_.check_health(); }
+
+ private:
+  ReplicaCursor<TradeJournalReader> cursor_;
+  Sequence next_sequence_{};
+};
+
+class EngineLogReader final : public LogReader {
+ public:
+  EngineLogReader(const Deployment& deployment, EngineId engine_id)
+      : engine_id_{engine_id},
+        cursor_{deployment, make_engine_node(engine_id), CommittedLogReader::open} {}
+
+  /// Reads the retained entries only to learn the channels' positions.
+  Result<> skip_to_end() {
+    return cursor_.visit_replicas([&](CommittedLogReader& log) {
+      if (next_index_ < log.get_first_index()) {
+        next_index_ = log.get_first_index();
+        command_reader_ = {};
+      }
+      Result<bool> has_entry = true;
+      while (has_entry.value_or(false)) {
+        has_entry = read_entry(log, nullptr);
+      }
+      return has_entry.map([](bool /*has_entry*/) {});
+    });
+  }
+
+  LogSource get_source() const override { return LogSource::kEngineLogs; }
+
+  bool poll_log(LogRouter& router, MonotonicTime now) override {
+    return cursor_.poll_records(now, kMaxRecordsPerPoll,
+                                [&](CommittedLogReader& log) { return read_entry(log, &router); });
+  }
+
+  Result<> check_health(MonotonicTime /*now*/) const override { return cursor_.check_health(); }
+
+ private:
+  /// Discards the entry's messages if `router` is null.
+  Result<bool> read_entry(CommittedLogReader& log, LogRouter* router) {
+    log.seek_to_index(next_index_);
+    const auto entry = log.read_next_entry();
+    KESTREL_RETURN_IF_ERROR(entry);
+    if (!*entry) {
+      return false;
+    }
+    if (!command_reader_) {
+      command_reader_.emplace(next_index_);
+    }
+    Bytes commands = (*entry)->get_commands();
+    while (const auto command = consume_command(commands)) {
+      const CommandReader::Delivery delivery = command_reader_->read_command(*command);
+      if (router != nullptr) {
+        router->on_engine_messages(engine_id_, delivery.peer, delivery.messages);
+      }
+    }
+    ++next_index_;
+    return true;
+  }
+
+  EngineId engine_id_;
+  ReplicaCursor<CommittedLogReader> cursor_;
+  std::optional<CommandReader> command_reader_;
+  std::uint64_t next_index_ = 1;
+};
+
+}  // namespace
+
+std::unique_ptr<StreamReader> make_journal_stream_reader(const Deployment& deployment,
+                                                         std::uint8_t generation) {
+  return std::make_unique<JournalStreamReader>(deployment, generation);
+}
+
+Result<std::unique_ptr<LogReader>> open_engine_log_reader(const Deployment& deployment,
+                                                          EngineId engine_id) {
+  auto reader = std::make_unique<EngineLogReader>(deployment, engine_id);
+  KESTREL_RETURN_IF_ERROR(reader->skip_to_end());
+  return reader;
+}
+
+}  // namespace kestrel::history

@@ -1,0 +1,142 @@
+#include "checker/log_feeder.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+
+#include "checker/log_reader.h"
+#include "cluster/host_addresses.h"
+
+namespace kestrel::history {
+namespace {
+
+constexpr Duration kIdleInterval = 1ms;
+constexpr Duration kFailureTimeout = 30s;  // Longer than any outage that a fault test injects.
+constexpr Duration kMinFinishTime = 100ms;
+
+/// A used cluster's stream is replayed from genesis up to this length, which takes about a second.
+constexpr std::uint64_t kMaxReplayedEventCount = 4'000'000;
+
+bool is_role_local(const Deployment& deployment, Role role) {
+  return std::ranges::all_of(deployment.nodes, [&](const NodeConfig& node) {
+    return node.id.role != role || is_local_address(deployment.get_address(node));
+  });
+}
+
+bool can_replay_events(std::uint64_t event_count, const StreamConfig& config) {
+  const bool is_retained = config.journal_retention_bytes == 0 ||
+                           2 * event_count * sizeof(StreamEvent) <= config.journal_retention_bytes;
+  return is_retained && event_count <= kMaxReplayedEventCount;
+}
+
+}  // namespace
+
+struct LogFeeder::Feed {
+  std::unique_ptr<LogReader> reader;
+  MonotonicTime healthy_time = read_clocks().monotonic;
+};
+
+LogFeeder::LogFeeder() = default;
+LogFeeder::LogFeeder(std::unique_ptr<LogReader> reader) { feeds_.push_back({std::move(reader)}); }
+LogFeeder::~LogFeeder() = default;
+
+Result<std::unique_ptr<LogFeeder>> LogFeeder::open(const Deployment& deployment,
+                                                   const Genesis& genesis, CheckerConfig& config) {
+  std::unique_ptr<LogFeeder> feeder{new LogFeeder};
+  if (config.has_stream) {
+    KESTREL_RETURN_IF_ERROR(feeder->open_stream(deployment, genesis, config));
+  }
+  config.has_engine_logs &= is_role_local(deployment, Role::kEngine);
+  for (std::size_t index = 0; config.has_engine_logs && index < deployment.cluster.engine_count;
+       ++index) {
+    auto reader = open_engine_log_reader(deployment, static_cast<EngineId>(index));
+    KESTREL_RETURN_IF_ERROR(reader);
+    feeder->feeds_.push_back({std::move(*reader)});
+  }
+  return feeder;
+}
+
+Result<> LogFeeder::open_stream(const Deployment& deployment, const Genesis& genesis,
+                                CheckerConfig& config) {
+  auto reader = is_role_local(deployment, Role::kSequencer)
+                    ? make_journal_stream_reader(deployment, genesis.generation)
+                    : open_network_stream_reader(deployment, genesis, config.fetched_accounts);
+  KESTREL_RETURN_IF_ERROR(reader);
+  const Result<Sequence> last_sequence = (*reader)->find_last_sequence();
+  KESTREL_RETURN_IF_ERROR(last_sequence);
+  const Sequence base_sequence{get_generation_base(genesis.generation)};
+  initial_sequence_ = std::max(*last_sequence, base_sequence);
+  config.starts_at_genesis =
+      can_replay_events(initial_sequence_ - base_sequence, deployment.cluster.stream);
+  config.start_sequence = config.starts_at_genesis ? base_sequence : initial_sequence_;
+  (*reader)->start_after(config.start_sequence);
+  feeds_.push_back({std::move(*reader)});
+  return {};
+}
+
+void LogFeeder::start_feeding(Checker& checker) {
+  checker_ = &checker;
+  const LogRouter& router = checker.get_router();
+  while (router.get_stream_sequence() < initial_sequence_ &&
+         router.get_result().source_errors.empty()) {
+    feed_or_sleep();
+    checker.drain_logs();
+  }
+  thread_ = std::jthread{[this](const std::stop_token& stop_token) {
+    ::pthread_setname_np(::pthread_self(), "log-feeder");
+    while (!stop_token.stop_requested()) {
+      feed_or_sleep();
+    }
+  }};
+}
+
+void LogFeeder::finish_feeding(Duration idle_timeout) {
+  thread_ = {};
+  // Only idle time counts, so a backlog does not use up the timeout. A fetch that makes no progress
+  // ends as a failed feed.
+  const auto is_fetching = [](const Feed& feed) { return feed.reader->is_fetching(); };
+  for (Duration idle_time{}; idle_time < idle_timeout;) {
+    for (auto idle_count = kMinFinishTime / kIdleInterval; idle_count > 0;) {
+      idle_count -= feed_or_sleep() ? 0 : 1;
+      checker_->drain_logs();
+    }
+    if (!checker_->is_awaiting_logs()) {
+      return;
+    }
+    idle_time += std::ranges::any_of(feeds_, is_fetching) ? Duration{} : kMinFinishTime;
+  }
+  remove_failed_feeds(read_clocks().monotonic, Duration{});
+}
+
+bool LogFeeder::feed_or_sleep() {
+  LogRouter& router = checker_->get_router();
+  bool has_backlog = false;
+  if (!router.is_backlogged()) {
+    const MonotonicTime now = read_clocks().monotonic;
+    for (const Feed& feed : feeds_) {
+      has_backlog |= feed.reader->poll_log(router, now);
+    }
+    remove_failed_feeds(now, kFailureTimeout);
+  }
+  if (!has_backlog) {
+    router.publish_batch();
+    std::this_thread::sleep_for(kIdleInterval);
+  }
+  return has_backlog;
+}
+
+void LogFeeder::remove_failed_feeds(MonotonicTime now, Duration timeout) {
+  for (auto feed = feeds_.begin(); feed != feeds_.end();) {
+    const Result<> health = feed->reader->check_health(now);
+    if (health) {
+      feed->healthy_time = now;
+    } else if (now - feed->healthy_time >= timeout) {
+      checker_->get_router().on_source_error(feed->reader->get_source(), health.error().message);
+      feed = feeds_.erase(feed);
+      continue;
+    }
+    ++feed;
+  }
+}
+
+}  // namespace kestrel::history

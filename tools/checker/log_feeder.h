@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "checker/checker.h"
+#include "config/deployment.h"
+
+namespace kestrel::history {
+
+class LogReader;
+
+/// Feeds a checker from a running cluster, on a thread of its own.
+///
+///   auto config = make_checker_config(genesis, engine_count);  // Then assign the shards.
+///   auto feeder = LogFeeder::open(deployment, genesis, config);
+///   Checker checker{config};
+///   (*feeder)->start_feeding(checker);
+///   ...  // Log in and trade; each load thread calls advance_checks. Join the load threads.
+///   (*feeder)->finish_feeding();
+///   auto result = checker.finish_checks();
+class LogFeeder {
+ public:
+  /// Call while the cluster is up, before any client logs in. Tails the journals if they are on
+  /// this host, and otherwise fetches the stream over the network. Sets `start_sequence`,
+  /// `starts_at_genesis` and `has_engine_logs` in `config` to what it can supply.
+  [[nodiscard]] static Result<std::unique_ptr<LogFeeder>> open(const Deployment& deployment,
+                                                               const Genesis& genesis,
+                                                               CheckerConfig& config);
+  explicit LogFeeder(std::unique_ptr<LogReader> reader);
+  ~LogFeeder();
+
+  /// First replays the stream of a used cluster, so no other thread may use `checker` yet.
+  /// `checker` must live until finish_feeding returns or the feeder is destroyed.
+  void start_feeding(Checker& checker);
+
+  /// Reads the logs to their committed end. Call while the cluster is still up, after all other
+  /// threads have stopped using the checker. Failures go to CheckResult::source_errors.
+  /// `idle_timeout` bounds the wait for records that no reader is fetching.
+  void finish_feeding(Duration idle_timeout = 5s);
+
+ private:
+  struct Feed;
+
+  LogFeeder();
+
+  [[nodiscard]] Result<> open_stream(const Deployment& deployment, const Genesis& genesis,
+                                     CheckerConfig& config);
+  /// Polls each log once. Sleeps briefly and returns false unless more records are ready.
+  bool feed_or_sleep();
+  /// Reports and removes each feed that has been unhealthy for `timeout`.
+  void remove_failed_feeds(MonotonicTime now, Duration timeout);
+
+  std::vector<Feed> feeds_;
+  Sequence initial_sequence_{};  // The end of the stream when the feeder was opened.
+  Checker* checker_ = nullptr;
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::history

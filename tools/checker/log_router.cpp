@@ -1,0 +1,208 @@
+#include "checker/log_router.h"
+
+#include <algorithm>
+
+#include "wire/order_messages.h"
+#include "wire/sequencer_messages.h"
+
+namespace kestrel::history {
+namespace {
+
+// A load thread applies a whole batch between two sends, so batches are small.
+constexpr std::size_t kBatchRecordsPerShard = 128;
+constexpr std::size_t kMaxQueuedBatchCount = 1024;
+
+EngineRecord make_order_record(EngineRecordType type, EngineId engine_id, GatewayId gateway_id,
+                               const auto& request) {
+  return {type,
+          engine_id,
+          gateway_id,
+          request.account_id,
+          request.epoch,
+          request.order_id,
+          request.quantity,
+          request.price,
+          request.reserve_price};
+}
+
+std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gateway_id,
+                                            Bytes message) {
+  switch (get_message_type(message)) {
+    case MessageType::kEnterRequest:
+      return make_order_record(EngineRecordType::kEnter, engine_id, gateway_id,
+                               load_value<EnterRequest>(message));
+    case MessageType::kReplaceRequest:
+      return make_order_record(EngineRecordType::kReplace, engine_id, gateway_id,
+                               load_value<ReplaceRequest>(message));
+    case MessageType::kFenceRequest: {
+      const auto fence = load_value<FenceRequest>(message);
+      return EngineRecord{EngineRecordType::kFence, engine_id, gateway_id, fence.account_id,
+                          fence.epoch};
+    }
+    case MessageType::kEngineCommand: {
+      const StreamEvent event = load_value<EngineCommand>(message).event;
+      if (event.type != EventType::kAccountKilled) {
+        return std::nullopt;
+      }
+      return EngineRecord{EngineRecordType::kFence, engine_id, kNoGateway, event.account_id,
+                          event.get_body<EpochChange>().epoch};
+    }
+    default:
+      return std::nullopt;
+  }
+}
+
+bool are_counterparts(const TradeReport& first, const TradeReport& second) {
+  return first.quantity == second.quantity && first.price == second.price &&
+         first.instrument_id == second.instrument_id && is_buy(first.side) != is_buy(second.side) &&
+         first.liquidity != second.liquidity;
+}
+
+}  // namespace
+
+LogRouter::LogRouter(const CheckerConfig& config)
+    : batches_(config.shard_count),
+      queues_(config.shard_count),
+      stream_sequence_{config.start_sequence},
+      split_match_sequence_{config.starts_at_genesis ? Sequence{} : config.start_sequence + 1},
+      has_other_clients_{config.has_other_clients} {
+  for (const AccountConfig& account : config.accounts) {
+    KESTREL_ASSERT(account.shard_index < config.shard_count, "shard_index {}", account.shard_index);
+    if (account_indexes_.find_index(account.id) == kNoAccountIndex) {
+      account_indexes_.add_account(account.id);
+      shard_indexes_.push_back(account.shard_index);
+    }
+  }
+}
+
+void LogRouter::on_stream_event(const StreamEvent& event) {
+  writer_.write_record({RecordType::kStreamEvent, 0, to_bytes(event)});
+  ++result_.counts.stream_event_count;
+  if (event.sequence != stream_sequence_ + 1) {
+    result_.add_violation(Promise::kExactBalance, event.account_id, {},
+                          "stream sequence {} follows {}", event.sequence, stream_sequence_);
+  }
+  stream_sequence_ = event.sequence;
+  if (event.type == EventType::kTradeReport && has_whole_stream_) {
+    check_match(event);
+  }
+  if (event.account_id == kNoAccount) {
+    for (LogBatch& batch : batches_) {
+      batch.stream_events.push_back(event);
+    }
+  } else {
+    get_batch(event.account_id).stream_events.push_back(event);
+  }
+  count_record();
+}
+
+void LogRouter::skip_stream_through(Sequence sequence) {
+  if (sequence > stream_sequence_) {
+    writer_.write_record({RecordType::kStreamSkip, 0, to_bytes(sequence)});
+    stream_sequence_ = sequence;
+    has_whole_stream_ = false;
+    count_record();
+  }
+}
+
+void LogRouter::on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages) {
+  for (Bytes message; !(message = consume_message(messages)).empty();) {
+    if (const auto record = convert_message(engine_id, GatewayId{sender.index}, message)) {
+      on_engine_record(*record);
+    }
+  }
+}
+
+void LogRouter::on_engine_record(const EngineRecord& record) {
+  writer_.write_record({RecordType::kEngineRecord, 0, to_bytes(record)});
+  ++result_.counts.engine_record_count;
+  get_batch(record.account_id).engine_records.push_back(record);
+  count_record();
+}
+
+void LogRouter::on_source_error(LogSource source, std::string_view message) {
+  writer_.write_record(
+      {RecordType::kSourceError, to_underlying(source), std::as_bytes(std::span{message})});
+  result_.source_errors.emplace_back(message);
+  for (LogBatch& batch : batches_) {
+    (source == LogSource::kStream ? batch.has_stream : batch.has_engine_logs) = false;
+  }
+  count_record();
+}
+
+void LogRouter::publish_batch() {
+  if (std::exchange(unpublished_count_, 0) == 0) {
+    return;
+  }
+  writer_.write_record({RecordType::kBatchPublished});
+  for (std::size_t index = 0; index < batches_.size(); ++index) {
+    LogBatch& batch = batches_[index];
+    batch.stream_sequence = stream_sequence_;
+    queues_[index].push_batch(batch);
+    batch.stream_events.clear();
+    batch.engine_records.clear();
+  }
+}
+
+bool LogRouter::is_backlogged() const {
+  return std::ranges::any_of(
+      queues_, [](const LogQueue& queue) { return queue.get_size() > kMaxQueuedBatchCount; });
+}
+
+LogBatch& LogRouter::get_batch(AccountId account_id) {
+  const AccountIndex index = account_indexes_.find_index(account_id);
+  return batches_[index != kNoAccountIndex ? shard_indexes_[index]
+                                           : to_underlying(account_id) % batches_.size()];
+}
+
+void LogRouter::count_record() {
+  if (++unpublished_count_ >= kBatchRecordsPerShard * batches_.size()) {
+    publish_batch();
+  }
+}
+
+void LogRouter::check_match(const StreamEvent& event) {
+  const auto report = event.get_body<TradeReport>();
+  MatchState& match = matches_[to_underlying(get_engine_id(report.match_number))];
+  if (match.unpaired_event && report.match_number == match.last_match_number) {
+    if (!are_counterparts(match.unpaired_event->get_body<TradeReport>(), report)) {
+      result_.add_violation(Promise::kExactBalance, event.account_id, report.order_id,
+                            "the reports of match {} at sequences {} and {} disagree",
+                            report.match_number, match.unpaired_event->sequence, event.sequence);
+    }
+    match.unpaired_event.reset();
+    return;
+  }
+  report_unpaired_event(match);
+  if (match.last_match_number != MatchNumber{} &&
+      to_underlying(report.match_number) != to_underlying(match.last_match_number) + 1) {
+    result_.add_violation(Promise::kExactBalance, event.account_id, report.order_id,
+                          "match {} at sequence {} follows match {} of the same engine",
+                          report.match_number, event.sequence, match.last_match_number);
+  }
+  match = {report.match_number, event};
+}
+
+void LogRouter::report_unpaired_event(MatchState& match) {
+  const auto event = std::exchange(match.unpaired_event, std::nullopt);
+  if (event && event->sequence != split_match_sequence_) {
+    const auto report = event->get_body<TradeReport>();
+    result_.add_violation(Promise::kExactBalance, event->account_id, report.order_id,
+                          "match {} has only one report, at sequence {}", report.match_number,
+                          event->sequence);
+  }
+}
+
+void LogRouter::finish_checks() {
+  if (batches_.front().has_stream && has_whole_stream_) {
+    for (MatchState& match : matches_) {
+      const bool is_last_event =
+          match.unpaired_event && match.unpaired_event->sequence == stream_sequence_;
+      if (!(has_other_clients_ && is_last_event)) {
+        report_unpaired_event(match);
+      }
+    }
+  }
+}
+
+}  // namespace kestrel::history

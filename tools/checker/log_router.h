@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "checker/check_result.h"
+#include "checker/checker_config.h"
+#include "checker/history_file.h"
+#include "checker/log_queue.h"
+#include "core/account_index_map.h"
+#include "core/node_id.h"
+
+namespace kestrel::history {
+
+/// Takes the committed logs, checks what spans accounts (contiguous sequences, two reports for each
+/// match) and routes the records to the shards in batches. One thread calls it.
+class LogRouter {
+ public:
+  explicit LogRouter(const CheckerConfig& config);
+
+  /// Takes each committed event once, in order.
+  void on_stream_event(const StreamEvent& event);
+  /// Declares that the events not yet given, through `sequence`, belong to other clients' accounts.
+  /// If there are any, matches are no longer paired.
+  void skip_stream_through(Sequence sequence);
+
+  /// Takes whole channel messages from `sender` that the engine has committed: each once, in the
+  /// order of that engine's log.
+  void on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages);
+  void on_engine_record(const EngineRecord& record);
+
+  /// Ends the checks that need `source`, and adds `message` to CheckResult::source_errors.
+  void on_source_error(LogSource source, std::string_view message);
+
+  /// Passes the input since the last call, if there is any, to the shards.
+  void publish_batch();
+
+  /// If true, the caller must let the shards catch up before it feeds more.
+  [[nodiscard]] bool is_backlogged() const;
+
+  [[nodiscard]] Sequence get_stream_sequence() const { return stream_sequence_; }
+  [[nodiscard]] const CheckResult& get_result() const { return result_; }
+
+ private:
+  friend class Checker;
+
+  struct MatchState {
+    MatchNumber last_match_number{};
+    std::optional<StreamEvent> unpaired_event;
+  };
+
+  LogBatch& get_batch(AccountId account_id);
+  void count_record();
+  void check_match(const StreamEvent& event);
+  void report_unpaired_event(MatchState& match);
+  void finish_checks();
+
+  AccountIndexMap account_indexes_;
+  std::vector<std::uint16_t> shard_indexes_;  // Indexed by AccountIndex.
+  std::vector<LogBatch> batches_;             // Indexed by shard, as is queues_.
+  std::vector<LogQueue> queues_;
+  std::size_t unpublished_count_ = 0;
+  Sequence stream_sequence_;
+  Sequence split_match_sequence_;  // The counterpart of this report may precede the history.
+  bool has_other_clients_;
+  bool has_whole_stream_ = true;
+  std::array<MatchState, 256> matches_{};  // Indexed by EngineId.
+  CheckResult result_;
+  HistoryWriter writer_;
+};
+
+}  // namespace kestrel::history

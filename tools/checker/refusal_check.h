@@ -1,0 +1,56 @@
+#pragma once
+
+#include <vector>
+
+#include "checker/account_state.h"
+
+namespace kestrel::history {
+
+/// Counts balance rejects of orders that fitted.
+///
+/// A reject is checked at the stream sequence that it names, as if every earlier request of the
+/// account had been answered. An execution that the stream reports after that sequence counts at
+/// its reserve price. Concurrent withdrawals and unsolicited cancels count in the gateway's favor.
+class RefusalCheck {
+ public:
+  void on_balance_reject(AccountState& account, const Order& order, Sequence sequence);
+
+  /// The request `cause_index` has changed the account's exposure by `amount`.
+  void on_exposure_change(RequestIndex cause_index, Money amount) {
+    for (auto refusal = refusals_.rbegin();
+         refusal != refusals_.rend() && refusal->request_index > cause_index; ++refusal) {
+      refusal->exposure += amount;
+    }
+  }
+
+  /// The outcome of request `request_index` will never be known, so later rejects are not checked.
+  void on_request_in_doubt(const AccountState& account, RequestIndex request_index);
+
+  void on_trade_report(Sequence sequence, const TradeReport& report);
+  void on_withdrawal_request(Money amount);
+  /// At `sequence`, the gateway had no withdrawal reserved.
+  void on_withdrawals_settled(Sequence sequence);
+
+  void finish_checks(AccountState& account);
+
+ private:
+  struct Refusal {
+    OrderId order_id{};
+    RequestIndex request_index = 0;
+    Sequence sequence{};
+    Sequence last_concurrent_sequence = kMaxSequence;  // Later withdrawals are not concurrent.
+    Money exposure;
+    Money required_amount;
+  };
+
+  [[nodiscard]] Money compute_available_amount(const AccountState& account,
+                                               const Refusal& refusal) const;
+  void check_refusal(const AccountState& account, const Refusal& refusal) const;
+  void prune_refusals(AccountState& account);
+
+  std::vector<Refusal> refusals_;  // In request order.
+  std::size_t prune_size_ = 0;
+  WithdrawalSum requested_withdrawals_ = 0;
+};
+
+}  // namespace kestrel::history

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+
+#include "checker/account_session.h"
+#include "checker/input_backlog.h"
+#include "core/probing_table.h"
+
+namespace kestrel::history {
+
+/// The accounts and sessions of one shard. It passes each input of a batch to its account, in
+/// order, after prefetching for the whole batch.
+class ShardAccounts {
+ public:
+  explicit ShardAccounts(ShardState state) : state_{std::move(state)} {}
+
+  [[nodiscard]] ShardState& get_state() { return state_; }
+  /// Creates the account from `config` if it is new.
+  AccountChecker& get_account(const AccountConfig& config);
+
+  [[nodiscard]] SessionId start_session(std::uint32_t client_id,
+                                        std::span<const AccountId> account_ids);
+  void end_session(SessionId session_id);
+
+  void apply_messages(const MessageBatch& batch);
+  void apply_log_batch(const LogBatch& batch);
+
+  [[nodiscard]] bool is_awaiting_logs() const;
+  void finish_checks();
+
+ private:
+  struct AccountEntry {
+    std::uint64_t id = 0;  // The AccountId plus 1, because 0 marks an empty slot.
+    AccountChecker* account = nullptr;
+  };
+
+  struct OrderAddress {
+    AccountChecker* account = nullptr;
+    OrderId order_id{};
+  };
+
+  [[nodiscard]] AccountSession* find_session(SessionId session_id, std::uint8_t account_index);
+  void prefetch_messages(const MessageBatch& batch);
+  void prefetch_execution(Bytes message) const;
+  void prefetch_account_entries(const auto& records) const;
+  void prefetch_orders() const;
+  void apply_request(SessionId session_id, Bytes message);
+  void apply_report(SessionId session_id, Bytes message);
+  void apply_engine_records(std::span<const EngineRecord> records);
+  void apply_events(std::span<const StreamEvent> events);
+  void apply_event(const StreamEvent& event);
+
+  ShardState state_;
+  std::deque<AccountChecker> accounts_;
+  ProbingTable<AccountEntry> accounts_by_id_;
+  std::vector<std::vector<AccountSession>> sessions_;  // Indexed by SessionId and UserRefIdx.
+  std::vector<OrderAddress> batch_orders_;             // Of the batch that is being applied.
+};
+
+}  // namespace kestrel::history

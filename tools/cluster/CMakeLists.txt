@@ -1,0 +1,1 @@
+kestrel_add_library(cluster kestrel_config kestrel_io kestrel_sequencer nlohmann_json::nlohmann_json)

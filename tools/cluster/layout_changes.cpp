@@ -1,0 +1,71 @@
+#include "cluster/layout_changes.h"
+
+#include <algorithm>
+#include <random>
+
+#include "cluster/host_addresses.h"
+
+namespace kestrel {
+namespace {
+
+/// Returns the name of the host, which it adds if it is new.
+Result<std::string> find_or_add_host(Deployment& deployment, const std::string& host_entry) {
+  if (deployment.find_host(host_entry) != nullptr) {
+    return host_entry;
+  }
+  KESTREL_RETURN_IF_ERROR(add_host(deployment.hosts, host_entry));
+  return deployment.hosts.back().name;
+}
+
+/// A node that returned to a former host would otherwise find its old journal and marker there, and
+/// vote as if it had lost nothing.
+void assign_unused_paths(NodeConfig& node) {
+  const std::string name =
+      fmt::format("{}.{:08x}", format_node_name(node.id), std::random_device{}());
+  node.data_directory = (node.data_directory / "").parent_path().replace_filename(name);
+  if (!node.marker_path.empty()) {
+    node.marker_path.replace_extension(node.data_directory.extension());
+  }
+}
+
+}  // namespace
+
+Result<> add_gateway(Deployment& deployment, const std::string& host_entry) {
+  constexpr std::uint16_t kPortCount = 3;
+  const auto host = find_or_add_host(deployment, host_entry);
+  KESTREL_RETURN_IF_ERROR(host);
+  std::uint16_t port = deployment.multicast_port;
+  for (const NodeConfig& node : deployment.nodes) {
+    port = std::max({port, node.udp_port, node.client_port, node.http_port});
+  }
+  if (port > UINT16_MAX - kPortCount) {
+    return make_error("a gateway needs {} ports above {}", kPortCount, port);
+  }
+  NodeConfig gateway{
+      make_gateway_node(static_cast<GatewayId>(deployment.count_nodes(Role::kGateway))), *host};
+  gateway.client_port = ++port;
+  gateway.udp_port = ++port;
+  gateway.http_port = ++port;
+  deployment.nodes.push_back(gateway);
+  return {};
+}
+
+Result<> move_nodes(Deployment& deployment, const std::string& name,
+                    const std::string& host_entry) {
+  const auto host = find_or_add_host(deployment, host_entry);
+  KESTREL_RETURN_IF_ERROR(host);
+  std::size_t moved_count = 0;
+  for (NodeConfig& node : deployment.nodes) {
+    if ((node.host == name || format_node_name(node.id) == name) && node.host != *host) {
+      node.host = *host;
+      assign_unused_paths(node);
+      ++moved_count;
+    }
+  }
+  if (moved_count == 0) {
+    return make_error(R"("{}" selects no node that could move to host "{}")", name, *host);
+  }
+  return {};
+}
+
+}  // namespace kestrel

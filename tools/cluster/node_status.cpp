@@ -1,0 +1,34 @@
+#include "cluster/node_status.h"
+
+#include <nlohmann/json.hpp>
+#include "io/node_client.h"
+
+namespace kestrel {
+
+Result<NodeStatus> fetch_node_status(const Deployment& deployment, const NodeConfig& node,
+                                     Duration timeout) {
+  const std::string name = format_node_name(node.id);
+  // A node of another cluster may have the port.
+  const auto response = send_node_request(
+      deployment, node, {.target = "/status", .timeout = timeout, .has_admin_token = false});
+  KESTREL_RETURN_IF_ERROR(response);
+  try {
+    const auto body = nlohmann::json::parse(*response);
+    if (body.at("name") != name) {
+      return make_error("{} answered on the HTTP port of {}", body.at("name").dump(), name);
+    }
+    NodeStatus status{.node_id = node.id, .pid = body.at("pid").get<pid_t>()};
+    body.at("state").get_to(status.state);
+    body.at("healthy").get_to(status.is_healthy);
+    body.at("metrics").get_to(status.metrics);
+    for (const auto& [metric_name, histogram] :
+         body.value("histograms", nlohmann::json::object_t{})) {
+      histogram.at("counts").get_to(status.histograms[metric_name]);
+    }
+    return status;
+  } catch (const nlohmann::json::exception& error) {
+    return make_error("GET /status of {} returned an invalid body: {}", name, error.what());
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,215 @@
+#include "cluster/surviving_state.h"
+
+#include "channel/command_reader.h"
+#include "replication/applier.h"
+#include "sequencer/sequencer.h"
+#include "storage/posix_disk.h"
+#include "stream/trade_journal_reader.h"
+#include "wire/stream_messages.h"
+
+namespace kestrel {
+namespace {
+
+class DiscardingTransport final : public Transport {
+  void send(NodeId /*destination*/, MessageKind /*kind*/, Bytes /*header*/,
+            Bytes /*body*/) override {}
+};
+
+/// One replica's data directory.
+struct Source {
+  SourceSummary summary;
+  std::unique_ptr<DiskReader> disk;
+  std::optional<Checkpoint> checkpoint;
+  std::unique_ptr<JournalReader> log;
+  std::optional<TradeJournalReader> trades;
+  EventSpan unread_events;  // The rest of the record that `trades` read last.
+
+  [[nodiscard]] std::uint64_t get_checkpoint_index() const {
+    return checkpoint ? checkpoint->index : 0;
+  }
+
+  /// Returns std::nullopt if the event is trimmed, corrupt or past the journal's end.
+  std::optional<StreamEvent> read_event(Sequence sequence) {
+    if (sequence < trades->get_first_sequence() || sequence > summary.journal_sequence) {
+      return std::nullopt;
+    }
+    if (unread_events.empty() || unread_events.front().sequence != sequence) {
+      unread_events = trades->read_events(sequence).value_or(EventSpan{});
+    }
+    if (unread_events.empty()) {
+      return std::nullopt;
+    }
+    return std::exchange(unread_events, unread_events.subspan(1)).front();
+  }
+};
+
+Result<> check_generation(DiskReader& disk, std::uint8_t generation) {
+  const auto file_names = disk.list_files();
+  KESTREL_RETURN_IF_ERROR(file_names);
+  const std::string prefix = get_trade_journal_name(generation) + "-";
+  if (std::ranges::none_of(*file_names,
+                           [&](const auto& name) { return name.starts_with(prefix); })) {
+    return make_error("it has no trade journal of generation {}", generation);
+  }
+  return {};
+}
+
+/// Returns the end of the entries that are readable without a hole after the checkpoint.
+LogPosition find_log_position(Source& source) {
+  LogPosition position;
+  if (source.checkpoint) {
+    position = load_value<replication::CheckpointHeader>(source.checkpoint->payload).position;
+  }
+  while (const auto entry = source.log->read(position.index + 1).and_then(decode_entry)) {
+    position = {entry->header.view, position.index + 1};
+  }
+  return position;
+}
+
+Result<Source> open_source(const std::filesystem::path& directory, std::uint8_t generation) {
+  auto disk = open_posix_disk_reader(directory);
+  KESTREL_RETURN_IF_ERROR(disk);
+  KESTREL_RETURN_IF_ERROR(check_generation(**disk, generation));
+  auto checkpoint = read_newest_checkpoint(**disk, kStateCheckpointName, kReplicationFormatVersion);
+  KESTREL_RETURN_IF_ERROR(checkpoint);
+  auto log = JournalReader::open(**disk, kLogJournalName);
+  KESTREL_RETURN_IF_ERROR(log);
+  auto trades = TradeJournalReader::open(**disk, generation);
+  KESTREL_RETURN_IF_ERROR(trades);
+  Source source{{.directory = directory, .journal_sequence = trades->get_last_sequence()},
+                std::move(*disk),
+                std::move(*checkpoint),
+                std::move(*log),
+                std::move(*trades)};
+  source.summary.log_position = find_log_position(source);
+  return source;
+}
+
+/// Trade journals hold committed events only, so any copy of an event is authoritative.
+std::optional<StreamEvent> find_journaled_event(std::span<Source> sources, Sequence sequence) {
+  for (Source& source : sources) {
+    if (const auto event = source.read_event(sequence)) {
+      return event;
+    }
+  }
+  return std::nullopt;
+}
+
+Result<> replay_log(Source& source, ChannelTable& channels, Sequencer& sequencer) {
+  if (source.checkpoint) {
+    Bytes state = Bytes{source.checkpoint->payload}.subspan(sizeof(replication::CheckpointHeader));
+    channels.load_state(state);
+    sequencer.load_state(state);
+  }
+  const std::uint64_t last_index = source.summary.log_position.index;
+  for (std::uint64_t index = source.get_checkpoint_index() + 1; index <= last_index; ++index) {
+    const auto entry = source.log->read(index).and_then(decode_entry);
+    KESTREL_RETURN_IF_ERROR(entry);
+    Bytes commands = entry->get_commands();
+    while (auto command = consume_command(commands)) {
+      const auto header = consume_value<CommandHeader>(*command).value();
+      const auto delivery =
+          CommandReader::apply_command(channels.get_channel(header.peer).state, header, *command);
+      if (delivery.is_closed) {
+        sequencer.on_channel_closed(header.peer);
+      }
+      sequencer.on_messages(header.peer, delivery.messages, entry->header.time);
+    }
+  }
+  return {};
+}
+
+/// Of the requests whose log entries are lost, only a transfer would change the state if repeated.
+void record_transfer(const StreamEvent& event, RequestLog& requests) {
+  if (!is_transfer(event)) {
+    return;
+  }
+  const auto [request_id, amount] = event.get_body<Transfer>();
+  const AdminRequest request{
+      .request_id = request_id,
+      .event = make_event(event.type, event.account_id, Transfer{.amount = amount})};
+  requests.add_request({.request_id = request_id,
+                        .request_hash = compute_request_hash({&request, 1}),
+                        .sequence = event.sequence,
+                        .is_transfer = true});
+}
+
+/// No order survives, so no reservation does, and a day that was closing is closed.
+Genesis make_genesis(const ExchangeState& state, std::uint8_t generation) {
+  Genesis genesis{.generation = generation,
+                  .instruments = {state.get_instruments().begin(), state.get_instruments().end()},
+                  .logins = state.list_logins(),
+                  .market = state.get_market()};
+  if (genesis.market.phase == MarketPhase::kClosing) {
+    genesis.market.phase = MarketPhase::kClosed;
+  }
+  for (AccountIndex index = 0; index < state.get_ledgers().get_count(); ++index) {
+    const AccountLedger ledger = state.get_ledgers().get_ledger(index);
+    const auto restricted = std::span{ledger.restricted_instruments}.first(ledger.restricted_count);
+    genesis.accounts.push_back({ledger.account_id,
+                                ledger.balance,
+                                ledger.filled,
+                                ledger.limits,
+                                ledger.is_killed,
+                                {restricted.begin(), restricted.end()}});
+  }
+  return genesis;
+}
+
+Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Source> sources) {
+  std::optional<Sequence> conflict_sequence;
+  const auto compare_events = [&](EventSpan events) {
+    for (const StreamEvent& event : events) {
+      if (!conflict_sequence &&
+          find_journaled_event(sources, event.sequence).value_or(event) != event) {
+        conflict_sequence = event.sequence;
+      }
+    }
+  };
+  ChannelTable channels{context};
+  Sequencer sequencer{context, channels, compare_events};
+  Source& newest = *std::ranges::max_element(
+      sources, {}, [](const Source& source) { return source.summary.log_position; });
+  KESTREL_RETURN_IF_ERROR(replay_log(newest, channels, sequencer));
+
+  ExchangeState state = sequencer.get_state();
+  RequestLog requests = sequencer.get_request_log();
+  while (!conflict_sequence) {
+    const auto event = find_journaled_event(sources, state.get_last_sequence() + 1);
+    if (!event) {
+      SurvivingState result{make_genesis(state, context.genesis.generation + 1),
+                            state.get_last_sequence()};
+      requests.copy_to_genesis(result.next_genesis);
+      std::ranges::transform(sources, std::back_inserter(result.sources), &Source::summary);
+      return result;
+    }
+    state.publish_event(*event);
+    record_transfer(*event, requests);
+  }
+  return make_error("the log in {} contradicts the committed event {}; choose sources without it",
+                    newest.summary.directory.string(), *conflict_sequence);
+}
+
+}  // namespace
+
+Result<SurvivingState> recover_surviving_state(const ClusterConfig& config, const Genesis& genesis,
+                                               std::span<const std::filesystem::path> directories) {
+  KESTREL_ASSERT(!directories.empty(), "generation {} has no source", genesis.generation);
+  if (genesis.generation == UINT8_MAX) {
+    return make_error("generation {} is the last", genesis.generation);
+  }
+  std::vector<Source> sources;
+  for (const std::filesystem::path& directory : directories) {
+    auto source = open_source(directory, genesis.generation);
+    if (!source) {
+      return make_error("cannot use {}: {}; name the usable directories with --source",
+                        directory.string(), source.error().message);
+    }
+    sources.push_back(std::move(*source));
+  }
+  DiscardingTransport transport;
+  Metrics metrics;
+  return merge_sources({make_sequencer_node(), 1, config, genesis, transport, metrics}, sources);
+}
+
+}  // namespace kestrel
