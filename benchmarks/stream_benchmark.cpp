@@ -6,8 +6,8 @@
 #include <random>
 
 #include "accounts/ledger_table.h"
-#include "sequencer/stream_server.h"
-#include "stream/stream_subscriber.h"
+#include "stream/client/stream_subscriber.h"
+#include "stream/server/stream_server.h"
 #include "support/memory_disk.h"
 #include "wire/mold.h"
 

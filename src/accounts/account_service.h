@@ -6,8 +6,8 @@
 #include "accounts/ledger_table.h"
 #include "core/node_context.h"
 #include "storage/checkpoint_store.h"
-#include "stream/ledger_transfer.h"
-#include "stream/stream_receiver.h"
+#include "stream/client/ledger_transfer.h"
+#include "stream/client/stream_receiver.h"
 
 namespace kestrel {
 

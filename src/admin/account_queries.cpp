@@ -2,7 +2,7 @@
 #include "admin/call.h"
 #include "admin/handlers.h"
 #include "core/decimal.h"
-#include "stream/range_fetcher.h"
+#include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
 namespace {

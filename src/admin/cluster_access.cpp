@@ -4,7 +4,7 @@
 
 #include "config/genesis_file.h"
 #include "io/event_loop.h"
-#include "stream/range_fetcher.h"
+#include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
 

@@ -2,7 +2,7 @@
 
 #include <bitset>
 
-#include "stream/range_fetcher.h"
+#include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
 namespace {

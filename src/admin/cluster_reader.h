@@ -5,9 +5,9 @@
 
 #include "admin/api_result.h"
 #include "io/tool_endpoint.h"
-#include "stream/chain_walker.h"
-#include "stream/ledger_transfer.h"
-#include "stream/reference_loader.h"
+#include "stream/client/chain_walker.h"
+#include "stream/client/ledger_transfer.h"
+#include "stream/client/reference_loader.h"
 #include "wire/exposure_messages.h"
 
 namespace kestrel::admin {

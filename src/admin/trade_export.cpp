@@ -3,7 +3,7 @@
 #include "admin/call.h"
 #include "admin/handlers.h"
 #include "admin/trade_formatter.h"
-#include "stream/range_fetcher.h"
+#include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
 namespace {

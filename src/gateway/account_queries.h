@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "gateway/gateway_context.h"
-#include "stream/stream_subscriber.h"
+#include "stream/client/stream_subscriber.h"
 
 namespace kestrel::gateway {
 

@@ -18,7 +18,7 @@
 #include "gateway/session_server.h"
 #include "gateway/withdrawals.h"
 #include "gateway/write_schedule.h"
-#include "stream/stream_subscriber.h"
+#include "stream/client/stream_subscriber.h"
 
 namespace kestrel {
 

@@ -6,7 +6,7 @@
 
 #include "gateway/gateway_context.h"
 #include "gateway/ownership.h"
-#include "stream/stream_subscriber.h"
+#include "stream/client/stream_subscriber.h"
 
 namespace kestrel::gateway {
 

@@ -3,7 +3,7 @@
 #include "gateway/cancel_router.h"
 #include "gateway/gateway_context.h"
 #include "gateway/hold_queues.h"
-#include "stream/stream_subscriber.h"
+#include "stream/client/stream_subscriber.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel::gateway {

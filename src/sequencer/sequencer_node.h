@@ -2,7 +2,7 @@
 
 #include "channel/service_host.h"
 #include "sequencer/sequencer.h"
-#include "sequencer/stream_server.h"
+#include "stream/server/stream_server.h"
 
 namespace kestrel {
 

@@ -7,9 +7,9 @@
 #include "channel/command_reader.h"
 #include "checker/checker.h"
 #include "replication/replicated_log.h"
-#include "sequencer/stream_server.h"
 #include "simulation/model_engine.h"
 #include "simulation/stream_model.h"
+#include "stream/server/stream_server.h"
 
 namespace kestrel::simulation {
 

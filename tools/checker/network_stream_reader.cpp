@@ -3,7 +3,7 @@
 #include "checker/log_reader.h"
 #include "config/genesis_file.h"
 #include "io/tool_endpoint.h"
-#include "stream/range_fetcher.h"
+#include "stream/client/range_fetcher.h"
 
 namespace kestrel::history {
 namespace {

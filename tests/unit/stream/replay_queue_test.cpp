@@ -1,4 +1,4 @@
-#include "sequencer/replay_queue.h"
+#include "stream/server/replay_queue.h"
 
 #include <gtest/gtest.h>
 

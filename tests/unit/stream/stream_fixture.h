@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "accounts/account_service.h"
-#include "sequencer/stream_server.h"
-#include "stream/stream_subscriber.h"
+#include "stream/client/stream_subscriber.h"
+#include "stream/server/stream_server.h"
 #include "support/memory_disk.h"
 #include "support/recording_transport.h"
 

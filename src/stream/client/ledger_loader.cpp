@@ -1,0 +1,170 @@
+#include "stream/client/ledger_loader.h"
+
+#include <algorithm>
+#include <map>
+
+#include "stream/client/range_fetcher.h"
+#include "stream/send_array.h"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kNewerSnapshotDelay = 5ms;
+constexpr std::uint32_t kMaxHistoryAttemptCount = 4 * kReplicaCount;
+
+}  // namespace
+
+LedgerLoader::LedgerLoader(const NodeContext& context, const PartitionState& partition,
+                           ChainWalker& walker, StreamListener& listener)
+    : transport_{context.transport},
+      partition_{partition},
+      walker_{walker},
+      listener_{listener},
+      generation_{context.genesis.generation},
+      service_count_{context.config.account_service_count},
+      preferred_service_index_{context.node_id.index},
+      request_count_{context.metrics.add_counter("snapshot_requests_total",
+                                                 "Account snapshots requested, with retries")},
+      ahead_count_{context.metrics.add_counter(
+          "snapshots_ahead_total", "Snapshots that were ahead of the gateway's stream")},
+      discard_count_{context.metrics.add_counter(
+          "snapshots_discarded_total", "Snapshots whose later events could not be replayed")},
+      replayed_count_{context.metrics.add_counter("snapshot_replayed_events_total",
+                                                  "Events replayed onto snapshots")},
+      malformed_count_{add_malformed_counter(context.metrics)} {}
+
+void LedgerLoader::start_load(AccountId account_id, Sequence min_sequence) {
+  cancel_load(account_id);
+  loads_.emplace(account_id, Load{.min_sequence = min_sequence});
+  queued_account_ids_.push_back(account_id);
+}
+
+void LedgerLoader::start_optional_load(AccountId account_id) {
+  start_load(account_id, {});
+  loads_.at(account_id).is_optional = true;
+}
+
+void LedgerLoader::cancel_load(AccountId account_id) {
+  if (const auto load = loads_.extract(account_id)) {
+    requests_.remove_request(account_id);
+    waiting_loads_.erase({load.mapped().min_sequence, account_id});
+    walker_.cancel_walk(load.mapped().walk_id);
+  }
+}
+
+void LedgerLoader::on_reply(const Datagram& datagram, MonotonicTime now) {
+  Bytes payload = datagram.payload;
+  const auto header = consume_value<SnapshotReply>(payload);
+  if (!header || datagram.source.role != Role::kAccountService ||
+      !decode_array(payload, reply_ledgers_)) {
+    malformed_count_.add();
+    return;
+  }
+  timer_.on_reply(header->request_time, now);
+  preferred_service_index_ = datagram.source.index;
+  for (const AccountLedger& ledger : reply_ledgers_) {
+    on_snapshot(ledger, header->sequence);
+  }
+}
+
+void LedgerLoader::on_poll(MonotonicTime now) {
+  poll_time_ = now;
+  const std::size_t max_count = budget_.start_poll(now);
+  for (std::size_t count = 0; count < max_count && !waiting_loads_.empty() &&
+                              waiting_loads_.begin()->first <= partition_.applied_sequence;
+       ++count) {
+    continue_replay(waiting_loads_.extract(waiting_loads_.begin()).value().second);
+  }
+  admit_loads(max_count);
+  if (!requests_.is_empty()) {
+    send_requests(now, max_count);
+  }
+}
+
+void LedgerLoader::admit_loads(std::size_t max_count) {
+  for (; max_count > 0 && !queued_account_ids_.empty(); --max_count) {
+    const auto entry = loads_.find(queued_account_ids_.front());
+    queued_account_ids_.pop_front();
+    if (entry != loads_.end() && std::exchange(entry->second.is_queued, false)) {
+      requests_.add_request(entry->first);
+    }
+  }
+}
+
+void LedgerLoader::send_requests(MonotonicTime now, std::size_t max_count) {
+  std::map<std::size_t, std::vector<AccountId>> batches;  // By account service.
+  requests_.send_due_requests(
+      now, timer_.get_timeout(),
+      [&](AccountId account_id) {
+        std::optional<std::size_t>& service_index = loads_.at(account_id).service_index;
+        service_index =
+            (service_index ? *service_index + 1 : preferred_service_index_) % service_count_;
+        batches[*service_index].push_back(account_id);
+        request_count_.add();
+      },
+      max_count);
+  for (const auto& [index, account_ids] : batches) {
+    send_array(transport_, make_account_service_node(index), MessageKind::kSnapshotRequest,
+               SnapshotRequest{now}, account_ids, kMaxSnapshotCount);
+  }
+}
+
+/// Any snapshot is exact at its sequence, so the reply to an earlier request serves as well.
+void LedgerLoader::on_snapshot(const AccountLedger& ledger, Sequence snapshot_sequence) {
+  const AccountId account_id = ledger.account_id;
+  if (!requests_.contains(account_id)) {
+    return;
+  }
+  requests_.remove_request(account_id);
+  Load& load = loads_.at(account_id);
+  load.ledger = ledger.epoch == Epoch{} ? make_ledger({account_id}, generation_) : ledger;
+  load.snapshot_sequence = snapshot_sequence;
+  load.min_sequence = std::max(load.min_sequence, snapshot_sequence);
+  waiting_loads_.emplace(load.min_sequence, account_id);
+  ahead_count_.add(snapshot_sequence > partition_.applied_sequence ? 1 : 0);
+}
+
+void LedgerLoader::continue_replay(AccountId account_id) {
+  Load& load = loads_.at(account_id);
+  const Sequence chain_head = partition_.get_chain_head(account_id);
+  if (chain_head > load.ledger.last_sequence) {
+    load.events.clear();
+    load.walk_id = walker_.start_walk(
+        account_id, {load.ledger.last_sequence, chain_head},
+        [&load](const StreamEvent& event) {
+          load.events.push_back(event);
+          return load.events.size() < kMaxReplayCount;
+        },
+        [this, account_id](bool is_complete) { on_walk_completion(account_id, is_complete); },
+        load.is_optional ? 0 : kMaxHistoryAttemptCount);
+  } else if (chain_head == Sequence{} && load.snapshot_sequence < partition_.join_sequence) {
+    // Nothing shows whether the account had events between the snapshot and the join.
+    request_newer_snapshot(account_id);
+  } else {
+    listener_.on_ledger_loaded(loads_.extract(account_id).mapped().ledger);
+  }
+}
+
+void LedgerLoader::on_walk_completion(AccountId account_id, bool is_complete) {
+  Load& load = loads_.at(account_id);
+  const auto replay_event = [&](const StreamEvent& event) {
+    return apply_event(load.ledger, event);
+  };
+  if (is_complete && std::all_of(load.events.rbegin(), load.events.rend(), replay_event)) {
+    replayed_count_.add(load.events.size());
+    continue_replay(account_id);  // The chain may have grown during the walk.
+  } else {
+    request_newer_snapshot(account_id);
+  }
+}
+
+void LedgerLoader::request_newer_snapshot(AccountId account_id) {
+  discard_count_.add();
+  if (loads_.at(account_id).is_optional) {
+    loads_.erase(account_id);
+  } else {
+    requests_.add_request(account_id, poll_time_ + kNewerSnapshotDelay);
+  }
+}
+
+}  // namespace kestrel

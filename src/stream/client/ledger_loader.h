@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <set>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "stream/client/chain_walker.h"
+#include "stream/client/partition_state.h"
+#include "stream/client/stream_listener.h"
+
+namespace kestrel {
+
+/// Rebuilds ledgers from an account service's snapshot and the account's later events.
+class LedgerLoader {
+ public:
+  /// A snapshot that is behind by more of the account's events is replaced by a newer one.
+  static constexpr std::size_t kMaxReplayCount = 1 << 19;
+
+  LedgerLoader(const NodeContext& context, const PartitionState& partition, ChainWalker& walker,
+               StreamListener& listener);
+
+  void start_load(AccountId account_id, Sequence min_sequence);
+  /// Ends without a callback unless the snapshot's later events are all in retention. Background
+  /// work must not query the replicas while an account service needs them to catch up.
+  void start_optional_load(AccountId account_id);
+  void cancel_load(AccountId account_id);
+
+  /// Handles a kSnapshotReply.
+  void on_reply(const Datagram& datagram, MonotonicTime now);
+  void on_poll(MonotonicTime now);
+
+ private:
+  /// A load is in `queued_account_ids_`, then in `requests_`, then in `waiting_loads_`, then has a
+  /// walk.
+  struct Load {
+    Sequence min_sequence{};  // The replay waits for the stream to reach this.
+    bool is_queued = true;
+    bool is_optional = false;
+    Sequence snapshot_sequence{};
+    AccountLedger ledger;
+    ChainWalker::WalkId walk_id;
+    std::vector<StreamEvent> events;           // Of the current walk, newest first.
+    std::optional<std::size_t> service_index;  // Of the last attempt.
+  };
+
+  void admit_loads(std::size_t max_count);
+  void send_requests(MonotonicTime now, std::size_t max_count);
+  void on_snapshot(const AccountLedger& ledger, Sequence snapshot_sequence);
+  void continue_replay(AccountId account_id);
+  void on_walk_completion(AccountId account_id, bool is_complete);
+  void request_newer_snapshot(AccountId account_id);
+
+  Transport& transport_;
+  const PartitionState& partition_;
+  ChainWalker& walker_;
+  StreamListener& listener_;
+  std::uint8_t generation_;
+  std::size_t service_count_;
+  std::size_t preferred_service_index_;
+  std::unordered_map<AccountId, Load> loads_;
+  /// Keeps a login storm out of the ordered containers below. Can name canceled loads.
+  std::deque<AccountId> queued_account_ids_;
+  RequestWindow<AccountId> requests_{2048};
+  std::set<std::pair<Sequence, AccountId>> waiting_loads_;  // By Load::min_sequence.
+  PollBudget budget_{5us};                                  // For each load.
+  RetryTimer timer_{5ms};
+  MonotonicTime poll_time_;
+  std::vector<AccountLedger> reply_ledgers_;
+  Metric& request_count_;
+  Metric& ahead_count_;
+  Metric& discard_count_;
+  Metric& replayed_count_;
+  Metric& malformed_count_;
+};
+
+}  // namespace kestrel

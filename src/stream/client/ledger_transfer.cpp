@@ -1,0 +1,85 @@
+#include "stream/client/ledger_transfer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "stream/send_array.h"
+#include "wire/stream_messages.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kWindowSize = 32;
+
+}  // namespace
+
+LedgerTransfer::LedgerTransfer(const NodeContext& context)
+    : transport_{context.transport},
+      page_size_(std::min(kMaxSnapshotCount,
+                          get_array_capacity<SnapshotReply, AccountLedger>(context.config))),
+      requests_{kWindowSize} {
+  for (std::size_t index = 0; index < context.config.account_service_count; ++index) {
+    if (const NodeId source = make_account_service_node(index); source != context.node_id) {
+      sources_.push_back(source);
+    }
+  }
+  requests_.add_request(0);
+}
+
+std::optional<LedgerCopy> LedgerTransfer::on_reply(const Datagram& datagram, MonotonicTime now) {
+  Bytes payload = datagram.payload;
+  const auto header = consume_value<SnapshotReply>(payload);
+  std::vector<AccountLedger> page;
+  if (!header || datagram.source.role != Role::kAccountService || !decode_array(payload, page) ||
+      !requests_.contains(header->first_index)) {
+    return std::nullopt;
+  }
+  if (!copy_) {
+    start_copy(*header);
+  }
+  const std::size_t ledger_count = std::min(page_size_, account_count_ - header->first_index);
+  if (header->sequence < copy_->first_sequence || page.size() < ledger_count) {
+    return std::nullopt;
+  }
+  timer_.on_reply(header->request_time, now);
+  source_deadline_ = now + timer_.get_timeout();
+  std::vector<AccountLedger>& ledgers = copy_->ledgers;
+  ledgers.resize(std::max(ledgers.size(), header->first_index + ledger_count));
+  std::copy_n(page.begin(), ledger_count, ledgers.begin() + header->first_index);
+  copy_->last_sequence = std::max(copy_->last_sequence, header->sequence);
+  requests_.remove_request(header->first_index);
+  request_next_page();
+  return requests_.is_empty() ? std::exchange(copy_, std::nullopt) : std::nullopt;
+}
+
+void LedgerTransfer::on_poll(MonotonicTime now) {
+  if (sources_.empty()) {
+    return;
+  }
+  if (now >= source_deadline_) {
+    std::ranges::rotate(sources_, sources_.begin() + 1);
+    source_deadline_ = now + timer_.get_timeout();
+  }
+  requests_.send_due_requests(now, timer_.get_timeout(), [&](std::uint32_t first_index) {
+    transport_.send(sources_.front(), MessageKind::kLedgerTransfer,
+                    to_bytes(LedgerPageRequest{now, first_index, page_size_}), {});
+  });
+}
+
+void LedgerTransfer::start_copy(const SnapshotReply& header) {
+  copy_ = LedgerCopy{header.sequence, header.sequence};
+  account_count_ = header.account_count;
+  next_index_ = page_size_;
+  for (std::size_t count = 1; count < kWindowSize; ++count) {
+    request_next_page();
+  }
+}
+
+/// Memory thus grows with the pages received, not with the count that a reply claims.
+void LedgerTransfer::request_next_page() {
+  if (next_index_ < account_count_) {
+    requests_.add_request(std::exchange(next_index_, next_index_ + page_size_));
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/node_context.h"
+#include "stream/account_ledger.h"
+#include "stream/client/request_window.h"
+#include "stream/client/retry_timer.h"
+#include "wire/stream_messages.h"
+
+namespace kestrel {
+
+/// The ledgers of all accounts that existed at `first_sequence`. Each is exact at some sequence
+/// from `first_sequence` through `last_sequence`, so replaying that range makes them one snapshot.
+struct LedgerCopy {
+  Sequence first_sequence{};
+  Sequence last_sequence{};
+  std::vector<AccountLedger> ledgers;
+};
+
+/// Pages once through all ledgers of the account services, which keep applying events meanwhile.
+class LedgerTransfer {
+ public:
+  /// Asks every account service in turn, except `context.node_id`.
+  explicit LedgerTransfer(const NodeContext& context);
+
+  /// Handles a kSnapshotReply to this transfer's requests. Returns the copy, once, when complete.
+  [[nodiscard]] std::optional<LedgerCopy> on_reply(const Datagram& datagram, MonotonicTime now);
+  void on_poll(MonotonicTime now);
+
+ private:
+  void start_copy(const SnapshotReply& header);
+  void request_next_page();
+
+  Transport& transport_;
+  std::vector<NodeId> sources_;  // The first is in use.
+  MonotonicTime source_deadline_;
+  std::uint32_t page_size_;
+  RequestWindow<std::uint32_t> requests_;  // By first index.
+  RetryTimer timer_{5ms};
+  std::optional<LedgerCopy> copy_;
+  std::uint32_t account_count_ = 0;
+  std::uint32_t next_index_ = 0;  // Of the first page that has no request yet.
+};
+
+}  // namespace kestrel

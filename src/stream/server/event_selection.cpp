@@ -1,0 +1,72 @@
+#include "stream/server/event_selection.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace kestrel {
+
+void select_events(EventSpan events, EventFilter filter, std::vector<StreamEvent>& output) {
+  std::ranges::copy_if(events, std::back_inserter(output), [&](const StreamEvent& event) {
+    return (!filter.partition || is_in_partition(event, *filter.partition)) &&
+           filter.accounts.selects(event.account_id);
+  });
+}
+
+/// The chains advance in turns, so that their cache misses overlap.
+std::vector<HistoryQuery> walk_chains(std::vector<HistoryQuery>& queries,
+                                      const EventFinder& find_event, std::size_t max_count,
+                                      std::vector<StreamEvent>& output) {
+  const auto is_complete = [](const HistoryQuery& query) {
+    return query.max_event_count == 0 || query.range.is_empty();
+  };
+  std::vector<HistoryQuery> failed_queries;
+  std::erase_if(queries, is_complete);
+  while (!queries.empty() && output.size() < max_count) {
+    for (HistoryQuery& query : queries) {
+      const EventSpan events = find_event(query.range.last);
+      if (events.empty() || events.front().account_id != query.account_id) {
+        failed_queries.push_back(query);
+        query.max_event_count = 0;
+        continue;
+      }
+      output.push_back(events.front());
+      query.range.last = events.front().previous_sequence;
+      --query.max_event_count;
+    }
+    std::erase_if(queries, is_complete);
+  }
+  return failed_queries;
+}
+
+Sequence find_newest_sequence(const std::vector<HistoryQuery>& queries) {
+  Sequence sequence{};
+  for (const HistoryQuery& query : queries) {
+    sequence = std::max(sequence, query.range.last);
+  }
+  return sequence;
+}
+
+void RangeSelection::read_journal(TradeJournalReader& reader) {
+  while (!unread_range.is_empty()) {
+    const auto part = reader.read_known_events(unread_range.after + 1, unread_range.get_count());
+    has_read_error = !part;
+    if (!part || part->empty()) {
+      return;
+    }
+    select_events(*part, filter, events);
+    unread_range.after = unread_range.after + part->size();
+  }
+}
+
+void ChainSelection::read_journal(TradeJournalReader& reader, std::size_t max_count) {
+  const auto find_event = [&](Sequence sequence) {
+    const auto part = reader.read_known_events(sequence, 1);
+    if (!part) {
+      unreadable_sequence = sequence;
+    }
+    return part.value_or(EventSpan{});
+  };
+  failed_queries = walk_chains(queries, find_event, max_count, events);
+}
+
+}  // namespace kestrel

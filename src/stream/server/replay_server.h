@@ -1,0 +1,67 @@
+#pragma once
+
+#include <vector>
+
+#include "stream/server/event_selection.h"
+#include "stream/server/journal_repairer.h"
+#include "stream/server/reference_log.h"
+#include "stream/server/replay_queue.h"
+#include "stream/server/trade_store.h"
+
+namespace kestrel {
+
+/// Answers retransmit, history and reference requests from any node. The event loop serves what is
+/// in memory, in bounded steps, and leaves older events to the JournalReadQueue.
+class ReplayServer {
+ public:
+  ReplayServer(const NodeContext& context, TradeStore& store, JournalReadQueue& reads,
+               JournalRepairer& repairer, const ReferenceLog& reference_log);
+
+  void on_request(const Datagram& datagram, MonotonicTime now);
+  void on_poll(MonotonicTime now) {
+    poll_time_ = now;
+    queue_.serve_requests(store_.get_last_sequence(), now);
+  }
+
+ private:
+  /// The part of a history request that is still to be answered.
+  struct HistoryTask {
+    NodeId source;
+    MonotonicTime request_time;
+    MonotonicTime arrival_time;
+    std::vector<HistoryQuery> queries;
+  };
+
+  // These return false if the request is malformed.
+  bool queue_retransmit(NodeId source, Bytes payload, MonotonicTime now);
+  bool queue_history(NodeId source, Bytes payload, MonotonicTime now);
+  bool queue_reference(NodeId source, Bytes payload, MonotonicTime now);
+  // These return their cost.
+  std::size_t send_retransmit(NodeId destination, RangeHeader header, EventFilter filter);
+  std::size_t send_history(HistoryTask task);
+  std::size_t send_reference(NodeId destination, const ReferenceRequest& request);
+
+  void queue_history_task(const HistoryTask& task);
+  void read_journaled_range(NodeId destination, RangeHeader header, EventFilter filter);
+  void read_journaled_chains(HistoryTask task);
+  void refuse_range(NodeId destination, RangeHeader header);
+  void refuse_queries(const HistoryTask& task);
+  void send_history_events(const HistoryTask& task, const std::vector<StreamEvent>& events);
+  [[nodiscard]] std::optional<GatewayId> get_partition(NodeId destination) const;
+  void send_range(NodeId destination, MessageKind kind, RangeHeader header, EventSpan events);
+
+  NodeContext context_;
+  TradeStore& store_;
+  JournalReadQueue& reads_;
+  JournalRepairer& repairer_;
+  const ReferenceLog& reference_log_;
+  ReplayQueue queue_;
+  MonotonicTime poll_time_;
+  std::vector<StreamEvent> events_;  // Of the reply in progress.
+  Metric& retransmitted_count_;
+  Metric& history_count_;
+  Metric& refusal_count_;
+  Metric& malformed_count_;
+};
+
+}  // namespace kestrel
