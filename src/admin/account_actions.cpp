@@ -59,6 +59,10 @@ ApiResult<Json> import_accounts(Call& call) {
   if (!accounts) {
     return make_api_error(kInvalidArgument, "{}", accounts.error().message);
   }
+  if (accounts->empty()) {
+    return make_api_error(kInvalidArgument, "{} contains no accounts",
+                          file.get_source().path.native());
+  }
   std::vector<AdminRequest> batch;
   for (const GenesisAccount& account : *accounts) {
     batch.push_back({.event = make_event(EventType::kAccountCreated, account.id,

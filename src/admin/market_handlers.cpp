@@ -65,6 +65,10 @@ ApiResult<Json> import_instruments(Call& call) {
   if (!instruments) {
     return make_api_error(kInvalidArgument, "{}", instruments.error().message);
   }
+  if (instruments->empty()) {
+    return make_api_error(kInvalidArgument, "{} contains no instruments",
+                          file.get_source().path.native());
+  }
   std::vector<AdminRequest> batch;
   for (const Instrument& instrument : *instruments) {
     batch.push_back(make_request(InstrumentChange::kAdd, instrument));

@@ -123,8 +123,9 @@ Result<> run_command(const BenchArguments& arguments) {
 
 void add_load_options(CLI::App& command, BenchArguments& arguments) {
   bench::BenchOptions& options = arguments.options;
-  auto* trace = command.add_option("--trace", options.trace_directory, "Trace directory to replay")
-                    ->excludes("--accounts", "--account-count", "--instruments");
+  auto* trace =
+      command.add_option("--trace", options.trace_directory, "Trace directory to replay")
+          ->excludes("--accounts", "--account-count", "--instruments", "--instrument-count");
   command
       .add_option("--rate", arguments.rate,
                   "Orders per second; default: 5000 for small and --config, else 300000")
@@ -180,6 +181,10 @@ void add_bench_command(CLI::App& app) {
       ->option_text("I/N")
       ->delimiter('/')
       ->allow_extra_args(false)
+      ->needs(config);
+  command
+      .add_flag("--yes", options.allows_real_accounts,
+                "Trade also on accounts that are not test data")
       ->needs(config);
   add_load_options(command, *arguments);
   command.add_option("--fault", options.faults, "NAME, NAME+NAME or random; repeatable")

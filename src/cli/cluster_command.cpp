@@ -26,6 +26,9 @@ Result<> run_init(const std::filesystem::path& directory, const ClusterOptions& 
   KESTREL_RETURN_IF_ERROR(deployment);
   fmt::print("Wrote {} with {} nodes. Client logins are in {}.\n", deployment->config_path.string(),
              deployment->nodes.size(), kCredentialsFileName);
+  if (deployment->cluster.replication.durability == Durability::kFsync) {
+    fmt::print("Durability is fsync: an order is acked once two replicas have synced it.\n");
+  }
   if (resolve_profile(options)->is_polling && !deployment->nodes.front().cpu) {
     fmt::print("Nodes sleep when idle and use longer timeouts, because {}.\n",
                deployment->hosts.size() > 1 ? "the hosts' CPUs are unknown"
@@ -121,7 +124,11 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   auto* accounts = command.add_option("--accounts", options.accounts_path, "accounts.csv to load");
   command.add_option("--account-count", options.account_count, "Number of generated accounts")
       ->excludes(accounts);
-  command.add_option("--instruments", options.instruments_path, "instruments.csv to load");
+  auto* instruments =
+      command.add_option("--instruments", options.instruments_path, "instruments.csv to load");
+  command
+      .add_option("--instrument-count", options.instrument_count, "Number of generated instruments")
+      ->excludes(instruments);
   command.add_option("--hosts", options.hosts, "Comma-separated NAME, ADDRESS or NAME=ADDRESS")
       ->delimiter(',')
       ->allow_extra_args(false);
@@ -129,7 +136,7 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command.add_flag("--random-loopback", options.use_random_loopback,
                    "Use a random address in 127.0.0.0/8 instead of 127.0.0.1");
   add_setting_option(command, options, "--durability", "replication.durability",
-                     "replicated or fsync");
+                     "replicated or fsync; `cluster init` on one machine defaults to fsync");
   add_setting_option(command, options, "--transport", "transport", "udp or shm");
   add_setting_option(command, options, "--mtu", "mtu", "Largest IP packet in bytes");
   add_setting_option(command, options, "--fanout", "stream.fanout",

@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <exception>
 
@@ -9,11 +12,19 @@
 #include "cli/node_command.h"
 #include "cli/verify_command.h"
 
-int main(int argc, char** argv) {
-  // A write to a closed socket or beyond RLIMIT_FSIZE must fail instead of ending the process.
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
+namespace {
 
+/// Gives each closed standard stream a descriptor on which writes fail. Otherwise the next file or
+/// socket would take its number, and receive the output.
+void reserve_standard_descriptors() {
+  for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; ++descriptor) {
+    if (::fcntl(descriptor, F_GETFD) < 0) {
+      ::open("/dev/null", O_RDONLY);
+    }
+  }
+}
+
+int run_command(int argc, char** argv) {
   CLI::App app{"Exchange front end with gateway-local pre-trade risk checks", "kestrel"};
   app.set_version_flag("--version", "kestrel " KESTREL_VERSION);
   app.require_subcommand(1);
@@ -30,8 +41,24 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    kestrel::print_error(error.what());
     return EXIT_FAILURE;
   }
   return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  // A write to a closed socket or beyond RLIMIT_FSIZE must fail instead of ending the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  reserve_standard_descriptors();
+
+  const int exit_code = run_command(argc, argv);
+  if (const auto result = kestrel::flush_output(); !result && exit_code == EXIT_SUCCESS) {
+    kestrel::print_error(result.error().message);
+    return EXIT_FAILURE;
+  }
+  return exit_code;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+#include <map>
 
 #include "config/csv_tokenizer.h"
 #include "config/spreadsheet_number.h"
@@ -19,6 +20,7 @@ using Cells = std::span<const std::string>;
 constexpr std::size_t kChunkSize = 64 << 10;  // The header must be in the first chunk.
 constexpr std::size_t kAbsent = SIZE_MAX;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr char kCommentPrefix = '#';
 
 std::string normalize_name(std::string_view name) {
   std::string normalized;
@@ -33,6 +35,31 @@ std::string normalize_name(std::string_view name) {
 std::size_t find_name(const auto& names, std::string_view name) {
   const auto position = std::ranges::find(names, normalize_name(name), normalize_name);
   return position == names.end() ? kAbsent : position - names.begin();
+}
+
+/// `name` is normalized.
+bool resembles_limit(std::string_view name, std::span<const std::string_view> optional_names) {
+  constexpr std::size_t kSimilarPrefixSize = 4;
+  constexpr std::array<std::string_view, 6> kKeywords{"max", "limit", "band",
+                                                      "stp", "smp",   "selfmatch"};
+  const auto has_keyword = [&](std::string_view keyword) {
+    return name.starts_with(keyword) || name.ends_with(keyword);
+  };
+  const auto has_prefix = [&](std::string_view optional_name) {
+    return name.starts_with(normalize_name(optional_name).substr(0, kSimilarPrefixSize));
+  };
+  return std::ranges::any_of(kKeywords, has_keyword) ||
+         std::ranges::any_of(optional_names, has_prefix);
+}
+
+/// Matches digits with any grouping, currency symbol or suffix such as "k", but no date or time.
+bool resembles_amount(std::string_view text) {
+  text = text.substr(0, text.find_last_not_of("kKmM%") + 1);
+  const auto is_foreign = [](unsigned char byte) {
+    return std::isalpha(byte) != 0 || byte == '-' || byte == '/' || byte == ':';
+  };
+  return text.find_first_of("0123456789") != std::string_view::npos &&
+         std::ranges::none_of(text, is_foreign);
 }
 
 struct HeaderCandidate {
@@ -118,34 +145,47 @@ class CsvReader {
   Result<> read_header(Cells names) {
     for (const CsvColumn& column : row_.columns_) {
       cell_indexes_.push_back(find_name(names, column.name));
+      if (cell_indexes_.back() == kAbsent) {
+        absent_names_.push_back(column.name);
+      }
     }
     for (std::size_t index = 0; index < names.size(); ++index) {
       if (!names[index].empty()) {
         header_width_ = index + 1;
       }
       if (std::ranges::count(cell_indexes_, index) == 0) {
-        KESTREL_RETURN_IF_ERROR(check_unused_header(names[index]));
+        KESTREL_RETURN_IF_ERROR(add_unknown_column(index, names[index]));
       }
     }
     return {};
   }
 
-  /// Extra columns are ignored, but a misspelled optional one would silently disable a risk limit.
-  Result<> check_unused_header(std::string_view header) const {
-    constexpr std::size_t kSimilarPrefixSize = 4;
-    const std::string name = normalize_name(header);
-    for (std::size_t column = 0; column < row_.columns_.size(); ++column) {
-      const std::string expected_name = normalize_name(row_.columns_[column].name);
-      if (name == expected_name) {
-        return make_row_error(fmt::format("column \"{}\" appears twice", header));
-      }
-      if (cell_indexes_[column] == kAbsent &&
-          name.starts_with(expected_name.substr(0, kSimilarPrefixSize))) {
-        return make_row_error(fmt::format(R"(unknown column "{}" resembles "{}"; rename it)",
-                                          header, row_.columns_[column].name));
-      }
+  /// An unknown column may be an absent optional one under another name, and to ignore it would
+  /// disable a risk limit. Neither its name nor any of its cells may look like one.
+  Result<> add_unknown_column(std::size_t index, const std::string& header) {
+    const bool is_row_label = index == 0 && header.empty();
+    if (header.starts_with(kCommentPrefix) || is_row_label) {
+      return {};
     }
-    return {};
+    const std::string name = normalize_name(header);
+    const auto get_name = [](const CsvColumn& column) { return normalize_name(column.name); };
+    if (std::ranges::count(row_.columns_, name, get_name) != 0) {
+      return make_row_error(fmt::format("column \"{}\" appears twice", header));
+    }
+    if (absent_names_.empty()) {
+      return {};
+    }
+    unknown_columns_.emplace(index, header);
+    return resembles_limit(name, absent_names_)
+               ? make_unknown_column_error(header, "looks like a limit")
+               : Result<>{};
+  }
+
+  tl::unexpected<Error> make_unknown_column_error(std::string_view header,
+                                                  std::string_view problem) const {
+    return make_row_error(fmt::format(
+        R"(unknown column "{0}" {1}; rename it to one of {2}, or to "{3}{0}" to ignore it)", header,
+        problem, fmt::join(absent_names_, ", "), kCommentPrefix));
   }
 
   Result<> read_data(Cells cells) {
@@ -154,6 +194,11 @@ class CsvReader {
         return make_row_error(fmt::format(
             "found {} cells but the header has {}; quote any cell that contains the delimiter",
             cells.size(), header_width_));
+      }
+    }
+    for (const auto& [index, header] : unknown_columns_) {
+      if (index < cells.size() && resembles_amount(cells[index])) {
+        return make_unknown_column_error(header, fmt::format("holds the number {}", cells[index]));
       }
     }
     for (std::size_t column = 0; column < cell_indexes_.size(); ++column) {
@@ -171,7 +216,9 @@ class CsvReader {
   std::uint64_t header_row_number_;
   CsvTokenizer tokenizer_;
   CsvRow row_;
-  std::vector<std::size_t> cell_indexes_;  // By column; kAbsent if the file lacks it.
+  std::vector<std::size_t> cell_indexes_;               // By column; kAbsent if the file lacks it.
+  std::vector<std::string_view> absent_names_;          // Of optional columns.
+  std::map<std::size_t, std::string> unknown_columns_;  // Headers by cell index.
   std::size_t header_width_ = 0;
   Result<> result_;
 };

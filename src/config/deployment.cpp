@@ -37,6 +37,12 @@ std::size_t Deployment::count_nodes(Role role) const {
   return std::ranges::count(nodes, role, [](const auto& node) { return node.id.role; });
 }
 
+Durability Deployment::get_default_durability() const {
+  const bool is_one_machine =
+      hosts.size() == 1 || std::ranges::all_of(hosts, &HostConfig::is_loopback);
+  return is_one_machine ? Durability::kFsync : Durability::kReplicated;
+}
+
 const char* get_transport_name(TransportKind transport) {
   return transport == TransportKind::kUdp ? "udp" : "shm";
 }

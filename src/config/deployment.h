@@ -59,6 +59,8 @@ struct Deployment {
   /// Lets holders of admin_token inject faults over HTTP. Off because they could then stop trading;
   /// turn it on only for test clusters. See journal/audit.md.
   bool fault_injection = false;
+  /// The accounts of the genesis are test data, so `kestrel bench` may trade on them.
+  bool has_test_accounts = false;
   SecretKey cluster_key{};  // Authenticates datagrams.
   std::string admin_token;
   std::filesystem::path config_path;
@@ -72,6 +74,8 @@ struct Deployment {
   /// Returns the IPv4 address of the host of `node`.
   [[nodiscard]] const std::string& get_address(const NodeConfig& node) const;
   [[nodiscard]] std::size_t count_nodes(Role role) const;
+  /// Returns kFsync if all hosts are one machine, whose power loss affects every replica at once.
+  [[nodiscard]] Durability get_default_durability() const;
   [[nodiscard]] std::filesystem::path get_directory() const { return config_path.parent_path(); }
 };
 

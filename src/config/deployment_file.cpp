@@ -10,6 +10,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::int64_t kConfigVersion = 2;
+constexpr std::int64_t kSecretsVersion = 1;
+
 void visit_paths(Deployment& deployment, const std::function<void(fs::path&)>& visit) {
   visit(deployment.genesis_path);
   visit(deployment.secrets_path);
@@ -38,24 +41,32 @@ Result<> extract_tables(toml::table& root, std::string_view key, std::vector<Ele
 }
 
 Result<> read_config(Deployment& deployment) {
-  auto root = load_versioned_table(deployment.config_path);
-  KESTREL_RETURN_IF_ERROR(root);
+  auto file = load_versioned_table(deployment.config_path, kConfigVersion);
+  KESTREL_RETURN_IF_ERROR(file);
+  toml::table& root = file->table;
   KESTREL_RETURN_IF_ERROR(
-      extract_tables(*root, "hosts", deployment.hosts, bind_host_settings, {"name", "address"}));
-  KESTREL_RETURN_IF_ERROR(extract_tables(*root, "nodes", deployment.nodes, bind_node_settings,
+      extract_tables(root, "hosts", deployment.hosts, bind_host_settings, {"name", "address"}));
+  KESTREL_RETURN_IF_ERROR(extract_tables(root, "nodes", deployment.nodes, bind_node_settings,
                                          {"name", "host", "udp_port", "http_port"}));
-  return read_settings(*root, bind_cluster_settings(deployment),
-                       {"genesis_path", "secrets_path", "shared_memory_prefix"});
+  Durability& durability = deployment.cluster.replication.durability;
+  durability = deployment.get_default_durability();
+  KESTREL_RETURN_IF_ERROR(read_settings(root, bind_cluster_settings(deployment),
+                                        {"genesis_path", "secrets_path", "shared_memory_prefix"}));
+  // Version 1 wrote "replicated" into every file, so there that value is not an operator's choice.
+  if (file->version == 1 && durability == Durability::kReplicated) {
+    durability = deployment.get_default_durability();
+  }
+  return {};
 }
 
 Result<> read_secrets(Deployment& deployment) {
   const fs::path& path = deployment.secrets_path;
-  const auto root = load_versioned_table(path);
-  KESTREL_RETURN_IF_ERROR(root);
+  const auto file = load_versioned_table(path, kSecretsVersion);
+  KESTREL_RETURN_IF_ERROR(file);
   if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
     return make_error("{} is accessible to all users; restrict it with chmod 600", path.string());
   }
-  KESTREL_RETURN_IF_ERROR(read_settings(*root, bind_secret_settings(deployment),
+  KESTREL_RETURN_IF_ERROR(read_settings(file->table, bind_secret_settings(deployment),
                                         {"cluster_key", "password_key", "admin_token"}));
   constexpr std::size_t kMinTokenLength = 16;
   if (deployment.admin_token.size() < kMinTokenLength) {
@@ -83,7 +94,8 @@ void fill_derived_values(Deployment& deployment) {
 }
 
 std::string format_config(Deployment& deployment) {
-  std::string text = format_version_line() + format_settings(bind_cluster_settings(deployment));
+  std::string text =
+      format_version_line(kConfigVersion) + format_settings(bind_cluster_settings(deployment));
   for (HostConfig& host : deployment.hosts) {
     text += "\n[[hosts]]\n" + format_settings(bind_host_settings(host));
   }
@@ -116,7 +128,8 @@ Result<Deployment> load_deployment(const fs::path& path) {
 Result<> write_deployment(Deployment deployment) {
   fill_derived_values(deployment);
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
-  const auto secrets = format_version_line() + format_settings(bind_secret_settings(deployment));
+  const auto secrets =
+      format_version_line(kSecretsVersion) + format_settings(bind_secret_settings(deployment));
   KESTREL_RETURN_IF_ERROR(replace_whole_file(deployment.secrets_path, secrets, kPrivateFileMode));
   return write_config(std::move(deployment));
 }

@@ -190,9 +190,6 @@ Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source,
     return on_valid_row ? on_valid_row(row) : Result<>{};
   };
   KESTREL_RETURN_IF_ERROR(read_csv(source, kAccountColumns, read_row));
-  if (accounts.empty()) {
-    return make_error("{} contains no accounts", source.path.string());
-  }
   return accounts;
 }
 
@@ -208,9 +205,6 @@ Result<std::vector<Instrument>> load_instruments(const CsvSource& source, std::s
     return on_valid_row ? on_valid_row(row) : Result<>{};
   };
   KESTREL_RETURN_IF_ERROR(read_csv(source, kInstrumentColumns, read_row));
-  if (instruments.empty()) {
-    return make_error("{} contains no instruments", source.path.string());
-  }
   return instruments;
 }
 

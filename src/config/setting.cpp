@@ -131,6 +131,10 @@ Setting bind_cpus(std::string_view key, std::vector<int>& variable) {
           }};
 }
 
+Setting bind_removed_setting(std::string_view key) {
+  return {key, [] { return SettingValue{}; }, [](const SettingValue&) { return Result<>{}; }};
+}
+
 Result<> assign_setting(const Settings& settings, std::string_view key, const SettingValue& value) {
   const auto setting = std::ranges::find(settings, key, &Setting::key);
   if (setting == settings.end()) {

@@ -43,6 +43,9 @@ using Settings = std::vector<Setting>;
 [[nodiscard]] Setting bind_cpu(std::string_view key, std::optional<int>& variable);
 [[nodiscard]] Setting bind_cpus(std::string_view key, std::vector<int>& variable);
 
+/// Returns a key that an earlier version wrote. It takes any value, and is never written.
+[[nodiscard]] Setting bind_removed_setting(std::string_view key);
+
 template <std::integral Integer>
 [[nodiscard]] Setting bind_setting(std::string_view key, Integer& variable, std::int64_t min,
                                    std::int64_t max) {

@@ -1,5 +1,8 @@
 #include "config/settings.h"
 
+#include <fmt/format.h>
+#include <sodium.h>
+
 #include <cstdio>
 
 #include "config/toml_settings.h"
@@ -55,6 +58,13 @@ Result<> assign_to_nodes(Deployment& deployment, std::string_view prefix, std::s
   return result;
 }
 
+/// Identifies `key` without revealing it.
+std::string format_key_digest(const SecretKey& key) {
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> digest{};
+  crypto_generichash(digest.data(), digest.size(), key.data(), key.size(), nullptr, 0);
+  return fmt::format("{:02x}", fmt::join(std::span{digest}.first(4), ""));
+}
+
 }  // namespace
 
 Settings bind_cluster_settings(Deployment& deployment) {
@@ -74,13 +84,13 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_cpus("background_cpus", deployment.background_cpus),
       bind_cpus("load_generator_cpus", deployment.load_generator_cpus),
       bind_setting("fault_injection", deployment.fault_injection),
+      bind_setting("test_accounts", deployment.has_test_accounts),
 
       bind_enum("replication.durability", replication.durability, {"replicated", "fsync"}),
       bind_setting("replication.heartbeat_interval", replication.heartbeat_interval),
       bind_setting("replication.leader_timeout", replication.leader_timeout),
       bind_setting("replication.prefer_first_replica", replication.prefer_first_replica),
-      bind_setting("replication.segment_bytes", replication.segment_bytes, 1 << 17,
-                   kMaxBufferBytes),
+      bind_setting("replication.segment_bytes", replication.segment_bytes, 1 << 17, 1 << 30),
       bind_setting("replication.checkpoint_interval_bytes", replication.checkpoint_interval_bytes,
                    1 << 12, kMaxBytes),
 
@@ -142,6 +152,27 @@ Settings bind_node_settings(NodeConfig& node) {
       bind_setting("data_directory", node.data_directory),
       bind_setting("marker_path", node.marker_path),
   };
+}
+
+std::vector<SharedSetting> list_shared_settings(Deployment deployment) {
+  std::vector<std::string_view> keys{"mtu", "transport", "replication.durability", "stream.fanout"};
+  if (deployment.cluster.stream.fanout == StreamFanout::kMulticast) {
+    keys.insert(keys.end(), {"multicast_group", "multicast_port"});
+  }
+  if (deployment.transport == TransportKind::kSharedMemory) {
+    keys.emplace_back("shared_memory_prefix");
+  }
+  const ClusterConfig& cluster = deployment.cluster;
+  std::vector<SharedSetting> settings{
+      {"engine count", std::to_string(cluster.engine_count)},
+      {"account service count", std::to_string(cluster.account_service_count)},
+      {"password_key digest", format_key_digest(cluster.password_key)}};
+  for (const Setting& setting : bind_cluster_settings(deployment)) {
+    if (std::ranges::count(keys, setting.key) != 0) {
+      settings.push_back({std::string{setting.key}, format_setting_value(setting.get_value())});
+    }
+  }
+  return settings;
 }
 
 Result<> apply_assignment(Deployment& deployment, std::string_view assignment) {

@@ -10,8 +10,6 @@
 namespace kestrel {
 namespace {
 
-constexpr std::int64_t kConfigVersion = 1;
-
 tl::unexpected<Error> make_source_error(const toml::source_region& source,
                                         std::string_view message) {
   return make_error("{}:{}: {}", source.path ? *source.path : "", source.begin.line, message);
@@ -39,22 +37,6 @@ SettingValue convert_value(const toml::node& node) {
   return numbers;
 }
 
-std::string format_value(const SettingValue& value) {
-  if (const auto* flag = std::get_if<bool>(&value)) {
-    return *flag ? "true" : "false";
-  }
-  if (const auto* number = std::get_if<std::int64_t>(&value)) {
-    return std::to_string(*number);
-  }
-  if (const auto* numbers = std::get_if<std::vector<std::int64_t>>(&value)) {
-    return fmt::format("[{}]", fmt::join(*numbers, ", "));
-  }
-  const toml::value<std::string> text{std::get<std::string>(value)};
-  std::ostringstream stream;
-  stream << toml::toml_formatter{text, toml::format_flags::allow_unicode_strings};
-  return stream.str();
-}
-
 Result<> read_section(const toml::table& table, const Settings& settings,
                       const std::string& prefix) {
   for (const auto& [name, node] : table) {
@@ -70,9 +52,12 @@ Result<> read_section(const toml::table& table, const Settings& settings,
 
 }  // namespace
 
-std::string format_version_line() { return fmt::format("version = {}\n", kConfigVersion); }
+std::string format_version_line(std::int64_t version) {
+  return fmt::format("version = {}\n", version);
+}
 
-Result<toml::table> load_versioned_table(const std::filesystem::path& path) {
+Result<VersionedTable> load_versioned_table(const std::filesystem::path& path,
+                                            std::int64_t max_version) {
   const auto contents = read_whole_file(path);
   KESTREL_RETURN_IF_ERROR(contents);
   toml::table table;
@@ -82,12 +67,12 @@ Result<toml::table> load_versioned_table(const std::filesystem::path& path) {
     return make_source_error(error.source(), error.description());
   }
   const auto version = table["version"].value_exact<std::int64_t>();
-  if (version != kConfigVersion) {
-    return make_error("{}: version is {}, but this program reads version {}", path.string(),
-                      version ? std::to_string(*version) : "missing", kConfigVersion);
+  if (!version || *version < 1 || *version > max_version) {
+    return make_error("{}: version is {}, but this program reads up to version {}", path.string(),
+                      version ? std::to_string(*version) : "missing", max_version);
   }
   table.erase("version");
-  return table;
+  return VersionedTable{*version, std::move(table)};
 }
 
 Result<> read_settings(const toml::table& table, const Settings& settings,
@@ -101,6 +86,22 @@ Result<> read_settings(const toml::table& table, const Settings& settings,
   return {};
 }
 
+std::string format_setting_value(const SettingValue& value) {
+  if (const auto* flag = std::get_if<bool>(&value)) {
+    return *flag ? "true" : "false";
+  }
+  if (const auto* number = std::get_if<std::int64_t>(&value)) {
+    return std::to_string(*number);
+  }
+  if (const auto* numbers = std::get_if<std::vector<std::int64_t>>(&value)) {
+    return fmt::format("[{}]", fmt::join(*numbers, ", "));
+  }
+  const toml::value<std::string> text{std::get<std::string>(value)};
+  std::ostringstream stream;
+  stream << toml::toml_formatter{text, toml::format_flags::allow_unicode_strings};
+  return stream.str();
+}
+
 std::string format_settings(const Settings& settings) {
   std::map<std::string_view, std::string> lines_by_section;
   for (const Setting& setting : settings) {
@@ -112,7 +113,7 @@ std::string format_settings(const Settings& settings) {
     const bool has_section = dot_index != std::string_view::npos;
     const auto name = has_section ? setting.key.substr(dot_index + 1) : setting.key;
     lines_by_section[setting.key.substr(0, has_section ? dot_index : 0)] +=
-        fmt::format("{} = {}\n", name, format_value(value));
+        fmt::format("{} = {}\n", name, format_setting_value(value));
   }
   std::string text;
   for (const auto& [section, lines] : lines_by_section) {

@@ -11,15 +11,24 @@
 
 namespace kestrel {
 
-/// The first line of every TOML file that this version reads and writes.
-[[nodiscard]] std::string format_version_line();
+struct VersionedTable {
+  std::int64_t version = 0;
+  toml::table table;  // Without its `version` key.
+};
 
-/// Parses a file, then checks and removes its `version` key.
-[[nodiscard]] Result<toml::table> load_versioned_table(const std::filesystem::path& path);
+/// Returns the first line of a TOML file.
+[[nodiscard]] std::string format_version_line(std::int64_t version);
+
+/// Parses a file whose version is from 1 to `max_version`.
+[[nodiscard]] Result<VersionedTable> load_versioned_table(const std::filesystem::path& path,
+                                                          std::int64_t max_version);
 
 /// Assigns every key of `table`. Errors start with the file and line.
 [[nodiscard]] Result<> read_settings(const toml::table& table, const Settings& settings,
                                      std::initializer_list<std::string_view> required_keys);
+
+/// Returns `value`, which is not std::monostate, as TOML.
+[[nodiscard]] std::string format_setting_value(const SettingValue& value);
 
 /// Returns `settings` as TOML, with the top-level keys first.
 [[nodiscard]] std::string format_settings(const Settings& settings);

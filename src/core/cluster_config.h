@@ -11,8 +11,8 @@ namespace kestrel {
 
 using SecretKey = std::array<std::uint8_t, 32>;
 
-/// kFsync also survives power loss on every host. It is off because a commit then takes
-/// milliseconds instead of 0.1 ms. Choose it if replicas share a power supply. See
+/// kFsync also survives power loss on every host. A commit then takes milliseconds instead of
+/// 0.1 ms, so it is the default only where replicas share a machine. See
 /// journal/fsync-commit.md.
 enum class Durability : std::uint8_t {
   kReplicated,  // Committed once two replicas have the entry in their journal files.

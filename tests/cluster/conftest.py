@@ -56,6 +56,7 @@ def init_cluster(request, tmp_path, watch_directory):
 
     `settings` are "section.key=value" strings, and `options` are further arguments of
     `cluster init`. A test that uses the `transport` fixture runs once on each transport.
+    Commits do not wait for the disk, unless `settings` say so.
     """
     clusters = []
 
@@ -65,7 +66,7 @@ def init_cluster(request, tmp_path, watch_directory):
             settings += (f"transport={request.getfixturevalue('transport')}",)
         if "--hosts" not in options:
             options = ["--random-loopback", *options]
-        run_kestrel("cluster", "init", directory, *options,
+        run_kestrel("cluster", "init", directory, "--durability=replicated", *options,
                     *(f"--set={setting}" for setting in settings))
         clusters.append(Cluster(directory))
         watch_directory(directory)

@@ -106,10 +106,19 @@ def test_running_cluster_must_be_up_and_allow_faults(init_cluster):
     assert "fault_injection = true" in result.stderr
 
 
+def test_account_of_the_risk_desk_is_not_traded_without_consent(init_cluster):
+    cluster = init_cluster()
+    with open(cluster.directory / "credentials.csv", "a") as file:
+        file.write("BANK,password,500\n")
+    result = run_kestrel("bench", "--config", cluster.directory, expected_exit_code=1)
+    assert "pass --yes" in result.stderr
+
+
 def test_init_writes_a_cluster_without_starting_it(tmp_path):
     run_kestrel("bench", "--init", tmp_path, "--rate", 1e6, "--duration", 600)
     cluster = Cluster(tmp_path)
     assert cluster.config["stream"]["journal_retention_bytes"] > 0
+    assert cluster.config["replication"]["durability"] == "replicated"
     assert not cluster.fetch_running_nodes()
 
 

@@ -48,6 +48,7 @@ def test_second_replay_on_one_cluster_reports_reused_order_ids(start_cluster, tr
     cluster = start_cluster(options=["--accounts", trace_directory / "accounts.csv",
                                      "--instruments", trace_directory / "instruments.csv"])
     arguments = ("--trace", trace_directory, "--config", cluster.config_path)
-    run_bench(*arguments)
-    result = run_kestrel("bench", *arguments, expected_exit_code=1)
+    assert "pass --yes" in run_kestrel("bench", *arguments, expected_exit_code=1).stderr
+    run_bench(*arguments, "--yes")
+    result = run_kestrel("bench", *arguments, "--yes", expected_exit_code=1)
     assert "the cluster had seen their order ids" in result.stderr

@@ -6,6 +6,8 @@ import secrets
 import pytest
 
 from support.cluster import KESTREL, kill_nodes, run_kestrel, run_program
+from support.risk_desk import RiskDesk
+from support.session import open_session
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -52,3 +54,15 @@ def test_init_syncs_every_directory_that_gains_an_entry(tmp_path):
                         KESTREL, "cluster", "init", directory).stderr
     for path in [tmp_path, directory.parent, directory]:
         assert f"<{path}>)" in trace
+
+
+def test_empty_exchange_trades_once_the_risk_desk_has_filled_it(start_cluster):
+    cluster = start_cluster(options=["--account-count=0", "--instrument-count=0"])
+    desk = RiskDesk(cluster)
+    assert desk.fetch_json("account top")["accounts"] == []
+    cluster.run_command("down")
+    cluster.start_nodes()
+    desk.apply_action("instrument add SYM000 0.01 100")
+    desk.apply_action("account create 1 --balance 1000")
+    cluster.passwords["FIRM"] = desk.apply_action("login create FIRM 1")["password"]
+    open_session(cluster, "FIRM").spend_remaining_balance(10)

@@ -24,8 +24,8 @@ def test_rejects_wrong_credentials_without_disturbing_the_owner(start_exchange):
     owner.spend_remaining_balance(FULL_QUANTITY)
 
 
-def test_accounts_of_one_login_have_separate_balances_and_order_ids(start_exchange):
-    session = open_session(start_exchange(), "B00001")
+def test_accounts_of_one_login_have_separate_balances_and_order_ids(start_cluster):
+    session = open_session(start_cluster("gateway.client_timeout=600s"), "B00001")
     for account_index in [0, 1, 24]:
         session.next_order_id = 1
         session.spend_remaining_balance(FULL_QUANTITY, account_index=account_index)

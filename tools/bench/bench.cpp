@@ -22,7 +22,8 @@ std::vector<std::string> choose_settings(const BenchOptions& options) {
   constexpr std::uint64_t kJournalRetentionBytes = 2'000'000'000;
   constexpr double kReportsPerOrder = 0.4;
   constexpr Duration kRetentionTime = 200ms;
-  std::vector<std::string> settings;
+  // The nodes stand for separate hosts, which do not lose power together.
+  std::vector<std::string> settings{"replication.durability=replicated"};
   const WorkloadConfig& workload = options.workload;
   if (workload.rates.estimate_request_count(workload.end_time) > kLongRunRequestCount) {
     settings.push_back(fmt::format("stream.journal_retention_bytes={}", kJournalRetentionBytes));
@@ -56,6 +57,9 @@ Result<> add_workload_data(const WorkloadConfig& workload, ClusterOptions& clust
                          ? generate_instruments(profile->instrument_count, workload.seed)
                          : load_instruments(cluster.instruments_path, profile->engine_count);
   KESTREL_RETURN_IF_ERROR(instruments);
+  if (instruments->empty() || profile->account_count == 0) {
+    return make_error("a load needs at least one account and one instrument");
+  }
   assign_instruments(workload, profile->engine_count, *instruments);
   cluster.accounts = generate_accounts(workload, profile->account_count, *instruments);
   cluster.instruments = std::move(*instruments);
@@ -159,6 +163,7 @@ Result<Deployment> prepare_deployment(const BenchOptions& options) {
 
 Result<Deployment> init_bench_cluster(const BenchOptions& options, const fs::path& directory) {
   ClusterOptions cluster = options.cluster;
+  cluster.is_benchmark = true;
   cluster.use_random_loopback |= !cluster.base_port;
   cluster.settings = choose_settings(options);
   std::ranges::copy(options.cluster.settings, std::back_inserter(cluster.settings));

@@ -30,6 +30,7 @@ struct BenchOptions {
   Duration batch_delay{};
   std::optional<std::size_t> thread_count;
   SessionMode session_mode = SessionMode::kBroker;
+  bool allows_real_accounts = false;
   Shard shard;
   std::vector<std::string> faults;
 };

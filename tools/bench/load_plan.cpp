@@ -16,8 +16,11 @@ Result<std::vector<LoginPlan>> select_logins(const BenchOptions& options,
   const std::filesystem::path path = deployment.get_directory() / kCredentialsFileName;
   auto credentials = load_credentials(path);
   KESTREL_RETURN_IF_ERROR(credentials);
+  // Imported accounts have no broker logins.
+  const bool uses_brokers = options.session_mode == SessionMode::kBroker &&
+                            std::ranges::any_of(*credentials, &ClientCredential::is_broker);
   std::erase_if(*credentials, [&](const ClientCredential& credential) {
-    return credential.is_broker() != (options.session_mode == SessionMode::kBroker);
+    return credential.is_broker() != uses_brokers;
   });
   const auto [shard_index, shard_count] = options.shard;
   std::vector<LoginPlan> logins;
@@ -41,6 +44,19 @@ AccountShares make_equal_shares(std::span<const LoginPlan> logins) {
     }
   }
   return shares;
+}
+
+/// A later generation's genesis also has the accounts that the risk desk has created.
+Result<> check_test_accounts(const Deployment& deployment, const Genesis& genesis,
+                             const AccountShares& shares) {
+  const auto is_loaded = [&](const GenesisAccount& account) { return shares.contains(account.id); };
+  if (!deployment.has_test_accounts || genesis.generation > 0 ||
+      std::cmp_less(std::ranges::count_if(genesis.accounts, is_loaded), shares.size())) {
+    return make_error(
+        "{} has accounts that were not generated as test data; pass --yes to trade on them",
+        (deployment.get_directory() / kCredentialsFileName).string());
+  }
+  return {};
 }
 
 /// Returns the largest share.
@@ -160,6 +176,12 @@ Result<LoadPlan> plan_load(const BenchOptions& options, const Deployment& deploy
   auto logins = select_logins(options, deployment);
   KESTREL_RETURN_IF_ERROR(logins);
   AccountShares shares = make_equal_shares(*logins);
+  if (!options.allows_real_accounts) {
+    KESTREL_RETURN_IF_ERROR(check_test_accounts(deployment, genesis, shares));
+  }
+  if (genesis.instruments.empty()) {
+    return make_error("{} has no instruments", deployment.genesis_path.string());
+  }
   const std::size_t gateway_count = deployment.count_nodes(Role::kGateway);
   LoadPlan plan{.threads = create_threads(options, deployment, logins->size()),
                 .session_count = logins->size(),

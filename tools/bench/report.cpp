@@ -91,6 +91,8 @@ class ReportBuilder {
   void add_setup() {
     const BenchOptions& options = run_.options;
     report_["transport"] = get_transport_name(run_.deployment.transport);
+    const Durability durability = run_.deployment.cluster.replication.durability;
+    report_["durability"] = durability == Durability::kFsync ? "fsync" : "replicated";
     report_["gateway_count"] = run_.deployment.count_nodes(Role::kGateway);
     report_["engine_count"] = run_.deployment.cluster.engine_count;
     report_["session_count"] = run_.plan.session_count;

@@ -46,6 +46,7 @@ std::string format_load(const Report& report) {
                      get_value("gateway_count"), get_value("engine_count"),
                      get_text(report, "transport"), get_value("account_count"),
                      get_value("session_count")) +
+         format_line("durability", "{}", get_text(report, "durability")) +
          format_line("workload", "{}, seed {}, {:.1f} s", get_text(report, "workload"),
                      report["seed"].dump(), get_value("duration_seconds")) +
          format_line("rate", "{} orders/s, {} trade reports/s", get_value("orders_per_second"),

@@ -17,6 +17,7 @@ struct ClusterOptions {
   std::optional<std::size_t> engine_count;
   std::optional<std::size_t> admin_count;
   std::optional<std::size_t> account_count;
+  std::optional<std::size_t> instrument_count;
   std::vector<std::string> hosts;  // Each is "NAME", "ADDRESS" or "NAME=ADDRESS".
   std::optional<std::uint16_t> base_port;
   /// Without `hosts`: uses a random address in 127.0.0.0/8 instead of 127.0.0.1, so that ports
@@ -29,6 +30,10 @@ struct ClusterOptions {
   /// For callers that generate their own reference data.
   std::vector<GenesisAccount> accounts;
   std::vector<Instrument> instruments;
+  bool is_benchmark = false;  // Then the accounts of `accounts_path` are test data too.
+
+  /// Only test accounts get broker logins, each of which spans unrelated accounts.
+  [[nodiscard]] bool has_test_accounts() const { return is_benchmark || accounts_path.empty(); }
 };
 
 }  // namespace kestrel

@@ -47,6 +47,7 @@ void enable_pacing(Deployment& deployment) {
 }  // namespace
 
 void choose_default_settings(Deployment& deployment, bool is_polling) {
+  deployment.cluster.replication.durability = deployment.get_default_durability();
   if (is_polling) {
     enable_pacing(deployment);
   } else {

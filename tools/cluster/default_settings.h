@@ -4,8 +4,9 @@
 
 namespace kestrel {
 
-/// Sets the timeouts, pacing, fanout and MTU in `deployment.cluster` from its hosts, its transport
-/// and its nodes' idle modes. `is_polling` means that assign_cpus has pinned the nodes.
+/// Sets the durability, timeouts, pacing, fanout and MTU in `deployment.cluster` from its hosts,
+/// its transport and its nodes' idle modes. `is_polling` means that assign_cpus has pinned the
+/// nodes.
 void choose_default_settings(Deployment& deployment, bool is_polling);
 
 }  // namespace kestrel

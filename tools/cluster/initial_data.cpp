@@ -62,8 +62,8 @@ std::size_t count_brokers(const Profile& profile, std::size_t account_count) {
                   account_count);
 }
 
-std::vector<ClientCredential> generate_credentials(const Profile& profile,
-                                                   const std::vector<GenesisAccount>& accounts) {
+std::vector<ClientCredential> generate_credentials(const std::vector<GenesisAccount>& accounts,
+                                                   std::size_t broker_count) {
   // A username holds only five digits, so the prefix encodes the sixth.
   constexpr std::string_view kUserPrefixes = "UVWXYZPQRS";
   constexpr std::size_t kUsersPerPrefix = 100'000;
@@ -73,14 +73,13 @@ std::vector<ClientCredential> generate_credentials(const Profile& profile,
   for (std::size_t number = 1; number <= accounts.size(); ++number) {
     credentials.push_back(
         generate_credential(kUserPrefixes.at(number / kUsersPerPrefix), number % kUsersPerPrefix));
+    credentials.back().account_ids = {accounts[number - 1].id};
   }
-  const std::size_t broker_count = count_brokers(profile, accounts.size());
   for (std::size_t number = 1; number <= broker_count; ++number) {
-    credentials.push_back(generate_credential('B', number));
-  }
-  for (std::size_t index = 0; index < accounts.size(); ++index) {
-    credentials[index].account_ids.push_back(accounts[index].id);
-    credentials[accounts.size() + index % broker_count].account_ids.push_back(accounts[index].id);
+    ClientCredential& broker = credentials.emplace_back(generate_credential('B', number));
+    for (std::size_t index = number - 1; index < accounts.size(); index += broker_count) {
+      broker.account_ids.push_back(accounts[index].id);
+    }
   }
   return credentials;
 }
@@ -95,7 +94,9 @@ Result<InitialData> build_initial_data(const Profile& profile, const ClusterOpti
   KESTREL_RETURN_IF_ERROR(instruments);
 
   InitialData data;
-  data.credentials = generate_credentials(profile, *accounts);
+  const std::size_t broker_count =
+      options.has_test_accounts() ? count_brokers(profile, accounts->size()) : 0;
+  data.credentials = generate_credentials(*accounts, broker_count);
   data.genesis.accounts = std::move(*accounts);
   data.genesis.instruments = std::move(*instruments);
   for (const auto& [username, password, account_ids] : data.credentials) {

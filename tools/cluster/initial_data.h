@@ -13,8 +13,8 @@ struct InitialData {
   std::vector<ClientCredential> credentials;  // In the order of genesis.logins.
 };
 
-/// Loads or generates accounts and instruments, then generates one login for each account and the
-/// broker logins, which together cover each account once more.
+/// Loads or generates accounts and instruments, then generates one login for each account. Test
+/// accounts also get broker logins, which together cover each account once more.
 [[nodiscard]] Result<InitialData> build_initial_data(const Profile& profile,
                                                      const ClusterOptions& options,
                                                      const SecretKey& password_key);

@@ -114,6 +114,7 @@ Result<Deployment> plan_layout(const Profile& profile, const ClusterOptions& opt
   Deployment deployment;
   deployment.genesis_path = "genesis.bin";
   deployment.secrets_path = "secrets.toml";
+  deployment.has_test_accounts = options.has_test_accounts();
   std::random_device random_source;
   deployment.shared_memory_prefix =
       fmt::format("kestrel_{:08x}{:08x}", random_source(), random_source());

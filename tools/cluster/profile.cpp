@@ -18,10 +18,10 @@ constexpr std::array<Profile, 4> kProfiles{{
 }};
 
 Result<> override_count(const char* option_name, std::optional<std::size_t> value,
-                        std::size_t max_value, std::size_t& count) {
+                        std::size_t min_value, std::size_t max_value, std::size_t& count) {
   count = value.value_or(count);
-  if (count == 0 || count > max_value) {
-    return make_error("{} must be from 1 to {}, not {}", option_name, max_value, count);
+  if (count < min_value || count > max_value) {
+    return make_error("{} must be from {} to {}, not {}", option_name, min_value, max_value, count);
   }
   return {};
 }
@@ -35,17 +35,16 @@ Result<Profile> resolve_profile(const ClusterOptions& options) {
                       options.profile);
   }
   Profile profile = *position;
+  KESTREL_RETURN_IF_ERROR(override_count("--gateways", options.gateway_count, 1, kMaxGatewayCount,
+                                         profile.gateway_count));
   KESTREL_RETURN_IF_ERROR(
-      override_count("--gateways", options.gateway_count, kMaxGatewayCount, profile.gateway_count));
+      override_count("--engines", options.engine_count, 1, kMaxEngineCount, profile.engine_count));
   KESTREL_RETURN_IF_ERROR(
-      override_count("--engines", options.engine_count, kMaxEngineCount, profile.engine_count));
-  if (options.hosts.size() > 1) {
-    profile.admin_count = 2;  // The kill switch must survive the loss of a host.
-  }
-  KESTREL_RETURN_IF_ERROR(
-      override_count("--admins", options.admin_count, kMaxAdminCount, profile.admin_count));
-  KESTREL_RETURN_IF_ERROR(override_count("--account-count", options.account_count,
+      override_count("--admins", options.admin_count, 1, kMaxAdminCount, profile.admin_count));
+  KESTREL_RETURN_IF_ERROR(override_count("--account-count", options.account_count, 0,
                                          kMaxGenesisAccountCount, profile.account_count));
+  KESTREL_RETURN_IF_ERROR(override_count("--instrument-count", options.instrument_count, 0,
+                                         to_underlying(kNoInstrument), profile.instrument_count));
   return profile;
 }
 

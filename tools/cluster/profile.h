@@ -17,7 +17,7 @@ struct Profile {
   std::size_t instrument_count = 0;
   bool is_polling = false;  // Order-path nodes poll on assigned CPUs if the host has enough.
   std::size_t account_service_count = 2;
-  std::size_t admin_count = 1;
+  std::size_t admin_count = 2;  // The kill switch and the audit record survive the loss of one.
 };
 
 /// Returns the profile that `options` names, with its overrides of the counts applied.

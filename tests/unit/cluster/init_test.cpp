@@ -77,5 +77,29 @@ TEST_F(InitTest, InvalidOptionsWriteNothing) {
   }
 }
 
+TEST_F(InitTest, ImportedAccountsGetOnlyTheirOwnLogins) {
+  const auto path = write_file("accounts.csv", "account_id,balance\n7,1\n9,1\n");
+  const Deployment deployment = init_cluster(directory_, {.accounts_path = path}).value();
+  EXPECT_FALSE(deployment.has_test_accounts);
+  const Genesis genesis = load_genesis(deployment.genesis_path).value();
+  ASSERT_EQ(genesis.logins.size(), 2U);
+  EXPECT_EQ(genesis.logins[0].account_ids, std::vector{AccountId{7}});
+  EXPECT_EQ(genesis.logins[1].account_ids, std::vector{AccountId{9}});
+}
+
+TEST_F(InitTest, DefaultsToFsyncOnOneMachineAndToTwoAdminNodes) {
+  const std::pair<ClusterOptions, Durability> test_cases[] = {
+      {{}, Durability::kFsync},
+      {{.hosts = {"127.0.1.1", "127.0.1.2", "127.0.1.3"}}, Durability::kFsync},
+      {{.hosts = {"192.0.2.1", "192.0.2.2", "192.0.2.3"}}, Durability::kReplicated},
+      {{.settings = {"replication.durability=replicated"}}, Durability::kReplicated},
+  };
+  for (int index = 0; const auto& [options, expected_durability] : test_cases) {
+    const auto deployment = init_cluster(directory_ / std::to_string(++index), options).value();
+    EXPECT_EQ(deployment.cluster.replication.durability, expected_durability) << index;
+    EXPECT_EQ(deployment.count_nodes(Role::kAdmin), 2U);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel

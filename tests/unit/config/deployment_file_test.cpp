@@ -91,9 +91,9 @@ TEST_F(DeploymentFileTest, NamesTheCauseOfEachInvalidEdit) {
     const char* expected_error;
   };
   const TestCase test_cases[] = {
-      {"version = 1", "version = 2", "version is 2, but this program reads version 1"},
-      {"version = 1", "version = ", "cluster.toml:1: "},
-      {"version = 1", "version = 1\nmut = 5", "cluster.toml:2: unknown key \"mut\""},
+      {"version = 2", "version = 3", "version is 3, but this program reads up to version 2"},
+      {"version = 2", "version = ", "cluster.toml:1: "},
+      {"version = 2", "version = 2\nmut = 5", "cluster.toml:2: unknown key \"mut\""},
       {"gap_timeout", "gap_timout", "unknown key \"gateway.gap_timout\""},
       {"udp_port = 1001", "udp_port = 1.5", "udp_port must be an integer"},
       {"udp_port = 1001", "udp_port = 65536", "udp_port must be from 1 to 65535, not 65536"},
@@ -136,6 +136,7 @@ TEST_F(DeploymentFileTest, RejectsInvalidAssignments) {
   const std::pair<const char*, const char*> test_cases[] = {
       {"mtu", "must have the form"},
       {"mtu=1279", "mtu must be from 1280"},
+      {"replication.segment_bytes=2147483648", "must be from"},
       {"transport=tcp", R"(must be one of "udp", "shm")"},
       {"gateway.gap_timeout=5", "with the unit"},
       {"gateway.gap_timeout=0s", "must be from 1us"},
@@ -146,6 +147,26 @@ TEST_F(DeploymentFileTest, RejectsInvalidAssignments) {
     EXPECT_THAT(get_error_text(apply_assignment(deployment_, assignment)),
                 HasSubstr(expected_error));
   }
+}
+
+TEST_F(DeploymentFileTest, OneMachineUsesFsyncUnlessTheOperatorChoseOtherwise) {
+  const std::string contents = read_whole_file(deployment_.config_path).value();
+  const auto load_durability = [&](const std::string& original, const char* replacement) {
+    write_file(kConfigFileName, std::string{contents}.replace(contents.find(original),
+                                                              original.size(), replacement));
+    return load_deployment(directory_).value().cluster.replication.durability;
+  };
+  EXPECT_EQ(load_durability("version = 2", "version = 2"), Durability::kReplicated);
+  EXPECT_EQ(load_durability("version = 2", "version = 1"), Durability::kFsync);
+  EXPECT_EQ(load_durability("durability = \"replicated\"", ""), Durability::kFsync);
+}
+
+TEST_F(DeploymentFileTest, SharedSettingsChangeOnlyWithWhatNodesMustAgreeOn) {
+  const auto original_settings = list_shared_settings(deployment_);
+  ASSERT_TRUE(apply_assignment(deployment_, "gateway.gap_timeout=7s"));
+  EXPECT_EQ(list_shared_settings(deployment_), original_settings);
+  ASSERT_TRUE(apply_assignment(deployment_, "mtu=9000"));
+  EXPECT_THAT(list_shared_settings(deployment_), testing::Contains(SharedSetting{"mtu", "9000"}));
 }
 
 }  // namespace

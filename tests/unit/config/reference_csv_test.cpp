@@ -74,11 +74,19 @@ TEST_F(ReferenceCsvTest, ErrorsNameFileRowAndColumn) {
       {",Balance\n1,5,6", "column \"Balance\" appears twice"},
       {",max_order_qty\n1,5,6", "unknown column \"max_order_qty\""},
       {"s\n1,5", "missing column balance"},
-      {"\n", "contains no accounts"},
+      {",Max Notional\n1,5,", "row 1: unknown column \"Max Notional\" looks like a limit"},
+      {",STP\n1,5,off", "unknown column \"STP\" looks like a limit"},
+      {",Order cap\n1,5,\n2,5,$10k", "row 3: unknown column \"Order cap\" holds the number $10k"},
   };
   for (const auto& [suffix, expected_error] : test_cases) {
     EXPECT_THAT(describe_accounts("account_id,balance" + suffix), HasSubstr(expected_error));
   }
+}
+
+TEST_F(ReferenceCsvTest, IgnoresOnlyColumnsThatCannotBeLimits) {
+  EXPECT_EQ(
+      describe_accounts(",account_id,balance,firm,opened,#max phone\n0,1,5,3M Co,2024-01-02,55"),
+      "1=5.0000 ");
 }
 
 TEST_F(ReferenceCsvTest, ReadsRowsAcrossChunkBoundaries) {
