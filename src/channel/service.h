@@ -13,13 +13,22 @@ class Service {
   virtual ~Service() = default;
 
   /// `messages` holds whole messages; read them with consume_message.
-  virtual void on_messages(NodeId peer, Bytes messages, WallTime time) = 0;
+  virtual void on_messages(NodeId peer, Bytes messages, EntryTime time) = 0;
+
+  /// See StateMachine::has_unfinished_command.
+  [[nodiscard]] virtual bool has_unfinished_command() const { return false; }
+  virtual void resume_command() {}
+
+  /// The gateway `peer` has been silent for the cancel-on-disconnect delay. Its session continues.
+  virtual void on_peer_silent(NodeId /*peer*/) {}
 
   /// The session of the client `peer` has ended, and its unconfirmed messages are gone.
   virtual void on_channel_closed(NodeId peer) = 0;
 
   virtual void save_state(CheckpointWriter& checkpoint) const = 0;
   virtual void load_state(Bytes& checkpoint) = 0;
+  /// Like load_state, for this service's part of a checkpoint of format version 1.
+  virtual void load_v1_state(Bytes& checkpoint) { load_state(checkpoint); }
 
   /// See StateMachine::estimate_state_size.
   [[nodiscard]] virtual std::size_t estimate_state_size() const { return 0; }

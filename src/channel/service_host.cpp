@@ -83,7 +83,7 @@ bool ServiceHost::propose_command(CommandHeader header, Bytes messages, ClockRea
   return replica_.propose(to_bytes(header), messages, now);
 }
 
-void ServiceHost::apply_command(Bytes command, WallTime time) {
+void ServiceHost::apply_command(Bytes command, EntryTime time) {
   const auto header = load_value<CommandHeader>(command);
   KESTREL_ASSERT(ChannelTable::is_valid_peer(header.peer), "peer has role {} and index {}",
                  to_underlying(header.peer.role), header.peer.index);
@@ -105,7 +105,7 @@ void ServiceHost::apply_command(Bytes command, WallTime time) {
   channel.sender.on_segment_applied(header.segment, channel.state);
   service_.on_messages(header.peer, messages, time);
   if (is_responder_) {
-    commit_timer_.add_item(time, messages.size());
+    commit_timer_.add_item(time.wall, messages.size());
   }
 }
 

@@ -23,7 +23,7 @@ class ServiceHost final : public Node, private StateMachine {
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
 
  private:
-  void apply_command(Bytes command, WallTime time) override;
+  void apply_command(Bytes command, EntryTime time) override;
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes checkpoint) override;
   std::size_t estimate_state_size() const override { return service_.estimate_state_size(); }

@@ -20,6 +20,12 @@ class ConnectionTransport {
   /// on_writable or on_disconnect follows.
   virtual std::size_t write(ConnectionId connection_id, Bytes bytes) = 0;
 
+  /// Like Transport::is_link_ready, for the reports that are queued for a connection.
+  [[nodiscard]] virtual bool is_connection_ready(ConnectionId /*connection_id*/) { return true; }
+
+  /// While paused, the connection delivers no data, and its client's writes eventually block.
+  virtual void set_reading_paused(ConnectionId /*connection_id*/, bool /*is_paused*/) {}
+
   /// Closes the connection. No further event is delivered for it.
   virtual void close(ConnectionId connection_id) = 0;
 };

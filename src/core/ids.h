@@ -14,6 +14,7 @@ enum class OrderId : std::uint32_t {};       // The OUCH UserRefNum; rises per a
 enum class Epoch : std::uint64_t {};         // Fencing token; rises per account.
 enum class Sequence : std::uint64_t {};      // Position in the trade stream; 0 means none.
 enum class MatchNumber : std::uint64_t {};   // Engine id in the top byte; rises per engine.
+enum class HistoryId : std::uint64_t {};     // Random; names the entries that one leader appends.
 enum class RequestId : std::uint64_t {};     // Idempotency key of an administrative request.
 
 inline constexpr AccountId kNoAccount{UINT32_MAX};

@@ -45,6 +45,13 @@ inline constexpr std::size_t kPacketTrailerSize = 48;  // Addresses and authenti
   return kPacketTrailerSize + (free_size <= UINT8_MAX ? free_size : 0);
 }
 
+/// What waits for a send. When sends are costly, the driver batches the less urgent ones first.
+enum class Urgency : std::uint8_t {
+  kCritical,    // An order's accept: gateway to leader, and leader to the responding backup.
+  kResponse,    // A client's ack, or a trade's publication.
+  kBackground,  // Nothing on an order's path: acks, confirmations, the other backup's entries.
+};
+
 /// Carries datagrams between nodes. It may drop, duplicate, delay or reorder them, but it never
 /// delivers a modified one.
 class Transport {
@@ -54,6 +61,12 @@ class Transport {
   /// Sends `header` followed by `body` as one payload of at most
   /// ClusterConfig::get_max_payload_size() bytes. Never blocks, and does not keep either span.
   virtual void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) = 0;
+
+  /// Returns whether the caller should now send all that it has queued for `destination`. If not,
+  /// it reports deferred work and asks again in its next on_flush. Only the driver delays output.
+  [[nodiscard]] virtual bool is_link_ready(NodeId /*destination*/, Urgency /*urgency*/) {
+    return true;
+  }
 };
 
 /// A role's deterministic state machine. The event loop and the simulator both drive this
@@ -74,6 +87,12 @@ class Node {
 
   /// Returns whether on_poll left work for the next poll, to let new input go first.
   [[nodiscard]] virtual bool has_deferred_work() const { return false; }
+
+  /// Returns the time by which on_poll must run again if no input arrives. An idle node sleeps
+  /// until then, so pending disk operations need a near deadline.
+  [[nodiscard]] virtual MonotonicTime get_next_deadline(MonotonicTime now) const {
+    return now + 1ms;
+  }
 
   /// Called once before a clean stop. The runtime then completes pending disk operations.
   virtual void on_stop() {}

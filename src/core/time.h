@@ -16,6 +16,17 @@ struct ClockReading {
   WallTime wall;            // For timestamps only. May jump in either direction.
 };
 
+/// A replica group's own clock. It never decreases along the log and needs no synchronization, so
+/// only readings of one group are comparable.
+struct LogClock {};
+using LogTime = std::chrono::time_point<LogClock, Duration>;
+
+/// When the leader appended an entry. Every replica applies the entry with the same value.
+struct EntryTime {
+  WallTime wall;  // For timestamps only.
+  LogTime log;
+};
+
 [[nodiscard]] constexpr double to_seconds(Duration duration) {
   return std::chrono::duration<double>{duration}.count();
 }

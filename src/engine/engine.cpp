@@ -60,8 +60,8 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
   orders_.reserve_accounts(accounts_.get_account_count());
 }
 
-void Engine::on_messages(NodeId peer, Bytes messages, WallTime time) {
-  command_time_ = time;
+void Engine::on_messages(NodeId peer, Bytes messages, EntryTime time) {
+  command_time_ = time.wall;
   if (peer.role == Role::kGateway) {
     on_gateway_messages(GatewayId{peer.index}, messages);
   } else if (peer.role == Role::kSequencer) {

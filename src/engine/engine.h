@@ -14,7 +14,7 @@ class Engine final : public Service {
  public:
   Engine(const NodeContext& context, ChannelTable& channels);
 
-  void on_messages(NodeId peer, Bytes messages, WallTime time) override;
+  void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   void on_channel_closed(NodeId peer) override;
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;

@@ -65,7 +65,7 @@ void Applier::poll(std::uint64_t last_index) {
 void Applier::apply_entry(const LogEntry& entry) {
   Bytes commands = entry.get_commands();
   while (const auto command = consume_command(commands)) {
-    state_machine_.apply_command(*command, entry.header.time);
+    state_machine_.apply_command(*command, {entry.header.time});
   }
   applied_position_ = {entry.header.view, applied_position_.index + 1};
 

@@ -11,8 +11,13 @@ class StateMachine {
   virtual ~StateMachine() = default;
 
   /// Applies a committed command. Every replica applies the same commands, in the same order, with
-  /// the same `time`: the leader's wall clock when it accepted the command.
-  virtual void apply_command(Bytes command, WallTime time) = 0;
+  /// the same `time`. `command` is valid only during the call.
+  virtual void apply_command(Bytes command, EntryTime time) = 0;
+
+  /// While this is true, the last command is unfinished: no other command or checkpoint starts.
+  [[nodiscard]] virtual bool has_unfinished_command() const { return false; }
+  /// Runs one bounded step of the unfinished command.
+  virtual void resume_command() {}
 
   /// Appends the whole state to `checkpoint`. Replicas that have applied the same commands produce
   /// the same bytes, so a hash of them is the state digest. Large tables belong in a

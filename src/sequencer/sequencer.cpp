@@ -10,7 +10,7 @@ Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSi
           context.metrics.add_counter("sequencer_trade_reports_total", "Trade reports sequenced")},
       grant_count_{context.metrics.add_counter("sequencer_epoch_grants_total", "Epochs granted")} {}
 
-void Sequencer::on_messages(NodeId peer, Bytes messages, WallTime /*time*/) {
+void Sequencer::on_messages(NodeId peer, Bytes messages, EntryTime /*time*/) {
   for (Bytes message = consume_message(messages); !message.empty();
        message = consume_message(messages)) {
     if (get_message_type(message) == MessageType::kTrade) [[likely]] {

@@ -15,7 +15,7 @@ class Sequencer final : public Service {
  public:
   Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink);
 
-  void on_messages(NodeId peer, Bytes messages, WallTime time) override;
+  void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   void on_channel_closed(NodeId peer) override { admin_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;

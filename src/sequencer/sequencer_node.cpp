@@ -31,7 +31,7 @@ void SequencerNode::on_stop() {
   host_.on_stop();
 }
 
-void SequencerNode::on_messages(NodeId peer, Bytes messages, WallTime time) {
+void SequencerNode::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   sequencer_.on_messages(peer, messages, time);
 }
 

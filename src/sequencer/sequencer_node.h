@@ -22,7 +22,7 @@ class SequencerNode final : public Node, private Service {
   StreamServer& get_stream_server() { return stream_server_; }
 
  private:
-  void on_messages(NodeId peer, Bytes messages, WallTime time) override;
+  void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;

@@ -113,7 +113,7 @@ Result<> replay_log(Source& source, ChannelTable& channels, Sequencer& sequencer
       if (delivery.is_closed) {
         sequencer.on_channel_closed(header.peer);
       }
-      sequencer.on_messages(header.peer, delivery.messages, entry->header.time);
+      sequencer.on_messages(header.peer, delivery.messages, {entry->header.time});
     }
   }
   return {};

@@ -21,7 +21,7 @@ class CountingService final : public Service {
  public:
   explicit CountingService(ChannelTable& channels) : channels_{channels} {}
 
-  void on_messages(NodeId peer, Bytes messages, WallTime /*time*/) override {
+  void on_messages(NodeId peer, Bytes messages, EntryTime /*time*/) override {
     while (const auto request = consume_value<AcquireRequest>(messages)) {
       channels_.send_message(peer, AcquireReply{.epoch = Epoch{++count_}, .tag = request->tag});
     }

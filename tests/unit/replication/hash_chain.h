@@ -19,9 +19,9 @@ class HashChain final : public StateMachine {
  public:
   explicit HashChain(CommitHistory& history) : history_{history} {}
 
-  void apply_command(Bytes command, WallTime time) override {
-    hash_ = compute_crc32c(command, compute_crc32c(to_bytes(time), hash_));
-    last_time_ = time;
+  void apply_command(Bytes command, EntryTime time) override {
+    hash_ = compute_crc32c(command, compute_crc32c(to_bytes(time.wall), hash_));
+    last_time_ = time.wall;
     if (++command_count_ > history_.size()) {
       history_.push_back(hash_);
     }

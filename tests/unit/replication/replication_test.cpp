@@ -154,7 +154,7 @@ TEST(CommittedLogReaderTest, ReturnsExactlyTheCommittedCommandsAcrossATruncation
         Bytes commands = entry->get_commands();
         while (const auto command = consume_command(commands)) {
           ASSERT_LT(chain.get_command_count(), group.history.size());
-          chain.apply_command(*command, entry->header.time);
+          chain.apply_command(*command, {entry->header.time});
         }
       }
     }
