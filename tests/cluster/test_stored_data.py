@@ -1,0 +1,71 @@
+"""Data that a release has stored opens, whole, in this build. See tests/fixtures."""
+
+import json
+import lzma
+import random
+import re
+import tarfile
+
+import pytest
+
+from kestrel_client import parse_price
+from support.cluster import REPOSITORY_DIRECTORY, Cluster, kill_nodes
+from support.risk_desk import RiskDesk
+from support.session import SYMBOLS, open_session
+from support.stored_data import read_stored_state
+
+FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures/cb9feb4"
+EXPECTED_STATE = json.loads(lzma.decompress((FIXTURE_DIRECTORY / "expected.json.xz").read_bytes()))
+
+
+def assign_unique_addresses(config_path):
+    """Keep concurrent copies of the fixture apart."""
+    suffix = ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(2))
+    text = config_path.read_text()
+    for name, value in [("address", f"127.42.{suffix}"), ("multicast_group", f"239.192.{suffix}"),
+                        ("shared_memory_prefix", f"kestrel_fixture_{suffix.replace('.', '_')}")]:
+        text = re.sub(f"(?m)^{name} = .*", f'{name} = "{value}"', text)
+    config_path.write_text(text)
+
+
+@pytest.fixture
+def stored_cluster(tmp_path, watch_directory):
+    directory = tmp_path / "cluster"
+    with tarfile.open(FIXTURE_DIRECTORY / "cluster.tar.xz") as archive:
+        archive.extractall(directory)
+    assign_unique_addresses(directory / "cluster.toml")
+    watch_directory(directory)
+    cluster = Cluster(directory)
+    cluster.start_nodes()
+    return cluster
+
+
+def check_stored_state(cluster):
+    assert read_stored_state(cluster, len(EXPECTED_STATE["trades"])) == EXPECTED_STATE
+
+
+def test_stored_state_is_whole_also_after_a_crash_and_a_clean_restart(stored_cluster):
+    check_stored_state(stored_cluster)
+    kill_nodes(stored_cluster.nodes.values())
+    stored_cluster.start_nodes()
+    check_stored_state(stored_cluster)
+    stored_cluster.run_command("down")
+    stored_cluster.start_nodes()
+    check_stored_state(stored_cluster)
+
+
+def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_cluster):
+    check_stored_state(stored_cluster)
+    desk = RiskDesk(stored_cluster)
+    for command in ["account deposit 1 500 --request-id wire-1",
+                    "account withdraw 2 250 --request-id wire-2",
+                    "account deposit 3 0.0001 --request-id wire-3"]:
+        assert desk.fetch_json(command)["duplicate"]
+    desk.expect_refusal("request_id_conflict", "account deposit 1 501 --request-id wire-1")
+
+    price = parse_price("102")
+    session = open_session(stored_cluster, 9)
+    execution = session.execute_order(15, symbol=SYMBOLS[1], price=price)
+    assert execution.match_number == int(EXPECTED_STATE["trades"][-1]["match_number"]) + 1
+    session.wait_for_exposure(filled=15 * price)
+    open_session(stored_cluster, 2).wait_for_exposure(filled=4 * parse_price("108") + 35 * price)
