@@ -102,11 +102,11 @@ class CommandGenerator final : bench::OrderView {
     } else {
       const Instrument& instrument = instruments_.at(request.symbol);
       append_message(EnterRequest{
-          .time_in_force = request.time_in_force,
-          .instrument_id = instrument.id,
           .quantity = request.quantity,
-          .side = request.side,
+          .side = pack_side(request.side),
+          .instrument_id = instrument.id,
           .price = request.price,
+          .is_immediate_or_cancel = request.time_in_force != TimeInForce::kDay,
           .reserve_price = is_buy(request.side) ? request.price : instrument.upper_band});
     }
   }

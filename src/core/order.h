@@ -20,7 +20,7 @@ enum class CancelReason : char {
   kSupervisory = 'S',  // Kill switch or a risk desk's mass cancel.
   kSystem = 'Z',       // Cancel-on-disconnect or an invalid replace.
   kSelfTrade = 'Q',
-  kReservePrice = 'K',  // The next execution would exceed the order's reserve price.
+  kReservePrice = 'K',  // It would execute above its reserve price or outside the price band.
 };
 
 enum class RejectReason : std::uint16_t {
@@ -54,6 +54,8 @@ enum class RejectReason : std::uint16_t {
   kInvalidCapacity = 0x109,
   kUnsupportedRequest = 0x10A,
   kInvalidOrderId = 0x10B,  // UserRefNum is 0.
+  kExpired = 0x10C,         // The engine did not log the order within its deadline.
+  kStaleControl = 0x10D,    // The order was checked before a newer control or market open.
 };
 
 [[nodiscard]] constexpr bool is_buy(Side side) { return side == Side::kBuy; }

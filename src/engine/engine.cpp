@@ -20,10 +20,10 @@ Money get_reservation(const auto& request) {
 
 /// Returns the answer to a request that changes nothing: kRejected with a reason, else kIgnored.
 OrderResponse make_refusal(const auto& request, std::optional<RejectReason> reason = {}) {
-  OrderResponse response{.outcome = reason ? Outcome::kRejected : Outcome::kIgnored,
-                         .code = to_underlying(reason.value_or(RejectReason{})),
+  OrderResponse response{.epoch = request.epoch,
                          .account_id = request.account_id,
-                         .epoch = request.epoch,
+                         .outcome = reason ? Outcome::kRejected : Outcome::kIgnored,
+                         .code = to_underlying(reason.value_or(RejectReason{})),
                          .released = get_reservation(request)};
   if constexpr (requires { request.order_id; }) {
     response.order_id = request.order_id;
@@ -35,7 +35,9 @@ OrderResponse make_refusal(const auto& request, std::optional<RejectReason> reas
 }
 
 TakerTerms make_taker_terms(const auto& request, WallTime time) {
-  return {request.reserve_price, request.time_in_force, request.self_trade_prevention, time};
+  return {request.reserve_price,
+          request.is_immediate_or_cancel ? TimeInForce::kImmediateOrCancel : TimeInForce::kDay,
+          request.self_trade_prevention, time};
 }
 
 }  // namespace
@@ -236,13 +238,13 @@ void Engine::on_request(EngineAccount& account, AccountIndex account_index,
                                                         .open_quantity = request.quantity,
                                                         .price = request.price,
                                                         .instrument_id = request.instrument_id,
-                                                        .side = request.side,
+                                                        .side = unpack_side(request.side),
                                                         .order_reference = ++last_order_reference_,
                                                         .attributes = request.attributes};
-  responses_.write_response(account, {.outcome = Outcome::kAccepted,
-                                      .order_id = order.order_id,
-                                      .quantity = order.open_quantity,
-                                      .reference = order.order_reference});
+  responses_.write_response(account, OrderResponse{.order_id = order.order_id,
+                                                   .quantity = order.open_quantity,
+                                                   .outcome = Outcome::kAccepted,
+                                                   .reference = order.order_reference});
   matcher_.match_order(account, order, index, make_taker_terms(request, command_time_));
 }
 
@@ -277,12 +279,12 @@ void Engine::replace_order(EngineAccount& account, OrderIndex index,
   order.price = request.price;
   order.order_reference = ++last_order_reference_;
   order.attributes = request.attributes;
-  responses_.write_response(account, {.outcome = Outcome::kReplaced,
-                                      .order_id = order.order_id,
-                                      .original_order_id = request.original_order_id,
-                                      .quantity = order.open_quantity,
-                                      .released = available - required,
-                                      .reference = order.order_reference});
+  responses_.write_response(account, OrderResponse{.order_id = order.order_id,
+                                                   .original_order_id = request.original_order_id,
+                                                   .quantity = order.open_quantity,
+                                                   .outcome = Outcome::kReplaced,
+                                                   .released = available - required,
+                                                   .reference = order.order_reference});
   matcher_.match_order(account, order, index, make_taker_terms(request, command_time_));
 }
 
@@ -299,7 +301,8 @@ void Engine::on_request(EngineAccount& account, AccountIndex account_index,
                         const MassCancelRequest& request) {
   account.highest_order_id = std::max(account.highest_order_id, request.order_id);
   matcher_.cancel_orders(account_index, request.reason, request.instrument_id, request.side);
-  responses_.write_response(account, {.outcome = Outcome::kIgnored, .order_id = request.order_id});
+  responses_.write_response(
+      account, OrderResponse{.order_id = request.order_id, .outcome = Outcome::kIgnored});
 }
 
 // A mass cancel may overtake held orders, so a lower id alone does not make a duplicate.

@@ -91,12 +91,12 @@ void Matcher::record_execution(EngineAccount& account, Order& order, Quantity qu
   order.executed_quantity += quantity;
   ++account.execution_count;
   account.last_match_number = MatchNumber{last_match_number_};
-  responses_.write_response(account, {.outcome = Outcome::kExecuted,
-                                      .code = static_cast<std::uint16_t>(liquidity),
-                                      .order_id = order.order_id,
-                                      .quantity = quantity,
-                                      .price = price,
-                                      .reference = last_match_number_});
+  responses_.write_response(account, OrderResponse{.order_id = order.order_id,
+                                                   .quantity = quantity,
+                                                   .outcome = Outcome::kExecuted,
+                                                   .code = static_cast<std::uint16_t>(liquidity),
+                                                   .price = price,
+                                                   .reference = last_match_number_});
 }
 
 }  // namespace kestrel

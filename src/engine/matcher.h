@@ -72,11 +72,12 @@ class Matcher {
 
   void write_canceled(EngineAccount& account, const Order& order, Quantity quantity,
                       Price reserve_price, CancelReason reason) {
-    responses_.write_response(account, {.outcome = Outcome::kCanceled,
-                                        .code = static_cast<std::uint16_t>(reason),
-                                        .order_id = order.order_id,
-                                        .quantity = quantity,
-                                        .released = compute_notional(reserve_price, quantity)});
+    responses_.write_response(account,
+                              OrderResponse{.order_id = order.order_id,
+                                            .quantity = quantity,
+                                            .outcome = Outcome::kCanceled,
+                                            .code = static_cast<std::uint16_t>(reason),
+                                            .released = compute_notional(reserve_price, quantity)});
   }
 
   EngineAccountTable& accounts_;

@@ -62,8 +62,7 @@ class BatchPrefetcher {
 
     const bool is_enter = type == MessageType::kEnterRequest;
     const bool is_replace = type == MessageType::kReplaceRequest;
-    const bool is_day = load_unaligned<TimeInForce>(
-                            message + offsetof(EnterRequest, time_in_force)) == TimeInForce::kDay;
+    const bool is_day = is_enter && !load_unaligned<EnterRequest>(message).is_immediate_or_cancel;
     day_orders_.append_if(is_enter & is_day, message);
     takers_.append_if(is_enter & !is_day, message);
     const auto target_id =
@@ -77,7 +76,7 @@ class BatchPrefetcher {
       const auto request = load_unaligned<EnterRequest>(message);
       if (levels_.has_instrument(request.instrument_id)) [[likely]] {
         const auto book_index =
-            PriceLevels::get_book_index(request.instrument_id, !is_buy(request.side));
+            PriceLevels::get_book_index(request.instrument_id, !is_buy(unpack_side(request.side)));
         const OrderIndex index = levels_.find_best_order(book_index);
         prefetch_order(index);
         removed_orders.append_if(true, index);
@@ -92,8 +91,8 @@ class BatchPrefetcher {
     for (const std::byte* const message : day_orders_.get_values()) {
       const auto request = load_unaligned<EnterRequest>(message);
       if (levels_.has_instrument(request.instrument_id)) [[likely]] {
-        levels_.prefetch_insertion(
-            levels_.make_key(request.instrument_id, is_buy(request.side), request.price));
+        levels_.prefetch_insertion(levels_.make_key(
+            request.instrument_id, is_buy(unpack_side(request.side)), request.price));
       }
     }
     for (const OrderIndex index : removed_orders.get_values()) {

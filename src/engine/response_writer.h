@@ -31,13 +31,13 @@ class ResponseWriter {
       return;
     }
     last_response_ = new (queue->allocate_message<OrderResponse>())
-        OrderResponse{.outcome = fields.outcome,
-                      .code = fields.code,
+        OrderResponse{.epoch = account.epoch,
                       .account_id = account.account_id,
-                      .epoch = account.epoch,
                       .order_id = fields.order_id,
                       .original_order_id = fields.original_order_id,
                       .quantity = fields.quantity,
+                      .outcome = fields.outcome,
+                      .code = fields.code,
                       .price = fields.price,
                       .released = fields.released,
                       .reference = fields.reference};

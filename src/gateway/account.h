@@ -81,7 +81,8 @@ struct alignas(64) Account : ListHook<ChangedTag>, ListHook<HoldingTag>, ListHoo
 
   /// Returns whether this object has held `response_epoch`. Each epoch after the first is acquired
   /// conditionally, so no other session's epoch lies in between.
-  [[nodiscard]] bool has_held(Epoch response_epoch) const {
+  [[nodiscard]] bool has_held(EpochTag tag) const {
+    const Epoch response_epoch = tag.expand(epoch);
     return response_epoch == epoch || (first_epoch <= response_epoch && response_epoch < epoch);
   }
 

@@ -56,7 +56,7 @@ std::vector<AccountId> AccountTable::get_current_ids() const {
   return {current_ids_.begin(), current_ids_.end()};
 }
 
-Account* AccountTable::find_retired(AccountId account_id, Epoch epoch) const {
+Account* AccountTable::find_retired(AccountId account_id, EpochTag epoch) const {
   const auto [first, last] = retired_.equal_range(account_id);
   const auto entry = std::find_if(
       first, last, [&](const auto& retired) { return retired.second->has_held(epoch); });

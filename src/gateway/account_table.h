@@ -29,7 +29,7 @@ class AccountTable {
   }
 
   /// Returns the account, moved or not, that has held `epoch`, or null.
-  [[nodiscard]] Account* find_by_epoch(AccountId account_id, Epoch epoch) const {
+  [[nodiscard]] Account* find_by_epoch(AccountId account_id, EpochTag epoch) const {
     Account* const account = find_current(account_id);
     return account != nullptr && account->has_held(epoch) ? account
                                                           : find_retired(account_id, epoch);
@@ -46,7 +46,7 @@ class AccountTable {
   void drain_changed(auto&& handler) { changed_.drain(handler); }
 
  private:
-  [[nodiscard]] Account* find_retired(AccountId account_id, Epoch epoch) const;
+  [[nodiscard]] Account* find_retired(AccountId account_id, EpochTag epoch) const;
 
   AccountIndexMap indexes_;
   std::vector<Account*> current_;           // By AccountIndex; null unless the account is current.

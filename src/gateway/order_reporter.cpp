@@ -117,6 +117,10 @@ inline void OrderReporter::update_order(Account& account, Order& order,
     case Outcome::kIgnored:
       on_refused(account, order, response);
       break;
+    case Outcome::kModified:
+      order.open_quantity = response.quantity;
+      order.side = static_cast<Side>(response.code);
+      break;
   }
   if (response.completed_request == MessageType::kCancelRequest) {
     cancels_.on_cancel_answered(account, order);

@@ -202,13 +202,13 @@ void OrderRouter::approve_enter(Account& account, const ouch::EnterOrder& reques
                     .attributes = {request.client_order_id, request.display, request.capacity},
                     .arrival_time_us = to_wrapping_microseconds(arrival_time)};
   record_approval(account, order, reservation.amount);
-  const EnterRequest message{.time_in_force = order.time_in_force,
-                             .instrument_id = order.instrument_id,
+  const EnterRequest message{.quantity = request.quantity,
+                             .side = pack_side(order.side),
                              .self_trade_prevention = account.ledger.limits.self_trade_prevention,
                              .order_id = request.order_id,
-                             .quantity = request.quantity,
-                             .side = order.side,
+                             .instrument_id = order.instrument_id,
                              .price = order.price,
+                             .is_immediate_or_cancel = order.time_in_force != TimeInForce::kDay,
                              .reserve_price = reservation.reserve_price,
                              .attributes = order.attributes};
   context_.send_request(account, order.engine_id, message);
@@ -217,13 +217,13 @@ void OrderRouter::approve_enter(Account& account, const ouch::EnterOrder& reques
 void OrderRouter::approve_replace(Account& account, const ouch::ReplaceOrder& request,
                                   const Order& order, const Reservation& reservation) {
   record_approval(account, order, reservation.amount);
-  const ReplaceRequest message{.time_in_force = order.time_in_force,
-                               .self_trade_prevention = account.ledger.limits.self_trade_prevention,
+  const ReplaceRequest message{.is_immediate_or_cancel = order.time_in_force != TimeInForce::kDay,
                                .order_id = request.order_id,
                                .original_order_id = request.original_order_id,
                                .quantity = request.quantity,
                                .price = order.price,
                                .reserve_price = reservation.reserve_price,
+                               .self_trade_prevention = account.ledger.limits.self_trade_prevention,
                                .additional_reserved = reservation.amount,
                                .attributes = order.attributes};
   context_.send_request(account, order.engine_id, message);

@@ -19,6 +19,6 @@ constinit const std::array<std::uint8_t, 256> kMessageSizes =
     make_size_table<EnterRequest, ReplaceRequest, CancelRequest, MassCancelRequest, FenceRequest,
                     OrderResponse, OpenOrder, FenceReply, Trade, CommandApplied, EngineCommand,
                     AcquireRequest, WithdrawalDecision, AcquireReply, WithdrawalRequest,
-                    AdminRequest, AdminReply>();
+                    AdminRequest, AdminReply, Stamp, ModifyRequest>();
 
 }  // namespace kestrel

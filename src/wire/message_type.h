@@ -35,6 +35,9 @@ enum class MessageType : std::uint8_t {
   // Admin node to sequencer, and back.
   kAdminRequest,
   kAdminReply,
+  // Gateway to engine.
+  kStamp,
+  kModifyRequest,
 };
 
 extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.

@@ -7,17 +7,56 @@
 #include "core/money.h"
 #include "core/order.h"
 #include "core/padded_text.h"
+#include "core/time.h"
 #include "wire/message_type.h"
 
-// Messages on the channel between a gateway and an engine.
+// Messages on the channel between a gateway and an engine. The frequent ones use bit-fields, so
+// that each fits one cache line together with its ring and channel headers.
 
 namespace kestrel {
 
-// The most frequent messages use bit-fields, because three replicas journal each request.
-inline constexpr int kEpochBitCount = 56;
-inline constexpr int kQuantityBitCount = 24;
-static_assert(get_generation_base(UINT8_MAX) >> kEpochBitCount == 0 &&
-              kMaxQuantity >> kQuantityBitCount == 0);
+inline constexpr int kQuantityBitCount = 20;
+inline constexpr int kPriceBitCount = 31;
+static_assert(kMaxQuantity >> kQuantityBitCount == 0 &&
+              to_underlying(kMaxPrice) >> kPriceBitCount == 0);
+
+/// The low 16 bits of an epoch. Fencing stays exact when two epochs have equal tags:
+///
+/// - An engine admits a request only from the gateway whose fence, with its whole epoch, is the
+///   highest. That excludes every other gateway, whatever the tag.
+/// - A channel is ordered, and a gateway queues no tagged request for an account's earlier epoch
+///   behind a later fence. So the owner's requests that follow its fence are of that fence.
+/// - Likewise, an epoch's responses follow its FenceReply. A gateway applies an engine's releases
+///   to an epoch only after that reply.
+class EpochTag {
+ public:
+  constexpr EpochTag(Epoch epoch = {}) : bits_{static_cast<std::uint16_t>(epoch)} {}
+
+  bool operator==(const EpochTag&) const = default;
+
+  /// Returns the epoch with this tag that is closest to `reference`.
+  [[nodiscard]] constexpr Epoch expand(Epoch reference) const {
+    const auto distance = static_cast<std::int16_t>(bits_ - EpochTag{reference}.bits_);
+    return Epoch{to_underlying(reference) + distance};
+  }
+
+  [[nodiscard]] constexpr std::uint16_t get_bits() const { return bits_; }
+
+ private:
+  std::uint16_t bits_;
+};
+
+/// The low two bits of a valid Side, which differ among its four values.
+enum class PackedSide : std::uint8_t {};
+
+[[nodiscard]] constexpr PackedSide pack_side(Side side) {
+  return static_cast<PackedSide>(to_underlying(side) & 3);
+}
+
+[[nodiscard]] constexpr Side unpack_side(PackedSide side) {
+  constexpr std::array kSides{Side::kSellShort, Side::kSellShortExempt, Side::kBuy, Side::kSell};
+  return kSides[to_underlying(side)];
+}
 
 /// Client fields that an engine stores only to restate them.
 struct OrderAttributes {
@@ -26,53 +65,81 @@ struct OrderAttributes {
   char capacity = 'P';
 };
 
+/// What the gateway knew when it approved the requests that follow on its channel. It is part of
+/// the ordered messages, so a retransmission does not renew it.
+struct Stamp {
+  MessageType type = MessageType::kStamp;
+  std::array<std::uint8_t, 7> padding{};
+  LogTime log_time;     // The newest that this engine has sent, rounded down to kStampResolution.
+  Sequence sequence{};  // The checks reflected every event up to it, except trade reports.
+};
+
+inline constexpr Duration kStampResolution = 10ms;
+
+/// An Enter or Replace expires if its log entry is later than its stamp by more than this. The
+/// value decides replicated outcomes, so it belongs to the log's version.
+inline constexpr Duration kOrderDeadline = 1s;
+
 /// The gateway has reserved `reserve_price` * `quantity`.
 struct EnterRequest {
   MessageType type = MessageType::kEnterRequest;
-  TimeInForce time_in_force = TimeInForce::kDay;
-  InstrumentId instrument_id{};
-  AccountId account_id{};
-  Epoch epoch : kEpochBitCount{};
-  SelfTradePrevention self_trade_prevention : 8 {};
-  OrderId order_id{};
   Quantity quantity : kQuantityBitCount = 0;
-  Side side : 8 {};
-  Price price{};
-  Price reserve_price{};  // At least `price`; equal to it for a buy.
+  PackedSide side : 2 {};
+  SelfTradePrevention self_trade_prevention : 2 {};
+  AccountId account_id{};
+  OrderId order_id{};
+  InstrumentId instrument_id{};
+  EpochTag epoch;
+  Price price : kPriceBitCount{};
+  bool is_immediate_or_cancel : 1 = false;
+  Price reserve_price{};  // The highest execution price. At least `price`; equal to it for a buy.
   OrderAttributes attributes;
 };
-static_assert(sizeof(EnterRequest) == 48);
+static_assert(sizeof(EnterRequest) == 40);
 
 /// The gateway has reserved `additional_reserved`. The engine rejects the request with
 /// kReplaceNotAllowed unless that amount and the original order's remaining reservation cover
 /// `reserve_price` * the new open quantity.
 struct ReplaceRequest {
   MessageType type = MessageType::kReplaceRequest;
-  std::uint8_t padding = 0;
-  TimeInForce time_in_force = TimeInForce::kDay;
-  SelfTradePrevention self_trade_prevention{};
+  Flag is_immediate_or_cancel = false;
+  EpochTag epoch;
   AccountId account_id{};
-  Epoch epoch{};
   OrderId order_id{};
   OrderId original_order_id{};
   Quantity quantity = 0;  // Caps the chain: includes what it has already executed.
   Price price{};
   Price reserve_price{};
-  std::uint32_t tail_padding = 0;
+  SelfTradePrevention self_trade_prevention{};
+  std::array<std::uint8_t, 3> padding{};
   Money additional_reserved;
   OrderAttributes attributes;
 };
+static_assert(sizeof(ReplaceRequest) == 56);
 
 struct CancelRequest {
   MessageType type = MessageType::kCancelRequest;
   CancelReason reason = CancelReason::kUser;
-  std::uint16_t padding = 0;
+  EpochTag epoch;
   AccountId account_id{};
-  Epoch epoch{};
   OrderId order_id{};
   Quantity quantity = 0;  // The open quantity to leave.
 };
+static_assert(sizeof(CancelRequest) == 16);
 
+/// Reduces an order or changes it among the sell sides, and keeps its priority. The answer is
+/// kIgnored if the order is gone, if `side` is on the other side of the book, or if nothing
+/// changes.
+struct ModifyRequest {
+  MessageType type = MessageType::kModifyRequest;
+  Side side{};
+  EpochTag epoch;
+  AccountId account_id{};
+  OrderId order_id{};
+  Quantity quantity = 0;  // The open quantity to leave. A higher value leaves it as it is.
+};
+
+/// Has the whole epoch, because a gateway may send it for an epoch that it no longer holds.
 struct MassCancelRequest {
   MessageType type = MessageType::kMassCancelRequest;
   CancelReason reason = CancelReason::kUser;
@@ -86,7 +153,7 @@ struct MassCancelRequest {
 
 struct FenceRequest {
   MessageType type = MessageType::kFenceRequest;
-  Flag cancel_on_disconnect = false;  // Cancel the account's orders if this channel closes.
+  Flag cancel_on_disconnect = false;  // Cancel the account's orders if this gateway is silent.
   Flag is_sessionless = false;        // The account was acquired for a withdrawal.
   std::uint8_t padding = 0;
   AccountId account_id{};
@@ -101,28 +168,30 @@ enum class Outcome : std::uint8_t {
   kCanceled,  // quantity removed; code is the CancelReason.
   kRejected,  // code is the RejectReason. Any request, a fence too, can get kStaleEpoch.
   kIgnored,   // The request changed nothing, or a mass cancel has finished.
+  kModified,  // quantity now open; code is the Side.
 };
 
 /// A committed change to an order. It has the epoch of the account's current fence and goes to
 /// that fence's gateway; only a kStaleEpoch reject echoes the request's epoch to its sender.
 struct OrderResponse {
   MessageType type = MessageType::kOrderResponse;
-  Outcome outcome{};
-  std::uint16_t code = 0;
+  /// Set on the last response to each request, to the type of that request; else MessageType{}.
+  MessageType completed_request : 7 {};
+  bool is_buy : 1 = false;  // The order's side. Not set for kRejected and kIgnored.
+  EpochTag epoch;
   AccountId account_id{};
-  Epoch epoch{};
   OrderId order_id{};
   OrderId original_order_id{};  // Also set when a replace is rejected or ignored.
   Quantity quantity : kQuantityBitCount = 0;
-  /// Set on the last response to each request, to the type of that request; else MessageType{}.
-  MessageType completed_request : 8 {};
+  Outcome outcome : 3 {};
+  std::uint16_t code : 9 = 0;
   Price price{};
   Money released;  // To subtract from net_reserved, whatever the outcome.
   std::uint64_t reference = 0;
 };
-static_assert(sizeof(OrderResponse) == 48);
+static_assert(sizeof(OrderResponse) == 40);
 
-// Clang cannot evaluate this check on bit-fields. Neither struct has a `bool`.
+// Clang cannot evaluate this check on bit-fields. A one-bit `bool` has no invalid value.
 template <>
 consteval bool check_any_bytes_are_valid<EnterRequest>() {
   return true;
@@ -147,6 +216,7 @@ struct OpenOrder {
   OrderAttributes attributes;
 };
 
+/// The account's counters at one engine, at the log position of the fence.
 struct FenceReply {
   MessageType type = MessageType::kFenceReply;
   std::array<std::uint8_t, 3> padding{};
@@ -155,8 +225,17 @@ struct FenceReply {
   MoneyCounter net_reserved;
   std::uint64_t execution_count = 0;  // The account's trade reports at this engine, ever.
   MatchNumber last_match_number{};    // Of the newest of them; 0 for none.
-  OrderId highest_order_id{};
+  OrderId highest_order_id{};         // Of the day `day_number`.
+  std::uint32_t day_number = 0;
+  std::uint64_t day_execution_count = 0;   // That day's share of `execution_count`.
+  std::uint32_t recent_request_count = 0;  // Enters and Replaces of about the last second.
   std::uint32_t tail_padding = 0;
+  /// For net exposure: what one side has reserved, less what it has released, less the value that
+  /// the other side has executed. The day's exposure is `buy_counter` - `carried_counter` for buys,
+  /// and `sell_counter` + `carried_counter` for sells.
+  MoneyCounter buy_counter;
+  MoneyCounter sell_counter;
+  MoneyCounter carried_counter;  // Executed buys less executed sells, before `day_number`.
 };
 
 }  // namespace kestrel

@@ -97,6 +97,10 @@ const char* get_reject_reason_name(RejectReason reason) {
       return "unsupported_request";
     case RejectReason::kInvalidOrderId:
       return "invalid_order_id";
+    case RejectReason::kExpired:
+      return "expired";
+    case RejectReason::kStaleControl:
+      return "stale_control";
   }
   return "unknown";
 }

@@ -7,11 +7,17 @@
 namespace kestrel::simulation {
 namespace {
 
+/// No simulation grants enough epochs to repeat a tag.
+Epoch expand_epoch(const GroundTruth& truth, EpochTag tag) {
+  return tag.expand(Epoch{get_generation_base(truth.environment.scenario.genesis.generation)});
+}
+
 /// Returns nothing after a later fence, because another owner may have reused the order id.
-std::optional<InstrumentId> find_instrument_id(const TrueAccount& account,
+std::optional<InstrumentId> find_instrument_id(const GroundTruth& truth,
                                                const ReplaceRequest& request) {
+  const TrueAccount& account = truth.accounts.at(request.account_id);
   const TrueOrder* const original = account.find_order(request.original_order_id);
-  if (original == nullptr || account.has_fence_above(request.epoch)) {
+  if (original == nullptr || account.has_fence_above(expand_epoch(truth, request.epoch))) {
     return std::nullopt;
   }
   return original->instrument_id;
@@ -38,7 +44,7 @@ void DecisionChecker::check_order_approval(const auto& message,
   check_stream_complete(request.arrival, message.account_id);
   LimitChecker::Decision decision = make_decision(request);
   decision.instrument_id = instrument_id;
-  limits_.check_approval(decision, message.epoch);
+  limits_.check_approval(decision, expand_epoch(truth_, message.epoch));
 }
 
 void DecisionChecker::on_datagram(const Datagram& datagram) {
@@ -73,8 +79,7 @@ void DecisionChecker::on_queued_message(Bytes message) {
     check_order_approval(request, request.instrument_id);
   } else if (type == MessageType::kReplaceRequest) {
     const auto request = load_value<ReplaceRequest>(message);
-    check_order_approval(request,
-                         find_instrument_id(truth_.accounts.at(request.account_id), request));
+    check_order_approval(request, find_instrument_id(truth_, request));
   } else if (type == MessageType::kWithdrawalDecision) {
     const auto decision = load_value<WithdrawalDecision>(message);
     if (decision.status == RequestStatus::kOk) {

@@ -21,9 +21,9 @@ template <typename Request>
 void ModelEngine::admit_request(GatewayId gateway_id, Bytes message) {
   const auto request = load_value<Request>(message);
   const Fence& fence = fences_[request.account_id];
-  spdlog::debug("engine {} commits request type {}: account {} order {} epoch {} (fence {})",
-                engine_id_, request.type, request.account_id, request.order_id, request.epoch,
-                fence.epoch);
+  spdlog::debug("engine {} commits request type {}: account {} order {} tag {} (fence {})",
+                engine_id_, request.type, request.account_id, request.order_id,
+                EpochTag{request.epoch}.get_bits(), fence.epoch);
   if (request.epoch == fence.epoch && gateway_id == fence.owner) {
     on_request(request);
   }
@@ -86,14 +86,15 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
   checks.require(!truth_.closed_orders.contains(terms.client_order_id), Check::kProtocol,
                  "order {} of account {} was accepted after it was reported as not live",
                  terms.order_id, terms.account_id);
-  truth_.check_single_owner(terms.account_id, request.epoch, fences_[terms.account_id].owner);
+  truth_.check_single_owner(terms.account_id, fences_[terms.account_id].epoch,
+                            fences_[terms.account_id].owner);
 
   TrueOrder& order = entry->second;
   const std::int64_t reserve_price = to_underlying(request.reserve_price);
   set_open_quantity(order, order.accepted_quantity);
   truth_.check_exposure(order.account_id, (reserve_price - order.price) * order.open_quantity);
   const bool may_rest = match_order(order, reserve_price, request.self_trade_prevention);
-  if (!may_rest || request.time_in_force != TimeInForce::kDay) {
+  if (!may_rest || request.is_immediate_or_cancel) {
     cancel_order(order);
   } else if (order.open_quantity > 0) {
     resting_orders_.push_back(&order);
@@ -103,7 +104,7 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
 void ModelEngine::on_request(const EnterRequest& request) {
   if (is_trading(request.instrument_id)) {
     accept_order({.instrument_id = request.instrument_id,
-                  .side = request.side,
+                  .side = unpack_side(request.side),
                   .accepted_quantity = request.quantity},
                  request);
   }

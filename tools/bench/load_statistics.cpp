@@ -18,7 +18,7 @@ void merge_counts(std::map<Key, std::uint64_t>& totals,
 bool is_unavailability(RejectReason reason) {
   using enum RejectReason;
   return reason == kUnavailable || reason == kStreamGap || reason == kOverloaded ||
-         reason == kStaleEpoch;
+         reason == kStaleEpoch || reason == kExpired || reason == kStaleControl;
 }
 
 void Latencies::merge_latencies(const Latencies& other) {

@@ -1,6 +1,7 @@
 #include "checker/engine_log_check.h"
 
 #include "core/decimal.h"
+#include "wire/order_messages.h"
 
 namespace kestrel::history {
 
@@ -11,7 +12,9 @@ void EngineLogCheck::on_record(AccountState& account, const EngineRecord& record
   }
   Fence& fence = fences_[engine_index];
   if (record.type != EngineRecordType::kFence) {
-    on_order_record(account, record, fence);
+    EngineRecord expanded = record;
+    expanded.epoch = EpochTag{record.epoch}.expand(fence.epoch);
+    on_order_record(account, expanded, fence);
   } else if (record.epoch > fence.epoch) {
     fence = {record.epoch, record.gateway_id};
   } else if (record.epoch == fence.epoch && record.gateway_id != fence.gateway_id) {

@@ -18,7 +18,7 @@ struct EngineRecord {
   EngineId engine_id{};
   GatewayId gateway_id = kNoGateway;  // The sender; kNoGateway for the sequencer.
   AccountId account_id{};
-  Epoch epoch{};
+  Epoch epoch{};  // Of an Enter or Replace, only its EpochTag is known.
   OrderId order_id{};
   Quantity quantity = 0;
   Price price{};

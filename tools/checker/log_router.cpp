@@ -18,7 +18,7 @@ EngineRecord make_order_record(EngineRecordType type, EngineId engine_id, Gatewa
           engine_id,
           gateway_id,
           request.account_id,
-          request.epoch,
+          Epoch{request.epoch.get_bits()},
           request.order_id,
           request.quantity,
           request.price,

@@ -7,8 +7,12 @@
 namespace kestrel {
 namespace {
 
+Json describe_epoch(Epoch epoch) { return {{"epoch", epoch}}; }
+Json describe_epoch(EpochTag tag) { return {{"epoch_tag", tag.get_bits()}}; }
+
 Json describe_fenced_request(const char* type_name, const auto& request, const Json& fields) {
-  Json result{{"type", type_name}, {"account_id", request.account_id}, {"epoch", request.epoch}};
+  Json result{{"type", type_name}, {"account_id", request.account_id}};
+  result.update(describe_epoch(request.epoch));
   result.update(fields);
   return result;
 }
@@ -20,12 +24,12 @@ Json describe_order(const char* type_name, const auto& request) {
        {"quantity", request.quantity},
        {"price", format_price(request.price)},
        {"reserve_price", format_price(request.reserve_price)},
-       {"time_in_force", request.time_in_force == TimeInForce::kDay ? "day" : "ioc"}});
+       {"time_in_force", request.is_immediate_or_cancel ? "ioc" : "day"}});
 }
 
 Json describe_fields(const EnterRequest& request) {
   Json result = describe_order("enter", request);
-  result["side"] = get_side_name(request.side);
+  result["side"] = get_side_name(unpack_side(request.side));
   result["instrument_id"] = request.instrument_id;
   return result;
 }
@@ -40,6 +44,19 @@ Json describe_fields(const ReplaceRequest& request) {
 Json describe_fields(const CancelRequest& request) {
   return describe_fenced_request("cancel", request,
                                  {{"order_id", request.order_id}, {"quantity", request.quantity}});
+}
+
+Json describe_fields(const ModifyRequest& request) {
+  return describe_fenced_request("modify", request,
+                                 {{"order_id", request.order_id},
+                                  {"side", get_side_name(request.side)},
+                                  {"quantity", request.quantity}});
+}
+
+Json describe_fields(const Stamp& stamp) {
+  return {{"type", "stamp"},
+          {"log_time_ns", stamp.log_time.time_since_epoch().count()},
+          {"sequence", stamp.sequence}};
 }
 
 Json describe_fields(const MassCancelRequest& request) {
@@ -108,9 +125,9 @@ Json describe_one_of(Bytes message) {
 }  // namespace
 
 Json describe_message(Bytes message) {
-  return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, MassCancelRequest,
-                         FenceRequest, Trade, CommandApplied, EngineCommand, AcquireRequest,
-                         WithdrawalDecision, AdminRequest>(message);
+  return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, ModifyRequest, Stamp,
+                         MassCancelRequest, FenceRequest, Trade, CommandApplied, EngineCommand,
+                         AcquireRequest, WithdrawalDecision, AdminRequest>(message);
 }
 
 }  // namespace kestrel

@@ -49,6 +49,8 @@ class RejectReason(IntEnum):
     INVALID_CAPACITY = 0x109
     UNSUPPORTED_REQUEST = 0x10A
     INVALID_ORDER_ID = 0x10B
+    EXPIRED = 0x10C
+    STALE_CONTROL = 0x10D
 
 
 def parse_price(amount: str | Decimal) -> int:

@@ -22,7 +22,7 @@ class BookPropertyTest : public EngineTest, public testing::WithParamInterface<u
     order.reserve_price = Price{price + (is_buy(side) ? 0 : step * draw_below(6))};
     order.instrument_id = static_cast<InstrumentId>(3 * draw_below(2));
     order.self_trade_prevention = static_cast<SelfTradePrevention>(draw_below(3));
-    order.time_in_force = draw_below(6) == 0 ? TimeInForce::kImmediateOrCancel : TimeInForce::kDay;
+    order.is_immediate_or_cancel = draw_below(6) == 0;
     return order;
   }
 
@@ -35,13 +35,13 @@ class BookPropertyTest : public EngineTest, public testing::WithParamInterface<u
     }
     const EnterRequest target = std::next(orders.begin(), draw_below(orders.size()))->terms;
     if (action < 165) {
-      compare_outcomes(CancelRequest{.account_id = target.account_id,
-                                     .epoch = kFirstEpoch,
+      compare_outcomes(CancelRequest{.epoch = kFirstEpoch,
+                                     .account_id = target.account_id,
                                      .order_id = target.order_id,
                                      .quantity = action % 2 * order.quantity});
     } else if (action < 199) {
-      compare_outcomes(ReplaceRequest{.account_id = target.account_id,
-                                      .epoch = kFirstEpoch,
+      compare_outcomes(ReplaceRequest{.epoch = kFirstEpoch,
+                                      .account_id = target.account_id,
                                       .order_id = order.order_id,
                                       .original_order_id = target.order_id,
                                       .quantity = order.quantity,

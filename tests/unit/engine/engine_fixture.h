@@ -27,11 +27,11 @@ class EngineTest : public testing::Test {
   static EnterRequest make_order(std::uint32_t account, std::uint32_t order_id, Side side,
                                  Quantity quantity, std::uint32_t price,
                                  std::uint32_t reserve_price = 0) {
-    return EnterRequest{.account_id = AccountId{account},
-                        .epoch = kFirstEpoch,
+    return EnterRequest{.quantity = quantity,
+                        .side = pack_side(side),
+                        .account_id = AccountId{account},
                         .order_id = OrderId{order_id},
-                        .quantity = quantity,
-                        .side = side,
+                        .epoch = kFirstEpoch,
                         .price = Price{price},
                         .reserve_price = Price{std::max(price, reserve_price)}};
   }
@@ -45,8 +45,8 @@ class EngineTest : public testing::Test {
     std::vector<std::string> lines;
     for (const OrderResponse& response : harness_.take_messages<OrderResponse>(gateway)) {
       lines.push_back(fmt::format("{} {}/{} {} released {}", format_outcome(response),
-                                  response.account_id, response.order_id, response.quantity,
-                                  response.released.units));
+                                  response.account_id, response.order_id,
+                                  Quantity{response.quantity}, response.released.units));
     }
     return lines;
   }
@@ -73,9 +73,9 @@ class EngineTest : public testing::Test {
       case Outcome::kExecuted:
         return fmt::format("executed@{}", response.price);
       case Outcome::kCanceled:
-        return fmt::format("canceled:{}", static_cast<char>(response.code));
+        return fmt::format("canceled:{}", static_cast<char>(+response.code));
       case Outcome::kRejected:
-        return fmt::format("rejected:{:x}", response.code);
+        return fmt::format("rejected:{:x}", +response.code);
       default:
         return "ignored";
     }

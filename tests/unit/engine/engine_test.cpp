@@ -47,8 +47,8 @@ TEST_F(EngineTest, ReplaceThatRacedAFillMustStillBeCovered) {
   send_message(make_order(0, 1, Side::kBuy, 10, 100));
   send_message(make_order(1, 1, Side::kSell, 6, 100));
   take_responses();
-  ReplaceRequest replace{.account_id = AccountId{0},
-                         .epoch = kFirstEpoch,
+  ReplaceRequest replace{.epoch = kFirstEpoch,
+                         .account_id = AccountId{0},
                          .order_id = OrderId{2},
                          .original_order_id = OrderId{1},
                          .quantity = 20,

@@ -73,12 +73,13 @@ class NaiveBook {
 
   NaiveOrder* find_best_maker(const EnterRequest& taker) {
     const auto is_better = [&](Price left, Price right) {
-      return is_buy(taker.side) ? left < right : left > right;
+      return is_buy(unpack_side(taker.side)) ? left < right : left > right;
     };
     NaiveOrder* best = nullptr;
     for (NaiveOrder& order : orders_) {
       const EnterRequest& maker = order.terms;
-      if (maker.instrument_id == taker.instrument_id && is_buy(maker.side) != is_buy(taker.side) &&
+      if (maker.instrument_id == taker.instrument_id &&
+          is_buy(unpack_side(maker.side)) != is_buy(unpack_side(taker.side)) &&
           !is_better(taker.price, maker.price) &&
           (best == nullptr || is_better(maker.price, best->terms.price))) {
         best = &order;
@@ -90,7 +91,7 @@ class NaiveBook {
   void match_order(NaiveOrder taker) {
     while (taker.terms.quantity > 0) {
       NaiveOrder* maker = find_best_maker(taker.terms);
-      if (maker == nullptr && taker.terms.time_in_force == TimeInForce::kDay) {
+      if (maker == nullptr && !taker.terms.is_immediate_or_cancel) {
         orders_.push_back(taker);
         return;
       }

@@ -191,14 +191,14 @@ TEST_F(OrderTest, TradingContinuesWithoutAccountServices) {
 TEST_F(OrderTest, LastingBacklogRefusesOrdersUntilItDrains) {
   TestClient client = start_session("LARGE");
   get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
-  for (std::uint32_t order_id = 1; order_id <= 6'000; ++order_id) {
+  for (std::uint32_t order_id = 1; order_id <= 7'200; ++order_id) {
     client.send_requests(make_buy(order_id, 1));
   }
   EXPECT_THAT(client.receive_packets(2 * GatewayConfig{}.overload_timeout), testing::IsEmpty());
-  EXPECT_THAT(client.execute_requests(make_buy(6'001, 1)), ElementsAre("rejected 6001 overloaded"));
+  EXPECT_THAT(client.execute_requests(make_buy(7'201, 1)), ElementsAre("rejected 7201 overloaded"));
   get_cluster().set_drop_filter({});
-  EXPECT_EQ(client.receive_packets(1s).size(), 6'000U);
-  EXPECT_THAT(client.execute_requests(make_buy(6'002, 1)), ElementsAre("accepted 6002 1"));
+  EXPECT_EQ(client.receive_packets(1s).size(), 7'200U);
+  EXPECT_THAT(client.execute_requests(make_buy(7'202, 1)), ElementsAre("accepted 7202 1"));
 }
 
 TEST_F(OrderTest, BacklogIsRefusedAtOnceOnlySoonAfterAnOverload) {
@@ -225,21 +225,21 @@ TEST_F(OrderTest, OverloadedEngineRefusesOrdersAndMergesCancels) {
   TestClient client = start_session("LARGE");
   client.execute_requests(make_buy(1, 1000), make_sell(2, 1, 110));
   get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
-  for (std::uint32_t order_id = 3; order_id <= 93'000; ++order_id) {
+  for (std::uint32_t order_id = 3; order_id <= 111'600; ++order_id) {
     client.send_requests(make_buy(order_id, 1));
   }
-  EXPECT_THAT(client.receive_packets(), testing::Contains("rejected 93000 overloaded"));
-  EXPECT_THAT(client.execute_requests(make_buy(93'001, 1, 100, kEngine1Symbol)),
-              ElementsAre("accepted 93001 1"));
+  EXPECT_THAT(client.receive_packets(), testing::Contains("rejected 111600 overloaded"));
+  EXPECT_THAT(client.execute_requests(make_buy(111'601, 1, 100, kEngine1Symbol)),
+              ElementsAre("accepted 111601 1"));
   for (Quantity quantity = 999; quantity > 0; --quantity) {
     client.send_requests(make_cancel(1, quantity));
   }
-  client.send_requests(ouch::MassCancel{.order_id = OrderId{93'002}, .side_filter = Side::kSell});
+  client.send_requests(ouch::MassCancel{.order_id = OrderId{111'602}, .side_filter = Side::kSell});
 
   get_cluster().set_drop_filter({});
   Packets packets = client.receive_packets(1s);
   std::erase_if(packets, [](const std::string& packet) { return packet.starts_with("accepted"); });
-  EXPECT_THAT(packets, ElementsAre("mass canceled 93002", "canceled 1 1 U", "canceled 2 1 U",
+  EXPECT_THAT(packets, ElementsAre("mass canceled 111602", "canceled 1 1 U", "canceled 2 1 U",
                                    "canceled 1 998 U"));
 }
 
