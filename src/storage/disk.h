@@ -19,8 +19,9 @@ enum class DiskQueue : std::uint8_t {
   kSync,        // Syncs and evictions.
   kAllocation,  // Disk::create_file.
   kRead,        // Reads of old journal records.
+  kJournal,     // Writes of the trade journal.
 };
-inline constexpr std::size_t kDiskQueueCount = 5;
+inline constexpr std::size_t kDiskQueueCount = 6;
 
 /// Identifies an asynchronous operation. The default value counts as complete.
 struct DiskOperation {
@@ -57,6 +58,27 @@ class MappedFile {
 };
 using MappedFilePointer = std::shared_ptr<MappedFile>;
 
+/// An open file. Every method blocks, and any thread may call it. A failure is only returned: it
+/// does not set Disk::get_error. The file stays usable after a rename or removal.
+class File {
+ public:
+  virtual ~File() = default;
+
+  /// Returns the number of bytes read, which is less than `bytes.size()` only at the file's end. A
+  /// bad sector is an error.
+  [[nodiscard]] virtual Result<std::size_t> read(std::uint64_t offset, MutableBytes bytes) = 0;
+  /// Extends the file if necessary. Survives a process crash at once, and power loss after sync.
+  [[nodiscard]] virtual Result<> write(std::uint64_t offset, Bytes bytes) = 0;
+  /// Truncates the file, or extends it with zeros.
+  [[nodiscard]] virtual Result<> resize(std::uint64_t size) = 0;
+  /// Makes the file's content, size and name durable.
+  [[nodiscard]] virtual Result<> sync() = 0;
+  [[nodiscard]] virtual Result<std::uint64_t> get_size() = 0;
+  /// Releases the memory that caches the synced bytes before `end`.
+  virtual void evict_cache(std::uint64_t end) = 0;
+};
+using FilePointer = std::shared_ptr<File>;
+
 /// Read access to one node's data directory. These calls block: they are for startup and for
 /// reads of old data.
 class DiskReader {
@@ -69,6 +91,8 @@ class DiskReader {
   [[nodiscard]] virtual Result<ByteBuffer> read_file_prefix(const std::string& name,
                                                             std::size_t max_size) = 0;
   [[nodiscard]] virtual Result<MappedFilePointer> map_file(const std::string& name) = 0;
+  /// Opens an existing file read-only.
+  [[nodiscard]] virtual Result<FilePointer> open_file(const std::string& name) = 0;
 
   [[nodiscard]] Result<ByteBuffer> read_file(const std::string& name) {
     return read_file_prefix(name, SIZE_MAX);
@@ -103,9 +127,18 @@ class Disk : public DiskReader {
   virtual void evict_file_prefix(const MappedFilePointer& file, std::size_t size) = 0;
   /// Reads a whole file into memory, so that reads of its mapping do not block.
   virtual DiskOperation prefetch_file(const MappedFilePointer& file) = 0;
-  /// Runs `task`, which must own its inputs, on the thread of `queue`: kBulk, or kRead, where it
-  /// starts at once. It may call the DiskReader methods.
+  /// Runs `task`, which must own its inputs, on the thread of `queue`. On kRead and kJournal it
+  /// starts at once. It may call the DiskReader methods and the next three.
   virtual DiskOperation run_task(std::function<void()> task, DiskQueue queue) = 0;
+
+  // These block, and any thread may call them. A failure does not set get_error.
+  /// Opens a file for reading and writing, and creates it if necessary.
+  [[nodiscard]] virtual Result<FilePointer> open_writable_file(const std::string& name) = 0;
+  /// Atomically and durably renames a synced file, replacing any file `new_name`.
+  [[nodiscard]] virtual Result<> rename_file(const std::string& name,
+                                             const std::string& new_name) = 0;
+  /// Durably removes a file, if it exists.
+  [[nodiscard]] virtual Result<> unlink_file(const std::string& name) = 0;
 
   [[nodiscard]] virtual DiskOperation get_last_operation(DiskQueue queue) const = 0;
   [[nodiscard]] virtual bool is_complete(DiskOperation operation) const = 0;

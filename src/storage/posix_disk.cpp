@@ -101,11 +101,31 @@ class PosixDisk final : public PosixReader<Disk> {
   }
 
   DiskOperation run_task(std::function<void()> task, DiskQueue queue) override {
-    const auto mode = queue == DiskQueue::kRead ? SyncMode::kImmediate : SyncMode::kBackground;
+    const bool is_prompt = queue == DiskQueue::kRead || queue == DiskQueue::kJournal;
+    const auto mode = is_prompt ? SyncMode::kImmediate : SyncMode::kBackground;
     return submit_task(queue, mode, [task = std::move(task)] {
       task();
       return Result<>{};
     });
+  }
+
+  Result<FilePointer> open_writable_file(const std::string& name) override {
+    return open_posix_file(get_path(name), O_RDWR | O_CREAT);
+  }
+
+  Result<> rename_file(const std::string& name, const std::string& new_name) override {
+    if (::rename(get_path(name).c_str(), get_path(new_name).c_str()) != 0) {
+      return make_errno_error("cannot rename {}", get_path(name).native());
+    }
+    return directory_.sync();
+  }
+
+  Result<> unlink_file(const std::string& name) override {
+    const fs::path path = get_path(name);
+    if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
+      return make_errno_error("cannot remove {}", path.native());
+    }
+    return directory_.sync();
   }
 
   DiskOperation get_last_operation(DiskQueue queue) const override {
@@ -230,14 +250,6 @@ class PosixDisk final : public PosixReader<Disk> {
     return file.write_all(bytes);
   }
 
-  Result<> unlink_file(const std::string& name) {
-    const fs::path path = get_path(name);
-    if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
-      return make_errno_error("cannot remove {}", path.native());
-    }
-    return check_sync(directory_.sync());
-  }
-
   void run_ticks(const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       for (Queue& queue : queues_) {
@@ -261,7 +273,8 @@ class PosixDisk final : public PosixReader<Disk> {
                                               {TaskQueue{"disk-bulk"}},
                                               {TaskQueue{"disk-sync"}},
                                               {TaskQueue{"disk-allocation"}},
-                                              {TaskQueue{"disk-read"}}}};
+                                              {TaskQueue{"disk-read"}},
+                                              {TaskQueue{"disk-journal"}}}};
   std::jthread tick_thread_{[this](const std::stop_token& stop_token) { run_ticks(stop_token); }};
 };
 

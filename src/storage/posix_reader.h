@@ -8,6 +8,7 @@
 
 #include "storage/disk.h"
 #include "storage/posix_file.h"
+#include "storage/posix_open_file.h"
 
 namespace kestrel {
 
@@ -42,6 +43,10 @@ class PosixReader : public Interface {
     KESTREL_RETURN_IF_ERROR(file->open(O_RDONLY));
     KESTREL_RETURN_IF_ERROR(file->map(PROT_READ));
     return file;
+  }
+
+  Result<FilePointer> open_file(const std::string& name) override {
+    return open_posix_file(get_path(name), O_RDONLY);
   }
 
  protected:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <set>
 
 namespace kestrel {
 namespace {
@@ -12,12 +13,63 @@ constexpr std::size_t kSectorSize = 512;
 
 /// The page cache's copy of a file and the device's copy. Both come from calloc and only differing
 /// sectors are copied, so the unused part of a segment costs no memory.
-class MemoryDisk::File final : public MappedFile {
+class MemoryDisk::StoredFile final : public MappedFile {
  public:
-  explicit File(std::size_t size)
-      : memory_{static_cast<std::byte*>(std::calloc(2 * size + 1, 1)), &std::free},
-        cached_{memory_.get(), size},
-        durable_{memory_.get() + size, size} {}
+  explicit StoredFile(std::size_t size) : durable_size_{size} { resize(size); }
+
+  /// The device's copy keeps its bytes until the next sync.
+  void resize(std::size_t size) {
+    if (!memory_ || size > durable_.size()) {
+      const std::size_t capacity = std::max(size, 2 * durable_.size());
+      Memory memory{static_cast<std::byte*>(std::calloc(2 * capacity + 1, 1)), &std::free};
+      std::ranges::copy(cached_, memory.get());
+      std::ranges::copy(durable_, memory.get() + capacity);
+      durable_ = {memory.get() + capacity, capacity};
+      memory_ = std::move(memory);
+    } else if (size < cached_.size()) {
+      std::ranges::fill(cached_.subspan(size), std::byte{0});
+      bad_sectors_.erase(bad_sectors_.lower_bound((size + kSectorSize - 1) / kSectorSize),
+                         bad_sectors_.end());
+      dirty_offset_ = std::min(dirty_offset_, size);
+    }
+    cached_ = {memory_.get(), size};
+  }
+
+  Result<std::size_t> read(std::size_t offset, MutableBytes bytes) const {
+    const std::size_t size =
+        std::min(bytes.size(), cached_.size() - std::min(offset, cached_.size()));
+    if (size == 0) {
+      return 0;
+    }
+    const auto sector = bad_sectors_.lower_bound(offset / kSectorSize);
+    if (sector != bad_sectors_.end() && *sector * kSectorSize < offset + size) {
+      return make_error("cannot read offset {}: Input/output error", *sector * kSectorSize);
+    }
+    std::memcpy(bytes.data(), &cached_[offset], size);
+    return size;
+  }
+
+  void write(std::size_t offset, Bytes bytes) {
+    resize(std::max(cached_.size(), offset + bytes.size()));
+    std::erase_if(bad_sectors_, [&](std::size_t sector) {
+      return sector >= offset / kSectorSize && sector * kSectorSize < offset + bytes.size();
+    });
+    std::ranges::copy(bytes, cached_.begin() + offset);
+    dirty_offset_ = std::min(dirty_offset_, offset);
+  }
+
+  /// Covers the changes of write and resize only.
+  void sync() {
+    sync_range(std::exchange(dirty_offset_, SIZE_MAX), cached_.size());
+    commit_size();
+  }
+
+  void add_bad_sector(std::size_t offset) {
+    const std::size_t begin = offset - offset % kSectorSize;
+    std::ranges::fill(get_sector(begin), std::byte{0});
+    std::fill_n(&durable_[begin], get_sector(begin).size(), std::byte{0});
+    bad_sectors_.insert(offset / kSectorSize);
+  }
 
   MutableBytes get_bytes() override { return cached_; }
   void set_append_offset(std::size_t /*offset*/) override {}
@@ -32,12 +84,16 @@ class MemoryDisk::File final : public MappedFile {
   }
 
   void lose_power(const std::function<bool()>& should_keep_sector) {
+    if (cached_.size() != durable_size_ && !should_keep_sector()) {
+      resize(durable_size_);
+    }
     visit_dirty_sectors(0, cached_.size(), [&](MutableBytes cached, MutableBytes durable) {
       if (!should_keep_sector()) {
         std::memcpy(cached.data(), durable.data(), cached.size());
       }
     });
     sync_range(0, cached_.size());
+    commit_size();
   }
 
   void flip_bits(std::size_t offset, std::byte mask) {
@@ -63,6 +119,15 @@ class MemoryDisk::File final : public MappedFile {
   }
 
  private:
+  using Memory = std::unique_ptr<std::byte, void (*)(void*)>;
+
+  void commit_size() {
+    if (cached_.size() < durable_size_) {
+      std::fill(durable_.begin() + cached_.size(), durable_.begin() + durable_size_, std::byte{0});
+    }
+    durable_size_ = cached_.size();
+  }
+
   template <typename Visitor>
   void visit_dirty_sectors(std::size_t begin, std::size_t end, Visitor visit) {
     KESTREL_ASSERT(end <= cached_.size(), "end {} > size {}", end, cached_.size());
@@ -74,10 +139,48 @@ class MemoryDisk::File final : public MappedFile {
     }
   }
 
-  std::unique_ptr<std::byte, void (*)(void*)> memory_;
+  Memory memory_{nullptr, &std::free};
   MutableBytes cached_;
-  MutableBytes durable_;
+  MutableBytes durable_;  // Spans the capacity, and is zero from `durable_size_`.
+  std::size_t durable_size_;
+  std::size_t dirty_offset_ = SIZE_MAX;
+  std::set<std::size_t> bad_sectors_;
   bool is_name_durable_ = false;
+};
+
+class MemoryDisk::OpenFile final : public File {
+ public:
+  OpenFile(MemoryDisk& disk, std::string name)
+      : disk_{disk}, file_{disk.files_.at(name)}, name_{std::move(name)} {}
+
+  Result<std::size_t> read(std::uint64_t offset, MutableBytes bytes) override {
+    return file_->read(offset, bytes);
+  }
+  Result<> write(std::uint64_t offset, Bytes bytes) override {
+    return check_size(offset + bytes.size()).map([&] { file_->write(offset, bytes); });
+  }
+  Result<> resize(std::uint64_t size) override {
+    return check_size(size).map([&] { file_->resize(size); });
+  }
+  Result<> sync() override {
+    ++disk_.sync_count_;
+    if (disk_.should_fail_sync_) {
+      return make_error("cannot sync {}: Input/output error", name_);
+    }
+    file_->sync();
+    return {};
+  }
+  Result<std::uint64_t> get_size() override { return file_->get_bytes().size(); }
+  void evict_cache(std::uint64_t /*end*/) override {}
+
+ private:
+  Result<> check_size(std::uint64_t size) {
+    return size > file_->get_bytes().size() ? disk_.check_space(name_) : Result<>{};
+  }
+
+  MemoryDisk& disk_;
+  std::shared_ptr<StoredFile> file_;
+  std::string name_;
 };
 
 void MemoryDisk::set_manual_completion(bool is_manual) {
@@ -172,7 +275,7 @@ void MemoryDisk::restore_image(const Image& image) {
 }
 
 void MemoryDisk::store_file(const std::string& name, Bytes content) {
-  auto file = std::make_shared<File>(content.size());
+  auto file = std::make_shared<StoredFile>(content.size());
   std::copy_n(content.data(), content.size(), file->get_bytes().data());
   file->sync_range(0, content.size());
   files_[name] = std::move(file);
@@ -180,6 +283,10 @@ void MemoryDisk::store_file(const std::string& name, Bytes content) {
 
 void MemoryDisk::corrupt_file(const std::string& name, std::size_t offset) {
   files_.at(name)->flip_bits(offset, std::byte{1} << (random_() % 8));
+}
+
+void MemoryDisk::add_bad_sector(const std::string& name, std::size_t offset) {
+  files_.at(name)->add_bad_sector(offset);
 }
 
 std::optional<std::string> MemoryDisk::corrupt_random_file(const std::string& name_part) {
@@ -193,7 +300,7 @@ std::optional<std::string> MemoryDisk::corrupt_random_file(const std::string& na
     return std::nullopt;
   }
   const std::string& name = names[random_() % names.size()];
-  const File& file = *files_.at(name);
+  const StoredFile& file = *files_.at(name);
   const std::vector<std::size_t> offsets = file.find_written_sectors(0);
   const std::size_t offset = offsets[random_() % offsets.size()];
   corrupt_file(name, offset + random_() % file.get_sector(offset).size());
@@ -236,8 +343,39 @@ Result<std::vector<std::string>> MemoryDisk::list_files() {
 Result<ByteBuffer> MemoryDisk::read_file_prefix(const std::string& name, std::size_t max_size) {
   const auto file = map_file(name);
   KESTREL_RETURN_IF_ERROR(file);
-  const Bytes bytes = (*file)->get_bytes();
-  return ByteBuffer{bytes.begin(), bytes.begin() + std::min(bytes.size(), max_size)};
+  ByteBuffer bytes(std::min((*file)->get_bytes().size(), max_size));
+  KESTREL_RETURN_IF_ERROR(files_.at(name)->read(0, bytes));
+  return bytes;
+}
+
+Result<FilePointer> MemoryDisk::open_file(const std::string& name) {
+  if (!files_.contains(name)) {
+    return make_error("cannot open {}: No such file or directory", name);
+  }
+  return std::make_shared<OpenFile>(*this, name);
+}
+
+Result<FilePointer> MemoryDisk::open_writable_file(const std::string& name) {
+  if (!files_.contains(name)) {
+    KESTREL_RETURN_IF_ERROR(check_space(name));
+    files_.emplace(name, std::make_shared<StoredFile>(0));
+  }
+  return open_file(name);
+}
+
+Result<> MemoryDisk::rename_file(const std::string& name, const std::string& new_name) {
+  const auto entry = files_.extract(name);
+  if (!entry) {
+    return make_error("cannot rename {}: No such file or directory", name);
+  }
+  entry.mapped()->sync_range(0, 0);  // The name is durable, but not unsynced content.
+  files_[new_name] = entry.mapped();
+  return {};
+}
+
+Result<> MemoryDisk::unlink_file(const std::string& name) {
+  files_.erase(name);
+  return {};
 }
 
 Result<MappedFilePointer> MemoryDisk::map_file(const std::string& name) {
@@ -275,7 +413,7 @@ DiskOperation MemoryDisk::remove_file(const std::string& name, DiskOperation pre
 }
 
 Disk::PendingFile MemoryDisk::create_file(const std::string& name, std::size_t size) {
-  const auto file = std::make_shared<File>(size);
+  const auto file = std::make_shared<StoredFile>(size);
   const auto add_file = [this, name, file]() -> Result<> {
     KESTREL_RETURN_IF_ERROR(check_space(name));
     if (!files_.emplace(name, file).second) {
@@ -291,7 +429,7 @@ DiskOperation MemoryDisk::sync_file(const MappedFilePointer& file, std::size_t b
   ++sync_count_;
   return submit_task(DiskQueue::kSync, [this, file, begin, end]() -> Result<> {
     KESTREL_RETURN_IF_ERROR(check_sync());
-    static_cast<File&>(*file).sync_range(begin, end);
+    static_cast<StoredFile&>(*file).sync_range(begin, end);
     return {};
   });
 }
@@ -323,7 +461,7 @@ Result<> MemoryDisk::wait_for(DiskOperation operation) {
 }
 
 Result<> MemoryDisk::zero_file_suffix(const MappedFilePointer& file, std::size_t offset) {
-  const auto& memory_file = static_cast<File&>(*file);
+  const auto& memory_file = static_cast<StoredFile&>(*file);
   for (const std::size_t sector_offset : memory_file.find_written_sectors(offset)) {
     std::ranges::fill(memory_file.get_sector(sector_offset), std::byte{0});
   }

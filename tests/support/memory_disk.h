@@ -53,15 +53,22 @@ class MemoryDisk final : public Disk {
   /// Flips one bit in the written part of a random file whose name contains `name_part`. Returns
   /// the file's name, or std::nullopt if there is no such file.
   std::optional<std::string> corrupt_random_file(const std::string& name_part = "");
-  /// While set, create_file and replace_file fail.
+  /// Reads of the 512-byte sector at `offset` fail until a write touches it, which zeroes the rest.
+  void add_bad_sector(const std::string& name, std::size_t offset);
+  /// While set, create_file, replace_file and whatever extends a File fail.
   void set_full(bool is_full) { is_full_ = is_full; }
-  /// While set, sync_file and replace_file fail, which also erases the marker.
+  /// While set, sync_file and replace_file fail, which also erases the marker, and so does
+  /// File::sync, which does not.
   void set_sync_failure(bool should_fail) { should_fail_sync_ = should_fail; }
   [[nodiscard]] std::size_t get_used_bytes() const;
 
   Result<std::vector<std::string>> list_files() override;
   Result<ByteBuffer> read_file_prefix(const std::string& name, std::size_t max_size) override;
   Result<MappedFilePointer> map_file(const std::string& name) override;
+  Result<FilePointer> open_file(const std::string& name) override;
+  Result<FilePointer> open_writable_file(const std::string& name) override;
+  Result<> rename_file(const std::string& name, const std::string& new_name) override;
+  Result<> unlink_file(const std::string& name) override;
   DiskOperation replace_file(const std::string& name, ContentProducer producer,
                              DiskQueue queue) override;
   DiskOperation remove_file(const std::string& name, DiskOperation prerequisite) override;
@@ -82,11 +89,12 @@ class MemoryDisk final : public Disk {
   void write_marker(Bytes marker) override;
   [[nodiscard]] ByteBuffer read_marker() const override { return marker_; }
 
-  /// Counts the calls of sync_file.
+  /// Counts the calls of sync_file and File::sync.
   [[nodiscard]] std::size_t get_sync_count() const { return sync_count_; }
 
  private:
-  class File;
+  class StoredFile;
+  class OpenFile;
   using Task = std::function<Result<>()>;
   struct Queue {
     std::deque<Task> tasks;
@@ -100,7 +108,7 @@ class MemoryDisk final : public Disk {
   Result<> check_sync();
 
   std::mt19937_64 random_;
-  std::map<std::string, std::shared_ptr<File>> files_;
+  std::map<std::string, std::shared_ptr<StoredFile>> files_;
   std::array<Queue, kDiskQueueCount> queues_;
   std::optional<Error> error_;
   ByteBuffer marker_;

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+
+#include "storage/disk.h"
+
+namespace kestrel {
+
+/// `flags` are those of open(2). A new file is private to its owner.
+[[nodiscard]] Result<FilePointer> open_posix_file(const std::filesystem::path& path, int flags);
+
+}  // namespace kestrel
