@@ -128,6 +128,9 @@ void AccountQueries::answer_oldest_query(Account& account, bool is_history_unava
   } else if (request.is_restated) {
     account.is_cursor_missing = true;
   }
+  if (request.is_restated || request.is_balance_query) {
+    response.trading_day = stream_.get_reference_data().get_market_state().day_number;
+  }
   if (request.is_balance_query) {
     add_balance(account, response);
   }

@@ -171,6 +171,14 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
   return size.value_or(0);
 }
 
+std::uint32_t TcpServer::get_peer_address(ConnectionId connection_id) {
+  sockaddr_in address{};
+  socklen_t size = sizeof(address);
+  ::getpeername(get_open_connection(connection_id).socket.get(),
+                reinterpret_cast<sockaddr*>(&address), &size);
+  return ntohl(address.sin_addr.s_addr);
+}
+
 TcpServer::Connection& TcpServer::get_open_connection(ConnectionId connection_id) {
   const std::size_t index = to_underlying(connection_id);
   KESTREL_ASSERT(index < connections_.size() && connections_[index].is_open(),

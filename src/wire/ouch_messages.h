@@ -44,6 +44,7 @@ enum class OptionTag : std::uint8_t {
   kFilled = 107,
   kStreamSequence = 108,
   kEpoch = 109,
+  kTradingDay = 110,
 };
 
 [[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
@@ -248,6 +249,7 @@ struct AccountQueryResponse {
   std::optional<Money> filled;
   std::optional<Sequence> stream_sequence;
   std::optional<Epoch> epoch;
+  std::uint32_t trading_day = 0;  // From 1; only in the response to a Kestrel extension.
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

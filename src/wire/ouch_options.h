@@ -40,6 +40,9 @@ void visit_options(auto& message, auto&& visitor) {
   if constexpr (requires { message.epoch; }) {
     visitor(OptionTag::kEpoch, message.epoch);
   }
+  if constexpr (requires { message.trading_day; }) {
+    visitor(OptionTag::kTradingDay, message.trading_day);
+  }
 }
 
 void write_tagged_fields(std::byte*& output, OptionTag tag, auto... fields) {
