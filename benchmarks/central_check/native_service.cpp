@@ -91,7 +91,7 @@ class NativeService {
 }  // namespace
 
 Result<ServiceHandle> start_native_service(const Deployment& deployment, std::optional<int> cpu) {
-  const auto genesis = load_genesis(deployment.genesis_path);
+  const auto genesis = load_genesis(deployment);
   KESTREL_RETURN_IF_ERROR(genesis);
   auto service = std::make_shared<NativeService>(*genesis);
   KESTREL_RETURN_IF_ERROR(service->start_thread(deployment, cpu));

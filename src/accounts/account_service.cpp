@@ -7,8 +7,22 @@
 namespace kestrel {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 2;  // An array of AccountLedger.
+constexpr std::uint32_t kCheckpointVersion = 3;  // An array of AccountLedger.
+constexpr const char* kCheckpointName = "ledgers";
 constexpr Duration kReportInterval = 100ms;
+
+/// Returns the checkpoint in the current format.
+Result<std::optional<Checkpoint>> read_version_2_checkpoint(DiskReader& disk) {
+  auto checkpoint = read_newest_checkpoint(disk, kCheckpointName, 2);
+  if (checkpoint && *checkpoint) {
+    const ByteBuffer stored_payload = std::exchange((*checkpoint)->payload, {});
+    Bytes stored_ledgers = stored_payload;
+    while (const auto stored_ledger = consume_value<V1AccountLedger>(stored_ledgers)) {
+      append_value((*checkpoint)->payload, convert_ledger(*stored_ledger));
+    }
+  }
+  return checkpoint;
+}
 
 }  // namespace
 
@@ -16,7 +30,7 @@ AccountService::AccountService(const NodeContext& context, Disk& disk)
     : context_{context},
       table_{context.genesis},
       receiver_{context, [this](EventSpan events, Sequence) { table_.apply_events(events); }},
-      checkpoints_{disk, "ledgers", kCheckpointVersion},
+      checkpoints_{disk, kCheckpointName, kCheckpointVersion},
       saved_sequence_{get_base_sequence(context.genesis)},
       snapshot_count_{
           context.metrics.add_counter("snapshots_served_total", "Account snapshots sent")},
@@ -25,7 +39,7 @@ AccountService::AccountService(const NodeContext& context, Disk& disk)
       transfer_count_{context.metrics.add_counter(
           "ledger_transfers_total", "Times that the ledgers were copied from a peer")},
       malformed_count_{add_malformed_counter(context.metrics)} {
-  load_checkpoint();
+  load_checkpoint(disk);
 }
 
 void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
@@ -64,8 +78,9 @@ void AccountService::on_poll(ClockReading now) {
 void AccountService::on_stop() { save_checkpoint(); }
 
 /// The ledgers can be recomputed, so an unusable checkpoint only costs time.
-void AccountService::load_checkpoint() {
-  const auto checkpoint = checkpoints_.load_newest();
+void AccountService::load_checkpoint(DiskReader& disk) {
+  const auto checkpoint = checkpoints_.load_newest().or_else(
+      [&](const auto&) { return read_version_2_checkpoint(disk); });
   if (!checkpoint) {
     spdlog::error("ignoring the ledger checkpoints: {}", checkpoint.error().message);
     return;

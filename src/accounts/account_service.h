@@ -32,7 +32,7 @@ class AccountService final : public Node {
   [[nodiscard]] const LedgerTable& get_ledger_table() const { return table_; }
 
  private:
-  void load_checkpoint();
+  void load_checkpoint(DiskReader& disk);
   void install_ledgers(const LedgerCopy& copy);
   void save_checkpoint();
   void report_checkpoint(MonotonicTime now);

@@ -65,11 +65,12 @@ Json describe_rows(const std::vector<AccountRow>& rows, const LedgerCopy& copy) 
                         {"reserved", row.reserved ? Json(format_money(*row.reserved)) : Json()},
                         {"filled", format_money(row.filled)},
                         {"used_percent", fmt::format("{:.2f}", 100 * row.get_utilization())},
-                        {"killed", bool{row.ledger->is_killed}},
+                        {"killed", row.ledger->is_kill_confirmed()},
+                        {"kill_pending", bool{row.ledger->is_kill_pending}},
                         {"gateway", describe_gateway(row.ledger->owner)}});
   }
   return {{"account_count", copy.ledgers.size()},
-          {"killed_count", std::ranges::count_if(copy.ledgers, &AccountLedger::is_killed)},
+          {"killed_count", std::ranges::count_if(copy.ledgers, &AccountLedger::is_kill_confirmed)},
           {"accounts", std::move(accounts)}};
 }
 
@@ -83,7 +84,7 @@ ApiResult<Json> list_accounts(Call& call) {
   const auto is_killed = call.find_value<bool>("killed");
   std::erase_if(rows, [&](const AccountRow& row) {
     return (after && row.ledger->account_id <= *after) ||
-           (is_killed && row.ledger->is_killed != *is_killed);
+           (is_killed && row.ledger->is_kill_confirmed() != *is_killed);
   });
   truncate_rows(rows, call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX),
                 [](const AccountRow& row) { return row.ledger->account_id; });

@@ -5,7 +5,8 @@
 namespace kestrel::admin {
 
 AdminNode::AdminNode(const NodeContext& context)
-    : metrics_{context.metrics},
+    : engine_count_{static_cast<std::uint8_t>(context.config.engine_count)},
+      metrics_{context.metrics},
       channel_{context, make_sequencer_node()},
       request_count_{
           metrics_.add_counter("admin_requests_total", "Requests sent to the sequencer")},
@@ -14,20 +15,25 @@ AdminNode::AdminNode(const NodeContext& context)
       reset_count_{metrics_.add_counter("admin_channel_resets_total",
                                         "Channels that the sequencer closed")} {}
 
-void AdminNode::submit_batch(RequestId request_id, std::span<const AdminRequest> batch,
+void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest> batch,
                              ReplyHandler on_reply) {
+  const RequestId request_id = key.id;
   // Half of the capacity is reserved for the kill switch.
   const std::size_t divisor = batch.front().event.type == EventType::kAccountKilled ? 1 : 2;
   if (pending_requests_.size() >= kMaxPendingCount / divisor ||
       channel_.get_unconfirmed_bytes() >= kMaxUnconfirmedBytes / divisor) {
     return on_reply({.status = RequestStatus::kUnavailable, .request_id = request_id});
   }
-  const std::uint64_t batch_hash = XXH3_64bits(batch.data(), batch.size_bytes());
+  const std::uint64_t batch_hash =
+      XXH3_64bits_withSeed(batch.data(), batch.size_bytes(), key.id_high);
   const auto pending = pending_requests_.find(request_id);
   if (pending == pending_requests_.end()) {
     std::size_t remaining_count = batch.size();
     for (AdminRequest request : batch) {
       request.request_id = request_id;
+      request.request_id_high = key.id_high;
+      request.request_date = key.date;
+      request.engine_count = engine_count_;
       request.is_continued = --remaining_count > 0;
       channel_.send_message(request);
     }
@@ -36,6 +42,11 @@ void AdminNode::submit_batch(RequestId request_id, std::span<const AdminRequest>
     return on_reply({.status = RequestStatus::kRequestIdConflict, .request_id = request_id});
   }
   pending_requests_.emplace(request_id, PendingRequest{batch_hash, std::move(on_reply)});
+}
+
+std::optional<AdminReply> AdminNode::find_unconfirmed_reply(RequestId request_id) const {
+  const auto entry = unconfirmed_replies_.find(request_id);
+  return entry == unconfirmed_replies_.end() ? std::nullopt : std::optional{entry->second};
 }
 
 void AdminNode::on_datagram(const Datagram& datagram, ClockReading now) {
@@ -48,7 +59,11 @@ void AdminNode::on_datagram(const Datagram& datagram, ClockReading now) {
     fail_pending_requests();
   }
   while (const auto reply = consume_value<AdminReply>(delivery.messages)) {
-    complete_request(*reply);
+    if (reply->status == RequestStatus::kUnconfirmed) {
+      unconfirmed_replies_.insert_or_assign(reply->request_id, *reply);
+    } else {
+      complete_request(*reply);
+    }
   }
 }
 
@@ -58,6 +73,7 @@ void AdminNode::on_poll(ClockReading now) {
 }
 
 void AdminNode::complete_request(const AdminReply& reply) {
+  unconfirmed_replies_.erase(reply.request_id);
   refusal_count_.add(reply.status == RequestStatus::kOk ? 0 : 1);
   while (const auto entry = pending_requests_.extract(reply.request_id)) {
     entry.mapped().on_reply(reply);

@@ -2,8 +2,10 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <span>
 
+#include "admin/request_id.h"
 #include "channel/channel_client.h"
 #include "wire/sequencer_messages.h"
 
@@ -22,8 +24,10 @@ class AdminNode final : public Node {
 
   /// Sends `batch` as one atomic request, and calls `on_reply` once. After kUnavailable the caller
   /// retries with the same id, because an earlier attempt may have applied.
-  void submit_batch(RequestId request_id, std::span<const AdminRequest> batch,
+  void submit_batch(const RequestKey& key, std::span<const AdminRequest> batch,
                     ReplyHandler on_reply);
+  /// Returns the newest kUnconfirmed reply to a request that awaits its final reply.
+  [[nodiscard]] std::optional<AdminReply> find_unconfirmed_reply(RequestId request_id) const;
 
   void on_datagram(const Datagram& datagram, ClockReading now) override;
   void on_poll(ClockReading now) override;
@@ -38,10 +42,12 @@ class AdminNode final : public Node {
   void complete_request(const AdminReply& reply);
   void fail_pending_requests();
 
+  std::uint8_t engine_count_;
   Metrics& metrics_;
   ChannelClient channel_;
   // A reply names only its id, so concurrent requests with one id share one transmission.
   std::multimap<RequestId, PendingRequest> pending_requests_;
+  std::map<RequestId, AdminReply> unconfirmed_replies_;
   Metric& request_count_;
   Metric& refusal_count_;
   Metric& reset_count_;

@@ -97,7 +97,7 @@ void add_arguments(Json& record, const Json& values) {
     }
   }
   if (const Json& request_id = record["request_id"]; request_id.is_string()) {
-    record["request_key"] = format_request_key(compute_request_key(request_id.get<std::string>()));
+    record["request_key"] = format_request_key(make_request_key(request_id.get<std::string>()).id);
   }
 }
 

@@ -1,7 +1,5 @@
 #include "admin/call.h"
 
-#include <xxhash.h>
-
 namespace kestrel::admin {
 namespace {
 
@@ -19,12 +17,14 @@ ErrorKind get_error_kind(RequestStatus status) {
     case RequestStatus::kLoginExists:
     case RequestStatus::kAccountAlreadyBound:
       return {kConflict, "already_exists"};
-    case RequestStatus::kAccountKilled:
+    case RequestStatus::kAccountKilled:  // Only as an outcome that the first release stored.
       return {kConflict, "account_killed"};
     case RequestStatus::kInsufficientBalance:
       return {kConflict, "insufficient_balance"};
     case RequestStatus::kBalanceTooLarge:
     case RequestStatus::kCapacityExceeded:
+    case RequestStatus::kRequestTableFull:
+    case RequestStatus::kSequencesExhausted:
       return {kConflict, "capacity_exceeded"};
     case RequestStatus::kWrongMarketPhase:
       return {kConflict, "wrong_market_phase"};
@@ -47,7 +47,7 @@ ApiResult<Json> Call::submit_batch(std::span<const AdminRequest> batch,
                           format_subject(kMaxAdminBatchSize), kMaxAdminBatchSize);
   }
   const auto request_id = get_value<std::string>("request_id");
-  const auto reply = cluster_.submit_batch(compute_request_key(request_id), batch);
+  const auto reply = cluster_.submit_batch(make_request_key(request_id), batch);
   KESTREL_RETURN_IF_ERROR(reply);
   if (reply->status != RequestStatus::kOk) {
     return make_api_error(get_error_kind(reply->status), "{}: {}{}",
@@ -80,10 +80,6 @@ ApiResult<LedgerSnapshot> Call::fetch_ledger() {
 ApiResult<> Call::visit_reference_data(const std::function<void(const ReferenceData&)>& visit) {
   return begin_read().and_then(
       [&](Sequence sequence) { return cluster_.visit_reference_data(*reader_, sequence, visit); });
-}
-
-RequestId compute_request_key(std::string_view request_id) {
-  return RequestId{XXH3_64bits(request_id.data(), request_id.size())};
 }
 
 }  // namespace kestrel::admin

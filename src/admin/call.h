@@ -55,7 +55,4 @@ class Call : public Arguments {
   std::shared_ptr<ClusterReader> reader_;
 };
 
-/// Returns the key under which the sequencer and the journals know the caller's `request_id`.
-[[nodiscard]] RequestId compute_request_key(std::string_view request_id);
-
 }  // namespace kestrel::admin

@@ -7,6 +7,22 @@
 #include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
+namespace {
+
+tl::unexpected<ApiError> make_unconfirmed_error(const AdminReply& reply) {
+  std::vector<std::size_t> engine_indexes;
+  for (std::size_t index = 0; index < kMaxEngineCount; ++index) {
+    if (((reply.unconfirmed_engines >> index) & 1) != 0) {
+      engine_indexes.push_back(index);
+    }
+  }
+  return make_api_error(kOutcomeUnknown,
+                        "not yet confirmed by engine-{}: the request is committed at sequence {}, "
+                        "and binds an engine only once that engine has applied it",
+                        fmt::join(engine_indexes, ", engine-"), reply.sequence);
+}
+
+}  // namespace
 
 ClusterAccess::ClusterAccess(const Deployment& deployment, const Genesis& genesis, EventLoop& loop,
                              AdminNode& node)
@@ -44,7 +60,7 @@ ApiResult<std::shared_ptr<ClusterReader>> ClusterAccess::acquire_reader() {
   return std::shared_ptr<ClusterReader>{reader.release(), release_reader};
 }
 
-ApiResult<AdminReply> ClusterAccess::submit_batch(RequestId request_id,
+ApiResult<AdminReply> ClusterAccess::submit_batch(const RequestKey& key,
                                                   std::span<const AdminRequest> batch) {
   constexpr Duration kRetryInterval = 20ms;
   const MonotonicTime deadline = read_clocks().monotonic + kSubmitTimeout;
@@ -52,7 +68,7 @@ ApiResult<AdminReply> ClusterAccess::submit_batch(RequestId request_id,
     const auto promise = std::make_shared<std::promise<AdminReply>>();
     std::future<AdminReply> future = promise->get_future();
     const bool is_submitted = loop_.execute_task([&] {
-      node_.submit_batch(request_id, batch,
+      node_.submit_batch(key, batch,
                          [promise](const AdminReply& reply) { promise->set_value(reply); });
     });
     if (!is_submitted || future.wait_until(deadline) != std::future_status::ready) {
@@ -62,6 +78,12 @@ ApiResult<AdminReply> ClusterAccess::submit_batch(RequestId request_id,
       return reply;
     }
     std::this_thread::sleep_for(kRetryInterval);
+  }
+  std::optional<AdminReply> unconfirmed_reply;
+  std::ignore =
+      loop_.execute_task([&] { unconfirmed_reply = node_.find_unconfirmed_reply(key.id); });
+  if (unconfirmed_reply) {
+    return make_unconfirmed_error(*unconfirmed_reply);
   }
   return make_api_error(kOutcomeUnknown,
                         "the sequencer, an engine or the account's gateway has not confirmed the "

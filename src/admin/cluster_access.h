@@ -25,7 +25,7 @@ class ClusterAccess {
   [[nodiscard]] ApiResult<std::shared_ptr<ClusterReader>> acquire_reader();
 
   /// Returns the sequencer's final reply. Retries while the status is kUnavailable.
-  [[nodiscard]] ApiResult<AdminReply> submit_batch(RequestId request_id,
+  [[nodiscard]] ApiResult<AdminReply> submit_batch(const RequestKey& key,
                                                    std::span<const AdminRequest> batch);
 
   /// Calls `visit` with reference data that reflects at least `min_sequence`.

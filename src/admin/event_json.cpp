@@ -75,6 +75,10 @@ std::pair<const char*, Json> describe_body(const StreamEvent& event) {
       return {"mass_cancel_ordered", describe_mass_cancel(event.get_body<MassCancelOrder>())};
     case EventType::kFilledReset:
       return {"filled_reset", Json::object()};
+    case EventType::kKillConfirmed:
+      return {"kill_confirmed", Json::object()};
+    case EventType::kLoginDisabled:
+      return {"login_disabled", {{"username", trim_text(event.get_body<Username>())}}};
     case EventType::kInstrumentChanged:
       return {"instrument_changed", describe_instrument(event.get_body<Instrument>())};
     case EventType::kCredentialChanged:
@@ -152,8 +156,12 @@ Json describe_credential(const Credential& credential) {
 
 Json describe_market(MarketState market) {
   constexpr std::array kPhaseNames{"open", "closing", "closed"};
-  return {{"day_number", market.day_number},
-          {"phase", kPhaseNames.at(to_underlying(market.phase))}};
+  Json result{{"day_number", market.day_number},
+              {"phase", kPhaseNames.at(to_underlying(market.phase))}};
+  if (market.engine_count != 0) {
+    result["engine_count"] = market.engine_count;
+  }
+  return result;
 }
 
 Json describe_event(const StreamEvent& event) {

@@ -1,17 +1,24 @@
 #pragma once
 
-#include <fmt/format.h>
+#include <cstdint>
+#include <string>
+#include <string_view>
 
-#include <span>
-
-#include "core/password.h"
+#include "core/date.h"
+#include "core/ids.h"
 
 namespace kestrel::admin {
 
-/// Returns 16 random hexadecimal digits.
-[[nodiscard]] inline std::string generate_request_id() {
-  const SecretKey random_bytes = generate_secret_key();
-  return fmt::format("{:02x}", fmt::join(std::span{random_bytes}.first(8), ""));
-}
+/// What the sequencer knows of a caller's request id.
+struct RequestKey {
+  RequestId id{};             // Also the `request_key` of journals and audit records.
+  std::uint64_t id_high = 0;  // An independent hash of the same text.
+  Date date{};                // Only of an id in the form of generate_request_id.
+};
+
+/// Returns "auto-YYYYMMDD-" and 32 random hexadecimal digits. The console makes the same form.
+[[nodiscard]] std::string generate_request_id();
+
+[[nodiscard]] RequestKey make_request_key(std::string_view request_id);
 
 }  // namespace kestrel::admin

@@ -8,6 +8,7 @@
 #include "cluster/profile.h"
 #include "cluster/status_report.h"
 #include "config/credentials.h"
+#include "config/genesis_file.h"
 
 namespace kestrel {
 namespace {
@@ -54,6 +55,11 @@ void add_up_command(CLI::App& parent) {
     }
     KESTREL_RETURN_IF_ERROR(cluster.start_all(*timeout_seconds * 1s));
     fmt::print("{} nodes on this host are healthy.\n", cluster.get_local_nodes().size());
+    if (const auto upgraded = upgrade_genesis(cluster.get_deployment()); !upgraded) {
+      fmt::print(stderr,
+                 "warning: engines cannot be added until the genesis file is upgraded: {}\n",
+                 upgraded.error().message);
+    }
     return {};
   };
   add_control_command(parent, "up", "Start this host's missing nodes", start_nodes)

@@ -103,8 +103,10 @@ Result<Genesis> derive_genesis(const LocalCluster& cluster, const Options& optio
 }
 
 Result<> run_new_generation(const LocalCluster& cluster, const Options& options) {
-  const auto genesis = options.genesis_path.empty() ? derive_genesis(cluster, options)
-                                                    : load_genesis(options.genesis_path);
+  const auto genesis =
+      options.genesis_path.empty()
+          ? derive_genesis(cluster, options)
+          : load_genesis(options.genesis_path, cluster.get_deployment().cluster.engine_count);
   KESTREL_RETURN_IF_ERROR(genesis);
   if (!options.accepts_data_loss) {
     return make_error("nothing was changed; --accept-data-loss starts generation {}",

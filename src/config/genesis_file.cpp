@@ -2,17 +2,23 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+#include <iterator>
+
 #include "config/whole_file.h"
 #include "core/bytes.h"
 
 namespace kestrel {
 namespace {
 
-// The file is a FileHeader, a BodyHeader, the completed requests, the instruments, the accounts
-// and the logins. The ids that an account or login record counts follow that record.
+// The file is a FileHeader, a BodyHeader, the firms, the earlier generations' last sequences, the
+// completed requests, the filter, the instruments, the accounts and the logins. The ids that an
+// account or login record counts follow that record. Version 3 has neither of the first two arrays,
+// and shorter records.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
-constexpr std::uint64_t kFormatVersion = 3;
+constexpr std::uint64_t kFormatVersion = 4;
+constexpr std::uint64_t kOldestFormatVersion = 3;
 
 struct FileHeader {
   std::array<char, 8> magic;
@@ -20,122 +26,203 @@ struct FileHeader {
   std::uint64_t body_checksum;  // XXH3.
 };
 
+// Each record's kVersion3Size is the size of the prefix that version 3 has.
+
 struct BodyHeader {
-  std::uint32_t generation;
-  std::uint32_t instrument_count;
-  std::uint32_t account_count;
-  std::uint32_t login_count;
-  MarketState market;
-  std::uint32_t request_count;
-  std::uint32_t filter_word_count;
+  static constexpr std::size_t kVersion3Size = 32;
+
+  std::uint32_t generation = 0;
+  std::uint32_t instrument_count = 0;
+  std::uint32_t account_count = 0;
+  std::uint32_t login_count = 0;
+  std::uint32_t day_number = 0;
+  MarketPhase phase{};
+  std::uint32_t request_count = 0;
+  std::uint32_t filter_word_count = 0;
+  std::uint64_t id = 0;
+  Sequence day_start_sequence{};
+  std::uint16_t firm_count = 0;
+  std::uint16_t previous_generation_count = 0;
+  Date trading_date{};
+  std::uint16_t engine_count = 0;
 };
 
 struct AccountRecord {
+  static constexpr std::size_t kVersion3Size = 48;
+
   Money balance;
   Money filled;
   AccountLimits limits;
-  AccountId id;
-  std::uint16_t restricted_instrument_count;
-  std::uint16_t is_killed;
+  AccountId id{};
+  std::uint16_t restricted_instrument_count = 0;
+  std::uint16_t is_killed = 0;
+  Money net_filled;
+  FirmId firm_id = kDefaultFirm;
+  std::array<std::uint8_t, 6> padding{};
 };
 
 struct LoginRecord {
+  static constexpr std::size_t kVersion3Size = 44;
+
   Credential credential;
-  std::uint32_t account_count;
+  std::uint32_t account_count = 0;
+  FirmId firm_id = kDefaultFirm;
+  std::uint16_t padding = 0;
 };
 
-static_assert(sizeof(Instrument) == 28 && sizeof(AccountRecord) == 48 &&
-                  sizeof(LoginRecord) == 44 && sizeof(CompletedRequest) == 40,
+static_assert(sizeof(Instrument) == 28 && sizeof(Firm) == 32 && sizeof(AccountRecord) == 64 &&
+                  sizeof(LoginRecord) == 48 && sizeof(CompletedRequest) == 48,
               "a new record layout needs a new kFormatVersion");
 
 void append_raw(std::string& output, Bytes bytes) {
   output.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
 }
 
-std::string encode_body(const Genesis& genesis) {
+std::uint32_t get_count(const auto& elements) {
+  return static_cast<std::uint32_t>(elements.size());
+}
+
+std::string encode_body(const Genesis& genesis, std::uint64_t id) {
   std::string body;
   body.reserve(genesis.accounts.size() * sizeof(AccountRecord) +
                genesis.logins.size() * 2 * sizeof(LoginRecord));
-  append_raw(body, to_bytes(BodyHeader{
-                       genesis.generation, static_cast<std::uint32_t>(genesis.instruments.size()),
-                       static_cast<std::uint32_t>(genesis.accounts.size()),
-                       static_cast<std::uint32_t>(genesis.logins.size()), genesis.market,
-                       static_cast<std::uint32_t>(genesis.completed_requests.size()),
-                       static_cast<std::uint32_t>(genesis.expired_transfer_filter.size())}));
+  append_raw(body,
+             to_bytes(BodyHeader{.generation = genesis.generation,
+                                 .instrument_count = get_count(genesis.instruments),
+                                 .account_count = get_count(genesis.accounts),
+                                 .login_count = get_count(genesis.logins),
+                                 .day_number = genesis.market.day_number,
+                                 .phase = genesis.market.phase,
+                                 .request_count = get_count(genesis.completed_requests),
+                                 .filter_word_count = get_count(genesis.expired_transfer_filter),
+                                 .id = id,
+                                 .day_start_sequence = genesis.day_start_sequence,
+                                 .firm_count = static_cast<std::uint16_t>(genesis.firms.size()),
+                                 .previous_generation_count = static_cast<std::uint16_t>(
+                                     genesis.previous_last_sequences.size()),
+                                 .trading_date = genesis.market.trading_date,
+                                 .engine_count = genesis.engine_count}));
+  append_raw(body, std::as_bytes(std::span{genesis.firms}));
+  append_raw(body, std::as_bytes(std::span{genesis.previous_last_sequences}));
   append_raw(body, std::as_bytes(std::span{genesis.completed_requests}));
   append_raw(body, std::as_bytes(std::span{genesis.expired_transfer_filter}));
   append_raw(body, std::as_bytes(std::span{genesis.instruments}));
   for (const GenesisAccount& account : genesis.accounts) {
     const auto id_count = static_cast<std::uint16_t>(account.restricted_instruments.size());
     append_raw(body, to_bytes(AccountRecord{account.balance, account.filled, account.limits,
-                                            account.id, id_count, account.is_killed}));
+                                            account.id, id_count, account.is_killed,
+                                            account.net_filled, account.firm_id}));
     append_raw(body, std::as_bytes(std::span{account.restricted_instruments}));
   }
   for (const Login& login : genesis.logins) {
-    const auto id_count = static_cast<std::uint32_t>(login.account_ids.size());
-    append_raw(body, to_bytes(LoginRecord{login.credential, id_count}));
+    append_raw(
+        body, to_bytes(LoginRecord{login.credential, get_count(login.account_ids), login.firm_id}));
     append_raw(body, std::as_bytes(std::span{login.account_ids}));
   }
   return body;
 }
 
-template <WireValue Element>
-bool consume_elements(Bytes& bytes, std::size_t count, std::vector<Element>& elements) {
-  if (bytes.size() / sizeof(Element) < count) {
-    return false;
-  }
-  elements.reserve(count);
-  while (elements.size() < count) {
-    elements.push_back(*consume_value<Element>(bytes));
-  }
-  return true;
+std::uint64_t compute_hash(Bytes body, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(body.data(), body.size(), seed);
 }
 
-bool consume_account(Bytes& bytes, GenesisAccount& account) {
-  const auto record = consume_value<AccountRecord>(bytes);
-  if (!record) {
-    return false;
-  }
-  account = {record->id, record->balance, record->filled, record->limits, record->is_killed != 0};
-  return consume_elements(bytes, record->restricted_instrument_count,
-                          account.restricted_instruments);
+std::uint64_t compute_content_hash(const Genesis& genesis, std::uint64_t seed) {
+  const std::string body = encode_body(genesis, 0);
+  return compute_hash(std::as_bytes(std::span{body}), seed);
 }
 
-bool consume_login(Bytes& bytes, Login& login) {
-  const auto record = consume_value<LoginRecord>(bytes);
-  if (!record) {
-    return false;
-  }
-  login.credential = record->credential;
-  return consume_elements(bytes, record->account_count, login.account_ids);
-}
+/// Each method returns false if the input ends too early.
+class BodyDecoder {
+ public:
+  BodyDecoder(Bytes body, std::uint64_t version) : bytes_{body}, is_version_3_{version == 3} {}
 
-bool decode_body(Bytes bytes, Genesis& genesis) {
-  const auto header = consume_value<BodyHeader>(bytes);
-  if (!header || !consume_elements(bytes, header->request_count, genesis.completed_requests) ||
-      !consume_elements(bytes, header->filter_word_count, genesis.expired_transfer_filter) ||
-      !consume_elements(bytes, header->instrument_count, genesis.instruments) ||
-      header->account_count > bytes.size() / sizeof(AccountRecord) ||
-      header->login_count > bytes.size() / sizeof(LoginRecord)) {
-    return false;
+  bool decode_body(Genesis& genesis) {
+    BodyHeader header;
+    if (!consume_record(header)) {
+      return false;
+    }
+    genesis.generation = header.generation;
+    genesis.market = {header.day_number, header.phase, header.trading_date};
+    genesis.engine_count = header.engine_count;
+    genesis.id = header.id;
+    genesis.day_start_sequence = header.day_start_sequence;
+    return (is_version_3_ || consume_elements(header.firm_count, genesis.firms)) &&
+           consume_elements(header.previous_generation_count, genesis.previous_last_sequences) &&
+           consume_requests(header.request_count, genesis.completed_requests) &&
+           consume_elements(header.filter_word_count, genesis.expired_transfer_filter) &&
+           consume_elements(header.instrument_count, genesis.instruments) &&
+           consume_elements(header.account_count, genesis.accounts) &&
+           consume_elements(header.login_count, genesis.logins) && bytes_.empty();
   }
-  genesis.generation = header->generation;
-  genesis.market = header->market;
-  genesis.accounts.resize(header->account_count);
-  genesis.logins.resize(header->login_count);
-  bool is_valid = true;
-  for (GenesisAccount& account : genesis.accounts) {
-    is_valid = is_valid && consume_account(bytes, account);
-  }
-  for (Login& login : genesis.logins) {
-    is_valid = is_valid && consume_login(bytes, login);
-  }
-  return is_valid && bytes.empty();
-}
 
-}  // namespace
+ private:
+  bool consume_prefix(auto& value, std::size_t size) {
+    if (bytes_.size() < size) {
+      return false;
+    }
+    std::ranges::copy(bytes_.first(size), std::as_writable_bytes(std::span{&value, 1}).begin());
+    bytes_ = bytes_.subspan(size);
+    return true;
+  }
 
-Result<Genesis> load_genesis(const std::filesystem::path& path) {
+  template <WireValue Record>
+  bool consume_record(Record& record) {
+    return consume_prefix(record, is_version_3_ ? Record::kVersion3Size : sizeof(Record));
+  }
+
+  bool consume_element(WireValue auto& value) { return consume_prefix(value, sizeof(value)); }
+
+  bool consume_element(GenesisAccount& account) {
+    AccountRecord record;
+    if (!consume_record(record)) {
+      return false;
+    }
+    account = {record.id, record.balance,    record.filled, record.limits, record.is_killed != 0,
+               {},        record.net_filled, record.firm_id};
+    return consume_elements(record.restricted_instrument_count, account.restricted_instruments);
+  }
+
+  bool consume_element(Login& login) {
+    LoginRecord record;
+    if (!consume_record(record)) {
+      return false;
+    }
+    login = {.credential = record.credential, .firm_id = record.firm_id};
+    return consume_elements(record.account_count, login.account_ids);
+  }
+
+  template <typename Element>
+  bool consume_elements(std::size_t count, std::vector<Element>& elements) {
+    elements.clear();
+    while (elements.size() < count) {
+      if (!consume_element(elements.emplace_back())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  bool consume_requests(std::size_t count, std::vector<CompletedRequest>& requests) {
+    if (!is_version_3_) {
+      return consume_elements(count, requests);
+    }
+    std::vector<V1CompletedRequest> stored_requests;
+    const bool is_complete = consume_elements(count, stored_requests);
+    std::ranges::transform(stored_requests, std::back_inserter(requests),
+                           &V1CompletedRequest::convert_request);
+    return is_complete;
+  }
+
+  Bytes bytes_;
+  bool is_version_3_;
+};
+
+struct GenesisFile {
+  Genesis genesis;
+  std::uint64_t version = 0;
+};
+
+Result<GenesisFile> read_genesis_file(const std::filesystem::path& path, std::size_t engine_count) {
   const auto contents = read_whole_file(path);
   KESTREL_RETURN_IF_ERROR(contents);
   Bytes bytes = std::as_bytes(std::span{*contents});
@@ -143,22 +230,52 @@ Result<Genesis> load_genesis(const std::filesystem::path& path) {
   if (!header || header->magic != kMagic) {
     return make_error("{} is not a genesis file", path.string());
   }
-  if (header->version != kFormatVersion) {
-    return make_error("{} has format version {}, but this program reads version {}", path.string(),
-                      header->version, kFormatVersion);
+  if (header->version < kOldestFormatVersion || header->version > kFormatVersion) {
+    return make_error("{} has format version {}, but this program reads versions {} to {}",
+                      path.string(), header->version, kOldestFormatVersion, kFormatVersion);
   }
   if (header->body_checksum != XXH3_64bits(bytes.data(), bytes.size())) {
     return make_error("{} has a wrong checksum; copy it again from another host", path.string());
   }
-  Genesis genesis;
-  if (!decode_body(bytes, genesis)) {
+  GenesisFile file{.version = header->version};
+  if (!BodyDecoder{bytes, file.version}.decode_body(file.genesis)) {
     return make_error("{}: the record counts do not match the file size", path.string());
   }
-  return genesis;
+  if (file.version == 3) {
+    file.genesis.engine_count = static_cast<std::uint8_t>(engine_count);
+    file.genesis.id = compute_hash(bytes, engine_count);
+  }
+  if (engine_count < file.genesis.engine_count) {
+    return make_error("the config has {} engines, but {} has {}; restore the removed engines",
+                      engine_count, path.string(), file.genesis.engine_count);
+  }
+  return file;
+}
+
+}  // namespace
+
+Result<Genesis> load_genesis(const std::filesystem::path& path, std::size_t engine_count) {
+  return read_genesis_file(path, engine_count).map([](GenesisFile file) {
+    return std::move(file.genesis);
+  });
+}
+
+Result<Genesis> load_genesis(const Deployment& deployment) {
+  return load_genesis(deployment.genesis_path, deployment.cluster.engine_count);
+}
+
+Result<> upgrade_genesis(const Deployment& deployment) {
+  const auto file = read_genesis_file(deployment.genesis_path, deployment.cluster.engine_count);
+  KESTREL_RETURN_IF_ERROR(file);
+  if (file->version == kFormatVersion) {
+    return {};
+  }
+  return write_genesis(deployment.genesis_path, file->genesis);
 }
 
 Result<> write_genesis(const std::filesystem::path& path, const Genesis& genesis) {
-  const std::string body = encode_body(genesis);
+  const std::string body =
+      encode_body(genesis, genesis.id != 0 ? genesis.id : compute_content_hash(genesis, 0));
   std::string contents;
   append_raw(contents,
              to_bytes(FileHeader{kMagic, kFormatVersion, XXH3_64bits(body.data(), body.size())}));
@@ -166,8 +283,7 @@ Result<> write_genesis(const std::filesystem::path& path, const Genesis& genesis
 }
 
 std::uint64_t compute_fingerprint(const Genesis& genesis, std::size_t engine_count) {
-  const std::string body = encode_body(genesis);
-  return XXH3_64bits_withSeed(body.data(), body.size(), engine_count);
+  return compute_content_hash(genesis, engine_count);
 }
 
 }  // namespace kestrel

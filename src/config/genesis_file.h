@@ -3,15 +3,24 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "config/deployment.h"
 #include "core/reference_data.h"
 #include "core/result.h"
 
 namespace kestrel {
 
-/// Reads a genesis file after checking its version and checksum.
-[[nodiscard]] Result<Genesis> load_genesis(const std::filesystem::path& path);
+/// Reads a genesis file after checking its version and checksum. `engine_count` is the config's,
+/// and may exceed the file's. A file of version 3 has none: it gets `engine_count`, and an id that
+/// covers it, so stored state refuses any other count until upgrade_genesis has run.
+[[nodiscard]] Result<Genesis> load_genesis(const std::filesystem::path& path,
+                                           std::size_t engine_count);
+[[nodiscard]] Result<Genesis> load_genesis(const Deployment& deployment);
 
-/// Replaces the file atomically and durably, with mode 0600.
+/// Rewrites a file of an earlier version, and keeps its id. Call it only once the cluster has run
+/// with `deployment`, because it makes that engine count permanent.
+[[nodiscard]] Result<> upgrade_genesis(const Deployment& deployment);
+
+/// Replaces the file atomically and durably, with mode 0600. A hash replaces an `id` of 0.
 [[nodiscard]] Result<> write_genesis(const std::filesystem::path& path, const Genesis& genesis);
 
 /// Hashes what all nodes must agree on: the generation, `engine_count`, the instrument map, and the

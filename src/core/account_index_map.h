@@ -1,9 +1,9 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 
 #include "core/ids.h"
+#include "core/sharded_map.h"
 
 namespace kestrel {
 
@@ -20,20 +20,20 @@ class AccountIndexMap {
     if (const std::uint32_t offset = get_offset(account_id); offset < consecutive_count_) {
       return offset;
     }
-    const auto entry = other_indexes_.find(account_id);
-    return entry == other_indexes_.end() ? kNoAccountIndex : entry->second;
+    const AccountIndex* const index = other_indexes_.find(account_id);
+    return index == nullptr ? kNoAccountIndex : *index;
   }
 
   /// `account_id` is new. Returns its index.
   AccountIndex add_account(AccountId account_id) {
-    const auto index = static_cast<AccountIndex>(consecutive_count_ + other_indexes_.size());
+    const AccountIndex index = account_count_++;
     if (index == 0) {
       first_id_ = account_id;
     }
-    if (other_indexes_.empty() && get_offset(account_id) == index) {
+    if (index == consecutive_count_ && get_offset(account_id) == index) {
       ++consecutive_count_;
     } else {
-      other_indexes_.emplace(account_id, index);
+      other_indexes_.insert_or_assign(account_id, index);
     }
     return index;
   }
@@ -45,7 +45,8 @@ class AccountIndexMap {
 
   AccountId first_id_{};
   std::uint32_t consecutive_count_ = 0;
-  boost::unordered_flat_map<AccountId, AccountIndex> other_indexes_;
+  AccountIndex account_count_ = 0;
+  ShardedMap<AccountId, AccountIndex, 4> other_indexes_;
 };
 
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "core/date.h"
 #include "core/flag.h"
 #include "core/ids.h"
 
@@ -26,19 +27,42 @@ enum class RequestStatus : std::uint8_t {
   kUnavailable,        // Nothing was committed. Retry with the same id.
   kLoginExists,
   kAccountAlreadyBound,
-  kRequestIdExpired,  // The id may be that of a transfer whose outcome is no longer kept.
+  kRequestIdExpired,  // The id's outcome, if it had one, is no longer kept.
+  kRequestTableFull,
+  kSequencesExhausted,
+  kUnconfirmed,  // Committed, but an engine has yet to apply it. A final reply follows.
 };
+
+using EngineMask = std::uint64_t;  // Bit i stands for engine i.
 
 /// The final outcome of an administrative request.
 struct CompletedRequest {
   RequestId request_id{};
   std::uint64_t request_hash = 0;  // Distinguishes a duplicate from a reuse of the id.
   Sequence sequence{};
-  std::uint64_t engine_mask = 0;  // The engines to which its event was forwarded.
+  EngineMask engine_mask = 0;  // The engines to which its events were forwarded.
   std::uint32_t refused_index = 0;
   RequestStatus status = RequestStatus::kOk;
   Flag is_transfer = false;  // A deposit or a withdrawal.
+  Date request_date{};       // Of a generated id. An id without a date never expires.
+  /// With `request_id`, the 128-bit hash of the caller's id. 0 in a converted outcome.
+  std::uint64_t request_id_high = 0;
+};
+
+/// A CompletedRequest as genesis version 3 and checkpoint version 1 store it.
+struct V1CompletedRequest {
+  RequestId request_id{};
+  std::uint64_t request_hash = 0;
+  Sequence sequence{};
+  EngineMask engine_mask = 0;
+  std::uint32_t refused_index = 0;
+  RequestStatus status{};
+  Flag is_transfer = false;
   std::array<std::uint8_t, 2> padding{};
+
+  [[nodiscard]] CompletedRequest convert_request() const {
+    return {request_id, request_hash, sequence, engine_mask, refused_index, status, is_transfer};
+  }
 };
 
 }  // namespace kestrel

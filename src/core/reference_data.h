@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/completed_request.h"
+#include "core/date.h"
 #include "core/flag.h"
 #include "core/ids.h"
 #include "core/money.h"
@@ -26,6 +27,12 @@ struct Instrument {
   bool operator==(const Instrument&) const = default;
 };
 
+/// How an account's orders and fills count against its balance.
+enum class ExposureMode : std::uint8_t {
+  kGross,  // Open orders plus the day's fills, of both sides.
+  kNet,    // For each side: its open orders and fills, less the other side's fills.
+};
+
 /// Per-account settings that the gateway checks. A limit of 0 is disabled.
 struct AccountLimits {
   Money max_order_notional;
@@ -33,9 +40,25 @@ struct AccountLimits {
   std::uint32_t max_open_orders = 0;
   std::uint32_t max_messages_per_second = 0;
   SelfTradePrevention self_trade_prevention = SelfTradePrevention::kOff;
-  std::array<std::uint8_t, 3> padding{};
+  ExposureMode exposure_mode = ExposureMode::kGross;
+  std::array<std::uint8_t, 2> padding{};
 
   bool operator==(const AccountLimits&) const = default;
+};
+
+enum class FirmId : std::uint16_t {};  // Dense, from 0.
+using FirmName = PaddedText<16>;
+
+inline constexpr FirmId kDefaultFirm{0};
+
+struct Firm {
+  FirmName name = *pad_text<FirmName>("default");
+  Money limit;  // Of the sum of its accounts' balances; 0 for none.
+  FirmId id = kDefaultFirm;
+  Flag is_killed = false;
+  std::array<std::uint8_t, 5> padding{};
+
+  bool operator==(const Firm&) const = default;
 };
 
 using PasswordHash = std::array<std::uint8_t, 32>;  // Keyed BLAKE2b.
@@ -55,6 +78,7 @@ struct Login {
   Credential credential;
   std::vector<AccountId>
       account_ids;  // Indexed by UserRefIdx. Several logins may share an account.
+  FirmId firm_id = kDefaultFirm;
 };
 
 enum class MarketPhase : std::uint32_t {
@@ -66,6 +90,9 @@ enum class MarketPhase : std::uint32_t {
 struct MarketState {
   std::uint32_t day_number = 1;
   MarketPhase phase = MarketPhase::kOpen;
+  Date trading_date{};
+  std::uint8_t engine_count = 0;  // 0 leaves it unchanged, as in events of the first release.
+  std::uint8_t padding = 0;
 };
 
 struct GenesisAccount {
@@ -75,6 +102,8 @@ struct GenesisAccount {
   AccountLimits limits;
   bool is_killed = false;
   std::vector<InstrumentId> restricted_instruments;
+  Money net_filled;  // The buys less the sells in `filled`.
+  FirmId firm_id = kDefaultFirm;
 };
 
 /// The state before the first stream event of a generation. Every node starts from an equal copy.
@@ -86,6 +115,13 @@ struct Genesis {
   MarketState market;
   std::vector<CompletedRequest> completed_requests;    // Of earlier generations.
   std::vector<std::uint64_t> expired_transfer_filter;  // Likewise; see RequestLog.
+  std::vector<Firm> firms{Firm{}};                     // Indexed by FirmId.
+  std::uint8_t engine_count = 2;                       // Until a market open raises it.
+  /// The last valid sequence of each earlier generation whose journal is kept, ascending.
+  std::vector<Sequence> previous_last_sequences;
+  Sequence day_start_sequence{};  // Of this day's market open, if an earlier generation has it.
+  /// Identifies the state that starts from this genesis, in every file format. 0 until written.
+  std::uint64_t id = 0;
 };
 
 }  // namespace kestrel

@@ -33,6 +33,12 @@ class SnapshotVector final : private SnapshotSource {
 
   void push_back(const Value& value) { values_.push_back(value); }
 
+  /// Keeps the memory. First copies whatever a snapshot still lacks.
+  void clear() {
+    copy_snapshot_part(SIZE_MAX);
+    values_.clear();
+  }
+
   /// Starts a snapshot, in the format of a std::vector.
   friend void save_field(CheckpointWriter& checkpoint, const SnapshotVector& values) {
     values.assert_no_snapshot();

@@ -85,7 +85,8 @@ bool Withdrawals::decide_request(const WaitingRequest& waiting) {
                                     .account_id = request.account_id,
                                     .epoch = account != nullptr ? account->epoch : Epoch{},
                                     .request_id = request.request_id,
-                                    .amount = request.amount};
+                                    .amount = request.amount,
+                                    .sequence = request.sequence};
   if (decision.status == RequestStatus::kOk) {
     account->exposure.reserve_withdrawal(request.amount);
     account->reserved_withdrawals.push_back({request.request_id, request.amount});

@@ -136,7 +136,7 @@ Result<> NodeRuntime::load_config(const NodeOptions& options) {
   if (node_config_.idle_mode != IdleMode::kSleep) {
     reserve_heap(kHeapReserveBytes);
   }
-  auto genesis = load_genesis(deployment_.genesis_path);
+  auto genesis = load_genesis(deployment_);
   KESTREL_RETURN_IF_ERROR(genesis);
   genesis_ = std::move(*genesis);
   if (options.role == Role::kSequencer || options.role == Role::kAccountService) {

@@ -26,7 +26,8 @@ v1::Genesis make_v1_genesis(const Genesis& genesis) {
     result.logins.push_back({std::bit_cast<v1::Credential>(login.credential), login.account_ids});
   }
   for (const CompletedRequest& request : genesis.completed_requests) {
-    result.completed_requests.push_back(std::bit_cast<v1::CompletedRequest>(request));
+    result.completed_requests.push_back(
+        load_value<v1::CompletedRequest>(to_bytes(request)));  // A prefix.
   }
   return result;
 }

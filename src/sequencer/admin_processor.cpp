@@ -1,318 +1,283 @@
 #include "sequencer/admin_processor.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
+#include <array>
+#include <vector>
 
-#include "sequencer/admin_validation.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
 namespace {
 
-// Of replies that wait for engines, and of withdrawals that wait for gateways.
-constexpr std::size_t kMaxPendingCount = 4096;
+using enum RequestStatus;
 
-bool is_reinstatement(const AdminRequest& request) {
-  return request.event.type == EventType::kAccountReinstated;
+constexpr int kStepsPerSlice = 256;
+
+/// An id from beyond tomorrow counts as chosen: its date would expire the ids of today.
+Date get_expiry_date(const AdminRequest& request, WallTime time) {
+  return to_underlying(request.request_date) <= to_underlying(get_date(time)) + 1
+             ? request.request_date
+             : Date{};
 }
 
 }  // namespace
 
-std::uint64_t compute_request_hash(std::span<const AdminRequest> batch) {
-  return XXH3_64bits(batch.data(), batch.size_bytes());
-}
-
-AdminProcessor::AdminProcessor(const NodeContext& context, ExchangeState& state,
+AdminProcessor::AdminProcessor(const Genesis& genesis, ExchangeState& state,
                                SuspendedOwners& suspended_owners, ChannelTable& channels)
     : state_{state},
       suspended_owners_{suspended_owners},
       channels_{channels},
-      request_log_{context.genesis},
-      applied_sequences_(context.config.engine_count),
-      sent_sequences_(context.config.engine_count) {}
+      request_log_{genesis},
+      commands_{channels},
+      withdrawals_{state, channels},
+      actions_{state, suspended_owners, commands_, withdrawals_} {}
 
-void AdminProcessor::on_request(NodeId peer, const AdminRequest& request) {
-  std::vector<AdminRequest>& batch = partial_batches_[peer];
+void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTime time) {
+  Batch& batch = batches_[peer];
   if (batch.size() <= kMaxAdminBatchSize) {  // One excess request suffices for the refusal.
     batch.push_back(request);
   }
-  if (!request.is_continued) {
-    on_batch(peer, batch);
-    partial_batches_.erase(peer);
+  if (request.is_continued) {
+    return;
+  }
+  const CompletedRequest outcome{.request_id = request.request_id,
+                                 .is_transfer = is_transfer(request.event),
+                                 .request_date = get_expiry_date(request, time),
+                                 .request_id_high = request.request_id_high};
+  active_.emplace(ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count()});
+  XXH3_64bits_reset(hash_state_.get());
+  resume_request();
+}
+
+void AdminProcessor::resume_request() {
+  for (int count = 0; count < kStepsPerSlice && active_; ++count) {
+    (this->*active_->step)(active_->next_index++);
   }
 }
 
 void AdminProcessor::on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision) {
-  const auto entry =
-      std::ranges::find(pending_withdrawals_, decision.request_id, &PendingWithdrawal::request_id);
-  const bool is_reserved = decision.status == RequestStatus::kOk;
-  // A decision that outlived a channel reset may match the id of a different, later request.
-  if (entry == pending_withdrawals_.end() || entry->gateway != gateway ||
-      entry->event != make_event(EventType::kWithdrawal, decision.account_id,
-                                 Transfer{decision.request_id, decision.amount})) {
-    if (is_reserved) {
-      send_refusal(gateway, decision.request_id, RequestStatus::kUnavailable);
-    }
+  const auto withdrawal = withdrawals_.on_decision(gateway, decision);
+  if (!withdrawal) {
     return;
   }
-  const PendingWithdrawal withdrawal = *entry;
-  pending_withdrawals_.erase(entry);
-  // P1: a later owner knows nothing of a reservation made under an earlier epoch.
-  const bool is_current = decision.epoch == state_.find_ledger(decision.account_id)->epoch;
-  if (!is_current || decision.status == RequestStatus::kUnavailable) {
-    send_refusal(withdrawal.peer, decision.request_id, RequestStatus::kUnavailable);
-    if (is_reserved) {
-      send_refusal(gateway, decision.request_id, RequestStatus::kStaleEpoch);
-    }
-    return;
+  CompletedRequest request = withdrawal->request;
+  request.status = decision.status;
+  if (decision.status == kOk) {
+    actions_.commit_event(request, withdrawal->event);
+    commands_.reply_when_applied(gateway, request, false);
   }
-  CompletedRequest request{.request_id = withdrawal.request_id,
-                           .request_hash = withdrawal.request_hash,
-                           .status = decision.status,
-                           .is_transfer = true};
-  if (is_reserved) {
-    commit_event(request, withdrawal.event);
-    reply_when_applied(gateway, request, false);
-  }
-  complete_request(withdrawal.peer, request);
-}
-
-void AdminProcessor::on_command_applied(NodeId engine, Sequence sequence) {
-  applied_sequences_.at(engine.index) = sequence;
-  const MarketState market = state_.get_market();
-  if (market.phase == MarketPhase::kClosing && is_applied(market_sequence_, UINT64_MAX)) {
-    state_.publish_event(make_event(EventType::kMarketChanged, kNoAccount,
-                                    MarketState{market.day_number, MarketPhase::kClosed}));
-  }
-  std::erase_if(pending_replies_, [&](const PendingReply& pending) {
-    const bool is_complete = is_applied(pending.reply.sequence, pending.engine_mask);
-    if (is_complete) {
-      channels_.send_message(pending.peer, pending.reply);
-    }
-    return is_complete;
-  });
+  complete_request(withdrawal->peer, request);
 }
 
 void AdminProcessor::on_channel_closed(NodeId peer) {
-  partial_batches_.erase(peer);
-  std::erase_if(pending_withdrawals_, [&](const PendingWithdrawal& withdrawal) {
-    if (withdrawal.gateway == peer) {
-      send_refusal(withdrawal.peer, withdrawal.request_id, RequestStatus::kUnavailable);
-    }
-    return withdrawal.gateway == peer;
-  });
+  if (const auto batch = batches_.find(peer); batch != batches_.end()) {
+    batch->second.clear();
+  }
+  withdrawals_.on_channel_closed(peer);
+}
+
+void AdminProcessor::close_market() {
+  const AdminRequest request{.event = make_event(EventType::kMarketChanged, kNoAccount,
+                                                 MarketState{.phase = MarketPhase::kClosing})};
+  if (const auto event = validate_admin_request(request, state_)) {
+    CompletedRequest outcome;
+    actions_.commit_event(outcome, *event);
+  }
+}
+
+std::size_t AdminProcessor::get_state_size() const {
+  std::size_t size = request_log_.get_state_size();
+  for (const auto& [peer, batch] : batches_) {
+    size += batch.size() * sizeof(AdminRequest);
+  }
+  return size;
 }
 
 void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, applied_sequences_, sent_sequences_, pending_replies_,
-              pending_withdrawals_, market_sequence_, kill_sequence_,
-              std::uint64_t{partial_batches_.size()});
-  for (const auto& [peer, batch] : partial_batches_) {
+  KESTREL_ASSERT(!active_, "request {} is unfinished", active_->outcome.request_id);
+  commands_.save_state(checkpoint);
+  withdrawals_.save_state(checkpoint);
+  actions_.save_state(checkpoint);
+  save_field(checkpoint, std::uint64_t{batches_.size()});
+  for (const auto& [peer, batch] : batches_) {
     save_fields(checkpoint, peer, batch);
   }
   request_log_.save_state(checkpoint);
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
+  active_.reset();
+  commands_.load_state(checkpoint);
+  withdrawals_.load_state(checkpoint);
+  actions_.load_state(checkpoint);
   std::uint64_t batch_count = 0;
-  load_fields(checkpoint, applied_sequences_, sent_sequences_, pending_replies_,
-              pending_withdrawals_, market_sequence_, kill_sequence_, batch_count);
-  partial_batches_.clear();
-  while (partial_batches_.size() < batch_count) {
+  load_field(checkpoint, batch_count);
+  batches_.clear();
+  while (batches_.size() < batch_count) {
     NodeId peer;
     load_field(checkpoint, peer);
-    load_field(checkpoint, partial_batches_[peer]);
+    load_field(checkpoint, batches_[peer]);
   }
   request_log_.load_state(checkpoint);
 }
 
-void AdminProcessor::on_batch(NodeId peer, Batch batch) {
-  CompletedRequest request{.request_id = batch.back().request_id,
-                           .request_hash = compute_request_hash(batch),
-                           .is_transfer = is_transfer(batch.back().event)};
-  if (answer_duplicate(peer, request)) {
-    return;
+void AdminProcessor::load_v1_state(Bytes& checkpoint) {
+  state_.set_converted_engine_count(commands_.load_v1_state(checkpoint));
+  withdrawals_.load_v1_state(checkpoint);
+  actions_.load_v1_state(checkpoint);
+  std::uint64_t batch_count = 0;
+  load_field(checkpoint, batch_count);
+  for (; batch_count > 0; --batch_count) {  // An upgrade closes their channels.
+    NodeId peer;
+    std::vector<std::array<std::byte, 80>> dropped_batch;
+    load_fields(checkpoint, peer, dropped_batch);
   }
-  // Only transfers: a false positive must never refuse a kill switch.
-  if (request.is_transfer && request_log_.may_be_expired_transfer(request.request_id)) {
-    return send_refusal(peer, request.request_id, RequestStatus::kRequestIdExpired);
+  request_log_.load_v1_state(checkpoint);
+}
+
+void AdminProcessor::hash_part(std::size_t index) {
+  const Bytes bytes = get_hashed_bytes(active_->batch[index]);
+  XXH3_64bits_update(hash_state_.get(), bytes.data(), bytes.size());
+  if (index + 1 == active_->batch.size()) {
+    active_->outcome.request_hash = XXH3_64bits_digest(hash_state_.get());
+    admit_request();
   }
-  // A kill that reached an engine after the next login would cancel that login's orders.
-  if (std::ranges::any_of(batch, is_reinstatement) && !is_applied(kill_sequence_, UINT64_MAX)) {
-    return send_refusal(peer, request.request_id, RequestStatus::kUnavailable);
+}
+
+void AdminProcessor::check_part(std::size_t index) {
+  const RequestStatus status = index < kMaxAdminBatchSize
+                                   ? active_->dry_run->try_request(active_->batch[index])
+                                   : kInvalidArgument;
+  if (status != kOk) {
+    active_->outcome.refused_index = static_cast<std::uint32_t>(index);
+    complete_active_request(status);
+  } else if (index + 1 == active_->batch.size()) {
+    begin_phase(&AdminProcessor::apply_part);
   }
-  const auto refusal = batch.size() > 1
-                           ? validate_admin_batch(batch, state_, applied_sequences_.size())
-                           : std::nullopt;
-  if (refusal) {
-    request.status = refusal->status;
-    request.refused_index = refusal->index;
-    complete_request(peer, request);
+}
+
+// Only a batch of one request can be refused here, or be a withdrawal or a market open.
+void AdminProcessor::apply_part(std::size_t index) {
+  const auto event = validate_admin_request(active_->batch[index], state_);
+  if (!event) {
+    KESTREL_ASSERT(!active_->dry_run, "the dry run missed status {}", event.error());
+    return complete_active_request(event.error());
+  }
+  if (event->type == EventType::kWithdrawal) {
+    return begin_withdrawal(*event);
+  }
+  if (is_market_open(*event)) {
+    active_->market_open = *event;
+    return begin_phase(&AdminProcessor::prepare_market_open);
+  }
+  const AccountIndex account_index = state_.get_ledgers().find_index(event->account_id);
+  const bool is_new_account =
+      account_index != kNoAccountIndex && account_index >= active_->existing_account_count;
+  actions_.commit_event(active_->outcome, *event, is_new_account);
+  if (index + 1 == active_->batch.size()) {
+    complete_active_request(kOk);
+  }
+}
+
+void AdminProcessor::prepare_market_open(std::size_t index) {
+  if (!actions_.reset_for_new_day(index)) {
+    actions_.commit_event(active_->outcome, active_->market_open);
+    complete_active_request(kOk);
+  }
+}
+
+void AdminProcessor::begin_phase(Step step) {
+  active_->step = step;
+  active_->next_index = 0;
+}
+
+void AdminProcessor::admit_request() {
+  if (answer_duplicate(active_->peer, active_->outcome)) {
+    end_active_request();
+  } else if (const RequestStatus status = check_admission(); status != kOk) {
+    refuse_active_request(status);
+  } else if (active_->batch.size() > 1) {
+    active_->dry_run = std::make_unique<DryRun>(state_);
+    begin_phase(&AdminProcessor::check_part);
   } else {
-    apply_batch(peer, request, batch);
+    begin_phase(&AdminProcessor::apply_part);
   }
 }
 
 // Returns false if the id of `request` is new.
 bool AdminProcessor::answer_duplicate(NodeId peer, const CompletedRequest& request) {
-  if (const CompletedRequest* completed = request_log_.find_request(request.request_id)) {
+  if (const CompletedRequest* completed = request_log_.find_request(request)) {
     if (completed->request_hash == request.request_hash) {
-      reply_when_applied(peer, *completed, true);
+      commands_.reply_when_applied(peer, *completed, true);
     } else {
-      send_refusal(peer, request.request_id, RequestStatus::kRequestIdConflict);
+      send_refusal(channels_, peer, request.request_id, kRequestIdConflict);
     }
     return true;
   }
-  const auto pending =
-      std::ranges::find(pending_withdrawals_, request.request_id, &PendingWithdrawal::request_id);
-  if (pending == pending_withdrawals_.end()) {
+  const PendingWithdrawal* const pending = withdrawals_.find_withdrawal(request.request_id);
+  if (pending == nullptr) {
     return false;
   }
-  if (pending->request_hash != request.request_hash) {
-    send_refusal(peer, request.request_id, RequestStatus::kRequestIdConflict);
-  } else if (pending->peer != peer) {  // The outcome goes to the first peer only.
-    send_refusal(peer, request.request_id, RequestStatus::kUnavailable);
+  const bool is_same_id = pending->request.request_id_high == request.request_id_high;
+  if (is_same_id && pending->request.request_hash != request.request_hash) {
+    send_refusal(channels_, peer, request.request_id, kRequestIdConflict);
+  } else if (!is_same_id || pending->peer != peer) {  // The outcome goes to the first peer only.
+    send_refusal(channels_, peer, request.request_id, kUnavailable);
   }
   return true;
 }
 
-// Only a batch of one request can be refused here, or be a withdrawal.
-void AdminProcessor::apply_batch(NodeId peer, CompletedRequest request, Batch batch) {
-  for (const AdminRequest& part : batch) {
-    const auto event = validate_admin_request(part, state_, applied_sequences_.size());
-    if (!event) {
-      KESTREL_ASSERT(batch.size() == 1, "the dry run missed status {}", event.error());
-      request.status = event.error();
-    } else if (event->type == EventType::kWithdrawal) {
-      return begin_withdrawal({*event, request.request_id, request.request_hash, peer});
-    } else {
-      commit_event(request, *event);
-    }
+RequestStatus AdminProcessor::check_admission() const {
+  const StreamEvent& event = active_->batch[0].event;
+  if (event.type == EventType::kAccountKilled && active_->batch.size() == 1) {
+    return kOk;
   }
-  complete_request(peer, request);
+  // A kill that reached an engine after the next login would cancel that login's orders.
+  if (event.type == EventType::kAccountReinstated && !actions_.are_kills_confirmed()) {
+    return kUnavailable;
+  }
+  return request_log_.check_new_id(active_->outcome);
 }
 
-void AdminProcessor::begin_withdrawal(PendingWithdrawal withdrawal) {
-  const AccountLedger ledger = *state_.find_ledger(withdrawal.event.account_id);
-  const std::optional<NodeId> gateway =
-      select_gateway(suspended_owners_.get_owner(ledger).gateway_id);
-  if (!gateway || pending_withdrawals_.size() >= kMaxPendingCount) {
-    return send_refusal(withdrawal.peer, withdrawal.request_id, RequestStatus::kUnavailable);
+void AdminProcessor::begin_withdrawal(const StreamEvent& event) {
+  const AccountLedger ledger = *state_.find_ledger(event.account_id);
+  if (!ledger.is_killed) {
+    withdrawals_.begin_withdrawal({event, active_->outcome, active_->peer},
+                                  suspended_owners_.get_owner(ledger).gateway_id);
+    return end_active_request();
   }
-  withdrawal.gateway = *gateway;
-  pending_withdrawals_.push_back(withdrawal);
-  channels_.send_message(*gateway,
-                         WithdrawalRequest{.account_id = ledger.account_id,
-                                           .epoch = ledger.epoch,
-                                           .request_id = withdrawal.request_id,
-                                           .amount = withdrawal.event.get_body<Transfer>().amount,
-                                           .sequence = ledger.last_sequence});
-}
-
-// Returns the owner if its channel is open, else any gateway whose channel is.
-std::optional<NodeId> AdminProcessor::select_gateway(GatewayId owner) {
-  std::optional<NodeId> gateway;
-  for (const auto& [peer, channel] : channels_.get_channels()) {
-    if (peer.role == Role::kGateway && channel.state.is_open() &&
-        (!gateway || peer == make_gateway_node(owner))) {
-      gateway = peer;
-    }
+  // P1: once every engine has confirmed the kill, no order is open and every trade is published.
+  if (!actions_.are_kills_confirmed()) {
+    return refuse_active_request(kUnavailable);
   }
-  return gateway;
-}
-
-void AdminProcessor::commit_event(CompletedRequest& request, const StreamEvent& event) {
-  const bool is_market_change = event.type == EventType::kMarketChanged;
-  if (is_market_change && event.get_body<MarketState>().phase == MarketPhase::kOpen) {
-    reset_day();
-  } else if (event.type == EventType::kAccountKilled) {
-    suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
+  if (event.get_body<Transfer>().amount >
+      ledger.balance - state_.get_ledgers().get_filled_exposure(event.account_id)) {
+    return complete_active_request(kInsufficientBalance);
   }
-  request.sequence = state_.publish_event(event);
-  const std::uint64_t engine_mask = get_engine_mask(event);
-  request.engine_mask |= engine_mask;
-  if (is_market_change) {
-    market_sequence_ = request.sequence;
-  } else if (event.type == EventType::kAccountKilled) {
-    kill_sequence_ = request.sequence;
-  }
-  EngineCommand command{.event = event};
-  command.event.sequence = request.sequence;
-  for (std::size_t index = 0; index < applied_sequences_.size(); ++index) {
-    if (((engine_mask >> index) & 1) != 0) {
-      sent_sequences_[index] = request.sequence;
-      channels_.send_message(make_engine_node(static_cast<EngineId>(index)), command);
-    }
-  }
+  actions_.commit_event(active_->outcome, event);
+  complete_active_request(kOk);
 }
 
 void AdminProcessor::complete_request(NodeId peer, const CompletedRequest& request) {
   request_log_.add_request(request);
-  reply_when_applied(peer, request, false);
+  commands_.reply_when_applied(peer, request, false);
 }
 
-// The market is closed: no order rests, and every trade of the previous day is in the stream.
-void AdminProcessor::reset_day() {
-  for (AccountIndex index = 0; index < state_.get_ledgers().get_count(); ++index) {
-    const AccountLedger ledger = state_.get_ledgers().get_ledger(index);
-    if (ledger.filled != Money{}) {
-      state_.publish_event({.account_id = ledger.account_id, .type = EventType::kFilledReset});
-    }
-  }
-  for (Instrument instrument : state_.get_instruments()) {
-    if (instrument.highest_upper_band != instrument.upper_band) {
-      instrument.highest_upper_band = instrument.upper_band;
-      state_.publish_event(make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
-    }
-  }
+void AdminProcessor::complete_active_request(RequestStatus status) {
+  active_->outcome.status = status;
+  complete_request(active_->peer, active_->outcome);
+  end_active_request();
 }
 
-std::uint64_t AdminProcessor::get_engine_mask(const StreamEvent& event) const {
-  switch (event.type) {
-    case EventType::kInstrumentChanged:
-      return std::uint64_t{1} << to_underlying(event.get_body<Instrument>().engine_id);
-    case EventType::kMarketChanged:
-    case EventType::kAccountKilled:
-    case EventType::kMassCancelOrdered:
-      return UINT64_MAX >> (kMaxEngineCount - applied_sequences_.size());
-    default:
-      return 0;
-  }
+// Unlike a completion, this stores no outcome.
+void AdminProcessor::refuse_active_request(RequestStatus status) {
+  send_refusal(channels_, active_->peer, active_->outcome.request_id, status);
+  end_active_request();
 }
 
-bool AdminProcessor::is_applied(Sequence sequence, std::uint64_t engine_mask) const {
-  for (std::size_t index = 0; index < applied_sequences_.size(); ++index) {
-    if (((engine_mask >> index) & 1) != 0 &&
-        applied_sequences_[index] < std::min(sequence, sent_sequences_[index])) {
-      return false;
-    }
-  }
-  return true;
-}
-
-// Past kMaxPendingCount the reply is left to a retry: a kill switch is never refused for capacity.
-void AdminProcessor::reply_when_applied(NodeId peer, const CompletedRequest& request,
-                                        bool is_duplicate) {
-  const AdminReply reply{.status = request.status,
-                         .is_duplicate = is_duplicate,
-                         .refused_index = request.refused_index,
-                         .request_id = request.request_id,
-                         .sequence = request.sequence};
-  if (is_applied(request.sequence, request.engine_mask)) {
-    channels_.send_message(peer, reply);
-    return;
-  }
-  const bool is_pending = std::ranges::any_of(pending_replies_, [&](const PendingReply& pending) {
-    return pending.peer == peer && pending.reply.request_id == request.request_id;
-  });
-  if (!is_pending && pending_replies_.size() < kMaxPendingCount) {
-    pending_replies_.push_back({reply, request.engine_mask, peer});
-  }
-}
-
-void AdminProcessor::send_refusal(NodeId peer, RequestId request_id, RequestStatus status) {
-  channels_.send_message(peer, AdminReply{.status = status, .request_id = request_id});
+void AdminProcessor::end_active_request() {
+  active_->batch.clear();
+  active_.reset();
 }
 
 }  // namespace kestrel

@@ -1,78 +1,87 @@
 #pragma once
 
-#include <map>
-#include <vector>
+#include <xxhash.h>
 
-#include "channel/channel_table.h"
-#include "sequencer/exchange_state.h"
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "sequencer/admin_actions.h"
+#include "sequencer/admin_validation.h"
 #include "sequencer/request_log.h"
-#include "sequencer/suspended_owners.h"
 
 namespace kestrel {
 
-/// Returns the CompletedRequest::request_hash of `batch`.
-[[nodiscard]] std::uint64_t compute_request_hash(std::span<const AdminRequest> batch);
-
-/// Applies each administrative request once, and answers when it has taken effect everywhere.
+/// Applies each administrative request once. A long one, such as an import or a market open, runs
+/// in slices: while has_unfinished_request(), call only resume_request().
 class AdminProcessor {
  public:
-  AdminProcessor(const NodeContext& context, ExchangeState& state,
-                 SuspendedOwners& suspended_owners, ChannelTable& channels);
+  AdminProcessor(const Genesis& genesis, ExchangeState& state, SuspendedOwners& suspended_owners,
+                 ChannelTable& channels);
 
-  void on_request(NodeId peer, const AdminRequest& request);
+  /// `time` is that of the log entry.
+  void on_request(NodeId peer, const AdminRequest& request, WallTime time);
+  [[nodiscard]] bool has_unfinished_request() const { return active_.has_value(); }
+  void resume_request();
+
   void on_withdrawal_decision(NodeId gateway, const WithdrawalDecision& decision);
-  void on_command_applied(NodeId engine, Sequence sequence);
+  void on_command_applied(NodeId engine, Sequence sequence) {
+    actions_.on_command_applied(engine, sequence);
+  }
   void on_channel_closed(NodeId peer);
+  /// Ends an open day, as if the risk desk had asked for it.
+  void close_market();
 
   [[nodiscard]] const RequestLog& get_request_log() const { return request_log_; }
+  [[nodiscard]] std::size_t get_state_size() const;
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
+  void load_v1_state(Bytes& checkpoint);
 
  private:
-  /// Waits for the engines in `engine_mask` to apply the event of `reply`.
-  struct PendingReply {
-    AdminReply reply;
-    std::uint64_t engine_mask = 0;
+  using Batch = SnapshotVector<AdminRequest>;
+  /// Does one unit of work, on the element `index` of the active request's current phase.
+  using Step = void (AdminProcessor::*)(std::size_t index);
+
+  /// Never in a checkpoint, because none starts during a command.
+  struct ActiveRequest {
     NodeId peer;
-    std::uint32_t padding = 0;
+    Batch& batch;
+    CompletedRequest outcome;
+    AccountIndex existing_account_count = 0;
+    Step step = &AdminProcessor::hash_part;
+    std::size_t next_index = 0;
+    std::unique_ptr<DryRun> dry_run;
+    StreamEvent market_open;  // Committed once the accounts are reset.
   };
 
-  /// Waits for `gateway` to reserve the amount.
-  struct PendingWithdrawal {
-    StreamEvent event;
-    RequestId request_id{};
-    std::uint64_t request_hash = 0;
-    NodeId peer;
-    NodeId gateway;
-  };
+  void hash_part(std::size_t index);
+  void check_part(std::size_t index);
+  void apply_part(std::size_t index);
+  void prepare_market_open(std::size_t index);
 
-  using Batch = std::span<const AdminRequest>;
-
-  void on_batch(NodeId peer, Batch batch);
-  bool answer_duplicate(NodeId peer, const CompletedRequest& request);
-  void apply_batch(NodeId peer, CompletedRequest request, Batch batch);
-  void begin_withdrawal(PendingWithdrawal withdrawal);
-  [[nodiscard]] std::optional<NodeId> select_gateway(GatewayId owner);
-  void commit_event(CompletedRequest& request, const StreamEvent& event);
+  void begin_phase(Step step);
+  void admit_request();
+  [[nodiscard]] bool answer_duplicate(NodeId peer, const CompletedRequest& request);
+  [[nodiscard]] RequestStatus check_admission() const;
+  void begin_withdrawal(const StreamEvent& event);
   void complete_request(NodeId peer, const CompletedRequest& request);
-  void reset_day();
-  [[nodiscard]] std::uint64_t get_engine_mask(const StreamEvent& event) const;
-  [[nodiscard]] bool is_applied(Sequence sequence, std::uint64_t engine_mask) const;
-  void reply_when_applied(NodeId peer, const CompletedRequest& request, bool is_duplicate);
-  void send_refusal(NodeId peer, RequestId request_id, RequestStatus status);
+  void complete_active_request(RequestStatus status);
+  void refuse_active_request(RequestStatus status);
+  void end_active_request();
 
   ExchangeState& state_;
   SuspendedOwners& suspended_owners_;
   ChannelTable& channels_;
   RequestLog request_log_;
-  std::vector<Sequence> applied_sequences_;                      // Of each engine's newest command.
-  std::vector<Sequence> sent_sequences_;                         // Likewise.
-  std::map<NodeId, std::vector<AdminRequest>> partial_batches_;  // By peer.
-  std::vector<PendingReply> pending_replies_;
-  std::vector<PendingWithdrawal> pending_withdrawals_;
-  Sequence market_sequence_{};  // Of the request that last changed the market phase.
-  Sequence kill_sequence_{};    // Of the newest kill of any account.
+  EngineCommands commands_;
+  PendingWithdrawals withdrawals_;
+  AdminActions actions_;
+  std::map<NodeId, Batch> batches_;  // What each peer has sent of its next request.
+  std::optional<ActiveRequest> active_;
+  std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash_state_{XXH3_createState(),
+                                                                       XXH3_freeState};
 };
 
 }  // namespace kestrel

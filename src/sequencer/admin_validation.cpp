@@ -13,10 +13,9 @@ RequestStatus check_transfer(const StreamEvent& event, const AccountLedger& ledg
   if (amount < minimum || amount > kMaxBalance) {
     return kInvalidArgument;
   }
-  if (event.type != EventType::kWithdrawal) {
-    return ledger.balance + amount > kMaxBalance ? kBalanceTooLarge : kOk;
-  }
-  return ledger.is_killed ? kAccountKilled : kOk;
+  const bool is_too_large =
+      event.type != EventType::kWithdrawal && ledger.balance + amount > kMaxBalance;
+  return is_too_large ? kBalanceTooLarge : kOk;
 }
 
 RequestStatus check_limits(const AccountLimits& limits) {
@@ -26,7 +25,9 @@ RequestStatus check_limits(const AccountLimits& limits) {
 }
 
 RequestStatus check_instrument_id(InstrumentId instrument_id, const ExchangeState& state) {
-  return to_underlying(instrument_id) < state.get_instruments().size() ? kOk : kUnknownInstrument;
+  return to_underlying(instrument_id) < state.get_reference_data().get_instruments().size()
+             ? kOk
+             : kUnknownInstrument;
 }
 
 RequestStatus check_restriction(SymbolRestriction restriction, const AccountLedger& ledger,
@@ -74,6 +75,8 @@ AccountLimits merge_limits(AccountLimits limits, const AccountLimits& current, K
   keep_field(KeptFields::kMaxOpenOrders, &AccountLimits::max_open_orders);
   keep_field(KeptFields::kMaxMessagesPerSecond, &AccountLimits::max_messages_per_second);
   keep_field(KeptFields::kSelfTradePrevention, &AccountLimits::self_trade_prevention);
+  limits.exposure_mode = current.exposure_mode;
+  limits.padding = {};
   return limits;
 }
 
@@ -87,10 +90,12 @@ RequestStatus complete_account_event(StreamEvent& event, const AdminRequest& req
                                 state.find_ledger(event.account_id)->limits, request.kept_fields));
   } else if (event.type == EventType::kAccountKilled) {
     const AccountLedger ledger = *state.find_ledger(event.account_id);
-    event.set_body(EpochChange{Epoch{to_underlying(ledger.epoch) + 1}, ledger.owner});
+    event.set_body(
+        EpochChange{Epoch{to_underlying(ledger.epoch) + 1}, ledger.owner, !ledger.is_killed});
   } else if (event.type == EventType::kAccountCreated || event.type == EventType::kDeposit ||
              event.type == EventType::kWithdrawal) {
-    event.set_body(Transfer{request.request_id, event.get_body<Transfer>().amount});
+    event.set_body(
+        Transfer{request.request_id, event.get_body<Transfer>().amount, request.request_id_high});
   }
   return kOk;
 }
@@ -115,14 +120,14 @@ Instrument merge_instrument(Instrument existing, const Instrument& requested,
 }
 
 RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
-                                  const ExchangeState& state, std::size_t engine_count) {
+                                  const ExchangeState& state) {
   auto instrument = event.get_body<Instrument>();
-  const Instrument* existing = state.find_instrument(instrument.symbol);
+  const Instrument* existing = state.get_reference_data().find_instrument(instrument.symbol);
   if ((existing == nullptr) != (change == InstrumentChange::kAdd)) {
     return existing == nullptr ? kUnknownInstrument : kInstrumentExists;
   }
   if (existing == nullptr) {
-    instrument.id = static_cast<InstrumentId>(state.get_instruments().size());
+    instrument.id = static_cast<InstrumentId>(state.get_reference_data().get_instruments().size());
     instrument.highest_upper_band = instrument.upper_band;
   } else {
     instrument = merge_instrument(*existing, instrument, change);
@@ -131,7 +136,7 @@ RequestStatus complete_instrument(StreamEvent& event, InstrumentChange change,
     return kCapacityExceeded;
   }
   event.set_body(instrument);
-  return is_valid_instrument(instrument, engine_count) ? kOk : kInvalidArgument;
+  return is_valid_instrument(instrument, state.get_market().engine_count) ? kOk : kInvalidArgument;
 }
 
 RequestStatus complete_credential(StreamEvent& event, const AdminRequest& request,
@@ -140,7 +145,7 @@ RequestStatus complete_credential(StreamEvent& event, const AdminRequest& reques
   if (trim_text(credential.username).empty()) {
     return kInvalidArgument;
   }
-  const Login* login = state.find_login(credential.username);
+  const Login* login = state.get_reference_data().find_login(credential.username);
   if (login == nullptr) {
     return request.kept_fields.mask == 0 ? kOk : kUnknownLogin;
   }
@@ -158,7 +163,7 @@ RequestStatus complete_credential(StreamEvent& event, const AdminRequest& reques
 
 RequestStatus complete_binding(StreamEvent& event, const ExchangeState& state) {
   auto binding = event.get_body<AccountBinding>();
-  const Login* login = state.find_login(binding.username);
+  const Login* login = state.get_reference_data().find_login(binding.username);
   if (login == nullptr) {
     return kUnknownLogin;
   }
@@ -173,75 +178,88 @@ RequestStatus complete_binding(StreamEvent& event, const ExchangeState& state) {
   return login->account_ids.size() < kMaxAccountsPerLogin ? kOk : kCapacityExceeded;
 }
 
-RequestStatus complete_market_change(StreamEvent& event, MarketState market) {
+RequestStatus complete_market_change(StreamEvent& event, std::uint8_t engine_count,
+                                     const ExchangeState& state) {
   const MarketPhase phase = event.get_body<MarketState>().phase;
-  if (phase == MarketPhase::kClosing && market.phase == MarketPhase::kOpen) {
-    event.set_body(MarketState{market.day_number, phase});
-    return kOk;
-  }
+  MarketState market = state.get_market();
   if (phase == MarketPhase::kOpen && market.phase == MarketPhase::kClosed) {
-    event.set_body(MarketState{market.day_number + 1, phase});
-    return kOk;
+    if (state.are_sequences_exhausted()) {
+      return kSequencesExhausted;
+    }
+    ++market.day_number;
+    market.engine_count = std::max(market.engine_count, engine_count);
+  } else if (phase != MarketPhase::kClosing || market.phase != MarketPhase::kOpen) {
+    return kWrongMarketPhase;
   }
-  return kWrongMarketPhase;
+  market.phase = phase;
+  event.set_body(market);
+  return market.engine_count <= kMaxEngineCount ? kOk : kInvalidArgument;
 }
 
 RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
-                             const ExchangeState& state, std::size_t engine_count) {
+                             const ExchangeState& state) {
   if (event.account_id != kNoAccount) {
     return complete_account_event(event, request, state);
   }
   switch (event.type) {
     case EventType::kInstrumentChanged:
-      return complete_instrument(event, request.instrument_change, state, engine_count);
+      return complete_instrument(event, request.instrument_change, state);
     case EventType::kCredentialChanged:
       return complete_credential(event, request, state);
     case EventType::kAccountBound:
       return complete_binding(event, state);
     case EventType::kMarketChanged:
-      return complete_market_change(event, state.get_market());
+      return complete_market_change(event, request.engine_count, state);
     default:
       return kInvalidArgument;
   }
 }
 
-// Publishing one of these events is all that its request does to the state.
+// No request of these types depends on anything that a DryRun does not copy.
 bool is_batchable(EventType type) {
   return type == EventType::kAccountCreated || type == EventType::kLimitsChanged ||
          type == EventType::kInstrumentChanged || type == EventType::kCredentialChanged ||
          type == EventType::kAccountBound;
 }
 
+Genesis make_accountless_genesis(const ExchangeState& state) {
+  const auto instruments = state.get_reference_data().get_instruments();
+  return {.generation = state.get_generation(),
+          .instruments = {instruments.begin(), instruments.end()},
+          .market = state.get_market(),
+          .engine_count = state.get_market().engine_count};
+}
+
 }  // namespace
 
 tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminRequest& request,
-                                                                const ExchangeState& state,
-                                                                std::size_t engine_count) {
+                                                                const ExchangeState& state) {
   StreamEvent event{.account_id = request.event.account_id,
                     .type = request.event.type,
                     .body = request.event.body};
-  const RequestStatus status = complete_event(event, request, state, engine_count);
+  const RequestStatus status = complete_event(event, request, state);
   if (status != kOk) {
     return tl::unexpected{status};
   }
   return event;
 }
 
-std::optional<BatchRefusal> validate_admin_batch(std::span<const AdminRequest> batch,
-                                                 const ExchangeState& state,
-                                                 std::size_t engine_count) {
-  ExchangeState copy = state.copy_for_dry_run(batch);
-  for (std::uint32_t index = 0; index < batch.size(); ++index) {
-    if (!is_batchable(batch[index].event.type) || index == kMaxAdminBatchSize) {
-      return BatchRefusal{kInvalidArgument, index};
-    }
-    const auto event = validate_admin_request(batch[index], copy, engine_count);
-    if (!event) {
-      return BatchRefusal{event.error(), index};
-    }
-    copy.publish_event(*event);
+DryRun::DryRun(const ExchangeState& source)
+    : source_{source},
+      genesis_{make_accountless_genesis(source)},
+      copy_{genesis_, [](EventSpan) {}} {}
+
+RequestStatus DryRun::try_request(const AdminRequest& request) {
+  if (!is_batchable(request.event.type)) {
+    return kInvalidArgument;
   }
-  return std::nullopt;
+  copy_.copy_subjects(source_, request.event);
+  const auto event = validate_admin_request(request, copy_);
+  if (!event) {
+    return event.error();
+  }
+  copy_.publish_event(*event);
+  return kOk;
 }
 
 }  // namespace kestrel

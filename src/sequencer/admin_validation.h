@@ -9,16 +9,28 @@ namespace kestrel {
 
 /// Returns the complete event that `request` asks for, or why `state` does not allow it.
 [[nodiscard]] tl::expected<StreamEvent, RequestStatus> validate_admin_request(
-    const AdminRequest& request, const ExchangeState& state, std::size_t engine_count);
+    const AdminRequest& request, const ExchangeState& state);
 
-struct BatchRefusal {
-  RequestStatus status{};
-  std::uint32_t index = 0;
+[[nodiscard]] inline bool is_market_open(const StreamEvent& event) {
+  return event.type == EventType::kMarketChanged &&
+         event.get_body<MarketState>().phase == MarketPhase::kOpen;
+}
+
+/// Tries the requests of a batch in order, on a copy of only what they name.
+class DryRun {
+ public:
+  /// `source` must not change while this object is in use.
+  explicit DryRun(const ExchangeState& source);
+  DryRun(const DryRun&) = delete;
+  DryRun& operator=(const DryRun&) = delete;
+
+  /// Returns the status that `request` would get after the earlier ones had applied.
+  [[nodiscard]] RequestStatus try_request(const AdminRequest& request);
+
+ private:
+  const ExchangeState& source_;
+  Genesis genesis_;
+  ExchangeState copy_;
 };
-
-/// Returns the first request of `batch` that would be refused after those before it had applied.
-[[nodiscard]] std::optional<BatchRefusal> validate_admin_batch(std::span<const AdminRequest> batch,
-                                                               const ExchangeState& state,
-                                                               std::size_t engine_count);
 
 }  // namespace kestrel

@@ -1,26 +1,19 @@
 #include "sequencer/exchange_state.h"
 
-#include <algorithm>
+#include <vector>
 
 #include "core/serialization.h"
 
 namespace kestrel {
 
 ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
-    : generation_{genesis.generation},
+    : genesis_{genesis},
       sink_{std::move(sink)},
       last_sequence_{get_generation_base(genesis.generation)},
-      market_{genesis.market},
-      instruments_{genesis.instruments},
-      ledgers_{genesis.generation} {
+      ledgers_{genesis.generation},
+      reference_data_{genesis} {
   for (const GenesisAccount& account : genesis.accounts) {
-    ledgers_.add_ledger(make_ledger(account, generation_));
-  }
-  for (const Instrument& instrument : instruments_) {
-    instrument_ids_.emplace(instrument.symbol, instrument.id);
-  }
-  for (const Login& login : genesis.logins) {
-    genesis_logins_.emplace(login.credential.username, &login);
+    ledgers_.add_ledger(make_ledger(account, genesis.generation));
   }
 }
 
@@ -33,116 +26,101 @@ void ExchangeState::publish_events(std::span<StreamEvent> events) {
       continue;
     }
     if (event.type == EventType::kAccountCreated) [[unlikely]] {
-      ledgers_.add_ledger(make_ledger({.id = event.account_id}, generation_));
+      ledgers_.add_ledger(make_ledger({.id = event.account_id}, genesis_.generation));
     }
     ledgers_.link_event(event);
   }
   sink_(events);
 }
 
-ExchangeState ExchangeState::copy_for_dry_run(std::span<const AdminRequest> batch) const {
-  ExchangeState copy{{generation_, instruments_}, [](EventSpan) {}};
-  copy.last_sequence_ = last_sequence_;
-  copy.market_ = market_;
-  for (const AdminRequest& request : batch) {
-    const StreamEvent& event = request.event;
-    copy.copy_ledger(*this, event.account_id);
-    if (event.type == EventType::kCredentialChanged) {
-      copy.copy_login(*this, event.get_body<Credential>().username);
-    } else if (event.type == EventType::kAccountBound) {
-      copy.copy_login(*this, event.get_body<AccountBinding>().username);
-      copy.copy_ledger(*this, event.get_body<AccountBinding>().account_id);
-    }
+void ExchangeState::copy_subjects(const ExchangeState& source, const StreamEvent& event) {
+  copy_ledger(source, event.account_id);
+  if (event.type == EventType::kCredentialChanged) {
+    copy_login(source, event.get_body<Credential>().username);
+  } else if (event.type == EventType::kAccountBound) {
+    copy_login(source, event.get_body<AccountBinding>().username);
+    copy_ledger(source, event.get_body<AccountBinding>().account_id);
   }
-  return copy;
-}
-
-const Instrument* ExchangeState::find_instrument(const Symbol& symbol) const {
-  const auto entry = instrument_ids_.find(symbol);
-  return entry == instrument_ids_.end() ? nullptr : &instruments_[to_underlying(entry->second)];
-}
-
-const Login* ExchangeState::find_login(const Username& username) const {
-  if (const auto login = changed_logins_.find(username); login != changed_logins_.end()) {
-    return &login->second;
-  }
-  const auto login = genesis_logins_.find(username);
-  return login == genesis_logins_.end() ? nullptr : login->second;
-}
-
-std::vector<Login> ExchangeState::list_logins() const {
-  std::map<Username, Login> logins_by_name = changed_logins_;
-  for (const auto& [username, login] : genesis_logins_) {
-    logins_by_name.try_emplace(username, *login);
-  }
-  std::vector<Login> logins;
-  logins.reserve(logins_by_name.size());
-  for (auto& [username, login] : logins_by_name) {
-    logins.push_back(std::move(login));
-  }
-  return logins;
 }
 
 void ExchangeState::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, last_sequence_, market_, instruments_);
+  save_fields(checkpoint, last_sequence_, reference_events_);
   ledgers_.save_state(checkpoint);
-  save_field(checkpoint, std::uint64_t{changed_logins_.size()});
-  for (const auto& [username, login] : changed_logins_) {
-    save_fields(checkpoint, login.credential, login.account_ids);
-  }
 }
 
 void ExchangeState::load_state(Bytes& checkpoint) {
-  std::uint64_t login_count = 0;
-  load_fields(checkpoint, last_sequence_, market_, instruments_);
+  std::vector<StreamEvent> events;
+  load_fields(checkpoint, last_sequence_, events);
   ledgers_.load_state(checkpoint);
+  clear_reference_events();
+  for (const StreamEvent& event : events) {
+    apply_reference_event(event);
+  }
+}
+
+void ExchangeState::load_v1_state(Bytes& checkpoint) {
+  MarketState market;
+  std::vector<Instrument> instruments;
+  load_fields(checkpoint, last_sequence_, market.day_number, market.phase, instruments);
+  ledgers_.load_v1_state(checkpoint);
+  clear_reference_events();
+  apply_reference_event(make_event(EventType::kMarketChanged, kNoAccount, market));
+  for (const Instrument& instrument : instruments) {
+    apply_reference_event(make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
+  }
+  std::uint64_t login_count = 0;
   load_field(checkpoint, login_count);
-  changed_logins_.clear();
-  while (changed_logins_.size() < login_count) {
+  for (; login_count > 0; --login_count) {
     Login login;
     load_fields(checkpoint, login.credential, login.account_ids);
-    changed_logins_.emplace(login.credential.username, login);
+    add_login(login);
   }
-  instrument_ids_.clear();
-  for (const Instrument& instrument : instruments_) {
-    instrument_ids_.emplace(instrument.symbol, instrument.id);
+}
+
+void ExchangeState::set_converted_engine_count(std::size_t engine_count) {
+  MarketState market = get_market();
+  market.engine_count = static_cast<std::uint8_t>(engine_count);
+  apply_reference_event(make_event(EventType::kMarketChanged, kNoAccount, market));
+}
+
+void ExchangeState::apply_reference_event(const StreamEvent& event) {
+  reference_data_.apply_event(event);
+  const auto [entry, is_new] =
+      reference_indexes_.try_emplace(get_reference_key(event), reference_events_.size());
+  if (is_new) {
+    reference_events_.push_back(event);
+  } else {
+    reference_events_[entry->second] = event;
+  }
+}
+
+void ExchangeState::clear_reference_events() {
+  reference_data_ = ReferenceData{genesis_};
+  reference_events_.clear();
+  reference_indexes_.clear();
+}
+
+void ExchangeState::add_login(const Login& login) {
+  apply_reference_event(make_event(EventType::kCredentialChanged, kNoAccount, login.credential));
+  for (std::size_t index = 0; index < login.account_ids.size(); ++index) {
+    const AccountBinding binding{login.credential.username, static_cast<std::uint16_t>(index),
+                                 login.account_ids[index]};
+    apply_reference_event(make_event(EventType::kAccountBound, kNoAccount, binding));
   }
 }
 
 void ExchangeState::copy_ledger(const ExchangeState& source, AccountId account_id) {
   const auto ledger = source.find_ledger(account_id);
-  if (ledger && !find_ledger(account_id)) {
+  if (ledger && ledgers_.find_index(account_id) == kNoAccountIndex) {
     ledgers_.add_ledger(*ledger);
   }
 }
 
 void ExchangeState::copy_login(const ExchangeState& source, const Username& username) {
-  if (const Login* login = source.find_login(username)) {
-    changed_logins_.try_emplace(username, *login);
+  const Login* const login = source.reference_data_.find_login(username);
+  if (login != nullptr && reference_data_.find_login(username) == nullptr) {
+    add_login(*login);
   }
-}
-
-void ExchangeState::apply_reference_event(const StreamEvent& event) {
-  if (event.type == EventType::kInstrumentChanged) {
-    const auto instrument = event.get_body<Instrument>();
-    const std::size_t index = to_underlying(instrument.id);
-    instruments_.resize(std::max(instruments_.size(), index + 1));
-    instruments_[index] = instrument;
-    instrument_ids_.emplace(instrument.symbol, instrument.id);
-  } else if (event.type == EventType::kCredentialChanged) {
-    const auto credential = event.get_body<Credential>();
-    get_changed_login(credential.username).credential = credential;
-  } else if (event.type == EventType::kAccountBound) {
-    const auto binding = event.get_body<AccountBinding>();
-    get_changed_login(binding.username).account_ids.push_back(binding.account_id);
-  } else {
-    market_ = event.get_body<MarketState>();
-  }
-}
-
-Login& ExchangeState::get_changed_login(const Username& username) {
-  copy_login(*this, username);
-  return changed_logins_[username];
 }
 
 }  // namespace kestrel

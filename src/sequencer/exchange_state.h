@@ -1,23 +1,27 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <span>
-#include <vector>
 
 #include "sequencer/ledger_store.h"
 #include "stream/event_ring.h"
+#include "stream/reference_data.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel {
 
 using EventSink = std::function<void(EventSpan)>;
 
-/// The state after the trade stream's newest event. publish_events is the only mutator, so this
-/// state cannot differ from a subscriber's replay.
+/// The state after the trade stream's newest event. It changes only by the functions that
+/// subscribers use too, so it cannot differ from their replay.
 class ExchangeState {
  public:
+  /// Of the 2^48 sequences of a generation, trading ends this many early: the trades in flight and
+  /// the risk desk's requests still need some.
+  static constexpr std::uint64_t kReservedSequenceCount = std::uint64_t{1} << 40;
+
+  /// `genesis` outlives this object.
   ExchangeState(const Genesis& genesis, EventSink sink);
 
   /// Gives each validated event the next sequence, links it into its account's chain and applies
@@ -28,43 +32,46 @@ class ExchangeState {
     return event.sequence;
   }
 
-  /// Returns a state on which `batch` can be tried without publishing anything. It has only the
-  /// accounts and logins that `batch` names.
-  [[nodiscard]] ExchangeState copy_for_dry_run(std::span<const AdminRequest> batch) const;
+  /// Adds the accounts and the login of `source` that `event` names, unless this state has them.
+  void copy_subjects(const ExchangeState& source, const StreamEvent& event);
 
   [[nodiscard]] std::optional<AccountLedger> find_ledger(AccountId account_id) const {
     return ledgers_.find_ledger(account_id);
   }
-  /// These return nullptr for an unknown key.
-  [[nodiscard]] const Instrument* find_instrument(const Symbol& symbol) const;
-  [[nodiscard]] const Login* find_login(const Username& username) const;
-
   [[nodiscard]] const LedgerStore& get_ledgers() const { return ledgers_; }
-  [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
+  [[nodiscard]] const ReferenceData& get_reference_data() const { return reference_data_; }
+  [[nodiscard]] MarketState get_market() const { return reference_data_.get_market_state(); }
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
-  [[nodiscard]] MarketState get_market() const { return market_; }
-  /// Sorted by username.
-  [[nodiscard]] std::vector<Login> list_logins() const;
+  [[nodiscard]] std::uint8_t get_generation() const { return genesis_.generation; }
+  [[nodiscard]] bool are_sequences_exhausted() const {
+    return last_sequence_ >= Sequence{get_generation_base(genesis_.generation) +
+                                      get_generation_base(1) - kReservedSequenceCount};
+  }
 
+  [[nodiscard]] std::size_t get_state_size() const {
+    return ledgers_.get_state_size() + reference_events_.size() * sizeof(StreamEvent);
+  }
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
+  void load_v1_state(Bytes& checkpoint);
+  /// Completes load_v1_state: that format has the engine count in a later part.
+  void set_converted_engine_count(std::size_t engine_count);
 
  private:
+  void apply_reference_event(const StreamEvent& event);
+  void clear_reference_events();
+  void add_login(const Login& login);
   void copy_ledger(const ExchangeState& source, AccountId account_id);
   void copy_login(const ExchangeState& source, const Username& username);
-  void apply_reference_event(const StreamEvent& event);
-  Login& get_changed_login(const Username& username);
 
-  std::uint8_t generation_;
+  const Genesis& genesis_;
   EventSink sink_;
   Sequence last_sequence_;
-  MarketState market_;
-  std::vector<Instrument> instruments_;
-  boost::unordered_flat_map<Symbol, InstrumentId> instrument_ids_;
   LedgerStore ledgers_;
-  // Kept apart so that a checkpoint holds only the logins that differ from the genesis.
-  boost::unordered_flat_map<Username, const Login*> genesis_logins_;
-  std::map<Username, Login> changed_logins_;
+  ReferenceData reference_data_;
+  /// The newest event of each key. With the genesis, they are the checkpoint of `reference_data_`.
+  SnapshotVector<StreamEvent> reference_events_;
+  std::map<ReferenceKey, std::size_t> reference_indexes_;
 };
 
 }  // namespace kestrel

@@ -1,10 +1,15 @@
 #include "sequencer/ledger_store.h"
 
+#include <cstdlib>
+#include <vector>
+
 namespace kestrel {
 
 void LedgerStore::add_ledger(const AccountLedger& ledger) {
   indexes_.add_account(ledger.account_id);
-  heads_.push_back(make_head(ledger));
+  ChainHead head;
+  head.copy_from(ledger);
+  heads_.push_back(head);
   ledgers_.push_back(ledger);
 }
 
@@ -20,6 +25,14 @@ AccountLedger LedgerStore::get_ledger(AccountIndex index) const {
   return ledger;
 }
 
+Money LedgerStore::get_filled_exposure(AccountId account_id) const {
+  const AccountIndex index = find_index(account_id);
+  if (ledgers_[index].limits.exposure_mode == ExposureMode::kGross) {
+    return heads_[index].filled;
+  }
+  return Money{std::abs(get_net_filled(index).units)};
+}
+
 void LedgerStore::load_state(Bytes& checkpoint) {
   load_fields(checkpoint, heads_, ledgers_);
   indexes_ = {};
@@ -28,10 +41,21 @@ void LedgerStore::load_state(Bytes& checkpoint) {
   }
 }
 
-LedgerStore::ChainHead LedgerStore::make_head(const AccountLedger& ledger) {
-  ChainHead head{ledger.filled};
-  head.set_link(ledger.last_sequence, ledger.owner);
-  return head;
+void LedgerStore::load_v1_state(Bytes& checkpoint) {
+  struct V1ChainHead {
+    Money filled;
+    std::uint64_t packed_link = 0;
+  };
+  std::vector<V1ChainHead> heads;
+  std::vector<V1AccountLedger> ledgers;
+  load_fields(checkpoint, heads, ledgers);
+  indexes_ = {};
+  heads_.clear();
+  ledgers_.clear();
+  for (std::size_t index = 0; index < ledgers.size(); ++index) {
+    add_ledger(convert_ledger(ledgers[index]));
+    heads_[index] = {heads.at(index).filled, heads.at(index).packed_link};
+  }
 }
 
 void LedgerStore::link_control_event(AccountIndex index, StreamEvent& event) {
@@ -42,7 +66,7 @@ void LedgerStore::link_control_event(AccountIndex index, StreamEvent& event) {
   }
   const bool is_applied = apply_event(ledger, event);
   KESTREL_ASSERT(is_applied, "event {} does not follow its account's chain", event.sequence);
-  heads_[index] = make_head(ledger);
+  heads_[index].copy_from(ledger);
   ledgers_[index] = ledger;
 }
 

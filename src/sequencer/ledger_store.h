@@ -9,7 +9,7 @@
 namespace kestrel {
 
 /// The sequencer's ledgers. The fields that a trade report touches are in a table of their own,
-/// whose 16 bytes an account mostly stay in the cache and the TLB. `consumed` is always 0: only
+/// whose 24 bytes an account mostly stay in the cache and the TLB. `consumed` is always 0: only
 /// gateways compare it with reservations.
 class LedgerStore {
  public:
@@ -35,12 +35,28 @@ class LedgerStore {
     event.previous_sequence = get_last_sequence(head);
     event.owner = head.get_owner();
     const auto report = event.get_body<TradeReport>();
-    head.filled += compute_notional(report.price, report.quantity);
+    add_fill(head.filled, report);
+    const Money value = compute_notional(report.price, report.quantity);
+    head.position += report.side == Side::kBuy ? value : Money{-value.units};
     head.set_link(event.sequence, event.owner);
   }
 
+  /// Returns kNoAccountIndex for an unknown account.
+  [[nodiscard]] AccountIndex find_index(AccountId account_id) const {
+    return indexes_.find_index(account_id);
+  }
   [[nodiscard]] std::optional<AccountLedger> find_ledger(AccountId account_id) const;
   [[nodiscard]] AccountLedger get_ledger(AccountIndex index) const;
+  /// Returns the account's buys less its sells, since the start of the generation or the upgrade.
+  [[nodiscard]] MoneyCounter get_position(AccountIndex index) const {
+    return heads_[index].position;
+  }
+  /// Returns the day's buys less its sells.
+  [[nodiscard]] Money get_net_filled(AccountIndex index) const {
+    return get_position(index) - ledgers_[index].carried_position;
+  }
+  /// Returns the exposure of an existing account that has no open order.
+  [[nodiscard]] Money get_filled_exposure(AccountId account_id) const;
   [[nodiscard]] AccountIndex get_count() const { return heads_.size(); }
   [[nodiscard]] std::size_t get_state_size() const {
     return heads_.size() * (sizeof(ChainHead) + sizeof(AccountLedger));
@@ -48,6 +64,7 @@ class LedgerStore {
 
   void save_state(CheckpointWriter& checkpoint) const { save_fields(checkpoint, heads_, ledgers_); }
   void load_state(Bytes& checkpoint);
+  void load_v1_state(Bytes& checkpoint);
 
  private:
   struct ChainHead {
@@ -55,9 +72,14 @@ class LedgerStore {
     /// The sequence's offset from the generation's base (0 for no event) above 16 bits of owner.
     /// Not bit-fields, which Clang cannot check as a WireValue.
     std::uint64_t packed_link = 0;
+    MoneyCounter position;
 
     void set_link(Sequence sequence, GatewayId owner) {
       packed_link = to_underlying(sequence) << 16 | to_underlying(owner);
+    }
+    void copy_from(const AccountLedger& ledger) {
+      filled = ledger.filled;
+      set_link(ledger.last_sequence, ledger.owner);
     }
     [[nodiscard]] std::uint64_t get_sequence_offset() const { return packed_link >> 16; }
     [[nodiscard]] GatewayId get_owner() const {
@@ -66,7 +88,6 @@ class LedgerStore {
   };
   static_assert(get_generation_base(1) == std::uint64_t{1} << 48);
 
-  static ChainHead make_head(const AccountLedger& ledger);
   [[nodiscard]] Sequence get_last_sequence(ChainHead head) const {
     return head.get_sequence_offset() == 0 ? Sequence{}
                                            : base_sequence_ + head.get_sequence_offset();

@@ -3,32 +3,20 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <array>
+#include <iterator>
+#include <ranges>
+#include <vector>
 
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kWordBitCount = 64;
-constexpr std::size_t kFilterWordCount = 1 << 20;  // 8 MiB.
-constexpr std::size_t kHashCount = 8;
-
-std::array<std::uint64_t, kHashCount> compute_bit_indexes(RequestId request_id,
-                                                          std::size_t word_count) {
-  std::array<std::uint64_t, kHashCount> bit_indexes{};
-  for (std::size_t seed = 0; seed < kHashCount; ++seed) {
-    bit_indexes[seed] =
-        XXH3_64bits_withSeed(&request_id, sizeof(request_id), seed) % (word_count * kWordBitCount);
-  }
-  return bit_indexes;
-}
-
-std::uint64_t make_bit_mask(std::uint64_t bit_index) {
-  return std::uint64_t{1} << (bit_index % kWordBitCount);
+bool is_expired(Date date, Date newest_date) {
+  return to_underlying(date) + RequestLog::kLifetimeDays < to_underlying(newest_date);
 }
 
 }  // namespace
 
-RequestLog::RequestLog(const Genesis& genesis) {
+RequestLog::RequestLog(const Genesis& genesis, std::uint64_t capacity) : capacity_{capacity} {
   for (const std::uint64_t word : genesis.expired_transfer_filter) {
     filter_words_.push_back(word);
   }
@@ -37,62 +25,132 @@ RequestLog::RequestLog(const Genesis& genesis) {
   }
 }
 
+const CompletedRequest* RequestLog::find_request(const CompletedRequest& request) const {
+  const Location* location = locations_.find({request.request_id, request.request_id_high});
+  if (location == nullptr) {
+    location = locations_.find({request.request_id, 0});  // A converted outcome has 64 bits only.
+  }
+  if (location == nullptr) {
+    return nullptr;
+  }
+  return location->is_dated ? &dated_slots_[location->index].request
+                            : &chosen_requests_[location->index];
+}
+
+RequestStatus RequestLog::check_new_id(const CompletedRequest& request) const {
+  const bool may_have_been_dropped =
+      request.request_date != Date{}
+          ? is_expired(request.request_date, newest_date_)
+          : request.is_transfer && is_in_transfer_filter(request.request_id);
+  if (may_have_been_dropped) {
+    return RequestStatus::kRequestIdExpired;
+  }
+  return count_occupied_slots(request) < capacity_ ? RequestStatus::kOk
+                                                   : RequestStatus::kRequestTableFull;
+}
+
 void RequestLog::add_request(const CompletedRequest& request) {
-  if (requests_.size() < kCapacity) {
-    indexes_.emplace(request.request_id, requests_.size());
-    requests_.push_back(request);
+  if (find_request(request) != nullptr || count_occupied_slots(request) >= 2 * capacity_) {
     return;
   }
-  const CompletedRequest oldest = std::exchange(requests_[oldest_index_], request);
-  if (oldest.is_transfer) {
-    add_expired_transfer(oldest.request_id);
+  if (request.request_date != Date{}) {
+    return add_dated_request(request);
   }
-  indexes_.erase(oldest.request_id);
-  indexes_.emplace(request.request_id, oldest_index_);
-  oldest_index_ = (oldest_index_ + 1) % kCapacity;
-}
-
-const CompletedRequest* RequestLog::find_request(RequestId request_id) const {
-  const auto entry = indexes_.find(request_id);
-  return entry == indexes_.end() ? nullptr : &requests_[entry->second];
-}
-
-bool RequestLog::may_be_expired_transfer(RequestId request_id) const {
-  const auto is_set = [&](std::uint64_t bit_index) {
-    return (filter_words_[bit_index / kWordBitCount] & make_bit_mask(bit_index)) != 0;
-  };
-  return filter_words_.size() > 0 &&
-         std::ranges::all_of(compute_bit_indexes(request_id, filter_words_.size()), is_set);
+  index_request(request, chosen_requests_.size());
+  chosen_requests_.push_back(request);
 }
 
 void RequestLog::copy_to_genesis(Genesis& genesis) const {
-  for (std::size_t offset = 0; offset < requests_.size(); ++offset) {
-    genesis.completed_requests.push_back(requests_[(oldest_index_ + offset) % kCapacity]);
+  std::ranges::copy(chosen_requests_.get_view(), std::back_inserter(genesis.completed_requests));
+  std::uint64_t index = newest_index_;
+  for (std::size_t count = 0; count < dated_slots_.size(); ++count) {
+    index = dated_slots_[index].next_index;
+    if (!is_expired(dated_slots_[index].request.request_date, newest_date_)) {
+      genesis.completed_requests.push_back(dated_slots_[index].request);
+    }
   }
   std::ranges::copy(filter_words_.get_view(), std::back_inserter(genesis.expired_transfer_filter));
 }
 
+std::size_t RequestLog::get_state_size() const {
+  return chosen_requests_.size() * sizeof(CompletedRequest) +
+         dated_slots_.size() * sizeof(DatedSlot) + filter_words_.size() * sizeof(std::uint64_t);
+}
+
 void RequestLog::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, oldest_index_, requests_, filter_words_);
+  save_fields(checkpoint, newest_index_, newest_date_, chosen_requests_, dated_slots_,
+              filter_words_);
 }
 
 void RequestLog::load_state(Bytes& checkpoint) {
-  load_fields(checkpoint, oldest_index_, requests_, filter_words_);
-  indexes_.clear();
-  for (std::size_t index = 0; index < requests_.size(); ++index) {
-    indexes_.emplace(requests_[index].request_id, index);
+  load_fields(checkpoint, newest_index_, newest_date_, chosen_requests_, dated_slots_,
+              filter_words_);
+  locations_ = {};
+  for (std::size_t index = 0; index < chosen_requests_.size(); ++index) {
+    index_request(chosen_requests_[index], index);
+  }
+  for (std::size_t index = 0; index < dated_slots_.size(); ++index) {
+    index_request(dated_slots_[index].request, index);
   }
 }
 
-void RequestLog::add_expired_transfer(RequestId request_id) {
-  if (filter_words_.size() == 0) {
-    for (std::size_t index = 0; index < kFilterWordCount; ++index) {
-      filter_words_.push_back(0);
-    }
+void RequestLog::load_v1_state(Bytes& checkpoint) {
+  std::uint64_t oldest_index = 0;  // Not needed: no converted outcome expires.
+  std::vector<V1CompletedRequest> requests;
+  *this = RequestLog{Genesis{}, capacity_};
+  load_fields(checkpoint, oldest_index, requests, filter_words_);
+  for (const V1CompletedRequest& request : requests) {
+    add_request(request.convert_request());
   }
-  for (const std::uint64_t bit_index : compute_bit_indexes(request_id, filter_words_.size())) {
-    filter_words_[bit_index / kWordBitCount] |= make_bit_mask(bit_index);
+}
+
+std::optional<std::uint64_t> RequestLog::find_reusable_slot(Date date) const {
+  if (dated_slots_.size() == 0) {
+    return std::nullopt;
   }
+  const std::uint64_t index = dated_slots_[newest_index_].next_index;
+  const bool is_reusable =
+      is_expired(dated_slots_[index].request.request_date, std::max(newest_date_, date));
+  return is_reusable ? std::optional{index} : std::nullopt;
+}
+
+std::uint64_t RequestLog::count_occupied_slots(const CompletedRequest& request) const {
+  if (request.request_date == Date{}) {
+    return chosen_requests_.size();
+  }
+  return find_reusable_slot(request.request_date) ? 0 : dated_slots_.size();
+}
+
+bool RequestLog::is_in_transfer_filter(RequestId request_id) const {
+  constexpr std::size_t kWordBitCount = 64;
+  constexpr std::uint64_t kHashCount = 8;
+  const auto is_bit_set = [&](std::uint64_t seed) {
+    const std::uint64_t bit_index = XXH3_64bits_withSeed(&request_id, sizeof(request_id), seed) %
+                                    (filter_words_.size() * kWordBitCount);
+    return ((filter_words_[bit_index / kWordBitCount] >> (bit_index % kWordBitCount)) & 1) != 0;
+  };
+  return filter_words_.size() > 0 &&
+         std::ranges::all_of(std::views::iota(std::uint64_t{0}, kHashCount), is_bit_set);
+}
+
+void RequestLog::add_dated_request(const CompletedRequest& request) {
+  newest_date_ = std::max(newest_date_, request.request_date);
+  if (const auto index = find_reusable_slot(newest_date_)) {
+    newest_index_ = *index;
+    const CompletedRequest expired = std::exchange(dated_slots_[*index].request, request);
+    locations_.erase({expired.request_id, expired.request_id_high});
+  } else {
+    const std::uint64_t new_index = dated_slots_.size();
+    dated_slots_.push_back({request, new_index});
+    std::swap(dated_slots_[newest_index_].next_index, dated_slots_[new_index].next_index);
+    newest_index_ = new_index;
+  }
+  index_request(request, newest_index_);
+}
+
+void RequestLog::index_request(const CompletedRequest& request, std::size_t index) {
+  locations_.insert_or_assign({request.request_id, request.request_id_high},
+                              {static_cast<std::uint32_t>(index), request.request_date != Date{}});
 }
 
 }  // namespace kestrel

@@ -1,43 +1,73 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <vector>
+#include <cstdint>
+#include <optional>
+#include <utility>
 
 #include "core/reference_data.h"
+#include "core/sharded_map.h"
 #include "core/snapshot_vector.h"
-#include "wire/sequencer_messages.h"
 
 namespace kestrel {
 
-/// The outcomes of the newest administrative requests, so that none applies twice, and no delayed
-/// copy applies after the requester has received a refusal. The id of an older deposit or
-/// withdrawal stays in a Bloom filter, which has no false negatives.
+/// The outcomes of administrative requests, so that none applies twice, and no delayed copy applies
+/// after the requester has received a refusal. An outcome is dropped only once its id is refused.
+///
+/// A generated id has a date, and expires once an id that is more than kLifetimeDays newer has
+/// completed. No single wrong clock can therefore expire the current ids. A chosen id never
+/// expires.
 class RequestLog {
  public:
-  static constexpr std::size_t kCapacity = 100'000;
+  static constexpr std::uint64_t kCapacity = 4'000'000;  // Of chosen ids, and of dated ids.
+  static constexpr int kLifetimeDays = 30;
 
-  explicit RequestLog(const Genesis& genesis);
+  explicit RequestLog(const Genesis& genesis, std::uint64_t capacity = kCapacity);
 
-  /// Evicts the oldest outcome beyond kCapacity.
+  /// Returns the outcome with the id of `request`, or null.
+  [[nodiscard]] const CompletedRequest* find_request(const CompletedRequest& request) const;
+  /// For an id that find_request does not know. Returns kOk, kRequestIdExpired or
+  /// kRequestTableFull.
+  [[nodiscard]] RequestStatus check_new_id(const CompletedRequest& request) const;
+  /// Ignores a known id. A kill comes here even if check_new_id refuses it, and is kept up to twice
+  /// the capacity.
   void add_request(const CompletedRequest& request);
-  /// Returns nullptr for an id that is new or evicted.
-  [[nodiscard]] const CompletedRequest* find_request(RequestId request_id) const;
-  /// Returns true for every evicted transfer, and for one new id in 40 million after a million of
-  /// them.
-  [[nodiscard]] bool may_be_expired_transfer(RequestId request_id) const;
 
   /// Makes the generation that starts from `genesis` continue this log.
   void copy_to_genesis(Genesis& genesis) const;
+  [[nodiscard]] std::size_t get_state_size() const;
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
+  void load_v1_state(Bytes& checkpoint);
 
  private:
-  void add_expired_transfer(RequestId request_id);
+  using Key = std::pair<RequestId, std::uint64_t>;
 
-  std::uint64_t oldest_index_ = 0;
-  SnapshotVector<CompletedRequest> requests_;  // A ring.
-  boost::unordered_flat_map<RequestId, std::size_t> indexes_;
-  SnapshotVector<std::uint64_t> filter_words_;  // Empty until the first transfer is evicted.
+  struct DatedSlot {
+    CompletedRequest request;
+    std::uint64_t next_index = 0;  // The slots form a ring, in the order of completion.
+  };
+
+  struct Location {
+    std::uint32_t index = 0;
+    bool is_dated = false;
+  };
+
+  /// Returns the index of the oldest slot, if it is expired once an id of `date` has completed.
+  [[nodiscard]] std::optional<std::uint64_t> find_reusable_slot(Date date) const;
+  /// Returns how many outcomes take space that `request` could use.
+  [[nodiscard]] std::uint64_t count_occupied_slots(const CompletedRequest& request) const;
+  [[nodiscard]] bool is_in_transfer_filter(RequestId request_id) const;
+  void add_dated_request(const CompletedRequest& request);
+  void index_request(const CompletedRequest& request, std::size_t index);
+
+  std::uint64_t capacity_;
+  SnapshotVector<CompletedRequest> chosen_requests_;
+  SnapshotVector<DatedSlot> dated_slots_;
+  std::uint64_t newest_index_ = 0;  // In `dated_slots_`. Its successor is the oldest.
+  Date newest_date_{};
+  /// A Bloom filter of the transfers that the first release evicted. Nothing is added to it.
+  SnapshotVector<std::uint64_t> filter_words_;
+  ShardedMap<Key, Location, 9> locations_;
 };
 
 }  // namespace kestrel

@@ -5,22 +5,22 @@ namespace kestrel {
 Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink)
     : channels_{channels},
       state_{context.genesis, std::move(sink)},
-      admin_{context, state_, suspended_owners_, channels},
+      admin_{context.genesis, state_, suspended_owners_, channels},
       report_count_{
           context.metrics.add_counter("sequencer_trade_reports_total", "Trade reports sequenced")},
       grant_count_{context.metrics.add_counter("sequencer_epoch_grants_total", "Epochs granted")} {}
 
-void Sequencer::on_messages(NodeId peer, Bytes messages, EntryTime /*time*/) {
-  for (Bytes message = consume_message(messages); !message.empty();
-       message = consume_message(messages)) {
-    if (get_message_type(message) == MessageType::kTrade) [[likely]] {
-      on_trade(load_value<Trade>(message));
-    } else {
-      publish_reports();
-      on_message(peer, message);
-    }
-  }
-  publish_reports();
+void Sequencer::on_messages(NodeId peer, Bytes messages, EntryTime time) {
+  command_peer_ = peer;
+  command_time_ = time.wall;
+  apply_messages(messages);
+  deferred_buffer_.assign(messages.begin(), messages.end());
+  deferred_messages_ = deferred_buffer_;
+}
+
+void Sequencer::resume_command() {
+  admin_.resume_request();
+  apply_messages(deferred_messages_);
 }
 
 void Sequencer::save_state(CheckpointWriter& checkpoint) const {
@@ -35,19 +35,61 @@ void Sequencer::load_state(Bytes& checkpoint) {
   admin_.load_state(checkpoint);
 }
 
+void Sequencer::load_v1_state(Bytes& checkpoint) {
+  state_.load_v1_state(checkpoint);
+  suspended_owners_.load_state(checkpoint);
+  admin_.load_v1_state(checkpoint);
+  send_market_data_to_engines();
+}
+
+// Leaves in `messages` those that follow an unfinished request.
+void Sequencer::apply_messages(Bytes& messages) {
+  const bool is_from_engine = command_peer_.role == Role::kEngine;
+  while (!messages.empty() && !admin_.has_unfinished_request()) {
+    const Bytes message = consume_message(messages);
+    if (message.empty()) [[unlikely]] {
+      messages = {};
+    } else if (is_from_engine && get_message_type(message) == MessageType::kTrade) [[likely]] {
+      on_trade(load_value<Trade>(message));
+    } else {
+      publish_reports();
+      on_message(command_peer_, message);
+    }
+  }
+  publish_reports();
+  if (state_.are_sequences_exhausted() && !admin_.has_unfinished_request()) [[unlikely]] {
+    admin_.close_market();
+  }
+}
+
+// Ignores a message that the peer's role never sends.
 void Sequencer::on_message(NodeId peer, Bytes message) {
-  switch (get_message_type(message)) {
-    case MessageType::kAcquireRequest:
-      return channels_.send_message(
-          peer, acquire_account(GatewayId{peer.index}, load_value<AcquireRequest>(message)));
-    case MessageType::kCommandApplied:
-      return admin_.on_command_applied(peer, load_value<CommandApplied>(message).sequence);
-    case MessageType::kWithdrawalDecision:
-      return admin_.on_withdrawal_decision(peer, load_value<WithdrawalDecision>(message));
-    case MessageType::kAdminRequest:
-      return admin_.on_request(peer, load_value<AdminRequest>(message));
-    default:
-      return;
+  const MessageType type = get_message_type(message);
+  if (type == MessageType::kAcquireRequest && peer.role == Role::kGateway) {
+    channels_.send_message(
+        peer, acquire_account(GatewayId{peer.index}, load_value<AcquireRequest>(message)));
+  } else if (type == MessageType::kWithdrawalDecision && peer.role == Role::kGateway) {
+    admin_.on_withdrawal_decision(peer, load_value<WithdrawalDecision>(message));
+  } else if (type == MessageType::kCommandApplied && peer.role == Role::kEngine &&
+             peer.index < state_.get_market().engine_count) {
+    admin_.on_command_applied(peer, load_value<CommandApplied>(message).sequence);
+  } else if (type == MessageType::kAdminRequest && peer.role == Role::kAdmin) {
+    admin_.on_request(peer, load_value<AdminRequest>(message), command_time_);
+  }
+}
+
+// An engine's state of version 1 has no bands and no day number. Sequence 0 needs no confirmation.
+void Sequencer::send_market_data_to_engines() {
+  const auto send_event = [&](EngineId engine_id, EventType type, const auto& body) {
+    channels_.send_message(make_engine_node(engine_id),
+                           EngineCommand{.event = make_event(type, kNoAccount, body)});
+  };
+  for (const Instrument& instrument : state_.get_reference_data().get_instruments()) {
+    send_event(instrument.engine_id, EventType::kInstrumentChanged, instrument);
+  }
+  const MarketState market = state_.get_market();
+  for (std::uint8_t index = 0; index < market.engine_count; ++index) {
+    send_event(EngineId{index}, EventType::kMarketChanged, market);
   }
 }
 

@@ -16,18 +16,25 @@ class Sequencer final : public Service {
   Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink);
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
+  [[nodiscard]] bool has_unfinished_command() const override {
+    return admin_.has_unfinished_request();
+  }
+  void resume_command() override;
   void on_channel_closed(NodeId peer) override { admin_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
+  void load_v1_state(Bytes& checkpoint) override;
   [[nodiscard]] std::size_t estimate_state_size() const override {
-    return state_.get_ledgers().get_state_size();
+    return state_.get_state_size() + admin_.get_state_size();
   }
 
   [[nodiscard]] const ExchangeState& get_state() const { return state_; }
   [[nodiscard]] const RequestLog& get_request_log() const { return admin_.get_request_log(); }
 
  private:
+  void apply_messages(Bytes& messages);
   void on_message(NodeId peer, Bytes message);
+  void send_market_data_to_engines();
   void on_trade(const Trade& trade);
   void add_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
   void publish_reports();
@@ -40,6 +47,10 @@ class Sequencer final : public Service {
   ExchangeState state_;
   SuspendedOwners suspended_owners_;
   AdminProcessor admin_;
+  NodeId command_peer_;
+  WallTime command_time_;
+  ByteBuffer deferred_buffer_;  // The messages of this command that follow an unfinished request.
+  Bytes deferred_messages_;     // The unread part of `deferred_buffer_`.
   /// Not published yet, so that their ledgers' cache misses overlap. Empty between messages of
   /// other types, and between commands.
   boost::container::static_vector<StreamEvent, 128> reports_;

@@ -33,6 +33,9 @@ void SequencerNode::on_stop() {
 
 void SequencerNode::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   sequencer_.on_messages(peer, messages, time);
+  while (sequencer_.has_unfinished_command()) {  // Until the replica resumes commands.
+    sequencer_.resume_command();
+  }
 }
 
 void SequencerNode::save_state(CheckpointWriter& checkpoint) const {

@@ -28,6 +28,12 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
     case EventType::kAccountKilled:
       ledger.epoch = event.get_body<EpochChange>().epoch;
       ledger.is_killed = event.type == EventType::kAccountKilled;
+      if (event.get_body<EpochChange>().is_confirmation_due) {
+        ledger.is_kill_pending = true;
+      }
+      break;
+    case EventType::kKillConfirmed:
+      ledger.is_kill_pending = false;
       break;
     case EventType::kAccountReinstated:
       ledger.is_killed = false;
@@ -47,10 +53,17 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event) {
       break;
     case EventType::kFilledReset:
       ledger.filled = {};
+      ledger.carried_position = event.get_body<FilledReset>().carried_position;
       break;
     default:
       break;
   }
+}
+
+AccountLedger convert_ledger(const V1AccountLedger& stored_ledger) {
+  AccountLedger ledger;
+  std::ranges::copy(stored_ledger, std::as_writable_bytes(std::span{&ledger, 1}).begin());
+  return ledger;
 }
 
 AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation) {
@@ -59,7 +72,10 @@ AccountLedger make_ledger(const GenesisAccount& account, std::uint8_t generation
                        .account_id = account.id,
                        .is_killed = account.is_killed,
                        .limits = account.limits,
-                       .epoch = Epoch{get_generation_base(generation) + 1}};
+                       .epoch = Epoch{get_generation_base(generation) + 1},
+                       .firm_id = account.firm_id};
+  // The generation's counters start at 0, so this makes the day's position `net_filled`.
+  ledger.carried_position -= account.net_filled;
   for (const InstrumentId instrument_id : account.restricted_instruments) {
     apply_restriction(ledger, {instrument_id});
   }

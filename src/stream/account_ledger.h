@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
 #include "core/flag.h"
@@ -11,8 +13,10 @@
 namespace kestrel {
 
 inline constexpr std::size_t kMaxRestrictedInstruments = 32;
+inline constexpr Money kMaxFilled{4 * kMaxBalance.units};
 
 /// The state of one account that the trade stream determines. It is also the snapshot format.
+/// The first 64 bytes hold what a trade report changes and what the gross check of an order reads.
 struct AccountLedger {
   Money balance;
   Money filled;
@@ -25,6 +29,11 @@ struct AccountLedger {
   AccountLimits limits;
   Epoch epoch{};  // Never zero for an account that exists.
   std::array<InstrumentId, kMaxRestrictedInstruments> restricted_instruments{};
+  /// The buys less the sells that precede this day, counted from the generation's start.
+  MoneyCounter carried_position;
+  FirmId firm_id = kDefaultFirm;
+  Flag is_kill_pending = false;  // `is_killed` is set, but an engine may still accept its orders.
+  std::array<std::uint8_t, 5> padding{};
 
   bool operator==(const AccountLedger&) const = default;
 
@@ -35,6 +44,8 @@ struct AccountLedger {
     prefetch_line(&owner);
   }
 
+  [[nodiscard]] bool is_kill_confirmed() const { return is_killed && !is_kill_pending; }
+
   [[nodiscard]] bool is_restricted(InstrumentId instrument_id) const {
     KESTREL_ASSERT(restricted_count <= restricted_instruments.size(), "restricted_count is {}",
                    restricted_count);
@@ -42,7 +53,15 @@ struct AccountLedger {
     return std::find(restricted_instruments.begin(), end, instrument_id) != end;
   }
 };
-static_assert(WireValue<AccountLedger>);
+static_assert(WireValue<AccountLedger> && offsetof(AccountLedger, epoch) == 64);
+
+/// The ledger of the first release is a prefix of AccountLedger.
+using V1AccountLedger = std::array<std::byte, offsetof(AccountLedger, carried_position)>;
+static_assert(sizeof(V1AccountLedger) == 136);
+
+/// The new fields get their defaults. No event of the first release changes them, so ledgers that
+/// were converted at different sequences agree.
+[[nodiscard]] AccountLedger convert_ledger(const V1AccountLedger& stored_ledger);
 
 /// Returns the ledger before the account's first event. For an account that kAccountCreated is
 /// about to create, only `account.id` is set.
@@ -51,9 +70,14 @@ static_assert(WireValue<AccountLedger>);
 /// The part of apply_event for every event but a trade report.
 void apply_control_event(AccountLedger& ledger, const StreamEvent& event);
 
-/// Applies one of the account's events; every role uses this function, but the sequencer not for
-/// reports. Returns false, and changes nothing, unless `event` directly follows
-/// `ledger.last_sequence` in the account's chain.
+/// Adds `report` to an account's `filled`. It saturates, because no limit bounds the `filled` of an
+/// account in net mode.
+inline void add_fill(Money& filled, const TradeReport& report) {
+  filled = std::min(filled + compute_notional(report.price, report.quantity), kMaxFilled);
+}
+
+/// Applies one of the account's events. Returns false, and changes nothing, unless `event` directly
+/// follows `ledger.last_sequence` in the account's chain.
 [[nodiscard]] inline bool apply_event(AccountLedger& ledger, const StreamEvent& event) {
   if (event.previous_sequence != ledger.last_sequence) [[unlikely]] {
     return false;
@@ -65,7 +89,7 @@ void apply_control_event(AccountLedger& ledger, const StreamEvent& event);
   }
   const auto report = event.get_body<TradeReport>();
   ledger.consumed += compute_notional(report.reserve_price, report.quantity);
-  ledger.filled += compute_notional(report.price, report.quantity);
+  add_fill(ledger.filled, report);
   return true;
 }
 

@@ -4,7 +4,24 @@
 
 namespace kestrel {
 
-ReferenceData::ReferenceData(const Genesis& genesis) : market_state_{genesis.market} {
+ReferenceKey get_reference_key(const StreamEvent& event) {
+  switch (event.type) {
+    case EventType::kInstrumentChanged:
+      return {event.type, {}, to_underlying(event.get_body<Instrument>().id)};
+    case EventType::kCredentialChanged:
+      return {event.type, event.get_body<Credential>().username, 0};
+    case EventType::kAccountBound: {
+      const auto binding = event.get_body<AccountBinding>();
+      return {event.type, binding.username, binding.user_ref_index};
+    }
+    default:
+      return {event.type, {}, 0};
+  }
+}
+
+ReferenceData::ReferenceData(const Genesis& genesis)
+    : firms_{genesis.firms}, market_state_{genesis.market} {
+  market_state_.engine_count = genesis.engine_count;
   for (const Instrument& instrument : genesis.instruments) {
     set_instrument(instrument);
   }
@@ -29,7 +46,7 @@ void ReferenceData::apply_event(const StreamEvent& event) {
     default:
       KESTREL_ASSERT(event.type == EventType::kMarketChanged, "event {} has type {}",
                      event.sequence, event.type);
-      market_state_ = event.get_body<MarketState>();
+      set_market_state(event.get_body<MarketState>());
   }
 }
 
@@ -43,6 +60,13 @@ void ReferenceData::set_instrument(const Instrument& instrument) {
   instruments_.resize(std::max(instruments_.size(), index + 1));
   instruments_[index] = instrument;
   instrument_ids_[std::bit_cast<std::uint64_t>(instrument.symbol)] = instrument.id;
+}
+
+void ReferenceData::set_market_state(MarketState market_state) {
+  if (market_state.engine_count == 0) {
+    market_state.engine_count = market_state_.engine_count;
+  }
+  market_state_ = market_state;
 }
 
 void ReferenceData::bind_account(const AccountBinding& binding) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "core/reference_data.h"
@@ -12,7 +13,12 @@
 
 namespace kestrel {
 
-/// Instruments, logins and the market state: genesis plus the stream's reference events.
+/// What a reference event sets. An event makes every earlier one with the same key redundant.
+using ReferenceKey = std::tuple<EventType, Username, std::uint16_t>;
+
+[[nodiscard]] ReferenceKey get_reference_key(const StreamEvent& event);
+
+/// Instruments, firms, logins and the market state: genesis plus the stream's reference events.
 /// Pointers and references to instruments are valid until the next apply_event.
 class ReferenceData {
  public:
@@ -36,15 +42,19 @@ class ReferenceData {
 
   [[nodiscard]] std::span<const Instrument> get_instruments() const { return instruments_; }
   [[nodiscard]] const std::map<Username, Login>& get_logins() const { return logins_; }
+  [[nodiscard]] std::span<const Firm> get_firms() const { return firms_; }
+  /// Its `engine_count` is never 0.
   [[nodiscard]] MarketState get_market_state() const { return market_state_; }
 
  private:
   void set_instrument(const Instrument& instrument);
   void bind_account(const AccountBinding& binding);
+  void set_market_state(MarketState market_state);
 
   std::vector<Instrument> instruments_;
   boost::unordered_flat_map<std::uint64_t, InstrumentId> instrument_ids_;  // By symbol.
   std::map<Username, Login> logins_;
+  std::vector<Firm> firms_;
   MarketState market_state_;
 };
 

@@ -33,8 +33,14 @@ const char* describe_status(RequestStatus status) {
     case RequestStatus::kRequestIdConflict:
       return "the request id was already used for a different request";
     case RequestStatus::kRequestIdExpired:
-      return "the request id matches a transfer whose outcome has expired; check the audit log "
-             "before you use a new id";
+      return "the request id has expired; check the audit record before you use a new id";
+    case RequestStatus::kRequestTableFull:
+      return "the table of request ids is full; a generated id has a table of its own, from which "
+             "ids expire";
+    case RequestStatus::kSequencesExhausted:
+      return "this generation has used its sequence numbers; run `kestrel cluster new-generation`";
+    case RequestStatus::kUnconfirmed:
+      return "the request is committed, but not every engine has applied it";
     case RequestStatus::kUnavailable:
       return "the account is unavailable; retry with the same request id";
     case RequestStatus::kLoginExists:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
 #include "core/flag.h"
@@ -31,7 +32,8 @@ struct Trade {
   TradeParty taker;
 };
 
-/// Forwards kInstrumentChanged, kMarketChanged, kAccountKilled or kMassCancelOrdered.
+/// Forwards kInstrumentChanged, kMarketChanged, kAccountKilled, kMassCancelOrdered or a control:
+/// kLimitsChanged, kSymbolRestricted or kLoginDisabled. No two commands share a sequence.
 struct EngineCommand {
   MessageType type = MessageType::kEngineCommand;
   std::array<std::uint8_t, 7> padding{};
@@ -90,6 +92,7 @@ struct WithdrawalDecision {
   Epoch epoch{};  // Under which the gateway decided.
   RequestId request_id{};
   Money amount;
+  Sequence sequence{};  // The request's.
 };
 
 /// Which part of an existing instrument a kInstrumentChanged request replaces.
@@ -109,11 +112,11 @@ struct KeptFields {
   std::uint8_t mask = 0;
 };
 
-/// Bounds the time for which one batch occupies the sequencer.
+/// Bounds the memory of a batch, and the time for which it delays trade reports.
 inline constexpr std::size_t kMaxAdminBatchSize = 100'000;
 
 /// Asks the sequencer to validate, complete and publish `event`. Every outcome but kUnavailable is
-/// final for `request_id`: a duplicate gets the original status and sequence.
+/// final for the request's id: a duplicate gets the original status and sequence.
 ///
 /// Consecutive requests with one id form a batch, which applies entirely or not at all. Only
 /// accounts, limits, instruments, credentials and bindings can be batched.
@@ -130,9 +133,20 @@ struct AdminRequest {
   std::array<std::uint8_t, 3> padding{};
   RequestId request_id{};
   StreamEvent event;
+  // CompletedRequest::request_hash covers only the fields above, as it did in the first release.
+  std::uint64_t request_id_high = 0;  // See CompletedRequest.
+  Date request_date{};
+  std::uint8_t engine_count = 0;  // In the sender's config. A market open adds the new engines.
+  std::array<std::uint8_t, 5> tail_padding{};
 };
 
-/// Sent once the request has taken effect at every engine that it concerns.
+/// Returns the part of `request` that tells a duplicate from another request with the same id.
+[[nodiscard]] inline Bytes get_hashed_bytes(const AdminRequest& request) {
+  return to_bytes(request).first(offsetof(AdminRequest, request_id_high));
+}
+
+/// The final reply is sent once the request has taken effect at every engine that it concerns.
+/// Until then, a reply with kUnconfirmed reports each change of `unconfirmed_engines`.
 struct AdminReply {
   MessageType type = MessageType::kAdminReply;
   RequestStatus status{};
@@ -141,6 +155,7 @@ struct AdminReply {
   std::uint32_t refused_index = 0;  // Within the batch.
   RequestId request_id{};
   Sequence sequence{};
+  EngineMask unconfirmed_engines = 0;
 };
 
 }  // namespace kestrel

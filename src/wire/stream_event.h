@@ -24,7 +24,9 @@ enum class EventType : std::uint8_t {
   kAccountKilled,      // EpochChange: the sequencer holds the epoch itself.
   kAccountReinstated,  // None.
   kMassCancelOrdered,  // MassCancelOrder
-  kFilledReset,        // None. Sets `filled` to zero for a new trading day.
+  kFilledReset,        // FilledReset. Sets `filled` to zero for a new trading day.
+  kKillConfirmed,      // None. Every engine has applied the kill.
+  kLoginDisabled,  // Username. Follows the kCredentialChanged, for each of the login's accounts.
   // Reference data: `account_id` is kNoAccount.
   kInstrumentChanged = 64,  // Instrument
   kCredentialChanged,       // Credential
@@ -48,12 +50,18 @@ struct TradeReport {
 struct EpochChange {
   Epoch epoch{};
   GatewayId previous_owner = kNoGateway;
-  std::array<std::uint8_t, 6> padding{};
+  Flag is_confirmation_due = false;  // A kKillConfirmed will follow this kill.
+  std::array<std::uint8_t, 5> padding{};
+};
+
+struct FilledReset {
+  MoneyCounter carried_position;  // The new AccountLedger::carried_position.
 };
 
 struct Transfer {
   RequestId request_id{};
   Money amount;
+  std::uint64_t request_id_high = 0;  // See CompletedRequest.
 };
 
 struct SymbolRestriction {

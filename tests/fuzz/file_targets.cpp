@@ -99,7 +99,7 @@ void run_genesis(Bytes input) {
     std::memcpy(&contents[kGenesisChecksumOffset], &checksum, sizeof(checksum));
   }
   write_file(path, contents);
-  if (const auto genesis = load_genesis(path)) {
+  if (const auto genesis = load_genesis(path, kMaxEngineCount)) {
     std::ignore = compute_fingerprint(*genesis, 1);
   }
 }

@@ -12,8 +12,9 @@ constexpr Password kPassword = *pad_text<Password>("SECRET");
 constexpr bench::WorkloadConfig kWorkload{.rates = {.rate = 1e6}, .seed = 1};
 
 Genesis make_genesis(const RecordedLoadConfig& config) {
-  Genesis genesis{.instruments =
-                      bench::generate_instruments(config.instrument_count, kWorkload.seed)};
+  Genesis genesis{
+      .instruments = bench::generate_instruments(config.instrument_count, kWorkload.seed),
+      .engine_count = static_cast<std::uint8_t>(config.cluster.engine_count)};
   for (Instrument& instrument : genesis.instruments) {
     instrument.engine_id =
         static_cast<EngineId>(to_underlying(instrument.id) % config.cluster.engine_count);

@@ -142,6 +142,9 @@ void AdminClient::resend_unanswered_requests() {
 
 void AdminClient::on_reply(const AdminReply& reply) {
   spdlog::debug("admin reply {}: {}", reply.request_id, describe_status(reply.status));
+  if (reply.status == RequestStatus::kUnconfirmed) {
+    return;
+  }
   Request& request = requests_.at(reply.request_id);
   const auto sequence =
       reply.status == RequestStatus::kOk ? std::optional{reply.sequence} : std::nullopt;
@@ -191,8 +194,17 @@ void AdminClient::check_success(const Request& request, Sequence sequence) const
   using enum EventType;
   const Checks& checks = truth_.environment.checks;
   const RequestId request_id = request.batch.front().request_id;
-  // The events of a batch are consecutive, and the reply names the last.
-  Sequence part_sequence{to_underlying(sequence) - request.batch.size()};
+  // The events of a batch are consecutive. The reply names the last, or the kLoginDisabled events
+  // that follow it.
+  const auto has_type = [&](Sequence event_sequence, EventType type) {
+    const StreamEvent* const event = truth_.find_event(event_sequence);
+    return event != nullptr && event->type == type;
+  };
+  Sequence part_sequence = sequence;
+  while (has_type(part_sequence, kLoginDisabled)) {
+    part_sequence = part_sequence - 1;
+  }
+  part_sequence = part_sequence - request.batch.size();
   for (const AdminRequest& part : request.batch) {
     part_sequence = part_sequence + 1;
     checks.require(is_event_of_request(truth_.find_event(part_sequence), part.event),
@@ -200,7 +212,9 @@ void AdminClient::check_success(const Request& request, Sequence sequence) const
                    request_id, part_sequence);
   }
   const StreamEvent& expected = request.batch.front().event;
-  if (expected.type == kAccountKilled || expected.type == kMassCancelOrdered) {
+  if (expected.type == kAccountKilled || expected.type == kMassCancelOrdered ||
+      expected.type == kLimitsChanged || expected.type == kSymbolRestricted ||
+      expected.type == kMarketChanged || has_type(sequence, kLoginDisabled)) {
     checks.require(std::ranges::min(truth_.command_sequences) >= sequence, Check::kProtocol,
                    "admin request {} was confirmed before every engine committed it", request_id);
   }

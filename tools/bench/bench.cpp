@@ -126,7 +126,7 @@ Result<RunRecord> run_on_deployment(const BenchOptions& options, const Deploymen
       deployment,
       {.stop_with_parent = owns_cluster, .remove_directory = options.cluster_directory.empty()});
   KESTREL_RETURN_IF_ERROR(cluster);
-  const auto genesis = load_genesis(deployment.genesis_path);
+  const auto genesis = load_genesis(deployment);
   KESTREL_RETURN_IF_ERROR(genesis);
   auto plan = plan_load(options, deployment, *genesis);
   KESTREL_RETURN_IF_ERROR(plan);

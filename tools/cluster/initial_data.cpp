@@ -99,6 +99,7 @@ Result<InitialData> build_initial_data(const Profile& profile, const ClusterOpti
   data.credentials = generate_credentials(*accounts, broker_count);
   data.genesis.accounts = std::move(*accounts);
   data.genesis.instruments = std::move(*instruments);
+  data.genesis.engine_count = static_cast<std::uint8_t>(profile.engine_count);
   for (const auto& [username, password, account_ids] : data.credentials) {
     const Credential credential{.username = username,
                                 .password_hash = hash_password(password_key, username, password)};

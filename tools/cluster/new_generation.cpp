@@ -24,7 +24,7 @@ Result<> check_is_successor(const fs::path& genesis_path, unsigned next_generati
       !fs::exists(get_archive_path(genesis_path, next_generation + 1))) {
     return {};
   }
-  const auto genesis = load_genesis(genesis_path);
+  const auto genesis = load_genesis(genesis_path, kMaxEngineCount);
   KESTREL_RETURN_IF_ERROR(genesis);
   if (genesis->generation + 1U != next_generation) {
     return make_error("{} is generation {}, which generation {} does not follow",
@@ -58,7 +58,7 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster,
           deployment.find_node(make_sequencer_node(index))->data_directory);
     }
   }
-  return load_genesis(deployment.genesis_path).and_then([&](const Genesis& genesis) {
+  return load_genesis(deployment).and_then([&](const Genesis& genesis) {
     return recover_surviving_state(deployment.cluster, genesis, source_directories);
   });
 }

@@ -1,5 +1,7 @@
 #include "cluster/surviving_state.h"
 
+#include <xxhash.h>
+
 #include "channel/command_reader.h"
 #include "replication/applier.h"
 #include "sequencer/sequencer.h"
@@ -114,6 +116,9 @@ Result<> replay_log(Source& source, ChannelTable& channels, Sequencer& sequencer
         sequencer.on_channel_closed(header.peer);
       }
       sequencer.on_messages(header.peer, delivery.messages, {entry->header.time});
+      while (sequencer.has_unfinished_command()) {
+        sequencer.resume_command();
+      }
     }
   }
   return {};
@@ -124,22 +129,30 @@ void record_transfer(const StreamEvent& event, RequestLog& requests) {
   if (!is_transfer(event)) {
     return;
   }
-  const auto [request_id, amount] = event.get_body<Transfer>();
+  const auto [request_id, amount, request_id_high] = event.get_body<Transfer>();
   const AdminRequest request{
       .request_id = request_id,
       .event = make_event(event.type, event.account_id, Transfer{.amount = amount})};
+  const Bytes hashed_bytes = get_hashed_bytes(request);
   requests.add_request({.request_id = request_id,
-                        .request_hash = compute_request_hash({&request, 1}),
+                        .request_hash = XXH3_64bits(hashed_bytes.data(), hashed_bytes.size()),
                         .sequence = event.sequence,
-                        .is_transfer = true});
+                        .is_transfer = true,
+                        .request_id_high = request_id_high});
 }
 
 /// No order survives, so no reservation does, and a day that was closing is closed.
-Genesis make_genesis(const ExchangeState& state, std::uint8_t generation) {
-  Genesis genesis{.generation = generation,
-                  .instruments = {state.get_instruments().begin(), state.get_instruments().end()},
-                  .logins = state.list_logins(),
-                  .market = state.get_market()};
+Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
+  const ReferenceData& data = state.get_reference_data();
+  Genesis genesis{
+      .generation = static_cast<std::uint8_t>(state.get_generation() + 1),
+      .instruments = {data.get_instruments().begin(), data.get_instruments().end()},
+      .market = state.get_market(),
+      .firms = {data.get_firms().begin(), data.get_firms().end()},
+      .engine_count = std::max<std::uint8_t>(engine_count, state.get_market().engine_count)};
+  for (const auto& [username, login] : data.get_logins()) {
+    genesis.logins.push_back(login);
+  }
   if (genesis.market.phase == MarketPhase::kClosing) {
     genesis.market.phase = MarketPhase::kClosed;
   }
@@ -151,7 +164,9 @@ Genesis make_genesis(const ExchangeState& state, std::uint8_t generation) {
                                 ledger.filled,
                                 ledger.limits,
                                 ledger.is_killed,
-                                {restricted.begin(), restricted.end()}});
+                                {restricted.begin(), restricted.end()},
+                                state.get_ledgers().get_net_filled(index),
+                                ledger.firm_id});
   }
   return genesis;
 }
@@ -177,7 +192,7 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   while (!conflict_sequence) {
     const auto event = find_journaled_event(sources, state.get_last_sequence() + 1);
     if (!event) {
-      SurvivingState result{make_genesis(state, context.genesis.generation + 1),
+      SurvivingState result{make_genesis(state, context.config.engine_count),
                             state.get_last_sequence()};
       requests.copy_to_genesis(result.next_genesis);
       std::ranges::transform(sources, std::back_inserter(result.sources), &Source::summary);

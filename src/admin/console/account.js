@@ -43,7 +43,8 @@ function renderAccount(account) {
   const {owner} = account;
   // All amounts come from one source, so that they reflect one sequence.
   const amounts = owner.balance === undefined ? account : owner;
-  const [state, className] = account.killed ? ["killed", "error"] : OWNER_STATES[owner.state];
+  const killState = account.kill_pending ? "kill not yet confirmed" : account.killed && "killed";
+  const [state, className] = killState ? [killState, "error"] : OWNER_STATES[owner.state];
   renderInto("account-state", makeBadge(state, className));
   getElement("kill").hidden = account.killed;
   getElement("reinstate").hidden = !account.killed;

@@ -43,10 +43,16 @@ async function callApi(target, options = {}) {
 
 const fetchQuery = (path, values = {}) => callApi(`${path}?${new URLSearchParams(values)}`);
 
+// The date lets the sequencer drop the id after 30 days.
+function generateRequestId() {
+  const date = new Date().toISOString().slice(0, 10).replaceAll("-", "");
+  const words = crypto.getRandomValues(new BigUint64Array(2));
+  return `auto-${date}-${Array.from(words, (word) => word.toString(16).padStart(16, "0")).join("")}`;
+}
+
 // Every attempt has the same request id, so the action applies once.
 function sendAction(path, values) {
-  const requestId = crypto.getRandomValues(new BigUint64Array(1))[0].toString(16);
-  const body = JSON.stringify({...values, request_id: requestId, operator: "console"});
+  const body = JSON.stringify({...values, request_id: generateRequestId(), operator: "console"});
   return callApi(path, {method: "POST", body});
 }
 

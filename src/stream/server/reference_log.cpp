@@ -5,7 +5,7 @@
 namespace kestrel {
 
 void ReferenceLog::append_event(const StreamEvent& event) {
-  events_.erase(std::exchange(sequences_[get_key(event)], event.sequence));
+  events_.erase(std::exchange(sequences_[get_reference_key(event)], event.sequence));
   events_.emplace(event.sequence, event);
 }
 
@@ -16,21 +16,6 @@ std::vector<StreamEvent> ReferenceLog::read_events(Sequence after, std::size_t m
     events.push_back(entry->second);
   }
   return events;
-}
-
-ReferenceLog::Key ReferenceLog::get_key(const StreamEvent& event) {
-  switch (event.type) {
-    case EventType::kInstrumentChanged:
-      return {event.type, {}, to_underlying(event.get_body<Instrument>().id)};
-    case EventType::kCredentialChanged:
-      return {event.type, event.get_body<Credential>().username, 0};
-    case EventType::kAccountBound: {
-      const auto binding = event.get_body<AccountBinding>();
-      return {event.type, binding.username, binding.user_ref_index};
-    }
-    default:
-      return {event.type, {}, 0};
-  }
 }
 
 }  // namespace kestrel

@@ -2,10 +2,9 @@
 
 #include <cstdint>
 #include <map>
-#include <tuple>
 #include <vector>
 
-#include "wire/stream_event.h"
+#include "stream/reference_data.h"
 
 namespace kestrel {
 
@@ -18,12 +17,8 @@ class ReferenceLog {
   [[nodiscard]] std::vector<StreamEvent> read_events(Sequence after, std::size_t max_count) const;
 
  private:
-  using Key = std::tuple<EventType, Username, std::uint16_t>;  // What an event sets.
-
-  static Key get_key(const StreamEvent& event);
-
   std::map<Sequence, StreamEvent> events_;
-  std::map<Key, Sequence> sequences_;
+  std::map<ReferenceKey, Sequence> sequences_;
 };
 
 }  // namespace kestrel

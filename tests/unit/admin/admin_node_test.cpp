@@ -15,7 +15,7 @@ class AdminNodeTest : public testing::Test {
  protected:
   void submit_request(std::uint64_t request_id, EventType type) {
     const AdminRequest request{.event = {.type = type}};
-    node_.submit_batch(RequestId{request_id}, {&request, 1},
+    node_.submit_batch({RequestId{request_id}}, {&request, 1},
                        [this](const AdminReply& reply) { statuses_.push_back(reply.status); });
   }
 

@@ -18,7 +18,7 @@ using testing::HasSubstr;
 
 TEST_F(InitTest, ClientPasswordsMatchTheHashesThatNodesStore) {
   const Deployment deployment = init_cluster(directory_, {}).value();
-  const Genesis genesis = load_genesis(deployment.genesis_path).value();
+  const Genesis genesis = load_genesis(deployment).value();
   const std::string genesis_bytes = read_whole_file(deployment.genesis_path).value();
   const auto credentials = load_credentials(directory_ / kCredentialsFileName).value();
   ASSERT_EQ(credentials.size(), 104U);
@@ -40,10 +40,11 @@ TEST_F(InitTest, BrokerLoginsCoverEachAccountOnce) {
         {"fleet", 40'000U, 168U},
         {"scale", 400'000U, 1'600U}}) {
     ASSERT_TRUE(init_cluster(directory_ / profile, {.profile = profile}));
-    const Genesis genesis = load_genesis(directory_ / profile / "genesis.bin").value();
+    const Genesis genesis =
+        load_genesis(directory_ / profile / "genesis.bin", kMaxEngineCount).value();
     std::set<Username> usernames;
     std::vector<int> broker_counts(account_count);
-    for (const auto& [credential, account_ids] : genesis.logins) {
+    for (const auto& [credential, account_ids, firm_id] : genesis.logins) {
       usernames.insert(credential.username);
       ASSERT_LE(account_ids.size(), 250U);
       for (const AccountId account_id : account_ids) {
@@ -81,7 +82,7 @@ TEST_F(InitTest, ImportedAccountsGetOnlyTheirOwnLogins) {
   const auto path = write_file("accounts.csv", "account_id,balance\n7,1\n9,1\n");
   const Deployment deployment = init_cluster(directory_, {.accounts_path = path}).value();
   EXPECT_FALSE(deployment.has_test_accounts);
-  const Genesis genesis = load_genesis(deployment.genesis_path).value();
+  const Genesis genesis = load_genesis(deployment).value();
   ASSERT_EQ(genesis.logins.size(), 2U);
   EXPECT_EQ(genesis.logins[0].account_ids, std::vector{AccountId{7}});
   EXPECT_EQ(genesis.logins[1].account_ids, std::vector{AccountId{9}});

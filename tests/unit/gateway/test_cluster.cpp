@@ -29,6 +29,7 @@ void TestSockets::close(ConnectionId connection_id) {
 
 TestCluster::TestCluster(const ClusterConfig& config, Genesis genesis)
     : config_{config}, genesis_{std::move(genesis)} {
+  genesis_.engine_count = static_cast<std::uint8_t>(config.engine_count);
   for (std::uint16_t index = 0; index < 2; ++index) {
     Process& gateway = add_process(make_gateway_node(GatewayId{index}));
     gateway.node = std::make_unique<Gateway>(*gateway.context, gateway.connections);
@@ -123,7 +124,7 @@ void TestCluster::on_admin_datagram(const Datagram& datagram) {
     if (reply->status == RequestStatus::kUnavailable &&
         request.event.type == EventType::kAccountReinstated) {
       admin_channel_->send_message(request);  // The admin node retries too.
-    } else {
+    } else if (reply->status != RequestStatus::kUnconfirmed) {
       admin_statuses_[reply->request_id] = reply->status;
     }
   }

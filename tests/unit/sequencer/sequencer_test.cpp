@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "support/service_harness.h"
 
 namespace kestrel {
@@ -10,7 +12,16 @@ namespace {
 constexpr NodeId kAdmin{Role::kAdmin};
 constexpr NodeId kGatewayA = make_gateway_node(GatewayId{0});
 constexpr NodeId kGatewayB = make_gateway_node(GatewayId{1});
+constexpr NodeId kEngine = make_engine_node(EngineId{0});
 constexpr AccountId kAccount{7};
+constexpr AccountId kOtherAccount{70};
+constexpr Username kUsername = *pad_text<Username>("NORTH");
+constexpr Date kToday{20'000};
+constexpr WallTime kNow{std::chrono::days{to_underlying(kToday)}};
+
+StreamEvent make_market_change(MarketPhase phase) {
+  return make_event(EventType::kMarketChanged, kNoAccount, MarketState{.phase = phase});
+}
 
 class SequencerTest : public testing::Test {
  protected:
@@ -25,7 +36,20 @@ class SequencerTest : public testing::Test {
     const ByteBuffer checkpoint = serialize_state(*sequencer_);
     Bytes bytes = checkpoint;
     sequencer_.emplace(harness_.context, harness_.channels, sink_).load_state(bytes);
-    sequencer_->on_messages(peer, to_bytes(message), {});
+    apply_messages(peer, to_bytes(message));
+  }
+
+  /// Returns the most events that one slice published.
+  std::size_t apply_messages(NodeId peer, Bytes messages) {
+    std::size_t event_count = events_.size();
+    sequencer_->on_messages(peer, messages, {.wall = kNow});
+    std::size_t max_count = events_.size() - event_count;
+    while (sequencer_->has_unfinished_command()) {
+      event_count = events_.size();
+      sequencer_->resume_command();
+      max_count = std::max(max_count, events_.size() - event_count);
+    }
+    return max_count;
   }
 
   AcquireReply acquire_account(NodeId gateway, Epoch expected_epoch = {}) {
@@ -54,7 +78,8 @@ class SequencerTest : public testing::Test {
     return {.account_id = request.account_id,
             .epoch = request.epoch,
             .request_id = request.request_id,
-            .amount = request.amount};
+            .amount = request.amount,
+            .sequence = request.sequence};
   }
 
   void confirm_commands(std::uint8_t engine_index) {
@@ -64,11 +89,32 @@ class SequencerTest : public testing::Test {
     }
   }
 
-  AdminReply take_reply(NodeId peer = kAdmin) {
-    return harness_.take_messages<AdminReply>(peer).at(0);
+  void confirm_all_commands() {
+    for (std::uint8_t index = 0; index < sequencer_->get_state().get_market().engine_count;
+         ++index) {
+      confirm_commands(index);
+    }
   }
 
-  ServiceHarness harness_{make_sequencer_node(), {.accounts = {{kAccount, Money{1'000}}}}};
+  void close_market(std::uint64_t request_id) {
+    send_request(request_id, make_market_change(MarketPhase::kClosing));
+    confirm_all_commands();
+  }
+
+  /// Returns the newest reply.
+  AdminReply take_reply(NodeId peer = kAdmin) {
+    const auto replies = harness_.take_messages<AdminReply>(peer);
+    return replies.at(replies.size() - 1);
+  }
+
+  AccountLedger get_ledger() const { return sequencer_->get_state().find_ledger(kAccount).value(); }
+
+  ServiceHarness harness_{
+      make_sequencer_node(),
+      {.instruments =
+           {{*pad_text<Symbol>("ACME"), {}, {}, false, Price{1}, Price{1}, Price{9}, Price{9}}},
+       .accounts = {{kAccount, Money{1'000}}, {kOtherAccount, Money{1'000}}},
+       .logins = {{{kUsername}, {kAccount, kOtherAccount}}}}};
   std::vector<StreamEvent> events_;
   EventSink sink_{
       [this](EventSpan events) { events_.insert(events_.end(), events.begin(), events.end()); }};
@@ -98,40 +144,59 @@ TEST_F(SequencerTest, DepositAppliesOnceAndItsIdCannotBeReused) {
   EXPECT_EQ(events_.size(), 1U);
 }
 
-TEST_F(SequencerTest, StateStopsGrowingAndEvictedTransfersAreRefused) {
+TEST_F(SequencerTest, RepeatsChangeNothingAfterManyRequestsAndInTheNextGeneration) {
   acquire_account(kGatewayA);
   send_transfer(1, EventType::kDeposit, Money{5});
   send_transfer(2, EventType::kWithdrawal, Money{5});
   send_message(kGatewayA, take_withdrawal(kGatewayA));
-  AdminRequest deposit{
-      .request_id = RequestId{2},
-      .event = make_event(EventType::kDeposit, kAccount, Transfer{.amount = Money{1}})};
-  const auto fill_request_log = [&] {
-    for (std::size_t index = 0; index < RequestLog::kCapacity; ++index) {
-      deposit.request_id = RequestId{to_underlying(deposit.request_id) + 1};
-      sequencer_->on_messages(kAdmin, to_bytes(deposit), {});
-    }
-    harness_.take_messages<AdminReply>(kAdmin);
-    return serialize_state(*sequencer_).size();
-  };
-  const std::size_t state_size = fill_request_log();
-  EXPECT_EQ(fill_request_log(), state_size);
-  ASSERT_EQ(events_.size(), 3 + 2 * RequestLog::kCapacity);
+  send_request(3, {.account_id = kAccount, .type = EventType::kAccountReinstated});
+  close_market(4);
+  send_request(5, make_market_change(MarketPhase::kOpen));
+  close_market(6);
+  AdminRequest deposit{.event =
+                           make_event(EventType::kDeposit, kAccount, Transfer{.amount = Money{1}})};
+  for (std::uint64_t request_id = 10; request_id < 110'000; ++request_id) {
+    deposit.request_id = RequestId{request_id};
+    apply_messages(kAdmin, to_bytes(deposit));
+  }
+  EXPECT_EQ(take_reply().status, RequestStatus::kOk);
 
   const auto expect_repeats_change_nothing = [&] {
     events_.clear();
-    send_transfer(1, EventType::kDeposit, Money{5});
-    EXPECT_EQ(take_reply().status, RequestStatus::kRequestIdExpired);
-    send_transfer(2, EventType::kWithdrawal, Money{5});
-    EXPECT_EQ(take_reply().status, RequestStatus::kRequestIdExpired);
-    send_message(kAdmin, deposit);
-    EXPECT_TRUE(take_reply().is_duplicate);
+    for (const auto& [request_id, event] :
+         {std::pair{1, make_event(EventType::kDeposit, kAccount, Transfer{.amount = Money{5}})},
+          {2, make_event(EventType::kWithdrawal, kAccount, Transfer{.amount = Money{5}})},
+          {3, {.account_id = kAccount, .type = EventType::kAccountReinstated}},
+          {5, make_market_change(MarketPhase::kOpen)}}) {
+      apply_messages(kAdmin,
+                     to_bytes(AdminRequest{.request_id = RequestId(request_id), .event = event}));
+      const AdminReply reply = take_reply();
+      EXPECT_TRUE(reply.is_duplicate && reply.status == RequestStatus::kOk) << request_id;
+    }
     EXPECT_TRUE(events_.empty());
   };
   expect_repeats_change_nothing();
   sequencer_->get_request_log().copy_to_genesis(harness_.genesis);
   sequencer_.emplace(harness_.context, harness_.channels, sink_);
   expect_repeats_change_nothing();
+}
+
+TEST_F(SequencerTest, ExpiredIdIsRefusedUnlessItIsAKill) {
+  std::uint64_t request_id = 0;
+  const auto send_dated_request = [&](EventType type, int age_days) {
+    send_message(kAdmin, AdminRequest{.request_id = RequestId{++request_id},
+                                      .event = {.account_id = kAccount, .type = type},
+                                      .request_date = Date(to_underlying(kToday) - age_days)});
+    confirm_all_commands();
+    return take_reply().status;
+  };
+  EXPECT_EQ(send_dated_request(EventType::kAccountReinstated, -400), RequestStatus::kOk);
+  EXPECT_EQ(send_dated_request(EventType::kAccountReinstated, 0), RequestStatus::kOk);
+  EXPECT_EQ(send_dated_request(EventType::kAccountReinstated, 30), RequestStatus::kOk);
+  EXPECT_EQ(send_dated_request(EventType::kAccountReinstated, 31),
+            RequestStatus::kRequestIdExpired);
+  EXPECT_EQ(send_dated_request(EventType::kAccountKilled, 31), RequestStatus::kOk);
+  EXPECT_TRUE(get_ledger().is_killed);
 }
 
 TEST_F(SequencerTest, RefusesAmountsOutOfRange) {
@@ -163,9 +228,14 @@ TEST_F(SequencerTest, WithdrawalCommitsOnlyUnderTheCurrentEpoch) {
 TEST_F(SequencerTest, KillSwitchRepliesAfterEveryEngineAndBlocksGrants) {
   send_request(1, {.account_id = kAccount, .type = EventType::kAccountKilled});
   confirm_commands(0);
-  EXPECT_TRUE(harness_.take_messages<AdminReply>(kAdmin).empty());
+  EXPECT_EQ(take_reply().status, RequestStatus::kUnconfirmed);
+  EXPECT_FALSE(get_ledger().is_kill_confirmed());
   confirm_commands(1);
   EXPECT_EQ(take_reply().status, RequestStatus::kOk);
+  EXPECT_TRUE(get_ledger().is_kill_confirmed());
+  send_request(3, {.account_id = kAccount, .type = EventType::kAccountKilled});
+  EXPECT_TRUE(get_ledger().is_kill_confirmed());
+  confirm_all_commands();
   EXPECT_EQ(acquire_account(kGatewayA).status, RequestStatus::kAccountKilled);
   send_request(2, {.account_id = kAccount, .type = EventType::kAccountReinstated});
   EXPECT_EQ(acquire_account(kGatewayA).status, RequestStatus::kOk);
@@ -241,6 +311,167 @@ TEST_F(SequencerTest, ClosedChannelDiscardsItsPartialBatch) {
   send_batch(1, {make_creation(9)});
   ASSERT_EQ(events_.size(), 1U);
   EXPECT_EQ(events_[0].account_id, AccountId{9});
+}
+
+TEST_F(SequencerTest, ControlIsConfirmedOnlyByEveryEnginesLastCommand) {
+  const StreamEvent controls[] = {
+      make_event(EventType::kLimitsChanged, kAccount, AccountLimits{Money{1}}),
+      make_event(EventType::kSymbolRestricted, kAccount, SymbolRestriction{}),
+      make_event(EventType::kCredentialChanged, kNoAccount, Credential{kUsername, false})};
+  std::vector<AccountId> account_ids;
+  for (const StreamEvent& control : controls) {
+    send_request(to_underlying(control.type), control);
+    EXPECT_EQ(take_reply().unconfirmed_engines, 0b11U);
+    confirm_commands(1);
+    for (const EngineCommand& command : harness_.take_messages<EngineCommand>(kEngine)) {
+      send_request(to_underlying(control.type), control);
+      const AdminReply reply = take_reply();
+      EXPECT_EQ(reply.status, RequestStatus::kUnconfirmed);
+      EXPECT_EQ(reply.unconfirmed_engines, 0b01U);
+      account_ids.push_back(command.event.account_id);
+      send_message(kEngine, CommandApplied{.sequence = command.event.sequence});
+    }
+    EXPECT_EQ(take_reply().status, RequestStatus::kOk);
+  }
+  EXPECT_THAT(account_ids, testing::ElementsAre(kAccount, kAccount, kAccount, kOtherAccount));
+}
+
+TEST_F(SequencerTest, WithdrawalDecisionThatPredatesAControlIsRefused) {
+  acquire_account(kGatewayA);
+  send_transfer(1, EventType::kWithdrawal, Money{600});
+  const WithdrawalDecision stale_decision = take_withdrawal(kGatewayA);
+  send_request(2, make_event(EventType::kLimitsChanged, kAccount, AccountLimits{}));
+  send_message(kGatewayA, stale_decision);
+  EXPECT_EQ(take_reply().status, RequestStatus::kUnavailable);
+
+  send_transfer(1, EventType::kWithdrawal, Money{600});
+  const WithdrawalDecision decision = take_withdrawal(kGatewayA);
+  send_message(kGatewayA, stale_decision);
+  EXPECT_EQ(take_reply(kGatewayA).status, RequestStatus::kUnavailable);
+  EXPECT_EQ(get_ledger().balance, Money{1'000});
+  send_message(kGatewayA, decision);
+  EXPECT_EQ(get_ledger().balance, Money{400});
+}
+
+TEST_F(SequencerTest, KilledAccountCanWithdrawWhatItsLastTradeLeaves) {
+  send_request(1, {.account_id = kAccount, .type = EventType::kAccountKilled});
+  confirm_commands(1);
+  send_transfer(2, EventType::kWithdrawal, Money{901});
+  EXPECT_EQ(take_reply().status, RequestStatus::kUnavailable);
+  send_message(
+      kEngine,
+      Trade{.quantity = 20, .price = Price{5}, .maker = {kAccount}, .taker = {kOtherAccount}});
+  confirm_commands(0);
+  send_transfer(2, EventType::kWithdrawal, Money{901});
+  EXPECT_EQ(take_reply().status, RequestStatus::kInsufficientBalance);
+  send_transfer(3, EventType::kWithdrawal, Money{900});
+  EXPECT_EQ(take_reply().status, RequestStatus::kOk);
+  EXPECT_EQ(get_ledger().balance, Money{100});
+}
+
+TEST_F(SequencerTest, OnlyAMarketOpenAddsEnginesWhateverTheConfigSays) {
+  harness_.config.engine_count = 5;
+  const Instrument instrument{
+      *pad_text<Symbol>("NEW"), {}, EngineId{2}, false, Price{1}, Price{1}, Price{9}};
+  close_market(1);
+  EXPECT_EQ(sequencer_->get_state().get_market().phase, MarketPhase::kClosed);
+  send_request(2, make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
+  EXPECT_EQ(take_reply().status, RequestStatus::kInvalidArgument);
+  send_message(kAdmin, AdminRequest{.request_id = RequestId{3},
+                                    .event = make_market_change(MarketPhase::kOpen),
+                                    .engine_count = 3});
+  EXPECT_EQ(take_reply().unconfirmed_engines, 0b111U);
+  send_request(4, make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
+  confirm_all_commands();
+  EXPECT_EQ(take_reply().status, RequestStatus::kOk);
+}
+
+TEST_F(SequencerTest, MarketOpenCarriesThePositionOfEarlierDays) {
+  for (std::uint64_t day = 1; day <= 2; ++day) {
+    send_message(kEngine, Trade{.maker_side = Side::kSellShort,
+                                .taker_side = Side::kBuy,
+                                .quantity = 2,
+                                .price = Price{5},
+                                .maker = {kAccount},
+                                .taker = {kOtherAccount}});
+    close_market(2 * day);
+    send_request(2 * day + 1, make_market_change(MarketPhase::kOpen));
+    EXPECT_EQ(get_ledger().carried_position - MoneyCounter{}, Money{-10 * std::int64_t(day)});
+  }
+}
+
+TEST_F(SequencerTest, LongRequestsRunInSlicesAndLaterMessagesWait) {
+  constexpr std::uint32_t kCount = 2'000;
+  ByteBuffer messages;
+  ByteBuffer trades;
+  for (std::uint32_t id = 100; id < 100 + kCount; ++id) {
+    append_value(messages, AdminRequest{.is_continued = true, .event = make_creation(id)});
+    append_value(
+        trades,
+        Trade{
+            .quantity = 1, .price = Price{5}, .maker = {AccountId{id}}, .taker = {AccountId{id}}});
+  }
+  append_value(messages, AdminRequest{.event = make_event(EventType::kLimitsChanged, AccountId{100},
+                                                          AccountLimits{})});
+  append_value(messages, AdminRequest{.request_id = RequestId{1}, .event = make_creation(8)});
+  EXPECT_LE(apply_messages(kAdmin, messages), 257U);
+  ASSERT_EQ(events_.size(), kCount + 2);
+  EXPECT_EQ(events_.back().account_id, AccountId{8});
+  EXPECT_TRUE(harness_.take_messages<EngineCommand>(kEngine).empty());
+
+  apply_messages(kEngine, trades);
+  close_market(2);
+  events_.clear();
+  const AdminRequest market_open{.request_id = RequestId{3},
+                                 .event = make_market_change(MarketPhase::kOpen)};
+  EXPECT_LE(apply_messages(kAdmin, to_bytes(market_open)), 256U);
+  ASSERT_EQ(events_.size(), kCount + 1);
+  EXPECT_EQ(events_.back().type, EventType::kMarketChanged);
+}
+
+TEST_F(SequencerTest, TradingEndsBeforeTheSequencesRunOut) {
+  ByteBuffer checkpoint = serialize_state(*sequencer_);
+  const Sequence last_sequence{get_generation_base(1) - ExchangeState::kReservedSequenceCount - 3};
+  std::ranges::copy(to_bytes(last_sequence), checkpoint.begin());
+  Bytes bytes = checkpoint;
+  sequencer_->load_state(bytes);
+  const Trade trade{.quantity = 1, .price = Price{5}, .maker = {kAccount}, .taker = {kAccount}};
+  send_message(kEngine, trade);
+  EXPECT_EQ(sequencer_->get_state().get_market().phase, MarketPhase::kOpen);
+  send_message(kEngine, trade);
+  confirm_all_commands();
+  EXPECT_EQ(sequencer_->get_state().get_market().phase, MarketPhase::kClosed);
+  send_request(1, make_market_change(MarketPhase::kOpen));
+  EXPECT_EQ(take_reply().status, RequestStatus::kSequencesExhausted);
+}
+
+// Every field takes boundary values, from every role. An assertion would end the test.
+TEST_F(SequencerTest, NoRequestReachesAnAssertionOrBreaksALedger) {
+  std::mt19937_64 random{1};
+  const auto draw_value = [&]<typename Value>(std::initializer_list<Value> values) {
+    return values.begin()[random() % values.size()];
+  };
+  for (std::uint64_t request_id = 1; request_id < 20'000; ++request_id) {
+    std::array<std::int64_t, 5> words{};
+    std::ranges::generate(words, [&] {
+      return draw_value({0L, 0L, 1L, -1L, 1L << 32, INT64_MAX, INT64_MIN, kMaxBalance.units});
+    });
+    const auto type = static_cast<EventType>(draw_value({random() % 16, 64 + random() % 5}));
+    const AdminRequest request{
+        .instrument_change = InstrumentChange(random() % 4),
+        .kept_fields = {draw_value({std::uint8_t{0}, std::uint8_t(random())})},
+        .is_continued = random() % 8 == 0,
+        .request_id = RequestId{request_id},
+        .event =
+            make_event(type, draw_value({kAccount, kNoAccount, AccountId(random() % 9)}), words),
+        .engine_count = draw_value({std::uint8_t{0}, std::uint8_t{3}, std::uint8_t{255}})};
+    apply_messages(draw_value({kAdmin, kAdmin, kGatewayA, kEngine}), to_bytes(request));
+    if (request_id % 500 == 0) {
+      confirm_all_commands();
+    }
+    ASSERT_TRUE(get_ledger().balance >= Money{} && get_ledger().balance <= kMaxBalance);
+  }
+  EXPECT_GT(events_.size(), 1'000U);
 }
 
 TEST_F(SequencerTest, LimitChangeLeavesTheKeptFields) {

@@ -1,0 +1,48 @@
+#include "admin/request_id.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <sodium.h>
+#include <xxhash.h>
+
+#include <array>
+#include <chrono>
+#include <regex>
+#include <span>
+
+#include "core/bytes.h"
+#include "core/password.h"
+
+namespace kestrel::admin {
+namespace {
+
+Date parse_date(std::string_view request_id) {
+  static const std::regex kPattern{R"(auto-(2[01]\d\d)(\d\d)(\d\d)-[0-9a-f]{32})"};
+  std::match_results<std::string_view::const_iterator> match;
+  if (!std::regex_match(request_id.begin(), request_id.end(), match, kPattern)) {
+    return {};
+  }
+  const std::chrono::year_month_day date =
+      std::chrono::year{std::stoi(match[1])} / std::stoi(match[2]) / std::stoi(match[3]);
+  return date.ok() ? get_date(std::chrono::sys_days{date}) : Date{};
+}
+
+}  // namespace
+
+std::string generate_request_id() {
+  const SecretKey random_bytes = generate_secret_key();
+  return fmt::format("auto-{:%Y%m%d}-{:02x}",
+                     fmt::gmtime(read_clocks().wall.time_since_epoch() / 1s),
+                     fmt::join(std::span{random_bytes}.first(16), ""));
+}
+
+RequestKey make_request_key(std::string_view request_id) {
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(),
+                     reinterpret_cast<const unsigned char*>(request_id.data()), request_id.size(),
+                     nullptr, 0);
+  return {RequestId{XXH3_64bits(request_id.data(), request_id.size())},
+          load_value<std::uint64_t>(to_bytes(hash)), parse_date(request_id)};
+}
+
+}  // namespace kestrel::admin

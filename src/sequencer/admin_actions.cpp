@@ -1,0 +1,123 @@
+#include "sequencer/admin_actions.h"
+
+#include <vector>
+
+#include "sequencer/admin_validation.h"
+
+namespace kestrel {
+namespace {
+
+using enum EventType;
+
+/// A control invalidates the approvals and withdrawal decisions that predate it.
+bool is_control(const StreamEvent& event) {
+  return event.type == kLimitsChanged || event.type == kSymbolRestricted ||
+         event.type == kLoginDisabled || is_market_open(event);
+}
+
+}  // namespace
+
+void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account) {
+  if (event.type == kAccountKilled) {
+    suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
+  }
+  publish_and_forward(request, event, is_new_account ? 0 : select_engines(event));
+  if (event.type == kMarketChanged) {
+    market_sequence_ = event.sequence;
+  } else if (event.type == kAccountKilled) {
+    on_kill_published(event);
+  } else if (event.type == kCredentialChanged && !event.get_body<Credential>().is_enabled) {
+    disable_accounts(request, event.get_body<Credential>().username);
+  }
+}
+
+// The market is closed: no order rests, and every trade of the previous day is in the stream.
+bool AdminActions::reset_for_new_day(std::size_t index) {
+  const LedgerStore& ledgers = state_.get_ledgers();
+  if (index < ledgers.get_count()) {
+    const AccountLedger ledger = ledgers.get_ledger(index);
+    if (ledger.filled != Money{}) {
+      state_.publish_event(
+          make_event(kFilledReset, ledger.account_id, FilledReset{ledgers.get_position(index)}));
+    }
+    return true;
+  }
+  const auto instruments =
+      state_.get_reference_data().get_instruments().subspan(index - ledgers.get_count());
+  if (instruments.empty()) {
+    return false;
+  }
+  if (Instrument instrument = instruments.front();
+      instrument.highest_upper_band != instrument.upper_band) {
+    instrument.highest_upper_band = instrument.upper_band;
+    state_.publish_event(make_event(kInstrumentChanged, kNoAccount, instrument));
+  }
+  return true;
+}
+
+// The replies come last, so that a query that follows one sees the closed market or the kill.
+void AdminActions::on_command_applied(NodeId engine, Sequence sequence) {
+  commands_.on_command_applied(engine, sequence);
+  MarketState market = state_.get_market();
+  if (market.phase == MarketPhase::kClosing && commands_.is_confirmed(market_sequence_)) {
+    market.phase = MarketPhase::kClosed;
+    state_.publish_event(make_event(kMarketChanged, kNoAccount, market));
+  }
+  while (!pending_kills_.empty() && commands_.is_confirmed(pending_kills_.front().sequence)) {
+    state_.publish_event({.account_id = pending_kills_.front().account_id, .type = kKillConfirmed});
+    pending_kills_.pop_front();
+  }
+  commands_.send_due_replies(engine);
+}
+
+void AdminActions::save_state(CheckpointWriter& checkpoint) const {
+  save_fields(checkpoint, market_sequence_, kill_sequence_,
+              std::vector<PendingKill>{pending_kills_.begin(), pending_kills_.end()});
+}
+
+void AdminActions::load_state(Bytes& checkpoint) {
+  std::vector<PendingKill> pending_kills;
+  load_fields(checkpoint, market_sequence_, kill_sequence_, pending_kills);
+  pending_kills_.assign(pending_kills.begin(), pending_kills.end());
+}
+
+void AdminActions::publish_and_forward(CompletedRequest& request, StreamEvent& event,
+                                       EngineMask engines) {
+  state_.publish_events({&event, 1});
+  commands_.send_command(event, engines);
+  request.sequence = event.sequence;
+  request.engine_mask |= engines;
+  if (is_control(event)) {
+    withdrawals_.on_control(event);
+  }
+}
+
+void AdminActions::on_kill_published(const StreamEvent& event) {
+  kill_sequence_ = event.sequence;
+  if (event.get_body<EpochChange>().is_confirmation_due) {
+    pending_kills_.push_back({event.sequence, event.account_id});
+  }
+}
+
+// These events follow the credential's, so a gateway that has applied one has ended the sessions.
+void AdminActions::disable_accounts(CompletedRequest& request, const Username& username) {
+  for (const AccountId account_id : state_.get_reference_data().find_login(username)->account_ids) {
+    StreamEvent event = make_event(kLoginDisabled, account_id, username);
+    publish_and_forward(request, event, select_engines(event));
+  }
+}
+
+EngineMask AdminActions::select_engines(const StreamEvent& event) const {
+  if (event.type == kInstrumentChanged) {
+    return EngineMask{1} << to_underlying(event.get_body<Instrument>().engine_id);
+  }
+  const bool is_market_change = event.type == kMarketChanged;
+  if (!is_market_change && !is_control(event) && event.type != kAccountKilled &&
+      event.type != kMassCancelOrdered) {
+    return 0;
+  }
+  const MarketState market = is_market_change ? event.get_body<MarketState>() : state_.get_market();
+  return ~EngineMask{0} >> (kMaxEngineCount - market.engine_count);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+
+#include "sequencer/engine_commands.h"
+#include "sequencer/exchange_state.h"
+#include "sequencer/pending_withdrawals.h"
+#include "sequencer/suspended_owners.h"
+
+namespace kestrel {
+
+/// Gives effect to the risk desk's validated events: publishes each, forwards it to the engines
+/// that it concerns, and publishes what their confirmations complete.
+class AdminActions {
+ public:
+  AdminActions(ExchangeState& state, SuspendedOwners& suspended_owners, EngineCommands& commands,
+               PendingWithdrawals& withdrawals)
+      : state_{state},
+        suspended_owners_{suspended_owners},
+        commands_{commands},
+        withdrawals_{withdrawals} {}
+
+  /// Records in `request` the last sequence and the engines that its reply has to await. No order
+  /// can exist for an account that `is_new_account`, so its controls are not forwarded.
+  void commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account = false);
+  /// Prepares one account or instrument for a market open. Returns false, and does nothing, if
+  /// `index` is past the last.
+  [[nodiscard]] bool reset_for_new_day(std::size_t index);
+  void on_command_applied(NodeId engine, Sequence sequence);
+
+  [[nodiscard]] bool are_kills_confirmed() const { return commands_.is_confirmed(kill_sequence_); }
+
+  void save_state(CheckpointWriter& checkpoint) const;
+  void load_state(Bytes& checkpoint);
+  void load_v1_state(Bytes& checkpoint) {
+    load_fields(checkpoint, market_sequence_, kill_sequence_);
+  }
+
+ private:
+  struct PendingKill {
+    Sequence sequence{};
+    AccountId account_id{};
+    std::uint32_t padding = 0;
+  };
+
+  void publish_and_forward(CompletedRequest& request, StreamEvent& event, EngineMask engines);
+  void on_kill_published(const StreamEvent& event);
+  void disable_accounts(CompletedRequest& request, const Username& username);
+  [[nodiscard]] EngineMask select_engines(const StreamEvent& event) const;
+
+  ExchangeState& state_;
+  SuspendedOwners& suspended_owners_;
+  EngineCommands& commands_;
+  PendingWithdrawals& withdrawals_;
+  Sequence market_sequence_{};             // Of the request that last changed the market phase.
+  Sequence kill_sequence_{};               // Of the newest kill of any account.
+  std::deque<PendingKill> pending_kills_;  // Those that lack a kKillConfirmed, oldest first.
+};
+
+}  // namespace kestrel

@@ -1,0 +1,105 @@
+#include "sequencer/engine_commands.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "core/serialization.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kMaxPendingReplyCount = 4096;
+
+void visit_engines(EngineMask engines, auto visit_index) {
+  for (; engines != 0; engines &= engines - 1) {
+    visit_index(std::countr_zero(engines));
+  }
+}
+
+}  // namespace
+
+void EngineCommands::send_command(const StreamEvent& event, EngineMask engines) {
+  visit_engines(engines, [&](int index) {
+    sent_sequences_[index] = event.sequence;
+    channels_.send_message(make_engine_node(static_cast<EngineId>(index)),
+                           EngineCommand{.event = event});
+  });
+}
+
+void EngineCommands::on_command_applied(NodeId engine, Sequence sequence) {
+  applied_sequences_.at(engine.index) = sequence;
+}
+
+void EngineCommands::send_due_replies(NodeId engine) {
+  for (PendingReply& pending : pending_replies_) {
+    const EngineMask awaited = pending.reply.unconfirmed_engines & (EngineMask{1} << engine.index);
+    if (awaited != select_unconfirmed_engines(pending.reply.sequence, awaited)) {
+      pending.reply.unconfirmed_engines &= ~awaited;
+      send_reply(pending);
+    }
+  }
+  std::erase_if(pending_replies_,
+                [](const PendingReply& pending) { return pending.reply.unconfirmed_engines == 0; });
+}
+
+// Past the capacity the reply is left to a retry: a kill switch is never refused for capacity.
+void EngineCommands::reply_when_applied(NodeId peer, const CompletedRequest& request,
+                                        bool is_duplicate) {
+  const PendingReply pending{
+      {.status = request.status,
+       .is_duplicate = is_duplicate,
+       .refused_index = request.refused_index,
+       .request_id = request.request_id,
+       .sequence = request.sequence,
+       .unconfirmed_engines = select_unconfirmed_engines(request.sequence, request.engine_mask)},
+      peer};
+  send_reply(pending);
+  const auto is_same_request = [&](const PendingReply& other) {
+    return other.peer == peer && other.reply.request_id == request.request_id;
+  };
+  if (pending.reply.unconfirmed_engines != 0 && pending_replies_.size() < kMaxPendingReplyCount &&
+      std::ranges::none_of(pending_replies_, is_same_request)) {
+    pending_replies_.push_back(pending);
+  }
+}
+
+void EngineCommands::save_state(CheckpointWriter& checkpoint) const {
+  save_fields(checkpoint, sent_sequences_, applied_sequences_, pending_replies_);
+}
+
+void EngineCommands::load_state(Bytes& checkpoint) {
+  load_fields(checkpoint, sent_sequences_, applied_sequences_, pending_replies_);
+}
+
+std::size_t EngineCommands::load_v1_state(Bytes& checkpoint) {
+  std::vector<Sequence> applied_sequences;
+  std::vector<Sequence> sent_sequences;
+  std::vector<std::array<std::byte, 40>> dropped_replies;
+  load_fields(checkpoint, applied_sequences, sent_sequences, dropped_replies);
+  for (std::size_t index = 0; index < sent_sequences.size(); ++index) {
+    applied_sequences_.at(index) = applied_sequences.at(index);
+    sent_sequences_.at(index) = sent_sequences[index];
+  }
+  pending_replies_.clear();
+  return sent_sequences.size();
+}
+
+EngineMask EngineCommands::select_unconfirmed_engines(Sequence sequence, EngineMask engines) const {
+  EngineMask unconfirmed_engines = 0;
+  visit_engines(engines, [&](int index) {
+    if (applied_sequences_[index] < std::min(sequence, sent_sequences_[index])) {
+      unconfirmed_engines |= EngineMask{1} << index;
+    }
+  });
+  return unconfirmed_engines;
+}
+
+void EngineCommands::send_reply(const PendingReply& pending) {
+  AdminReply reply = pending.reply;
+  if (reply.unconfirmed_engines != 0) {
+    reply.status = RequestStatus::kUnconfirmed;
+  }
+  channels_.send_message(pending.peer, reply);
+}
+
+}  // namespace kestrel

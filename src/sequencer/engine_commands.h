@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "channel/channel_table.h"
+#include "wire/sequencer_messages.h"
+
+namespace kestrel {
+
+/// Forwards events to the engines, and withholds each request's final reply until they have applied
+/// its events.
+class EngineCommands {
+ public:
+  explicit EngineCommands(ChannelTable& channels) : channels_{channels} {}
+
+  /// `event` is published.
+  void send_command(const StreamEvent& event, EngineMask engines);
+  /// Does not reply, so that the caller can first publish what the confirmation completes.
+  void on_command_applied(NodeId engine, Sequence sequence);
+  /// Sends the replies that the last confirmation of `engine` has changed.
+  void send_due_replies(NodeId engine);
+  void reply_when_applied(NodeId peer, const CompletedRequest& request, bool is_duplicate);
+
+  /// Returns whether every engine has applied its commands through `sequence`.
+  [[nodiscard]] bool is_confirmed(Sequence sequence) const {
+    return select_unconfirmed_engines(sequence, ~EngineMask{0}) == 0;
+  }
+
+  void save_state(CheckpointWriter& checkpoint) const;
+  void load_state(Bytes& checkpoint);
+  /// Returns the engine count. The replies are dropped, because an upgrade closes their channels.
+  [[nodiscard]] std::size_t load_v1_state(Bytes& checkpoint);
+
+ private:
+  struct PendingReply {
+    AdminReply reply;
+    NodeId peer;
+    std::uint32_t padding = 0;
+  };
+
+  [[nodiscard]] EngineMask select_unconfirmed_engines(Sequence sequence, EngineMask engines) const;
+  void send_reply(const PendingReply& pending);
+
+  ChannelTable& channels_;
+  std::array<Sequence, kMaxEngineCount> sent_sequences_{};  // Of each engine's newest command.
+  std::array<Sequence, kMaxEngineCount> applied_sequences_{};
+  std::vector<PendingReply> pending_replies_;
+};
+
+}  // namespace kestrel

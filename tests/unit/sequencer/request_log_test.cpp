@@ -1,0 +1,76 @@
+#include "sequencer/request_log.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <vector>
+
+namespace kestrel {
+namespace {
+
+using enum RequestStatus;
+
+CompletedRequest make_request(std::uint64_t id, int date = 0) {
+  return {.request_id = RequestId{id}, .request_date = Date(date), .request_id_high = 1};
+}
+
+TEST(RequestLogTest, IdsDifferInEitherHalfUnlessTheOutcomeIsConverted) {
+  const RequestLog log{{.completed_requests = {make_request(1), {.request_id = RequestId{2}}}}};
+  EXPECT_NE(log.find_request(make_request(1)), nullptr);
+  EXPECT_EQ(log.find_request({.request_id = RequestId{1}, .request_id_high = 2}), nullptr);
+  EXPECT_NE(log.find_request(make_request(2)), nullptr);
+}
+
+TEST(RequestLogTest, FullTableRefusesOnlyItsOwnKindAndEvictsNothing) {
+  RequestLog log{{}, 2};
+  log.add_request(make_request(1));
+  EXPECT_EQ(log.check_new_id(make_request(2)), kOk);
+  log.add_request(make_request(2));
+  EXPECT_EQ(log.check_new_id(make_request(3)), kRequestTableFull);
+  log.add_request(make_request(3));  // A kill.
+  EXPECT_NE(log.find_request(make_request(1)), nullptr);
+  EXPECT_NE(log.find_request(make_request(3)), nullptr);
+
+  EXPECT_EQ(log.check_new_id(make_request(4, 100)), kOk);
+  log.add_request(make_request(4, 100));
+  log.add_request(make_request(5, 100));
+  EXPECT_EQ(log.check_new_id(make_request(6, 130)), kRequestTableFull);
+  EXPECT_EQ(log.check_new_id(make_request(6, 131)), kOk);
+}
+
+TEST(RequestLogTest, FrozenFilterRefusesOnlyTransfersWithChosenIds) {
+  const RequestLog log{{.expired_transfer_filter = {UINT64_MAX}}};
+  EXPECT_EQ(log.check_new_id({.is_transfer = true}), kRequestIdExpired);
+  EXPECT_EQ(log.check_new_id({.is_transfer = true, .request_date = Date{1}}), kOk);
+  EXPECT_EQ(log.check_new_id({}), kOk);
+}
+
+TEST(RequestLogTest, EveryUsedIdIsFoundOrExpiredAndTheStateStopsGrowing) {
+  std::mt19937_64 random{1};
+  RequestLog log{{}};
+  std::vector<CompletedRequest> used_requests;
+  for (int day = 100; day < 300; ++day) {
+    for (int count = 0; count < 10; ++count) {
+      const auto request = make_request(used_requests.size(), day - static_cast<int>(random() % 3));
+      ASSERT_EQ(log.check_new_id(request), kOk);
+      log.add_request(used_requests.emplace_back(request));
+    }
+    if (day % 70 == 0) {
+      Genesis genesis;
+      log.copy_to_genesis(genesis);
+      log = RequestLog{genesis};
+    }
+    const ByteBuffer checkpoint = serialize_state(log);
+    ASSERT_LE(checkpoint.size(), 34 * 10 * (sizeof(CompletedRequest) + 8));
+    Bytes bytes = checkpoint;
+    log.load_state(bytes);
+    for (const CompletedRequest& request : used_requests) {
+      const bool may_be_expired = to_underlying(request.request_date) + 30 < day;
+      ASSERT_TRUE(log.find_request(request) != nullptr ||
+                  (may_be_expired && log.check_new_id(request) == kRequestIdExpired));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
