@@ -77,7 +77,7 @@ int run_command_line(int argc, char** argv) {
   add_bench_command(app);
   add_node_commands(app);
   replace_node_command(app, {Role::kGateway}, *settings, run_checked_gateway);
-  replace_node_command(app, admin::make_node_options(), *settings, run_admin_with_service);
+  replace_node_command(app, {Role::kAdmin}, *settings, run_admin_with_service);
   CLI11_PARSE(app, argc, argv);
   return EXIT_SUCCESS;
 }

@@ -69,7 +69,11 @@ void AdminNode::on_datagram(const Datagram& datagram, ClockReading now) {
 
 void AdminNode::on_poll(ClockReading now) {
   channel_.on_poll(now);
-  metrics_.set_state(channel_.is_open() ? "ready" : "starting", channel_.is_open());
+  if (audit_failure_.get_value() != 0) {
+    metrics_.set_state("failed", false);
+  } else {
+    metrics_.set_state(channel_.is_open() ? "ready" : "starting", channel_.is_open());
+  }
 }
 
 void AdminNode::complete_request(const AdminReply& reply) {

@@ -29,6 +29,9 @@ class AdminNode final : public Node {
   /// Returns the newest kUnconfirmed reply to a request that awaits its final reply.
   [[nodiscard]] std::optional<AdminReply> find_unconfirmed_reply(RequestId request_id) const;
 
+  /// While it is set, the node reports itself as unhealthy.
+  [[nodiscard]] Metric& get_audit_failure_gauge() { return audit_failure_; }
+
   void on_datagram(const Datagram& datagram, ClockReading now) override;
   void on_poll(ClockReading now) override;
   void on_stop() override { fail_pending_requests(); }
@@ -51,6 +54,8 @@ class AdminNode final : public Node {
   Metric& request_count_;
   Metric& refusal_count_;
   Metric& reset_count_;
+  Metric& audit_failure_ =
+      metrics_.add_gauge("admin_audit_failing", "1 while the audit record cannot be written");
 };
 
 }  // namespace kestrel::admin

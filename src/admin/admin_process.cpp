@@ -3,8 +3,6 @@
 #include <fmt/chrono.h>
 #include <malloc.h>
 
-#include <thread>
-
 #include "admin/api_server.h"
 
 namespace kestrel::admin {
@@ -14,12 +12,14 @@ constexpr const char* kConsolePage =
 #include "console_page.inc"
     ;
 
-void serve_console(const httplib::Request& /*request*/, httplib::Response& response) {
-  response.set_header("Content-Security-Policy",
-                      "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; "
-                      "img-src data:; connect-src *; form-action 'none'; frame-ancestors 'none'; "
-                      "require-trusted-types-for 'script'");
-  response.set_content(kConsolePage, "text/html; charset=utf-8");
+constexpr const char* kConsolePolicy =
+    "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; img-src data:; "
+    "connect-src *; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+HttpResponse serve_console(const ReceivedRequest& /*request*/) {
+  return {.body = kConsolePage,
+          .headers = {{"Content-Type", "text/html; charset=utf-8"},
+                      {"Content-Security-Policy", kConsolePolicy}}};
 }
 
 std::string make_audit_file_name(const NodeContext& context) {
@@ -28,10 +28,6 @@ std::string make_audit_file_name(const NodeContext& context) {
 }
 
 }  // namespace
-
-NodeOptions make_node_options() {
-  return {.role = Role::kAdmin, .http_thread_count = ApiServer::kThreadCount};
-}
 
 Result<> run_admin_node(NodeRuntime& runtime) {
   // By default each HTTP thread gets an arena, which keeps the memory of its largest query.
@@ -43,14 +39,13 @@ Result<> run_admin_node(NodeRuntime& runtime) {
   KESTREL_RETURN_IF_ERROR(store);
   AdminNode node{context};
   ClusterAccess cluster{runtime.get_deployment(), context.genesis, runtime.get_event_loop(), node};
-  AuditMirror audit{**store, cluster, context.node_id};
+  AuditMirror audit{**store, cluster, context.node_id, node.get_audit_failure_gauge()};
   ApiServer api{cluster, audit, context.node_id};
   api.add_routes(runtime.get_http_router());
   audit.add_routes(runtime.get_http_router());
-  runtime.get_http_router().Get("/", serve_console);
-  std::jthread mirror_thread;
+  runtime.get_http_router().add_route("GET", "/", {.handler = serve_console, .is_public = true});
   KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
-    mirror_thread = std::jthread{std::bind_front(&AuditMirror::run_until_stopped, &audit)};
+    audit.start_threads();
     return Result<>{};
   }));
   return runtime.run(node);

@@ -3,33 +3,26 @@
 #include <fmt/format.h>
 
 #include <atomic>
-#include <future>
 #include <regex>
 
 #include "admin/progress_reporter.h"
-#include "io/node_client.h"
 
 namespace kestrel::admin {
 namespace {
 
-constexpr Duration kProbeInterval = 250ms;
-constexpr Duration kProbeTimeout = 1s;
-constexpr Duration kRetryInterval = 100ms;
+/// A node can be healthy by its own account and yet unable to complete a kill switch.
+constexpr Duration kKillSwitchHedgeDelay = 400ms;
 
-httplib::Client make_http_client(const std::string& url, Duration read_timeout) {
-  httplib::Client client{url};
-  client.set_connection_timeout(kProbeTimeout);
-  client.set_read_timeout(read_timeout);
-  client.set_tcp_nodelay(true);
-  return client;
-}
-
-std::string make_target(const Endpoint& endpoint, const Json& values) {
-  httplib::Params fields;
-  for (const auto& [name, value] : values.items()) {
-    fields.emplace(name, value.is_string() ? value.get<std::string>() : value.dump());
+HttpRequest make_request(const Endpoint& endpoint, const Json& values, const std::string& upload) {
+  if (endpoint.kind == EndpointKind::kAction) {
+    return {"POST", endpoint.get_path(), format_json(values)};
   }
-  return httplib::append_query_params(endpoint.get_path(), fields);
+  QueryParameters parameters;
+  for (const auto& [name, value] : values.items()) {
+    parameters.emplace(name, value.is_string() ? value.get<std::string>() : value.dump());
+  }
+  return {endpoint.kind == EndpointKind::kUpload ? "POST" : "GET",
+          format_target(endpoint.get_path(), parameters), upload, "text/csv"};
 }
 
 Result<> add_config_defaults(ClientOptions& options) {
@@ -70,77 +63,29 @@ Result<ApiClient> ApiClient::create(ClientOptions options) {
   return ApiClient{std::move(options)};
 }
 
-Result<httplib::Response> ApiClient::call_endpoint(const Endpoint& endpoint, const Json& values,
-                                                   const std::string& upload) {
-  return send_with_failover([&](httplib::Client& client) {
-    if (endpoint.kind == EndpointKind::kAction) {
-      return client.Post(endpoint.get_path(), format_json(values), "application/json");
-    }
-    const std::string target = make_target(endpoint, values);
-    return endpoint.kind == EndpointKind::kUpload ? client.Post(target, upload, "text/csv")
-                                                  : client.Get(target);
-  });
+Result<HttpResponse> ApiClient::call_endpoint(const Endpoint& endpoint, const Json& values,
+                                              const std::string& upload) {
+  return send_request(make_request(endpoint, values, upload),
+                      endpoint.is_kill_switch() ? kKillSwitchHedgeDelay : Duration::max());
 }
 
 Result<std::string> ApiClient::find_console_url() {
-  KESTREL_RETURN_IF_ERROR(
-      send_with_failover([](httplib::Client& client) { return client.Head("/"); }));
-  return fmt::format("{}/#token={}", options_.urls[std::atomic_ref{url_index_}],
-                     httplib::detail::encode_query_param(options_.token));
+  KESTREL_RETURN_IF_ERROR(send_request({"HEAD", "/"}, Duration::max()));
+  std::string suffix = format_target("/", {{"token", options_.token}});
+  std::ranges::replace(suffix, '?', '#');
+  return options_.urls[std::atomic_ref{url_index_}] + suffix;
 }
 
-Result<httplib::Response> ApiClient::send_with_failover(const Attempt& attempt) {
-  const auto deadline =
-      read_clocks().monotonic + std::chrono::duration<double>{options_.timeout_seconds};
-  const std::vector<std::string>& urls = options_.urls;
+Result<HttpResponse> ApiClient::send_request(const HttpRequest& request, Duration hedge_delay) {
   ProgressReporter progress;
-  while (true) {
-    std::vector<std::string> errors;
-    for (std::size_t index = std::atomic_ref{url_index_}; errors.size() < urls.size();
-         index = (index + 1) % urls.size()) {
-      auto response = send_to_node(urls[index], attempt);
-      if (response) {
-        std::atomic_ref{url_index_}.store(index);
-        return response;
-      }
-      errors.push_back(fmt::format("{}: {}", urls[index], response.error().message));
-    }
-    if (read_clocks().monotonic >= deadline) {
-      return make_error("{}", fmt::join(errors, "; "));
-    }
-    progress.report_progress("retrying: no admin node has completed the request");
-    std::this_thread::sleep_for(kRetryInterval);
-  }
-}
-
-// A valid request can be slow, so a separate probe detects whether the node has failed.
-Result<httplib::Response> ApiClient::send_to_node(const std::string& url,
-                                                  const Attempt& attempt) const {
   const std::chrono::duration<double> timeout{options_.timeout_seconds};
-  httplib::Client client = make_http_client(url, std::chrono::duration_cast<Duration>(timeout));
-  client.set_bearer_token_auth(options_.token);
-  auto future = std::async(std::launch::async, attempt, std::ref(client));
-  ProgressReporter progress;
-  while (future.wait_for(kProbeInterval) != std::future_status::ready) {
-    progress.report_progress(fmt::format("waiting for {}", url));
-    if (!make_http_client(url, kProbeTimeout).Get("/health")) {
-      client.stop();
-    }
-  }
-  httplib::Result result = future.get();
-  if (!result) {
-    return make_error("no response ({} error)", httplib::to_string(result.error()));
-  }
-  if (result->status >= 500) {
-    return make_error("{}", get_error_message(*result));
-  }
-  return std::move(*result);
-}
-
-std::string get_error_message(const httplib::Response& response) {
-  const Json body = Json::parse(response.body, nullptr, false);
-  const std::string fallback = fmt::format("HTTP status {}", response.status);
-  return body.is_object() ? body.value("error", fallback) : fallback;
+  const FailoverPolicy policy{std::chrono::duration_cast<Duration>(timeout), hedge_delay,
+                              [&](const std::string& text) { progress.report_progress(text); }};
+  auto result = send_with_failover(options_.urls, std::atomic_ref{url_index_}, request,
+                                   options_.token, policy);
+  KESTREL_RETURN_IF_ERROR(result);
+  std::atomic_ref{url_index_}.store(result->url_index);
+  return std::move(result->response);
 }
 
 }  // namespace kestrel::admin

@@ -17,6 +17,8 @@ inline constexpr ErrorKind kUnknownLogin{404, "unknown_login"};
 inline constexpr ErrorKind kNotRetained{410, "not_retained"};
 inline constexpr ErrorKind kUnavailable{503, "unavailable"};
 inline constexpr ErrorKind kOutcomeUnknown{504, "outcome_unknown"};
+/// Never sent; see Call::retry_later.
+inline constexpr ErrorKind kDeferred{0, "deferred"};
 
 struct ApiError {
   ErrorKind kind;

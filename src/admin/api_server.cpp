@@ -10,24 +10,24 @@
 namespace kestrel::admin {
 namespace {
 
-using httplib::Request;
-using httplib::Response;
-
 constexpr std::size_t kMaxJsonBodyBytes = 8192;
+constexpr std::size_t kMaxAnonymousCount = 512;
+
+// Slow queries and actions must leave threads for the kill switch.
+constexpr WorkerPool kQueryPool{24};
+constexpr WorkerPool kActionPool{16};
+constexpr WorkerPool kKillSwitchPool{16};
+
+constexpr Duration kAuditTimeout = 2s;
+constexpr Duration kKillSwitchAuditTimeout = 100ms;
 
 bool has_handler(const Endpoint& endpoint, Endpoint::JsonHandler handler) {
   return std::get<Endpoint::JsonHandler>(endpoint.handler) == handler;
 }
 
-ApiResult<Json> read_query_values(const Request& request) {
-  // Request::params also has the body's fields if the client declared a form, as curl does.
-  httplib::Params fields;
-  const std::size_t offset = request.target.find('?');
-  if (offset != std::string::npos) {
-    httplib::detail::parse_query_text(request.target.substr(offset + 1), fields);
-  }
+ApiResult<Json> read_query_values(const ReceivedRequest& request) {
   Json values = Json::object();
-  for (const auto& [name, value] : fields) {
+  for (const auto& [name, value] : request.parse_query()) {
     if (!values.emplace(name, value).second) {
       return make_api_error(kInvalidArgument, "parameter \"{}\" appears twice", name);
     }
@@ -35,30 +35,26 @@ ApiResult<Json> read_query_values(const Request& request) {
   return values;
 }
 
-ApiResult<Json> read_body_values(const Request& request) {
+ApiResult<Json> read_body_values(const ReceivedRequest& request) {
   if (request.target.find('?') != std::string::npos) {
     return make_api_error(kInvalidArgument,
                           "arguments belong in the body, not in the query string");
   }
   // Copying and serializing JSON recurses, so nesting is bounded too.
   constexpr int kMaxDepth = 2;
-  bool is_valid = request.body.size() <= kMaxJsonBodyBytes;
+  bool is_valid = true;
   const auto check_depth = [&](int depth, Json::parse_event_t, Json&) {
     is_valid = is_valid && depth <= kMaxDepth;
     return is_valid;
   };
-  Json values = is_valid
-                    ? Json::parse(request.body.empty() ? "{}" : request.body, check_depth, false)
-                    : Json();
+  Json values = Json::parse(request.body.empty() ? "{}" : request.body, check_depth, false);
   if (!is_valid || !values.is_object()) {
-    return make_api_error(kInvalidArgument,
-                          "the body is not a flat JSON object of at most {} bytes",
-                          kMaxJsonBodyBytes);
+    return make_api_error(kInvalidArgument, "the body is not a flat JSON object");
   }
   return values;
 }
 
-ApiResult<Json> read_action_values(const Endpoint& endpoint, const Request& request) {
+ApiResult<Json> read_action_values(const Endpoint& endpoint, const ReceivedRequest& request) {
   auto values = endpoint.kind == EndpointKind::kUpload ? read_query_values(request)
                                                        : read_body_values(request);
   // The caller must choose a transfer's id: with a generated one, its retry would apply again.
@@ -70,10 +66,10 @@ ApiResult<Json> read_action_values(const Endpoint& endpoint, const Request& requ
   return values;
 }
 
-Json make_audit_record(const Endpoint& endpoint, const Request& request, NodeId node_id) {
+Json make_audit_record(const Endpoint& endpoint, const ReceivedRequest& request, NodeId node_id) {
   return {{"time", format_time(read_clocks().wall)},
           {"node", format_node_name(node_id)},
-          {"address", request.remote_addr},
+          {"address", request.remote_address},
           {"operator", nullptr},
           {"request_id", nullptr},
           {"request_key", nullptr},
@@ -112,130 +108,138 @@ void add_outcome(Json& record, const ApiResult<Json>& result) {
   }
 }
 
+ApiError make_audit_error(const Error& cause) {
+  return {kUnavailable, "cannot record the action: " + cause.message};
+}
+
 std::string compute_sha256(std::string_view text) {
   std::array<unsigned char, crypto_hash_sha256_BYTES> hash{};
   crypto_hash_sha256(hash.data(), reinterpret_cast<const unsigned char*>(text.data()), text.size());
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
-void set_content(Response& response, const Json& body) {
-  response.set_content(format_json(body) + "\n", "application/json");
+HttpResponse make_response(const Json& body) {
+  return {.body = format_json(body) + "\n", .headers = {{"Content-Type", "application/json"}}};
 }
 
-void set_content(Response& response, TradePage page) {
-  response.body = std::move(page.rows);
-  response.set_header("Content-Type", page.content_type);
-  response.set_header(kLastSequenceHeader, std::to_string(to_underlying(page.last_sequence)));
-  response.set_header(kEndSequenceHeader, std::to_string(to_underlying(page.end_sequence)));
+HttpResponse make_response(TradePage page) {
+  return {.body = std::move(page.rows),
+          .headers = {{"Content-Type", page.content_type},
+                      {kLastSequenceHeader, std::to_string(to_underlying(page.last_sequence))},
+                      {kEndSequenceHeader, std::to_string(to_underlying(page.end_sequence))}}};
+}
+
+HttpResponse make_response(const ApiError& error) {
+  static_assert(kDeferred.http_status == HttpResponse::kDeferredStatus);
+  HttpResponse response = make_response(Json{{"error", error.message}, {"code", error.kind.code}});
+  response.status = error.kind.http_status;
+  return response;
 }
 
 template <typename Value>
-void set_result(Response& response, ApiResult<Value> result) {
-  response.set_header("Cache-Control", "no-store");
-  response.status = result ? 200 : result.error().kind.http_status;
-  if (result) {
-    set_content(response, std::move(*result));
-  } else {
-    set_content(response,
-                Json{{"error", result.error().message}, {"code", result.error().kind.code}});
-  }
+HttpResponse make_response(ApiResult<Value> result) {
+  return result ? make_response(std::move(*result)) : make_response(result.error());
+}
+
+HttpResponse serve_preflight(const ReceivedRequest& /*request*/) {
+  return {.headers = {{"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+                      {"Access-Control-Max-Age", "3600"}}};
 }
 
 }  // namespace
 
-void ApiServer::add_routes(httplib::Server& router) {
-  router.set_payload_max_length(kMaxUploadBytes);
+void ApiServer::add_routes(HttpRouter& router) {
+  router.max_anonymous_count = kMaxAnonymousCount;
   // The console fails over to other admin nodes. Any origin is safe, because a browser never adds
   // the token by itself.
-  router.set_default_headers(
-      {{"Access-Control-Allow-Origin", "*"}, {"X-Content-Type-Options", "nosniff"}});
-  router.Options("/api/v1/[a-z]{1,16}/[a-z-]{1,16}", [](const Request&, Response& response) {
-    response.set_header("Access-Control-Allow-Headers", "Authorization, Content-Type");
-    response.set_header("Access-Control-Max-Age", "3600");
-  });
+  router.default_headers = {{"Access-Control-Allow-Origin", "*"},
+                            {"Cache-Control", "no-store"},
+                            {"X-Content-Type-Options", "nosniff"}};
   for (const EndpointGroup& group : get_endpoint_groups()) {
     for (const Endpoint& endpoint : group.endpoints) {
-      if (endpoint.kind == EndpointKind::kQuery) {
-        router.Get(endpoint.get_path(), [&](const Request& request, Response& response) {
-          serve_query(endpoint, request, response);
-        });
-      } else {
-        router.Post(endpoint.get_path(), [&](const Request& request, Response& response) {
-          serve_action(endpoint, request, response);
-        });
-      }
+      router.add_route("OPTIONS", endpoint.get_path(),
+                       {.handler = serve_preflight, .is_public = true});
+      router.add_route(endpoint.kind == EndpointKind::kQuery ? "GET" : "POST", endpoint.get_path(),
+                       make_route(endpoint));
     }
   }
 }
 
+HttpRoute ApiServer::make_route(const Endpoint& endpoint) {
+  if (endpoint.kind == EndpointKind::kQuery) {
+    return {.handler = std::bind_front(&ApiServer::serve_query, this, std::cref(endpoint)),
+            .pool = &kQueryPool};
+  }
+  return {.handler = std::bind_front(&ApiServer::serve_action, this, std::cref(endpoint)),
+          .pool = endpoint.is_kill_switch() ? &kKillSwitchPool : &kActionPool,
+          .max_body_bytes =
+              endpoint.kind == EndpointKind::kUpload ? kMaxUploadBytes : kMaxJsonBodyBytes,
+          .on_unauthorized =
+              std::bind_front(&ApiServer::record_unauthorized_action, this, std::cref(endpoint))};
+}
+
 template <typename Value>
 ApiResult<Value> ApiServer::call_handler(const Endpoint& endpoint,
-                                         ApiResult<Value> (*handler)(Call&), const Json& values,
-                                         std::string_view body) {
-  auto arguments = Arguments::parse(endpoint.parameters, values);
+                                         ApiResult<Value> (*handler)(Call&),
+                                         const ApiResult<Json>& values,
+                                         const ReceivedRequest& request) {
+  KESTREL_RETURN_IF_ERROR(values);
+  auto arguments = Arguments::parse(endpoint.parameters, *values);
   KESTREL_RETURN_IF_ERROR(arguments);
-  Call call{std::move(*arguments), body, cluster_, audit_};
+  Call call{std::move(*arguments), request, cluster_, audit_};
   return handler(call);
 }
 
-void ApiServer::serve_query(const Endpoint& endpoint, const Request& request, Response& response) {
-  if (!authorize_request(request, cluster_.get_initial_deployment().admin_token, response)) {
-    return;
-  }
-  auto values = read_query_values(request);
-  if (++query_count_ > kMaxQueryCount) {
-    values = make_api_error(kUnavailable, "the limit is {} concurrent queries", kMaxQueryCount);
-  }
-  const auto finish_query = [](ApiServer* server) { --server->query_count_; };
-  const std::unique_ptr<ApiServer, decltype(finish_query)> guard{this, finish_query};
+HttpResponse ApiServer::serve_query(const Endpoint& endpoint, const ReceivedRequest& request) {
   const auto serve_with = [&](auto handler) {
-    set_result(response, values.and_then([&](const Json& object) {
-      return call_handler(endpoint, handler, object, {});
-    }));
+    return make_response(call_handler(endpoint, handler, read_query_values(request), request));
   };
-  std::visit(serve_with, endpoint.handler);
+  return std::visit(serve_with, endpoint.handler);
 }
 
-// The attempt is durable before the sequencer sees it, and its outcome is on two nodes before the
-// caller sees it.
-void ApiServer::serve_action(const Endpoint& endpoint, const Request& request, Response& response) {
-  Json record = make_audit_record(endpoint, request, node_id_);
-  if (!authorize_request(request, cluster_.get_initial_deployment().admin_token, response)) {
-    return record_unauthorized_action(std::move(record));
-  }
+// The attempt is durable before the sequencer sees it, and its outcome before the caller does. Only
+// the kill switch proceeds without that; its records are written once a disk accepts them.
+HttpResponse ApiServer::serve_action(const Endpoint& endpoint, const ReceivedRequest& request) {
+  const bool is_kill_switch = endpoint.is_kill_switch();
+  const Duration timeout = is_kill_switch ? kKillSwitchAuditTimeout : kAuditTimeout;
   const auto values = read_action_values(endpoint, request);
+  Json record = make_audit_record(endpoint, request, node_id_);
   add_arguments(record, values.value_or(Json::object()));
   if (endpoint.kind == EndpointKind::kUpload) {
     record["arguments"]["sha256"] = compute_sha256(request.body);
   }
-  AuditStore& store = audit_.get_store();
-  const std::uint64_t number = store.allocate_number();
-  // A full disk must not disable the kill switch.
-  if (const auto written = store.write_record(number, record);
-      !written && !has_handler(endpoint, kill_account)) {
-    return set_result<Json>(response, make_api_error(kUnavailable, "cannot record the action: {}",
-                                                     written.error().message));
+  // While the disk fails, records accumulate in memory.
+  if (const auto disk_status = audit_.check_local_disk(); !disk_status && !is_kill_switch) {
+    return make_response(make_audit_error(disk_status.error()));
   }
-  auto result = values.and_then([&](const Json& object) {
-    return call_handler(endpoint, std::get<Endpoint::JsonHandler>(endpoint.handler), object,
-                        request.body);
-  });
+  const std::uint64_t number = audit_.get_store().allocate_number();
+  const auto attempt_status =
+      audit_.wait_for_local_copy(audit_.append_record(number, record), timeout);
+  const auto handler = std::get<Endpoint::JsonHandler>(endpoint.handler);
+  ApiResult<Json> result = attempt_status || is_kill_switch
+                               ? call_handler(endpoint, handler, values, request)
+                               : tl::unexpected{make_audit_error(attempt_status.error())};
   add_outcome(record, result);
-  if (const auto written = store.write_record(number, record); !written) {
-    spdlog::error("cannot record {}: {}", format_json(record), written.error().message);
-  } else if (const auto copied = audit_.replicate_own_records(); !copied) {
-    spdlog::warn("only this node has {}: {}", format_json(record), copied.error().message);
+  const auto copies = audit_.wait_for_copies(audit_.append_record(number, record), timeout);
+  if (copies.count == 1) {
+    spdlog::warn("only one disk has {}: {}", format_json(record), copies.error_message);
+  } else if (copies.count == 0) {
+    spdlog::error("cannot record {}: {}", format_json(record), copies.error_message);
   }
-  set_result(response, std::move(result));
+  if (copies.count == 0 && result && !is_kill_switch) {
+    result = make_api_error(kOutcomeUnknown, "cannot record the outcome: {}", copies.error_message);
+  }
+  return make_response(std::move(result));
 }
 
 // At most one a second, so that a caller without the token cannot fill the disk quickly.
-void ApiServer::record_unauthorized_action(Json record) {
+void ApiServer::record_unauthorized_action(const Endpoint& endpoint,
+                                           const ReceivedRequest& request) {
   const std::int64_t second = read_clocks().monotonic.time_since_epoch() / 1s;
-  if (unauthorized_second_.exchange(second) != second) {
+  if (std::exchange(unauthorized_second_, second) != second && audit_.check_local_disk()) {
+    Json record = make_audit_record(endpoint, request, node_id_);
     record["outcome"] = "unauthorized";
-    AuditStore& store = audit_.get_store();
-    std::ignore = store.write_record(store.allocate_number(), std::move(record));
+    audit_.append_record(audit_.get_store().allocate_number(), std::move(record));
   }
 }
 

@@ -1,26 +1,35 @@
 #include "admin/audit_mirror.h"
 
-#include <condition_variable>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
 
 #include "admin/arguments.h"
-#include "io/http_server.h"
-#include "io/node_client.h"
+#include "io/http_client.h"
 
 namespace kestrel::admin {
 namespace {
 
 constexpr const char* kSizesPath = "/internal/v1/audit-sizes";
 constexpr const char* kLinesPath = "/internal/v1/audit-lines";
-constexpr Duration kCopyInterval = 250ms;
+constexpr WorkerPool kPeerPool{4};
+constexpr std::size_t kMaxLinesBytes = 2 << 20;
+constexpr Duration kPollInterval = 2s;
+constexpr Duration kRetryInterval = 1s;
+constexpr Duration kStallTimeout = 2s;
 constexpr Duration kPeerTimeout = 1s;
 
 std::string format_lines_target(const std::string& file_name, std::uint64_t offset) {
   return fmt::format("{}?file={}&offset={}", kLinesPath, file_name, offset);
 }
 
+std::uint64_t parse_offset(const HttpRequest& request) {
+  return parse_unsigned(request.get_query_value("offset")).value_or(0);
+}
+
 Result<AuditStore::FileSizes> fetch_file_sizes(const Deployment& deployment,
                                                const NodeConfig& peer) {
-  const auto body = send_node_request(deployment, peer, {"GET", kSizesPath, kPeerTimeout});
+  const auto body = send_node_request(deployment, peer, {"GET", kSizesPath}, kPeerTimeout);
   KESTREL_RETURN_IF_ERROR(body);
   const Json sizes = Json::parse(*body, nullptr, false);
   if (!sizes.is_object() || !std::ranges::all_of(sizes, &Json::is_number_unsigned)) {
@@ -31,71 +40,144 @@ Result<AuditStore::FileSizes> fetch_file_sizes(const Deployment& deployment,
 
 }  // namespace
 
-void AuditMirror::add_routes(httplib::Server& router) {
-  const std::string& token = cluster_.get_initial_deployment().admin_token;
-  router.Get(kSizesPath, [&](const httplib::Request& request, httplib::Response& response) {
-    if (authorize_request(request, token, response)) {
-      set_json_response(response, 200, store_.get_file_sizes());
-    }
-  });
-  router.Get(kLinesPath, [&](const httplib::Request& request, httplib::Response& response) {
-    if (!authorize_request(request, token, response)) {
-      return;
-    }
-    const auto offset = parse_unsigned(request.get_param_value("offset"));
-    if (const auto lines = store_.read_lines(request.get_param_value("file"), offset.value_or(0))) {
-      response.set_content(*lines, "application/jsonl");
-    } else {
-      set_error_response(response, 404, lines.error().message);
-    }
-  });
-  router.Post(kLinesPath, [&](const httplib::Request& request, httplib::Response& response) {
-    if (!authorize_request(request, token, response)) {
-      return;
-    }
-    const auto offset = parse_unsigned(request.get_param_value("offset"));
+void AuditMirror::add_routes(HttpRouter& router) {
+  const auto get_sizes = [this](const ReceivedRequest&) {
+    return make_json_response(200, store_.get_file_sizes());
+  };
+  const auto read_lines = [this](const ReceivedRequest& request) {
+    auto lines = store_.read_lines(request.get_query_value("file"), parse_offset(request));
+    return lines ? HttpResponse{200, std::move(*lines), {{"Content-Type", "application/jsonl"}}}
+                 : make_error_response(404, lines.error().message);
+  };
+  const auto copy_lines = [this](const ReceivedRequest& request) {
     const auto result =
-        store_.copy_lines(request.get_param_value("file"), offset.value_or(0), request.body);
-    if (!result) {
-      set_error_response(response, 503, result.error().message);
-    }
+        store_.copy_lines(request.get_query_value("file"), parse_offset(request), request.body);
+    return result ? HttpResponse{} : make_error_response(503, result.error().message);
+  };
+  router.add_route("GET", kSizesPath, {.handler = get_sizes});
+  router.add_route("GET", kLinesPath, {.handler = read_lines, .pool = &kPeerPool});
+  router.add_route("POST", kLinesPath,
+                   {.handler = copy_lines, .pool = &kPeerPool, .max_body_bytes = kMaxLinesBytes});
+}
+
+void AuditMirror::start_threads() {
+  threads_.emplace_back([this](const std::stop_token& stop_token) {
+    keep_copy_current(local_, [this] { return store_.sync_own_file(); }, stop_token);
   });
+  threads_.emplace_back([this](const std::stop_token& stop_token) {
+    keep_copy_current(peer_, [this] { return copy_to_any_peer(); }, stop_token);
+  });
+  threads_.emplace_back([this](const std::stop_token& stop_token) { poll_peers(stop_token); });
+}
+
+std::uint64_t AuditMirror::append_record(std::uint64_t number, Json record) {
+  const std::lock_guard lock{mutex_};
+  appended_size_ = store_.append_record(number, std::move(record));
+  condition_.notify_all();
+  return appended_size_;
+}
+
+Result<> AuditMirror::wait_for_local_copy(std::uint64_t size, Duration timeout) {
+  std::unique_lock lock{mutex_};
+  condition_.wait_for(lock, timeout, [&] { return local_.attempted_size >= size; });
+  return local_.check_has_synced(size, "this node's disk");
+}
+
+AuditMirror::Copies AuditMirror::wait_for_copies(std::uint64_t size, Duration timeout) {
+  std::unique_lock lock{mutex_};
+  condition_.wait_for(
+      lock, timeout, [&] { return std::min(local_.attempted_size, peer_.attempted_size) >= size; });
+  Copies copies;
+  for (const Result<>& result : {local_.check_has_synced(size, "this node's disk"),
+                                 peer_.check_has_synced(size, "the peer")}) {
+    if (result) {
+      ++copies.count;
+    } else {
+      copies.error_message += (copies.error_message.empty() ? "" : "; ") + result.error().message;
+    }
+  }
+  return copies;
+}
+
+Result<> AuditMirror::check_local_disk() {
+  const std::lock_guard lock{mutex_};
+  return assess_local_disk();
 }
 
 std::vector<std::string> AuditMirror::copy_from_peers() {
   const auto deployment = cluster_.load_current_deployment();
   std::vector<std::string> failed_names;
-  for (const NodeConfig& node : deployment->nodes) {
-    if (is_peer(node) && !copy_from_peer(*deployment, node)) {
-      failed_names.push_back(format_node_name(node.id));
+  for (const NodeConfig* peer : list_peers(*deployment)) {
+    if (!copy_from_peer(*deployment, *peer)) {
+      failed_names.push_back(format_node_name(peer->id));
     }
   }
   return failed_names;
 }
 
-Result<> AuditMirror::replicate_own_records() {
-  const auto deployment = cluster_.load_current_deployment();
-  Result<> result;
-  for (const NodeConfig& node : deployment->nodes) {
-    if (!is_peer(node)) {
-      continue;
-    }
-    result = copy_to_peer(*deployment, node);
-    if (result) {
-      break;
-    }
+Result<> AuditMirror::Destination::check_has_synced(std::uint64_t size, const char* name) const {
+  if (synced_size >= size) {
+    return {};
   }
+  return error ? tl::unexpected{*error} : make_error("{} has not synced the record in time", name);
+}
+
+void AuditMirror::keep_copy_current(Destination& destination,
+                                    const std::function<Result<>()>& write_copy,
+                                    const std::stop_token& stop_token) {
+  const auto has_new_records = [&] { return appended_size_ > destination.attempted_size; };
+  std::unique_lock lock{mutex_};
+  while (!stop_token.stop_requested()) {
+    if (destination.error) {
+      condition_.wait_for(lock, stop_token, kRetryInterval, has_new_records);
+    } else if (!condition_.wait(lock, stop_token, has_new_records)) {
+      return;
+    }
+    const std::uint64_t size = appended_size_;
+    destination.start_time = read_clocks().monotonic;
+    lock.unlock();
+    const Result<> result = write_copy();
+    lock.lock();
+    destination = {.synced_size = result ? size : destination.synced_size,
+                   .attempted_size = size,
+                   .error = result ? std::nullopt : std::optional{result.error()}};
+    std::ignore = assess_local_disk();
+    condition_.notify_all();
+  }
+}
+
+void AuditMirror::poll_peers(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    copy_from_peers();
+    std::unique_lock lock{mutex_};
+    condition_.wait_for(lock, stop_token, kPollInterval, [] { return false; });
+    std::ignore = assess_local_disk();
+  }
+}
+
+Result<> AuditMirror::assess_local_disk() {
+  Result<> result;
+  if (local_.error) {
+    result = tl::unexpected{*local_.error};
+  } else if (local_.start_time && read_clocks().monotonic - *local_.start_time > kStallTimeout) {
+    result = make_error("this node's disk has stalled for over {} s", kStallTimeout / 1s);
+  }
+  if (!result && failure_gauge_.get_value() == 0) {
+    spdlog::error("refusing all actions but the kill switch: {}", result.error().message);
+  }
+  failure_gauge_.set(result ? 0 : 1);
   return result;
 }
 
-void AuditMirror::run_until_stopped(const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock{mutex};
-  std::condition_variable_any condition;
-  do {
-    copy_from_peers();
-  } while (!condition.wait_for(lock, stop_token, kCopyInterval,
-                               [&] { return stop_token.stop_requested(); }));
+Result<> AuditMirror::copy_to_any_peer() {
+  const auto deployment = cluster_.load_current_deployment();
+  const auto peers = list_peers(*deployment);
+  Result<> result = make_error("the cluster has no other admin node");
+  for (std::size_t count = 0; count < peers.size() && !result; ++count) {
+    result = copy_to_peer(*deployment, *peers[peer_index_ % peers.size()]);
+    peer_index_ += result ? 0 : 1;
+  }
+  return result;
 }
 
 Result<> AuditMirror::copy_from_peer(const Deployment& deployment, const NodeConfig& peer) {
@@ -105,7 +187,7 @@ Result<> AuditMirror::copy_from_peer(const Deployment& deployment, const NodeCon
   for (const auto& [file_name, peer_size] : *peer_sizes) {
     for (std::uint64_t offset = sizes[file_name]; offset < peer_size;) {
       const auto lines = send_node_request(
-          deployment, peer, {"GET", format_lines_target(file_name, offset), kPeerTimeout});
+          deployment, peer, {"GET", format_lines_target(file_name, offset)}, kPeerTimeout);
       KESTREL_RETURN_IF_ERROR(lines);
       KESTREL_RETURN_IF_ERROR(store_.copy_lines(file_name, offset, *lines));
       offset += lines->size();
@@ -129,8 +211,18 @@ Result<> AuditMirror::copy_to_peer(const Deployment& deployment, const NodeConfi
     KESTREL_RETURN_IF_ERROR(lines);
     const std::string target = format_lines_target(file_name, offset);
     KESTREL_RETURN_IF_ERROR(send_node_request(
-        deployment, peer, {"POST", target, kPeerTimeout, *lines, "application/jsonl"}));
+        deployment, peer, {"POST", target, *lines, "application/jsonl"}, kPeerTimeout));
   }
+}
+
+std::vector<const NodeConfig*> AuditMirror::list_peers(const Deployment& deployment) const {
+  std::vector<const NodeConfig*> peers;
+  for (const NodeConfig& node : deployment.nodes) {
+    if (node.id.role == Role::kAdmin && node.id != node_id_) {
+      peers.push_back(&node);
+    }
+  }
+  return peers;
 }
 
 }  // namespace kestrel::admin

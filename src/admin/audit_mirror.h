@@ -1,44 +1,79 @@
 #pragma once
 
-#include <stop_token>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
 
 #include "admin/audit_store.h"
 #include "admin/cluster_access.h"
-
-namespace httplib {
-class Server;
-}
+#include "io/http_router.h"
 
 namespace kestrel::admin {
 
-/// Copies the other admin nodes' audit files into the local store, so that the record outlives a
-/// node and its disk.
+/// Makes this node's audit records durable on its own disk and on a peer's, independently, and
+/// copies the other admin nodes' files. No caller waits for a disk without a timeout.
 class AuditMirror {
  public:
-  AuditMirror(AuditStore& store, ClusterAccess& cluster, NodeId node_id)
-      : store_{store}, cluster_{cluster}, node_id_{node_id} {}
+  struct Copies {
+    int count = 0;              // Of the two disks, those that have synced the record.
+    std::string error_message;  // Of the others.
+  };
+
+  /// Sets `failure_gauge` while the local disk fails or stalls.
+  AuditMirror(AuditStore& store, ClusterAccess& cluster, NodeId node_id, Metric& failure_gauge)
+      : store_{store}, cluster_{cluster}, node_id_{node_id}, failure_gauge_{failure_gauge} {}
 
   /// Adds the routes through which peers read and append.
-  void add_routes(httplib::Server& router);
+  void add_routes(HttpRouter& router);
+  /// The destructor ends them.
+  void start_threads();
+
+  /// As AuditStore::append_record, and starts both copies. The waits take its result as `size`.
+  std::uint64_t append_record(std::uint64_t number, Json record);
+  [[nodiscard]] Result<> wait_for_local_copy(std::uint64_t size, Duration timeout);
+  [[nodiscard]] Copies wait_for_copies(std::uint64_t size, Duration timeout);
+  /// Fails if the last write failed, or if the current one has stalled.
+  [[nodiscard]] Result<> check_local_disk();
+
   /// Copies what is missing. Returns the names of the peers for which that failed.
   std::vector<std::string> copy_from_peers();
-  /// Returns once one peer has synced every record that this process has written, or else with the
-  /// last peer's error. Succeeds if there is no peer.
-  [[nodiscard]] Result<> replicate_own_records();
-  void run_until_stopped(const std::stop_token& stop_token);
 
   [[nodiscard]] AuditStore& get_store() const { return store_; }
 
  private:
-  Result<> copy_from_peer(const Deployment& deployment, const NodeConfig& peer);
+  /// The progress of one disk's copy of this process's file.
+  struct Destination {
+    std::uint64_t synced_size = 0;
+    std::uint64_t attempted_size = 0;
+    std::optional<Error> error;               // Of the last attempt.
+    std::optional<MonotonicTime> start_time;  // Of the current attempt.
+
+    [[nodiscard]] Result<> check_has_synced(std::uint64_t size, const char* name) const;
+  };
+
+  void keep_copy_current(Destination& destination, const std::function<Result<>()>& write_copy,
+                         const std::stop_token& stop_token);
+  void poll_peers(const std::stop_token& stop_token);
+  /// Requires `mutex_`.
+  Result<> assess_local_disk();
+  Result<> copy_to_any_peer();
   Result<> copy_to_peer(const Deployment& deployment, const NodeConfig& peer);
-  [[nodiscard]] bool is_peer(const NodeConfig& node) const {
-    return node.id.role == Role::kAdmin && node.id != node_id_;
-  }
+  Result<> copy_from_peer(const Deployment& deployment, const NodeConfig& peer);
+  [[nodiscard]] std::vector<const NodeConfig*> list_peers(const Deployment& deployment) const;
 
   AuditStore& store_;
   ClusterAccess& cluster_;
-  NodeId node_id_;
+  const NodeId node_id_;
+  std::size_t peer_index_ = 0;  // Of the peer that took the last copy.
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable_any condition_;
+  Metric& failure_gauge_;
+  std::uint64_t appended_size_ = 0;
+  Destination local_;
+  Destination peer_;
+  std::vector<std::jthread> threads_;  // Last, so that they end first.
 };
 
 }  // namespace kestrel::admin

@@ -18,6 +18,11 @@ bool is_audit_file_name(const std::string& name) {
          });
 }
 
+/// Returns the offset of the last of `lines`.
+std::size_t find_last_line(std::string_view lines) {
+  return lines.substr(0, lines.size() - 1).rfind('\n') + 1;
+}
+
 /// The arguments are as the caller sent them: one value or an array, of numbers or strings.
 bool lists_account(const Json& record, const Json& account_id) {
   const Json listed_ids = record.value(Json::json_pointer{"/arguments/account_ids"}, Json());
@@ -61,11 +66,30 @@ std::uint64_t AuditStore::allocate_number() {
   return ++last_number_;
 }
 
-Result<> AuditStore::write_record(std::uint64_t number, Json record) {
+std::uint64_t AuditStore::append_record(std::uint64_t number, Json record) {
+  const Json sequence = record.value("sequence", Json());
+  const std::lock_guard lock{mutex_};
+  if (sequence.is_number()) {
+    last_order_.first = std::max(last_order_.first, sequence.get<std::uint64_t>());
+  }
+  ++last_order_.second;
+  record["order"] = last_order_;
   record["number"] = number;
   record["version"] = kFormatVersion;
-  const std::lock_guard lock{mutex_};
-  return append_lines(own_file_name_, format_json(record) + "\n");
+  unsynced_lines_ += format_json(record) + "\n";
+  return file_sizes_[own_file_name_] = synced_size_ + unsynced_lines_.size();
+}
+
+Result<> AuditStore::sync_own_file() {
+  std::unique_lock lock{mutex_};
+  const std::uint64_t offset = synced_size_;
+  const std::string lines = unsynced_lines_;
+  lock.unlock();
+  KESTREL_RETURN_IF_ERROR(write_lines(own_file_name_, offset, lines));
+  lock.lock();
+  synced_size_ += lines.size();
+  unsynced_lines_.erase(0, lines.size());
+  return {};
 }
 
 Result<std::vector<Json>> AuditStore::read_records(const Json& filter, std::size_t limit) const {
@@ -73,9 +97,15 @@ Result<std::vector<Json>> AuditStore::read_records(const Json& filter, std::size
   for (const auto& file : get_file_sizes()) {
     KESTREL_RETURN_IF_ERROR(collect_records(file, filter, limit, records));
   }
-  std::ranges::sort(records, {},
-                    [](const Json& record) { return record.at("time").get<std::string_view>(); });
+  std::ranges::sort(records, {}, [](const Json& record) {
+    return std::pair{get_order(record), record.at("time").get<std::string_view>()};
+  });
   records.erase(records.begin(), records.end() - std::min(records.size(), limit));
+  for (Json& record : records) {
+    for (const char* key : {"order", "number", "version"}) {
+      record.erase(key);
+    }
+  }
   return records;
 }
 
@@ -99,8 +129,19 @@ Result<> AuditStore::copy_lines(const std::string& file_name, std::uint64_t offs
   if (!is_audit_file_name(file_name) || file_name == own_file_name_ || !lines.ends_with('\n')) {
     return make_error("\"{}\" is not whole lines of another process's audit file", file_name);
   }
-  const std::lock_guard lock{mutex_};
-  return file_sizes_[file_name] == offset ? append_lines(file_name, lines) : Result<>{};
+  const std::lock_guard lock{copy_mutex_};
+  if (get_file_sizes()[file_name] == offset) {
+    KESTREL_RETURN_IF_ERROR(write_lines(file_name, offset, lines));
+    record_copy(file_name, offset + lines.size(), lines);
+  }
+  return {};
+}
+
+AuditStore::Order AuditStore::get_order(const Json& record) {
+  const auto order = record.find("order");
+  const bool is_valid = order != record.end() && order->is_array() && order->size() == 2 &&
+                        std::ranges::all_of(*order, &Json::is_number_unsigned);
+  return is_valid ? order->get<Order>() : Order{};
 }
 
 Result<> AuditStore::recover_file(const std::filesystem::directory_entry& entry) {
@@ -112,22 +153,41 @@ Result<> AuditStore::recover_file(const std::filesystem::directory_entry& entry)
   if (valid_size < size) {
     std::filesystem::resize_file(entry.path(), valid_size);
   }
-  file_sizes_[entry.path().filename()] = valid_size;
+  record_copy(entry.path().filename(), valid_size, tail->substr(0, valid_size - tail_offset));
   return {};
 }
 
-Result<> AuditStore::append_lines(const std::string& file_name, std::string_view lines) {
+// The order rises within a file, so the last line has the highest.
+void AuditStore::record_copy(const std::string& file_name, std::uint64_t size,
+                             std::string_view last_lines) {
+  const Order order =
+      get_order(Json::parse(last_lines.substr(find_last_line(last_lines)), nullptr, false));
+  const std::lock_guard lock{mutex_};
+  file_sizes_[file_name] = size;
+  last_order_ = std::max(last_order_, order);
+}
+
+Result<> AuditStore::write_lines(const std::string& file_name, std::uint64_t offset,
+                                 std::string_view lines) const {
   const std::filesystem::path path = directory_ / file_name;
-  std::uint64_t& size = file_sizes_[file_name];
-  KESTREL_RETURN_IF_ERROR(size == 0 ? replace_whole_file(path, lines, kPrivateFileMode)
-                                    : replace_file_suffix(path, size, lines));
-  size += lines.size();
-  return {};
+  return offset == 0 ? replace_whole_file(path, lines, kPrivateFileMode)
+                     : replace_file_suffix(path, offset, lines);
 }
 
 Result<std::string> AuditStore::read_range(const std::string& file_name, std::uint64_t begin,
                                            std::uint64_t end) const {
-  return read_file_range(directory_ / file_name, begin, end);
+  std::string suffix;
+  if (const std::lock_guard lock{mutex_}; file_name == own_file_name_ && end > synced_size_) {
+    const std::uint64_t suffix_begin = std::max(begin, synced_size_);
+    suffix = unsynced_lines_.substr(suffix_begin - synced_size_, end - suffix_begin);
+    end = suffix_begin;
+  }
+  if (begin == end) {
+    return suffix;
+  }
+  return read_file_range(directory_ / file_name, begin, end).map([&](const std::string& prefix) {
+    return prefix + suffix;
+  });
 }
 
 Result<> AuditStore::visit_lines_backward(const std::string& file_name, std::uint64_t end,
@@ -140,7 +200,7 @@ Result<> AuditStore::visit_lines_backward(const std::string& file_name, std::uin
     text.insert(0, *chunk);
     end = begin;
     while (!text.empty()) {
-      const std::size_t offset = std::string_view{text}.substr(0, text.size() - 1).rfind('\n') + 1;
+      const std::size_t offset = find_last_line(text);
       if (offset == 0 && end > 0) {
         break;
       }
@@ -165,18 +225,17 @@ Result<> AuditStore::collect_records(const FileSizes::value_type& file, const Js
     if (line.find(required_text) != std::string_view::npos ||
         line.find("\"account_ids\":") != std::string_view::npos) {
       Json record = Json::parse(line, nullptr, false);
-      is_valid = record.is_object() && record["version"] == kFormatVersion;
+      is_valid =
+          record.is_object() && (record["version"] == 1 || record["version"] == kFormatVersion);
       if (is_valid && matches_filter(record, filter) &&
           numbers.insert(record.at("number").get<std::uint64_t>()).second) {
-        record.erase("number");
-        record.erase("version");
         records.push_back(std::move(record));
       }
     }
     return is_valid && numbers.size() < limit;
   }));
   if (!is_valid) {
-    return make_error("{} has a line that is not an audit record of version {}",
+    return make_error("{} has a line that is not an audit record of version 1 to {}",
                       (directory_ / file.first).native(), kFormatVersion);
   }
   return {};

@@ -12,12 +12,15 @@
 namespace kestrel::admin {
 
 /// A directory of append-only JSON Lines files. Each process writes a new file, and other nodes
-/// copy it, so of two copies the shorter is always a prefix of the longer. Thread-safe.
+/// copy it, so of two copies the shorter is always a prefix of the longer. The process's own lines
+/// stay in memory until they are synced, so a failed disk does not keep them from a peer.
+/// Thread-safe.
 class AuditStore {
  public:
   using FileSizes = std::map<std::string, std::uint64_t>;
 
-  static constexpr int kFormatVersion = 1;
+  /// Version 2 added "order". Records of version 1 come first, and are ordered by time.
+  static constexpr int kFormatVersion = 2;
 
   /// Creates `directory` if necessary, and removes any torn last line.
   [[nodiscard]] static Result<std::unique_ptr<AuditStore>> open(
@@ -25,15 +28,18 @@ class AuditStore {
 
   /// Returns a number that identifies one attempt within this process's file.
   [[nodiscard]] std::uint64_t allocate_number();
-  /// Durably appends `record`. It supersedes any earlier record with the same `number`.
-  [[nodiscard]] Result<> write_record(std::uint64_t number, Json record);
+  /// Appends `record` in memory, and returns the file's new size. It supersedes any earlier record
+  /// with the same `number`. Never waits for the disk.
+  std::uint64_t append_record(std::uint64_t number, Json record);
+  /// Makes the appended records durable. For one thread at a time.
+  [[nodiscard]] Result<> sync_own_file();
 
-  /// Returns the newest `limit` records, by "time", whose top-level fields include `filter`.
+  /// Returns the newest `limit` records whose top-level fields include `filter`, oldest first.
   /// A filter's "account_id" also matches an element of the argument "account_ids".
   [[nodiscard]] Result<std::vector<Json>> read_records(const Json& filter, std::size_t limit) const;
 
   [[nodiscard]] const std::string& get_own_file_name() const { return own_file_name_; }
-  /// Sizes cover whole, durable lines only.
+  /// Sizes cover whole lines, which are durable except in this process's own file.
   [[nodiscard]] FileSizes get_file_sizes() const;
   /// Returns whole lines from `offset`, about 1 MiB at most.
   [[nodiscard]] Result<std::string> read_lines(const std::string& file_name,
@@ -44,12 +50,21 @@ class AuditStore {
 
  private:
   using LineVisitor = std::function<bool(std::string_view line)>;  // Returns whether to continue.
+  /// A logical clock: the highest stream sequence that the writer knew of, and a counter that
+  /// exceeds that of every record it had seen. The sequence orders the actions of nodes that cannot
+  /// reach each other.
+  using Order = std::pair<std::uint64_t, std::uint64_t>;
 
   AuditStore(std::filesystem::path directory, std::string own_file_name)
       : directory_{std::move(directory)}, own_file_name_{std::move(own_file_name)} {}
 
+  static Order get_order(const Json& record);
+
   Result<> recover_file(const std::filesystem::directory_entry& entry);
-  Result<> append_lines(const std::string& file_name, std::string_view lines);
+  /// Notes that `file_name` now ends at `size`, with `last_lines`.
+  void record_copy(const std::string& file_name, std::uint64_t size, std::string_view last_lines);
+  [[nodiscard]] Result<> write_lines(const std::string& file_name, std::uint64_t offset,
+                                     std::string_view lines) const;
   [[nodiscard]] Result<std::string> read_range(const std::string& file_name, std::uint64_t begin,
                                                std::uint64_t end) const;
   Result<> visit_lines_backward(const std::string& file_name, std::uint64_t end,
@@ -59,9 +74,13 @@ class AuditStore {
 
   const std::filesystem::path directory_;
   const std::string own_file_name_;
-  mutable std::mutex mutex_;  // Guards the members below, and all writes.
+  std::mutex copy_mutex_;     // Serializes copy_lines.
+  mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
   FileSizes file_sizes_;
+  std::uint64_t synced_size_ = 0;  // Of the own file.
+  std::string unsynced_lines_;     // The rest of it.
   std::uint64_t last_number_ = 0;
+  Order last_order_;
 };
 
 }  // namespace kestrel::admin

@@ -2,6 +2,7 @@
 
 #include "admin/arguments.h"
 #include "admin/cluster_access.h"
+#include "io/http_message.h"
 
 namespace kestrel::admin {
 
@@ -13,13 +14,23 @@ class Call : public Arguments {
   /// Names the request at an index of a batch, for the error message.
   using SubjectFormatter = std::function<std::string(std::size_t index)>;
 
-  Call(Arguments arguments, std::string_view body, ClusterAccess& cluster, AuditMirror& audit)
-      : Arguments{std::move(arguments)}, body_{body}, cluster_{cluster}, audit_{audit} {}
+  Call(Arguments arguments, const ReceivedRequest& request, ClusterAccess& cluster,
+       AuditMirror& audit)
+      : Arguments{std::move(arguments)}, request_{request}, cluster_{cluster}, audit_{audit} {}
 
   [[nodiscard]] AccountId get_account_id() const { return get_value<AccountId>("account_id"); }
-  [[nodiscard]] std::string_view get_body() const { return body_; }
+  [[nodiscard]] std::string_view get_body() const { return request_.body; }
   [[nodiscard]] ClusterAccess& get_cluster() const { return cluster_; }
   [[nodiscard]] AuditMirror& get_audit() const { return audit_; }
+
+  /// Returns whether the client has closed its connection.
+  [[nodiscard]] bool is_abandoned() const { return request_.is_abandoned(); }
+  /// Returns the time since the request arrived, including its retries.
+  [[nodiscard]] Duration get_age() const { return read_clocks().monotonic - request_.receive_time; }
+  /// A query returns this to be called again shortly. Meanwhile it occupies no thread.
+  [[nodiscard]] static tl::unexpected<ApiError> retry_later() {
+    return tl::unexpected{ApiError{kDeferred}};
+  }
 
   /// Applies `batch` atomically. Returns {request_id, sequence, duplicate}.
   [[nodiscard]] ApiResult<Json> submit_batch(std::span<const AdminRequest> batch,
@@ -49,7 +60,7 @@ class Call : public Arguments {
   }
 
  private:
-  std::string_view body_;
+  const ReceivedRequest& request_;
   ClusterAccess& cluster_;
   AuditMirror& audit_;
   std::shared_ptr<ClusterReader> reader_;

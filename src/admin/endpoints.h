@@ -42,6 +42,8 @@ struct Endpoint {
   [[nodiscard]] std::string get_path() const {
     return fmt::format("/api/v1/{}/{}", group_name, name);
   }
+  /// A kill switch has its own threads, and waits neither for a disk nor for a slow admin node.
+  [[nodiscard]] bool is_kill_switch() const { return name == "kill"; }
 };
 
 struct EndpointGroup {

@@ -3,7 +3,7 @@
 #include "admin/audit_mirror.h"
 #include "admin/call.h"
 #include "admin/handlers.h"
-#include "io/node_client.h"
+#include "io/http_client.h"
 
 namespace kestrel::admin {
 namespace {
@@ -13,7 +13,7 @@ constexpr std::uint32_t kMaxRecordCount = 100'000;
 constexpr Duration kStatusTimeout = 500ms;
 
 Json fetch_node_row(const Deployment& deployment, const NodeConfig& node, bool has_metrics) {
-  const auto body = send_node_request(deployment, node, {"GET", "/status", kStatusTimeout});
+  const auto body = fetch_status_text(format_node_url(deployment, node), kStatusTimeout);
   const Json status = Json::parse(body.value_or(""), nullptr, false);
   Json row{{"name", format_node_name(node.id)},
            {"role", get_role_name(node.id.role)},

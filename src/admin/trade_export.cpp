@@ -1,5 +1,3 @@
-#include <thread>
-
 #include "admin/call.h"
 #include "admin/handlers.h"
 #include "admin/trade_formatter.h"
@@ -9,16 +7,13 @@ namespace kestrel::admin {
 namespace {
 
 constexpr Duration kFollowTimeout = 1s;
-constexpr Duration kFollowInterval = 10ms;
 
-/// With `follow`, waits up to kFollowTimeout for an event above `after`.
+/// With `follow`, defers the call for up to kFollowTimeout until there is an event above `after`.
 ApiResult<Sequence> wait_for_events(Call& call, Sequence after) {
   const bool should_wait = call.find_value<bool>("follow").value_or(false);
-  const MonotonicTime deadline = read_clocks().monotonic + kFollowTimeout;
   auto sequence = call.begin_read();
-  while (should_wait && sequence && *sequence <= after && read_clocks().monotonic < deadline) {
-    std::this_thread::sleep_for(kFollowInterval);
-    sequence = call.begin_read();
+  if (should_wait && sequence && *sequence <= after && call.get_age() < kFollowTimeout) {
+    return Call::retry_later();
   }
   return sequence;
 }

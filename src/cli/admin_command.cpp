@@ -76,6 +76,16 @@ void add_action_defaults(Json& values) {
   }
 }
 
+/// Fails for a refusal, and if the output cannot be written.
+Result<> print_response(const HttpResponse& response, bool is_json) {
+  if (is_json) {
+    std::fputs(response.body.c_str(), stdout);
+  } else if (response.status == 200) {
+    std::fputs(format_report(Json::parse(response.body)).c_str(), stdout);
+  }
+  return response.status == 200 ? flush_output() : make_error("{}", get_error_message(response));
+}
+
 Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
   auto client = ApiClient::create(options.client);
   KESTREL_RETURN_IF_ERROR(client);
@@ -89,21 +99,22 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
     add_action_defaults(values);
   }
   const auto response = client->call_endpoint(endpoint, values, *upload);
-  if (!response && endpoint.kind != EndpointKind::kQuery) {
+  if (endpoint.kind == EndpointKind::kQuery || (response && response->status != 200)) {
+    KESTREL_RETURN_IF_ERROR(response);
+    return print_response(*response, options.is_json);
+  }
+  // Exit code 1 would say that nothing has changed.
+  const Result<> result = response.and_then(
+      [&](const HttpResponse& reply) { return print_response(reply, options.is_json); });
+  if (!result) {
     constexpr int kUnknownOutcomeExitCode = 2;
-    fmt::print(stderr,
-               "error: {}\nThe outcome is unknown. Repeat the command with --request-id {}\n",
-               response.error().message, format_json(values["request_id"]));
+    print_error(fmt::format("{}\n{}. Repeat the command with --request-id {}",
+                            result.error().message,
+                            response ? "The action was applied" : "The outcome is unknown",
+                            format_json(values["request_id"])));
     throw CLI::RuntimeError{kUnknownOutcomeExitCode};
   }
-  KESTREL_RETURN_IF_ERROR(response);
-  if (options.is_json) {
-    fmt::print("{}", response->body);
-  } else if (response->status == 200) {
-    fmt::print("{}", format_report(Json::parse(response->body)));
-  }
-  return response->status == 200 ? Result<>{}
-                                 : make_error("{}", admin::get_error_message(*response));
+  return {};
 }
 
 void add_endpoint_command(CLI::App& group_command, const Endpoint& endpoint) {

@@ -52,7 +52,7 @@ void add_node_commands(CLI::App& app) {
   add_node_command(app, {Role::kEngine}, run_node_with_disk<EngineNode>);
   add_node_command(app, {Role::kSequencer}, run_node_with_disk<SequencerNode>);
   add_node_command(app, {Role::kAccountService}, run_node_with_disk<AccountService>);
-  add_node_command(app, admin::make_node_options(), admin::run_admin_node);
+  add_node_command(app, {Role::kAdmin}, admin::run_admin_node);
 }
 
 }  // namespace kestrel

@@ -1,8 +1,5 @@
 #include "config/settings.h"
 
-#include <fmt/format.h>
-#include <sodium.h>
-
 #include <cstdio>
 
 #include "config/toml_settings.h"
@@ -56,13 +53,6 @@ Result<> assign_to_nodes(Deployment& deployment, std::string_view prefix, std::s
     }
   }
   return result;
-}
-
-/// Identifies `key` without revealing it.
-std::string format_key_digest(const SecretKey& key) {
-  std::array<unsigned char, crypto_generichash_BYTES_MIN> digest{};
-  crypto_generichash(digest.data(), digest.size(), key.data(), key.size(), nullptr, 0);
-  return fmt::format("{:02x}", fmt::join(std::span{digest}.first(4), ""));
 }
 
 }  // namespace
@@ -152,27 +142,6 @@ Settings bind_node_settings(NodeConfig& node) {
       bind_setting("data_directory", node.data_directory),
       bind_setting("marker_path", node.marker_path),
   };
-}
-
-std::vector<SharedSetting> list_shared_settings(Deployment deployment) {
-  std::vector<std::string_view> keys{"mtu", "transport", "replication.durability", "stream.fanout"};
-  if (deployment.cluster.stream.fanout == StreamFanout::kMulticast) {
-    keys.insert(keys.end(), {"multicast_group", "multicast_port"});
-  }
-  if (deployment.transport == TransportKind::kSharedMemory) {
-    keys.emplace_back("shared_memory_prefix");
-  }
-  const ClusterConfig& cluster = deployment.cluster;
-  std::vector<SharedSetting> settings{
-      {"engine count", std::to_string(cluster.engine_count)},
-      {"account service count", std::to_string(cluster.account_service_count)},
-      {"password_key digest", format_key_digest(cluster.password_key)}};
-  for (const Setting& setting : bind_cluster_settings(deployment)) {
-    if (std::ranges::count(keys, setting.key) != 0) {
-      settings.push_back({std::string{setting.key}, format_setting_value(setting.get_value())});
-    }
-  }
-  return settings;
 }
 
 Result<> apply_assignment(Deployment& deployment, std::string_view assignment) {

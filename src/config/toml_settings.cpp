@@ -37,6 +37,22 @@ SettingValue convert_value(const toml::node& node) {
   return numbers;
 }
 
+std::string format_value(const SettingValue& value) {
+  if (const auto* flag = std::get_if<bool>(&value)) {
+    return *flag ? "true" : "false";
+  }
+  if (const auto* number = std::get_if<std::int64_t>(&value)) {
+    return std::to_string(*number);
+  }
+  if (const auto* numbers = std::get_if<std::vector<std::int64_t>>(&value)) {
+    return fmt::format("[{}]", fmt::join(*numbers, ", "));
+  }
+  const toml::value<std::string> text{std::get<std::string>(value)};
+  std::ostringstream stream;
+  stream << toml::toml_formatter{text, toml::format_flags::allow_unicode_strings};
+  return stream.str();
+}
+
 Result<> read_section(const toml::table& table, const Settings& settings,
                       const std::string& prefix) {
   for (const auto& [name, node] : table) {
@@ -86,22 +102,6 @@ Result<> read_settings(const toml::table& table, const Settings& settings,
   return {};
 }
 
-std::string format_setting_value(const SettingValue& value) {
-  if (const auto* flag = std::get_if<bool>(&value)) {
-    return *flag ? "true" : "false";
-  }
-  if (const auto* number = std::get_if<std::int64_t>(&value)) {
-    return std::to_string(*number);
-  }
-  if (const auto* numbers = std::get_if<std::vector<std::int64_t>>(&value)) {
-    return fmt::format("[{}]", fmt::join(*numbers, ", "));
-  }
-  const toml::value<std::string> text{std::get<std::string>(value)};
-  std::ostringstream stream;
-  stream << toml::toml_formatter{text, toml::format_flags::allow_unicode_strings};
-  return stream.str();
-}
-
 std::string format_settings(const Settings& settings) {
   std::map<std::string_view, std::string> lines_by_section;
   for (const Setting& setting : settings) {
@@ -113,7 +113,7 @@ std::string format_settings(const Settings& settings) {
     const bool has_section = dot_index != std::string_view::npos;
     const auto name = has_section ? setting.key.substr(dot_index + 1) : setting.key;
     lines_by_section[setting.key.substr(0, has_section ? dot_index : 0)] +=
-        fmt::format("{} = {}\n", name, format_setting_value(value));
+        fmt::format("{} = {}\n", name, format_value(value));
   }
   std::string text;
   for (const auto& [section, lines] : lines_by_section) {

@@ -27,9 +27,6 @@ struct VersionedTable {
 [[nodiscard]] Result<> read_settings(const toml::table& table, const Settings& settings,
                                      std::initializer_list<std::string_view> required_keys);
 
-/// Returns `value`, which is not std::monostate, as TOML.
-[[nodiscard]] std::string format_setting_value(const SettingValue& value);
-
 /// Returns `settings` as TOML, with the top-level keys first.
 [[nodiscard]] std::string format_settings(const Settings& settings);
 

@@ -1,5 +1,7 @@
 #include "core/assert.h"
 
+#include <unistd.h>
+
 #include <cstdio>
 #include <cstdlib>
 
@@ -7,6 +9,7 @@ namespace kestrel {
 
 void abort_with_message(const char* location, const char* condition, fmt::string_view format,
                         fmt::format_args arguments) {
+  ::alarm(1);  // Ends the process even if standard error blocks.
   fmt::print(stderr, "assertion `{}` failed in {}: {}\n", condition, location,
              fmt::vformat(format, arguments));
   std::abort();

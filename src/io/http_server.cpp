@@ -1,83 +1,367 @@
 #include "io/http_server.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <sodium.h>
+#include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
+#include <atomic>
+#include <list>
+#include <thread>
+#include <utility>
 
-#include "core/time.h"
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+#include "io/login_throttle.h"
+#include "io/socket.h"
 
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kMaxRequestBodyBytes = 1 << 20;
-constexpr time_t kRequestTimeoutSeconds = 1;
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::awaitable;
+using asio::use_awaitable;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kTransferTimeout = 60s;  // For a whole request, and again for its response.
+constexpr Duration kLingerTimeout = 1s;
+constexpr Duration kRetryInterval = 20ms;  // Of a deferred request, and of a failed accept.
+
+class Connection;
+
+/// What the connections of one server share. Only the I/O thread changes it.
+struct ServerState {
+  const HttpRouter& router;
+  std::map<const WorkerPool*, asio::thread_pool> pools;
+  LoginThrottle throttle;
+  std::list<Connection*> anonymous_connections;  // Oldest first.
+  std::list<Connection*> authorized_connections;
+  std::atomic<bool> is_stopping = false;
+};
+
+awaitable<void> sleep_for(Duration duration) {
+  asio::steady_timer timer{co_await asio::this_coro::executor, duration};
+  co_await timer.async_wait(use_awaitable);
+}
+
+bool matches_token(std::string_view authorization, const std::string& token) {
+  const std::string expected = "Bearer " + token;
+  return !token.empty() && authorization.size() == expected.size() &&
+         sodium_memcmp(authorization.data(), expected.data(), expected.size()) == 0;
+}
+
+HttpResponse make_login_refusal(bool is_throttled) {
+  if (is_throttled) {
+    HttpResponse response = make_error_response(429, "too many wrong tokens from this address");
+    response.headers["Retry-After"] = "1";
+    return response;
+  }
+  HttpResponse response =
+      make_error_response(401, "expected the header \"Authorization: Bearer <admin_token>\"");
+  response.headers["WWW-Authenticate"] = "Bearer";
+  return response;
+}
+
+class Connection {
+ public:
+  Connection(ServerState& server, tcp::socket socket, asio::ip::address_v4 address)
+      : server_{server},
+        stream_{std::move(socket)},
+        address_{std::move(address)},
+        list_{&server.anonymous_connections},
+        position_{list_->insert(list_->end(), this)} {
+    parser_.header_limit(HttpServer::kMaxHeaderBytes);
+    parser_.body_limit(UINT64_MAX);  // Until the route is known.
+  }
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection() { move_to_list(nullptr); }
+
+  /// Throws if the connection fails.
+  awaitable<void> serve_request() {
+    stream_.expires_after(kTransferTimeout);
+    co_await write_response(co_await process_request());
+    // To close with unread input would reset the connection, and so discard the response.
+    stream_.socket().shutdown(tcp::socket::shutdown_send);
+    stream_.expires_after(kLingerTimeout);
+    while (!parser_.is_done() && !server_.is_stopping) {
+      buffer_.clear();
+      co_await stream_.async_read_some(buffer_.prepare(buffer_.max_size()), use_awaitable);
+    }
+  }
+
+  /// Ends any pending read or write. A running handler's response is still sent.
+  void cancel_transfer() {
+    move_to_list(nullptr);
+    if (!is_in_handler_) {
+      stream_.close();
+    }
+  }
+
+ private:
+  awaitable<HttpResponse> process_request() {
+    error_code error;
+    co_await http::async_read_header(stream_, buffer_, parser_,
+                                     asio::redirect_error(use_awaitable, error));
+    if (error) {
+      co_return describe_read_error(error);
+    }
+    const auto& header = parser_.get();
+    request_.method = header.method() == http::verb::head ? "GET" : header.method_string();
+    request_.target = header.target();
+    request_.remote_address = address_.to_string();
+    const auto entry = server_.router.routes.find({request_.method, request_.get_path()});
+    if (entry == server_.router.routes.end()) {
+      co_return make_error_response(404, "no route has this method and path");
+    }
+    route_ = &entry->second;
+    std::optional<HttpResponse> refusal;
+    if (!route_->is_public) {
+      refusal = co_await check_token();
+    }
+    if (!refusal) {
+      refusal = co_await read_body();
+    }
+    if (refusal) {
+      co_return std::move(*refusal);
+    }
+    co_return co_await run_handler();
+  }
+
+  awaitable<std::optional<HttpResponse>> check_token() {
+    LoginThrottle::Entry& entry = server_.throttle.get_entry(address_.to_uint());
+    const bool is_throttled = entry.is_throttled(read_clocks().monotonic);
+    if (is_throttled) {
+      if (!entry.begin_wait()) {
+        co_return make_login_refusal(is_throttled);
+      }
+      co_await sleep_for(LoginThrottle::kCheckDelay);
+      entry.end_wait();
+    }
+    if (matches_token(parser_.get()[http::field::authorization], server_.router.token)) {
+      move_to_list(&server_.authorized_connections);
+      co_return std::nullopt;
+    }
+    entry.record_failure(read_clocks().monotonic);
+    if (!is_throttled && entry.is_throttled(read_clocks().monotonic)) {
+      spdlog::warn("throttling HTTP requests from {} after repeated wrong tokens",
+                   request_.remote_address);
+    }
+    if (route_->on_unauthorized) {
+      route_->on_unauthorized(request_);
+    }
+    co_return make_login_refusal(is_throttled);
+  }
+
+  awaitable<std::optional<HttpResponse>> read_body() {
+    const auto& header = parser_.get();
+    const std::string_view encoding = header[http::field::content_encoding];
+    if (!encoding.empty() && encoding != "identity") {
+      co_return make_error_response(415, "the body must not have a Content-Encoding");
+    }
+    if (parser_.content_length().value_or(0) > route_->max_body_bytes) {
+      co_return describe_read_error(http::error::body_limit);
+    }
+    parser_.body_limit(route_->max_body_bytes);  // Applies to a chunked body.
+    if (boost::beast::iequals(header[http::field::expect], "100-continue")) {
+      const http::response<http::string_body> interim{http::status::continue_, header.version()};
+      co_await http::async_write(stream_, interim, use_awaitable);
+    }
+    buffer_.reserve(buffer_.max_size());  // Beast reads only as much at once as is allocated.
+    error_code error;
+    co_await http::async_read(stream_, buffer_, parser_,
+                              asio::redirect_error(use_awaitable, error));
+    if (error) {
+      co_return describe_read_error(error);
+    }
+    request_.body = std::move(parser_.get().body());
+    co_return std::nullopt;
+  }
+
+  [[nodiscard]] HttpResponse describe_read_error(const error_code& error) const {
+    if (error == http::error::body_limit) {
+      return make_error_response(
+          413, fmt::format("the body exceeds the limit of {} bytes", route_->max_body_bytes));
+    }
+    if (error == http::error::header_limit || error == http::error::buffer_overflow) {
+      return make_error_response(431, fmt::format("the header exceeds the limit of {} bytes",
+                                                  HttpServer::kMaxHeaderBytes));
+    }
+    return make_error_response(400, "cannot read the request: " + error.message());
+  }
+
+  awaitable<HttpResponse> run_handler() {
+    request_.receive_time = read_clocks().monotonic;
+    request_.is_abandoned = [descriptor = stream_.socket().native_handle()] {
+      pollfd entry{.fd = descriptor, .events = POLLRDHUP};
+      return ::poll(&entry, 1, 0) > 0;
+    };
+    if (route_->pool == nullptr) {
+      co_return co_await call_handler();
+    }
+    is_in_handler_ = true;
+    asio::thread_pool& pool = server_.pools.at(route_->pool);
+    HttpResponse response = co_await asio::co_spawn(pool, call_handler(), use_awaitable);
+    while (response.status == HttpResponse::kDeferredStatus) {
+      co_await sleep_for(kRetryInterval);
+      response = co_await asio::co_spawn(pool, call_handler(), use_awaitable);
+    }
+    is_in_handler_ = false;
+    co_return response;
+  }
+
+  awaitable<HttpResponse> call_handler() {
+    if (server_.is_stopping) {
+      co_return make_error_response(503, "the node is stopping");
+    }
+    // An abandoned action still applies, because it may be a kill switch.
+    if (route_->pool != nullptr && request_.method == "GET" && request_.is_abandoned()) {
+      co_return make_error_response(400, "the client has closed its connection");
+    }
+    try {
+      co_return route_->handler(request_);
+    } catch (const std::exception& error) {
+      spdlog::error("{} {} failed: {}", request_.method, request_.get_path(), error.what());
+      co_return make_error_response(500, error.what());
+    }
+  }
+
+  awaitable<void> write_response(HttpResponse response) {
+    http::response<http::string_body> message;
+    message.result(response.status);
+    response.headers.insert(server_.router.default_headers.begin(),
+                            server_.router.default_headers.end());
+    for (const auto& [name, value] : response.headers) {
+      message.set(name, value);
+    }
+    message.keep_alive(false);
+    message.content_length(response.body.size());
+    if (!parser_.is_header_done() || parser_.get().method() != http::verb::head) {
+      message.body() = std::move(response.body);
+    }
+    stream_.expires_after(server_.is_stopping ? kLingerTimeout : kTransferTimeout);
+    co_await http::async_write(stream_, message, use_awaitable);
+  }
+
+  /// A connection that has left its list stays out.
+  void move_to_list(std::list<Connection*>* list) {
+    if (list_ == nullptr) {
+      return;
+    }
+    if (list == nullptr) {
+      list_->erase(position_);
+    } else {
+      list->splice(list->end(), *list_, position_);
+    }
+    list_ = list;
+  }
+
+  ServerState& server_;
+  boost::beast::tcp_stream stream_;
+  asio::ip::address_v4 address_;
+  std::list<Connection*>* list_;
+  std::list<Connection*>::iterator position_;
+  boost::beast::flat_buffer buffer_{HttpServer::kMaxHeaderBytes};
+  http::request_parser<http::string_body> parser_;
+  ReceivedRequest request_;
+  const HttpRoute* route_ = nullptr;
+  bool is_in_handler_ = false;
+};
+
+awaitable<void> serve_connection(std::unique_ptr<Connection> connection) {
+  co_await connection->serve_request();
+}
 
 }  // namespace
 
-HttpServer::HttpServer(std::size_t thread_count) {
-  server_.new_task_queue = [thread_count] { return new httplib::ThreadPool{thread_count}; };
-  // An open connection occupies a thread, so none may stay idle.
-  server_.set_keep_alive_max_count(1);
-  server_.set_keep_alive_timeout(kRequestTimeoutSeconds);
-  server_.set_read_timeout(kRequestTimeoutSeconds);
-  server_.set_payload_max_length(kMaxRequestBodyBytes);
-  server_.set_tcp_nodelay(true);
-  // The library has no other switch for compression, and it uses Brotli's slowest level.
-  server_.set_pre_routing_handler([](const httplib::Request& request, httplib::Response&) {
-    const_cast<httplib::Request&>(request).headers.erase("Accept-Encoding");
-    return httplib::Server::HandlerResponse::Unhandled;
-  });
-  // Replaces the library's SO_REUSEPORT, with which two nodes could share a port unnoticed.
-  server_.set_socket_options([this](int socket) {
-    listener_ = socket;
-    const int is_enabled = 1;
-    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  });
-}
-
-Result<> HttpServer::start(const std::string& address, std::uint16_t port) {
-  // The second listen call raises the library's backlog of 5.
-  if (!server_.bind_to_port(address, port) || ::listen(listener_, SOMAXCONN) != 0) {
-    return make_errno_error("cannot serve HTTP on {}:{}", address, port);
+class HttpServer::Listener {
+ public:
+  Listener(const HttpRouter& router, const FileDescriptor& socket)
+      : port_{get_local_address(socket).get_port()},
+        state_{router},
+        acceptor_{context_, tcp::v4(), ::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)} {
+    for (const auto& [key, route] : router.routes) {
+      if (route.pool != nullptr) {
+        state_.pools.try_emplace(route.pool, route.pool->thread_count);
+      }
+    }
+    asio::co_spawn(context_, accept_connections(), asio::detached);
+    thread_ = std::jthread{[this] { context_.run(); }};
   }
-  accept_loop_ = std::async(std::launch::async, [this] { server_.listen_after_bind(); });
-  // Server::stop has no effect until the accept loop runs.
-  while (!server_.is_running()) {
-    if (accept_loop_.wait_for(100us) == std::future_status::ready) {
-      return make_error("the HTTP server on {}:{} stopped at startup", address, port);
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
+
+  /// The I/O thread ends with the last connection.
+  ~Listener() {
+    asio::post(context_, [this] {
+      state_.is_stopping = true;
+      acceptor_.close();
+      close_oldest(state_.anonymous_connections, 0);
+      close_oldest(state_.authorized_connections, 0);
+    });
+  }
+
+  [[nodiscard]] std::uint16_t get_port() const { return port_; }
+
+ private:
+  static void close_oldest(std::list<Connection*>& connections, std::size_t kept_count) {
+    while (connections.size() > kept_count) {
+      connections.front()->cancel_transfer();
     }
   }
+
+  awaitable<void> accept_connections() {
+    while (acceptor_.is_open()) {
+      error_code error;
+      tcp::endpoint peer;
+      tcp::socket socket =
+          co_await acceptor_.async_accept(peer, asio::redirect_error(use_awaitable, error));
+      if (!acceptor_.is_open()) {
+        break;
+      }
+      if (error) {
+        co_await sleep_for(kRetryInterval);  // The process may be out of descriptors.
+        continue;
+      }
+      auto connection =
+          std::make_unique<Connection>(state_, std::move(socket), peer.address().to_v4());
+      asio::co_spawn(context_, serve_connection(std::move(connection)), asio::detached);
+      close_oldest(state_.anonymous_connections, state_.router.max_anonymous_count);
+    }
+  }
+
+  std::uint16_t port_;
+  asio::io_context context_{1};
+  ServerState state_;
+  tcp::acceptor acceptor_;
+  std::jthread thread_;
+};
+
+HttpServer::HttpServer() = default;
+
+HttpServer::~HttpServer() = default;
+
+Result<> HttpServer::start(const std::string& address, std::uint16_t port) {
+  const auto socket = parse_socket_address(address, port).and_then(open_tcp_listener);
+  if (!socket) {
+    return make_error("cannot serve HTTP: {}", socket.error().message);
+  }
+  listener_ = std::make_unique<Listener>(router_, *socket);
   return {};
 }
 
-void HttpServer::stop() {
-  if (accept_loop_.valid()) {
-    server_.stop();
-    std::exchange(accept_loop_, {}).wait();
-  }
-}
+void HttpServer::stop() { listener_.reset(); }
 
-void set_json_response(httplib::Response& response, int status, const nlohmann::json& body) {
-  response.status = status;
-  response.set_content(body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n",
-                       "application/json");
-}
-
-void set_error_response(httplib::Response& response, int status, const std::string& message) {
-  set_json_response(response, status, {{"error", message}});
-}
-
-bool authorize_request(const httplib::Request& request, const std::string& token,
-                       httplib::Response& response) {
-  const std::string expected = "Bearer " + token;
-  const std::string actual = request.get_header_value("Authorization");
-  if (!token.empty() && actual.size() == expected.size() &&
-      sodium_memcmp(actual.data(), expected.data(), expected.size()) == 0) {
-    return true;
-  }
-  response.set_header("WWW-Authenticate", "Bearer");
-  set_error_response(response, 401, "expected the header \"Authorization: Bearer <admin_token>\"");
-  return false;
-}
+std::uint16_t HttpServer::get_port() const { return listener_->get_port(); }
 
 }  // namespace kestrel

@@ -1,41 +1,39 @@
 #pragma once
 
-#include <httplib.h>
-
-#include <future>
-#include <nlohmann/json_fwd.hpp>
+#include <cstdint>
+#include <memory>
 #include <string>
 
 #include "core/result.h"
+#include "io/http_router.h"
 
 namespace kestrel {
 
-/// Serves HTTP on background threads, one request for each connection.
+/// Serves one request on each connection, from one I/O thread and the routes' worker pools. A
+/// request's token and size are checked before its body is read.
 class HttpServer {
  public:
-  explicit HttpServer(std::size_t thread_count);
-  ~HttpServer() { stop(); }
+  static constexpr std::size_t kMaxHeaderBytes = 16 << 10;
+
+  HttpServer();
+  ~HttpServer();
 
   /// For adding routes before `start`.
-  [[nodiscard]] httplib::Server& get_router() { return server_; }
+  [[nodiscard]] HttpRouter& get_router() { return router_; }
 
   /// The threads inherit the CPU affinity and signal mask of the calling thread.
   [[nodiscard]] Result<> start(const std::string& address, std::uint16_t port);
   /// Waits for running handlers.
   void stop();
 
+  /// Valid once started, also if `port` was 0.
+  [[nodiscard]] std::uint16_t get_port() const;
+
  private:
-  httplib::Server server_;
-  int listener_ = -1;  // Owned by server_.
-  std::future<void> accept_loop_;
+  class Listener;  // Keeps Beast's headers out of this one.
+
+  HttpRouter router_;
+  std::unique_ptr<Listener> listener_;
 };
-
-void set_json_response(httplib::Response& response, int status, const nlohmann::json& body);
-/// The body is {"error": message}.
-void set_error_response(httplib::Response& response, int status, const std::string& message);
-
-/// Returns true if `request` has "Authorization: Bearer <token>". Otherwise sets a 401 response.
-[[nodiscard]] bool authorize_request(const httplib::Request& request, const std::string& token,
-                                     httplib::Response& response);
 
 }  // namespace kestrel

@@ -1,16 +1,24 @@
 #include "io/json_logging.h"
 
+#include <fcntl.h>
 #include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
+
+#include "core/file_descriptor.h"
+#include "core/time.h"
 
 namespace kestrel {
 namespace {
 
 constexpr std::size_t kQueueCapacity = 2048;
+constexpr Duration kDrainTimeout = 1s;
 constexpr const char* kPattern =
     R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l","node":"%n","message":%*})";
 
@@ -28,6 +36,17 @@ class JsonMessageFlag final : public spdlog::custom_flag_formatter {
   }
 };
 
+/// Bypasses stdio, whose lock a blocked write would hold against every other thread.
+class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ protected:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+  }
+  void flush_() override {}
+};
+
 }  // namespace
 
 JsonLogging::JsonLogging(const std::string& node_name)
@@ -37,16 +56,29 @@ JsonLogging::JsonLogging(const std::string& node_name)
   const auto thread_pool = std::make_shared<spdlog::details::thread_pool>(kQueueCapacity, 1);
   thread_pool_ = thread_pool;
   auto logger = std::make_shared<spdlog::async_logger>(
-      node_name, std::make_shared<spdlog::sinks::stderr_sink_mt>(), thread_pool,
+      node_name, std::make_shared<StandardErrorSink>(), thread_pool,
       spdlog::async_overflow_policy::overrun_oldest);
   logger->set_formatter(std::move(formatter));
   spdlog::set_default_logger(std::move(logger));
 }
 
 JsonLogging::~JsonLogging() {
-  const auto logger = spdlog::default_logger();  // Outlives the thread that writes through it.
+  // The logger outlives the pool's thread, which writes through it.
+  std::packaged_task<void()> drain_queue{
+      [logger = spdlog::default_logger(), pool = std::move(thread_pool_)]() mutable {
+        pool.reset();
+      }};
   spdlog::set_default_logger(previous_logger_);
-  thread_pool_.reset();
+  const std::future<void> completion = drain_queue.get_future();
+  std::thread thread{std::move(drain_queue)};
+  if (completion.wait_for(kDrainTimeout) == std::future_status::ready) {
+    thread.join();
+    return;
+  }
+  thread.detach();
+  // The process's last error message must not block either.
+  const FileDescriptor null_device{::open("/dev/null", O_WRONLY | O_CLOEXEC)};
+  ::dup2(null_device.get(), STDERR_FILENO);
 }
 
 }  // namespace kestrel

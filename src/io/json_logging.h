@@ -8,7 +8,8 @@
 namespace kestrel {
 
 /// While it exists, spdlog's default logger writes JSON lines to standard error from a background
-/// thread. A full queue drops its oldest message. The destructor writes what is queued.
+/// thread. A full queue drops its oldest message. The destructor writes what is queued, and
+/// abandons it if standard error has not taken it within a second.
 class JsonLogging {
  public:
   explicit JsonLogging(const std::string& node_name);

@@ -7,14 +7,13 @@
 #include <nlohmann/json.hpp>
 
 #include "io/event_loop.h"
-#include "io/http_server.h"
 #include "io/node_health.h"
 
 namespace kestrel {
 namespace {
 
-using httplib::Request;
-using httplib::Response;
+constexpr WorkerPool kControlPool{1};
+constexpr std::size_t kMaxControlBodyBytes = 1 << 20;
 
 std::uint64_t read_resident_bytes() {
   std::uint64_t total_page_count = 0;
@@ -119,58 +118,57 @@ Result<FaultRules> validate_sources(const Deployment& deployment, const FaultRul
 
 }  // namespace
 
-void add_status_routes(httplib::Server& router, const ProcessLabels& labels,
-                       const Metrics& metrics) {
-  router.Get("/health", [&metrics](const Request&, Response& response) {
+void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Metrics& metrics) {
+  const auto add_route = [&](const char* path, auto make_response) {
+    router.add_route("GET", path, {.handler = make_response, .is_public = true});
+  };
+  add_route("/health", [&metrics](const ReceivedRequest&) {
     const NodeHealth health = assess_health(metrics, read_clocks().monotonic);
-    set_json_response(response, health.is_healthy ? 200 : 503,
-                      {{"healthy", health.is_healthy}, {"state", health.state}});
+    return make_json_response(health.is_healthy ? 200 : 503,
+                              {{"healthy", health.is_healthy}, {"state", health.state}});
   });
-  router.Get("/status", [labels, &metrics](const Request&, Response& response) {
-    set_json_response(response, 200, make_status(labels, metrics));
+  add_route("/status", [labels, &metrics](const ReceivedRequest&) {
+    return make_json_response(200, make_status(labels, metrics));
   });
-  router.Get("/metrics", [labels, &metrics](const Request&, Response& response) {
-    response.set_content(format_prometheus_metrics(labels, metrics), "text/plain; version=0.0.4");
+  add_route("/metrics", [labels, &metrics](const ReceivedRequest&) {
+    return HttpResponse{.body = format_prometheus_metrics(labels, metrics),
+                        .headers = {{"Content-Type", "text/plain; version=0.0.4"}}};
   });
 }
 
-void add_action_route(httplib::Server& router, const std::string& path,
-                      const Deployment& deployment, std::function<Result<>()> action) {
-  router.Post(
-      path, [&deployment, action = std::move(action)](const Request& request, Response& response) {
-        if (!authorize_request(request, deployment.admin_token, response)) {
-          return;
-        }
-        if (const Result<> result = action()) {
-          set_json_response(response, 200, nlohmann::json::object());
-        } else {
-          set_error_response(response, 409, result.error().message);
-        }
-      });
+void add_action_route(HttpRouter& router, const std::string& path,
+                      std::function<Result<>()> action) {
+  const auto run_action = [action = std::move(action)](const ReceivedRequest&) {
+    const Result<> result = action();
+    return result ? make_json_response(200, nlohmann::json::object())
+                  : make_error_response(409, result.error().message);
+  };
+  router.add_route(
+      "POST", path,
+      {.handler = run_action, .pool = &kControlPool, .max_body_bytes = kMaxControlBodyBytes});
 }
 
-void add_fault_route(httplib::Server& router, const Deployment& deployment, EventLoop& loop,
+void add_fault_route(HttpRouter& router, const Deployment& deployment, EventLoop& loop,
                      NetworkTransport& transport) {
-  router.Put("/faults", [&](const Request& request, Response& response) {
-    if (!authorize_request(request, deployment.admin_token, response)) {
-      return;
-    }
+  const auto set_rules = [&](const ReceivedRequest& request) {
     if (!deployment.fault_injection) {
-      set_error_response(response, 403, "the config does not set fault_injection = true");
-      return;
+      return make_error_response(403, "the config does not set fault_injection = true");
     }
     const auto rules = parse_fault_rules(request.body).and_then([&](const FaultRules& parsed) {
       return validate_sources(deployment, parsed);
     });
     if (!rules) {
-      set_error_response(response, 400, rules.error().message);
-    } else if (loop.execute_task([&] { transport.set_fault_rules(*rules); })) {
-      spdlog::warn("fault rules set to {}", format_fault_rules(*rules));
-      set_json_response(response, 200, {{"rule_count", rules->rules.size()}});
-    } else {
-      set_error_response(response, 503, "the node is stopping");
+      return make_error_response(400, rules.error().message);
     }
-  });
+    if (!loop.execute_task([&] { transport.set_fault_rules(*rules); })) {
+      return make_error_response(503, "the node is stopping");
+    }
+    spdlog::warn("fault rules set to {}", format_fault_rules(*rules));
+    return make_json_response(200, {{"rule_count", rules->rules.size()}});
+  };
+  router.add_route(
+      "PUT", "/faults",
+      {.handler = set_rules, .pool = &kControlPool, .max_body_bytes = kMaxControlBodyBytes});
 }
 
 }  // namespace kestrel

@@ -4,10 +4,7 @@
 
 #include "config/deployment.h"
 #include "core/metrics.h"
-
-namespace httplib {
-class Server;
-}
+#include "io/http_router.h"
 
 namespace kestrel {
 
@@ -20,16 +17,15 @@ struct ProcessLabels {
 };
 
 /// Adds GET /health, /status and /metrics. They never involve the event loop's thread.
-void add_status_routes(httplib::Server& router, const ProcessLabels& labels,
-                       const Metrics& metrics);
+void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Metrics& metrics);
 
 /// Adds POST `path`, which needs the admin token. It answers 200, or 409 with the error of
 /// `action`.
-void add_action_route(httplib::Server& router, const std::string& path,
-                      const Deployment& deployment, std::function<Result<>()> action);
+void add_action_route(HttpRouter& router, const std::string& path,
+                      std::function<Result<>()> action);
 
 /// Adds PUT /faults. The arguments must outlive the router's threads.
-void add_fault_route(httplib::Server& router, const Deployment& deployment, EventLoop& loop,
+void add_fault_route(HttpRouter& router, const Deployment& deployment, EventLoop& loop,
                      NetworkTransport& transport);
 
 }  // namespace kestrel

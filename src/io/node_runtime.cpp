@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -46,7 +47,7 @@ std::uint64_t generate_nonce() {
 }  // namespace
 
 Result<std::unique_ptr<NodeRuntime>> NodeRuntime::open(const NodeOptions& options) {
-  std::unique_ptr<NodeRuntime> runtime{new NodeRuntime{options.http_thread_count}};
+  std::unique_ptr<NodeRuntime> runtime{new NodeRuntime};
   KESTREL_RETURN_IF_ERROR(runtime->load_config(options));
   KESTREL_RETURN_IF_ERROR(runtime->prepare_process());
   KESTREL_RETURN_IF_ERROR(runtime->open_network());
@@ -54,7 +55,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::open(const NodeOptions& option
 }
 
 void NodeRuntime::add_task_route(const std::string& path, std::function<void()> task) {
-  add_action_route(get_http_router(), path, deployment_, [this, task = std::move(task)] {
+  add_action_route(get_http_router(), path, [this, task = std::move(task)] {
     return loop_->execute_task(task) ? Result<>{} : make_error("the node is stopping");
   });
 }
@@ -98,11 +99,12 @@ Result<> NodeRuntime::call_on_background_cpus(const std::function<Result<>()>& f
 }
 
 Result<> NodeRuntime::run(Node& node) {
+  get_http_router().token = deployment_.admin_token;
   add_status_routes(get_http_router(),
                     {format_node_name(node_config_.id), get_role_name(node_config_.id.role)},
                     metrics_);
   add_fault_route(get_http_router(), deployment_, *loop_, *transport_);
-  add_action_route(get_http_router(), "/reload", deployment_, [this] { return reload_peers(); });
+  add_action_route(get_http_router(), "/reload", [this] { return reload_peers(); });
   const std::string& address = deployment_.get_address(node_config_);
   std::thread signal_thread;
   KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {

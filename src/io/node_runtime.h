@@ -17,7 +17,6 @@ struct NodeOptions {
   Role role{};
   std::filesystem::path config_path;
   std::string node_name;
-  std::size_t http_thread_count = 2;
 };
 
 /// Everything in a node's process but its state machine. The main thread calls `open` before any
@@ -31,7 +30,7 @@ class NodeRuntime {
   [[nodiscard]] const NodeConfig& get_node_config() const { return node_config_; }
   [[nodiscard]] EventLoop& get_event_loop() { return *loop_; }
   /// Handlers run on HTTP threads, and reach the node through EventLoop::execute_task.
-  [[nodiscard]] httplib::Server& get_http_router() { return http_server_.get_router(); }
+  [[nodiscard]] HttpRouter& get_http_router() { return http_server_.get_router(); }
 
   /// Adds POST `path`, which needs the admin token and runs `task` on the event loop's thread.
   void add_task_route(const std::string& path, std::function<void()> task);
@@ -48,7 +47,7 @@ class NodeRuntime {
   [[nodiscard]] Result<> run(Node& node);
 
  private:
-  explicit NodeRuntime(std::size_t http_thread_count) : http_server_{http_thread_count} {}
+  NodeRuntime() = default;
 
   Result<> load_config(const NodeOptions& options);
   Result<> prepare_process();

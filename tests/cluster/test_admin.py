@@ -2,10 +2,12 @@
 
 import concurrent.futures
 import json
+import subprocess
 
 import pytest
 
 from kestrel_client import Canceled, Rejected, RejectReason, parse_price, soup
+from support.cluster import KESTREL
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, PRICE, SYMBOLS, open_session, send_login
 from support.waiting import wait_for_value
@@ -181,7 +183,7 @@ def test_invalid_actions_are_explained_audited_and_change_nothing(desk):
         ("account deposit 1 0.00001", "invalid_argument", "more than 4 decimal places"),
         ("account deposit 1 100000000000000", "capacity_exceeded", "exceed the maximum"),
         ("account deposit 4294967295 1", "invalid_argument", "from 0 to 4294967294"),
-        ("account kill 101", "unknown_account", "account 101"),
+        ("account reinstate 101", "unknown_account", "account 101"),
         ("account create 1", "already_exists", "account 1"),
         ("account set-limits 1", "invalid_argument", "at least one limit"),
         ("account set-limits 1 --self-trade-prevention on", "invalid_argument", "not one of off"),
@@ -223,3 +225,20 @@ def test_http_api_requires_the_token_and_exact_arguments(cluster, desk):
     status, text = node.send_request("POST", path, json.dumps(deposit))
     assert (status, json.loads(text)) == (
         200, {"request_id": "a", "sequence": 1, "duplicate": False})
+
+
+def test_lost_output_is_an_error_that_says_how_to_recover_it(cluster, desk):
+    def run_without_output(command):
+        with open("/dev/full", "w") as output:
+            return subprocess.run([KESTREL, *command.split()], stdout=output, text=True,
+                                  stderr=subprocess.PIPE, env={"KESTREL_CONFIG": cluster.directory})
+
+    for command in ["--version", "account show 1", "console", "trades export",
+                    f"cluster status {cluster.directory}"]:
+        assert run_without_output(command).returncode == 1, command
+    result = run_without_output("login create firm 1")
+    assert result.returncode == 2
+    request_id = json.loads(result.stderr.split("--request-id ")[1])
+    reply = desk.apply_action("login create firm 1 --request-id", request_id)
+    cluster.passwords["FIRM"] = reply["password"]
+    open_session(cluster, "FIRM").enter_order(1)

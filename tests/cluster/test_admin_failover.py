@@ -1,7 +1,10 @@
 """Tests the risk desk while gateways, sequencer replicas and admin nodes fail."""
 
+import contextlib
 import json
 import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -25,6 +28,18 @@ def desk(cluster):
 
 def read_audit_files(node):
     return {path.name: path.read_text() for path in node.data_directory.glob("*.jsonl")}
+
+
+@contextlib.contextmanager
+def delay_syncs(node):
+    arguments = ["strace", "--follow-forks", "--output=/dev/null", "--trace=fsync",
+                 "--inject=fsync:delay_enter=600s", f"--attach={node.read_pid()}"]
+    with subprocess.Popen(arguments, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert "attached" in tracer.stderr.readline()
+            yield
+        finally:
+            tracer.terminate()
 
 
 def count_logged_requests(node):
@@ -133,8 +148,8 @@ def test_import_stays_atomic_when_a_node_dies_in_its_middle(cluster, desk, tmp_p
 
 def test_audit_record_survives_the_loss_of_an_admin_nodes_disk(cluster, desk):
     first, second = cluster.get_nodes("admin")
-    desk.run_command("account kill 1 --reason", "line one\nline two")
-    desk.expect_refusal("unknown_account", "account kill 101")
+    desk.run_command("account cancel-orders 1 --reason", "line one\nline two")
+    desk.expect_refusal("unknown_account", "account cancel-orders 101")
     records = desk.fetch_audit_records()
     assert [record["account_id"] for record in records] == [1, 101]
     wait_for_value(lambda: read_audit_files(second), read_audit_files(first))
@@ -157,7 +172,7 @@ def test_audit_record_is_on_two_nodes_before_each_answer(cluster, desk):
         assert read_audit_files(second) == read_audit_files(first)
     second.kill()
     desk.run_command("account kill 1")
-    assert "account kill" in first.wait_for_log_message("only this node has")
+    assert "account kill" in first.wait_for_log_message("only one disk has")
 
 
 def test_only_the_kill_switch_works_without_an_audit_disk(cluster, desk):
@@ -166,4 +181,45 @@ def test_only_the_kill_switch_works_without_an_audit_disk(cluster, desk):
     status, text = cluster.nodes["admin-0"].send_request("POST", "/api/v1/day/end", "{}")
     assert status == 503 and "cannot record the action" in text
     assert desk.fetch_json("account kill 1")["sequence"] == 1
-    assert "account kill" in cluster.nodes["admin-0"].wait_for_log_message("cannot record")
+    cluster.nodes["admin-0"].wait_for_log_message("cannot record {")
+    wait_for_value(lambda: cluster.nodes["admin-0"].fetch_status()["state"], "failed")
+
+    for node in cluster.get_nodes("admin"):
+        node.data_directory.mkdir()
+    cluster.start_nodes()
+    assert "applied" in [record["outcome"] for record in desk.fetch_audit_records("--account-id=1")]
+
+
+@pytest.mark.parametrize("failed_count, expected_status", [(1, 200), (2, 504)])
+def test_action_is_confirmed_only_with_its_outcome_on_a_disk(cluster, failed_count,
+                                                             expected_status):
+    first, second = admins = cluster.get_nodes("admin")
+    first.set_fault_rules({"kinds": ["channel"], "drop": 1})
+    body = json.dumps({"account_id": 1, "amount": "5", "request_id": "wire"})
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(first.send_request, "POST", "/api/v1/account/deposit", body)
+        cluster.gateways[0].wait_for_metric("stream_applied_sequence")
+        wait_for_value(lambda: read_audit_files(second), read_audit_files(first))
+        for node in admins[:failed_count]:
+            shutil.rmtree(node.data_directory)
+        first.set_fault_rules()
+        assert reply.result()[0] == expected_status
+    assert ('"applied"' in str(read_audit_files(second))) == (expected_status == 200)
+
+
+@pytest.mark.parametrize("fault", ["isolation", "stalled disk"])
+def test_kill_switch_avoids_an_admin_node_that_looks_healthy(cluster, desk, fault):
+    admin = cluster.nodes["admin-0"]
+    desk.run_command("account reinstate 1")
+    if fault == "isolation":
+        cluster.set_fault_rules("sequencer", {"sources": [admin.name], "drop": 1})
+        desk.run_command("account kill 1")
+        # The command has returned before admin-0 has given up.
+        record, = [record for record in desk.fetch_audit_records()[1:]
+                   if record["node"] == admin.name]
+        assert (record["outcome"], record["error"]) == ("unknown", None)
+    else:
+        with delay_syncs(admin):
+            assert admin.send_request("POST", "/api/v1/account/kill", '{"account_id": 1}')[0] == 200
+            desk.run_command("account deposit 1 5")
+    assert desk.fetch_json("account show 1")["killed"]

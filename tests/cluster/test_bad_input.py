@@ -160,7 +160,7 @@ def test_frame_that_a_disconnect_truncates_is_discarded(start_exchange):
 
 
 @pytest.mark.parametrize("old_text, new_text, expected_texts", [
-    ("version = 1", "version = 7", ["version", "7"]),
+    ("version = 2", "version = 7", ["version", "7"]),
     ("mtu = ", "mut = ", ["cluster.toml", "mut"]),
     ("mtu = ", "mtu = -", ["mtu", "1280"]),
     ("replicated", "sometimes", ["durability", "fsync"]),

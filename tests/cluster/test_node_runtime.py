@@ -1,11 +1,14 @@
 """Tests the HTTP endpoint, signals, logs and threads of node processes."""
 
+import fcntl
 import json
 import os
 import signal
+import subprocess
 
-from support.cluster import run_kestrel
-from support.waiting import wait_until
+from support.cluster import KESTREL, run_kestrel
+from support.session import open_session
+from support.waiting import TIMEOUT_SECONDS, wait_until
 
 
 def put_fault_rules(node, rules, token=None):
@@ -72,3 +75,23 @@ def test_refuses_wrong_role_and_second_instance(start_cluster):
         result = run_kestrel(role, "--config", cluster.directory, "--node", "gateway-0",
                              expected_exit_code=1)
         assert expected_error in result.stderr
+
+
+def test_node_serves_and_stops_while_nothing_reads_its_log(start_exchange):
+    cluster = start_exchange()
+    gateway = cluster.gateways[0]
+    gateway.kill()
+    read_descriptor, write_descriptor = os.pipe()
+    os.write(write_descriptor, bytes(fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ)))
+    process = subprocess.Popen([KESTREL, "gateway", "--config", cluster.directory, "--node",
+                                gateway.name], stderr=write_descriptor)
+    try:
+        wait_until(lambda: all(node["healthy"] for node in json.loads(
+            cluster.run_command("status", "--json"))["nodes"]))
+        open_session(cluster).enter_order(1)
+        process.terminate()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    finally:
+        process.kill()
+        os.close(read_descriptor)
+        os.close(write_descriptor)

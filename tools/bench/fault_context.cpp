@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "bench/cluster_monitor.h"
-#include "io/node_client.h"
+#include "io/http_client.h"
 
 namespace kestrel::bench {
 namespace {
@@ -23,7 +23,7 @@ bool is_process_stopped(std::optional<pid_t> pid) {
 Result<> put_fault_rules(const Deployment& deployment, NodeId node_id, const FaultRules& rules) {
   const NodeConfig& node = *deployment.find_node(node_id);
   KESTREL_RETURN_IF_ERROR(send_node_request(
-      deployment, node, {"PUT", "/faults", kRequestTimeout, format_fault_rules(rules)}));
+      deployment, node, {"PUT", "/faults", format_fault_rules(rules)}, kRequestTimeout));
   return {};
 }
 

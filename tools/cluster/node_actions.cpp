@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "cluster/host_addresses.h"
-#include "io/node_client.h"
+#include "io/http_client.h"
 
 namespace kestrel {
 namespace {
@@ -14,7 +14,7 @@ constexpr Duration kRequestTimeout = 10s;
 
 Result<> post_action(const Deployment& deployment, NodeId node_id, const char* path) {
   const NodeConfig& node = *deployment.find_node(node_id);
-  KESTREL_RETURN_IF_ERROR(send_node_request(deployment, node, {"POST", path, kRequestTimeout}));
+  KESTREL_RETURN_IF_ERROR(send_node_request(deployment, node, {"POST", path}, kRequestTimeout));
   return {};
 }
 

@@ -1,16 +1,14 @@
 #include "cluster/node_status.h"
 
 #include <nlohmann/json.hpp>
-#include "io/node_client.h"
+#include "io/http_client.h"
 
 namespace kestrel {
 
 Result<NodeStatus> fetch_node_status(const Deployment& deployment, const NodeConfig& node,
                                      Duration timeout) {
   const std::string name = format_node_name(node.id);
-  // A node of another cluster may have the port.
-  const auto response = send_node_request(
-      deployment, node, {.target = "/status", .timeout = timeout, .has_admin_token = false});
+  const auto response = fetch_status_text(format_node_url(deployment, node), timeout);
   KESTREL_RETURN_IF_ERROR(response);
   try {
     const auto body = nlohmann::json::parse(*response);

@@ -13,7 +13,6 @@ namespace kestrel::fix {
 namespace {
 
 constexpr std::size_t kMaxConnectionCount = 400;  // Each needs two of 1,024 descriptors.
-constexpr std::size_t kHttpThreadCount = 2;
 
 struct Options {
   std::vector<std::string> gateways;
@@ -58,7 +57,7 @@ Result<> run_adapter(const Options& options) {
 
   const JsonLogging logging{options.name};
   AdapterContext context{**database, *gateway_addresses, metrics};
-  HttpServer http_server{kHttpThreadCount};
+  HttpServer http_server;
   if (options.http_port != 0) {
     add_status_routes(http_server.get_router(), {options.name, "fix"}, metrics);
     KESTREL_RETURN_IF_ERROR(http_server.start(options.address, options.http_port));

@@ -17,6 +17,17 @@ class AuditStoreTest : public ScratchFilesTest {
     return AuditStore::open(directory_ / directory_name, file_name).value();
   }
 
+  static Result<> write_record(AuditStore& store, std::uint64_t number, Json record) {
+    store.append_record(number, std::move(record));
+    return store.sync_own_file();
+  }
+
+  static void copy_own_file(const AuditStore& source, AuditStore& destination) {
+    const std::string& name = source.get_own_file_name();
+    const std::uint64_t offset = destination.get_file_sizes()[name];
+    ASSERT_TRUE(destination.copy_lines(name, offset, source.read_lines(name, offset).value()));
+  }
+
   static std::vector<std::string> read_outcomes(const AuditStore& store, std::size_t limit = 1000,
                                                 const Json& filter = Json::object()) {
     std::vector<std::string> outcomes;
@@ -30,10 +41,10 @@ class AuditStoreTest : public ScratchFilesTest {
 
 TEST_F(AuditStoreTest, OutcomeSupersedesItsAttemptAndFilterMatchesWholeValues) {
   const auto store = open_store("a", "a.jsonl");
-  ASSERT_TRUE(store->write_record(1, {{"time", "1"}, {"account_id", 7}, {"outcome", "unknown"}}));
-  ASSERT_TRUE(store->write_record(2, {{"time", "2"}, {"account_id", 77}, {"outcome", "unknown"}}));
-  ASSERT_TRUE(store->write_record(1, {{"time", "1"}, {"account_id", 7}, {"outcome", "applied"}}));
-  EXPECT_THAT(read_outcomes(*store), ElementsAre("applied", "unknown"));
+  ASSERT_TRUE(write_record(*store, 1, {{"time", "1"}, {"account_id", 7}, {"outcome", "unknown"}}));
+  ASSERT_TRUE(write_record(*store, 2, {{"time", "2"}, {"account_id", 77}, {"outcome", "unknown"}}));
+  ASSERT_TRUE(write_record(*store, 1, {{"time", "1"}, {"account_id", 7}, {"outcome", "applied"}}));
+  EXPECT_THAT(read_outcomes(*store), ElementsAre("unknown", "applied"));
   EXPECT_THAT(read_outcomes(*store, 10, {{"account_id", 7}}), ElementsAre("applied"));
 }
 
@@ -41,26 +52,26 @@ TEST_F(AuditStoreTest, AccountFilterMatchesTheAccountsOfALogin) {
   const auto store = open_store("a", "a.jsonl");
   for (const std::string account_ids : {R"(["1","7"])", "[7]", "7", R"(["77",null])"}) {
     const std::uint64_t number = store->allocate_number();
-    ASSERT_TRUE(
-        store->write_record(number, {{"time", std::to_string(number)},
-                                     {"arguments", {{"account_ids", Json::parse(account_ids)}}},
-                                     {"outcome", account_ids}}));
+    ASSERT_TRUE(write_record(*store, number,
+                             {{"time", std::to_string(number)},
+                              {"arguments", {{"account_ids", Json::parse(account_ids)}}},
+                              {"outcome", account_ids}}));
   }
   EXPECT_THAT(read_outcomes(*store, 10, {{"account_id", 7}}),
               ElementsAre(R"(["1","7"])", "[7]", "7"));
 }
 
 TEST_F(AuditStoreTest, RestartDropsOnlyATornLastLine) {
-  ASSERT_TRUE(open_store("a", "a.jsonl")->write_record(1, {{"time", "1"}, {"outcome", "first"}}));
+  ASSERT_TRUE(write_record(*open_store("a", "a.jsonl"), 1, {{"time", "1"}, {"outcome", "first"}}));
   std::ofstream{directory_ / "a/a.jsonl", std::ios::app} << R"({"time":"2","outc)";
   const auto store = open_store("a", "b.jsonl");
-  ASSERT_TRUE(store->write_record(1, {{"time", "3"}, {"outcome", "second"}}));
+  ASSERT_TRUE(write_record(*store, 1, {{"time", "3"}, {"outcome", "second"}}));
   EXPECT_THAT(read_outcomes(*store), ElementsAre("first", "second"));
   EXPECT_THAT(read_outcomes(*store, 1), ElementsAre("second"));
 }
 
 TEST_F(AuditStoreTest, CorruptLineIsAnErrorAndNotAnOmission) {
-  ASSERT_TRUE(open_store("a", "a.jsonl")->write_record(1, {{"time", "1"}}));
+  ASSERT_TRUE(write_record(*open_store("a", "a.jsonl"), 1, {{"time", "1"}}));
   std::ofstream{directory_ / "a/a.jsonl", std::ios::app} << "corrupt\n";
   EXPECT_FALSE(open_store("a", "b.jsonl")->read_records(Json::object(), 10));
 }
@@ -72,7 +83,7 @@ TEST_F(AuditStoreTest, CopiesSeveralChunksAndIgnoresRepeatedOnes) {
   for (char letter = 'a'; letter < 'k'; ++letter) {
     const std::string& outcome = expected_outcomes.emplace_back(300'000, letter);
     ASSERT_TRUE(
-        source->write_record(letter, {{"time", outcome.substr(0, 1)}, {"outcome", outcome}}));
+        write_record(*source, letter, {{"time", outcome.substr(0, 1)}, {"outcome", outcome}}));
   }
   while (copy->get_file_sizes() != source->get_file_sizes()) {
     const std::uint64_t offset = copy->get_file_sizes()["a.jsonl"];
@@ -84,10 +95,53 @@ TEST_F(AuditStoreTest, CopiesSeveralChunksAndIgnoresRepeatedOnes) {
 }
 
 TEST_F(AuditStoreTest, RefusesNamesOutsideItsDirectory) {
-  ASSERT_TRUE(open_store("b", "b.jsonl")->write_record(1, {{"time", "1"}}));
+  ASSERT_TRUE(write_record(*open_store("b", "b.jsonl"), 1, {{"time", "1"}}));
   const auto store = open_store("a", "a.jsonl");
   EXPECT_FALSE(store->read_lines("../b/b.jsonl", 0));
   EXPECT_FALSE(store->copy_lines("../b/b.jsonl", 0, "{}\n"));
+}
+
+TEST_F(AuditStoreTest, OrderIgnoresTheWallClock) {
+  const auto first = open_store("a", "a.jsonl");
+  const auto second = open_store("b", "b.jsonl");
+  const auto isolated = open_store("c", "c.jsonl");
+  first->append_record(1, {{"time", "9"}, {"outcome", "deposit"}, {"sequence", 5}});
+  first->append_record(2, {{"time", "8"}, {"outcome", "refusal"}});
+  copy_own_file(*first, *second);
+  second->append_record(1, {{"time", "7"}, {"outcome", "later refusal"}});
+  isolated->append_record(1, {{"time", "6"}, {"outcome", "kill"}, {"sequence", 6}});
+  copy_own_file(*isolated, *second);
+  EXPECT_THAT(read_outcomes(*second), ElementsAre("deposit", "refusal", "later refusal", "kill"));
+  ASSERT_TRUE(second->sync_own_file());
+
+  const auto restarted = open_store("b", "d.jsonl");
+  restarted->append_record(1, {{"time", "5"}, {"outcome", "newest"}});
+  EXPECT_THAT(read_outcomes(*restarted, 2), ElementsAre("kill", "newest"));
+}
+
+TEST_F(AuditStoreTest, RecordsOfVersion1PrecedeAllOthers) {
+  write_file("old-0.jsonl", R"({"time":"9","outcome":"second","sequence":7,"number":1,"version":1})"
+                            "\n");
+  write_file("old-1.jsonl", R"({"time":"8","outcome":"first","number":1,"version":1})"
+                            "\n");
+  const auto store = open_store("", "a.jsonl");
+  store->append_record(1, {{"time", "1"}, {"outcome", "third"}});
+  EXPECT_THAT(read_outcomes(*store), ElementsAre("first", "second", "third"));
+}
+
+TEST_F(AuditStoreTest, RecordReachesAPeerWhileTheDiskFailsAndTheDiskAfterwards) {
+  const auto store = open_store("a", "a.jsonl");
+  const auto peer = open_store("b", "b.jsonl");
+  ASSERT_TRUE(write_record(*store, 1, {{"time", "1"}, {"outcome", "unknown"}}));
+  copy_own_file(*store, *peer);
+  std::filesystem::rename(directory_ / "a", directory_ / "moved");
+  EXPECT_FALSE(write_record(*store, 1, {{"time", "1"}, {"outcome", "applied"}}));
+  copy_own_file(*store, *peer);
+  EXPECT_THAT(read_outcomes(*peer), ElementsAre("applied"));
+
+  std::filesystem::rename(directory_ / "moved", directory_ / "a");
+  ASSERT_TRUE(store->sync_own_file());
+  EXPECT_THAT(read_outcomes(*open_store("a", "c.jsonl")), ElementsAre("applied"));
 }
 
 }  // namespace

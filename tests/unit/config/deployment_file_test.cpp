@@ -161,13 +161,5 @@ TEST_F(DeploymentFileTest, OneMachineUsesFsyncUnlessTheOperatorChoseOtherwise) {
   EXPECT_EQ(load_durability("durability = \"replicated\"", ""), Durability::kFsync);
 }
 
-TEST_F(DeploymentFileTest, SharedSettingsChangeOnlyWithWhatNodesMustAgreeOn) {
-  const auto original_settings = list_shared_settings(deployment_);
-  ASSERT_TRUE(apply_assignment(deployment_, "gateway.gap_timeout=7s"));
-  EXPECT_EQ(list_shared_settings(deployment_), original_settings);
-  ASSERT_TRUE(apply_assignment(deployment_, "mtu=9000"));
-  EXPECT_THAT(list_shared_settings(deployment_), testing::Contains(SharedSetting{"mtu", "9000"}));
-}
-
 }  // namespace
 }  // namespace kestrel

@@ -1,0 +1,223 @@
+#include "io/http_client.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "core/file_descriptor.h"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kConnectTimeout = 1s;
+constexpr Duration kProbeInterval = 250ms;
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kRetryInterval = 100ms;
+
+/// Ends the transfer on a socket when a stop is requested. The library's own Client::stop waits for
+/// a pending connect.
+class SocketCanceler {
+ public:
+  SocketCanceler(int socket, const std::stop_token& stop_token)
+      : socket_{::fcntl(socket, F_DUPFD_CLOEXEC, 0)},
+        callback_{stop_token, [this] { ::shutdown(socket_.get(), SHUT_RDWR); }} {}
+
+ private:
+  FileDescriptor socket_;  // A duplicate, because the library may close its descriptor.
+  std::stop_callback<std::function<void()>> callback_;
+};
+
+Result<HttpResponse> send_request(const std::string& url, const HttpRequest& request,
+                                  const std::string& token, Duration timeout,
+                                  const std::stop_token& stop_token = {}) {
+  std::optional<SocketCanceler> canceler;
+  httplib::Client client{url};
+  client.set_socket_options([&](int socket) { canceler.emplace(socket, stop_token); });
+  client.set_connection_timeout(std::min(timeout, kConnectTimeout));
+  client.set_read_timeout(timeout);
+  client.set_write_timeout(timeout);
+  client.set_tcp_nodelay(true);
+  if (!token.empty()) {
+    client.set_bearer_token_auth(token);
+  }
+  httplib::Request message{.method = request.method, .path = request.target, .body = request.body};
+  if (!message.body.empty()) {
+    message.set_header("Content-Type", request.content_type);
+  }
+  httplib::Result result = client.send(message);
+  if (!result) {
+    return make_error("no response ({} error)", httplib::to_string(result.error()));
+  }
+  return HttpResponse{
+      result->status, std::move(result->body), {result->headers.begin(), result->headers.end()}};
+}
+
+Result<std::string> extract_body(Result<HttpResponse> response) {
+  KESTREL_RETURN_IF_ERROR(response);
+  if (response->status != 200) {
+    return make_error("{}", get_error_message(*response));
+  }
+  return std::move(response->body);
+}
+
+/// One request's attempts at several servers. Each server that has been tried has two threads: one
+/// repeats the request, and the other probes the server's health.
+class FailoverRequest {
+ public:
+  FailoverRequest(const HttpRequest& request, const std::string& token,
+                  const FailoverPolicy& policy)
+      : request_{request}, token_{token}, policy_{policy} {}
+
+  Result<FailoverResult> run_attempts(std::span<const std::string> urls, std::size_t first_index) {
+    std::unique_lock lock{mutex_};
+    while (!result_) {
+      const MonotonicTime now = read_clocks().monotonic;
+      if (servers_.size() < urls.size() && (servers_.empty() || should_try_next(now))) {
+        const std::size_t url_index = (first_index + servers_.size()) % urls.size();
+        start_server(servers_.emplace_back(urls[url_index], url_index, now));
+      } else if (std::ranges::all_of(servers_, &Server::has_ended)) {
+        return make_error("{}", describe_errors());
+      }
+      condition_.wait_for(lock, kRetryInterval / 2);
+      if (!result_ && policy_.report_progress) {
+        policy_.report_progress(fmt::format("waiting for {}", servers_.back().url));
+      }
+    }
+    return std::move(*result_);
+  }
+
+ private:
+  struct Server {
+    Server(std::string server_url, std::size_t index, MonotonicTime now)
+        : url{std::move(server_url)}, url_index{index}, start_time{now} {}
+
+    const std::string url;
+    const std::size_t url_index;
+    const MonotonicTime start_time;
+    std::stop_source attempt_stop;  // Ends the current attempt only.
+    std::string error;
+    bool is_suspect = false;
+    bool has_ended = false;
+  };
+
+  [[nodiscard]] bool should_try_next(MonotonicTime now) const {
+    const Server& server = servers_.back();
+    return server.is_suspect || now - server.start_time >= policy_.hedge_delay;
+  }
+
+  void start_server(Server& server) {
+    threads_.emplace_back(
+        [this, &server](const std::stop_token& stop) { repeat_request(server, stop); });
+    threads_.emplace_back(
+        [this, &server](const std::stop_token& stop) { probe_health(server, stop); });
+  }
+
+  void repeat_request(Server& server, const std::stop_token& stop_token) {
+    std::unique_lock lock{mutex_};
+    do {
+      std::stop_source attempt_stop = server.attempt_stop = {};
+      lock.unlock();
+      auto response = send_attempt(server.url, attempt_stop, stop_token);
+      lock.lock();
+      condition_.notify_all();
+      if (response && !result_) {
+        result_ = {std::move(*response), server.url_index};
+      } else if (!response) {
+        server.error = response.error().message;
+        server.is_suspect = true;
+      }
+    } while (read_clocks().monotonic < deadline_ &&
+             sleep_until_result(lock, stop_token, kRetryInterval));
+    server.has_ended = true;
+    condition_.notify_all();
+  }
+
+  /// Fails for a response that another attempt could improve on.
+  Result<HttpResponse> send_attempt(const std::string& url, std::stop_source& attempt_stop,
+                                    const std::stop_token& stop_token) const {
+    const std::stop_callback on_stop{stop_token, [&] { attempt_stop.request_stop(); }};
+    auto response = send_request(url, request_, token_, policy_.timeout, attempt_stop.get_token());
+    if (response && response->status >= 500) {
+      return make_error("{}", get_error_message(*response));
+    }
+    return response;
+  }
+
+  // A valid request can be slow, so its duration does not show that the server has failed.
+  void probe_health(Server& server, const std::stop_token& stop_token) {
+    std::unique_lock lock{mutex_};
+    while (sleep_until_result(lock, stop_token, kProbeInterval) && !server.has_ended) {
+      std::stop_source attempt_stop = server.attempt_stop;
+      lock.unlock();
+      const auto health =
+          send_request(server.url, {.target = "/health"}, "", kProbeTimeout, stop_token);
+      if (!health) {
+        attempt_stop.request_stop();
+      }
+      lock.lock();
+      server.is_suspect = server.is_suspect || !health || health->status >= 500;
+      condition_.notify_all();
+    }
+  }
+
+  /// Returns false if the request has ended.
+  bool sleep_until_result(std::unique_lock<std::mutex>& lock, const std::stop_token& stop_token,
+                          Duration duration) {
+    condition_.wait_for(lock, stop_token, duration, [&] { return result_.has_value(); });
+    return !result_ && !stop_token.stop_requested();
+  }
+
+  [[nodiscard]] std::string describe_errors() const {
+    std::vector<std::string> errors;
+    errors.reserve(servers_.size());
+    for (const Server& server : servers_) {
+      errors.push_back(fmt::format("{}: {}", server.url, server.error));
+    }
+    return fmt::format("{}", fmt::join(errors, "; "));
+  }
+
+  const HttpRequest& request_;
+  const std::string& token_;
+  const FailoverPolicy& policy_;
+  const MonotonicTime deadline_ = read_clocks().monotonic + policy_.timeout;
+  std::mutex mutex_;  // Guards `servers_` and `result_`.
+  std::condition_variable_any condition_;
+  std::deque<Server> servers_;
+  std::optional<FailoverResult> result_;
+  std::vector<std::jthread> threads_;  // Last, so that they end first.
+};
+
+}  // namespace
+
+Result<FailoverResult> send_with_failover(std::span<const std::string> urls,
+                                          std::size_t first_index, const HttpRequest& request,
+                                          const std::string& token, const FailoverPolicy& policy) {
+  return FailoverRequest{request, token, policy}.run_attempts(urls, first_index);
+}
+
+Result<std::string> send_node_request(const Deployment& deployment, const NodeConfig& node,
+                                      const HttpRequest& request, Duration timeout) {
+  auto body = extract_body(
+      send_request(format_node_url(deployment, node), request, deployment.admin_token, timeout));
+  if (!body) {
+    return make_error("{} {} of {} failed: {}", request.method, request.target,
+                      format_node_name(node.id), body.error().message);
+  }
+  return body;
+}
+
+Result<std::string> fetch_status_text(const std::string& url, Duration timeout) {
+  return extract_body(send_request(url, {.target = "/status"}, "", timeout));
+}
+
+std::string format_node_url(const Deployment& deployment, const NodeConfig& node) {
+  return fmt::format("http://{}:{}", deployment.get_address(node), node.http_port);
+}
+
+}  // namespace kestrel

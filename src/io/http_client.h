@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+
+#include "config/deployment.h"
+#include "io/http_message.h"
+
+namespace kestrel {
+
+struct FailoverPolicy {
+  Duration timeout{};  // Limits each attempt, and the start of the last one.
+  /// A server gets the request once the previous one has failed it, has failed a health probe, or
+  /// has left it unanswered this long. Earlier attempts continue.
+  Duration hedge_delay = Duration::max();
+  std::function<void(const std::string& text)> report_progress;  // Called while the request waits.
+};
+
+struct FailoverResult {
+  HttpResponse response;
+  std::size_t url_index = 0;
+};
+
+/// Returns the first response with a status below 500 from any of `urls`, which are tried in turn
+/// from `first_index`. `request` must be idempotent. A URL is "http[s]://HOST:PORT".
+[[nodiscard]] Result<FailoverResult> send_with_failover(std::span<const std::string> urls,
+                                                        std::size_t first_index,
+                                                        const HttpRequest& request,
+                                                        const std::string& token,
+                                                        const FailoverPolicy& policy);
+
+/// Makes one attempt at the HTTP port of `node`, and returns the body of a 200 response. `timeout`
+/// applies to the connection and to each read and write.
+[[nodiscard]] Result<std::string> send_node_request(const Deployment& deployment,
+                                                    const NodeConfig& node,
+                                                    const HttpRequest& request, Duration timeout);
+
+/// Returns the body of GET /status. Sends no token, because another program may have the port.
+[[nodiscard]] Result<std::string> fetch_status_text(const std::string& url, Duration timeout);
+
+/// Returns "http://address:port".
+[[nodiscard]] std::string format_node_url(const Deployment& deployment, const NodeConfig& node);
+
+}  // namespace kestrel

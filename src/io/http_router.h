@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "io/http_message.h"
+
+namespace kestrel {
+
+/// Threads for handlers that block. Requests in one pool never delay those in another.
+struct WorkerPool {
+  std::size_t thread_count = 0;
+};
+
+struct HttpRoute {
+  std::function<HttpResponse(const ReceivedRequest&)> handler;
+  /// Routes with the same pointer share threads. Without a pool, `handler` runs on the server's
+  /// only I/O thread and must not block.
+  const WorkerPool* pool = nullptr;
+  bool is_public = false;  // Otherwise the request needs "Authorization: Bearer <token>".
+  std::size_t max_body_bytes = 0;
+  /// Called on the I/O thread for a request without the token. Its body is never read.
+  std::function<void(const ReceivedRequest&)> on_unauthorized;
+};
+
+/// What an HttpServer serves. It must not change once the server has started.
+struct HttpRouter {
+  std::map<std::pair<std::string, std::string>, HttpRoute> routes;  // By method and path.
+  std::string token;                                                // If empty, none is accepted.
+  std::map<std::string, std::string> default_headers;               // Of every response.
+  /// Connections that have not presented the token. One more closes the oldest of them.
+  std::size_t max_anonymous_count = 32;
+
+  void add_route(const std::string& method, const std::string& path, HttpRoute route) {
+    routes.insert_or_assign({method, path}, std::move(route));
+  }
+};
+
+}  // namespace kestrel
