@@ -1,13 +1,14 @@
 #include <benchmark/benchmark.h>
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
 #include "bench/workload_shape.h"
+#include "gateway/account/exposure.h"
 #include "gateway/account/reservation.h"
-#include "gateway/account_table.h"
 
-// Times the arithmetic and memory accesses of the risk logic on a gateway's own account records.
+// Times the arithmetic and memory accesses of the risk logic.
 // Accounts and instruments are Zipf-distributed. node_benchmark times the whole gateway.
 
 namespace kestrel::gateway {
@@ -16,13 +17,15 @@ namespace {
 constexpr std::size_t kSampleCount = 1 << 20;
 constexpr std::size_t kInstrumentCount = 600;
 
-std::vector<std::unique_ptr<Account>> make_accounts(std::uint32_t account_count) {
-  std::vector<std::unique_ptr<Account>> accounts;
-  for (std::uint32_t index = 0; index < account_count; ++index) {
-    accounts.push_back(std::make_unique<Account>(AccountId{index}, nullptr, 0));
-    accounts.back()->has_ledger = true;
-    accounts.back()->ledger = {.balance = kMaxBalance, .limits = {kMaxBalance, kMaxQuantity}};
-  }
+/// The members of gateway::Account that the risk logic reads, in as many cache lines.
+struct alignas(64) RiskState {
+  Exposure exposure;
+  alignas(64) AccountLedger ledger{.balance = kMaxBalance, .limits = {kMaxBalance, kMaxQuantity}};
+};
+
+std::vector<std::unique_ptr<RiskState>> make_accounts(std::uint32_t account_count) {
+  std::vector<std::unique_ptr<RiskState>> accounts(account_count);
+  std::ranges::generate(accounts, [] { return std::make_unique<RiskState>(); });
   return accounts;
 }
 
@@ -48,16 +51,16 @@ std::vector<OrderSample> draw_orders(std::size_t account_count,
   return orders;
 }
 
-void check_and_reserve(Account& account, const Instrument& instrument, const OrderTerms& terms) {
+void check_and_reserve(RiskState& account, const Instrument& instrument, const OrderTerms& terms) {
   const bool is_valid = !check_instrument_rules(terms, instrument) &&
                         !check_account_limits(terms, instrument.id, account.ledger);
   const auto reservation = compute_reservation(terms, instrument.highest_upper_band,
                                                account.exposure.get_available(account.ledger));
-  KESTREL_ASSERT(is_valid && reservation, "an order of account {} was refused", account.id);
+  KESTREL_ASSERT(is_valid && reservation, "an order of {} was refused", terms.quantity);
   account.exposure.reserve(reservation->amount);
 }
 
-/// As in RequestDispatcher, the accounts of one read's `batch` orders are prefetched first.
+/// As in AccountTable, the accounts of one read's `batch` orders are prefetched first.
 void check_orders(benchmark::State& state) {
   const auto accounts = make_accounts(state.range(0));
   const std::size_t batch_size = state.range(1);
@@ -66,7 +69,7 @@ void check_orders(benchmark::State& state) {
   for (std::size_t offset = 0; state.KeepRunningBatch(state.range(1)); offset += batch_size) {
     const std::span batch = std::span{orders}.subspan(offset % kSampleCount, batch_size);
     for (const OrderSample& order : batch) {
-      accounts[order.account_index]->prefetch_fields();
+      prefetch_bytes(accounts[order.account_index].get(), 128);
     }
     for (const auto& [account_index, instrument_index, terms] : batch) {
       check_and_reserve(*accounts[account_index], instruments[instrument_index], terms);
@@ -81,10 +84,6 @@ BENCHMARK(check_orders)
 /// Finds the account by id, checks its chain and applies the amounts.
 void apply_trade_reports(benchmark::State& state) {
   const auto accounts = make_accounts(state.range());
-  AccountTable table{std::span<const GenesisAccount>{}};
-  for (const auto& account : accounts) {
-    table.insert(*account);
-  }
   const auto orders =
       draw_orders(accounts.size(), bench::generate_instruments(kInstrumentCount, 1));
   std::vector<Sequence> chain_heads(accounts.size());
@@ -99,10 +98,11 @@ void apply_trade_reports(benchmark::State& state) {
       event.previous_sequence = std::exchange(chain_heads[account_index], event.sequence);
     }
     const auto start_time = std::chrono::steady_clock::now();
-    table.prefetch_ledgers(events);
     for (const StreamEvent& event : events) {
-      Account& account = *table.find_current(event.account_id);
-      const bool is_applied = account.has_ledger && apply_event(account.ledger, event);
+      prefetch_bytes(accounts[to_underlying(event.account_id)].get(), 128);
+    }
+    for (const StreamEvent& event : events) {
+      const bool is_applied = apply_event(accounts[to_underlying(event.account_id)]->ledger, event);
       KESTREL_ASSERT(is_applied, "event {} was not applied", event.sequence);
     }
     state.SetIterationTime((std::chrono::steady_clock::now() - start_time) / 1.0s);

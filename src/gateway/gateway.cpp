@@ -3,94 +3,102 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <concepts>
 
-#include "gateway/exposure_queries.h"
+#include "gateway/recovery/exposure_queries.h"
 
 namespace kestrel {
 namespace {
 
-using gateway::Account;
-using gateway::Session;
-using gateway::SessionState;
+using gateway::AccountState;
+using gateway::EngineLink;
 
 constexpr Duration kPeriodicTaskInterval = 5ms;
+// Held requests are checked for timeouts at this interval, in slices of this many accounts.
+constexpr Duration kHoldTimerInterval = 50us;
+constexpr std::size_t kHoldTimerAccountCount = 16;
 
-bool is_stale_epoch_reject(const OrderResponse& response) {
-  return response.outcome == Outcome::kRejected &&
-         response.code == to_underlying(RejectReason::kStaleEpoch);
+std::vector<EngineLink> make_engine_links(const NodeContext& node) {
+  std::vector<EngineLink> engines;
+  engines.reserve(node.config.engine_count);
+  for (std::size_t index = 0; index < node.config.engine_count; ++index) {
+    engines.emplace_back(node, static_cast<EngineId>(index));
+  }
+  return engines;
 }
 
 }  // namespace
 
-Gateway::Gateway(const NodeContext& context, ConnectionTransport& connection_transport)
-    : context_{context},
-      stream_{context, *this},
-      cancels_{context_},
-      router_{context_, stream_.get_reference_data(), cancels_},
-      holds_{context_, router_, cancels_},
-      reporter_{context_, stream_.get_reference_data(), cancels_},
-      ownership_{context_, stream_, holds_, cancels_},
-      ledgers_{context_, stream_, ownership_},
+Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transport)
+    : node_{node},
+      stream_{node, *this},
+      sequencer_{node, make_sequencer_node()},
+      engines_{make_engine_links(node)},
+      context_{node.config.gateway, stream_.get_reference_data(), gaps_, now_, engines_,
+               {node.metrics}},
+      accounts_{context_, node.genesis.accounts},
+      ownership_{node, context_, accounts_, sequencer_, stream_},
+      reconciler_{context_, accounts_, stream_, ownership_},
       queries_{context_, stream_},
-      withdrawals_{context_, ownership_},
-      dispatcher_{context_, stream_.get_reference_data(), ownership_, holds_, cancels_, queries_},
-      sessions_{context_, stream_.get_reference_data(), connection_transport, dispatcher_},
-      channel_reset_count_{context.metrics.add_counter("gateway_channel_resets_total",
-                                                       "Channels that a replica group closed")},
-      account_count_{context.metrics.add_gauge("gateway_accounts", "Accounts owned or logging in")},
-      gap_flag_{context.metrics.add_gauge("gateway_stream_gap",
-                                          "1 while orders wait for the trade stream, else 0")} {}
+      withdrawals_{context_, accounts_, sequencer_, ownership_},
+      sessions_{node, now_, stream_.get_reference_data(), connection_transport, *this},
+      isolation_{node.config},
+      risk_check_timer_{node.metrics, OrderStage::kRiskCheck},
+      channel_reset_count_{node.metrics.add_counter("gateway_channel_resets_total",
+                                                    "Channels that a replica group closed")},
+      account_count_{node.metrics.add_gauge("gateway_accounts", "Accounts owned or logging in")},
+      gap_flag_{node.metrics.add_gauge("gateway_stream_gap",
+                                       "1 while orders wait for the trade stream, else 0")} {}
 
 void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
+  accounts_.flush_requests();
   set_time(now);
   if (datagram.kind == MessageKind::kChannel) {
     isolation_.on_group_datagram();
-  }
-  if (datagram.kind == MessageKind::kExposureRequest) [[unlikely]] {
-    gateway::answer_exposure_request(context_, datagram);
-  } else if (datagram.kind != MessageKind::kChannel) {
+    if (datagram.source.role == Role::kEngine && datagram.source.index < engines_.size()) {
+      on_engine_datagram(static_cast<EngineId>(datagram.source.index), datagram);
+    } else if (datagram.source.role == Role::kSequencer) {
+      on_sequencer_datagram(datagram);
+    }
+  } else if (datagram.kind == MessageKind::kExposureRequest) [[unlikely]] {
+    gateway::answer_exposure_request(datagram, accounts_, gaps_, node_.transport);
+  } else {
     stream_.on_datagram(datagram, now.monotonic);
     update_stream_status();
-  } else if (datagram.source.role == Role::kSequencer) {
-    on_sequencer_datagram(datagram);
-  } else if (datagram.source.role == Role::kEngine &&
-             datagram.source.index < context_.engine_channels.size()) {
-    on_engine_datagram(static_cast<EngineId>(datagram.source.index), datagram);
   }
 }
 
 void Gateway::on_poll(ClockReading now) {
-  set_time(now);
-  context_.accounts.drain_changed(
-      [this](Account& account) { dispatcher_.on_account_changed(account); });
-  risk_check_timer_.finish_batch(now.wall);
   // Orders go out before anything else, because accept latency ends at the engine.
-  for (ChannelClient& channel : context_.engine_channels) {
-    channel.on_poll(now);
-  }
-  write_reports();
+  set_time(now);
+  accounts_.flush_requests();
+  risk_check_timer_.finish_batch(now.wall);
+  flush_engines();
+  accounts_.flush_responses();
 
   stream_.on_poll(now.monotonic);
   update_stream_status();
-  holds_.run_timers();
-  if (now.monotonic >= periodic_task_time_) {
+  accounts_.drain_changed([this](Account& account) { on_account_changed(account); });
+  if (accounts_.has_holding_accounts() && now.monotonic >= hold_timer_deadline_) {
+    const auto slice_count = (now.monotonic - hold_timer_deadline_) / kHoldTimerInterval + 1;
+    hold_timer_deadline_ = now.monotonic + kHoldTimerInterval;
+    accounts_.retry_holding_accounts(std::min<std::size_t>(slice_count, 32) *
+                                     kHoldTimerAccountCount);
+  }
+  sessions_.run_timers();
+  if (now.monotonic >= periodic_task_time_) [[unlikely]] {
     run_periodic_tasks();
   }
-  context_.sequencer_channel.on_poll(now);
 }
 
-void Gateway::write_reports() {
-  const std::size_t write_count = write_schedule_.take_write_count(context_.now.monotonic);
-  sessions_.run_timers(write_count);
-  gateway::EngineSet busy_engines;
-  for (std::size_t index = 0; index < context_.engine_channels.size(); ++index) {
-    busy_engines[index] = context_.engine_channels[index].get_unconfirmed_bytes() > 0;
-  }
-  if (write_schedule_.try_release(busy_engines, context_.now.monotonic)) {
-    sessions_.release_sessions();
-  }
-  sessions_.flush_sessions(write_count);
+void Gateway::on_flush(ClockReading /*now*/) {
+  flush_engines();
+  sessions_.flush_sessions();
+  sequencer_.on_poll(now_);
+}
+
+bool Gateway::has_deferred_work() const {
+  return sessions_.has_dirty_sessions() || accounts_.has_changed_accounts() ||
+         sessions_.get_next_deadline() <= now_.monotonic;
 }
 
 void Gateway::on_connect(ConnectionId connection_id, ClockReading now) {
@@ -117,65 +125,75 @@ void Gateway::set_draining(bool is_draining) {
   publish_status();
 }
 
+gateway::Account& Gateway::open_account(AccountId account_id, gateway::ClientAddress client,
+                                        bool cancel_on_disconnect) {
+  accounts_.flush_requests();
+  return ownership_.acquire_account(account_id, client, cancel_on_disconnect);
+}
+
+void Gateway::close_account(Account& account) {
+  accounts_.flush_requests();
+  queries_.discard_queries(account);
+  ownership_.release_account(account);
+}
+
+void Gateway::submit_request(Account& account, const gateway::ClientRequest& request) {
+  accounts_.add_request(account, request);
+}
+
+void Gateway::submit_query(Account& account, gateway::Client& client,
+                           const ouch::AccountQuery& query) {
+  accounts_.flush_requests();
+  queries_.submit_query(account, client, query);
+  accounts_.mark_changed(account);
+}
+
+void Gateway::reject_held_requests(Account& account) {
+  accounts_.flush_requests();
+  account.reject_held_requests(RejectReason::kUnavailable);
+}
+
+void Gateway::cancel_all_orders(Account& account) {
+  accounts_.flush_requests();
+  ownership_.cancel_all_orders(account);
+}
+
+// Continues whatever waits for `account`.
+void Gateway::on_account_changed(Account& account) {
+  if (account.is_epoch_stale()) {
+    ownership_.reacquire_account(account);  // The reply distinguishes a kill from a move.
+  }
+  accounts_.retry_requests(account);
+  const bool has_queries = queries_.answer_queries(account);
+  if (account.get_state() == AccountState::kKilled) {
+    ownership_.schedule_kill_probe(account, has_queries || account.has_held_requests());
+  } else if (account.get_state() == AccountState::kMoved && account.get_client().sink != nullptr &&
+             !account.get_orders().has_pending_requests()) {
+    account.get_client().send_report({.type = gateway::ReportType::kMoved});
+  }
+}
+
 void Gateway::on_engine_datagram(EngineId engine_id, const Datagram& datagram) {
-  ChannelClient& channel = context_.engine_channels[to_underlying(engine_id)];
-  ChannelClient::Delivery delivery = channel.on_datagram(datagram, context_.now.monotonic);
+  auto delivery = context_.get_engine(engine_id).on_datagram(datagram, now_.monotonic);
   if (delivery.is_reset) [[unlikely]] {
-    on_engine_reset(engine_id);
+    // Reports of any account may have been lost, and only a new session restates the orders.
+    spdlog::warn("engine {} reset its channel: closing every session", to_underlying(engine_id));
+    channel_reset_count_.add();
+    accounts_.flush_responses();
+    sessions_.abort_sessions();
+    withdrawals_.release_accounts();
   }
-  if (!delivery.messages.empty()) {
-    write_schedule_.on_responses(engine_id, context_.now.monotonic);
-  }
-
-  for (std::size_t index = 0; !delivery.messages.empty(); ++index) {
-    if (index % kPrefetchBatchSize == 0) {
-      reporter_.prefetch_responses(delivery.messages);
-    }
-    const Bytes message = consume_message(delivery.messages);
-    reporter_.set_commit_time(delivery.commit_times.get_commit_time(message));
-    const MessageType type = get_message_type(message);
-    if (type == MessageType::kOrderResponse) [[likely]] {
-      dispatch_engine_message<OrderResponse>(engine_id, message);
-    } else if (type == MessageType::kOpenOrder) {
-      dispatch_engine_message<OpenOrder>(engine_id, message);
-    } else if (type == MessageType::kFenceReply) {
-      dispatch_engine_message<FenceReply>(engine_id, message);
-    }
-  }
-}
-
-template <typename Message>
-void Gateway::dispatch_engine_message(EngineId engine_id, Bytes bytes) {
-  const auto message = load_value<Message>(bytes);
-  Account* const account = context_.accounts.find_by_epoch(message.account_id, message.epoch);
-  if (account == nullptr) [[unlikely]] {
-    return;
-  }
-  if constexpr (std::same_as<Message, OpenOrder>) {
-    reporter_.on_open_order(*account, engine_id, message);
-  } else if constexpr (std::same_as<Message, FenceReply>) {
-    ownership_.on_fence_reply(*account, engine_id, message);
-  } else {
-    reporter_.on_response(*account, engine_id, message);
-    // The conditional acquire fails, and its status distinguishes a kill from a move.
-    if (is_stale_epoch_reject(message) && message.epoch == account->epoch) [[unlikely]] {
-      ownership_.reacquire_account(*account);
-    }
-  }
-}
-
-// Reports of any account may have been lost, and only a new session restates the orders.
-void Gateway::on_engine_reset(EngineId engine_id) {
-  spdlog::warn("engine {} reset its channel: closing every session", to_underlying(engine_id));
-  channel_reset_count_.add();
-  sessions_.abort_sessions();
-  withdrawals_.release_accounts();
+  accounts_.on_engine_messages(engine_id, delivery);
 }
 
 void Gateway::on_sequencer_datagram(const Datagram& datagram) {
-  auto delivery = context_.sequencer_channel.on_datagram(datagram, context_.now.monotonic);
+  accounts_.flush_responses();
+  auto delivery = sequencer_.on_datagram(datagram, now_.monotonic);
   if (delivery.is_reset) {
-    on_sequencer_reset();
+    spdlog::warn("the sequencer reset its channel");
+    channel_reset_count_.add();
+    withdrawals_.on_sequencer_reset();
+    ownership_.on_sequencer_reset();
   }
   for (Bytes message = consume_message(delivery.messages); !message.empty();
        message = consume_message(delivery.messages)) {
@@ -190,110 +208,118 @@ void Gateway::on_sequencer_datagram(const Datagram& datagram) {
   }
 }
 
-void Gateway::on_sequencer_reset() {
-  spdlog::warn("the sequencer reset its channel");
-  channel_reset_count_.add();
-  withdrawals_.on_sequencer_reset();
-  for (const AccountId account_id : context_.accounts.get_current_ids()) {
-    Account& account = *context_.accounts.find_current(account_id);
-    if (account.acquire_tag != 0) {
-      // The grant is in doubt, and a repeated request could take the account from a later owner.
-      account.session->request_close(SessionState::kAborted);
-    } else if (!account.reserved_withdrawals.empty()) {
+void Gateway::on_events(EventSpan events) {
+  if (events.front().type != EventType::kTradeReport) [[unlikely]] {
+    return on_control_event(events.front());
+  }
+  for (const StreamEvent& event : events) {
+    if (const Account* const account = accounts_.find_current(event.account_id)) {
+      account->prefetch_ledger();
+    }
+  }
+  for (const StreamEvent& event : events) {
+    apply_account_event(event);
+  }
+}
+
+inline void Gateway::apply_account_event(const StreamEvent& event) {
+  Account* const account = accounts_.find_current(event.account_id);
+  if (account != nullptr && !account->apply_event(event)) [[unlikely]] {
+    reconciler_.on_mismatch(*account, event.previous_sequence);
+  }
+}
+
+void Gateway::on_control_event(const StreamEvent& event) {
+  accounts_.flush_responses();
+  if (event.account_id == kNoAccount) {
+    if (event.type == EventType::kMarketChanged) {
+      const std::uint32_t day_number = context_.reference_data.get_market_state().day_number;
+      accounts_.visit_current([&](Account& account) { account.start_day(day_number); });
+    }
+    sessions_.on_reference_event(event);
+    return;
+  }
+  apply_account_event(event);
+  Account* const account = accounts_.find_current(event.account_id);
+  if (account != nullptr &&
+      (event.type == EventType::kEpochGranted || event.type == EventType::kAccountKilled)) {
+    ownership_.on_epoch_event(*account, event);
+  }
+}
+
+void Gateway::on_stream_reset() {
+  accounts_.visit_current([this](Account& account) {
+    if (account.has_ledger()) {
       ownership_.reacquire_account(account);
     }
-  }
+  });
 }
 
-void Gateway::on_events(EventSpan events) {
-  context_.accounts.prefetch_ledgers(events);
-  for (const StreamEvent& event : events) {
-    if (event.account_id != kNoAccount) [[likely]] {
-      ledgers_.on_account_event(event);
-    } else {
-      on_reference_event(event);
-    }
+void Gateway::on_ledger_loaded(const AccountLedger& ledger) {
+  Account* const account = accounts_.find_current(ledger.account_id);
+  KESTREL_ASSERT(account != nullptr, "the load of account {} was not canceled", ledger.account_id);
+  if (account->has_ledger()) {
+    reconciler_.compare_ledger(*account, ledger);
+  } else {
+    ownership_.on_ledger_loaded(*account, ledger);
   }
 }
-
-void Gateway::on_stream_reset() { ledgers_.on_stream_reset(); }
-
-void Gateway::on_ledger_loaded(const AccountLedger& ledger) { ledgers_.on_ledger_loaded(ledger); }
 
 void Gateway::on_executions_loaded(std::uint64_t tag, AccountId account_id,
                                    std::optional<EventSpan> reports) {
-  Account* const account = context_.accounts.find_current(account_id);
-  if (account != nullptr && account->execution_load_tag == tag) {
-    queries_.on_executions_loaded(*account, reports);
+  if (Account* const account = accounts_.find_current(account_id)) {
+    queries_.on_executions_loaded(*account, tag, reports);
+    accounts_.mark_changed(*account);
   }
 }
 
-void Gateway::on_reference_event(const StreamEvent& event) {
-  if (event.type == EventType::kCredentialChanged && !event.get_body<Credential>().is_enabled) {
-    sessions_.visit_sessions([username = event.get_body<Credential>().username](Session& session) {
-      if (session.username == username) {
-        session.request_close(SessionState::kEnding);
-      }
-    });
-  } else if (event.type == EventType::kMarketChanged &&
-             event.get_body<MarketState>().phase != MarketPhase::kClosing) {
-    const bool is_open = event.get_body<MarketState>().phase == MarketPhase::kOpen;
-    const ouch::SystemEvent report{context_.get_timestamp(), is_open ? ouch::EventCode::kStartOfDay
-                                                                     : ouch::EventCode::kEndOfDay};
-    sessions_.visit_sessions([&](Session& session) { session.send_report(report); });
+inline void Gateway::set_time(ClockReading now) {
+  if (now.monotonic != now_.monotonic) {
+    now_ = now;
+    update_stream_status();  // Silence is a gap too.
   }
-}
-
-void Gateway::set_time(ClockReading now) {
-  context_.now = now;
-  update_stream_status();  // Silence is a gap too.
 }
 
 void Gateway::update_stream_status() {
-  context_.applied_sequence = stream_.get_applied_sequence();
-  const auto gap_start_time =
-      gap_tracker_.update_status({context_.applied_sequence, stream_.get_known_sequence(),
-                                  stream_.is_live(context_.now.monotonic)},
-                                 context_.now.monotonic);
-  const auto old_start_time = std::exchange(context_.gap_start_time, gap_start_time);
-  if (old_start_time && old_start_time != gap_start_time) [[unlikely]] {
-    on_gap_repaired();
-  }
+  gaps_.update_status({stream_.get_applied_sequence(), stream_.get_known_sequence(),
+                       stream_.is_live(now_.monotonic)},
+                      now_.monotonic, [this] {
+                        accounts_.retry_holding_accounts();
+                        withdrawals_.decide_requests();
+                      });
   if (stream_.is_ready()) {
     sessions_.start_accepting_logins();
   }
 }
 
-void Gateway::on_gap_repaired() {
-  context_.has_just_repaired_gap = true;
-  holds_.retry_all_accounts();
-  withdrawals_.decide_requests();
-  context_.has_just_repaired_gap = false;
+void Gateway::flush_engines() {
+  for (EngineLink& engine : engines_) {
+    engine.flush(now_);
+  }
 }
 
 void Gateway::run_periodic_tasks() {
-  periodic_task_time_ = context_.now.monotonic + kPeriodicTaskInterval;
-  isolation_.advance_time(context_.now.monotonic);
+  periodic_task_time_ = now_.monotonic + kPeriodicTaskInterval;
+  isolation_.advance_time(now_.monotonic);
   sessions_.set_isolated(isolation_.is_isolated());
-  ownership_.probe_killed_accounts();
-  cancels_.send_delayed_mass_cancels();
+  ownership_.run_timers();
   withdrawals_.decide_requests();
-  ledgers_.reconcile_accounts(kPeriodicTaskInterval);
+  reconciler_.start_comparisons(kPeriodicTaskInterval);
   publish_status();
 }
 
 void Gateway::publish_status() {
-  const auto& gap_start_time = context_.gap_start_time;
-  account_count_.set(context_.accounts.get_current_count());
+  const auto gap_start_time = gaps_.get_gap_start_time();
+  const auto is_open = [](const EngineLink& engine) { return engine.get_channel().is_open(); };
+  account_count_.set(accounts_.get_current_count());
   gap_flag_.set(gap_start_time ? 1 : 0);
-  Metrics& metrics = context_.node.metrics;
+  Metrics& metrics = node_.metrics;
   if (isolation_.is_isolated()) {
     metrics.set_state("isolated", false);
-  } else if (!stream_.is_ready() || !context_.sequencer_channel.is_open() ||
-             !std::ranges::all_of(context_.engine_channels, &ChannelClient::is_open)) {
+  } else if (!stream_.is_ready() || !sequencer_.is_open() ||
+             !std::ranges::all_of(engines_, is_open)) {
     metrics.set_state("starting", false);
-  } else if (gap_start_time &&
-             context_.now.monotonic >= *gap_start_time + context_.config.gap_timeout) {
+  } else if (gap_start_time && now_.monotonic >= *gap_start_time + context_.config.gap_timeout) {
     metrics.set_state("stream-gap", false);
   } else if (sessions_.is_draining()) {
     metrics.set_state(sessions_.has_sessions() ? "draining" : "drained", true);

@@ -21,9 +21,6 @@ class WorkList {
     }
   }
 
-  /// Moves every element of `other` to the end of this list.
-  void take_all(WorkList& other) { elements_.splice(elements_.end(), other.elements_); }
-
   [[nodiscard]] bool is_empty() const { return elements_.empty(); }
 
   /// Removes each element and passes it to `handler`, which may destroy any element. An element

@@ -107,6 +107,13 @@ struct Layout<Canceled> : LayoutConstants<'C', 18, Appendage::kOmittedIfEmpty> {
 };
 
 template <>
+struct Layout<Modified> : LayoutConstants<'M', 18, Appendage::kOmittedIfEmpty> {
+  static auto get_fields(auto& message) {
+    return std::tie(message.timestamp, message.order_id, message.side, message.quantity);
+  }
+};
+
+template <>
 struct Layout<Executed> : LayoutConstants<'E', 34, Appendage::kRequired> {
   static auto get_fields(auto& message) {
     return std::tie(message.timestamp, message.order_id, message.quantity, message.price,

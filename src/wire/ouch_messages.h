@@ -202,6 +202,16 @@ struct Canceled {
   bool operator==(const Canceled&) const = default;
 };
 
+struct Modified {
+  Timestamp timestamp = 0;
+  OrderId order_id{};
+  Side side = Side::kBuy;
+  Quantity quantity = 0;  // The open quantity.
+  std::uint8_t account_index = 0;
+
+  bool operator==(const Modified&) const = default;
+};
+
 struct Executed {
   Timestamp timestamp = 0;
   OrderId order_id{};
@@ -257,6 +267,6 @@ struct AccountQueryResponse {
 using Request = std::variant<EnterOrder, CancelOrder, ReplaceOrder, MassCancel, AccountQuery,
                              ModifyOrder, DisableOrderEntry, EnableOrderEntry>;
 using Report = std::variant<Accepted, Executed, Canceled, Replaced, Rejected, MassCancelResponse,
-                            AccountQueryResponse, SystemEvent>;
+                            AccountQueryResponse, SystemEvent, Modified>;
 
 }  // namespace kestrel::ouch

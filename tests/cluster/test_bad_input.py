@@ -8,7 +8,7 @@ import pytest
 from kestrel_client import RejectReason, ouch, parse_price, soup
 from kestrel_client.messages import (
     AccountQuery, CancelOrder, DisableOrderEntry, EnableOrderEntry, EnterOrder, MassCancel,
-    MassCancelResponse, ModifyOrder, Rejected, ReplaceOrder,
+    MassCancelResponse, Rejected, ReplaceOrder,
 )
 from support.cluster import run_kestrel
 from support.session import FULL_QUANTITY, PRICE, SYMBOLS, RawSession, open_session, send_login
@@ -37,6 +37,7 @@ INVALID_ORDERS = [
     ({"side": "X"}, RejectReason.INVALID_SIDE),
     ({"time_in_force": "5"}, RejectReason.UNSUPPORTED_TIME_IN_FORCE),
     ({"display": "X"}, RejectReason.INVALID_DISPLAY),
+    ({"display": "N"}, RejectReason.INVALID_DISPLAY),
     ({"capacity": "X"}, RejectReason.INVALID_CAPACITY),
     ({"sweep": "Y"}, RejectReason.SWEEP_NOT_ALLOWED),
     ({"cross": "O"}, RejectReason.INVALID_CROSS),
@@ -56,7 +57,6 @@ INVALID_REQUESTS = [
     (MassCancel(7, extra_options=MINIMUM_QUANTITY_OPTION), RejectReason.UNSUPPORTED_OPTION),
     (DisableOrderEntry(8), RejectReason.UNSUPPORTED_REQUEST),
     (EnableOrderEntry(9), RejectReason.UNSUPPORTED_REQUEST),
-    (ModifyOrder(1, "B", 1), RejectReason.UNSUPPORTED_REQUEST),
     (CancelOrder(1, account_index=1), RejectReason.ACCOUNT_NOT_AUTHORIZED),
     (AccountQuery(extra_options=MINIMUM_QUANTITY_OPTION), RejectReason.UNSUPPORTED_OPTION),
 ]

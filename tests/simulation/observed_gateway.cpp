@@ -20,9 +20,9 @@ void read_packets(soup::PacketReader& reader, Bytes bytes, const auto& on_packet
 ObservedGateway::ObservedGateway(const NodeContext& context, GroundTruth& truth,
                                  TcpListener& listener, Poller& poller)
     : truth_{truth}, listener_{listener}, gateway_{context, *this} {
-  channel_taps_.emplace_back(gateway_.get_context().sequencer_channel);
-  for (const ChannelClient& channel : gateway_.get_context().engine_channels) {
-    channel_taps_.emplace_back(channel);
+  channel_taps_.emplace_back(gateway_.get_sequencer_channel());
+  for (const gateway::EngineLink& engine : gateway_.get_engines()) {
+    channel_taps_.emplace_back(engine.get_channel());
   }
   listener.start_listening(poller);
 }
@@ -33,9 +33,9 @@ void ObservedGateway::on_datagram(const Datagram& datagram, ClockReading now) {
   }
   checker_.set_time(now.monotonic);
   checker_.on_datagram(datagram);
-  const Sequence applied_sequence = gateway_.get_context().applied_sequence;
+  const Sequence applied_sequence = gateway_.get_applied_sequence();
   gateway_.on_datagram(datagram, now);
-  if (gateway_.get_context().applied_sequence > applied_sequence) {
+  if (gateway_.get_applied_sequence() > applied_sequence) {
     checker_.on_stream_advanced();
   }
   for (Bytes messages = channel_taps_.front().take_received_messages(datagram);

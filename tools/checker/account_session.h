@@ -52,6 +52,7 @@ class AccountSession {
   }
   void on_report(const ouch::AccountQueryResponse& report);
   void on_report(const ouch::MassCancelResponse& /*report*/) {}
+  void on_report(const ouch::Modified& /*report*/) {}
 
  private:
   using LiveReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,

@@ -187,6 +187,17 @@ class Canceled(Report):
 
 
 @dataclass(frozen=True)
+class Modified(Report):
+    """`quantity` is the open quantity."""
+
+    TYPE = b"M"
+    OMITS_EMPTY_APPENDAGE = True
+    order_id: int = _make_integer_field(4)
+    side: str = _make_text_field(1, "B")
+    quantity: int = _make_integer_field(4)
+
+
+@dataclass(frozen=True)
 class Executed(Report):
     """`is_restated` marks an execution that the previous session missed."""
 

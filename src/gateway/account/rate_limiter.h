@@ -23,6 +23,15 @@ class RateLimiter {
     return true;
   }
 
+  /// Ensures that the bucket lacks at least the tokens of `message_count` messages.
+  void deduct_messages(std::uint64_t message_count, std::uint32_t messages_per_second,
+                       MonotonicTime now) {
+    if (messages_per_second != 0) {
+      const std::int64_t count = std::min<std::uint64_t>(message_count, messages_per_second);
+      full_time_ = std::max(full_time_, now + count * (Duration{1s} / messages_per_second));
+    }
+  }
+
  private:
   MonotonicTime full_time_;
 };

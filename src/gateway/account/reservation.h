@@ -13,16 +13,27 @@ struct Reservation {
   Money amount;           // To add to the exposure.
 };
 
+/// Returns the highest price at which a sell of `quantity` may execute: that of the highest resting
+/// buy there can be, unless the account's limit on an order's notional is lower.
+[[nodiscard]] inline Price compute_max_sell_price(const Instrument& instrument, Quantity quantity,
+                                                  const AccountLimits& limits) {
+  const Money limit = limits.max_order_notional;
+  if (limit != Money{} && compute_notional(instrument.highest_upper_band, quantity) > limit) {
+    return static_cast<Price>(limit.units / quantity);
+  }
+  return instrument.highest_upper_band;
+}
+
 /// Returns the reservation of a new order, or std::nullopt if `available` does not cover its limit
-/// price. A sell can execute above its limit, so it reserves at `highest_upper_band`, or else at
-/// the highest price that `available` covers.
+/// price. A sell can execute above its limit, so it reserves at `max_sell_price`, or else at the
+/// highest price that `available` covers.
 [[nodiscard]] inline std::optional<Reservation> compute_reservation(const OrderTerms& terms,
-                                                                    Price highest_upper_band,
+                                                                    Price max_sell_price,
                                                                     Money available) {
   if (compute_notional(terms.price, terms.quantity) > available) {
     return std::nullopt;
   }
-  Price price = is_buy(terms.side) ? terms.price : std::max(terms.price, highest_upper_band);
+  Price price = is_buy(terms.side) ? terms.price : std::max(terms.price, max_sell_price);
   if (compute_notional(price, terms.quantity) > available) {
     price = static_cast<Price>(available.units / terms.quantity);
   }
@@ -32,11 +43,11 @@ struct Reservation {
 /// As compute_reservation, for a replace: `amount` is in addition to what `original` has reserved.
 /// Both quantities are open quantities. A replace that needs no more than `original` always fits.
 [[nodiscard]] inline std::optional<Reservation> compute_replace_reservation(
-    const OrderTerms& original, const OrderTerms& replacement, Price highest_upper_band,
+    const OrderTerms& original, const OrderTerms& replacement, Price max_sell_price,
     Money available) {
   const Money spendable = std::max(available, Money{});
   const Money reusable = compute_notional(original.price, original.quantity);
-  const auto total = compute_reservation(replacement, highest_upper_band, spendable + reusable);
+  const auto total = compute_reservation(replacement, max_sell_price, spendable + reusable);
   if (!total) {
     return std::nullopt;
   }

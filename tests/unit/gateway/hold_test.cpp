@@ -1,4 +1,4 @@
-#include "gateway/hold_queues.h"
+#include "gateway/account/hold_queue.h"
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {

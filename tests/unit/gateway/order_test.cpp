@@ -20,7 +20,7 @@ TEST_F(OrderTest, TradeUpdatesBothAccounts) {
 TEST_F(OrderTest, AcceptedEchoesTheRequest) {
   TestClient client = start_session("BROKER");
   ouch::EnterOrder order = make_sell(7, 3, 104, kEngine1Symbol);
-  order.display = 'N';
+  order.display = 'A';
   order.capacity = 'R';
   order.client_order_id = *pad_text<ClientOrderId>("REFERENCE");
   order.account_index = 1;
@@ -32,7 +32,7 @@ TEST_F(OrderTest, AcceptedEchoesTheRequest) {
                                 .quantity = 3,
                                 .symbol = kEngine1Symbol,
                                 .price = 104,
-                                .display = 'N',
+                                .display = 'A',
                                 .order_reference = get_engine_base(EngineId{1}, 0) + 1,
                                 .capacity = 'R',
                                 .client_order_id = order.client_order_id,
@@ -78,6 +78,7 @@ TEST_F(OrderTest, InvalidEnterGetsSpecificRejectAndReservesNothing) {
       {[](Order& order) { order.price = 112; }, kOutsidePriceBand},
       {[](Order& order) { order.time_in_force = TimeInForce{'5'}; }, kUnsupportedTimeInForce},
       {[](Order& order) { order.display = '?'; }, kInvalidDisplay},
+      {[](Order& order) { order.display = 'N'; }, kInvalidDisplay},
       {[](Order& order) { order.capacity = '?'; }, kInvalidCapacity},
       {[](Order& order) { order.sweep = 'Y'; }, kSweepNotAllowed},
       {[](Order& order) { order.cross = 'O'; }, kInvalidCross},
@@ -98,8 +99,8 @@ TEST_F(OrderTest, InvalidEnterGetsSpecificRejectAndReservesNothing) {
 TEST_F(OrderTest, UnsupportedRequestsAreRejected) {
   EXPECT_THAT(
       start_session().execute_requests(ouch::DisableOrderEntry{OrderId{1}},
-                                       ouch::ModifyOrder{OrderId{5}}, ouch::AccountQuery{}),
-      ElementsAre("rejected 1 unsupported_request", "rejected 5 unsupported_request", "next 2"));
+                                       ouch::EnableOrderEntry{OrderId{5}}, ouch::AccountQuery{}),
+      ElementsAre("rejected 1 unsupported_request", "rejected 5 unsupported_request", "next 6"));
 }
 
 TEST_F(OrderTest, ResentRequestsGetNoReply) {

@@ -1,4 +1,4 @@
-#include "gateway/report_log.h"
+#include "gateway/session/report_log.h"
 
 #include <gtest/gtest.h>
 

@@ -25,6 +25,11 @@ std::string describe_report(const ouch::Canceled& report) {
                      to_underlying(report.reason));
 }
 
+std::string describe_report(const ouch::Modified& report) {
+  return fmt::format("modified {} {} {}", report.order_id, to_underlying(report.side),
+                     report.quantity);
+}
+
 std::string describe_report(const ouch::Executed& report) {
   return fmt::format("{} {} {}@{}", report.is_restated ? "missed" : "executed", report.order_id,
                      report.quantity, report.price);

@@ -74,6 +74,7 @@ TEST(OuchTest, ReportsMatchSpecifiedLayout) {
       {Replaced{9, OrderId{1}, OrderId{2}, Side::kBuy, 3, kSymbol, 4, TimeInForce::kDay, 'Y', 5},
        "55 0000000000000009 00000001 00000002 42 00000003 4142202020202020 0000000000000004 30 59"
        "0000000000000005 41 4e 4e 4c 2020202020202020202020202020 0000"},
+      {Modified{9, OrderId{1}, Side::kSellShort, 2}, "4d 0000000000000009 00000001 54 00000002"},
       {MassCancelResponse{9, OrderId{1}, kFirm, kSymbol, 7, Side::kSell},
        "58 0000000000000009 00000001 4649524d 4142202020202020 0006 021c07 021b53"},
       {Canceled{9, OrderId{1}, 2}, "43 0000000000000009 00000001 00000002 55"},

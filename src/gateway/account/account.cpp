@@ -1,0 +1,518 @@
+#include "gateway/account/account.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::gateway {
+namespace {
+
+/// Above it, order ids must be consecutive, so that no single id exhausts the day's series.
+constexpr OrderId kMaxSparseOrderId{4'000'000'000};
+
+bool is_valid_order_id(OrderId order_id, OrderId highest_order_id) {
+  return order_id != OrderId{} && to_underlying(order_id) - 1 <=
+                                      to_underlying(std::max(kMaxSparseOrderId, highest_order_id));
+}
+
+Order make_replacement(const Order& original, const ClientRequest& request) {
+  const Quantity executed_quantity = std::min(original.executed_quantity, request.quantity);
+  return {.id = request.order_id,
+          .instrument_id = original.instrument_id,
+          .engine_id = original.engine_id,
+          .side = original.get_final_side(),
+          .price = request.price,
+          .open_quantity = request.quantity - executed_quantity,
+          .executed_quantity = executed_quantity,
+          .attributes = {request.attributes.client_order_id, request.attributes.display,
+                         original.attributes.capacity},
+          .time_in_force = request.time_in_force,
+          .is_unanswered = true};
+}
+
+}  // namespace
+
+Account::Account(const AccountContext& context, HoldTotals& hold_totals, AccountId account_id,
+                 ClientAddress client, RateLimiter rate_limiter)
+    : context_{context},
+      orders_{context, account_id, client},
+      holds_{hold_totals},
+      rate_limiter_{rate_limiter},
+      day_number_{context.reference_data.get_market_state().day_number},
+      unrestated_engines_{context.get_all_engines()},
+      first_fence_replies_(context.engines.size()) {}
+
+void Account::submit_request(const ClientRequest& request) {
+  if (request.type >= RequestType::kCancel) {
+    submit_reduction(request);
+  } else if (has_held_requests_ ||
+             decide_request(request, context_.now.monotonic) != HoldReason::kNone) [[unlikely]] {
+    hold_request(request);
+  }
+}
+
+inline Account::HoldReason Account::decide_request(const ClientRequest& request,
+                                                   MonotonicTime arrival_time) {
+  if (request.order_id <= highest_order_id_ && request.order_id != OrderId{}) [[unlikely]] {
+    return HoldReason::kNone;  // OUCH ignores a resend.
+  }
+  if (request.type == RequestType::kUnsupported || request.order_id == OrderId{}) [[unlikely]] {
+    return reject_request(request, request.invalid_reason);
+  }
+  if (request.type == RequestType::kMassCancel) [[unlikely]] {
+    return decide_mass_cancel(request);
+  }
+  if (state_ != AccountState::kActive) [[unlikely]] {
+    return decide_while_inactive(request, arrival_time);
+  }
+  if (context_.stream.must_wait_for_stream(arrival_time)) [[unlikely]] {
+    return HoldReason::kStreamGap;
+  }
+  if (orders_.has_previous_day_orders()) [[unlikely]] {
+    return HoldReason::kReleases;  // Their last reports precede any reuse of their ids.
+  }
+  if (!is_valid_order_id(request.order_id, highest_order_id_)) [[unlikely]] {
+    return reject_request(request, RejectReason::kInvalidOrderId);
+  }
+  return request.type == RequestType::kEnter ? decide_enter(request, arrival_time)
+                                             : decide_replace(request, arrival_time);
+}
+
+Account::HoldReason Account::decide_while_inactive(const ClientRequest& request,
+                                                   MonotonicTime arrival_time) {
+  if (state_ == AccountState::kMoved) {
+    return reject_request(request, RejectReason::kStaleEpoch);
+  }
+  if (was_killed_at(arrival_time)) {
+    return reject_request(request, RejectReason::kAccountKilled);
+  }
+  return state_ == AccountState::kKilled ? HoldReason::kKillCheck : HoldReason::kLogin;
+}
+
+// Returns RejectReason{} instead of an empty optional, which GCC would pass through the stack.
+inline RejectReason Account::check_rules(const OrderTerms& terms,
+                                         const Instrument& instrument) const {
+  if (context_.reference_data.get_market_state().phase != MarketPhase::kOpen) {
+    return RejectReason::kMarketClosed;
+  }
+  if (const auto reason = check_instrument_rules(terms, instrument)) {
+    return *reason;
+  }
+  if (const auto reason = check_account_limits(terms, instrument.id, ledger_)) {
+    return *reason;
+  }
+  return context_.get_engine(instrument.engine_id).is_overloaded() ? RejectReason::kOverloaded
+                                                                   : RejectReason{};
+}
+
+// P1: the exposure includes an order before any engine can see it.
+inline bool Account::approve_spend(const ClientRequest& request, const Reservation& reservation,
+                                   MonotonicTime arrival_time) {
+  if (!rate_limiter_.try_acquire(ledger_.limits.max_messages_per_second, arrival_time)) {
+    reject_request(request, RejectReason::kMessageRateLimit);
+    return false;
+  }
+  exposure_.reserve(reservation.amount);
+  highest_order_id_ = request.order_id;
+  context_.metrics.approved_count.add();
+  return true;
+}
+
+Account::HoldReason Account::decide_enter(const ClientRequest& request,
+                                          MonotonicTime arrival_time) {
+  if (request.invalid_reason != RejectReason{}) [[unlikely]] {
+    return reject_request(request, request.invalid_reason);
+  }
+  const Instrument* const instrument = context_.reference_data.find_instrument(request.symbol);
+  if (instrument == nullptr) [[unlikely]] {
+    return reject_request(request, RejectReason::kUnknownSymbol);
+  }
+  const OrderTerms terms{request.side, request.price, request.quantity};
+  if (const RejectReason reason = check_rules(terms, *instrument); reason != RejectReason{}) {
+    return reject_request(request, reason);
+  }
+  const AccountLimits& limits = ledger_.limits;
+  const auto reservation =
+      compute_reservation(terms, compute_max_sell_price(*instrument, terms.quantity, limits),
+                          exposure_.get_available(ledger_));
+  if (!reservation ||
+      (limits.max_open_orders != 0 && orders_.get_order_count() >= limits.max_open_orders)) {
+    return hold_or_reject(request, {compute_notional(terms.price, terms.quantity), 1}, true);
+  }
+  if (approve_spend(request, *reservation, arrival_time)) {
+    const Order order{.id = request.order_id,
+                      .instrument_id = instrument->id,
+                      .engine_id = instrument->engine_id,
+                      .side = request.side,
+                      .price = request.price,
+                      .open_quantity = request.quantity,
+                      .attributes = request.attributes,
+                      .arrival_time_us = to_wrapping_microseconds(arrival_time),
+                      .time_in_force = request.time_in_force,
+                      .is_unanswered = true};
+    orders_.send_enter(order, *reservation, limits.self_trade_prevention);
+  }
+  return HoldReason::kNone;
+}
+
+Account::HoldReason Account::decide_replace(const ClientRequest& request,
+                                            MonotonicTime arrival_time) {
+  const Order* const original = orders_.find_order(request.original_order_id);
+  if (original == nullptr || original->get_uncanceled_quantity() == 0) {
+    return HoldReason::kNone;  // OUCH ignores the replace of an order that is gone.
+  }
+  if (request.invalid_reason != RejectReason{}) [[unlikely]] {
+    orders_.reduce_order({.order_id = original->id,
+                          .position = orders_.get_oldest_position(),
+                          .reason = CancelReason::kSystem});
+    return HoldReason::kNone;
+  }
+  const Order order = make_replacement(*original, request);
+  const Instrument& instrument = *context_.reference_data.find_instrument(order.instrument_id);
+  if (const RejectReason reason =
+          check_rules({order.side, order.price, request.quantity}, instrument);
+      reason != RejectReason{}) {
+    return reject_request(request, reason);
+  }
+  const OrderTerms old_terms{order.side, original->price, original->get_uncanceled_quantity()};
+  const auto reservation = compute_replace_reservation(
+      old_terms, {order.side, order.price, order.open_quantity},
+      compute_max_sell_price(instrument, request.quantity, ledger_.limits),
+      exposure_.get_available(ledger_));
+  if (!reservation) {
+    if (original->is_unanswered) {
+      return HoldReason::kReleases;  // Its executions decide what the replace requires.
+    }
+    // A later reduction of the original is in `required`, so it must not count twice.
+    const Money required = compute_notional(order.price, order.open_quantity) -
+                           compute_notional(old_terms.price, old_terms.quantity);
+    return hold_or_reject(request, {required}, original->cancel_quantity == kMaxQuantity);
+  }
+  if (approve_spend(request, *reservation, arrival_time)) {
+    orders_.send_replace(order, *original, request.quantity, *reservation,
+                         ledger_.limits.self_trade_prevention);
+  }
+  return HoldReason::kNone;
+}
+
+// The request does not fit now. It is rejected only if it cannot fit in request order: once every
+// earlier request has taken effect, and no later one has.
+Account::HoldReason Account::hold_or_reject(const ClientRequest& request, Usage required,
+                                            bool is_in_order) {
+  const std::optional<Usage> releasable = orders_.get_releasable(is_in_order);
+  if (required.amount > ledger_.balance - ledger_.filled) {
+    return reject_request(request, RejectReason::kInsufficientBalance);
+  }
+  if (!releasable) {
+    return HoldReason::kReleases;
+  }
+  const std::int64_t max_count = ledger_.limits.max_open_orders;
+  if (max_count != 0 && required.order_count > 0 &&
+      orders_.get_order_count() - releasable->order_count >= max_count) {
+    return reject_request(request, RejectReason::kOpenOrderLimit);
+  }
+  if (required.amount > exposure_.get_available(ledger_) + releasable->amount) {
+    return reject_request(request, RejectReason::kInsufficientBalance);
+  }
+  return HoldReason::kReleases;
+}
+
+Account::HoldReason Account::decide_mass_cancel(const ClientRequest& request) {
+  if (state_ == AccountState::kMoved) {
+    return reject_request(request, RejectReason::kStaleEpoch);
+  }
+  if (unrestated_engines_.any() && state_ != AccountState::kKilled) {
+    return HoldReason::kLogin;  // It may yet prove to be a resend.
+  }
+  const auto filter = resolve_filter(request);
+  if (!filter || !is_valid_order_id(request.order_id, highest_order_id_)) {
+    return reject_request(request, filter ? RejectReason::kInvalidOrderId : filter.error());
+  }
+  highest_order_id_ = request.order_id;
+  if (state_ == AccountState::kKilled) {
+    orders_.confirm_mass_cancel(request);  // A kill cancels everything.
+  } else {
+    orders_.start_mass_cancel(request, *filter);
+  }
+  return HoldReason::kNone;
+}
+
+tl::expected<OrderFilter, RejectReason> Account::resolve_filter(
+    const ClientRequest& request) const {
+  if (request.invalid_reason != RejectReason{}) {
+    return tl::unexpected{request.invalid_reason};
+  }
+  if (!request.has_symbol) {
+    return OrderFilter{kNoInstrument, request.side};
+  }
+  const Instrument* const instrument = context_.reference_data.find_instrument(request.symbol);
+  if (instrument == nullptr) {
+    return tl::unexpected{RejectReason::kUnknownSymbol};
+  }
+  return OrderFilter{instrument->id, request.side};
+}
+
+// Uses up a valid order id. A resend gets no answer.
+Account::HoldReason Account::reject_request(const ClientRequest& request, RejectReason reason) {
+  if (!is_valid_order_id(request.order_id, highest_order_id_)) {
+    reason = RejectReason::kInvalidOrderId;
+  } else if (request.order_id <= highest_order_id_) {
+    return HoldReason::kNone;
+  } else if (day_number_ == context_.reference_data.get_market_state().day_number) {
+    highest_order_id_ = request.order_id;
+  }
+  context_.metrics.rejected_count.add();
+  context_.metrics.gap_reject_count.add(reason == RejectReason::kStreamGap ? 1 : 0);
+  get_client().send_report({.type = ReportType::kRejected,
+                            .code = to_underlying(reason),
+                            .time = context_.now.wall,
+                            .order_id = request.order_id,
+                            .reference = to_underlying(context_.stream.get_applied_sequence()),
+                            .attributes = request.attributes});
+  return HoldReason::kNone;
+}
+
+inline void Account::submit_reduction(const ClientRequest& request) {
+  if (request.invalid_reason != RejectReason{}) [[unlikely]] {
+    return;
+  }
+  const Reduction reduction{request.order_id, request.quantity, orders_.get_arrival_position(),
+                            request.side};
+  if (orders_.reduce_order(reduction) || (state_ == AccountState::kActive && !has_held_requests_))
+      [[likely]] {
+    return;  // OUCH ignores the cancel of an order that is gone.
+  }
+  const bool follows_held_request =
+      request.order_id > highest_order_id_ && request.order_id <= holds_.get_highest_order_id();
+  if ((follows_held_request || unrestated_engines_.any()) &&
+      !holds_.defer_reduction(reduction, follows_held_request)) {
+    get_client().send_report({.type = ReportType::kAborted});  // OUCH cannot reject a cancel.
+  }
+}
+
+void Account::hold_request(const ClientRequest& request) {
+  apply_held_mass_cancel(request, orders_.get_arrival_position());
+  holds_.push_request({request, context_.now.monotonic});
+  orders_.on_request_held();
+  has_held_requests_ = true;
+  context_.metrics.hold_count.add();
+  if (holds_.is_full()) {
+    retry_requests();
+  }
+}
+
+// The orders that have been sent need not wait for a held mass cancel.
+void Account::apply_held_mass_cancel(const ClientRequest& request, RequestPosition position) {
+  if (request.type != RequestType::kMassCancel) {
+    return;
+  }
+  if (const auto filter = resolve_filter(request)) {
+    orders_.cancel_known_orders(*filter, request.order_id, position);
+  }
+}
+
+void Account::retry_requests() {
+  while (has_held_requests_) {
+    const auto& [request, arrival_time] = holds_.get_requests().front();
+    const HoldReason hold_reason = decide_request(request, arrival_time);
+    if (hold_reason != HoldReason::kNone) {
+      const auto reject_reason = check_expiry(hold_reason);
+      if (!reject_reason) {
+        return;
+      }
+      context_.metrics.expiry_count.add();
+      reject_request(request, *reject_reason);
+    }
+    pop_held_request();
+  }
+}
+
+void Account::reject_held_requests(RejectReason reason) {
+  while (has_held_requests_) {
+    reject_request(holds_.get_requests().front().request, reason);
+    pop_held_request();
+  }
+  holds_.clear_reductions();
+}
+
+void Account::pop_held_request() {
+  const OrderId order_id = holds_.get_requests().front().request.order_id;
+  // An ignored replace leaves its id, and so the reduction, to a later request.
+  if (order_id <= highest_order_id_ && unrestated_engines_.none()) {
+    holds_.take_reductions(order_id,
+                           [this](const Reduction& reduction) { orders_.reduce_order(reduction); });
+  }
+  holds_.pop_request();
+  orders_.on_held_request_decided();
+  has_held_requests_ = !holds_.get_requests().empty();
+  if (!has_held_requests_ && unrestated_engines_.none()) {
+    holds_.clear_reductions();
+  }
+}
+
+std::optional<RejectReason> Account::check_expiry(HoldReason reason) const {
+  const GatewayConfig& config = context_.config;
+  const auto gap_start_time = context_.stream.get_gap_start_time();
+  const MonotonicTime arrival_time = holds_.get_requests().front().arrival_time;
+  // Time spent logging in does not count towards the shorter timeouts.
+  const MonotonicTime start_time = std::max(arrival_time, activation_time_);
+  MonotonicTime deadline = start_time + config.hold_timeout;
+  if (reason == HoldReason::kLogin) {
+    deadline = arrival_time + config.login_timeout;
+  } else if (reason == HoldReason::kStreamGap) {
+    deadline = std::max(start_time, *gap_start_time) + config.gap_timeout;
+  }
+  if (context_.now.monotonic < deadline && !holds_.is_full()) {
+    return std::nullopt;
+  }
+  if (reason == HoldReason::kKillCheck) {
+    return RejectReason::kAccountKilled;
+  }
+  if (gap_start_time) {
+    return RejectReason::kStreamGap;
+  }
+  return holds_.is_full() ? RejectReason::kOverloaded : RejectReason::kUnavailable;
+}
+
+void Account::on_response(EngineId engine_id, Epoch epoch, const EngineResponse& response) {
+  const OrderResponse& message = response.message;
+  const bool is_stale = message.outcome == Outcome::kRejected &&
+                        message.code == to_underlying(RejectReason::kStaleEpoch);
+  if (epoch == get_epoch()) [[likely]] {
+    is_epoch_stale_ |= is_stale;
+    // A release that precedes an engine's fence reply is part of that reply.
+    if (state_ == AccountState::kActive || !unfenced_engines_[to_underlying(engine_id)]) {
+      exposure_.release(message.released);
+    }
+  }
+  if (orders_.on_response(response) && message.order_id == highest_order_id_) [[unlikely]] {
+    highest_order_id_ = OrderId{to_underlying(message.order_id) - 1};
+  }
+}
+
+void Account::on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time) {
+  // After its first fence reply, an engine's responses have kept the orders current.
+  if (get_client().sink == nullptr || !unrestated_engines_[to_underlying(engine_id)]) {
+    return;
+  }
+  if (context_.reference_data.find_instrument(open_order.instrument_id) == nullptr) {
+    get_client().send_report({.type = ReportType::kAborted});  // The stream lags behind the engine.
+    return;
+  }
+  orders_.restate_order(engine_id, open_order, commit_time);
+}
+
+void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply) {
+  if (unrestated_engines_[to_underlying(engine_id)]) {
+    on_first_fence_reply(engine_id, reply);
+  }
+  if (reply.epoch == get_epoch()) {
+    exposure_.add_fence_reply(reply.net_reserved);
+    unfenced_engines_.reset(to_underlying(engine_id));
+    activate_if_complete();
+  }
+}
+
+void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) {
+  start_day(reply.day_number);
+  if (reply.day_number == day_number_ || reply.day_number == 0) {
+    highest_order_id_ = std::max(highest_order_id_, reply.highest_order_id);
+  } else {
+    orders_.mark_previous_day_orders(EngineSet{}.set(to_underlying(engine_id)));
+  }
+  unrestated_engines_.reset(to_underlying(engine_id));
+  first_fence_replies_[to_underlying(engine_id)] = reply;
+
+  holds_.visit_reductions([this](const Reduction& reduction) { orders_.reduce_order(reduction); });
+  RequestPosition position = orders_.get_oldest_position();
+  for (const HeldRequest& held : holds_.get_requests()) {
+    apply_held_mass_cancel(held.request, position++);
+  }
+  if (!has_held_requests_ && unrestated_engines_.none()) {
+    holds_.clear_reductions();
+  }
+}
+
+void Account::on_ledger_loaded(const AccountLedger& ledger) {
+  ledger_ = ledger;
+  has_ledger_ = true;
+  activate_if_complete();
+}
+
+// P1 and P2: no earlier owner can spend at any engine, and everything that it spent is counted.
+void Account::activate_if_complete() {
+  if (state_ != AccountState::kFencing || unfenced_engines_.any() || !has_ledger_) {
+    return;
+  }
+  if (activation_time_ == MonotonicTime{}) {
+    std::uint64_t request_count = 0;
+    for (const FenceReply& reply : first_fence_replies_) {
+      request_count += reply.recent_request_count;
+    }
+    rate_limiter_.deduct_messages(request_count, ledger_.limits.max_messages_per_second,
+                                  context_.now.monotonic);
+  }
+  state_ = AccountState::kActive;
+  activation_time_ = context_.now.monotonic;
+  context_.metrics.takeover_count.add();
+}
+
+void Account::start_day(std::uint32_t day_number) {
+  if (day_number <= day_number_) {
+    return;
+  }
+  reject_held_requests(RejectReason::kMarketClosed);  // No request crosses a day roll.
+  day_number_ = day_number;
+}
+
+void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
+  state_ = AccountState::kFencing;
+  first_epoch_ = get_epoch() == Epoch{} ? epoch : first_epoch_;
+  orders_.set_epoch(epoch);
+  is_epoch_stale_ = false;
+  // Each earlier order is in a fence reply. Each earlier withdrawal precedes the grant or has
+  // failed.
+  exposure_ = {};
+  withdrawals_.clear();
+  unfenced_engines_ = context_.get_all_engines();
+  for (EngineLink& engine : context_.engines) {
+    engine.send_fence({.cancel_on_disconnect = cancel_on_disconnect,
+                       .is_sessionless = get_client().sink == nullptr,
+                       .account_id = get_id(),
+                       .epoch = epoch});
+  }
+}
+
+void Account::deactivate(AccountState state) {
+  state_ = state;
+  deactivation_sequence_ = get_ledger_sequence();
+  has_ledger_ = false;
+  if (state == AccountState::kMoved) {
+    orders_.stop_reductions();
+  }
+}
+
+bool Account::reserve_withdrawal(const Transfer& withdrawal) {
+  if (withdrawal.amount > exposure_.get_available(ledger_)) {
+    return false;
+  }
+  exposure_.reserve_withdrawal(withdrawal.amount);
+  withdrawals_.push_back(withdrawal);
+  return true;
+}
+
+void Account::release_withdrawal(RequestId request_id) {
+  const auto withdrawal = std::ranges::find(withdrawals_, request_id, &Transfer::request_id);
+  if (withdrawal != withdrawals_.end()) {
+    exposure_.release_withdrawal(withdrawal->amount);
+    withdrawals_.erase(withdrawal);
+  }
+}
+
+std::optional<Money> Account::get_reserved() const {
+  if (ledger_.epoch == Epoch{} || unfenced_engines_.any() || state_ == AccountState::kMoved) {
+    return std::nullopt;
+  }
+  return exposure_.get_reserved(ledger_);
+}
+
+}  // namespace kestrel::gateway

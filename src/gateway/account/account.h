@@ -1,0 +1,195 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "gateway/account/account_context.h"
+#include "gateway/account/exposure.h"
+#include "gateway/account/hold_queue.h"
+#include "gateway/account/order_tracker.h"
+#include "gateway/account/rate_limiter.h"
+#include "gateway/work_list.h"
+#include "stream/account_ledger.h"
+
+namespace kestrel::gateway {
+
+enum class AccountState : std::uint8_t {
+  kAcquiring,  // Waiting for the sequencer to grant an epoch.
+  kFencing,    // Waiting for fence replies or the ledger.
+  kActive,     // The only state in which the gateway approves a spend.
+  kKilled,     // The sequencer holds the epoch until reinstatement.
+  kMoved,      // Another session owns the account. Final.
+};
+
+struct ChangedTag;
+struct HoldingTag;
+
+/// One account, as held for one session. It is the only class that approves a spend.
+///
+/// It decides requests in arrival order, and holds those that it cannot decide yet. A hold delays
+/// no other account, and no cancel of an order that was already sent.
+class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<HoldingTag> {
+ public:
+  Account(const AccountContext& context, HoldTotals& hold_totals, AccountId account_id,
+          ClientAddress client, RateLimiter rate_limiter);
+
+  // Input from the client.
+
+  void submit_request(const ClientRequest& request);
+  /// Decides as many held requests as possible, and rejects those that have timed out.
+  void retry_requests();
+  void reject_held_requests(RejectReason reason);
+  /// The account has held an epoch.
+  void cancel_all_orders() { orders_.cancel_all_orders(); }
+
+  // Input from engines. The account has held the epoch of each message.
+
+  void on_response(EngineId engine_id, Epoch epoch, const EngineResponse& response);
+  void on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time);
+  void on_fence_reply(EngineId engine_id, const FenceReply& reply);
+
+  // Input from the trade stream.
+
+  /// P3: returns false if `event` does not continue the ledger's chain.
+  [[nodiscard]] bool apply_event(const StreamEvent& event) {
+    if (event.type == EventType::kWithdrawal) [[unlikely]] {
+      release_withdrawal(event.get_body<Transfer>().request_id);
+    }
+    return !has_ledger_ || kestrel::apply_event(ledger_, event);
+  }
+  /// `ledger` has the account's epoch, and is exact at the applied sequence.
+  void on_ledger_loaded(const AccountLedger& ledger);
+  void discard_ledger() { ledger_ = {}; }
+  /// Starts a new series of order ids, unless that day has started already.
+  void start_day(std::uint32_t day_number);
+
+  // Input from the sequencer.
+
+  /// Fences every engine with a granted epoch, and counts the exposure anew from their replies.
+  void start_epoch(Epoch epoch, bool cancel_on_disconnect);
+  /// `state` is kAcquiring, kKilled or kMoved.
+  void deactivate(AccountState state);
+  /// The account was killed at `time` or later.
+  void confirm_kill(MonotonicTime time) { kill_confirmation_time_ = time; }
+
+  /// Returns false, and reserves nothing, if `withdrawal` does not fit. The account is active.
+  [[nodiscard]] bool reserve_withdrawal(const Transfer& withdrawal);
+  /// Does nothing unless the withdrawal is reserved.
+  void release_withdrawal(RequestId request_id);
+
+  /// Returns whether this object has held `epoch`. Each epoch after the first is acquired
+  /// conditionally, so no other session's epoch lies in between.
+  [[nodiscard]] bool has_held(Epoch epoch) const {
+    return epoch == get_epoch() || (first_epoch_ <= epoch && epoch < get_epoch());
+  }
+  /// A gateway does not see a killed account's events, so a request is refused only once the
+  /// sequencer has confirmed that no reinstatement preceded its `arrival_time`.
+  [[nodiscard]] bool was_killed_at(MonotonicTime arrival_time) const {
+    return state_ == AccountState::kKilled && arrival_time <= kill_confirmation_time_;
+  }
+  /// Returns the reserved amount, if the ledger and every engine's counter have been loaded.
+  [[nodiscard]] std::optional<Money> get_reserved() const;
+  /// P3: returns the newest sequence at which the ledger is known to be exact. It never decreases.
+  [[nodiscard]] Sequence get_ledger_sequence() const {
+    return has_ledger_ ? context_.stream.get_applied_sequence()
+                       : std::max(ledger_.last_sequence, deactivation_sequence_);
+  }
+  /// Includes held requests.
+  [[nodiscard]] OrderId get_highest_order_id() const {
+    return std::max(highest_order_id_, holds_.get_highest_order_id());
+  }
+
+  [[nodiscard]] AccountId get_id() const { return orders_.get_account_id(); }
+  [[nodiscard]] AccountState get_state() const { return state_; }
+  /// Returns the latest grant; 0 before the first.
+  [[nodiscard]] Epoch get_epoch() const { return orders_.get_epoch(); }
+  [[nodiscard]] const ClientAddress& get_client() const { return orders_.get_client(); }
+  [[nodiscard]] const OrderTracker& get_orders() const { return orders_; }
+  [[nodiscard]] const AccountLedger& get_ledger() const { return ledger_; }
+  [[nodiscard]] RateLimiter get_rate_limiter() const { return rate_limiter_; }
+  /// Returns each engine's reply to this object's first fence. Valid once it has been active.
+  [[nodiscard]] std::span<const FenceReply> get_first_fence_replies() const {
+    return first_fence_replies_;
+  }
+  /// Returns whether the ledger is exact at the stream's applied sequence.
+  [[nodiscard]] bool has_ledger() const { return has_ledger_; }
+  [[nodiscard]] bool has_held_requests() const { return has_held_requests_; }
+  [[nodiscard]] bool has_withdrawals() const { return !withdrawals_.empty(); }
+  /// Returns whether an engine has rejected the current epoch.
+  [[nodiscard]] bool is_epoch_stale() const { return is_epoch_stale_; }
+
+  // These start loading the cache lines that an order or a trade report touches.
+  void prefetch_order_fields() const {
+    prefetch_ledger();
+    prefetch_line(&orders_);
+    prefetch_line(reinterpret_cast<const std::byte*>(&orders_) + 64);
+  }
+  void prefetch_ledger() const {
+    prefetch_line(this);
+    prefetch_line(&ledger_);
+  }
+
+ private:
+  /// What a request has to wait for before it can be decided.
+  enum class HoldReason : std::uint8_t {
+    kNone,       // The request was sent, rejected or ignored.
+    kLogin,      // The grant, the fence replies or the ledger.
+    kKillCheck,  // The sequencer's confirmation that the account is still killed.
+    kStreamGap,  // Repair of the trade stream.
+    kReleases,   // The answers to earlier requests, which may release enough.
+  };
+
+  // A request that has to wait reserves nothing and gets no answer.
+  HoldReason decide_request(const ClientRequest& request, MonotonicTime arrival_time);
+  HoldReason decide_while_inactive(const ClientRequest& request, MonotonicTime arrival_time);
+  HoldReason decide_enter(const ClientRequest& request, MonotonicTime arrival_time);
+  HoldReason decide_replace(const ClientRequest& request, MonotonicTime arrival_time);
+  HoldReason decide_mass_cancel(const ClientRequest& request);
+  HoldReason hold_or_reject(const ClientRequest& request, Usage required, bool is_in_order);
+  HoldReason reject_request(const ClientRequest& request, RejectReason reason);
+  [[nodiscard]] RejectReason check_rules(const OrderTerms& terms,
+                                         const Instrument& instrument) const;
+  [[nodiscard]] bool approve_spend(const ClientRequest& request, const Reservation& reservation,
+                                   MonotonicTime arrival_time);
+  [[nodiscard]] tl::expected<OrderFilter, RejectReason> resolve_filter(
+      const ClientRequest& request) const;
+
+  void submit_reduction(const ClientRequest& request);
+  void hold_request(const ClientRequest& request);
+  void apply_held_mass_cancel(const ClientRequest& request, RequestPosition position);
+  void pop_held_request();
+  /// Returns the reason with which to reject the oldest held request now, if any.
+  [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason) const;
+
+  void on_first_fence_reply(EngineId engine_id, const FenceReply& reply);
+  void activate_if_complete();
+
+  // An order touches the first cache line, two of `orders_` and one of `ledger_`.
+  Exposure exposure_;
+  const AccountContext& context_;
+  OrderId highest_order_id_{};  // Of the day `day_number_`.
+  AccountState state_ = AccountState::kAcquiring;
+  bool has_ledger_ = false;
+  bool has_held_requests_ = false;
+  bool is_epoch_stale_ = false;
+  OrderTracker orders_;
+  alignas(64) AccountLedger ledger_;
+
+  HoldQueue holds_;
+  RateLimiter rate_limiter_;
+  std::uint32_t day_number_;
+  Epoch first_epoch_{};
+  MonotonicTime kill_confirmation_time_;
+  MonotonicTime activation_time_;
+  Sequence
+      deactivation_sequence_{};   // The ledger was exact at it when the stream stopped applying.
+  EngineSet unfenced_engines_;    // Have not replied to the fence of the current epoch.
+  EngineSet unrestated_engines_;  // Have not replied to any fence, so their orders are unknown.
+  std::vector<FenceReply> first_fence_replies_;  // Indexed by EngineId.
+  std::vector<Transfer> withdrawals_;            // Reserved.
+};
+
+}  // namespace kestrel::gateway

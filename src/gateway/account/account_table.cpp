@@ -1,0 +1,159 @@
+#include "gateway/account/account_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::gateway {
+
+AccountTable::AccountTable(const AccountContext& context,
+                           std::span<const GenesisAccount> genesis_accounts)
+    : context_{context},
+      current_(genesis_accounts.size()),
+      rate_limiters_(genesis_accounts.size()) {
+  for (const GenesisAccount& account : genesis_accounts) {
+    indexes_.add_account(account.id);
+  }
+}
+
+Account& AccountTable::add_account(AccountId account_id, ClientAddress client) {
+  if (indexes_.find_index(account_id) == kNoAccountIndex) {
+    current_.resize(indexes_.add_account(account_id) + 1);
+    rate_limiters_.resize(current_.size());
+  }
+  const AccountIndex index = indexes_.find_index(account_id);
+  KESTREL_ASSERT(!current_[index], "account {} is already current", account_id);
+  ++current_count_;
+  current_[index] =
+      std::make_unique<Account>(context_, hold_totals_, account_id, client, rate_limiters_[index]);
+  return *current_[index];
+}
+
+void AccountTable::retire_account(Account& account) {
+  const AccountIndex index = indexes_.find_index(account.get_id());
+  rate_limiters_[index] = account.get_rate_limiter();
+  retired_.emplace(account.get_id(), std::move(current_[index]));
+  --current_count_;
+}
+
+void AccountTable::erase_account(Account& account) {
+  if (find_current(account.get_id()) == &account) {
+    retire_account(account);
+  }
+  const auto [first, last] = retired_.equal_range(account.get_id());
+  const auto entry = std::find_if(
+      first, last, [&](const auto& retired) { return retired.second.get() == &account; });
+  KESTREL_ASSERT(entry != last, "account {} is not in the table", account.get_id());
+  retired_.erase(entry);
+}
+
+inline Account* AccountTable::find_account(AccountId account_id, const auto& predicate) const {
+  if (Account* const account = find_current(account_id); account != nullptr && predicate(*account))
+      [[likely]] {
+    return account;
+  }
+  const auto [first, last] = retired_.equal_range(account_id);
+  const auto entry =
+      std::find_if(first, last, [&](const auto& retired) { return predicate(*retired.second); });
+  return entry == last ? nullptr : entry->second.get();
+}
+
+Account* AccountTable::find_by_epoch(AccountId account_id, Epoch epoch) const {
+  return find_account(account_id, [&](const Account& account) { return account.has_held(epoch); });
+}
+
+void AccountTable::submit_requests() {
+  for (const auto& [account, request] : requests_) {
+    account->get_orders().prefetch_order(request.order_id);
+    if (request.type == RequestType::kReplace) {
+      account->get_orders().prefetch_order(request.original_order_id);
+    }
+  }
+  for (const auto& [account, request] : requests_) {
+    account->submit_request(request);
+    if (account->has_held_requests()) [[unlikely]] {
+      holding_.add(*account);
+      mark_changed(*account);
+    }
+  }
+  requests_.clear();
+}
+
+void AccountTable::on_engine_messages(EngineId engine_id, ChannelClient::Delivery& delivery) {
+  for (Bytes bytes = consume_message(delivery.messages); !bytes.empty();
+       bytes = consume_message(delivery.messages)) {
+    const WallTime commit_time = delivery.commit_times.get_commit_time(bytes);
+    if (get_message_type(bytes) != MessageType::kOrderResponse) [[unlikely]] {
+      flush_responses();
+      on_fence_message(engine_id, bytes, commit_time);
+      continue;
+    }
+    const auto message = load_value<OrderResponse>(bytes);
+    if (const Account* const account = find_current(message.account_id)) [[likely]] {
+      account->prefetch_order_fields();
+    }
+    responses_.push_back(
+        {engine_id,
+         {message, context_.get_engine(engine_id).take_pending_request(message), commit_time}});
+    if (responses_.size() == kPrefetchBatchSize) [[unlikely]] {
+      apply_responses();
+    }
+  }
+}
+
+void AccountTable::apply_responses() {
+  for (const auto& [engine_id, response] : responses_) {
+    if (const Account* const account = find_current(response.message.account_id)) [[likely]] {
+      account->get_orders().prefetch_order(response.message.order_id);
+    }
+  }
+  for (const auto& [engine_id, response] : responses_) {
+    apply_response(engine_id, response);
+  }
+  responses_.clear();
+}
+
+inline void AccountTable::apply_response(EngineId engine_id, const EngineResponse& response) {
+  const auto get_epoch = [&](const Account& account) {
+    return response.request ? response.request->epoch
+                            : response.message.epoch.expand(account.get_epoch());
+  };
+  Account* const account = find_account(response.message.account_id, [&](const Account& candidate) {
+    return candidate.get_epoch() != Epoch{} && candidate.has_held(get_epoch(candidate));
+  });
+  if (account == nullptr) [[unlikely]] {
+    return;
+  }
+  account->on_response(engine_id, get_epoch(*account), response);
+  if (account->has_held_requests() || account->is_epoch_stale() ||
+      account->get_state() == AccountState::kMoved) [[unlikely]] {
+    mark_changed(*account);
+  }
+}
+
+void AccountTable::on_fence_message(EngineId engine_id, Bytes message, WallTime commit_time) {
+  if (get_message_type(message) == MessageType::kOpenOrder) {
+    const auto order = load_value<OpenOrder>(message);
+    if (Account* const account = find_by_epoch(order.account_id, order.epoch)) {
+      account->on_open_order(engine_id, order, commit_time);
+    }
+  } else if (get_message_type(message) == MessageType::kFenceReply) {
+    const auto reply = load_value<FenceReply>(message);
+    if (Account* const account = find_by_epoch(reply.account_id, reply.epoch)) {
+      account->on_fence_reply(engine_id, reply);
+      mark_changed(*account);
+    }
+  }
+}
+
+void AccountTable::retry_requests(Account& account) {
+  account.retry_requests();
+  if (account.has_held_requests()) {
+    holding_.add(account);
+  }
+}
+
+void AccountTable::retry_holding_accounts(std::size_t max_count) {
+  holding_.drain([this](Account& account) { retry_requests(account); }, max_count);
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "gateway/client_messages.h"
+#include "wire/ouch_messages.h"
+
+namespace kestrel::gateway {
+
+/// Sessions use a reference to it only as a handle.
+class Account;
+
+/// A session, as the rest of the gateway sees it.
+class Client : public ReportSink {
+ public:
+  /// Queues `answer`. It never calls back into an account.
+  virtual void on_query_answer(const ouch::AccountQueryResponse& answer) = 0;
+};
+
+/// The rest of the gateway, as a session sees it. Calls take effect in order.
+class AccountPort {
+ public:
+  virtual ~AccountPort() = default;
+
+  /// Takes the account from any other session. The result is valid until close_account.
+  virtual Account& open_account(AccountId account_id, ClientAddress client,
+                                bool cancel_on_disconnect) = 0;
+  virtual void close_account(Account& account) = 0;
+
+  virtual void submit_request(Account& account, const ClientRequest& request) = 0;
+  virtual void submit_query(Account& account, Client& client, const ouch::AccountQuery& query) = 0;
+
+  /// Rejects the requests that have not been sent to an engine.
+  virtual void reject_held_requests(Account& account) = 0;
+  /// Cancels every order, for cancel on disconnect.
+  virtual void cancel_all_orders(Account& account) = 0;
+};
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/time.h"
+#include "wire/order_messages.h"
+
+// The fixed-size messages between a client's session and its accounts.
+
+namespace kestrel::gateway {
+
+enum class RequestType : std::uint8_t {
+  // These use up `order_id`.
+  kEnter,
+  kReplace,
+  kMassCancel,
+  kUnsupported,
+  // These name an existing order, and cannot raise the exposure.
+  kCancel,
+  kModify,
+};
+
+/// A decoded request. Unless `invalid_reason` is set, each field of its type is in range.
+struct ClientRequest {
+  RequestType type{};
+  Side side{};  // For kMassCancel, Side{} selects all.
+  TimeInForce time_in_force = TimeInForce::kDay;
+  bool has_symbol = true;  // Otherwise a kMassCancel selects every instrument.
+  RejectReason invalid_reason{};
+  OrderId order_id{};
+  OrderId original_order_id{};  // kReplace
+  Quantity quantity = 0;        // For kCancel and kModify, the open quantity to leave.
+  Price price{};
+  Symbol symbol{};
+  OrderAttributes attributes;
+  PaddedText<4> firm{};  // kMassCancel echoes it.
+};
+
+/// Each comment names the ClientReport fields that the type sets, besides `time` and `order_id`.
+enum class ReportType : std::uint8_t {
+  kAccepted,      // The order's terms; reference. If restated, also executed_quantity.
+  kReplaced,      // The order's terms; reference; original_order_id.
+  kModified,      // side; quantity now open.
+  kExecuted,      // quantity, price; reference is the match number; code is the Liquidity.
+  kCanceled,      // quantity removed; code is the CancelReason.
+  kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
+  kMassCanceled,  // side, symbol and firm of the request.
+  kMoved,         // None. Another session has the account, and its last response has arrived.
+  kAborted,       // None. Only a new session can give the client the account's state.
+};
+
+struct ClientReport {
+  ReportType type{};
+  std::uint8_t account_index = 0;
+  bool is_restated = false;  // The order or execution precedes the session.
+  Side side{};
+  TimeInForce time_in_force{};
+  std::uint16_t code = 0;
+  WallTime time;
+  OrderId order_id{};
+  OrderId original_order_id{};
+  Quantity quantity = 0;
+  Quantity executed_quantity = 0;
+  Price price{};
+  PaddedText<4> firm{};
+  Symbol symbol{};
+  std::uint64_t reference = 0;
+  OrderAttributes attributes;
+};
+
+class ReportSink {
+ public:
+  virtual ~ReportSink() = default;
+
+  /// Queues `report`. It never calls back into an account.
+  virtual void on_report(const ClientReport& report) = 0;
+};
+
+/// Where an account's reports go.
+struct ClientAddress {
+  ReportSink* sink = nullptr;  // Null if the account was acquired for a withdrawal.
+  std::uint8_t account_index = 0;
+
+  void send_report(ClientReport&& report) const {
+    report.account_index = account_index;
+    sink->on_report(report);
+  }
+};
+
+}  // namespace kestrel::gateway

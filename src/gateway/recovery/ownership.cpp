@@ -1,0 +1,195 @@
+#include "gateway/recovery/ownership.h"
+
+namespace kestrel::gateway {
+namespace {
+
+// The time between a killed account's probes, while a request waits for one and while none does.
+constexpr Duration kKillProbeInterval = 5ms;
+constexpr Duration kIdleKillProbeInterval = 1s;
+
+Epoch get_next_epoch(Epoch epoch) { return Epoch{to_underlying(epoch) + 1}; }
+
+}  // namespace
+
+Ownership::Ownership(const NodeContext& node, const AccountContext& context, AccountTable& accounts,
+                     ChannelClient& sequencer, StreamSubscriber& stream)
+    : node_id_{node.node_id},
+      context_{context},
+      accounts_{accounts},
+      sequencer_{sequencer},
+      stream_{stream},
+      reacquire_count_{node.metrics.add_counter(
+          "gateway_reacquires_total", "Conditional logins started to recover an account")},
+      move_count_{node.metrics.add_counter("gateway_accounts_moved_total",
+                                           "Accounts lost to a later owner")},
+      kill_count_{node.metrics.add_counter("gateway_accounts_killed_total",
+                                           "Accounts stopped by the kill switch")} {}
+
+Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
+                                    bool cancel_on_disconnect, Epoch expected_epoch) {
+  if (Account* const previous = accounts_.find_current(account_id)) {
+    deactivate_account(*previous, AccountState::kMoved);
+  }
+  claims_[account_id] = {.expected_epoch = expected_epoch,
+                         .cancel_on_disconnect = cancel_on_disconnect};
+  send_acquire_request(account_id);
+  return accounts_.add_account(account_id, client);
+}
+
+void Ownership::release_account(Account& account) {
+  if (account.get_state() != AccountState::kMoved) {
+    stream_.cancel_ledger_load(account.get_id());
+    claims_.erase(account.get_id());
+  }
+  accounts_.erase_account(account);
+}
+
+void Ownership::reacquire_account(Account& account) {
+  const AccountState state = account.get_state();
+  if (state == AccountState::kFencing || state == AccountState::kActive) {
+    reacquire_count_.add();
+    deactivate_account(account, AccountState::kAcquiring);
+    send_acquire_request(account.get_id());
+  }
+}
+
+void Ownership::on_acquire_reply(const AcquireReply& reply) {
+  const auto entry = claims_.find(reply.account_id);
+  if (entry == claims_.end() || entry->second.tag != reply.tag) {
+    return;
+  }
+  Account& account = *accounts_.find_current(reply.account_id);
+  Claim& claim = entry->second;
+  claim.tag = 0;
+  claim.expected_epoch = reply.epoch;
+  if (reply.status == RequestStatus::kOk) {
+    on_grant(account, claim, reply);
+  } else if (reply.status == RequestStatus::kAccountKilled) {
+    account.confirm_kill(claim.send_time);
+    deactivate_account(account, AccountState::kKilled);
+  } else {
+    deactivate_account(account, AccountState::kMoved);
+  }
+}
+
+void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
+  account.start_epoch(grant.epoch, claim.cancel_on_disconnect);
+  stream_.load_ledger(grant.account_id, grant.grant_sequence);
+  if (std::exchange(claim.has_disconnected, false)) {
+    account.cancel_all_orders();
+  }
+  accounts_.mark_changed(account);
+}
+
+void Ownership::on_ledger_loaded(Account& account, const AccountLedger& ledger) {
+  if (ledger.epoch != account.get_epoch()) {
+    // A killed account's probe reveals any move before the kill.
+    deactivate_account(account,
+                       ledger.owner == kNoGateway ? AccountState::kKilled : AccountState::kMoved);
+    return;
+  }
+  account.on_ledger_loaded(ledger);
+  accounts_.mark_changed(account);
+}
+
+void Ownership::on_epoch_event(Account& account, const StreamEvent& event) {
+  const Claim& claim = claims_.at(account.get_id());
+  const Epoch epoch = event.get_body<EpochChange>().epoch;
+  if (claim.expected_epoch == Epoch{} || epoch <= claim.expected_epoch) {
+    return;
+  }
+  // The stream can overtake an acquire reply, so the event may be this account's own grant or
+  // follow it. The reply and the ledger load then determine the state.
+  const bool is_kill = event.type == EventType::kAccountKilled;
+  const bool prevents_own_grant = !is_kill && epoch == get_next_epoch(claim.expected_epoch) &&
+                                  make_gateway_node(event.owner) != node_id_;
+  if (claim.tag == 0 || prevents_own_grant) {
+    deactivate_account(account, is_kill ? AccountState::kKilled : AccountState::kMoved);
+  }
+}
+
+void Ownership::on_sequencer_reset() {
+  accounts_.visit_current([this](Account& account) {
+    if (claims_.at(account.get_id()).tag != 0) {
+      // The grant is in doubt, and a repeated request could take the account from a later owner.
+      account.get_client().send_report({.type = ReportType::kAborted});
+    } else if (account.has_withdrawals()) {
+      reacquire_account(account);
+    }
+  });
+}
+
+void Ownership::schedule_kill_probe(const Account& account, bool has_waiting_requests) {
+  Claim& claim = claims_.at(account.get_id());
+  const MonotonicTime time =
+      claim.send_time + (has_waiting_requests ? kKillProbeInterval : kIdleKillProbeInterval);
+  if (claim.tag == 0 && time < claim.probe_time) {
+    claim.probe_time = time;
+    kill_probes_.emplace(time, account.get_id());
+  }
+}
+
+void Ownership::cancel_all_orders(Account& account) {
+  const bool is_moved = account.get_state() == AccountState::kMoved;
+  if (account.get_epoch() == Epoch{}) {
+    if (!is_moved) {
+      claims_.at(account.get_id()).has_disconnected = true;
+    }
+  } else if (is_moved) {
+    delayed_cancels_.push_back({context_.now.monotonic + context_.config.login_timeout,
+                                account.get_id(), account.get_epoch()});
+  } else {
+    account.cancel_all_orders();
+  }
+}
+
+void Ownership::run_timers() {
+  const MonotonicTime now = context_.now.monotonic;
+  while (!kill_probes_.empty() && kill_probes_.begin()->first <= now) {
+    const auto [time, account_id] = kill_probes_.extract(kill_probes_.begin()).value();
+    const auto entry = claims_.find(account_id);
+    if (entry != claims_.end() && entry->second.probe_time == time) {
+      send_acquire_request(account_id);
+    }
+  }
+  for (; !delayed_cancels_.empty() && delayed_cancels_.front().send_time <= now;
+       delayed_cancels_.pop_front()) {
+    send_delayed_cancel(delayed_cancels_.front());
+  }
+}
+
+void Ownership::send_acquire_request(AccountId account_id) {
+  Claim& claim = claims_.at(account_id);
+  claim.tag = ++acquire_count_;
+  claim.send_time = context_.now.monotonic;
+  claim.probe_time = MonotonicTime::max();
+  sequencer_.send_message(AcquireRequest{
+      .account_id = account_id, .expected_epoch = claim.expected_epoch, .tag = claim.tag});
+}
+
+void Ownership::send_delayed_cancel(const DelayedCancel& cancel) {
+  // An account whose session still exists receives the responses, so it must count the requests.
+  if (Account* const account = accounts_.find_by_epoch(cancel.account_id, cancel.epoch)) {
+    account->cancel_all_orders();
+    return;
+  }
+  const MassCancelRequest request{
+      .reason = CancelReason::kSystem, .account_id = cancel.account_id, .epoch = cancel.epoch};
+  for (EngineLink& engine : context_.engines) {
+    engine.send_request(request, {.epoch = cancel.epoch});
+  }
+}
+
+void Ownership::deactivate_account(Account& account, AccountState state) {
+  kill_count_.add(state == AccountState::kKilled && account.get_state() != state ? 1 : 0);
+  account.deactivate(state);
+  stream_.cancel_ledger_load(account.get_id());
+  accounts_.mark_changed(account);
+  if (state == AccountState::kMoved) {
+    move_count_.add();
+    claims_.erase(account.get_id());
+    accounts_.retire_account(account);
+  }
+}
+
+}  // namespace kestrel::gateway

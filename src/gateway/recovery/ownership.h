@@ -1,0 +1,84 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <set>
+#include <utility>
+
+#include "gateway/account/account_table.h"
+#include "stream/client/stream_subscriber.h"
+#include "wire/sequencer_messages.h"
+
+namespace kestrel::gateway {
+
+/// Acquires and releases accounts (P2).
+///
+/// A takeover is a grant from the sequencer, then a fence at every engine and, meanwhile, a ledger
+/// load through the grant. See journal/takeover-and-fencing.md.
+class Ownership {
+ public:
+  Ownership(const NodeContext& node, const AccountContext& context, AccountTable& accounts,
+            ChannelClient& sequencer, StreamSubscriber& stream);
+
+  /// Starts a takeover, which is conditional if `expected_epoch` is set.
+  Account& acquire_account(AccountId account_id, ClientAddress client, bool cancel_on_disconnect,
+                           Epoch expected_epoch = {});
+  /// Destroys `account`.
+  void release_account(Account& account);
+
+  /// The one recovery path: discards the ledger and exposure, and repeats the takeover on condition
+  /// that the epoch is still this gateway's. The session and its reports continue.
+  void reacquire_account(Account& account);
+
+  void on_acquire_reply(const AcquireReply& reply);
+  void on_ledger_loaded(Account& account, const AccountLedger& ledger);
+  /// Handles a kEpochGranted or kAccountKilled event.
+  void on_epoch_event(Account& account, const StreamEvent& event);
+  void on_sequencer_reset();
+
+  /// Schedules the next question to the sequencer whether a killed account has been reinstated.
+  void schedule_kill_probe(const Account& account, bool has_waiting_requests);
+
+  /// Cancels every order, for cancel on disconnect. If the account has moved, the cancel waits for
+  /// `login_timeout`, so that it takes effect only at engines that the new owner failed to fence.
+  void cancel_all_orders(Account& account);
+
+  void run_timers();
+
+ private:
+  /// The state of a current account's acquire requests.
+  struct Claim {
+    Epoch expected_epoch{};  // Condition of the next: the epoch, or the kill that followed it.
+    std::uint64_t tag = 0;   // Of the request in flight; 0 for none.
+    MonotonicTime send_time;
+    MonotonicTime probe_time = MonotonicTime::max();  // Identifies its entry in `kill_probes_`.
+    bool cancel_on_disconnect = false;
+    bool has_disconnected = false;  // Before the first grant.
+  };
+
+  struct DelayedCancel {
+    MonotonicTime send_time;
+    AccountId account_id{};
+    Epoch epoch{};
+  };
+
+  void send_acquire_request(AccountId account_id);
+  void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
+  void send_delayed_cancel(const DelayedCancel& cancel);
+  void deactivate_account(Account& account, AccountState state);
+
+  const NodeId node_id_;
+  const AccountContext& context_;
+  AccountTable& accounts_;
+  ChannelClient& sequencer_;
+  StreamSubscriber& stream_;
+  std::uint64_t acquire_count_ = 0;
+  boost::unordered_flat_map<AccountId, Claim> claims_;
+  std::set<std::pair<MonotonicTime, AccountId>> kill_probes_;
+  std::deque<DelayedCancel> delayed_cancels_;  // Ordered by `send_time`.
+  Metric& reacquire_count_;
+  Metric& move_count_;
+  Metric& kill_count_;
+};
+
+}  // namespace kestrel::gateway

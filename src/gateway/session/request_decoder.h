@@ -1,0 +1,115 @@
+#pragma once
+
+#include <algorithm>
+
+#include "gateway/client_messages.h"
+#include "wire/ouch_messages.h"
+
+// Converts OUCH requests to ClientRequests, and checks the fields that need neither reference data
+// nor account state. RejectReason{} means that they are valid.
+
+namespace kestrel::gateway {
+
+[[nodiscard]] constexpr bool is_valid_side(Side side) {
+  return side == Side::kBuy || side == Side::kSell || side == Side::kSellShort ||
+         side == Side::kSellShortExempt;
+}
+
+/// Checks the fields that Enter Order and Replace Order share.
+template <typename Request>
+[[nodiscard]] RejectReason validate_terms(const Request& request) {
+  if (request.quantity == 0 || request.quantity > kMaxQuantity) {
+    return RejectReason::kInvalidQuantity;
+  }
+  if (request.price == 0 || request.price > to_underlying(kMaxPrice)) {
+    return RejectReason::kInvalidPrice;
+  }
+  if (request.time_in_force != TimeInForce::kDay &&
+      request.time_in_force != TimeInForce::kImmediateOrCancel) {
+    return RejectReason::kUnsupportedTimeInForce;
+  }
+  if (request.display != 'Y' && request.display != 'A') {
+    return RejectReason::kInvalidDisplay;  // There are no hidden orders.
+  }
+  if (request.sweep != 'N') {
+    return RejectReason::kSweepNotAllowed;
+  }
+  return request.unsupported_option ? RejectReason::kUnsupportedOption : RejectReason{};
+}
+
+[[nodiscard]] inline RejectReason validate_enter(const ouch::EnterOrder& request) {
+  if (!is_valid_side(request.side)) {
+    return RejectReason::kInvalidSide;
+  }
+  if (request.capacity != 'A' && request.capacity != 'P' && request.capacity != 'R' &&
+      request.capacity != 'O') {
+    return RejectReason::kInvalidCapacity;
+  }
+  return request.cross != 'N' ? RejectReason::kInvalidCross : validate_terms(request);
+}
+
+[[nodiscard]] inline RejectReason validate_mass_cancel(const ouch::MassCancel& request) {
+  if (request.unsupported_option) {
+    return RejectReason::kUnsupportedOption;
+  }
+  return request.side_filter && !is_valid_side(*request.side_filter) ? RejectReason::kInvalidSide
+                                                                     : RejectReason{};
+}
+
+[[nodiscard]] inline ClientRequest convert_request(const ouch::EnterOrder& request) {
+  return {.type = RequestType::kEnter,
+          .side = request.side,
+          .time_in_force = request.time_in_force,
+          .invalid_reason = validate_enter(request),
+          .order_id = request.order_id,
+          .quantity = request.quantity,
+          .price = static_cast<Price>(request.price),
+          .symbol = request.symbol,
+          .attributes = {request.client_order_id, request.display, request.capacity}};
+}
+
+[[nodiscard]] inline ClientRequest convert_request(const ouch::ReplaceOrder& request) {
+  return {.type = RequestType::kReplace,
+          .time_in_force = request.time_in_force,
+          .invalid_reason = validate_terms(request),
+          .order_id = request.order_id,
+          .original_order_id = request.original_order_id,
+          .quantity = request.quantity,
+          .price = static_cast<Price>(request.price),
+          .attributes = {request.client_order_id, request.display}};
+}
+
+[[nodiscard]] inline ClientRequest convert_request(const ouch::CancelOrder& request) {
+  return {.type = RequestType::kCancel, .order_id = request.order_id, .quantity = request.quantity};
+}
+
+/// A Rejected would read as the end of the order, so an invalid Modify is ignored.
+[[nodiscard]] inline ClientRequest convert_request(const ouch::ModifyOrder& request) {
+  return {
+      .type = RequestType::kModify,
+      .side = request.side,
+      .invalid_reason = is_valid_side(request.side) ? RejectReason{} : RejectReason::kInvalidSide,
+      .order_id = request.order_id,
+      .quantity = request.quantity};
+}
+
+[[nodiscard]] inline ClientRequest convert_request(const ouch::MassCancel& request) {
+  return {.type = RequestType::kMassCancel,
+          .side = request.side_filter.value_or(Side{}),
+          .has_symbol = request.symbol != ouch::kBlankSymbol,
+          .invalid_reason = validate_mass_cancel(request),
+          .order_id = request.order_id,
+          .symbol = request.symbol,
+          .attributes = {ouch::kBlankClientOrderId},
+          .firm = request.firm};
+}
+
+template <char Type>
+[[nodiscard]] ClientRequest convert_request(const ouch::OrderEntryControl<Type>& request) {
+  return {.type = RequestType::kUnsupported,
+          .invalid_reason = RejectReason::kUnsupportedRequest,
+          .order_id = request.order_id,
+          .attributes = {ouch::kBlankClientOrderId}};
+}
+
+}  // namespace kestrel::gateway
