@@ -11,7 +11,7 @@ constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 }  // namespace
 
 void Adapter::on_connect(ConnectionId connection_id, ClockReading /*now*/) {
-  connections_.try_emplace(connection_id, context_);
+  connections_.try_emplace(connection_id, context_, get_peer_address_(connection_id));
 }
 
 void Adapter::on_data(ConnectionId connection_id, Bytes bytes, ClockReading /*now*/) {
@@ -28,12 +28,14 @@ void Adapter::on_disconnect(ConnectionId connection_id, ClockReading /*now*/) {
 
 void Adapter::wait_for_event(int server_descriptor) {
   std::vector<pollfd> entries{{server_descriptor, POLLIN}};
+  Duration timeout = kTimerInterval;
   for (auto& [connection_id, connection] : connections_) {
+    timeout = connection.has_pending_work() ? 0ms : timeout;
     if (const Session* session = connection.get_session()) {
       entries.push_back(session->get_poll_entry());
     }
   }
-  ::poll(entries.data(), entries.size(), kTimerInterval / 1ms);  // A failure is an early return.
+  ::poll(entries.data(), entries.size(), timeout / 1ms);  // A failure is an early return.
   context_.now = read_clocks();
 }
 
@@ -64,7 +66,7 @@ void Adapter::poll_connection(Connection& connection) {
   if (session != nullptr && !connection.is_closed()) {
     session->poll_gateway();
     if (session->is_authenticated() && session->get_engine() == nullptr) {
-      activate_session(*session);
+      activate_session(connection);
     }
   }
   connection.on_poll();
@@ -77,14 +79,18 @@ void Adapter::start_session(Connection& connection, const LogonCredentials& cred
   if (std::ranges::any_of(find_connections(trim_text(credentials.username)),
                           [](Connection* other) { return other->get_engine() != nullptr; })) {
     connection.close(kAlreadyLoggedOn);
-  } else {
-    connection.start_session(credentials);
+  } else if (logon_throttle_.start_attempt(connection.get_address(), credentials.username,
+                                           context_.now.monotonic)) {
+    connection.start_session();
   }
 }
 
 /// Unauthenticated logons do not exclude each other, so a wrong password cannot block a login. The
 /// first to be authenticated closes the others, whose copies of the stored state become stale.
-void Adapter::activate_session(Session& session) {
+void Adapter::activate_session(Connection& connection) {
+  Session& session = *connection.get_session();
+  logon_throttle_.record_success(connection.get_address(),
+                                 pad_text<Username>(session.get_username()).value());
   for (Connection* other : find_connections(session.get_username())) {
     if (other->get_session() != &session) {
       other->close(kAlreadyLoggedOn);
@@ -104,9 +110,6 @@ void Adapter::flush_connection(ConnectionId connection_id, Connection& connectio
   }
   if (connection.is_closed()) {
     transport_.close(connection_id);
-    if (connection.get_engine() != nullptr) {
-      spdlog::info("login {} is logged out", session->get_username());
-    }
   }
 }
 

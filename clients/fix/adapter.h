@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
 #include <map>
 
 #include "core/connection.h"
@@ -11,8 +13,10 @@ namespace kestrel::fix {
 /// clients and gateways leaves only after the commit. See docs/fix.md.
 class Adapter final : public ConnectionHandler {
  public:
-  Adapter(AdapterContext& context, ConnectionTransport& transport)
-      : context_{context}, transport_{transport} {}
+  using AddressLookup = std::function<std::uint32_t(ConnectionId)>;
+
+  Adapter(AdapterContext& context, ConnectionTransport& transport, AddressLookup get_peer_address)
+      : context_{context}, transport_{transport}, get_peer_address_{std::move(get_peer_address)} {}
 
   void on_connect(ConnectionId connection_id, ClockReading now) override;
   void on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) override;
@@ -20,6 +24,7 @@ class Adapter final : public ConnectionHandler {
   void on_disconnect(ConnectionId connection_id, ClockReading now) override;
 
   /// Waits for an event on `server_descriptor` or a gateway socket, or for the next timer tick.
+  /// Returns at once while a connection has work left over from the last round.
   void wait_for_event(int server_descriptor);
   /// Processes input, commits and writes output. After a failure, the process must exit.
   [[nodiscard]] Result<> finish_round();
@@ -28,13 +33,15 @@ class Adapter final : public ConnectionHandler {
  private:
   void poll_connection(Connection& connection);
   void start_session(Connection& connection, const LogonCredentials& credentials);
-  void activate_session(Session& session);
+  void activate_session(Connection& connection);
   void flush_connection(ConnectionId connection_id, Connection& connection);
   void update_metrics();
   std::vector<Connection*> find_connections(std::string_view username);
 
   AdapterContext& context_;
   ConnectionTransport& transport_;
+  AddressLookup get_peer_address_;
+  LogonThrottle logon_throttle_;
   std::map<ConnectionId, Connection> connections_;
 };
 

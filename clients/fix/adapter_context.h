@@ -10,6 +10,7 @@ namespace kestrel::fix {
 struct AdapterContext {
   Database& database;
   std::vector<ClientSocket::Address> gateway_addresses;  // In failover order.
+  std::string currency;
   Metrics& metrics;
   ClockReading now = read_clocks();  // Read before the input of each round.
 
@@ -17,6 +18,7 @@ struct AdapterContext {
   Metric& unready_session_count =
       metrics.add_gauge("fix_unready_sessions", "FIX sessions without a ready gateway session");
   Metric& logon_refusal_count = metrics.add_counter("fix_logon_refusals_total", "Logons refused");
+  Metric& refusal_count = metrics.add_counter("fix_refusals_total", "Messages rejected or ignored");
   Metric& request_count =
       metrics.add_counter("fix_requests_total", "Application messages received");
   Metric& report_count = metrics.add_counter("fix_reports_total", "Application messages created");

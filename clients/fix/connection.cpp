@@ -14,8 +14,9 @@ constexpr int kMaxMessagesPerPoll = 256;
 
 }  // namespace
 
-Connection::Connection(AdapterContext& context)
+Connection::Connection(AdapterContext& context, std::uint32_t address)
     : context_{context},
+      address_{address},
       logon_deadline_{context.now.monotonic + kLogonTimeout},
       hold_deadline_{context.now.monotonic + kHoldTimeout} {}
 
@@ -43,22 +44,27 @@ std::optional<LogonCredentials> Connection::read_logon() {
   if (session_ || is_closed() || input_.empty()) {
     return std::nullopt;
   }
+  if (credentials_) {
+    return credentials_;
+  }
   const Message logon = parse_message(input_.front());
   client_comp_id_ = get_field(logon, Tag::kSenderCompId, client_comp_id_);
   is_reset_requested_ = get_field(logon, Tag::kResetSeqNumFlag) == "Y" && !client_comp_id_.empty();
-  const Result<LogonCredentials> credentials = parse_logon(logon);
+  const Result<LogonCredentials> credentials = parse_logon(input_.front());
   if (!credentials) {
     close(credentials.error().message);
     return std::nullopt;
   }
-  return *credentials;
+  credentials_ = *credentials;
+  return credentials_;
 }
 
-void Connection::start_session(const LogonCredentials& credentials) {
-  session_ = std::make_unique<Session>(context_, credentials, output_);
+void Connection::start_session() {
+  session_ = std::make_unique<Session>(context_, credentials_.value(), output_);
 }
 
 void Connection::on_poll() {
+  has_pending_work_ = false;
   if (is_closed()) {
     return;
   }
@@ -67,31 +73,52 @@ void Connection::on_poll() {
   } else if (SessionEngine* engine = get_engine()) {
     process_input(*engine);
   } else if (context_.now.monotonic >= logon_deadline_) {
-    close(fmt::format("no {} within {} s", session_ ? "gateway answered" : "Logon",
+    const char* cause = credentials_ ? "too many failed logons: no attempt" : "no Logon";
+    close(fmt::format("{} within {} s", session_ ? "no gateway answered" : cause,
                       kLogonTimeout / 1s));
   }
+}
+
+bool Connection::must_hold_requests() const {
+  return session_->is_catching_up() ||
+         (!session_->is_ready() && context_.now.monotonic < hold_deadline_);
 }
 
 void Connection::process_input(SessionEngine& engine) {
   if (session_->is_ready()) {
     hold_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
-  const bool is_holding = !session_->is_ready() && context_.now.monotonic < hold_deadline_;
-  for (int count = 0; count < kMaxMessagesPerPoll && !input_.empty(); ++count) {
-    if (is_holding && !is_session_message(input_.front())) {
-      return;  // Timers do not run, because the client's heartbeats are held too.
-    }
-    if (is_closed() || output_.size() >= kOutputPauseSize) {
-      break;
-    }
+  const auto can_send = [&] { return !is_closed() && output_.size() < kOutputPauseSize; };
+  if (engine.is_logged_on() && can_send()) {
+    engine.is_resending() ? engine.resend_next_slice() : session_->process_slice();
+  }
+  const auto can_read = [&] { return can_send() && !engine.is_resending() && !input_.empty(); };
+  const auto is_held = [&] { return must_hold_requests() && !is_session_message(input_.front()); };
+  for (int count = 0; count < kMaxMessagesPerPoll && can_read() && !is_held(); ++count) {
     engine.on_message(input_.front());
     input_size_ -= input_.front().size();
     input_.pop_front();
+    held_count_ -= held_count_ > 0 ? 1 : 0;
   }
-  engine.on_poll();
+  const bool is_holding = can_read() && is_held();
+  if (is_holding) {
+    keep_session_alive(engine);
+  } else {
+    engine.on_poll();
+  }
   if (!engine.is_logged_on()) {
     close("the Logon was rejected by the session layer");
   }
+  has_pending_work_ = can_send() && (engine.is_resending() || session_->has_pending_work() ||
+                                     (can_read() && !is_holding));
+}
+
+/// The client's heartbeats wait behind the held request, so the engine's timeouts must not run.
+void Connection::keep_session_alive(SessionEngine& engine) {
+  for (; held_count_ < input_.size(); ++held_count_) {
+    engine.on_held_message(input_[held_count_]);
+  }
+  engine.send_due_heartbeat();
 }
 
 void Connection::close(const std::string& reason) {
@@ -99,11 +126,11 @@ void Connection::close(const std::string& reason) {
     return;
   }
   is_closed_ = true;
-  spdlog::info("closing the connection of {:.16}: {:.200}", client_comp_id_, reason);
   if (SessionEngine* engine = get_engine()) {
     engine->send_logout(reason);
     return;
   }
+  spdlog::info("refusing the logon of {:.16}: {:.200}", client_comp_id_, reason);
   context_.logon_refusal_count.add();
   // An initiator counts this Logout, and would later skip a stored report unless it resets.
   if (is_reset_requested_) {

@@ -1,30 +1,69 @@
 #include "fix/database.h"
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
 #include "core/directory.h"
 
 namespace kestrel::fix {
 namespace {
 
-constexpr int kSchemaVersion = 1;
+constexpr int kSchemaVersion = 2;
 
-// The columns of `orders` after `update_day` are those of visit_columns in login_store.cpp.
+// The columns after `username` in `logins` and `orders` are those of the visit functions in
+// login_store.cpp. The `order_key` of a mass cancel's request is 0.
 constexpr const char* kSchema = R"(
   CREATE TABLE logins (
-    username PRIMARY KEY, next_outbound, next_inbound, next_order_id, report_count,
-    unknown_order_day, execution_cursor) WITHOUT ROWID;
-  CREATE TABLE messages (
+    username PRIMARY KEY, execution_cursor, next_outbound, next_inbound, next_order_id,
+    last_serial_number, trading_day, day_index, day_start_time, unknown_order_day_index,
+    mass_cancel_report, mass_cancel_order_key, mass_cancel_order_count) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS messages (
     username, sequence_number, text, PRIMARY KEY (username, sequence_number)) WITHOUT ROWID;
   CREATE TABLE orders (
-    username, update_day, chain_id, status, symbol, side, open_quantity, executed_quantity,
-    reported_quantity, reported_notional, cancel_client_order_id,
-    order_id, client_order_id, quantity, price, time_in_force,
+    username, order_key, day_index, fix_order_id, status, symbol, side, capacity, open_quantity,
+    executed_quantity, reported_quantity, reported_notional, cancel_client_order_id,
+    is_mass_canceled,
+    order_id, client_order_id, quantity, price, time_in_force, echoed_fields, request_time,
     new_order_id, new_client_order_id, new_quantity, new_price, new_time_in_force,
-    PRIMARY KEY (username, chain_id)) WITHOUT ROWID;
-  CREATE INDEX open_orders ON orders (username, chain_id) WHERE open_quantity > 0;
+    new_echoed_fields, new_request_time,
+    PRIMARY KEY (username, order_key)) WITHOUT ROWID;
+  CREATE INDEX open_orders_by_key ON orders (username, order_key) WHERE open_quantity > 0;
+  CREATE INDEX open_orders_by_id ON orders (username, order_id) WHERE open_quantity > 0;
+  CREATE INDEX pending_replaces ON orders (username, new_order_id) WHERE new_order_id > 0;
   CREATE TABLE requests (
-    username, client_order_id, order_id, chain_id,
+    username, client_order_id, day_index, order_key,
     PRIMARY KEY (username, client_order_id)) WITHOUT ROWID;
-  CREATE INDEX requests_by_order_id ON requests (username, order_id, chain_id);
+  CREATE INDEX requests_by_day ON requests (username, day_index);
 )";
+
+constexpr const char* kRenameVersion1Tables = R"(
+  ALTER TABLE logins RENAME TO old_logins;
+  ALTER TABLE orders RENAME TO old_orders;
+  ALTER TABLE requests RENAME TO old_requests;
+)";
+
+// Version 1 knew only UTC days. What it would have kept at a reset belongs to the current day.
+constexpr const char* kConvertVersion1Tables = R"(
+  INSERT INTO logins SELECT
+    username, execution_cursor, next_outbound, next_inbound, next_order_id, report_count, 0, 1, 0,
+    unknown_order_day != 0, '', 0, 0 FROM old_logins;
+  INSERT INTO orders SELECT
+    username, chain_id, open_quantity > 0 OR update_day >= unixepoch() / 86400,
+    CAST(chain_id AS TEXT), status, symbol, side, 0, open_quantity, executed_quantity,
+    reported_quantity, reported_notional, cancel_client_order_id, 0,
+    order_id, client_order_id, quantity, price, time_in_force, '', 0,
+    new_order_id, new_client_order_id, new_quantity, new_price, new_time_in_force, '', 0
+    FROM old_orders;
+  INSERT INTO requests SELECT
+    old.username, old.client_order_id, day_index, order_key FROM old_requests AS old
+    JOIN orders ON orders.username = old.username AND order_key = chain_id;
+  DROP TABLE old_logins;
+  DROP TABLE old_orders;
+  DROP TABLE old_requests;
+)";
+
+constexpr char kFieldDelimiter = '\x01';
 
 }  // namespace
 
@@ -48,9 +87,10 @@ Database::Database(const std::filesystem::path& path, Durability durability)
   connection_.exec(durability == Durability::kFsync ? "PRAGMA synchronous = FULL"
                                                     : "PRAGMA synchronous = NORMAL");
   const int version = connection_.execAndGet("PRAGMA user_version").getInt();
-  if (version == 0) {
-    connection_.exec(
-        fmt::format("BEGIN; {} PRAGMA user_version = {}; COMMIT", kSchema, kSchemaVersion));
+  if (version == 0 || version == 1) {
+    connection_.exec(fmt::format("BEGIN; {} {} {} PRAGMA user_version = {}; COMMIT",
+                                 version == 1 ? kRenameVersion1Tables : "", kSchema,
+                                 version == 1 ? kConvertVersion1Tables : "", kSchemaVersion));
   } else if (version != kSchemaVersion) {
     throw std::runtime_error{
         fmt::format("schema version is {}; expected {}", version, kSchemaVersion)};
@@ -75,6 +115,25 @@ Result<> Database::commit() {
     return make_error("cannot update {}: {}", connection_.getFilename(), *error_);
   }
   return {};
+}
+
+std::string encode_fields(const Message& fields) {
+  std::string text;
+  for (const auto& [tag, value] : fields) {
+    text += fmt::format("{}={}{}", static_cast<int>(tag), value, kFieldDelimiter);
+  }
+  return text;
+}
+
+Message decode_fields(const std::string& text) {
+  Message fields;
+  for (std::size_t offset = 0, end = 0;
+       (end = text.find(kFieldDelimiter, offset)) != std::string::npos; offset = end + 1) {
+    int tag = 0;
+    const char* const equal_sign = std::from_chars(&text[offset], &text[end], tag).ptr;
+    fields.emplace(Tag{tag}, std::string{std::min(equal_sign + 1, &text[end]), &text[end]});
+  }
+  return fields;
 }
 
 }  // namespace kestrel::fix

@@ -9,8 +9,14 @@
 
 #include "core/bytes.h"
 #include "core/result.h"
+#include "core/time.h"
+#include "fix/engine/message.h"
 
 namespace kestrel::fix {
+
+/// Convert fields to and from a column's text. No value may be a data field.
+[[nodiscard]] std::string encode_fields(const Message& fields);
+[[nodiscard]] Message decode_fields(const std::string& text);
 
 /// The adapter's SQLite file. All statements between two commits form one transaction. A failure
 /// is permanent and is returned by `commit`, because QuickFIX would catch and discard an exception.
@@ -21,7 +27,7 @@ class Database {
     kWrite,  // Survives a process crash, but not a power loss.
   };
 
-  /// Creates the directory and file if necessary, and locks the file.
+  /// Creates the directory and file if necessary, locks the file, and migrates an older schema.
   [[nodiscard]] static Result<std::unique_ptr<Database>> open(
       const std::filesystem::path& directory, Durability durability);
 
@@ -57,6 +63,10 @@ class Database {
   static void bind_parameter(SQLite::Statement& statement, int index, const Value& value) {
     if constexpr (std::is_same_v<Value, std::string>) {
       statement.bind(index, value);
+    } else if constexpr (std::is_same_v<Value, Message>) {
+      statement.bind(index, encode_fields(value));
+    } else if constexpr (std::is_same_v<Value, WallTime>) {
+      statement.bind(index, value.time_since_epoch().count());
     } else if constexpr (std::is_same_v<Value, Bytes>) {
       statement.bind(index, value.data(), static_cast<int>(value.size()));
     } else {
@@ -70,12 +80,16 @@ class Database {
   std::optional<std::string> error_;
 };
 
-/// Assigns the leading columns of the current row to strings, integers or enumerations.
+/// Assigns the leading columns of the current row to `values`.
 void read_columns(SQLite::Statement& row, auto&... values) {
   int index = 0;
   const auto read_column = [&]<typename Value>(Value& value) {
     if constexpr (std::is_same_v<Value, std::string>) {
       value = row.getColumn(index++).getString();
+    } else if constexpr (std::is_same_v<Value, Message>) {
+      value = decode_fields(row.getColumn(index++).getString());
+    } else if constexpr (std::is_same_v<Value, WallTime>) {
+      value = WallTime{Duration{row.getColumn(index++).getInt64()}};
     } else {
       value = static_cast<Value>(row.getColumn(index++).getInt64());
     }

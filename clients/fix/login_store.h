@@ -10,55 +10,92 @@
 
 namespace kestrel::fix {
 
-/// One login's rows. Constructing it writes nothing; only one instance for a login may write.
+/// The latest use of a ClOrdID, on this trading day or the login's previous one.
+struct StoredRequest {
+  std::optional<Order> order;  // Absent for a mass cancel.
+  /// FIX requires a ClOrdID to be unique within a trading day, and while its order is open.
+  bool is_in_scope = false;
+};
+
+/// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every
+/// method does a bounded amount of work.
 class LoginStore final : public SessionStore {
  public:
   /// `now` refers to the caller's current time.
   LoginStore(Database& database, std::string username, const WallTime& now);
 
-  SequenceNumbers& get_sequence_numbers() override { return sequence_numbers_; }
+  SequenceNumbers& get_sequence_numbers() override { return state_.sequence_numbers; }
   void save_message(int sequence_number, const std::string& text) override;
   std::vector<std::string> load_messages(int first_number, int last_number) override;
-  /// Also deletes the orders that closed before the current UTC day, which frees their ClOrdIDs.
   void reset_session() override;
 
-  [[nodiscard]] std::optional<Order> find_order(const std::string& client_order_id);
-  [[nodiscard]] std::optional<Order> find_order(OrderId order_id);
-  [[nodiscard]] std::vector<Order> load_open_orders();
+  [[nodiscard]] std::optional<StoredRequest> find_request(const std::string& client_order_id);
+  /// Finds the open order whose current or pending terms have `order_id`. Closed orders are
+  /// excluded, because another trading day may reuse their UserRefNums.
+  [[nodiscard]] std::optional<Order> find_open_order(OrderId order_id);
+  /// Returns the first `max_count` open orders with a key above `key`.
+  [[nodiscard]] std::vector<Order> load_open_orders(std::uint64_t key, std::size_t max_count);
+
+  /// Returns a new order, which is not yet saved.
+  [[nodiscard]] Order create_order(const ouch::EnterOrder& entry, OrderTerms terms);
   void save_order(const Order& order);
-  /// Makes find_order return `order` for both ids. A cancel has no `order_id`.
-  void save_request(const Order& order, const std::string& client_order_id, OrderId order_id = {});
+  void save_request(const std::string& client_order_id, std::uint64_t order_key);
+
+  /// Takes the exchange's day number and the account's next UserRefNum according to the engines.
+  void set_trading_day(std::uint32_t trading_day, OrderId next_order_id);
+  /// Counts, from 1, the trading days that this login has seen.
+  [[nodiscard]] std::int64_t get_day_index() const { return state_.day_index; }
+  /// Returns when the login learned of the last day roll, or WallTime{}.
+  [[nodiscard]] WallTime get_day_start_time() const { return state_.day_start_time; }
 
   /// Takes the account's next id according to the engines. If it is above the stored one, they have
   /// orders that are not stored: the file was lost or is old, or the login was used through OUCH.
   void skip_used_order_ids(OrderId next_order_id);
-  /// Stays true until a sequence number reset on a later UTC day.
-  [[nodiscard]] bool has_unknown_orders() const { return unknown_order_day_ != 0; }
-  [[nodiscard]] OrderId allocate_order_id();
-  [[nodiscard]] std::uint64_t allocate_report_number() { return ++report_count_; }
+  /// Stays true until the next trading day.
+  [[nodiscard]] bool has_unknown_orders() const {
+    return state_.unknown_order_day_index == state_.day_index;
+  }
+  [[nodiscard]] OrderId get_next_order_id() const { return state_.next_order_id; }
+  void advance_order_id();
+  /// Returns a value for ExecID or OrderID that no login has had before.
+  [[nodiscard]] std::string allocate_identifier();
 
   [[nodiscard]] const std::string& get_username() const { return username_; }
-  [[nodiscard]] const auto& get_execution_cursor() const { return execution_cursor_; }
+  // save_state stores changes to these two.
+  [[nodiscard]] auto& get_execution_cursor() { return state_.execution_cursor; }
+  [[nodiscard]] MassCancel& get_mass_cancel() { return state_.mass_cancel; }
 
-  /// Writes `cursor` and the counters, if any changed. Must precede every commit.
-  void save_counters(const std::optional<ouch::ExecutionCursor>& cursor);
+  /// Deletes some of the messages from before a reset, and of the orders and requests from before
+  /// the previous trading day.
+  void delete_expired_rows();
+  [[nodiscard]] bool may_have_expired_rows() const { return may_have_expired_rows_; }
+
+  /// Writes the login's own row, if it has changed. Must precede every commit.
+  void save_state();
 
  private:
-  using Counters = std::tuple<int, int, OrderId, std::uint64_t, std::int64_t,
-                              std::optional<ouch::ExecutionCursor>>;
+  struct State {
+    std::optional<ouch::ExecutionCursor> execution_cursor;  // Of the executions reported.
+    SequenceNumbers sequence_numbers;
+    OrderId next_order_id{1};
+    std::uint64_t last_serial_number = 0;
+    std::uint32_t trading_day = 1;  // 0 for a login from database version 1.
+    std::int64_t day_index = 1;
+    WallTime day_start_time;
+    std::int64_t unknown_order_day_index = 0;
+    MassCancel mass_cancel;  // Its report is empty unless one is in progress.
 
-  [[nodiscard]] Counters get_counters() const;
-  std::optional<Order> query_order(const char* sql, const auto& key);
+    bool operator==(const State&) const = default;
+  };
+
+  std::vector<Order> query_orders(const char* sql, const auto&... parameters);
 
   Database& database_;
   std::string username_;
   const WallTime& now_;
-  SequenceNumbers sequence_numbers_;
-  OrderId next_order_id_{1};
-  std::uint64_t report_count_ = 0;
-  std::int64_t unknown_order_day_ = 0;
-  std::optional<ouch::ExecutionCursor> execution_cursor_;
-  Counters saved_counters_;
+  State state_;
+  State saved_state_;
+  bool may_have_expired_rows_ = true;
 };
 
 }  // namespace kestrel::fix

@@ -1,35 +1,24 @@
 #include "fix/logon.h"
 
+#include <algorithm>
 #include <cctype>
-#include <charconv>
 
 #include "fix/engine/session_engine.h"
 
 namespace kestrel::fix {
 namespace {
 
-constexpr int kMaxHeartbeatSeconds = 300;
+struct FailureLimit {
+  int burst_count;
+  Duration interval;
 
-Result<> check_field(const Message& message, Tag tag, const char* name,
-                     const std::string& expected_value) {
-  const std::string value = get_field(message, tag);
-  if (value != expected_value) {
-    return make_error("{} ({}) is '{}'; expected '{}'", name, static_cast<int>(tag), value,
-                      expected_value);
+  [[nodiscard]] bool has_token(MonotonicTime refill_time, MonotonicTime now) const {
+    return refill_time - now <= (burst_count - 1) * interval;
   }
-  return {};
-}
+};
 
-/// Without heartbeats, a dead connection would block its login indefinitely.
-Result<> check_heartbeat_interval(const std::string& text) {
-  int seconds = 0;
-  const char* const end = text.data() + text.size();
-  if (std::from_chars(text.data(), end, seconds).ptr != end || seconds < 1 ||
-      seconds > kMaxHeartbeatSeconds) {
-    return make_error("HeartBtInt (108) '{}' is not from 1 to {}", text, kMaxHeartbeatSeconds);
-  }
-  return {};
-}
+constexpr FailureLimit kUsernameLimit{5, 1s};
+constexpr FailureLimit kAddressLimit{50, 100ms};
 
 /// Gateways ignore case and padding, so other spellings would give one login several sessions.
 bool is_canonical_username(const std::string& text) {
@@ -40,16 +29,15 @@ bool is_canonical_username(const std::string& text) {
 
 }  // namespace
 
-Result<LogonCredentials> parse_logon(const Message& message) {
-  if (message.empty()) {
-    return make_error("the first message is malformed or has a wrong CheckSum (10)");
+Result<LogonCredentials> parse_logon(const std::string& text) {
+  if (const std::string error = find_logon_error(text); !error.empty()) {
+    return make_error("{}", error);
   }
+  const Message message = parse_message(text);
   const std::string sender = get_field(message, Tag::kSenderCompId);
-  KESTREL_RETURN_IF_ERROR(check_field(message, Tag::kBeginString, "BeginString", kBeginString));
-  KESTREL_RETURN_IF_ERROR(check_field(message, Tag::kMsgType, "MsgType", message_type::kLogon));
-  KESTREL_RETURN_IF_ERROR(check_field(message, Tag::kTargetCompId, "TargetCompID", kAdapterCompId));
-  KESTREL_RETURN_IF_ERROR(check_field(message, Tag::kUsername, "Username", sender));
-  KESTREL_RETURN_IF_ERROR(check_heartbeat_interval(get_field(message, Tag::kHeartBtInt)));
+  if (const std::string name = get_field(message, Tag::kUsername); name != sender) {
+    return make_error("Username (553) is '{}'; expected '{}'", name, sender);
+  }
   const auto username = pad_text<Username>(sender);
   if (!username || !is_canonical_username(sender)) {
     return make_error("Username (553) '{}' is not 1 to {} characters in upper case", sender,
@@ -60,6 +48,28 @@ Result<LogonCredentials> parse_logon(const Message& message) {
     return make_error("Password (554) exceeds {} characters", sizeof(Password));
   }
   return LogonCredentials{*username, *password};
+}
+
+bool LogonThrottle::start_attempt(std::uint32_t address, const Username& username,
+                                  MonotonicTime now) {
+  if (now >= next_cleanup_time_) {
+    next_cleanup_time_ = now + 1s;
+    std::erase_if(refill_times_, [&](const auto& entry) { return entry.second <= now; });
+  }
+  MonotonicTime& address_time = refill_times_[{address, Username{}}];
+  MonotonicTime& username_time = refill_times_[{address, username}];
+  if (!kAddressLimit.has_token(address_time, now) ||
+      !kUsernameLimit.has_token(username_time, now)) {
+    return false;
+  }
+  address_time = std::max(address_time, now) + kAddressLimit.interval;
+  username_time = std::max(username_time, now) + kUsernameLimit.interval;
+  return true;
+}
+
+void LogonThrottle::record_success(std::uint32_t address, const Username& username) {
+  refill_times_[{address, Username{}}] -= kAddressLimit.interval;
+  refill_times_[{address, username}] -= kUsernameLimit.interval;
 }
 
 }  // namespace kestrel::fix

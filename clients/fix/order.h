@@ -1,7 +1,11 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+#include <optional>
 #include <string>
 
+#include "fix/engine/message.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel::fix {
@@ -20,6 +24,10 @@ enum class OrderStatus : char {
   kPendingReplace = 'E',
 };
 
+[[nodiscard]] constexpr Quantity subtract_saturating(Quantity left, Quantity right) {
+  return left - std::min(left, right);
+}
+
 /// The fields that a replace changes.
 struct OrderTerms {
   OrderId order_id{};  // The OUCH UserRefNum.
@@ -27,26 +35,49 @@ struct OrderTerms {
   Quantity quantity = 0;  // Includes executions, in both FIX and OUCH.
   Price price{};
   TimeInForce time_in_force = TimeInForce::kDay;
+  Message echoed_fields;  // Every report of the order has these.
+  WallTime request_time;  // When the adapter sent the request; WallTime{} if unknown.
+
+  bool operator==(const OrderTerms&) const = default;
 };
 
-/// An order and its replacements. At most one cancel or replace is pending.
+/// An order and its replacements. At most one OrderCancelRequest or replace is pending.
 struct Order {
-  OrderId chain_id{};                             // The first UserRefNum, and the FIX OrderID.
+  std::uint64_t key = 0;       // Rises through a login's orders, and is never reused.
+  std::int64_t day_index = 0;  // LoginStore::get_day_index at entry.
+  std::string fix_order_id;
   OrderStatus status = OrderStatus::kPendingNew;  // Never kPendingCancel or kPendingReplace.
   std::string symbol;
   Side side = Side::kBuy;
+  char capacity = 0;  // 0 for an order from database version 1.
   Quantity open_quantity = 0;
   Quantity executed_quantity = 0;
   // The executions behind AvgPx. They are all executions unless history was unavailable.
   Quantity reported_quantity = 0;
   Money reported_notional;
-  std::string cancel_client_order_id;  // Empty unless a cancel is pending.
+  std::string cancel_client_order_id;  // Empty unless an OrderCancelRequest is pending.
+  bool is_mass_canceled = false;
   OrderTerms terms;
   OrderTerms new_terms;  // Its order_id is 0 unless a replace is pending.
+
+  bool operator==(const Order&) const = default;
 
   [[nodiscard]] bool is_open() const { return open_quantity > 0; }
   [[nodiscard]] bool has_pending_cancel() const { return !cancel_client_order_id.empty(); }
   [[nodiscard]] bool has_pending_replace() const { return new_terms.order_id != OrderId{}; }
+  /// A replace that only lowers the quantity is an OUCH Cancel, which keeps the order's priority.
+  [[nodiscard]] bool has_pending_reduction() const { return new_terms.order_id == terms.order_id; }
+
+  /// Returns the open quantity that the pending requests allow, if any of them limits it.
+  [[nodiscard]] std::optional<Quantity> get_open_quantity_limit() const {
+    if (has_pending_cancel() || is_mass_canceled) {
+      return 0;
+    }
+    if (has_pending_reduction()) {
+      return subtract_saturating(new_terms.quantity, executed_quantity);
+    }
+    return std::nullopt;
+  }
 
   /// Also derives the status, so set `executed_quantity` and `terms` first.
   void set_open_quantity(Quantity quantity) {
@@ -65,13 +96,13 @@ struct Order {
           entry.time_in_force};
 }
 
-[[nodiscard]] inline Order make_order(const ouch::EnterOrder& entry,
-                                      const std::string& client_order_id) {
-  return {.chain_id = entry.order_id,
-          .symbol = std::string{trim_text(entry.symbol)},
-          .side = entry.side,
-          .open_quantity = entry.quantity,
-          .terms = make_terms(entry, client_order_id)};
-}
+/// An accepted OrderMassCancelRequest, which is applied to the open orders in slices.
+struct MassCancel {
+  Message report;  // Also holds the filter: Symbol and Side.
+  std::uint64_t last_order_key = 0;
+  std::uint64_t order_count = 0;
+
+  bool operator==(const MassCancel&) const = default;
+};
 
 }  // namespace kestrel::fix

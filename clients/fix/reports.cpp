@@ -9,10 +9,8 @@ namespace {
 
 constexpr const char* kNoOrderId = "NONE";
 
-std::string format_enum(auto value) { return fmt::format("{}", to_underlying(value)); }
-
 OrderStatus get_reported_status(const Order& order) {
-  if (order.is_open() && order.has_pending_cancel()) {
+  if (order.is_open() && (order.has_pending_cancel() || order.is_mass_canceled)) {
     return OrderStatus::kPendingCancel;
   }
   return order.is_open() && order.has_pending_replace() ? OrderStatus::kPendingReplace
@@ -32,18 +30,27 @@ std::string format_average_price(const Order& order) {
   return fmt::format("{}.{:08}", average / kScale, average % kScale);
 }
 
-/// OUCH timestamps have no date. Selects the latest one, allowing for a minute of clock skew.
-WallTime convert_timestamp(ouch::Timestamp timestamp, WallTime now) {
-  const WallTime latest_time = now + 1min;
-  const WallTime time = std::chrono::floor<std::chrono::days>(latest_time) + Duration{timestamp};
-  return time > latest_time ? time - 24h : time;
+}  // namespace
+
+void copy_fields(const Message& source, std::initializer_list<Tag> tags, Message& destination) {
+  for (const Tag tag : tags) {
+    if (const auto field = source.find(tag); field != source.end()) {
+      destination.insert(*field);
+    }
+  }
 }
 
-}  // namespace
+Message select_echoed_fields(const Message& request) {
+  using enum Tag;
+  Message fields = reverse_route(request);
+  copy_fields(request, {kAccount, kSecondaryClOrdId, kClOrdLinkId, kCurrency, kOrderCapacity},
+              fields);
+  return fields;
+}
 
 Message make_execution_report(const Order& order, ExecType type, Message fields) {
   fields.insert({{Tag::kMsgType, message_type::kExecutionReport},
-                 {Tag::kOrderId, format_enum(order.chain_id)},
+                 {Tag::kOrderId, order.fix_order_id},
                  {Tag::kClOrdId, order.terms.client_order_id},
                  {Tag::kExecType, format_enum(type)},
                  {Tag::kOrdStatus, format_enum(get_reported_status(order))},
@@ -56,18 +63,18 @@ Message make_execution_report(const Order& order, ExecType type, Message fields)
                  {Tag::kLeavesQty, std::to_string(order.open_quantity)},
                  {Tag::kCumQty, std::to_string(order.executed_quantity)},
                  {Tag::kAvgPx, format_average_price(order)}});
+  fields.insert(order.terms.echoed_fields.begin(), order.terms.echoed_fields.end());
   return fields;
 }
 
-Message make_trade_report(const Order& order, const ouch::Executed& execution, WallTime now) {
+Message make_trade_report(const Order& order, const ouch::Executed& execution) {
   // Both sides of a match have the same number, and both may belong to this account.
   return make_execution_report(
       order, ExecType::kTrade,
       {{Tag::kExecId, format_enum(execution.match_number) + format_enum(execution.liquidity)},
        {Tag::kLastQty, std::to_string(execution.quantity)},
        {Tag::kLastPx, format_price(static_cast<Price>(execution.price))},
-       {Tag::kLastLiquidityInd, execution.liquidity == Liquidity::kAdded ? "1" : "2"},
-       {Tag::kTransactTime, format_timestamp(convert_timestamp(execution.timestamp, now))}});
+       {Tag::kLastLiquidityInd, execution.liquidity == Liquidity::kAdded ? "1" : "2"}});
 }
 
 Message make_restatement(const Order& order, const std::string& text) {
@@ -84,33 +91,62 @@ Message make_order_reject(const Order& order, const OrderRejection& rejection) {
 }
 
 Message make_order_reject(const Message& request, const OrderRejection& rejection) {
-  const bool is_status = request.at(Tag::kMsgType) == message_type::kOrderStatusRequest;
-  return {{Tag::kMsgType, message_type::kExecutionReport},
-          {Tag::kOrderId, kNoOrderId},
-          {Tag::kClOrdId, request.at(Tag::kClOrdId)},
-          {Tag::kExecType, format_enum(is_status ? ExecType::kOrderStatus : ExecType::kRejected)},
-          {Tag::kOrdStatus, format_enum(OrderStatus::kRejected)},
-          {Tag::kSymbol, request.at(Tag::kSymbol)},
-          {Tag::kSide, request.at(Tag::kSide)},
-          {Tag::kLeavesQty, "0"},
-          {Tag::kCumQty, "0"},
-          {Tag::kAvgPx, "0"},
-          {Tag::kOrdRejReason, format_enum(rejection.code)},
-          {Tag::kText, rejection.text}};
+  using enum Tag;
+  Message report = select_echoed_fields(request);
+  report.insert({{kMsgType, message_type::kExecutionReport},
+                 {kOrderId, kNoOrderId},
+                 {kExecType, format_enum(ExecType::kRejected)},
+                 {kOrdStatus, format_enum(OrderStatus::kRejected)},
+                 {kLeavesQty, "0"},
+                 {kCumQty, "0"},
+                 {kAvgPx, "0"},
+                 {kOrdRejReason, format_enum(rejection.code)},
+                 {kText, rejection.text}});
+  // FIX requires each of these in the report if the order had it.
+  copy_fields(request,
+              {kClOrdId, kSymbol, kSide, kOrderQty, kCashOrderQty, kOrderPercent, kOrdType, kPrice,
+               kStopPx, kTimeInForce, kExpireTime, kExpireDate},
+              report);
+  return report;
 }
 
-Message make_cancel_reject(const Message& request, const std::optional<Order>& order,
-                           const CancelRejection& rejection) {
+Message make_cancel_reject(const Message& request, Message echoed_fields,
+                           const std::optional<Order>& order, const CancelRejection& rejection) {
   const bool is_cancel = request.at(Tag::kMsgType) == message_type::kOrderCancelRequest;
   const OrderStatus status = order ? get_reported_status(*order) : OrderStatus::kRejected;
-  return {{Tag::kMsgType, message_type::kOrderCancelReject},
-          {Tag::kOrderId, order ? format_enum(order->chain_id) : kNoOrderId},
-          {Tag::kClOrdId, request.at(Tag::kClOrdId)},
-          {Tag::kOrigClOrdId, request.at(Tag::kOrigClOrdId)},
-          {Tag::kOrdStatus, format_enum(status)},
-          {Tag::kCxlRejResponseTo, is_cancel ? "1" : "2"},
-          {Tag::kCxlRejReason, format_enum(rejection.code)},
-          {Tag::kText, rejection.text}};
+  Message reject = std::move(echoed_fields);
+  reject.erase(Tag::kCurrency);  // The dictionary has neither in an OrderCancelReject.
+  reject.erase(Tag::kOrderCapacity);
+  reject.insert({{Tag::kMsgType, message_type::kOrderCancelReject},
+                 {Tag::kOrderId, order ? order->fix_order_id : kNoOrderId},
+                 {Tag::kOrdStatus, format_enum(status)},
+                 {Tag::kCxlRejResponseTo, is_cancel ? "1" : "2"},
+                 {Tag::kCxlRejReason, format_enum(rejection.code)},
+                 {Tag::kText, rejection.text}});
+  copy_fields(request, {Tag::kClOrdId, Tag::kOrigClOrdId}, reject);
+  return reject;
+}
+
+Message make_mass_cancel_report(const Message& request, const std::string& order_id) {
+  using enum Tag;
+  const std::string& type = request.at(kMassCancelRequestType);
+  Message report = select_echoed_fields(request);
+  report.insert({{kMsgType, message_type::kOrderMassCancelReport},
+                 {kOrderId, order_id},
+                 {kMassCancelResponse, type}});
+  copy_fields(request, {kClOrdId, kMassCancelRequestType, kSide}, report);
+  if (type == "1") {
+    copy_fields(request, {kSymbol}, report);
+  }
+  return report;
+}
+
+Message make_mass_cancel_reject(const Message& request, const MassCancelRejection& rejection) {
+  Message report = make_mass_cancel_report(request, kNoOrderId);
+  report[Tag::kMassCancelResponse] = "0";
+  report.insert(
+      {{Tag::kMassCancelRejectReason, format_enum(rejection.code)}, {Tag::kText, rejection.text}});
+  return report;
 }
 
 Message make_news(const std::string& headline, const std::string& text) {

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <fmt/format.h>
+
+#include <initializer_list>
+
 #include "fix/request_parser.h"
 
-// Builds outbound application messages. OrderTracker adds ExecID and TransactTime where absent.
+// Builds outbound application messages. OrderTracker adds ExecID and TransactTime.
 
 namespace kestrel::fix {
 
@@ -33,18 +37,33 @@ struct CancelRejection {
   std::string text;
 };
 
+[[nodiscard]] std::string format_enum(auto value) {
+  return fmt::format("{}", to_underlying(value));
+}
+
+/// Copies those of `tags` that `source` has.
+void copy_fields(const Message& source, std::initializer_list<Tag> tags, Message& destination);
+
+/// Returns the client's own references in `request`, and the header fields that route an answer.
+[[nodiscard]] Message select_echoed_fields(const Message& request);
+
 /// Describes `order`. An entry of `fields` overrides the field with the same tag.
 [[nodiscard]] Message make_execution_report(const Order& order, ExecType type, Message fields = {});
-[[nodiscard]] Message make_trade_report(const Order& order, const ouch::Executed& execution,
-                                        WallTime now);
+[[nodiscard]] Message make_trade_report(const Order& order, const ouch::Executed& execution);
 [[nodiscard]] Message make_restatement(const Order& order, const std::string& text);
 [[nodiscard]] Message make_order_reject(const Order& order, const OrderRejection& rejection);
-/// Answers a NewOrderSingle or OrderStatusRequest that has no stored order.
+/// Answers a request that has no stored order.
 [[nodiscard]] Message make_order_reject(const Message& request, const OrderRejection& rejection);
 
 /// Answers a cancel or replace `request`. `order` is absent if it is unknown.
-[[nodiscard]] Message make_cancel_reject(const Message& request, const std::optional<Order>& order,
+[[nodiscard]] Message make_cancel_reject(const Message& request, Message echoed_fields,
+                                         const std::optional<Order>& order,
                                          const CancelRejection& rejection);
+
+/// The result lacks TotalAffectedOrders. It has Symbol only if the request is for one security.
+[[nodiscard]] Message make_mass_cancel_report(const Message& request, const std::string& order_id);
+[[nodiscard]] Message make_mass_cancel_reject(const Message& request,
+                                              const MassCancelRejection& rejection);
 
 [[nodiscard]] Message make_news(const std::string& headline, const std::string& text);
 

@@ -1,10 +1,12 @@
 #include "fix/request_handler.h"
 
+#include <utility>
+
 namespace kestrel::fix {
 namespace {
 
-using AmendResult = tl::expected<void, CancelRejection>;
-
+constexpr std::size_t kMaxGatewayOutputSize = 4 << 20;
+constexpr const char* kDuplicateText = "ClOrdID (11) is already used";
 constexpr const char* kPossibleDuplicate =
     "possible_duplicate: the account has orders that this adapter has not stored";
 
@@ -13,30 +15,41 @@ bool is_resend(const Message& request) {
          get_field(request, Tag::kPossResend) == "Y";
 }
 
+/// Returns whether `request` is a resend that was first sent in a second before that of `time`.
+bool was_first_sent_before(const Message& request, WallTime time) {
+  const std::string first_time =
+      get_field(request, Tag::kOrigSendingTime, get_field(request, Tag::kTransactTime));
+  const std::string bound = format_timestamp(time);
+  return is_resend(request) && !first_time.empty() && first_time < bound.substr(0, bound.find('.'));
+}
+
 auto make_rejection(CancelRejectCode code, std::string text) {
   return tl::unexpected{CancelRejection{code, std::move(text)}};
 }
 
 OrderRejection convert_submit_error(SubmitError error) {
-  switch (error) {
-    case SubmitError::kBackPressure:
-      return convert_reject_reason(RejectReason::kOverloaded);
-    case SubmitError::kInvalidOrderId:
-      return convert_reject_reason(RejectReason::kInvalidOrderId);
-    default:
-      return convert_reject_reason(RejectReason::kUnavailable);
-  }
+  return convert_reject_reason(error == SubmitError::kInvalidOrderId ? RejectReason::kInvalidOrderId
+                                                                     : RejectReason::kUnavailable);
 }
 
-AmendResult check_amendment(const Message& request, const std::optional<Order>& order) {
+bool has_order_id(const Message& request, const Order& order) {
+  return get_field(request, Tag::kOrderId, order.fix_order_id) == order.fix_order_id;
+}
+
+tl::expected<void, CancelRejection> check_amendment(const Message& request,
+                                                    const std::optional<Order>& order) {
   using enum CancelRejectCode;
   if (!order) {
     return make_rejection(kUnknownOrder, "OrigClOrdID (41) is unknown");
   }
+  if (!has_order_id(request, *order)) {
+    return make_rejection(kUnknownOrder,
+                          fmt::format("the order has OrderID (37) {}", order->fix_order_id));
+  }
   if (!order->is_open()) {
     return make_rejection(kTooLate, "the order is closed");
   }
-  if (order->has_pending_cancel() || order->has_pending_replace()) {
+  if (order->has_pending_cancel() || order->has_pending_replace() || order->is_mass_canceled) {
     return make_rejection(kAlreadyPending, "a cancel or replace is pending");
   }
   if (request.at(Tag::kOrigClOrdId) != order->terms.client_order_id) {
@@ -54,100 +67,155 @@ AmendResult check_amendment(const Message& request, const std::optional<Order>& 
 }  // namespace
 
 void RequestHandler::on_request(const Message& request) {
-  store_.skip_used_order_ids(client_.get_next_order_id(0));
+  if (client_.is_account_ready(0)) {
+    store_.skip_used_order_ids(client_.get_next_order_id(0));
+  }
   const std::string& type = request.at(Tag::kMsgType);
-  const bool is_status_request = type == message_type::kOrderStatusRequest;
-  const std::optional<Order> order = store_.find_order(request.at(Tag::kClOrdId));
-  if (order && (is_status_request || get_field(request, Tag::kPossResend) == "Y")) {
-    tracker_.send_message(make_execution_report(*order, ExecType::kOrderStatus));
-  } else if (order) {
-    answer_duplicate(request, *order);
-  } else if (is_status_request) {
-    tracker_.send_message(
-        make_order_reject(request, {OrderRejectCode::kUnknownOrder, "ClOrdID (11) is unknown"}));
+  const std::optional<StoredRequest> earlier = store_.find_request(request.at(Tag::kClOrdId));
+  const std::optional<Order> order = earlier ? earlier->order : std::nullopt;
+  const bool is_repeated = earlier && get_field(request, Tag::kPossResend) == "Y";
+  if (type == message_type::kOrderStatusRequest ||
+      (is_repeated && order && type != message_type::kOrderMassCancelRequest)) {
+    answer_status_request(request, order);
+  } else if (is_repeated || (earlier && earlier->is_in_scope)) {
+    answer_duplicate(request, order);
   } else if (type == message_type::kNewOrderSingle) {
     enter_order(request);
+  } else if (type == message_type::kOrderMassCancelRequest) {
+    start_mass_cancel(request);
   } else {
     amend_order(request);
   }
 }
 
-void RequestHandler::answer_duplicate(const Message& request, const Order& order) {
-  const std::string text = "ClOrdID (11) is already used";
-  if (request.at(Tag::kMsgType) == message_type::kNewOrderSingle) {
-    Message report = make_order_reject(order, {OrderRejectCode::kDuplicateOrder, text});
-    report[Tag::kClOrdId] = request.at(Tag::kClOrdId);
-    tracker_.send_message(std::move(report));
+void RequestHandler::answer_status_request(const Message& request,
+                                           const std::optional<Order>& order) {
+  Message report;
+  if (order && has_order_id(request, *order)) {
+    report = make_execution_report(*order, ExecType::kOrderStatus);
   } else {
-    const std::optional<Order> original = store_.find_order(request.at(Tag::kOrigClOrdId));
-    tracker_.send_message(
-        make_cancel_reject(request, original, {CancelRejectCode::kDuplicateClOrdId, text}));
+    report = make_order_reject(request, {OrderRejectCode::kUnknownOrder,
+                                         "no order has this ClOrdID (11) and OrderID (37)"});
+    report[Tag::kExecType] = format_enum(ExecType::kOrderStatus);
   }
+  copy_fields(request, {Tag::kOrdStatusReqId}, report);
+  tracker_.send_answer(std::move(report));
+}
+
+void RequestHandler::answer_duplicate(const Message& request, const std::optional<Order>& order) {
+  const std::string& type = request.at(Tag::kMsgType);
+  if (type == message_type::kNewOrderSingle) {
+    const OrderRejection rejection{OrderRejectCode::kDuplicateOrder, kDuplicateText};
+    Message report =
+        order ? make_order_reject(*order, rejection) : make_order_reject(request, rejection);
+    report[Tag::kClOrdId] = request.at(Tag::kClOrdId);
+    tracker_.send_answer(std::move(report));
+  } else if (type == message_type::kOrderMassCancelRequest) {
+    tracker_.send_answer(
+        make_mass_cancel_reject(request, {MassCancelRejectCode::kOther, kDuplicateText}));
+  } else {
+    tracker_.send_answer(make_cancel_reject(request, select_echoed_fields(request),
+                                            find_original_order(request),
+                                            {CancelRejectCode::kDuplicateClOrdId, kDuplicateText}));
+  }
+}
+
+tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_order(const Message& request) {
+  if (was_first_sent_before(request, store_.get_day_start_time())) {
+    return tl::unexpected{OrderRejection{
+        OrderRejectCode::kStaleOrder,
+        "stale_order: the request was first sent before this session's trading day began"}};
+  }
+  if (client_.get_output_size() >= kMaxGatewayOutputSize) {
+    return tl::unexpected{convert_reject_reason(RejectReason::kOverloaded)};
+  }
+  return parse_order(request, expected_values_).map([&](ouch::EnterOrder entry) {
+    entry.order_id = store_.get_next_order_id();
+    return entry;
+  });
+}
+
+OrderTerms RequestHandler::make_request_terms(const Message& request,
+                                              const ouch::EnterOrder& entry) const {
+  OrderTerms terms = make_terms(entry, request.at(Tag::kClOrdId));
+  terms.echoed_fields = select_echoed_fields(request);
+  terms.request_time = now_;
+  return terms;
+}
+
+std::optional<Order> RequestHandler::find_original_order(const Message& request) {
+  return store_.find_request(request.at(Tag::kOrigClOrdId)).value_or(StoredRequest{}).order;
 }
 
 void RequestHandler::enter_order(const Message& request) {
   if (store_.has_unknown_orders() && is_resend(request)) {
-    tracker_.send_message(
+    tracker_.send_answer(
         make_order_reject(request, {OrderRejectCode::kDuplicateOrder, kPossibleDuplicate}));
     return;
   }
-  auto entry = parse_order(request, store_.get_username());
-  if (!entry) {
-    tracker_.send_message(make_order_reject(request, entry.error()));
+  const auto entry = check_order(request);
+  const auto result = entry.and_then([&](const ouch::EnterOrder& fields) {
+    return client_.enter_order(fields).map_error(convert_submit_error);
+  });
+  if (!result) {
+    tracker_.send_answer(make_order_reject(request, result.error()));
     return;
   }
-  entry->order_id = store_.allocate_order_id();
-  if (const auto result = client_.enter_order(*entry); !result) {
-    tracker_.send_message(make_order_reject(request, convert_submit_error(result.error())));
-    return;
-  }
-  const Order order = make_order(*entry, request.at(Tag::kClOrdId));
+  store_.advance_order_id();
+  const Order order = store_.create_order(*entry, make_request_terms(request, *entry));
   store_.save_order(order);
-  store_.save_request(order, order.terms.client_order_id, order.chain_id);
+  store_.save_request(order.terms.client_order_id, order.key);
 }
 
 void RequestHandler::amend_order(const Message& request) {
-  const bool is_cancel = request.at(Tag::kMsgType) == message_type::kOrderCancelRequest;
-  std::optional<Order> order = store_.find_order(request.at(Tag::kOrigClOrdId));
-  const AmendResult result = check_amendment(request, order).and_then([&] {
-    return is_cancel ? cancel_order(request, *order) : replace_order(request, *order);
-  });
+  std::optional<Order> order = find_original_order(request);
+  AmendResult result = check_amendment(request, order);
+  if (result && request.at(Tag::kMsgType) == message_type::kOrderCancelRequest) {
+    order->cancel_client_order_id = request.at(Tag::kClOrdId);
+  } else if (result) {
+    result = replace_order(request, *order);
+  }
   if (!result) {
-    tracker_.send_message(make_cancel_reject(request, order, result.error()));
+    tracker_.send_answer(
+        make_cancel_reject(request, select_echoed_fields(request), order, result.error()));
     return;
   }
-  store_.save_order(*order);
-  store_.save_request(*order, request.at(Tag::kClOrdId), order->new_terms.order_id);
+  store_.save_request(request.at(Tag::kClOrdId), order->key);
+  tracker_.update_order(*order);
 }
 
-AmendResult RequestHandler::cancel_order(const Message& request, Order& order) {
-  const auto result = client_.cancel_order({.order_id = order.terms.order_id});
-  if (!result && result.error() != SubmitError::kNotReady) {  // See resend_cancels.
-    return make_rejection(CancelRejectCode::kOther, convert_submit_error(result.error()).text);
-  }
-  order.cancel_client_order_id = request.at(Tag::kClOrdId);
-  return {};
-}
-
-AmendResult RequestHandler::replace_order(const Message& request, Order& order) {
-  auto entry = parse_order(request, store_.get_username());
+RequestHandler::AmendResult RequestHandler::replace_order(const Message& request, Order& order) {
+  const auto entry = check_order(request);
   if (!entry) {
     return make_rejection(CancelRejectCode::kOther, entry.error().text);
   }
-  entry->order_id = store_.allocate_order_id();
-  const auto result = client_.replace_order(
-      {order.terms.order_id, entry->order_id, entry->quantity, entry->price, entry->time_in_force});
-  if (!result) {
+  if (request.contains(Tag::kOrderCapacity) && order.capacity != 0 &&
+      entry->capacity != order.capacity) {
+    return make_rejection(CancelRejectCode::kOther,
+                          fmt::format("the order has OrderCapacity (528) {}", order.capacity));
+  }
+  OrderTerms terms = make_request_terms(request, *entry);
+  if (terms.price == order.terms.price && terms.time_in_force == order.terms.time_in_force &&
+      terms.quantity <= order.terms.quantity) {
+    terms.order_id = order.terms.order_id;  // See Order::has_pending_reduction.
+  } else if (const auto result =
+                 client_.replace_order({order.terms.order_id, entry->order_id, entry->quantity,
+                                        entry->price, entry->time_in_force})) {
+    store_.advance_order_id();
+  } else {
     return make_rejection(CancelRejectCode::kOther, convert_submit_error(result.error()).text);
   }
-  order.new_terms = make_terms(*entry, request.at(Tag::kClOrdId));
+  order.new_terms = std::move(terms);
   return {};
 }
 
-bool RequestHandler::resend_cancels() {
-  return std::ranges::all_of(store_.load_open_orders(), [&](const Order& order) {
-    return !order.has_pending_cancel() || client_.cancel_order({.order_id = order.terms.order_id});
-  });
+void RequestHandler::start_mass_cancel(const Message& request) {
+  if (const auto result = check_mass_cancel(request, expected_values_); !result) {
+    tracker_.send_answer(make_mass_cancel_reject(request, result.error()));
+    return;
+  }
+  store_.save_request(request.at(Tag::kClOrdId), 0);
+  store_.get_mass_cancel() = {make_mass_cancel_report(request, store_.allocate_identifier())};
 }
 
 }  // namespace kestrel::fix

@@ -1,34 +1,50 @@
 #pragma once
 
+#include <string>
+
 #include "client/client_session.h"
 #include "fix/order_tracker.h"
 
 namespace kestrel::fix {
 
-/// Validates one login's FIX requests, stores them, and submits them as OUCH requests.
+/// Validates one login's FIX requests, stores them, and submits them as OUCH requests. A request
+/// that it refuses leaves the stored orders and identifiers as they were.
 class RequestHandler {
  public:
-  RequestHandler(LoginStore& store, OrderTracker& tracker, ClientSession& client)
-      : store_{store}, tracker_{tracker}, client_{client} {}
+  /// `now` refers to the caller's current time. `currency` is that of all prices.
+  RequestHandler(LoginStore& store, OrderTracker& tracker, ClientSession& client,
+                 const WallTime& now, const std::string& currency)
+      : store_{store},
+        tracker_{tracker},
+        client_{client},
+        now_{now},
+        expected_values_{store.get_username(), currency} {}
 
   /// `request` satisfies the contract of SessionListener::on_fix_request.
   void on_request(const Message& request);
 
-  /// Submits the stored cancels, which `client` may not know. A cancel is idempotent. Returns
-  /// false if `client` refused one.
-  [[nodiscard]] bool resend_cancels();
-
  private:
+  using AmendResult = tl::expected<void, CancelRejection>;
+
+  void answer_status_request(const Message& request, const std::optional<Order>& order);
+  void answer_duplicate(const Message& request, const std::optional<Order>& order);
   void enter_order(const Message& request);
-  void answer_duplicate(const Message& request, const Order& order);
   /// Handles a cancel or a replace.
   void amend_order(const Message& request);
-  tl::expected<void, CancelRejection> cancel_order(const Message& request, Order& order);
-  tl::expected<void, CancelRejection> replace_order(const Message& request, Order& order);
+  AmendResult replace_order(const Message& request, Order& order);
+  void start_mass_cancel(const Message& request);
+
+  /// Returns the OUCH fields of a NewOrderSingle or replace that may be submitted now.
+  [[nodiscard]] tl::expected<ouch::EnterOrder, OrderRejection> check_order(const Message& request);
+  [[nodiscard]] OrderTerms make_request_terms(const Message& request,
+                                              const ouch::EnterOrder& entry) const;
+  [[nodiscard]] std::optional<Order> find_original_order(const Message& request);
 
   LoginStore& store_;
   OrderTracker& tracker_;
   ClientSession& client_;
+  const WallTime& now_;
+  ExpectedValues expected_values_;
 };
 
 }  // namespace kestrel::fix

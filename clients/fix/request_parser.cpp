@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/decimal.h"
+#include "fix/engine/session_engine.h"
 #include "wire/ouch.h"
 
 namespace kestrel::fix {
@@ -17,13 +18,41 @@ using SideCode = std::pair<std::string_view, Side>;
 constexpr SideCode kSideCodes[] = {
     {"1", Side::kBuy}, {"2", Side::kSell}, {"5", Side::kSellShort}, {"6", Side::kSellShortExempt}};
 
-/// Fields that change what, when or how an order executes, and so must not be ignored.
-constexpr std::pair<int, const char*> kUnsupportedFields[] = {
-    {18, "ExecInst"},        {65, "SymbolSfx"},          {99, "StopPx"},
-    {110, "MinQty"},         {111, "MaxFloor"},          {126, "ExpireTime"},
-    {152, "CashOrderQty"},   {168, "EffectiveTime"},     {210, "MaxShow"},
-    {211, "PegOffsetValue"}, {386, "NoTradingSessions"}, {388, "DiscretionInst"},
-    {432, "ExpireDate"},     {516, "OrderPercent"},      {847, "TargetStrategy"}};
+// A body field that none of the following lists names is rejected, because it could change what,
+// when or how the order executes or settles.
+
+/// The fields that the adapter acts on.
+constexpr int kInterpretedTags[] = {11, 37, 38, 40, 41, 44, 54, 55, 59, 528, 530};
+
+/// References, descriptions of the parties and the instrument, and notes for brokers.
+constexpr int kInformationalTags[] = {21,  22,  23,  48,  58,  60,  66,  77,  106, 107, 140, 229,
+                                      255, 348, 349, 350, 351, 354, 355, 376, 377, 427, 453, 454,
+                                      470, 471, 472, 526, 529, 543, 581, 582, 583, 635, 660};
+
+/// Fields with one value that describes what every order does anyway.
+using NeutralValue = std::pair<int, std::string_view>;
+constexpr NeutralValue kNeutralValues[] = {
+    {63, "0"},              // SettlType: regular.
+    {78, "0"},              // NoAllocs.
+    {81, "0"},              // ProcessCode: regular.
+    {100, kAdapterCompId},  // ExDestination.
+    {110, "0"},             // MinQty.
+    {114, "N"},             // LocateReqd.
+    {121, "N"},             // ForexReq.
+    {128, kAdapterCompId},  // DeliverToCompID.
+    {167, "CS"},            // SecurityType: common stock.
+    {207, kAdapterCompId},  // SecurityExchange.
+    {231, "1"},             // ContractMultiplier.
+    {232, "0"},             // NoStipulations.
+    {386, "0"},             // NoTradingSessions.
+    {423, "2"},             // PriceType: per unit.
+    {460, "5"},             // Product: equity.
+    {544, "1"},             // CashMargin: cash.
+    {711, "0"},             // NoUnderlyings.
+    {775, "0"},             // BookingType: regular.
+    {854, "0"},             // QtyType: units.
+    {864, "0"},             // NoEvents.
+};
 
 template <typename... Arguments>
 auto make_rejection(OrderRejectCode code, fmt::format_string<Arguments...> format,
@@ -43,21 +72,62 @@ std::string normalize_decimal(std::string text) {
   return text;
 }
 
-ParseResult<> check_instructions(const Message& request, const std::string& username) {
-  if (const std::string account = get_field(request, Tag::kAccount, username);
-      account != username) {
-    return make_rejection(kUnknownAccount, "Account (1) '{}' is not the username '{}'", account,
-                          username);
+/// Returns the only value that the field `tag` of `request` may have, if there is such a value.
+std::optional<std::string> find_expected_value(Tag tag, const Message& request,
+                                               const ExpectedValues& expected_values) {
+  switch (tag) {
+    case Tag::kAccount:
+      return expected_values.account;
+    case Tag::kCurrency:
+    case Tag::kSettlCurrency:
+      return expected_values.currency;
+    case Tag::kOrdType:
+      return "2";  // Limit.
+    case Tag::kTradeDate:
+      return request.at(Tag::kSendingTime).substr(0, std::string_view{"YYYYMMDD"}.size());
+    case Tag::kSecurityId:
+      if (get_field(request, Tag::kSecurityIdSource) == "8") {  // Exchange symbol.
+        return get_field(request, Tag::kSymbol);
+      }
+      return std::nullopt;
+    default:
+      const auto* entry =
+          std::ranges::find(kNeutralValues, static_cast<int>(tag), &NeutralValue::first);
+      return entry == std::end(kNeutralValues) ? std::nullopt
+                                               : std::optional{std::string{entry->second}};
   }
-  if (const std::string type = get_field(request, Tag::kOrdType); type != "2") {
-    return make_rejection(kUnsupportedCharacteristic, "OrdType (40) '{}' is not 2 (limit)", type);
-  }
-  for (const auto& [tag, name] : kUnsupportedFields) {
-    if (request.contains(Tag{tag})) {
-      return make_rejection(kUnsupportedCharacteristic, "{} ({}) is not supported", name, tag);
+}
+
+bool is_supported(Tag tag, const std::string& value) {
+  const bool is_share_code = tag == Tag::kCfiCode && value.starts_with("ES");  // ISO 10962.
+  return is_share_code || !is_body_field(tag) ||
+         std::ranges::count(kInterpretedTags, static_cast<int>(tag)) > 0 ||
+         std::ranges::count(kInformationalTags, static_cast<int>(tag)) > 0;
+}
+
+ParseResult<> check_fields(const Message& request, const ExpectedValues& expected_values) {
+  for (const auto& [tag, value] : request) {
+    const auto expected_value = find_expected_value(tag, request, expected_values);
+    if (expected_value && value != *expected_value) {
+      return make_rejection(tag == Tag::kAccount ? kUnknownAccount : kUnsupportedCharacteristic,
+                            "{} is '{}'; only '{}' is supported", describe_tag(tag), value,
+                            *expected_value);
+    }
+    if (!expected_value && !is_supported(tag, value)) {
+      return make_rejection(kUnsupportedCharacteristic, "{} is not supported", describe_tag(tag));
     }
   }
   return {};
+}
+
+ParseResult<Symbol> parse_symbol(const Message& request) {
+  const std::string text = get_field(request, Tag::kSymbol);
+  const auto symbol = pad_text<Symbol>(text);
+  if (!symbol || text.empty() || text.ends_with(' ')) {
+    return make_rejection(kUnknownSymbol, "Symbol (55) '{}' is not 1 to {} characters, unpadded",
+                          text, sizeof(Symbol));
+  }
+  return *symbol;
 }
 
 ParseResult<> parse_codes(const Message& request, ouch::EnterOrder& order) {
@@ -113,6 +183,8 @@ OrderRejectCode get_reject_code(RejectReason reason) {
     case RejectReason::kOrderNotionalLimit:
     case RejectReason::kOrderQuantityLimit:
       return kExceedsLimit;
+    case RejectReason::kExpired:
+      return kStaleOrder;
     default:
       return kOther;
   }
@@ -120,18 +192,35 @@ OrderRejectCode get_reject_code(RejectReason reason) {
 
 }  // namespace
 
-ParseResult<ouch::EnterOrder> parse_order(const Message& request, const std::string& username) {
-  const std::string symbol_text = get_field(request, Tag::kSymbol);
-  const auto symbol = pad_text<Symbol>(symbol_text);
-  if (!symbol) {
-    return make_rejection(kUnknownSymbol, "Symbol (55) '{}' exceeds {} characters", symbol_text,
-                          sizeof(Symbol));
-  }
+ParseResult<ouch::EnterOrder> parse_order(const Message& request,
+                                          const ExpectedValues& expected_values) {
+  const ParseResult<Symbol> symbol = parse_symbol(request);
+  KESTREL_RETURN_IF_ERROR(symbol);
   ouch::EnterOrder order{.symbol = *symbol};
-  KESTREL_RETURN_IF_ERROR(check_instructions(request, username));
+  KESTREL_RETURN_IF_ERROR(check_fields(request, expected_values));
   KESTREL_RETURN_IF_ERROR(parse_codes(request, order));
   KESTREL_RETURN_IF_ERROR(parse_amounts(request, order));
   return order;
+}
+
+tl::expected<void, MassCancelRejection> check_mass_cancel(const Message& request,
+                                                          const ExpectedValues& expected_values) {
+  const auto make_failure = [](MassCancelRejectCode code, std::string text) {
+    return tl::unexpected{MassCancelRejection{code, std::move(text)}};
+  };
+  const std::string& type = request.at(Tag::kMassCancelRequestType);
+  if (type == "1") {
+    if (const auto symbol = parse_symbol(request); !symbol) {
+      return make_failure(MassCancelRejectCode::kInvalidSecurity, symbol.error().text);
+    }
+  } else if (type != "7") {
+    return make_failure(MassCancelRejectCode::kNotSupported,
+                        fmt::format("MassCancelRequestType (530) '{}' is not 1 or 7", type));
+  }
+  if (const auto result = check_fields(request, expected_values); !result) {
+    return make_failure(MassCancelRejectCode::kOther, result.error().text);
+  }
+  return {};
 }
 
 std::string format_side(Side side) {

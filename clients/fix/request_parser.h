@@ -15,6 +15,7 @@ enum class OrderRejectCode : std::uint8_t {
   kExceedsLimit = 3,
   kUnknownOrder = 5,
   kDuplicateOrder = 6,
+  kStaleOrder = 8,
   kUnsupportedCharacteristic = 11,
   kIncorrectQuantity = 13,
   kUnknownAccount = 15,
@@ -26,10 +27,31 @@ struct OrderRejection {
   std::string text;
 };
 
-/// Validates a NewOrderSingle or OrderCancelReplaceRequest of the login `username`. The result has
-/// no ids. It is never malformed for OUCH, which would cancel the original of a replace.
+/// Values of MassCancelRejectReason (532).
+enum class MassCancelRejectCode : std::uint8_t {
+  kNotSupported = 0,
+  kInvalidSecurity = 1,
+  kOther = 99,
+};
+
+struct MassCancelRejection {
+  MassCancelRejectCode code;
+  std::string text;
+};
+
+/// The only values that a login's requests may have in these fields.
+struct ExpectedValues {
+  std::string account;
+  std::string currency;
+};
+
+/// Validates a NewOrderSingle or OrderCancelReplaceRequest. The result has no ids. It is never
+/// malformed for OUCH, which would cancel the original of a replace.
 [[nodiscard]] tl::expected<ouch::EnterOrder, OrderRejection> parse_order(
-    const Message& request, const std::string& username);
+    const Message& request, const ExpectedValues& expected_values);
+
+[[nodiscard]] tl::expected<void, MassCancelRejection> check_mass_cancel(
+    const Message& request, const ExpectedValues& expected_values);
 
 /// Returns the value of Side (54).
 [[nodiscard]] std::string format_side(Side side);

@@ -1,9 +1,21 @@
 #include "fix/session.h"
 
+#include <spdlog/spdlog.h>
+
+#include <cstdint>
+
+#include "wire/ouch.h"
+
 namespace kestrel::fix {
 namespace {
 
 constexpr std::size_t kReadSize = 64 << 10;
+constexpr int kMaxLoggedRefusalsPerSecond = 100;
+
+bool is_refusal(const Message& report) {
+  return report.contains(Tag::kOrdRejReason) || report.contains(Tag::kCxlRejReason) ||
+         report.contains(Tag::kMassCancelRejectReason);
+}
 
 }  // namespace
 
@@ -11,15 +23,17 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials, s
     : context_{context},
       output_{output},
       store_{context.database, std::string{trim_text(credentials.username)}, context.now.wall},
-      tracker_{store_, context.now.wall, [this](const Message& report) { send_report(report); }},
+      tracker_{store_, context.now.wall, *this},
       socket_{context.gateway_addresses},
-      client_{{.username = credentials.username,
-               .password = credentials.password,
-               .gateway_count = context.gateway_addresses.size()},
-              *this,
-              tracker_,
-              this},
-      request_handler_{store_, tracker_, client_} {
+      client_{
+          {.username = credentials.username,
+           .password = credentials.password,
+           .gateway_count = context.gateway_addresses.size(),
+           .max_output_bytes = SIZE_MAX},  // No cancel is refused; RequestHandler limits orders.
+          *this,
+          tracker_,
+          this},
+      request_handler_{store_, tracker_, client_, context.now.wall, context.currency} {
   if (const auto& cursor = store_.get_execution_cursor()) {
     client_.set_execution_cursor(0, *cursor);
   }
@@ -33,15 +47,22 @@ void Session::poll_gateway() {
   } else if (!input->empty()) {
     client_.on_data(*input, std::chrono::steady_clock::now());
   }
-  if (must_resend_cancels_ && is_ready()) {
-    must_resend_cancels_ = !request_handler_.resend_cancels();
+  if (!is_day_known_ && !is_day_requested_) {
+    is_day_requested_ = client_.query_balance().has_value();
   }
   client_.on_poll(context_.now.monotonic);
 }
 
+void Session::process_slice() {
+  tracker_.process_slice();
+  if (store_.may_have_expired_rows()) {
+    store_.delete_expired_rows();
+  }
+}
+
 void Session::save_state() {
   if (engine_) {
-    store_.save_counters(client_.get_execution_cursor(0));
+    store_.save_state();
   }
 }
 
@@ -56,20 +77,61 @@ void Session::on_fix_request(const Message& request) {
   request_handler_.on_request(request);
 }
 
+void Session::on_fix_refusal(const std::string& cause) {
+  context_.refusal_count.add();
+  if (context_.now.monotonic >= log_interval_end_) {
+    log_interval_end_ = context_.now.monotonic + 1s;
+    logged_refusal_count_ = 0;
+  }
+  if (++logged_refusal_count_ <= kMaxLoggedRefusalsPerSecond) {
+    spdlog::info("login {}: {:.300}", get_username(), cause);
+  }
+}
+
+void Session::on_fix_disconnect(const std::string& cause) {
+  is_disconnected_ = true;
+  spdlog::info("login {} is logged out: {:.200}", get_username(), cause);
+}
+
 void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginAccepted& /*login*/,
                                bool is_resumed) {
   is_authenticated_ = true;
-  must_resend_cancels_ = true;
   if (!is_resumed) {
     context_.recovery_count.add();
     tracker_.start_recovery();
   }
 }
 
+/// The client library passes on neither an end marker nor its trading day.
+void Session::on_report(Bytes message) {
+  // The library handles a message that cannot be decoded.
+  std::ignore = ouch::decode_report(message, [this]<typename Report>(const Report& report) {
+    if constexpr (std::is_same_v<Report, ouch::SystemEvent>) {
+      is_day_known_ = is_day_known_ && report.code != ouch::EventCode::kStartOfDay;
+    } else if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
+      is_day_known_ = true;
+      is_day_requested_ = false;
+      store_.set_trading_day(report.trading_day, report.next_order_id);
+      if (report.execution_cursor) {
+        tracker_.set_fence_cursor(*report.execution_cursor);
+      }
+    }
+  });
+}
+
+void Session::send_cancel(OrderId order_id, Quantity open_quantity) {
+  // The library refuses only a cancel of an order that the next recovery will restate.
+  std::ignore = client_.cancel_order({.order_id = order_id, .quantity = open_quantity});
+}
+
 void Session::send_report(const Message& report) {
   // Reports follow the recovery query, which is flushed after the engine has started.
   KESTREL_ASSERT(engine_, "login {} has a report before its logon", get_username());
   context_.report_count.add();
+  if (is_refusal(report)) {
+    on_fix_refusal(fmt::format("ClOrdID {:.64} was refused: {}", report.at(Tag::kClOrdId),
+                               report.at(Tag::kText)));
+  }
   engine_->send_message(report);
 }
 

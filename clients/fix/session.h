@@ -8,7 +8,7 @@ namespace kestrel::fix {
 
 /// Joins one FIX session to one OUCH session with the same credentials. It writes nothing to the
 /// database before `start_engine`, and nothing to a socket outside `flush_gateway_output`.
-class Session final : SessionListener, ClientTransport, ClientTap {
+class Session final : SessionListener, OrderTracker::Output, ClientTransport, ClientTap {
  public:
   /// Appends FIX output to `output`.
   Session(AdapterContext& context, const LogonCredentials& credentials, std::string& output);
@@ -21,6 +21,8 @@ class Session final : SessionListener, ClientTransport, ClientTap {
 
   /// Reads from the gateway and runs the OUCH session's timers.
   void poll_gateway();
+  /// Runs one slice of the work on stored orders. Requires an engine that has logged on.
+  void process_slice();
   /// Must precede each commit.
   void save_state();
   /// Must directly follow a commit.
@@ -28,7 +30,12 @@ class Session final : SessionListener, ClientTransport, ClientTap {
 
   [[nodiscard]] const std::string& get_username() const { return store_.get_username(); }
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
-  [[nodiscard]] bool is_ready() const { return client_.is_account_ready(0); }
+  [[nodiscard]] bool is_ready() const { return client_.is_account_ready(0) && is_day_known_; }
+  /// While this is true, the stored orders are behind the gateway's reports and requests must wait.
+  [[nodiscard]] bool is_catching_up() const { return tracker_.has_pending_work(); }
+  [[nodiscard]] bool has_pending_work() const {
+    return is_catching_up() || store_.may_have_expired_rows();
+  }
   [[nodiscard]] bool is_disconnected() const { return is_disconnected_; }
   [[nodiscard]] auto get_stop_reason() const { return client_.get_stop_reason(); }
   [[nodiscard]] pollfd get_poll_entry() const {
@@ -38,7 +45,11 @@ class Session final : SessionListener, ClientTransport, ClientTap {
  private:
   void on_fix_request(const Message& request) override;
   void on_fix_output(const std::string& text) override { output_ += text; }
-  void on_fix_disconnect() override { is_disconnected_ = true; }
+  void on_fix_refusal(const std::string& cause) override;
+  void on_fix_disconnect(const std::string& cause) override;
+
+  void send_report(const Message& report) override;
+  void send_cancel(OrderId order_id, Quantity open_quantity) override;
 
   void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
   std::size_t write(Bytes bytes) override { return is_flushing_ ? socket_.write(bytes) : 0; }
@@ -48,9 +59,7 @@ class Session final : SessionListener, ClientTransport, ClientTap {
                         bool is_resumed) override;
   void on_session_end() override {}
   void on_request(Bytes /*message*/) override {}
-  void on_report(Bytes /*message*/) override {}
-
-  void send_report(const Message& report);
+  void on_report(Bytes message) override;
 
   AdapterContext& context_;
   std::string& output_;
@@ -63,7 +72,10 @@ class Session final : SessionListener, ClientTransport, ClientTap {
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;
-  bool must_resend_cancels_ = false;
+  bool is_day_known_ = false;  // False from a start of day until an Account Query is answered.
+  bool is_day_requested_ = false;
+  MonotonicTime log_interval_end_;
+  int logged_refusal_count_ = 0;  // In that interval.
 };
 
 }  // namespace kestrel::fix

@@ -8,8 +8,9 @@ import signal
 
 import pytest
 
-from kestrel_client import parse_price
+from kestrel_client import SystemEvent, parse_price
 from support.cluster import run_kestrel
+from support.fix import format_time, log_on, make_order, make_status_request
 from support.session import LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.waiting import wait_for_value
 
@@ -38,6 +39,54 @@ def test_order_is_filled_replaced_and_canceled(fix_adapter, initiator):
     initiator.expect_message(ExecType=4, ClOrdID="d", Text="immediate_or_cancel")
 
 
+def test_size_reduction_keeps_its_priority(fix_adapter, initiator):
+    seller = open_session(fix_adapter.cluster, 2)
+    initiator.enter_order("a")
+    initiator.enter_order("later")
+    seller.execute_order(2, side="S")
+    initiator.expect_message(ExecType="F", ClOrdID="a")
+    for client_order_id, original_id in ["ba", "cb"]:  # The second changes nothing.
+        initiator.send_replace(client_order_id, original_id, OrderQty=6)
+        initiator.expect_message(ExecType=5, ClOrdID=client_order_id, OrigClOrdID=original_id,
+                                 OrderQty=6, CumQty=2, LeavesQty=4)
+    seller.enter_order(5, side="S")
+    initiator.expect_message(ExecType="F", ClOrdID="c", LastQty=4, OrdStatus=2)
+    initiator.expect_message(ExecType="F", ClOrdID="later", LastQty=1)
+
+
+def test_mass_cancel_selects_by_symbol_and_side(fix_adapter, initiator):
+    for client_order_id, fields in dict(
+            buy={}, sell=dict(Side=2, Price=101), short=dict(Side=5, Price=101),
+            other=dict(Symbol=SYMBOLS[1], Side=2)).items():
+        initiator.enter_order(client_order_id, **fields)
+    for request_type, fields, expected_reason in [
+            (3, {}, 0), (1, {}, 1), (1, dict(Symbol=SYMBOLS[0], SecurityType="OPT"), 99)]:
+        initiator.send_mass_cancel("refused", request_type, **fields)
+        initiator.expect_message(MsgType="r", MassCancelResponse=0,
+                                 MassCancelRejectReason=expected_reason)
+    for index, (request_type, fields, expected_ids) in enumerate([
+            (1, dict(Symbol=SYMBOLS[0], Side=2), {"sell", "short"}), (7, {}, {"buy", "other"}),
+            (7, {}, set())]):
+        initiator.send_mass_cancel(index, request_type, **fields)
+        initiator.expect_message(MsgType="r", ClOrdID=index, MassCancelResponse=request_type,
+                                 TotalAffectedOrders=len(expected_ids), **fields)
+        assert {initiator.expect_message(ExecType=4)["ClOrdID"]
+                for _ in expected_ids} == expected_ids
+    initiator.enter_order("new")
+    initiator.send_mass_cancel(1, 7, PossResend="Y")
+    initiator.expect_message(MsgType="r", MassCancelResponse=0)
+    initiator.log_out()
+    assert open_session(fix_adapter.cluster).restated_orders == {5: 10}
+
+
+def test_logins_share_no_identifiers(fix_adapter, initiator):
+    first_report = initiator.enter_order("a")
+    second_report = fix_adapter.start_initiator(2).wait_for_logon().enter_order("a")
+    for name in ["OrderID", "ExecID"]:
+        assert first_report[name].startswith("U00001-")
+        assert second_report[name].startswith("U00002-")
+
+
 def test_invalid_orders_get_specific_rejects(fix_adapter, initiator):
     for index, (fields, expected_code, expected_text) in enumerate([
         (dict(Symbol="NOSUCH"), 1, "unknown_symbol"),
@@ -46,24 +95,30 @@ def test_invalid_orders_get_specific_rejects(fix_adapter, initiator):
         (dict(OrdType=1), 11, "OrdType (40)"),
         (dict(TimeInForce=1), 11, "TimeInForce (59)"),
         (dict(ExecInst="G"), 11, "ExecInst (18)"),
+        (dict(SecurityType="OPT"), 11, "SecurityType (167)"),
+        (dict(Currency="EUR"), 11, "Currency (15)"),
         (dict(Side=8), 11, "Side (54)"),
         (dict(Account="2"), 15, "Account (1)"),
         (dict(Price=111), 99, "outside_price_band"),
         (dict(Price="100.001"), 99, "invalid_tick"),
         *((dict(OrderQty=value), 13, "OrderQty (38)")
-          for value in [None, 0, -1, 1.5, 10**6, 2**32 + 1, 10**30, "x"]),
+          for value in [None, 0, -1, 1.5, 10**6, 2**32 + 1, 10**30]),
         *((dict(Price=value), 99, "Price (44)")
-          for value in [None, 0, -100, "100.000000000000000001", "1e2", ".", 200000, 10**30]),
+          for value in [None, 0, -100, "100.000000000000000001", 200000, 10**30]),
     ]):
         initiator.send_order(index, **fields)
         report = initiator.expect_message(ClOrdID=index, ExecType=8, OrdRejReason=expected_code)
         assert expected_text in report["Text"]
-    initiator.send_order(None)
+        fix_adapter.wait_for_log_message(f"ClOrdID {index} was refused: {report['Text']}")
+    for fields, expected_tag in [(dict(ClOrdID=None), 11), (dict(Side="Z"), 54),
+                                 (dict(OrderQty="x"), 38), (dict(Price="1e2"), 44),
+                                 (dict(Price="."), 44)]:
+        initiator.send_order("malformed", **fields)
+        initiator.expect_message(MsgType=3, RefTagID=expected_tag)
+    initiator.send_order("symbol", Symbol=None)
     initiator.expect_message(MsgType="j", BusinessRejectReason=5)
-    initiator.send_order("list", MsgType="E")
+    initiator.send_message(dict(MsgType="M", ListID="list"))
     initiator.expect_message(MsgType="j", BusinessRejectReason=3)
-    initiator.send_order("side", Side="Z")
-    initiator.expect_message(MsgType=3, RefTagID=54)
     initiator.log_out()
     assert open_session(fix_adapter.cluster).restated_orders == {}
 
@@ -71,18 +126,21 @@ def test_invalid_orders_get_specific_rejects(fix_adapter, initiator):
 def test_refused_requests_leave_the_order_unchanged(initiator):
     initiator.enter_order("a")
     for index, fields in enumerate([dict(OrderQty=0), dict(OrderQty=10001), dict(Price=111),
-                                    dict(Side=2), dict(Symbol=SYMBOLS[1])]):
+                                    dict(Side=2), dict(Symbol=SYMBOLS[1]),
+                                    dict(OrderCapacity="P"), dict(OrderQty=5, MaxFloor=1)]):
         initiator.send_replace(index, "a", **fields)
         initiator.expect_message(MsgType=9, ClOrdID=index, OrigClOrdID="a", OrdStatus=0,
                                  CxlRejResponseTo=2, CxlRejReason=99)
     initiator.send_cancel("b", "unknown")
     initiator.expect_message(MsgType=9, CxlRejResponseTo=1, CxlRejReason=1, OrdStatus=8)
+    initiator.send_cancel("b", "a", OrderID="other")
+    initiator.expect_message(MsgType=9, CxlRejReason=1)
     initiator.send_cancel("a", "a")
     initiator.expect_message(MsgType=9, CxlRejReason=6)
     initiator.send_order("a")
     initiator.expect_message(ExecType=8, OrdRejReason=6, OrdStatus=0)
-    for fields in [dict(PossResend="Y"), dict(MsgType="H")]:
-        initiator.send_order("a", **fields)
+    for fields in [make_order("a", PossResend="Y"), make_status_request("a")]:
+        initiator.send_message(fields)
         initiator.expect_message(ExecType="I", OrdStatus=0, LeavesQty=10, Price="100.0000")
     initiator.send_cancel("c", "a")
     initiator.expect_message(ExecType=4)
@@ -112,8 +170,8 @@ def test_open_orders_are_restated_after_the_state_is_lost(fix_adapter, initiator
     initiator = fix_adapter.start_initiator(ResetOnLogon="Y")
     initiator.expect_message(ExecType="D", ClOrdID="OUCH-1", LeavesQty=10)
     initiator.send_cancel("b", "OUCH-1")
-    initiator.expect_message(ExecType=4, OrderID=1)
-    assert initiator.enter_order("c")["OrderID"] == "2"
+    initiator.expect_message(ExecType=4, OrderID="U00001-1")
+    assert initiator.enter_order("c")["OrderID"] == "U00001-2"
 
 
 def test_kill_switch_and_day_roll_are_reported(fix_adapter, initiator):
@@ -136,6 +194,34 @@ def test_kill_switch_and_day_roll_are_reported(fix_adapter, initiator):
     wait_for_value(send_probe_order, "market_closed")
     run_admin_command("day", "start")
     wait_for_value(send_probe_order, "accepted")
+    initiator.enter_order("a")
+    initiator.send_order("a")
+    initiator.expect_message(ExecType=8, OrdRejReason=6)
+
+
+def test_day_roll_while_the_adapter_is_down(fix_adapter):
+    connection = log_on(fix_adapter)
+    first_time = format_time(-1)
+    order_id = connection.enter_order("a")["OrderID"]
+    fix_adapter.stop_process()
+    seller = open_session(fix_adapter.cluster, 2)
+    seller.execute_order(4, side="S")
+    for command, expected_code in [("end", "E"), ("start", "S")]:
+        run_kestrel("day", command, "--config", fix_adapter.cluster.directory)
+        seller.expect_report(SystemEvent, code=expected_code)
+    fix_adapter.start_process()
+
+    connection = log_on(fix_adapter, connection.next_number + 1)
+    missing_number = connection.expect_message(MsgType=2)["BeginSeqNo"]
+    connection.expect_message(ExecType="F", OrderID=order_id, LastQty=4)
+    connection.expect_message(ExecType="C", OrderID=order_id, CumQty=4)
+    connection.resend_order("b", missing_number, first_time)
+    connection.expect_message(ExecType=8, ClOrdID="b", OrdRejReason=8)
+    connection.send_message(dict(PossResend="Y") | make_order("a"))
+    connection.expect_message(ExecType="I", OrderID=order_id, OrdStatus="C")
+    assert connection.enter_order("a")["OrderID"] != order_id
+    connection.send_message(make_order("c", MsgType="F", OrigClOrdID="a", OrdType=None, Price=None))
+    connection.expect_message(ExecType=4, CumQty=0)
 
 
 class SelfTradingClient:
@@ -197,6 +283,8 @@ class SelfTradingClient:
             self.trades.append(report)
         elif is_unsolicited:
             assert report["Text"] == "not_live_after_reconnect"
+        elif report.get("ExecType") == "D":  # One step of a reduction that a trade overtook.
+            assert report["OrdStatus"] == "E"
         else:
             assert report["ClOrdID"] in self._unanswered_ids, f"a second answer: {report}"
             self._unanswered_ids.remove(report["ClOrdID"])
@@ -207,6 +295,7 @@ class SelfTradingClient:
     def _check_execution_report(self, report):
         assert report["ExecID"] not in self._execution_ids
         self._execution_ids.add(report["ExecID"])
+        assert int(report["LeavesQty"]) in [0, int(report["OrderQty"]) - int(report["CumQty"])]
         if previous := self._last_reports.get(report["OrderID"]):
             assert int(report["CumQty"]) == int(previous["CumQty"]) + int(report.get("LastQty", 0))
         else:

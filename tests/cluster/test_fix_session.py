@@ -1,64 +1,18 @@
 """Logon, limits and startup errors of `kestrel-fix`, seen through a raw socket."""
 
 import contextlib
-import re
 import resource
 import shutil
-import socket
 import sqlite3
 import subprocess
 import time
 
 import pytest
 
-from support.fix import FIX_PORT, check_fields, format_fields, make_order, parse_message
-from support.session import get_credentials, open_session
+from support.cluster import kill_nodes
+from support.fix import RawConnection, format_time, log_on, make_order, make_status_request
+from support.session import open_session
 from support.waiting import TIMEOUT_SECONDS
-
-
-class RawConnection:
-    def __init__(self, adapter, next_number=1):
-        self.socket = socket.create_connection((adapter.host, FIX_PORT), TIMEOUT_SECONDS)
-        self.username, self.password = get_credentials(adapter.cluster, 1)
-        self.next_number = next_number
-        self._input = ""
-
-    def send_message(self, fields, suffix=""):
-        header = dict(MsgType=None, MsgSeqNum=self.next_number, SenderCompID=self.username,
-                      SendingTime=time.strftime("%Y%m%d-%H:%M:%S", time.gmtime()),
-                      TargetCompID="KESTREL")
-        self.next_number += 1
-        body = format_fields(header | fields, "\x01") + suffix
-        data = f"8=FIX.4.4\x019={len(body)}\x01{body}".encode()
-        self.socket.sendall(data + b"10=%03d\x01" % (sum(data) % 256))
-
-    def send_logon(self, **fields):
-        self.send_message(dict(MsgType="A", EncryptMethod=0, HeartBtInt=300, Username=self.username,
-                               Password=self.password) | fields)
-        return self
-
-    def receive_message(self):
-        """Return None if the adapter has closed the connection."""
-        while not (match := re.search("\x0110=...\x01", self._input)):
-            if not (data := self.socket.recv(1 << 16)):
-                return None
-            self._input += data.decode()
-        text, self._input = self._input[:match.end()], self._input[match.end():]
-        return parse_message(text)
-
-    def expect_message(self, **expected_fields):
-        return check_fields(self.receive_message(), expected_fields)
-
-    def log_out(self):
-        self.send_message(dict(MsgType=5))
-        self.expect_message(MsgType=5)
-        assert self.receive_message() is None
-
-
-def log_on(adapter, next_number=1, **expected_fields):
-    connection = RawConnection(adapter, next_number).send_logon()
-    connection.expect_message(MsgType="A", **expected_fields)
-    return connection
 
 
 def test_refused_logons_name_the_cause_and_change_nothing(fix_adapter):
@@ -73,13 +27,131 @@ def test_refused_logons_name_the_cause_and_change_nothing(fix_adapter):
         (dict(TargetCompID="OTHER"), "TargetCompID (56)"),
         (dict(HeartBtInt=0), "HeartBtInt (108)"),
         (dict(MsgType="D"), "MsgType (35)"),
+        (dict(SendingTime=format_time(-200)), "SendingTime (52)"),
+        (dict(EncryptMethod=1), "EncryptMethod (98)"),
+        (dict(MsgSeqNum=7), "MsgSeqNum (34)"),
+        (dict(TestMessageIndicator="Y"), "TestMessageIndicator (464)"),
+        (dict(Symbol="X"), "Symbol (55)"),
+        (dict(RawDataLength=10**9, RawData="x"), "RawData (96)"),
     ]:
         connection = RawConnection(fix_adapter).send_logon(ResetSeqNumFlag="Y", **fields)
         assert expected_text in connection.expect_message(MsgType=5)["Text"]
         assert connection.receive_message() is None
+        fix_adapter.wait_for_log_message(expected_text)
     connection = RawConnection(fix_adapter, next_number=3).send_logon(Password="wrong")
     assert connection.receive_message() is None
     log_on(fix_adapter, next_number=3, MsgSeqNum=3)
+
+
+def test_invalid_reset_within_a_session_keeps_the_stored_messages(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.send_logon(MsgSeqNum=1, ResetSeqNumFlag="Y", SendingTime=format_time(-200))
+    connection.expect_message(MsgType=5, MsgSeqNum=3)
+    connection = log_on(fix_adapter, 3, MsgSeqNum=4)
+    connection.send_message(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=2))
+    connection.expect_message(ClOrdID="a", PossDupFlag="Y")
+
+
+def test_failed_logons_are_throttled(fix_adapter):
+    start_time = time.monotonic()
+    for _ in range(7):
+        assert RawConnection(fix_adapter).send_logon(Password="wrong").receive_message() is None
+    assert time.monotonic() - start_time >= 2
+    log_on(fix_adapter)
+
+
+def test_messages_are_validated_against_the_dictionary(fix_adapter):
+    connection = log_on(fix_adapter)
+    for index, (suffix, expected_tag, expected_reason) in enumerate([
+        ("999=x|", 999, 0),
+        ("5000=x|", 5000, 0),
+        ("112=x|", 112, 2),
+        ("58=|", 58, 4),
+        ("21=4|", 21, 5),
+        ("126=20270101|", 126, 6),
+        ("55=SYM001|", 55, 13),
+        ("50=DESK|", 50, 14),
+        ("454=2|455=A|456=4|", 454, 16),
+        *((f"{length}355=abc|", 355, 6)
+          for length in ["", "354=2|", "354=-9|", "354=x|", "354=11|", f"354={2**31 - 1}|"]),
+    ]):
+        connection.send_message(make_order("a"), suffix.replace("|", "\x01"))
+        connection.expect_message(MsgType=3, RefSeqNum=index + 2, RefTagID=expected_tag,
+                                  SessionRejectReason=expected_reason)
+        fix_adapter.wait_for_log_message(f"message {index + 2} was rejected")
+    connection.send_message(dict(MsgType="*"))
+    connection.expect_message(MsgType=3, SessionRejectReason=11)
+    suffix = "454=2|455=A|456=4|455=B|456=1|354=9|355=|10=000|x|"
+    connection.send_message(make_order("a"), suffix.replace("|", "\x01"))
+    connection.expect_message(ExecType=0, ClOrdID="a")
+
+
+def test_answers_echo_references_and_reverse_the_route(fix_adapter):
+    connection = log_on(fix_adapter)
+    header = dict(OnBehalfOfCompID="FUND", SenderSubID="DESK")
+    route = dict(DeliverToCompID="FUND", TargetSubID="DESK")
+    references = dict(Account=connection.username, SecondaryClOrdID="s")
+    for fields, expected_fields in [
+        (make_order("a"), dict(ExecType=0)),
+        (make_order("b", OrdType=3, StopPx=99), dict(ExecType=8, OrdType=3, StopPx=99, OrderQty=10)),
+        (make_order("c", MsgType="G", OrigClOrdID="unknown"), dict(MsgType=9)),
+        (make_status_request("a", OrdStatusReqID="r"), dict(OrdStatusReqID="r", ExecID=0)),
+        (make_status_request("x", OrdStatusReqID="r"), dict(OrdStatusReqID="r", OrdRejReason=5)),
+    ]:
+        connection.send_message(header | fields | references)
+        connection.expect_message(**route, **references, **expected_fields)
+    connection.send_message(header | make_order("d", Symbol=None))
+    connection.expect_message(MsgType="j", BusinessRejectRefID="d", **route)
+
+
+def test_heartbeats_continue_while_a_request_is_held(fix_adapter):
+    connection = RawConnection(fix_adapter).send_logon(HeartBtInt=1)
+    connection.expect_message(MsgType="A")
+    connection.send_message(make_order("a"))
+    while connection.receive_message()["MsgType"] != "8":
+        connection.send_message(dict(MsgType=0))
+    kill_nodes(fix_adapter.cluster.gateways)
+    fix_adapter.wait_for_log_message("lost gateway")
+    connection.send_message(make_order("b"))
+    connection.send_message(dict(MsgType=1, TestReqID="held"))
+    test_ids = []
+    while (message := connection.receive_message())["MsgType"] in "01":
+        test_ids.append(message.get("TestReqID"))
+    assert message["Text"] == "unavailable"
+    assert "held" in test_ids and None in test_ids
+    connection.send_message(dict(MsgType=1, TestReqID="last"))
+    while (test_id := connection.receive_message().get("TestReqID")) != "last":
+        assert test_id != "held", "the TestRequest was answered twice"
+
+
+def test_long_resend_is_complete_and_precedes_new_messages(fix_adapter):
+    connection = log_on(fix_adapter)
+    order_count = 1500
+    for index in range(order_count):
+        connection.send_message(make_order(index, OrderQty=1))
+    for _ in range(order_count):
+        connection.expect_message(ExecType=0)
+    connection.send_message(dict(MsgType=2, BeginSeqNo=1, EndSeqNo=0))
+    connection.send_message(make_order("last"))
+    connection.expect_message(MsgType=4, MsgSeqNum=1, NewSeqNo=2)
+    for index in range(order_count):
+        connection.expect_message(MsgSeqNum=index + 2, ClOrdID=index, PossDupFlag="Y")
+    connection.expect_message(MsgSeqNum=order_count + 2, ClOrdID="last")
+
+
+def test_many_messages_behind_a_gap_are_each_processed_once(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.next_number += 1
+    order_count = 1000
+    for index in range(1, order_count):
+        connection.send_message(make_order(index, OrderQty=1))
+    connection.expect_message(MsgType=2, BeginSeqNo=2, EndSeqNo=0)
+    for index in range(order_count):
+        connection.resend_order(index, index + 2, OrderQty=1)
+    for index in range(order_count):
+        connection.expect_message(ExecType=0, ClOrdID=index)
+    connection.enter_order("last")
 
 
 def test_second_connection_does_not_disturb_the_first(fix_adapter):
@@ -106,19 +178,13 @@ def test_logout_during_a_gap_does_not_skip_the_missing_request(fix_adapter):
     log_on(fix_adapter, connection.next_number).expect_message(MsgType=2, BeginSeqNo=2)
 
 
-def resend_order(connection, client_order_id, number):
-    fields = dict(MsgSeqNum=number, PossDupFlag="Y", OrigSendingTime="20000101-00:00:00")
-    connection.send_message(fields | make_order(client_order_id))
-    connection.next_number -= 1
-
-
 def test_resent_order_that_never_arrived_is_entered(fix_adapter):
     connection = log_on(fix_adapter)
     connection.send_message(make_order("a"))
     connection.expect_message(ExecType=0)
     connection.log_out()
     connection = log_on(fix_adapter, connection.next_number + 1)
-    resend_order(connection, "b", connection.expect_message(MsgType=2)["BeginSeqNo"])
+    connection.resend_order("b", connection.expect_message(MsgType=2)["BeginSeqNo"])
     connection.expect_message(ExecType=0, ClOrdID="b")
 
 
@@ -138,7 +204,7 @@ def test_resend_makes_no_second_order_after_the_state_is_lost(fix_adapter, tmp_p
     connection = log_on(fix_adapter, connection.next_number)
     begin_number = connection.expect_message(MsgType=2)["BeginSeqNo"]
     assert connection.expect_message(ExecType="D", ClOrdID="OUCH-1")["ExecID"] != execution_id
-    resend_order(connection, "a", begin_number)
+    connection.resend_order("a", begin_number)
     assert "possible_duplicate" in connection.expect_message(ExecType=8, OrdRejReason=6)["Text"]
 
     fix_adapter.stop_process()
@@ -190,8 +256,8 @@ def test_state_that_is_in_use_or_of_another_version_is_refused(fix_adapter):
     fix_adapter.stop_process()
     path = fix_adapter.state_directory / "fix.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as database:
-        database.execute("PRAGMA user_version = 2")
-    assert "schema version is 2; expected 1" in read_startup_error()
+        database.execute("PRAGMA user_version = 3")
+    assert "schema version is 3; expected 2" in read_startup_error()
 
 
 def test_default_address_is_loopback(fix_adapter):

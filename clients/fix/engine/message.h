@@ -3,7 +3,8 @@
 #include <map>
 #include <string>
 
-// The headers of this directory are valid C++14 and C++20, and include nothing from QuickFIX.
+// Except for dictionary.h, the headers of this directory are valid C++14 and C++20, and include
+// nothing from QuickFIX.
 
 namespace kestrel {
 namespace fix {
@@ -14,10 +15,13 @@ enum class Tag : int {
   kBeginString = 8,
   kClOrdId = 11,
   kCumQty = 14,
+  kCurrency = 15,
   kExecId = 17,
+  kSecurityIdSource = 22,
   kLastPx = 31,
   kLastQty = 32,
   kLinesOfText = 33,
+  kMsgSeqNum = 34,
   kMsgType = 35,
   kOrderId = 37,
   kOrderQty = 38,
@@ -26,30 +30,62 @@ enum class Tag : int {
   kOrigClOrdId = 41,
   kPossDupFlag = 43,
   kPrice = 44,
+  kSecurityId = 48,
   kSenderCompId = 49,
+  kSenderSubId = 50,
+  kSendingTime = 52,
   kSide = 54,
   kSymbol = 55,
   kTargetCompId = 56,
+  kTargetSubId = 57,
   kText = 58,
   kTimeInForce = 59,
   kTransactTime = 60,
+  kTradeDate = 75,
   kPossResend = 97,
+  kEncryptMethod = 98,
+  kStopPx = 99,
   kCxlRejReason = 102,
   kOrdRejReason = 103,
   kHeartBtInt = 108,
+  kTestReqId = 112,
+  kOnBehalfOfCompId = 115,
+  kOnBehalfOfSubId = 116,
+  kSettlCurrency = 120,
+  kOrigSendingTime = 122,
+  kExpireTime = 126,
+  kDeliverToCompId = 128,
+  kDeliverToSubId = 129,
   kResetSeqNumFlag = 141,
+  kSenderLocationId = 142,
+  kTargetLocationId = 143,
+  kOnBehalfOfLocationId = 144,
+  kDeliverToLocationId = 145,
   kHeadline = 148,
   kExecType = 150,
   kLeavesQty = 151,
+  kCashOrderQty = 152,
   kExecRestatementReason = 378,
+  kExpireDate = 432,
   kCxlRejResponseTo = 434,
+  kCfiCode = 461,
+  kTestMessageIndicator = 464,
+  kOrderPercent = 516,
+  kSecondaryClOrdId = 526,
   kOrderCapacity = 528,
+  kMassCancelRequestType = 530,
+  kMassCancelResponse = 531,
+  kMassCancelRejectReason = 532,
+  kTotalAffectedOrders = 533,
   kUsername = 553,
   kPassword = 554,
+  kClOrdLinkId = 583,
+  kOrdStatusReqId = 790,
   kLastLiquidityInd = 851,
 };
 
-/// Header and body fields as text, so that no price passes through a floating-point type.
+/// Header and body fields as text, so that no price passes through a floating-point type. A
+/// repeating group appears only as its count.
 using Message = std::map<Tag, std::string>;
 
 /// Returns `default_value` if `message` has no field with `tag`.
@@ -58,6 +94,23 @@ inline std::string get_field(const Message& message, Tag tag,
   const auto entry = message.find(tag);
   return entry == message.end() ? default_value : entry->second;
 }
+
+// The functions below use the FIX 4.4 dictionary.
+
+/// Returns an empty message if `text` is malformed or has a wrong checksum.
+Message parse_message(const std::string& text);
+
+/// Returns whether `text` belongs to the session layer, as Logon and Heartbeat do.
+bool is_session_message(const std::string& text);
+
+/// Returns whether `tag` belongs to neither the standard header nor the trailer.
+bool is_body_field(Tag tag);
+
+/// Returns the optional header fields that route an answer back to the sender of `request`.
+Message reverse_route(const Message& request);
+
+/// Returns, for example, "Price (44)".
+std::string describe_tag(Tag tag);
 
 namespace message_type {
 constexpr const char* kExecutionReport = "8";
@@ -68,6 +121,8 @@ constexpr const char* kNewOrderSingle = "D";
 constexpr const char* kOrderCancelRequest = "F";
 constexpr const char* kOrderCancelReplaceRequest = "G";
 constexpr const char* kOrderStatusRequest = "H";
+constexpr const char* kOrderMassCancelRequest = "q";
+constexpr const char* kOrderMassCancelReport = "r";
 }  // namespace message_type
 
 }  // namespace fix

@@ -3,53 +3,108 @@
 #include <quickfix/Parser.h>
 #include <quickfix/Session.h>
 
+#include <algorithm>
+#include <chrono>
+#include <cstdlib>
+#include <set>
+#include <utility>
+
+#include "fix/engine/dictionary.h"
+
 namespace kestrel {
 namespace fix {
 namespace {
 
-Message convert_message(const FIX::Message& source) {
-  Message message;
-  const auto copy_fields = [&](const FIX::FieldMap& fields) {
-    for (const FIX::FieldBase& field : fields) {
-      message.emplace(static_cast<Tag>(field.getTag()), field.getString());
-    }
+constexpr int kMaxClockSkewSeconds = 120;
+constexpr int kMaxHeartbeatSeconds = 300;
+constexpr int kResendSliceSize = 512;
+constexpr int kMaxQueuedMessageCount = 256;
+
+std::string get_text(const FIX::FieldMap& fields, int tag) {
+  return fields.isSetField(tag) ? fields.getField(tag) : "";
+}
+
+/// Returns -1 if the field is absent or is not an integer.
+int get_number(const FIX::FieldMap& fields, int tag) {
+  int number = 0;
+  return FIX::IntConvertor::convert(get_text(fields, tag), number) ? number : -1;
+}
+
+std::string get_type(const FIX::Message& message) {
+  return get_text(message.getHeader(), FIX::FIELD::MsgType);
+}
+
+int get_sequence_number(const FIX::Message& message) {
+  return get_number(message.getHeader(), FIX::FIELD::MsgSeqNum);
+}
+
+/// Returns an empty string if `message` is valid.
+std::string find_dictionary_error(const FIX::Message& message) {
+  const auto describe_error = [](const auto& error) {
+    return describe_tag(static_cast<Tag>(error.field)) + ": " + error.type;
   };
-  copy_fields(source.getHeader());
-  copy_fields(source);
-  return message;
-}
-
-/// Returns, for each supported request type, the tags without which it cannot be answered.
-const std::map<std::string, std::vector<int>>& get_required_tags() {
-  using namespace FIX::FIELD;
-  static const std::map<std::string, std::vector<int>> required_tags{
-      {message_type::kNewOrderSingle, {ClOrdID, Side, Symbol}},
-      {message_type::kOrderCancelRequest, {ClOrdID, OrigClOrdID, Side, Symbol}},
-      {message_type::kOrderCancelReplaceRequest, {ClOrdID, OrigClOrdID, Side, Symbol}},
-      {message_type::kOrderStatusRequest, {ClOrdID, Side, Symbol}}};
-  return required_tags;
-}
-
-FIX::DataDictionary make_group_dictionary(std::initializer_list<int> tags) {
-  FIX::DataDictionary dictionary;
-  for (const int tag : tags) {
-    dictionary.addField(tag);
+  try {
+    get_dictionary()->validate(message);
+    return "";
+  } catch (const FIX::RequiredTagMissing& error) {
+    return describe_error(error);
+  } catch (const FIX::InvalidTagNumber& error) {
+    return describe_error(error);
+  } catch (const FIX::TagNotDefinedForMessage& error) {
+    return describe_error(error);
+  } catch (const FIX::IncorrectDataFormat& error) {
+    return describe_error(error);
+  } catch (const FIX::IncorrectTagValue& error) {
+    return describe_error(error);
+  } catch (const FIX::NoTagValue& error) {
+    return describe_error(error);
+  } catch (const FIX::Exception& error) {
+    return error.what();
   }
-  return dictionary;
 }
 
-/// Declares the Parties group, whose second entry would otherwise be rejected as a repeated tag.
+/// QuickFIX obeys ResetSeqNumFlag before it checks the rest of a Logon, so this precedes it.
+std::string find_logon_error(const FIX::Message& logon) {
+  const Message fields = convert_message(logon);
+  const auto describe_error = [&](Tag tag, const std::string& expected_value) {
+    return describe_tag(tag) + " is '" + get_field(fields, tag) + "'; expected " + expected_value;
+  };
+  const std::pair<Tag, const char*> expected_fields[] = {{Tag::kBeginString, kBeginString},
+                                                         {Tag::kMsgType, message_type::kLogon},
+                                                         {Tag::kTargetCompId, kAdapterCompId},
+                                                         {Tag::kEncryptMethod, "0"}};
+  for (const auto& field : expected_fields) {
+    if (get_field(fields, field.first) != field.second) {
+      return describe_error(field.first, field.second);
+    }
+  }
+  std::string error = find_dictionary_error(logon);
+  if (!error.empty()) {
+    return error;
+  }
+  // Without heartbeats, a dead connection would block its login indefinitely.
+  const int interval = get_number(logon, FIX::FIELD::HeartBtInt);
+  if (interval < 1 || interval > kMaxHeartbeatSeconds) {
+    return describe_error(Tag::kHeartBtInt, "1 to " + std::to_string(kMaxHeartbeatSeconds));
+  }
+  // A margin of two seconds keeps QuickFIX's own check, which follows the reset, from failing.
+  const FIX::UtcTimeStamp now;
+  const auto time = FIX::UtcTimeStampConvertor::convert(get_field(fields, Tag::kSendingTime));
+  if (std::abs(now.getTimeT() - time.getTimeT()) > kMaxClockSkewSeconds - 2) {
+    return describe_error(Tag::kSendingTime, "about " + FIX::UtcTimeStampConvertor::convert(now));
+  }
+  if (get_field(fields, Tag::kResetSeqNumFlag) == "Y" && get_sequence_number(logon) != 1) {
+    return describe_error(Tag::kMsgSeqNum, "1 with ResetSeqNumFlag");
+  }
+  if (get_field(fields, Tag::kTestMessageIndicator) == "Y") {
+    return describe_error(Tag::kTestMessageIndicator, "N, because every order is real");
+  }
+  return "";
+}
+
 FIX::DataDictionaryProvider make_dictionary_provider() {
-  using namespace FIX::FIELD;
-  const auto dictionary = std::make_shared<FIX::DataDictionary>();
-  for (const auto& request : get_required_tags()) {
-    auto parties = make_group_dictionary({PartyID, PartyIDSource, PartyRole, NoPartySubIDs});
-    parties.addGroup(request.first, NoPartySubIDs, PartySubID,
-                     make_group_dictionary({PartySubID, PartySubIDType}));
-    dictionary->addGroup(request.first, NoPartyIDs, PartyID, parties);
-  }
   FIX::DataDictionaryProvider provider;
-  provider.addTransportDataDictionary(FIX::BeginString{kBeginString}, dictionary);
+  provider.addTransportDataDictionary(FIX::BeginString{kBeginString}, get_dictionary());
   return provider;
 }
 
@@ -96,55 +151,21 @@ class StoreBridge final : public FIX::MessageStore, public FIX::MessageStoreFact
   SequenceNumbers& numbers_;
 };
 
-class ListenerBridge final : public FIX::NullApplication, public FIX::Responder {
+/// Keeps QuickFIX's last two events. The one before a disconnect is its cause.
+class EventLog final : public FIX::NullLog, public FIX::LogFactory {
  public:
-  ListenerBridge(SessionListener& listener, SequenceNumbers& numbers)
-      : listener_{listener}, numbers_{numbers} {}
+  FIX::Log* create() override { return this; }
+  FIX::Log* create(const FIX::SessionID&) override { return this; }
+  void destroy(FIX::Log*) override {}
 
-  bool send(const std::string& text) override {
-    listener_.on_fix_output(text);
-    return true;
+  void onEvent(const std::string& event) override {
+    previous_event_ = std::exchange(last_event_, event);
   }
-  void disconnect() override { listener_.on_fix_disconnect(); }
-
-  /// QuickFIX counts a Logout or Reject even if it is out of sequence, which would skip a request
-  /// that has yet to be resent. This cancels that increment.
-  void fromAdmin(const FIX::Message& message,
-                 const FIX::SessionID&) throw(FIX::FieldNotFound,
-                                              FIX::IncorrectDataFormat) override {
-    const std::string& type = message.getHeader().getField(FIX::FIELD::MsgType);
-    FIX::MsgSeqNum number;
-    message.getHeader().getField(number);
-    if ((type == FIX::MsgType_Logout || type == FIX::MsgType_Reject) &&
-        number.getValue() != numbers_.next_inbound) {
-      --numbers_.next_inbound;
-    }
-  }
-
-  /// QuickFIX turns each exception into a Reject or a BusinessMessageReject.
-  void fromApp(const FIX::Message& message,
-               const FIX::SessionID&) throw(FIX::FieldNotFound, FIX::IncorrectTagValue,
-                                            FIX::UnsupportedMessageType) override {
-    const auto entry = get_required_tags().find(message.getHeader().getField(FIX::FIELD::MsgType));
-    if (entry == get_required_tags().end()) {
-      throw FIX::UnsupportedMessageType{};
-    }
-    for (const int tag : entry->second) {
-      if (!message.isSetField(tag)) {
-        throw FIX::FieldNotFound{tag};
-      }
-    }
-    // An ExecutionReport echoes Side, so it must be a value that FIX 4.4 defines.
-    const std::string& side = message.getField(FIX::FIELD::Side);
-    if (side.size() != 1 || side.find_first_of("123456789ABCDEFG") != 0) {
-      throw FIX::IncorrectTagValue{FIX::FIELD::Side};
-    }
-    listener_.on_fix_request(convert_message(message));
-  }
+  const std::string& get_previous_event() const { return previous_event_; }
 
  private:
-  SessionListener& listener_;
-  SequenceNumbers& numbers_;
+  std::string last_event_;
+  std::string previous_event_;
 };
 
 }  // namespace
@@ -166,16 +187,12 @@ bool MessageFramer::split_messages(const std::string& input, std::vector<std::st
   }
 }
 
-Message parse_message(const std::string& text) {
+std::string find_logon_error(const std::string& text) {
   try {
-    return convert_message(FIX::Message{text});
+    return find_logon_error(decode_message(text).message);
   } catch (const FIX::InvalidMessage&) {
-    return {};
+    return "the first message is malformed or has a wrong CheckSum (10)";
   }
-}
-
-bool is_session_message(const std::string& text) {
-  return FIX::Message::isAdminMsgType(get_field(parse_message(text), Tag::kMsgType));
 }
 
 std::string format_logon_refusal(const std::string& target_comp_id, const std::string& reason) {
@@ -188,28 +205,256 @@ std::string format_logon_refusal(const std::string& target_comp_id, const std::s
   return logout.toString();
 }
 
-class SessionEngine::Implementation {
+class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder {
  public:
   Implementation(const FIX::SessionID& id, SessionStore& store, SessionListener& listener)
       : store_{store},
-        listener_{listener, store.get_sequence_numbers()},
-        session_{listener_,
+        numbers_{store.get_sequence_numbers()},
+        listener_{listener},
+        session_{*this,
                  store_,
                  id,
                  make_dictionary_provider(),
                  make_unbounded_time_range(),
                  kAcceptorHeartbeatInterval,
-                 nullptr} {
-    session_.setResponder(&listener_);
+                 &event_log_} {
+    session_.setMaxLatency(kMaxClockSkewSeconds);
+    session_.setResponder(this);
   }
 
   FIX::Session& get_session() { return session_; }
+  bool is_resending() const { return next_resend_number_ != 0; }
+
+  void on_message(const std::string& text) {
+    try {
+      DecodedMessage decoded = decode_message(text);
+      invalid_data_tag_ = decoded.invalid_data_tag;
+      process_message(decoded.message);
+    } catch (const FIX::InvalidMessage& error) {
+      // FIX ignores a garbled message; the next one reveals the gap.
+      listener_.on_fix_refusal("a garbled message was ignored: " + error.detail);
+    } catch (const FIX::Exception& error) {
+      send_logout(error.what());
+    }
+    invalid_data_tag_ = 0;
+  }
+
+  void on_held_message(const Message& message) {
+    if (get_field(message, Tag::kMsgType) == FIX::MsgType_TestRequest &&
+        !get_field(message, Tag::kTestReqId).empty()) {
+      answered_test_numbers_.insert(get_field(message, Tag::kMsgSeqNum));
+      send_message({{Tag::kMsgType, FIX::MsgType_Heartbeat}, *message.find(Tag::kTestReqId)});
+    }
+  }
+
+  void send_due_heartbeat() {
+    if (std::chrono::steady_clock::now() - last_output_time_ >= heartbeat_interval_) {
+      send_message({{Tag::kMsgType, FIX::MsgType_Heartbeat}});
+    }
+  }
+
+  /// Repeats the client's request for the next range. A MsgSeqNum of 0 uses no sequence number.
+  void resend_next_slice() {
+    FIX::Message request = resend_request_;
+    request.getHeader().setField(FIX::MsgSeqNum{0});
+    request.getHeader().setField(FIX::SendingTime{});
+    request.setField(FIX::BeginSeqNo{std::exchange(next_resend_number_, 0)});
+    process_resend_request(request);
+    if (!is_resending()) {
+      finish_resend();
+    }
+  }
+
+  void send_message(const Message& message) {
+    FIX::Message output;
+    for (const auto& field : message) {
+      FIX::FieldMap& body = output;
+      FIX::FieldMap& section = is_body_field(field.first) ? body : output.getHeader();
+      section.setField(static_cast<int>(field.first), field.second);
+    }
+    session_.send(output);
+  }
+
+  void send_logout(const std::string& reason) {
+    finish_resend();
+    send_message({{Tag::kMsgType, FIX::MsgType_Logout}, {Tag::kText, reason}});
+    session_.disconnect();
+  }
 
  private:
   static constexpr int kAcceptorHeartbeatInterval = 0;  // Taken from the client's Logon.
 
+  void process_message(FIX::Message& message) {
+    const std::string type = get_type(message);
+    const int number = get_sequence_number(message);
+    if (number < 0) {
+      send_logout("MsgSeqNum (34) is missing or malformed");
+    } else if (type == FIX::MsgType_Logon) {
+      process_logon(message);
+    } else if (type == FIX::MsgType_ResendRequest) {
+      process_resend_request(message);
+    } else if (type == FIX::MsgType_Logout || type == FIX::MsgType_SequenceReset ||
+               !is_beyond_queue(number)) {
+      if (type == FIX::MsgType_TestRequest &&
+          answered_test_numbers_.erase(get_text(message.getHeader(), FIX::FIELD::MsgSeqNum)) > 0) {
+        message.getHeader().setField(FIX::MsgType{FIX::MsgType_Heartbeat});
+      }
+      session_.next(message, FIX::UtcTimeStamp{});
+    }
+  }
+
+  /// QuickFIX would queue every message behind a gap, and later process them all in one call. Its
+  /// ResendRequest has no upper bound, so the client resends those that are dropped instead.
+  bool is_beyond_queue(int number) const {
+    return numbers_.next_inbound == requested_number_ &&
+           number - numbers_.next_inbound > kMaxQueuedMessageCount;
+  }
+
+  void process_logon(const FIX::Message& logon) {
+    std::string error = find_logon_error(logon);
+    const std::string& client_comp_id = session_.getSessionID().getTargetCompID();
+    if (error.empty() && get_text(logon.getHeader(), FIX::FIELD::SenderCompID) != client_comp_id) {
+      error = "SenderCompID (49) is not " + client_comp_id;
+    }
+    if (!error.empty()) {
+      send_logout(error);
+      return;
+    }
+    heartbeat_interval_ = std::chrono::seconds{get_number(logon, FIX::FIELD::HeartBtInt)};
+    requested_number_ = 0;
+    session_.next(logon, FIX::UtcTimeStamp{});
+  }
+
+  /// Passes on a request for at most one slice, and keeps the rest of a valid request.
+  void process_resend_request(FIX::Message& request) {
+    const int first_number = std::max(get_number(request, FIX::FIELD::BeginSeqNo), 1);
+    const int end_number = get_number(request, FIX::FIELD::EndSeqNo);
+    const int last_number = end_number == 0 ? numbers_.next_outbound - 1
+                                            : std::min(end_number, numbers_.next_outbound - 1);
+    const bool is_sliced =
+        last_number >= first_number && last_number - first_number >= kResendSliceSize;
+    if (is_sliced) {
+      resend_request_ = request;
+      resend_request_.setField(FIX::EndSeqNo{last_number});
+      request.setField(FIX::EndSeqNo{first_number + kResendSliceSize - 1});
+    }
+    is_resend_request_valid_ = false;
+    session_.next(request, FIX::UtcTimeStamp{});
+    if (is_sliced && is_resend_request_valid_) {
+      next_resend_number_ = first_number + kResendSliceSize;
+    }
+  }
+
+  void finish_resend() {
+    next_resend_number_ = 0;
+    listener_.on_fix_output(std::exchange(deferred_output_, {}));
+  }
+
+  bool send(const std::string& text) override {
+    last_output_time_ = std::chrono::steady_clock::now();
+    if (is_resending()) {
+      deferred_output_ += text;
+    } else {
+      listener_.on_fix_output(text);
+    }
+    return true;
+  }
+
+  void disconnect() override {
+    listener_.on_fix_disconnect(logout_text_.empty() ? event_log_.get_previous_event()
+                                                     : logout_text_);
+  }
+
+  void onLogon(const FIX::SessionID&) override { logout_text_.clear(); }
+
+  void toAdmin(FIX::Message& message, const FIX::SessionID&) override {
+    const std::string type = get_type(message);
+    if (type == FIX::MsgType_ResendRequest) {
+      requested_number_ = numbers_.next_inbound;
+    } else if (type == FIX::MsgType_Logout && message.isSetField(FIX::FIELD::Text)) {
+      logout_text_ = message.getField(FIX::FIELD::Text);
+    } else if (type == FIX::MsgType_Reject) {
+      if (invalid_data_tag_ != 0) {
+        message.setField(FIX::RefTagID{std::exchange(invalid_data_tag_, 0)});
+        message.setField(
+            FIX::SessionRejectReason{FIX::SessionRejectReason_INCORRECT_DATA_FORMAT_FOR_VALUE});
+        message.setField(FIX::Text{"A data field must directly follow its correct length"});
+      }
+      report_refusal(message);
+    }
+  }
+
+  void toApp(FIX::Message& message, const FIX::SessionID&) noexcept override {
+    if (get_type(message) == FIX::MsgType_BusinessMessageReject &&
+        !message.getHeader().isSetField(FIX::FIELD::PossDupFlag)) {
+      for (const auto& field : reverse_route(convert_message(refused_request_))) {
+        message.getHeader().setField(static_cast<int>(field.first), field.second);
+      }
+      if (refused_request_.isSetField(FIX::FIELD::ClOrdID)) {
+        message.setField(FIX::BusinessRejectRefID{refused_request_.getField(FIX::FIELD::ClOrdID)});
+      }
+      report_refusal(message);
+    }
+  }
+
+  void report_refusal(const FIX::Message& reject) {
+    const int tag = get_number(reject, FIX::FIELD::RefTagID);
+    listener_.on_fix_refusal("message " + get_text(reject, FIX::FIELD::RefSeqNum) +
+                             " was rejected: " + get_text(reject, FIX::FIELD::Text) +
+                             (tag < 0 ? "" : ": " + describe_tag(static_cast<Tag>(tag))));
+  }
+
+  /// QuickFIX counts a Logout or Reject even if it is out of sequence, which would skip a request
+  /// that has yet to be resent. This cancels that increment.
+  void fromAdmin(const FIX::Message& message, const FIX::SessionID&) noexcept override {
+    const std::string type = get_type(message);
+    if (type == FIX::MsgType_ResendRequest) {
+      is_resend_request_valid_ = true;
+    } else if ((type == FIX::MsgType_Logout || type == FIX::MsgType_Reject) &&
+               get_sequence_number(message) != numbers_.next_inbound) {
+      --numbers_.next_inbound;
+    }
+  }
+
+  /// QuickFIX turns each exception into a BusinessMessageReject.
+  void fromApp(const FIX::Message& message,
+               const FIX::SessionID&) throw(FIX::FieldNotFound,
+                                            FIX::UnsupportedMessageType) override {
+    using namespace message_type;
+    const std::string type = get_type(message);
+    const bool names_order = type == kNewOrderSingle || type == kOrderCancelRequest ||
+                             type == kOrderCancelReplaceRequest || type == kOrderStatusRequest;
+    if (names_order ? message.isSetField(FIX::FIELD::Symbol) : type == kOrderMassCancelRequest) {
+      listener_.on_fix_request(convert_message(message));
+      return;
+    }
+    refused_request_ = message;
+    if (names_order) {
+      throw FIX::FieldNotFound{FIX::FIELD::Symbol};
+    }
+    throw FIX::UnsupportedMessageType{};
+  }
+
   StoreBridge store_;
-  ListenerBridge listener_;
+  SequenceNumbers& numbers_;
+  SessionListener& listener_;
+  EventLog event_log_;
+
+  std::chrono::seconds heartbeat_interval_{};
+  std::chrono::steady_clock::time_point last_output_time_;
+  std::set<std::string> answered_test_numbers_;  // Of held TestRequests.
+  int requested_number_ = 0;                     // The BeginSeqNo of the last ResendRequest sent.
+
+  FIX::Message resend_request_;
+  int next_resend_number_ = 0;  // 0 outside a sliced resend, and while a slice is being sent.
+  std::string deferred_output_;
+
+  // Passed between a call to session_ and its callbacks.
+  int invalid_data_tag_ = 0;
+  bool is_resend_request_valid_ = false;
+  FIX::Message refused_request_;
+  std::string logout_text_;
+
   FIX::Session session_;
 };
 
@@ -220,15 +465,7 @@ SessionEngine::SessionEngine(const std::string& client_comp_id, SessionStore& st
 
 SessionEngine::~SessionEngine() = default;
 
-void SessionEngine::on_message(const std::string& text) {
-  try {
-    implementation_->get_session().next(text, FIX::UtcTimeStamp{});
-  } catch (const FIX::InvalidMessage&) {
-    return;  // FIX ignores a garbled message; the next one reveals the gap.
-  } catch (const FIX::Exception& error) {
-    send_logout(error.what());
-  }
-}
+void SessionEngine::on_message(const std::string& text) { implementation_->on_message(text); }
 
 void SessionEngine::on_poll() {
   try {
@@ -238,22 +475,23 @@ void SessionEngine::on_poll() {
   }
 }
 
+void SessionEngine::on_held_message(const std::string& text) {
+  if (is_session_message(text)) {
+    implementation_->on_held_message(parse_message(text));
+  }
+}
+
+void SessionEngine::send_due_heartbeat() { implementation_->send_due_heartbeat(); }
+
+bool SessionEngine::is_resending() const { return implementation_->is_resending(); }
+
+void SessionEngine::resend_next_slice() { implementation_->resend_next_slice(); }
+
 bool SessionEngine::is_logged_on() const { return implementation_->get_session().isLoggedOn(); }
 
-void SessionEngine::send_message(const Message& message) {
-  FIX::Message output;
-  for (const auto& field : message) {
-    FIX::FieldMap& body = output;
-    FIX::FieldMap& section = field.first == Tag::kMsgType ? output.getHeader() : body;
-    section.setField(static_cast<int>(field.first), field.second);
-  }
-  implementation_->get_session().send(output);
-}
+void SessionEngine::send_message(const Message& message) { implementation_->send_message(message); }
 
-void SessionEngine::send_logout(const std::string& reason) {
-  send_message({{Tag::kMsgType, FIX::MsgType_Logout}, {Tag::kText, reason}});
-  implementation_->get_session().disconnect();
-}
+void SessionEngine::send_logout(const std::string& reason) { implementation_->send_logout(reason); }
 
 }  // namespace fix
 }  // namespace kestrel

@@ -15,6 +15,10 @@ constexpr const char* kAdapterCompId = "KESTREL";
 struct SequenceNumbers {
   int next_outbound = 1;
   int next_inbound = 1;
+
+  bool operator==(const SequenceNumbers& other) const {
+    return next_outbound == other.next_outbound && next_inbound == other.next_inbound;
+  }
 };
 
 /// The persistent state of one FIX session. No method throws.
@@ -33,10 +37,13 @@ class SessionListener {
  public:
   virtual ~SessionListener() = default;
 
-  /// Receives each request once, in sequence. It has a supported type and its identifying fields.
+  /// Receives each request once, in sequence. It is valid by the FIX 4.4 dictionary and has a
+  /// supported type. Unless it is a mass cancel, it has Symbol.
   virtual void on_fix_request(const Message& request) = 0;
   virtual void on_fix_output(const std::string& text) = 0;
-  virtual void on_fix_disconnect() = 0;
+  /// A message was ignored, or answered with a Reject or a BusinessMessageReject.
+  virtual void on_fix_refusal(const std::string& cause) = 0;
+  virtual void on_fix_disconnect(const std::string& cause) = 0;
 };
 
 /// Splits a byte stream into FIX messages.
@@ -53,11 +60,8 @@ class MessageFramer {
   std::unique_ptr<Implementation> implementation_;
 };
 
-/// Returns an empty message if `text` is malformed or has a wrong checksum.
-Message parse_message(const std::string& text);
-
-/// Returns whether `text` belongs to the session layer, as Logon and Heartbeat do.
-bool is_session_message(const std::string& text);
+/// Returns why `text` is not an acceptable Logon, or an empty string. It checks no credentials.
+std::string find_logon_error(const std::string& text);
 
 /// Returns a Logout that belongs to no session, and so uses none of its sequence numbers.
 std::string format_logon_refusal(const std::string& target_comp_id, const std::string& reason);
@@ -69,8 +73,21 @@ class SessionEngine {
   SessionEngine(const std::string& client_comp_id, SessionStore& store, SessionListener& listener);
   ~SessionEngine();
 
+  /// Requires that no resend is in progress.
   void on_message(const std::string& text);
+  /// Runs the timers, which treat a lack of calls to on_message as the client's silence.
   void on_poll();
+
+  // While the caller holds input back, it calls these instead of on_poll.
+
+  /// Answers `text` if it is a TestRequest. The caller still passes it to on_message later.
+  void on_held_message(const std::string& text);
+  void send_due_heartbeat();
+
+  /// A long resend proceeds in slices, and new output follows the last one.
+  bool is_resending() const;
+  void resend_next_slice();
+
   /// Stores `message` for resending, and outputs it if the client is logged on.
   void send_message(const Message& message);
   /// Also disconnects.

@@ -21,6 +21,7 @@ struct Options {
   std::uint16_t port = 9878;
   std::uint16_t http_port = 0;
   std::string name = "fix";
+  std::string currency = "USD";
   /// Cuts an order's median round trip from 1.8 to 1.0 ms, but raises p99 and gains no throughput.
   /// Off because a power loss can then repeat reports. Turn it on only in test environments. See
   /// journal/fix-adapter.md.
@@ -30,7 +31,7 @@ struct Options {
 std::atomic<bool> is_stop_requested{false};
 
 Result<> serve_clients(AdapterContext& context, TcpServer& server) {
-  Adapter adapter{context, server};
+  Adapter adapter{context, server, [&](ConnectionId id) { return server.get_peer_address(id); }};
   context.metrics.set_state("ready", true);
   spdlog::info("listening on {}", format_socket_address(server.get_address()));
   while (!is_stop_requested) {
@@ -56,7 +57,7 @@ Result<> run_adapter(const Options& options) {
   KESTREL_RETURN_IF_ERROR(database);
 
   const JsonLogging logging{options.name};
-  AdapterContext context{**database, *gateway_addresses, metrics};
+  AdapterContext context{**database, *gateway_addresses, options.currency, metrics};
   HttpServer http_server;
   if (options.http_port != 0) {
     add_status_routes(http_server.get_router(), {options.name, "fix"}, metrics);
@@ -76,6 +77,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--port", options.port, "FIX port; 0 selects a free one")->capture_default_str();
   app.add_option("--http-port", options.http_port, "Serve /health, /status and /metrics");
   app.add_option("--name", options.name, "Node name in logs and metrics")->capture_default_str();
+  app.add_option("--currency", options.currency, "The only Currency (15) that orders may name")
+      ->capture_default_str();
   app.add_flag("--no-fsync", options.is_fsync_disabled,
                "For test environments: a power loss can then lose recent state and repeat reports");
 }

@@ -1,25 +1,23 @@
-"""Runs `kestrel-fix` and QuickFIX initiators."""
+"""Runs `kestrel-fix` and its clients: QuickFIX initiators and raw sockets."""
 
 import collections
 import json
 import queue
+import re
 import signal
+import socket
 import subprocess
 import threading
 import time
+from xml.etree import ElementTree
 
-from .cluster import BUILD_DIRECTORY
+from .cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
 from .session import SYMBOLS, get_credentials
 from .waiting import TIMEOUT_SECONDS, Deadline, wait_until
 
-TAGS = dict(
-    Account=1, AvgPx=6, BeginSeqNo=7, ClOrdID=11, CumQty=14, ExecID=17, ExecInst=18, LastPx=31,
-    LastQty=32, MsgSeqNum=34, MsgType=35, OrderID=37, OrderQty=38, OrdStatus=39, OrdType=40,
-    OrigClOrdID=41, PossDupFlag=43, Price=44, SenderCompID=49, SendingTime=52, Side=54, Symbol=55,
-    TargetCompID=56, Text=58, TimeInForce=59, PossResend=97, EncryptMethod=98, CxlRejReason=102,
-    OrdRejReason=103, HeartBtInt=108, ResetSeqNumFlag=141, Headline=148, ExecType=150,
-    LeavesQty=151, RefTagID=371, BusinessRejectReason=380, CxlRejResponseTo=434, Username=553,
-    Password=554, OrigSendingTime=122)
+DICTIONARY_PATH = REPOSITORY_DIRECTORY / "clients/fix/dictionary/FIX44.xml"
+TAGS = {field.get("name"): int(field.get("number"))
+        for field in ElementTree.parse(DICTIONARY_PATH).find("fields")}
 NAMES = {str(tag): name for name, tag in TAGS.items()}
 SESSION_TYPES = set("A01245")  # Reject is not among them, so that tests see it.
 FIX_PORT = 9878  # Free, because each cluster has its own loopback address.
@@ -40,6 +38,14 @@ def parse_message(text):
 def make_order(client_order_id, **fields):
     return dict(MsgType="D", ClOrdID=client_order_id, Symbol=SYMBOLS[0], Side=1, OrdType=2,
                 OrderQty=10, Price=100) | fields
+
+
+def make_status_request(client_order_id, **fields):
+    return dict(MsgType="H", ClOrdID=client_order_id, Symbol=SYMBOLS[0], Side=1) | fields
+
+
+def format_time(offset_seconds=0):
+    return time.strftime("%Y%m%d-%H:%M:%S", time.gmtime(time.time() + offset_seconds))
 
 
 def check_fields(message, expected_fields):
@@ -91,7 +97,7 @@ class Initiator:
             ConnectionType="initiator", BeginString="FIX.4.4", SenderCompID=username,
             TargetCompID="KESTREL", Username=username, Password=password, HeartBtInt=30,
             SocketConnectHost=adapter.host, SocketConnectPort=FIX_PORT, SocketNodelay="Y",
-            ReconnectInterval=1, UseDataDictionary="N", **make_session_times(),
+            ReconnectInterval=1, DataDictionary=DICTIONARY_PATH, **make_session_times(),
             FileStorePath=adapter.cluster.directory / "initiator") | extra_settings
         path = adapter.cluster.directory / f"{username}.cfg"
         lines = [f"{name}={value}" for name, value in settings.items()]
@@ -106,8 +112,15 @@ class Initiator:
         wait_until(lambda: self.event_counts["logon"] >= logon_count, f"logon {logon_count}")
         return self
 
+    def send_message(self, fields):
+        self.process.stdin.write(format_fields(fields, "|") + "\n")
+
     def send_order(self, client_order_id, **fields):
-        self.process.stdin.write(format_fields(make_order(client_order_id, **fields), "|") + "\n")
+        self.send_message(make_order(client_order_id, **fields))
+
+    def send_mass_cancel(self, client_order_id, request_type, **fields):
+        self.send_message(dict(MsgType="q", ClOrdID=client_order_id, TransactTime=format_time(),
+                               MassCancelRequestType=request_type) | fields)
 
     def send_replace(self, client_order_id, original_id, **fields):
         self.send_order(client_order_id, MsgType="G", OrigClOrdID=original_id, **fields)
@@ -147,6 +160,59 @@ class Initiator:
                 self.event_counts[line.strip()] += 1
             else:
                 self._lines.put(line)
+
+
+class RawConnection:
+    def __init__(self, adapter, next_number=1, login=1):
+        self.socket = socket.create_connection((adapter.host, FIX_PORT), TIMEOUT_SECONDS)
+        self.username, self.password = get_credentials(adapter.cluster, login)
+        self.next_number = next_number
+        self._input = ""
+
+    def send_message(self, fields, suffix=""):
+        header = dict(MsgType=None, MsgSeqNum=self.next_number, SenderCompID=self.username,
+                      SendingTime=format_time(), TargetCompID="KESTREL")
+        self.next_number += 1
+        body = format_fields(header | fields, "\x01") + suffix
+        data = f"8=FIX.4.4\x019={len(body)}\x01{body}".encode()
+        self.socket.sendall(data + b"10=%03d\x01" % (sum(data) % 256))
+
+    def send_logon(self, **fields):
+        self.send_message(dict(MsgType="A", EncryptMethod=0, HeartBtInt=300, Username=self.username,
+                               Password=self.password) | fields)
+        return self
+
+    def receive_message(self):
+        """Return None if the adapter has closed the connection."""
+        while not (match := re.search("\x0110=...\x01", self._input)):
+            if not (data := self.socket.recv(1 << 16)):
+                return None
+            self._input += data.decode()
+        text, self._input = self._input[:match.end()], self._input[match.end():]
+        return parse_message(text)
+
+    def expect_message(self, **expected_fields):
+        return check_fields(self.receive_message(), expected_fields)
+
+    def enter_order(self, client_order_id, **fields):
+        self.send_message(make_order(client_order_id, **fields))
+        return self.expect_message(ExecType=0, ClOrdID=client_order_id)
+
+    def resend_order(self, client_order_id, number, first_time="20000101-00:00:00", **fields):
+        header = dict(MsgSeqNum=number, PossDupFlag="Y", OrigSendingTime=first_time)
+        self.send_message(header | make_order(client_order_id, **fields))
+        self.next_number -= 1
+
+    def log_out(self):
+        self.send_message(dict(MsgType=5))
+        self.expect_message(MsgType=5)
+        assert self.receive_message() is None
+
+
+def log_on(adapter, next_number=1, login=1, **expected_fields):
+    connection = RawConnection(adapter, next_number, login).send_logon()
+    connection.expect_message(MsgType="A", **expected_fields)
+    return connection
 
 
 def make_session_times():

@@ -17,18 +17,25 @@ ouch::EnterOrder make_entry(std::uint32_t order_id, Quantity quantity) {
 }
 
 /// Starts with the unconfirmed order "a" of 10 shares, whose UserRefNum is 1.
-class OrderTrackerTest : public ScratchFilesTest {
+class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output {
  protected:
   OrderTrackerTest() {
+    order_.terms.request_time = now_;
     store_.save_order(order_);
-    store_.save_request(order_, "a", order_.chain_id);
+    store_.save_request("a", order_.key);
   }
 
   /// Adds the pending replace "b", whose UserRefNum is 2.
   void request_replace(Quantity quantity) {
     order_.new_terms = make_terms(make_entry(2, quantity), "b");
     store_.save_order(order_);
-    store_.save_request(order_, "b", order_.new_terms.order_id);
+  }
+
+  /// Confirms the order, and adds the pending reduction "b".
+  void request_reduction(Quantity quantity) {
+    order_.status = OrderStatus::kNew;
+    order_.new_terms = make_terms(make_entry(1, quantity), "b");
+    tracker_.update_order(order_);
   }
 
   void request_cancel() {
@@ -48,36 +55,57 @@ class OrderTrackerTest : public ScratchFilesTest {
                                 ResolvedState::kOpen, open_quantity, executed_quantity});
   }
 
+  void finish_recovery(RecoveryOutcome outcome = RecoveryOutcome::kComplete) {
+    tracker_.set_fence_cursor(fence_cursor_);
+    tracker_.on_account_ready(0, outcome);
+  }
+
+  /// Applies all queued reports, and returns the output so far.
+  const std::vector<std::string>& collect_output() {
+    while (tracker_.has_pending_work()) {
+      tracker_.process_slice();
+    }
+    return output_;
+  }
+
   /// Records "MsgType[ExecType] ClOrdID OrdStatus CumQty/LeavesQty".
-  void record_message(const Message& message) {
+  void send_report(const Message& message) override {
     using enum Tag;
     const auto get_text = [&](Tag tag) { return get_field(message, tag); };
-    reports_.push_back(fmt::format("{}{} {} {} {}/{}", get_text(kMsgType), get_text(kExecType),
-                                   get_text(kClOrdId), get_text(kOrdStatus), get_text(kCumQty),
-                                   get_text(kLeavesQty)));
+    output_.push_back(fmt::format("{}{} {} {} {}/{}", get_text(kMsgType), get_text(kExecType),
+                                  get_text(kClOrdId), get_text(kOrdStatus), get_text(kCumQty),
+                                  get_text(kLeavesQty)));
+    times_.push_back(get_text(kTransactTime));
+  }
+
+  void send_cancel(OrderId order_id, Quantity open_quantity) override {
+    output_.push_back(fmt::format("cancel {} to {}", order_id, open_quantity));
   }
 
   std::unique_ptr<Database> database_ =
       Database::open(directory_, Database::Durability::kWrite).value();
   WallTime now_{24h};
   LoginStore store_{*database_, "U1", now_};
-  std::vector<std::string> reports_;
-  OrderTracker tracker_{store_, now_, [this](const Message& message) { record_message(message); }};
-  Order order_ = make_order(make_entry(1, 10), "a");
+  ouch::ExecutionCursor fence_cursor_{};
+  std::vector<std::string> output_;
+  std::vector<std::string> times_;
+  OrderTracker tracker_{store_, now_, *this};
+  Order order_ = store_.create_order(make_entry(1, 10), make_terms(make_entry(1, 10), "a"));
 };
 
 TEST_F(OrderTrackerTest, FillRejectsThePendingCancel) {
   request_cancel();
   tracker_.on_accepted({.order_id = OrderId{1}});
   execute_order(1, 10, false);
-  EXPECT_THAT(reports_, ElementsAre("80 a 6 0/10", "8F a 2 10/0", "9 c 2 /"));
+  EXPECT_THAT(collect_output(),
+              ElementsAre("80 a 6 0/10", "cancel 1 to 0", "8F a 2 10/0", "9 c 2 /"));
 }
 
 TEST_F(OrderTrackerTest, ExpiryRejectsThePendingReplace) {
   request_replace(20);
   tracker_.on_accepted({.order_id = OrderId{1}});
   tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 10, .reason = CancelReason::kExpired});
-  EXPECT_THAT(reports_, ElementsAre("80 a E 0/10", "8C a C 0/0", "9 b C /"));
+  EXPECT_THAT(collect_output(), ElementsAre("80 a E 0/10", "8C a C 0/0", "9 b C /"));
 }
 
 TEST_F(OrderTrackerTest, MissedExecutionsImplyTheNewAndReplacedReports) {
@@ -85,8 +113,9 @@ TEST_F(OrderTrackerTest, MissedExecutionsImplyTheNewAndReplacedReports) {
   tracker_.start_recovery();
   execute_order(1, 3);
   execute_order(2, 17);
-  tracker_.on_account_ready(0, RecoveryOutcome::kComplete);
-  EXPECT_THAT(reports_, ElementsAre("80 a E 0/10", "8F a E 3/7", "85 b 1 3/17", "8F b 2 20/0"));
+  finish_recovery();
+  EXPECT_THAT(collect_output(),
+              ElementsAre("80 a E 0/10", "8F a E 3/7", "85 b 1 3/17", "8F b 2 20/0"));
 }
 
 TEST_F(OrderTrackerTest, LiveReportsFollowTheRestatement) {
@@ -94,65 +123,168 @@ TEST_F(OrderTrackerTest, LiveReportsFollowTheRestatement) {
   tracker_.start_recovery();
   restate_order(2, 20, 0);
   execute_order(2, 5, false);
-  tracker_.on_account_ready(0, RecoveryOutcome::kComplete);
-  EXPECT_THAT(reports_, ElementsAre("80 a E 0/10", "85 b 0 0/20", "8F b 1 5/15"));
+  finish_recovery();
+  EXPECT_THAT(collect_output(), ElementsAre("80 a E 0/10", "85 b 0 0/20", "8F b 1 5/15"));
 }
 
 TEST_F(OrderTrackerTest, LostReplaceIsRejected) {
   request_replace(20);
   tracker_.start_recovery();
   restate_order(1, 10, 0);
-  tracker_.on_account_ready(0, RecoveryOutcome::kComplete);
-  EXPECT_THAT(reports_, ElementsAre("80 a E 0/10", "9 b 0 /"));
+  finish_recovery();
+  EXPECT_THAT(collect_output(), ElementsAre("80 a E 0/10", "9 b 0 /"));
 }
 
 TEST_F(OrderTrackerTest, LostOrderIsRejectedOnceAndOnlyAfterAFence) {
   tracker_.start_recovery();
-  tracker_.on_account_ready(0, RecoveryOutcome::kNotFenced);
-  EXPECT_THAT(reports_, IsEmpty());
+  finish_recovery(RecoveryOutcome::kNotFenced);
+  EXPECT_THAT(collect_output(), IsEmpty());
   for (int session_index = 0; session_index < 2; ++session_index) {
     tracker_.start_recovery();
-    tracker_.on_account_ready(0, RecoveryOutcome::kComplete);
-    EXPECT_THAT(reports_, ElementsAre("88 a 8 0/0"));
+    finish_recovery();
+    EXPECT_THAT(collect_output(), ElementsAre("88 a 8 0/0"));
   }
 }
 
 TEST_F(OrderTrackerTest, WithoutHistoryAClosedOrderIsNeitherRejectedNorCanceled) {
   tracker_.start_recovery();
-  tracker_.on_account_ready(0, RecoveryOutcome::kHistoryUnavailable);
-  EXPECT_THAT(reports_, ElementsAre("B   /", "83 a 3 0/0"));
+  finish_recovery(RecoveryOutcome::kHistoryUnavailable);
+  EXPECT_THAT(collect_output(), ElementsAre("B   /", "83 a 3 0/0"));
 }
 
 TEST_F(OrderTrackerTest, WithoutHistoryAnOpenOrderIsRestated) {
   tracker_.start_recovery();
   restate_order(1, 6, 4);
-  tracker_.on_account_ready(0, RecoveryOutcome::kHistoryUnavailable);
-  EXPECT_THAT(reports_, ElementsAre("B   /", "80 a 0 0/10", "8D a 1 4/6"));
+  finish_recovery(RecoveryOutcome::kHistoryUnavailable);
+  EXPECT_THAT(collect_output(), ElementsAre("B   /", "80 a 0 0/10", "8D a 1 4/6"));
 }
 
-TEST_F(OrderTrackerTest, ResetDeletesOnlyOrdersThatClosedOnAnEarlierDay) {
-  now_ += 24h;
-  store_.reset_session();
-  EXPECT_TRUE(store_.find_order("a"));
+TEST_F(OrderTrackerTest, ReductionIsRepeatedUntilItCoversAnExecutionInFlight) {
+  request_reduction(6);
+  execute_order(1, 3, false);
+  tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 1});
+  tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 3});
+  EXPECT_THAT(collect_output(), ElementsAre("cancel 1 to 6", "8F a E 3/7", "cancel 1 to 3",
+                                            "8D a E 3/6", "cancel 1 to 3", "85 b 1 3/3"));
+}
+
+TEST_F(OrderTrackerTest, ReductionBelowTheExecutedQuantityClosesTheOrder) {
+  request_reduction(6);
+  execute_order(1, 8, false);
+  tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 2});
+  EXPECT_THAT(collect_output(),
+              ElementsAre("cancel 1 to 6", "8F a E 8/2", "cancel 1 to 0", "85 b 2 8/0"));
+}
+
+TEST_F(OrderTrackerTest, RecoveryRepeatsOrConfirmsAReduction) {
+  request_reduction(6);
+  for (const Quantity open_quantity : {10, 6}) {
+    tracker_.start_recovery();
+    restate_order(1, open_quantity, 0);
+    finish_recovery();
+  }
+  EXPECT_THAT(collect_output(), ElementsAre("cancel 1 to 6", "cancel 1 to 6", "85 b 0 0/6"));
+}
+
+TEST_F(OrderTrackerTest, StoredCursorCoversExactlyTheReportedExecutions) {
+  constexpr std::size_t kExecutionCount = 2000;
+  store_.get_execution_cursor().emplace();
+  tracker_.start_recovery();
+  for (std::size_t index = 0; index < kExecutionCount; ++index) {
+    execute_order(9, 1);
+  }
+  fence_cursor_[0] = kExecutionCount;
+  finish_recovery();
+  tracker_.process_slice();
+  EXPECT_LT(output_.size(), kExecutionCount);
+  EXPECT_EQ(store_.get_execution_cursor().value()[0], output_.size());
+  collect_output();
+  EXPECT_EQ(store_.get_execution_cursor(), fence_cursor_);
+}
+
+TEST_F(OrderTrackerTest, MassCancelContinuesAfterARestart) {
+  constexpr std::uint32_t kOrderCount = 1000;
+  for (std::uint32_t order_id = 2; order_id <= kOrderCount; ++order_id) {
+    const ouch::EnterOrder entry = make_entry(order_id, 1);
+    store_.save_order(store_.create_order(entry, make_terms(entry, "x")));
+  }
+  store_.get_mass_cancel() = {{{Tag::kMsgType, "r"}, {Tag::kClOrdId, "m"}}};
+  tracker_.process_slice();
+  store_.save_state();
+  ASSERT_LT(output_.size(), kOrderCount);
+
+  LoginStore new_store{*database_, "U1", now_};
+  OrderTracker new_tracker{new_store, now_, *this};
+  while (new_tracker.has_pending_work()) {
+    new_tracker.process_slice();
+  }
+  ASSERT_EQ(output_.size(), kOrderCount + 1);
+  EXPECT_EQ(output_.back(), "r m  /");
+}
+
+TEST_F(OrderTrackerTest, OrderOfAnotherDayIsNotTakenForTheStoredOne) {
+  tracker_.on_accepted({.order_id = OrderId{1}});
+  store_.set_trading_day(2, OrderId{2});
+  tracker_.start_recovery();
+  ouch::EnterOrder entry = make_entry(1, 10);
+  entry.side = Side::kSell;
+  tracker_.on_order_resolved({entry, ResolvedState::kOpen, 10});
+  finish_recovery();
+  EXPECT_THAT(collect_output(), ElementsAre("80 a 0 0/10", "8C a C 0/0", "8D OUCH-1 0 0/10"));
+}
+
+TEST_F(OrderTrackerTest, ClientOrderIdIsInScopeForOneTradingDayAndStoredForTwo) {
   execute_order(1, 10, false);
+  collect_output();
+  now_ += 48h;
   store_.reset_session();
-  EXPECT_TRUE(store_.find_order("a"));
-  now_ += 24h;
-  store_.reset_session();
-  EXPECT_FALSE(store_.find_order("a"));
+  store_.delete_expired_rows();
+  EXPECT_TRUE(store_.find_request("a").value().is_in_scope);
+  store_.set_trading_day(2, OrderId{1});
+  store_.delete_expired_rows();
+  EXPECT_FALSE(store_.find_request("a").value().is_in_scope);
+  EXPECT_TRUE(store_.find_request("a").value().order);
+  store_.set_trading_day(3, OrderId{1});
+  store_.delete_expired_rows();
+  EXPECT_FALSE(store_.find_request("a"));
+}
+
+TEST_F(OrderTrackerTest, OrderIdsRestartOnlyFromTheUpperHalfOfTheirRange) {
+  for (const auto& [used_id, expected_id] : {std::pair{1000U, 1000U}, std::pair{UINT32_MAX, 1U}}) {
+    store_.skip_used_order_ids(OrderId{used_id});
+    store_.skip_used_order_ids(OrderId{1});
+    EXPECT_EQ(store_.get_next_order_id(), OrderId{expected_id});
+  }
 }
 
 TEST_F(OrderTrackerTest, LoginsDoNotShareOrders) {
   LoginStore other_store{*database_, "U2", now_};
-  EXPECT_FALSE(other_store.find_order("a"));
-  EXPECT_FALSE(other_store.find_order(OrderId{1}));
-  EXPECT_THAT(other_store.load_open_orders(), IsEmpty());
+  EXPECT_FALSE(other_store.find_request("a"));
+  EXPECT_FALSE(other_store.find_open_order(OrderId{1}));
+  EXPECT_THAT(other_store.load_open_orders(0, 1), IsEmpty());
 }
 
-TEST_F(OrderTrackerTest, TradeBeforeMidnightKeepsItsDate) {
-  const ouch::Executed execution{.timestamp = ouch::to_timestamp(now_ - 1ms)};
-  EXPECT_EQ(make_trade_report(order_, execution, now_).at(Tag::kTransactTime),
-            "19700101-23:59:59.999");
+TEST_F(OrderTrackerTest, ReportsBeforeMidnightKeepTheirTimeAndDate) {
+  tracker_.on_accepted({ouch::to_timestamp(now_ - 3ms), OrderId{1}});
+  tracker_.on_executed({ouch::to_timestamp(now_ - 2ms), OrderId{1}, 1, kPrice});
+  tracker_.on_canceled({ouch::to_timestamp(now_ - 1ms), OrderId{1}, 9});
+  collect_output();
+  EXPECT_THAT(times_, ElementsAre("19700101-23:59:59.997", "19700101-23:59:59.998",
+                                  "19700101-23:59:59.999"));
+}
+
+TEST_F(OrderTrackerTest, ExecutionMissedForDaysKeepsItsDate) {
+  now_ += 72h;
+  store_.set_trading_day(2, OrderId{1});
+  tracker_.start_recovery();
+  tracker_.on_executed({.timestamp = ouch::to_timestamp(WallTime{5h}),
+                        .order_id = OrderId{1},
+                        .quantity = 1,
+                        .price = kPrice,
+                        .is_restated = true});
+  finish_recovery();
+  collect_output();
+  EXPECT_THAT(times_, ElementsAre("19700102-00:00:00.000", "19700102-05:00:00.000", ""));
 }
 
 }  // namespace
