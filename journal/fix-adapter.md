@@ -29,7 +29,7 @@ An order that was stored but left no trace at an engine is rejected, not resent:
 | A Logout increments the inbound number even when out of sequence | The missing request is never requested again | The increment is canceled |
 | The same in an initiator | My first version answered every refused Logon with a Logout, after which a client could skip a report | Only with ResetSeqNumFlag. An initiator that gets a Logout during a resend still has this fault |
 | Every time range ends, and then the store is cleared | Undelivered reports vanish at midnight | A wrapping range; checked across midnight with libfaketime |
-| Without a dictionary, a second Parties entry is a repeated tag | Common orders are rejected | The group is declared in code |
+| Without a dictionary, a second Parties entry is a repeated tag | Common orders are rejected | See [fix-conformance.md](fix-conformance.md) |
 
 ## Measurements
 
@@ -66,7 +66,6 @@ The cost is that an order which really never arrived is refused on that day too,
 
 ## Checks of the tests
 
-- The order tests also pass with the initiator validating against QuickFIX's `FIX44.xml`, which Debian does not ship.
 - Detected mutants: restart from a zero cursor; restart without a cursor; send an order before its commit; count an
   out-of-sequence Logout. Removing the write guard in `Session::write` alone is not detected, because requests are
   processed after the client library's own flush in a round.

@@ -2,10 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace kestrel::fix {
 namespace {
 
 constexpr Duration kTimerInterval = 10ms;
+constexpr Duration kMinPause = 1s;
 constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 
 }  // namespace
@@ -36,7 +40,12 @@ void Adapter::wait_for_event(int server_descriptor) {
     }
   }
   ::poll(entries.data(), entries.size(), timeout / 1ms);  // A failure is an early return.
-  context_.now = read_clocks();
+  const ClockReading previous_time = std::exchange(context_.now, read_clocks());
+  if (context_.now.monotonic - previous_time.monotonic >= kMinPause) {
+    for (auto& [connection_id, connection] : connections_) {
+      connection.on_adapter_pause();
+    }
+  }
 }
 
 Result<> Adapter::finish_round() {

@@ -79,6 +79,12 @@ void Connection::on_poll() {
   }
 }
 
+void Connection::on_adapter_pause() {
+  logon_deadline_ = context_.now.monotonic + kLogonTimeout;
+  hold_deadline_ = context_.now.monotonic + kHoldTimeout;
+  timer_start_time_ = hold_deadline_;
+}
+
 bool Connection::must_hold_requests() const {
   return session_->is_catching_up() ||
          (!session_->is_ready() && context_.now.monotonic < hold_deadline_);
@@ -101,7 +107,7 @@ void Connection::process_input(SessionEngine& engine) {
     held_count_ -= held_count_ > 0 ? 1 : 0;
   }
   const bool is_holding = can_read() && is_held();
-  if (is_holding) {
+  if (is_holding || context_.now.monotonic < timer_start_time_) {
     keep_session_alive(engine);
   } else {
     engine.on_poll();
@@ -113,8 +119,12 @@ void Connection::process_input(SessionEngine& engine) {
                                      (can_read() && !is_holding));
 }
 
-/// The client's heartbeats wait behind the held request, so the engine's timeouts must not run.
+/// The client's heartbeats wait behind a held request or in the socket, so the engine's timeouts
+/// must not run.
 void Connection::keep_session_alive(SessionEngine& engine) {
+  if (!engine.is_logged_on()) {
+    return;
+  }
   for (; held_count_ < input_.size(); ++held_count_) {
     engine.on_held_message(input_[held_count_]);
   }

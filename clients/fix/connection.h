@@ -20,6 +20,8 @@ class Connection {
   void start_session();
   /// Processes input and runs timers.
   void on_poll();
+  /// The adapter itself has not run for a while. Restarts the timeouts.
+  void on_adapter_pause();
   /// Logs `reason` and sends it in a Logout where that is safe. A second call has no effect.
   void close(const std::string& reason);
 
@@ -49,6 +51,7 @@ class Connection {
   std::string client_comp_id_ = "UNKNOWN";
   MonotonicTime logon_deadline_;
   MonotonicTime hold_deadline_;
+  MonotonicTime timer_start_time_;  // The engine's timeouts do not run before this.
   std::optional<LogonCredentials> credentials_;
   std::unique_ptr<Session> session_;
   bool has_pending_work_ = false;

@@ -186,6 +186,7 @@ void LoginStore::set_trading_day(std::uint32_t trading_day, OrderId next_order_i
   const bool is_new_day = state_.trading_day == 0
                               ? next_order_id == OrderId{1} && state_.next_order_id > OrderId{1}
                               : trading_day > state_.trading_day;
+  is_day_known_ = true;
   state_.trading_day = std::max(state_.trading_day, trading_day);
   if (is_new_day) {
     ++state_.day_index;

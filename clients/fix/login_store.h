@@ -43,6 +43,9 @@ class LoginStore final : public SessionStore {
 
   /// Takes the exchange's day number and the account's next UserRefNum according to the engines.
   void set_trading_day(std::uint32_t trading_day, OrderId next_order_id);
+  /// After this, the trading day is unknown until set_trading_day.
+  void on_start_of_day() { is_day_known_ = false; }
+  [[nodiscard]] bool is_day_known() const { return is_day_known_; }
   /// Counts, from 1, the trading days that this login has seen.
   [[nodiscard]] std::int64_t get_day_index() const { return state_.day_index; }
   /// Returns when the login learned of the last day roll, or WallTime{}.
@@ -95,6 +98,7 @@ class LoginStore final : public SessionStore {
   const WallTime& now_;
   State state_;
   State saved_state_;
+  bool is_day_known_ = true;
   bool may_have_expired_rows_ = true;
 };
 

@@ -44,7 +44,7 @@ struct OrderTerms {
 /// An order and its replacements. At most one OrderCancelRequest or replace is pending.
 struct Order {
   std::uint64_t key = 0;       // Rises through a login's orders, and is never reused.
-  std::int64_t day_index = 0;  // LoginStore::get_day_index at entry.
+  std::int64_t day_index = 0;  // LoginStore::get_day_index when it was last known to be live.
   std::string fix_order_id;
   OrderStatus status = OrderStatus::kPendingNew;  // Never kPendingCancel or kPendingReplace.
   std::string symbol;

@@ -107,6 +107,9 @@ void OrderTracker::on_executed(const ouch::Executed& report) {
 
 void OrderTracker::on_system_event(const ouch::SystemEvent& report) {
   is_market_closed_ = report.code == ouch::EventCode::kEndOfDay;
+  if (report.code == ouch::EventCode::kStartOfDay) {
+    store_.on_start_of_day();
+  }
 }
 
 void OrderTracker::receive_report(Event report) {
@@ -121,6 +124,14 @@ bool OrderTracker::has_day_ended(const Order& order) const {
   return is_market_closed_ || order.day_index < store_.get_day_index();
 }
 
+bool OrderTracker::adopt_into_current_day(Order& order) const {
+  if (order.status != OrderStatus::kPendingNew && order.day_index < store_.get_day_index()) {
+    return false;
+  }
+  order.day_index = store_.get_day_index();
+  return true;
+}
+
 template <typename Report>
 void OrderTracker::process_report(const Report& report) {
   std::optional<Order> order = store_.find_open_order(report.order_id);
@@ -128,6 +139,9 @@ void OrderTracker::process_report(const Report& report) {
   if constexpr (std::is_same_v<Report, ouch::Executed>) {
     if (auto& cursor = store_.get_execution_cursor()) {
       ++cursor->at(to_underlying(get_engine_id(report.match_number)));
+    }
+    if (order && report.is_of_current_day && !adopt_into_current_day(*order)) {
+      order.reset();
     }
     if (!order) {
       output_.send_report(make_unknown_execution_news(report));
@@ -146,6 +160,8 @@ void OrderTracker::process_report(const Report& report) {
 
 void OrderTracker::apply_report(Order& order, const ouch::Accepted& /*report*/) {
   if (order.status == OrderStatus::kPendingNew) {
+    // The order may have been sent just before a start of day.
+    order.day_index = store_.get_day_index() + (store_.is_day_known() ? 0 : 1);
     order.status = OrderStatus::kNew;
     send_report(make_execution_report(order, ExecType::kNew), event_time_);
   }
@@ -350,20 +366,21 @@ bool OrderTracker::reconcile_slice(Reconciliation& reconciliation) {
 }
 
 void OrderTracker::reconcile_order(Order& order, Reconciliation& reconciliation) {
+  auto& open_orders = reconciliation.open_orders;
   const auto find_entry = [&](const OrderTerms& terms) {
-    const auto entry = reconciliation.open_orders.find(terms.order_id);
-    const bool is_found = entry != reconciliation.open_orders.end() &&
-                          is_same_order(order, terms, entry->second.order);
-    return is_found ? entry : reconciliation.open_orders.end();
+    const auto entry = open_orders.find(terms.order_id);
+    const bool is_found =
+        entry != open_orders.end() && is_same_order(order, terms, entry->second.order);
+    return is_found ? entry : open_orders.end();
   };
   const Order stored_order = order;
   auto entry = find_entry(order.new_terms);
-  if (entry == reconciliation.open_orders.end()) {
+  if (entry == open_orders.end()) {
     entry = find_entry(order.terms);
   }
-  if (entry != reconciliation.open_orders.end()) {
+  if (entry != open_orders.end() && adopt_into_current_day(order)) {
     reconcile_open_order(order, entry->second);
-    reconciliation.open_orders.erase(entry);
+    open_orders.erase(entry);
   } else {
     reconcile_closed_order(order, reconciliation.is_history_unavailable);
   }

@@ -91,6 +91,9 @@ class OrderTracker final : public ClientListener {
   void advance_pending_request(Order& order);
   void send_report(Message report, std::optional<WallTime> time);
   [[nodiscard]] bool has_day_ended(const Order& order) const;
+  /// The current day has an order with the UserRefNum of `order`. Returns false if that must be
+  /// another client's, because `order` was accepted on an earlier day.
+  [[nodiscard]] bool adopt_into_current_day(Order& order) const;
 
   /// Returns true once `reconciliation` is complete.
   bool reconcile_slice(Reconciliation& reconciliation);

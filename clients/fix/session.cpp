@@ -47,7 +47,7 @@ void Session::poll_gateway() {
   } else if (!input->empty()) {
     client_.on_data(*input, std::chrono::steady_clock::now());
   }
-  if (!is_day_known_ && !is_day_requested_) {
+  if (!store_.is_day_known() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance().has_value();
   }
   client_.on_poll(context_.now.monotonic);
@@ -106,10 +106,7 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
 void Session::on_report(Bytes message) {
   // The library handles a message that cannot be decoded.
   std::ignore = ouch::decode_report(message, [this]<typename Report>(const Report& report) {
-    if constexpr (std::is_same_v<Report, ouch::SystemEvent>) {
-      is_day_known_ = is_day_known_ && report.code != ouch::EventCode::kStartOfDay;
-    } else if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
-      is_day_known_ = true;
+    if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
       is_day_requested_ = false;
       store_.set_trading_day(report.trading_day, report.next_order_id);
       if (report.execution_cursor) {

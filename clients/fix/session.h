@@ -30,7 +30,9 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
 
   [[nodiscard]] const std::string& get_username() const { return store_.get_username(); }
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
-  [[nodiscard]] bool is_ready() const { return client_.is_account_ready(0) && is_day_known_; }
+  [[nodiscard]] bool is_ready() const {
+    return client_.is_account_ready(0) && store_.is_day_known();
+  }
   /// While this is true, the stored orders are behind the gateway's reports and requests must wait.
   [[nodiscard]] bool is_catching_up() const { return tracker_.has_pending_work(); }
   [[nodiscard]] bool has_pending_work() const {
@@ -72,7 +74,6 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;
-  bool is_day_known_ = false;  // False from a start of day until an Account Query is answered.
   bool is_day_requested_ = false;
   MonotonicTime log_interval_end_;
   int logged_refusal_count_ = 0;  // In that interval.

@@ -45,6 +45,7 @@ enum class OptionTag : std::uint8_t {
   kStreamSequence = 108,
   kEpoch = 109,
   kTradingDay = 110,
+  kCurrentDay = 111,
 };
 
 [[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
@@ -221,6 +222,7 @@ struct Executed {
   MatchNumber match_number{};
   std::uint8_t account_index = 0;
   bool is_restated = false;
+  bool is_of_current_day = false;  // Only if `is_restated`. Another day may reuse `order_id`.
 
   bool operator==(const Executed&) const = default;
 };

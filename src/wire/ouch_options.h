@@ -17,6 +17,9 @@ void visit_options(auto& message, auto&& visitor) {
   if constexpr (requires { message.is_restated; }) {
     visitor(OptionTag::kRestated, message.is_restated);
   }
+  if constexpr (requires { message.is_of_current_day; }) {
+    visitor(OptionTag::kCurrentDay, message.is_of_current_day);
+  }
   if constexpr (requires { message.executed_quantity; }) {
     visitor(OptionTag::kExecutedQuantity, message.executed_quantity);
   }

@@ -199,6 +199,26 @@ def test_kill_switch_and_day_roll_are_reported(fix_adapter, initiator):
     initiator.expect_message(ExecType=8, OrdRejReason=6)
 
 
+def roll_day(cluster, observer):
+    for command, expected_code in [("end", "E"), ("start", "S")]:
+        run_kestrel("day", command, "--config", cluster.directory)
+        observer.expect_report(SystemEvent, code=expected_code)
+
+
+def test_reused_user_ref_num_is_not_taken_for_an_order_of_the_day_before(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    seller = open_session(fix_adapter.cluster, 2)
+    roll_day(fix_adapter.cluster, seller)
+    assert open_session(fix_adapter.cluster).enter_order(10) == 1
+    seller.execute_order(4, side="S")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(Headline="unknown_execution")
+    connection.expect_message(ExecType="C", ClOrdID="a", CumQty=0)
+    connection.expect_message(ExecType="D", ClOrdID="OUCH-1", CumQty=4)
+
+
 def test_day_roll_while_the_adapter_is_down(fix_adapter):
     connection = log_on(fix_adapter)
     first_time = format_time(-1)
@@ -206,9 +226,7 @@ def test_day_roll_while_the_adapter_is_down(fix_adapter):
     fix_adapter.stop_process()
     seller = open_session(fix_adapter.cluster, 2)
     seller.execute_order(4, side="S")
-    for command, expected_code in [("end", "E"), ("start", "S")]:
-        run_kestrel("day", command, "--config", fix_adapter.cluster.directory)
-        seller.expect_report(SystemEvent, code=expected_code)
+    roll_day(fix_adapter.cluster, seller)
     fix_adapter.start_process()
 
     connection = log_on(fix_adapter, connection.next_number + 1)

@@ -3,6 +3,7 @@
 import contextlib
 import resource
 import shutil
+import signal
 import sqlite3
 import subprocess
 import time
@@ -94,7 +95,7 @@ def test_answers_echo_references_and_reverse_the_route(fix_adapter):
     references = dict(Account=connection.username, SecondaryClOrdID="s")
     for fields, expected_fields in [
         (make_order("a"), dict(ExecType=0)),
-        (make_order("b", OrdType=3, StopPx=99), dict(ExecType=8, OrdType=3, StopPx=99, OrderQty=10)),
+        (make_order("b", OrdType=3, StopPx=99), dict(ExecType=8, StopPx=99, OrderQty=10)),
         (make_order("c", MsgType="G", OrigClOrdID="unknown"), dict(MsgType=9)),
         (make_status_request("a", OrdStatusReqID="r"), dict(OrdStatusReqID="r", ExecID=0)),
         (make_status_request("x", OrdStatusReqID="r"), dict(OrdStatusReqID="r", OrdRejReason=5)),
@@ -123,6 +124,18 @@ def test_heartbeats_continue_while_a_request_is_held(fix_adapter):
     connection.send_message(dict(MsgType=1, TestReqID="last"))
     while (test_id := connection.receive_message().get("TestReqID")) != "last":
         assert test_id != "held", "the TestRequest was answered twice"
+
+
+def test_own_pause_is_not_taken_for_the_clients_silence(fix_adapter):
+    connection = RawConnection(fix_adapter).send_logon(HeartBtInt=1)
+    connection.expect_message(MsgType="A")
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    time.sleep(4)
+    fix_adapter.process.send_signal(signal.SIGCONT)
+    assert connection.receive_message() is not None
+    connection.send_message(dict(MsgType=1, TestReqID="alive"))
+    while connection.receive_message().get("TestReqID") != "alive":
+        pass
 
 
 def test_long_resend_is_complete_and_precedes_new_messages(fix_adapter):

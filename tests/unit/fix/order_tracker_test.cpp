@@ -224,13 +224,27 @@ TEST_F(OrderTrackerTest, MassCancelContinuesAfterARestart) {
 
 TEST_F(OrderTrackerTest, OrderOfAnotherDayIsNotTakenForTheStoredOne) {
   tracker_.on_accepted({.order_id = OrderId{1}});
+  collect_output();
   store_.set_trading_day(2, OrderId{2});
   tracker_.start_recovery();
-  ouch::EnterOrder entry = make_entry(1, 10);
-  entry.side = Side::kSell;
-  tracker_.on_order_resolved({entry, ResolvedState::kOpen, 10});
+  execute_order(1, 2);
+  tracker_.on_executed(
+      {.order_id = OrderId{1}, .quantity = 3, .is_restated = true, .is_of_current_day = true});
+  restate_order(1, 7, 3);
   finish_recovery();
-  EXPECT_THAT(collect_output(), ElementsAre("80 a 0 0/10", "8C a C 0/0", "8D OUCH-1 0 0/10"));
+  EXPECT_THAT(collect_output(),
+              ElementsAre("80 a 0 0/10", "8F a 1 2/8", "B   /", "8C a C 2/0", "8D OUCH-1 1 3/7"));
+}
+
+TEST_F(OrderTrackerTest, OrderInFlightAtAStartOfDayBelongsToTheNewDay) {
+  tracker_.on_system_event({.code = ouch::EventCode::kStartOfDay});
+  tracker_.on_accepted({.order_id = OrderId{1}});
+  collect_output();
+  store_.set_trading_day(2, OrderId{2});
+  tracker_.start_recovery();
+  restate_order(1, 10, 0);
+  finish_recovery();
+  EXPECT_THAT(collect_output(), ElementsAre("80 a 0 0/10"));
 }
 
 TEST_F(OrderTrackerTest, ClientOrderIdIsInScopeForOneTradingDayAndStoredForTwo) {
