@@ -9,7 +9,8 @@ Result<CheckTransport> open_check_transport(Deployment deployment, NodeId node_i
     return node.id.role != Role::kGateway && node.id != kHostNode;
   });
   for (NodeConfig& node : deployment.nodes) {
-    node.udp_port = node.http_port;  // The cluster uses this number only for TCP.
+    node.idle_mode = IdleMode::kSleep;  // Starts no socket threads.
+    node.udp_port = node.http_port;     // The cluster uses this number only for TCP.
     if (node.id == kHostNode) {
       node.id = kServiceNode;
     }

@@ -65,6 +65,12 @@ class Metrics {
     const std::scoped_lock lock{mutex_};
     return {histograms_.begin(), histograms_.end()};
   }
+  /// Returns null if `name` is not registered.
+  [[nodiscard]] const Metric* find_metric(const std::string& name) const {
+    const std::scoped_lock lock{mutex_};
+    const auto entry = metrics_.find(name);
+    return entry == metrics_.end() ? nullptr : &entry->second;
+  }
   [[nodiscard]] const Metric& get_metric(const std::string& name) const {
     const std::scoped_lock lock{mutex_};
     return metrics_.at(name);

@@ -7,26 +7,20 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kRingBytes = 4 << 20;
-constexpr std::size_t kRingMemoryBytes = PacketRing::kHeaderSize + kRingBytes;
-constexpr std::size_t kRingAlignment = 128;
 constexpr std::size_t kMaxBatchSize = 256;
-
-MutableBytes align_ring(ByteBuffer& memory) {
-  const auto address = reinterpret_cast<std::uintptr_t>(memory.data());
-  return MutableBytes{memory}.subspan(kRingAlignment - address % kRingAlignment, kRingMemoryBytes);
-}
+constexpr Duration kMinPollInterval = 100us;
+constexpr Duration kMaxPollInterval = 1ms;
 
 }  // namespace
 
-BackgroundSender::BackgroundSender(const Deployment& deployment, NodeId node_id,
-                                   std::uint64_t fingerprint, const FileDescriptor& bound_socket,
-                                   Metrics& metrics, const char* thread_name)
-    : ring_memory_(kRingMemoryBytes + kRingAlignment),
-      producer_{align_ring(ring_memory_)},
-      consumer_{align_ring(ring_memory_)},
-      codec_{deployment.cluster_key, node_id, fingerprint, thread_metrics_},
-      sender_{bound_socket, codec_, deployment.cluster.get_max_payload_size(), thread_metrics_},
+BackgroundSender::BackgroundSender(const FileDescriptor& bound_socket,
+                                   const PacketIdentity& identity, Wakeup wakeup,
+                                   const char* thread_name, Metrics& metrics)
+    : wakeup_{wakeup},
+      ring_memory_{std::make_unique<decltype(ring_memory_)::element_type>()},
+      producer_{ring_memory_->bytes},
+      consumer_{ring_memory_->bytes, wakeup == Wakeup::kByCaller},
+      sender_{bound_socket, identity, thread_metrics_},
       thread_{[this](const std::stop_token& stop_token) { run_thread(stop_token); }} {
   ::pthread_setname_np(thread_.native_handle(), thread_name);
   for (const auto& [name, metric] : thread_metrics_.get_metrics()) {
@@ -39,37 +33,25 @@ BackgroundSender::~BackgroundSender() {
   wake_thread();
 }
 
-Result<> BackgroundSender::load_routes(const Deployment& deployment, NodeId node_id) {
+Result<> BackgroundSender::load_routes(const Deployment& deployment) {
   const std::scoped_lock lock{mutex_};
-  return sender_.load_routes(deployment, node_id);
+  return sender_.load_routes(deployment);
 }
 
 void BackgroundSender::send(const OutboundDatagram& datagram, const SocketAddress* tool_address) {
-  const std::size_t size = sizeof(RecordHeader) + datagram.header.size() + datagram.body.size();
-  MutableBytes record = producer_.reserve(size);
-  while (record.empty()) {
+  const RecordHeader header{datagram.destination,
+                            tool_address != nullptr ? *tool_address : SocketAddress{}};
+  header_buffer_.clear();
+  append_bytes(header_buffer_, std::as_bytes(std::span{&header, 1}));
+  append_bytes(header_buffer_, datagram.header);
+  while (!producer_.push(to_underlying(datagram.kind), header_buffer_, datagram.body)) {
     wake_thread();
     std::this_thread::yield();
-    record = producer_.reserve(size);
   }
-  new (record.data())
-      RecordHeader{datagram.destination, datagram.kind,
-                   tool_address != nullptr ? std::optional{*tool_address} : std::nullopt};
-  std::byte* output = record.data() + sizeof(RecordHeader);
-  for (const Bytes part : {datagram.header, datagram.body}) {
-    output = std::copy_n(part.data(), part.size(), output);
-  }
-  producer_.publish();
   has_unflushed_records_ = true;
 }
 
-void BackgroundSender::flush() {
-  if (!std::exchange(has_unflushed_records_, false)) {
-    return;
-  }
-  if (producer_.take_wakeup_request()) {
-    wake_thread();
-  }
+void BackgroundSender::publish_counters() {
   for (auto& [source, destination, forwarded_value] : counters_) {
     const std::uint64_t value = source.get_value();
     destination.add(value - std::exchange(forwarded_value, value));
@@ -82,30 +64,50 @@ void BackgroundSender::wake_thread() {
 }
 
 void BackgroundSender::run_thread(const std::stop_token& stop_token) {
+  MonotonicTime send_time;
+  MonotonicTime probe_time;
   while (true) {
     const std::uint32_t wakeup_count = wakeup_count_;
     const bool is_stopping = stop_token.stop_requested();
-    consumer_.set_wakeup_request(true);
-    if (!consumer_.is_empty()) {
-      consumer_.set_wakeup_request(false);
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    if (now - probe_time >= UdpSender::kProbeInterval) {
+      const std::scoped_lock lock{mutex_};
+      sender_.probe_next_route();
+      probe_time = now;
+    }
+    if (consumer_.has_record()) {
       send_batch();
+      send_time = now;
     } else if (is_stopping) {
       return;
     } else {
-      wakeup_count_.wait(wakeup_count);
+      wait_for_records(wakeup_count, now - send_time);
     }
   }
 }
 
+void BackgroundSender::wait_for_records(std::uint32_t wakeup_count, Duration idle_duration) {
+  if (wakeup_ == Wakeup::kByTimer) {
+    std::this_thread::sleep_for(std::clamp(idle_duration, kMinPollInterval, kMaxPollInterval));
+    return;
+  }
+  if (consumer_.request_wakeup()) {
+    wakeup_count_.wait(wakeup_count);
+  }
+  consumer_.cancel_wakeup();
+}
+
 void BackgroundSender::send_batch() {
   const std::scoped_lock lock{mutex_};
-  for (std::size_t count = 0; count < kMaxBatchSize && !consumer_.is_empty(); ++count) {
-    const Bytes record = consumer_.peek();
-    const auto& header = *reinterpret_cast<const RecordHeader*>(record.data());
-    if (header.tool_address) {
-      sender_.set_tool_address(header.destination, *header.tool_address);
+  for (std::size_t count = 0; count < kMaxBatchSize && consumer_.has_record(); ++count) {
+    const auto [tag, record] = consumer_.peek().value();
+    RecordHeader header;
+    std::memcpy(&header, record.data(), sizeof(header));
+    if (header.tool_address.get_port() != 0) {
+      sender_.set_tool_address(header.destination, header.tool_address);
     }
-    sender_.send({header.destination, header.kind, {}, record.subspan(sizeof(header))});
+    sender_.send(
+        {header.destination, static_cast<MessageKind>(tag), {}, record.subspan(sizeof(header))});
     consumer_.pop();
   }
   sender_.flush();

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
 #include <vector>
 
-#include "io/packet_ring.h"
+#include "core/shared_ring.h"
 #include "io/udp_sender.h"
 
 namespace kestrel {
@@ -15,25 +16,36 @@ namespace kestrel {
 /// system call. The destructor sends what is queued.
 class BackgroundSender {
  public:
+  enum class Wakeup : std::uint8_t {
+    kByCaller,  // `flush` wakes the thread, with a system call.
+    kByTimer,   // The caller makes no system call, and a datagram waits for up to 1 ms.
+  };
+
   /// `bound_socket` must outlive the sender.
-  BackgroundSender(const Deployment& deployment, NodeId node_id, std::uint64_t fingerprint,
-                   const FileDescriptor& bound_socket, Metrics& metrics, const char* thread_name);
+  BackgroundSender(const FileDescriptor& bound_socket, const PacketIdentity& identity,
+                   Wakeup wakeup, const char* thread_name, Metrics& metrics);
   ~BackgroundSender();
 
-  [[nodiscard]] Result<> load_routes(const Deployment& deployment, NodeId node_id);
+  [[nodiscard]] Result<> load_routes(const Deployment& deployment);
   /// Waits for the thread if the queue is full. `tool_address` is null unless the destination is a
   /// tool.
   void send(const OutboundDatagram& datagram, const SocketAddress* tool_address);
-  /// Wakes the thread. Call it after each batch of sends.
-  void flush();
+  /// Call it after each batch of sends.
+  void flush() {
+    if (std::exchange(has_unflushed_records_, false) && producer_.take_wakeup_request()) {
+      wake_thread();
+    }
+  }
+  /// Adds the increase of the thread's counters to the node's.
+  void publish_counters();
 
  private:
+  /// Shorter than a packet's overhead, so that the largest payload fits a record.
   struct RecordHeader {
     NodeId destination;
-    MessageKind kind{};
-    std::optional<SocketAddress> tool_address;
+    SocketAddress tool_address;
   };
-  /// A Metric has one writer, so the thread counts separately and `flush` adds the increase.
+  /// A Metric has one writer, so the thread counts separately.
   struct ForwardedCounter {
     const Metric& source;
     Metric& destination;
@@ -42,16 +54,18 @@ class BackgroundSender {
 
   void wake_thread();
   void run_thread(const std::stop_token& stop_token);
+  void wait_for_records(std::uint32_t wakeup_count, Duration idle_duration);
   void send_batch();
 
-  ByteBuffer ring_memory_;
-  PacketRing producer_;
+  Wakeup wakeup_;
+  std::unique_ptr<RingMemory<4 << 20>> ring_memory_;
+  RingProducer producer_;
+  ByteBuffer header_buffer_;
   bool has_unflushed_records_ = false;
   std::vector<ForwardedCounter> counters_;
-  alignas(128) PacketRing consumer_;
+  alignas(128) RingConsumer consumer_;
   std::atomic<std::uint32_t> wakeup_count_{0};
   Metrics thread_metrics_;
-  PacketCodec codec_;
   std::mutex mutex_;  // Guards `sender_`.
   UdpSender sender_;
   std::jthread thread_;

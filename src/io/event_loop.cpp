@@ -10,43 +10,59 @@
 namespace kestrel {
 namespace {
 
-// Input often starts a short timer or a disk sync, so the first sleeps after it are shorter.
-constexpr Duration kMinSleepTimeout = 200us;
-constexpr Duration kMaxSleepTimeout = 1ms;
+/// A polling node's timers make a system call or two, which a new order can wait for.
+constexpr Duration kTimerInterval = 500us;
+constexpr Duration kMaxSleepTimeout = UdpSender::kProbeInterval;
 constexpr Duration kStallThreshold = 10ms;
-constexpr int kMaxBatchesPerInput = 16;  // In one round.
+constexpr int kMaxBatchesPerInput = 16;        // In one round.
+constexpr std::size_t kMaxRingBatchSize = 16;  // Records of each ring.
 
 }  // namespace
+
+EventLoop::InputMetrics::InputMetrics(Metrics& metrics, const std::string& input_name)
+    : batch_count{metrics.add_counter("loop_" + input_name + "_batches_total",
+                                      "Non-empty batches of this input")},
+      busy_time{metrics.add_counter("loop_" + input_name + "_busy_time_total",
+                                    "Nanoseconds spent on this input's batches and their output")} {
+}
 
 EventLoop::EventLoop(NetworkTransport& transport, IdleMode idle_mode, Metrics& metrics)
     : transport_{transport},
       idle_mode_{idle_mode},
-      sleep_timeout_{kMinSleepTimeout},
+      client_metrics_{metrics, "client"},
+      ring_metrics_{metrics, "ring"},
+      socket_metrics_{metrics, "socket"},
       batch_count_{metrics.add_counter("loop_batches_total", "Non-empty batches of input")},
       stall_count_{metrics.add_counter("loop_stalls_total", "Intervals over 10 ms between polls")},
       poll_time_{metrics.add_gauge(kPollTimeMetricName, "Monotonic time of the last poll")},
       request_event_{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)} {
   KESTREL_ASSERT(request_event_.is_open(), "eventfd failed with errno {}", errno);
-  datagram_handler_ = [this](const Datagram& datagram) {
-    if (!batch_time_) {
-      batch_time_ = read_clocks();
+  socket_handler_ = [this](const Datagram& datagram) {
+    if (!std::exchange(is_batch_timed_, true)) {
+      update_time();
     }
-    node_->on_datagram(datagram, *batch_time_);
+    node_->on_datagram(datagram, now_);
   };
 }
 
-void EventLoop::serve_clients(TcpServer& server, ConnectionHandler& handler) {
+void EventLoop::serve_clients(ClientServer& server, ConnectionHandler& handler) {
   server_ = &server;
   connection_handler_ = &handler;
 }
 
 void EventLoop::run(Node& node) {
   node_ = &node;
-  last_poll_time_ = read_clocks().monotonic;
+  now_ = read_clocks();
+  update_wall_offset();
+  poll_time_.set(now_.monotonic.time_since_epoch() / 1s);
   while (!has_requests_.load(std::memory_order_relaxed) || handle_requests()) {
     const BatchStatus status = run_round();
     if (status == BatchStatus::kEmpty) {
+      update_time();
       poll_node();
+    }
+    if (now_.monotonic - timer_time_ >= kTimerInterval) [[unlikely]] {
+      run_timers();
     }
     wait_after_round(status);
   }
@@ -73,15 +89,53 @@ bool EventLoop::execute_task(std::function<void()> task) {
 }
 
 BatchStatus EventLoop::run_round() {
-  constexpr std::array kDatagramInputs{
-      &NetworkTransport::receive_from_rings, &NetworkTransport::receive_unicast,
-      &NetworkTransport::receive_multicast, &NetworkTransport::receive_delayed};
-  BatchStatus client_status = read_clients();
-  BatchStatus round_status = client_status;
-  for (const auto receive_batch : kDatagramInputs) {
+  const BatchStatus client_status = read_clients();
+  BatchStatus status = std::max(client_status, read_node_rings());
+  if (transport_.may_have_other_input()) {
+    status = std::max(status, read_node_sockets(client_status));
+  }
+  // A lone order leaves before the next is read. In a backlog, batches overlap their cache misses.
+  ring_batch_size_ =
+      status == BatchStatus::kEmpty ? 1 : std::min(2 * ring_batch_size_, kMaxRingBatchSize);
+  return status;
+}
+
+BatchStatus EventLoop::read_clients() {
+  if (server_ == nullptr) {
+    return BatchStatus::kEmpty;
+  }
+  BatchStatus status = BatchStatus::kEmpty;
+  if (RingServer& rings = server_->get_ring_server(); rings.has_input()) {
+    update_time();
+    status = finish_batch(rings.deliver_input(*connection_handler_, ring_batch_size_, now_),
+                          client_metrics_);
+  }
+  if (TcpServer& sockets = server_->get_tcp_server(); sockets.has_connections()) {
+    update_time();
+    status = std::max(status, finish_client_events(sockets.deliver_events(*connection_handler_)));
+  }
+  return status;
+}
+
+BatchStatus EventLoop::read_node_rings() {
+  if (!transport_.has_ring_input()) {
+    return BatchStatus::kEmpty;
+  }
+  update_time();
+  const auto deliver = [this](const Datagram& datagram) { node_->on_datagram(datagram, now_); };
+  return finish_batch(transport_.receive_from_rings(deliver, ring_batch_size_), ring_metrics_);
+}
+
+BatchStatus EventLoop::read_node_sockets(BatchStatus client_status) {
+  constexpr std::array kInputs{&NetworkTransport::receive_unicast,
+                               &NetworkTransport::receive_multicast,
+                               &NetworkTransport::receive_delayed};
+  BatchStatus round_status = BatchStatus::kEmpty;
+  for (const auto receive_batch : kInputs) {
     BatchStatus status = BatchStatus::kFull;
     for (int count = 0; count < kMaxBatchesPerInput && status == BatchStatus::kFull; ++count) {
-      status = finish_batch((transport_.*receive_batch)(datagram_handler_));
+      is_batch_timed_ = false;
+      status = finish_batch((transport_.*receive_batch)(socket_handler_), socket_metrics_);
       // A new order waits for at most one batch of responses or stream events, unless clients have
       // a backlog. Reading that first would overflow the datagram sockets, and TCP loses nothing.
       if (status != BatchStatus::kEmpty && client_status != BatchStatus::kFull) {
@@ -93,49 +147,118 @@ BatchStatus EventLoop::run_round() {
   return round_status;
 }
 
-BatchStatus EventLoop::read_clients() {
-  return server_ == nullptr ? BatchStatus::kEmpty
-                            : finish_batch(server_->deliver_events(*connection_handler_));
+// The servers read the clock themselves, and the node's time must not go back.
+BatchStatus EventLoop::finish_client_events(BatchStatus status) {
+  if (status != BatchStatus::kEmpty) {
+    unfinished_busy_time_ = &client_metrics_.busy_time;
+    update_time();
+  }
+  return finish_batch(status, client_metrics_);
 }
 
-BatchStatus EventLoop::finish_batch(BatchStatus status) {
-  if (status != BatchStatus::kEmpty) {
-    batch_count_.add();
-    batch_time_.reset();
-    poll_node();
+BatchStatus EventLoop::finish_batch(BatchStatus status, InputMetrics& metrics) {
+  if (status == BatchStatus::kEmpty) {
+    return status;
   }
+  batch_count_.add();
+  metrics.batch_count.add();
+  node_->on_poll(now_);
+  unfinished_busy_time_ = &metrics.busy_time;
+  update_time();  // Output is stamped with a time after the work that caused it.
+  flush_node();
+  unfinished_busy_time_ = &metrics.busy_time;
   return status;
 }
 
-void EventLoop::poll_node() {
-  const ClockReading now = read_clocks();
-  if (now.monotonic - std::exchange(last_poll_time_, now.monotonic) > kStallThreshold) {
+void EventLoop::update_time() {
+  const MonotonicTime time = std::chrono::steady_clock::now();
+  const Duration elapsed = time - now_.monotonic;
+  now_ = {time, WallTime{time.time_since_epoch() + wall_offset_}};
+  if (Metric* const busy_time = std::exchange(unfinished_busy_time_, nullptr)) {
+    busy_time->add(elapsed.count());
+  }
+  if (elapsed > sleep_timeout_ + kStallThreshold) [[unlikely]] {
     stall_count_.add();
   }
-  poll_time_.set(now.monotonic.time_since_epoch() / 1s);
-  node_->on_poll(now);
-  node_->on_flush({now.monotonic, std::chrono::system_clock::now()});
+}
+
+void EventLoop::poll_node() {
+  node_->on_poll(now_);
+  flush_node();
+}
+
+void EventLoop::flush_node() {
+  transport_.get_scheduler().start_flush(now_.monotonic);
+  node_->on_flush(now_);
   transport_.flush();
+}
+
+void EventLoop::run_timers() {
+  timer_time_ = now_.monotonic;
+  poll_time_.set(now_.monotonic.time_since_epoch() / 1s);
+  update_wall_offset();
+  transport_.run_timers(now_.monotonic);
+  read_client_events();
+}
+
+// Both clocks are slewed alike, so the offset changes only when the wall clock is set.
+void EventLoop::update_wall_offset() {
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  const WallTime wall_time = std::chrono::system_clock::now();
+  const Duration duration = std::chrono::steady_clock::now() - start_time;
+  const Duration offset =
+      wall_time.time_since_epoch() - start_time.time_since_epoch() - duration / 2;
+  if (std::chrono::abs(offset - wall_offset_) > duration) {
+    wall_offset_ = offset;
+  }
+}
+
+void EventLoop::read_client_events() {
+  if (server_ != nullptr) {
+    finish_client_events(server_->get_ring_server().deliver_events(*connection_handler_));
+    finish_client_events(server_->get_tcp_server().deliver_events(*connection_handler_));
+  }
 }
 
 void EventLoop::wait_after_round(BatchStatus status) {
   if (idle_mode_ == IdleMode::kSpin || status == BatchStatus::kFull) {
     return;
   }
-  if (idle_mode_ == IdleMode::kYield) {
+  if (idle_mode_ == IdleMode::kYield || node_->has_deferred_work()) {
     // Also after a round with input: a node that is never idle would otherwise keep a shared CPU
     // for its whole time slice.
     ::sched_yield();
-    return;
+  } else {
+    sleep_until_input();
   }
-  if (node_->has_deferred_work()) {
-    return;
+}
+
+void EventLoop::sleep_until_input() {
+  update_time();
+  const MonotonicTime deadline = node_->get_next_deadline(now_.monotonic);
+  sleep_timeout_ =
+      std::clamp(deadline, now_.monotonic, now_.monotonic + kMaxSleepTimeout) - now_.monotonic;
+  if (server_ == nullptr) {
+    transport_.wait_for_input(sleep_timeout_, std::array{request_event_.get()});
+  } else {
+    sleep_with_clients();
   }
-  sleep_timeout_ = status == BatchStatus::kEmpty ? std::min(2 * sleep_timeout_, kMaxSleepTimeout)
-                                                 : kMinSleepTimeout;
-  const std::array descriptors{request_event_.get(),
-                               server_ == nullptr ? -1 : server_->get_descriptor()};
-  transport_.wait_for_input(sleep_timeout_, descriptors);
+  update_time();
+  sleep_timeout_ = {};
+}
+
+void EventLoop::sleep_with_clients() {
+  RingServer& rings = server_->get_ring_server();
+  const std::array descriptors{request_event_.get(), rings.get_descriptor(),
+                               server_->get_tcp_server().get_descriptor()};
+  const Duration timeout =
+      rings.has_blocked_writes() ? std::min(sleep_timeout_, kTimerInterval) : sleep_timeout_;
+  const bool has_event = rings.request_wakeups() && transport_.wait_for_input(timeout, descriptors);
+  rings.cancel_wakeups();
+  if (has_event) {
+    update_time();
+    read_client_events();
+  }
 }
 
 bool EventLoop::handle_requests() {

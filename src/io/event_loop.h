@@ -6,19 +6,19 @@
 #include <mutex>
 #include <vector>
 
+#include "io/client_server.h"
 #include "io/network_transport.h"
-#include "io/tcp_server.h"
 
 namespace kestrel {
 
-/// Drives one Node. Each round reads a few bounded batches from each input, and Node::on_poll
-/// follows every non-empty batch, so that its output leaves before the next input is read.
+/// The driver of one Node. Each round reads a bounded batch from each input, and Node::on_poll and
+/// Node::on_flush follow every non-empty batch, so that its output leaves before more is read.
 class EventLoop {
  public:
   EventLoop(NetworkTransport& transport, IdleMode idle_mode, Metrics& metrics);
 
   /// Adds client connections as the input with the highest priority. Call it before `run`.
-  void serve_clients(TcpServer& server, ConnectionHandler& handler);
+  void serve_clients(ClientServer& server, ConnectionHandler& handler);
 
   /// Runs until `request_stop`, then calls Node::on_stop. Call it once.
   void run(Node& node);
@@ -31,11 +31,30 @@ class EventLoop {
   bool execute_task(std::function<void()> task);
 
  private:
+  /// The batches of one input, and the time from their start to the end of the flush that follows.
+  struct InputMetrics {
+    InputMetrics(Metrics& metrics, const std::string& input_name);
+
+    Metric& batch_count;
+    Metric& busy_time;
+  };
+
   BatchStatus run_round();
   BatchStatus read_clients();
-  BatchStatus finish_batch(BatchStatus status);
+  BatchStatus read_node_rings();
+  BatchStatus read_node_sockets(BatchStatus client_status);
+  BatchStatus finish_batch(BatchStatus status, InputMetrics& metrics);
+  BatchStatus finish_client_events(BatchStatus status);
+  void update_time();
   void poll_node();
+  void flush_node();
+  void run_timers();
+  void update_wall_offset();
+  /// Delivers the connects and disconnects, for which a round makes no system call.
+  void read_client_events();
   void wait_after_round(BatchStatus status);
+  void sleep_until_input();
+  void sleep_with_clients();
   /// Returns false if the loop must stop.
   bool handle_requests();
   void notify_loop();
@@ -43,12 +62,19 @@ class EventLoop {
   NetworkTransport& transport_;
   IdleMode idle_mode_;
   Node* node_ = nullptr;
-  TcpServer* server_ = nullptr;
+  ClientServer* server_ = nullptr;
   ConnectionHandler* connection_handler_ = nullptr;
-  NetworkTransport::Handler datagram_handler_;
-  std::optional<ClockReading> batch_time_;  // Read at the first datagram of a batch.
-  MonotonicTime last_poll_time_;
-  Duration sleep_timeout_;
+  NetworkTransport::Handler socket_handler_;
+  ClockReading now_;
+  Duration wall_offset_{};       // Renewed by run_timers, so that a reading takes one clock call.
+  bool is_batch_timed_ = false;  // Whether a socket's batch has updated `now_`.
+  std::size_t ring_batch_size_ = 1;
+  MonotonicTime timer_time_;
+  Duration sleep_timeout_{};  // Of the sleep in progress, which is no stall.
+  InputMetrics client_metrics_;
+  InputMetrics ring_metrics_;
+  InputMetrics socket_metrics_;
+  Metric* unfinished_busy_time_ = nullptr;  // The next clock reading ends its batch.
   Metric& batch_count_;
   Metric& stall_count_;
   Metric& poll_time_;

@@ -3,28 +3,47 @@
 #include <intel-ipsec-mb.h>
 
 namespace kestrel {
+namespace {
 
-struct Gmac::State {
-  alignas(64) gcm_key_data expanded_key{};
-  std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager{alloc_mb_mgr(0), &free_mb_mgr};
+struct alignas(64) AlignedKey : gcm_key_data {};
+
+struct Manager {
+  Manager() {
+    KESTREL_ASSERT(pointer != nullptr, "alloc_mb_mgr failed");
+    init_mb_mgr_auto(pointer, nullptr);
+    const int error = imb_get_errno(pointer);
+    KESTREL_ASSERT(error == 0, "init_mb_mgr_auto failed: {}", imb_get_strerror(error));
+  }
+
+  IMB_MGR* pointer = alloc_mb_mgr(0);
 };
 
-Gmac::Gmac(const SecretKey& key) : state_{std::make_unique<State>()} {
-  IMB_MGR* manager = state_->manager.get();
-  KESTREL_ASSERT(manager != nullptr, "alloc_mb_mgr failed");
-  init_mb_mgr_auto(manager, nullptr);
-  const int error = imb_get_errno(manager);
-  KESTREL_ASSERT(error == 0, "init_mb_mgr_auto failed: {}", imb_get_strerror(error));
-  IMB_AES256_GCM_PRE(manager, key.data(), &state_->expanded_key);
+/// The direct GCM calls only read the manager's function pointers, so threads share it. It is never
+/// freed, because they may outlive static destructors.
+IMB_MGR* get_manager() {
+  static const Manager manager;
+  return manager.pointer;
 }
 
-Gmac::~Gmac() = default;
+}  // namespace
+
+Result<> check_gmac_support() {
+  if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul") ||
+      !__builtin_cpu_supports("sse4.2")) {
+    return make_error("packet authentication needs a CPU with AES-NI, PCLMULQDQ and SSE4.2");
+  }
+  return {};
+}
+
+Gmac::Gmac(const SecretKey& key) : expanded_key_{std::make_shared<AlignedKey>()} {
+  IMB_AES256_GCM_PRE(get_manager(), key.data(), expanded_key_.get());
+}
 
 Gmac::Tag Gmac::compute_tag(const Nonce& nonce, Bytes message) const {
   // GMAC is GCM with no plaintext. One GCM call is faster than the library's three GMAC calls.
   gcm_context_data context;
   Tag tag{};
-  IMB_AES256_GCM_ENC(state_->manager, &state_->expanded_key, &context, nullptr, nullptr, 0,
+  IMB_AES256_GCM_ENC(get_manager(), expanded_key_.get(), &context, nullptr, nullptr, 0,
                      nonce.data(), reinterpret_cast<const std::uint8_t*>(message.data()),
                      message.size(), tag.data(), tag.size());
   return tag;

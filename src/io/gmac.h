@@ -6,8 +6,14 @@
 
 #include "core/bytes.h"
 #include "core/cluster_config.h"
+#include "core/result.h"
+
+struct gcm_key_data;
 
 namespace kestrel {
+
+/// Fails unless the CPU has the instructions that Gmac needs.
+[[nodiscard]] Result<> check_gmac_support();
 
 /// AES-256-GMAC. Tags of two messages under one key and nonce let an observer forge tags.
 class Gmac {
@@ -16,13 +22,11 @@ class Gmac {
   using Tag = std::array<std::uint8_t, 16>;
 
   explicit Gmac(const SecretKey& key);
-  ~Gmac();
 
   [[nodiscard]] Tag compute_tag(const Nonce& nonce, Bytes message) const;
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::shared_ptr<gcm_key_data> expanded_key_;
 };
 
 }  // namespace kestrel

@@ -2,37 +2,67 @@
 
 #include <algorithm>
 
+#include "io/node_health.h"
+
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kMaxBatchSize = UdpReceiver::kMaxBatchSize;
 /// Large enough to keep up with the other inputs, whose messages GRO multiplies.
 constexpr std::size_t kMaxDelayedBatchSize = 4096;
+/// Each record costs its reader a cache miss, which an ack or a second copy is not worth.
+constexpr Duration kRingBackgroundInterval = 50us;
 
-Result<SocketAddress> get_bind_address(const Deployment& deployment, NodeId node_id) {
-  if (const NodeConfig* node = deployment.find_node(node_id)) {
-    return parse_socket_address(deployment.get_address(*node), node->udp_port);
-  }
-  const bool is_loopback_cluster = std::ranges::all_of(deployment.hosts, &HostConfig::is_loopback);
-  return parse_socket_address(is_loopback_cluster ? "127.0.0.1" : "0.0.0.0", 0);
+/// A tool binds to the address from which this host reaches the cluster, because its packets are
+/// valid only from the address that it signs.
+Result<SocketAddress> find_tool_address(const Deployment& deployment) {
+  const NodeConfig& node = deployment.nodes.at(0);
+  const auto node_address = parse_socket_address(deployment.get_address(node), node.udp_port);
+  KESTREL_RETURN_IF_ERROR(node_address);
+  const auto socket = open_socket(SOCK_DGRAM);
+  KESTREL_RETURN_IF_ERROR(socket);
+  KESTREL_RETURN_IF_ERROR(connect_socket(*socket, *node_address));
+  SocketAddress address = get_local_address(*socket);
+  address.native.sin_port = 0;
+  return address;
 }
 
-std::size_t get_min_batch_size(const Deployment& deployment, NodeId node_id) {
+IdleMode get_idle_mode(const Deployment& deployment, NodeId node_id) {
   const NodeConfig* node = deployment.find_node(node_id);
-  return node != nullptr && node->idle_mode == IdleMode::kSpin ? 1 : kMaxBatchSize;
+  return node != nullptr ? node->idle_mode : IdleMode::kSleep;
+}
+
+std::size_t count_nodes_on_cpu(const Deployment& deployment, NodeId node_id) {
+  const NodeConfig* node = deployment.find_node(node_id);
+  if (node == nullptr || !node->cpu) {
+    return 1;
+  }
+  return std::ranges::count_if(deployment.nodes, [&](const NodeConfig& other) {
+    return other.host == node->host && other.cpu == node->cpu;
+  });
+}
+
+/// Returns whether the node is on the path of orders, and rings carry all of that path.
+bool has_only_control_traffic_on_udp(const Deployment& deployment, NodeId node_id) {
+  return deployment.transport == TransportKind::kSharedMemory && deployment.hosts.size() == 1 &&
+         (node_id.role == Role::kGateway || node_id.role == Role::kEngine) &&
+         get_idle_mode(deployment, node_id) != IdleMode::kSleep;
 }
 
 /// A partitioned stream is for the rates at which one thread cannot both order and send. Threads
 /// would share the CPU of a pinned node.
-bool needs_background_senders(const Deployment& deployment, NodeId node_id) {
+bool needs_stream_senders(const Deployment& deployment, NodeId node_id) {
   const NodeConfig* node = deployment.find_node(node_id);
   return node != nullptr && !node->cpu && node_id.role == Role::kSequencer &&
          deployment.cluster.stream.fanout == StreamFanout::kPartitioned;
 }
 
+bool is_order_path(MessageKind kind) {
+  return kind == MessageKind::kChannel || kind == MessageKind::kReplication;
+}
+
 /// Returns whether a commit or a gateway's gap repair waits for `datagram`.
 bool is_urgent(const OutboundDatagram& datagram) {
-  return datagram.kind == MessageKind::kReplication || datagram.kind == MessageKind::kChannel ||
+  return is_order_path(datagram.kind) || datagram.kind == kWakeupKind ||
          (datagram.kind == MessageKind::kRetransmitReply &&
           datagram.destination.role == Role::kGateway);
 }
@@ -43,195 +73,196 @@ Result<std::unique_ptr<NetworkTransport>> NetworkTransport::open(const Deploymen
                                                                  NodeId node_id,
                                                                  std::uint64_t fingerprint,
                                                                  Metrics& metrics) {
-  const auto address = get_bind_address(deployment, node_id);
+  KESTREL_RETURN_IF_ERROR(check_gmac_support());
+  const NodeConfig* node = deployment.find_node(node_id);
+  const auto address = node != nullptr
+                           ? parse_socket_address(deployment.get_address(*node), node->udp_port)
+                           : find_tool_address(deployment);
   KESTREL_RETURN_IF_ERROR(address);
   // The exclusive bind comes first: it keeps a second process of this node away from the rings.
   auto socket = open_unicast_socket(*address);
   KESTREL_RETURN_IF_ERROR(socket);
+  const PacketIdentity identity{deployment.cluster_key, node_id, get_local_address(*socket),
+                                make_shared_settings(deployment, fingerprint)};
   std::unique_ptr<NetworkTransport> transport{
-      new NetworkTransport{deployment, node_id, fingerprint, std::move(*socket), metrics}};
+      new NetworkTransport{deployment, identity, std::move(*socket), metrics}};
   if (is_subscriber(node_id.role) && deployment.cluster.stream.fanout == StreamFanout::kMulticast) {
     const auto group = parse_socket_address(deployment.multicast_group, deployment.multicast_port);
     KESTREL_RETURN_IF_ERROR(group);
-    auto group_socket = open_multicast_socket(*group, *address);
-    KESTREL_RETURN_IF_ERROR(group_socket);
-    transport->multicast_.emplace(std::move(*group_socket), get_min_batch_size(deployment, node_id),
-                                  metrics);
+    KESTREL_RETURN_IF_ERROR(transport->input_.join_group(*group));
   }
+  KESTREL_RETURN_IF_ERROR(transport->input_.load_peers(deployment));
+  transport->start_threads(deployment, metrics);
   KESTREL_RETURN_IF_ERROR(transport->load_peers(deployment));
   return transport;
 }
 
-NetworkTransport::NetworkTransport(const Deployment& deployment, NodeId node_id,
-                                   std::uint64_t fingerprint, FileDescriptor socket,
-                                   Metrics& metrics)
-    : node_id_{node_id},
+NetworkTransport::NetworkTransport(const Deployment& deployment, const PacketIdentity& identity,
+                                   FileDescriptor socket, Metrics& metrics)
+    : identity_{identity},
       max_payload_size_{deployment.cluster.get_max_payload_size()},
-      codec_{deployment.cluster_key, node_id, fingerprint, metrics},
-      unicast_{std::move(socket), get_min_batch_size(deployment, node_id), metrics},
-      sender_{unicast_.get_socket(), codec_, max_payload_size_, metrics},
-      faults_{codec_, metrics},
-      ring_send_count_{metrics.add_counter("ring_packets_sent_total", "Packets written to rings")},
-      ring_receive_count_{
-          metrics.add_counter("ring_packets_received_total", "Packets read from rings")},
-      ring_drop_count_{
-          metrics.add_counter("ring_send_drops_total", "Packets dropped at a full ring")} {
-  if (needs_background_senders(deployment, node_id)) {
-    for (const char* thread_name : {"send-urgent", "send-bulk"}) {
-      background_senders_.emplace_back(deployment, node_id, fingerprint, unicast_.get_socket(),
-                                       metrics, thread_name);
+      ring_background_interval_{get_idle_mode(deployment, identity.node_id) == IdleMode::kSleep
+                                    ? Duration{}
+                                    : kRingBackgroundInterval},
+      rings_{identity, metrics},
+      scheduler_{count_nodes_on_cpu(deployment, identity.node_id), metrics},
+      faults_{identity, metrics},
+      input_{std::move(socket), identity,
+             get_idle_mode(deployment, identity.node_id) == IdleMode::kSpin
+                 ? 1
+                 : UdpReceiver::kMaxBatchSize,
+             metrics},
+      sender_{input_.get_socket(), identity, metrics},
+      udp_handler_{std::bind_front(&NetworkTransport::on_udp_datagram, this)},
+      metrics_{metrics},
+      incompatibility_flag_{
+          metrics.add_gauge(kIncompatibilityMetricName,
+                            "1 if only peers with other shared settings have been heard")} {}
+
+void NetworkTransport::start_threads(const Deployment& deployment, Metrics& metrics) {
+  using enum BackgroundSender::Wakeup;
+  if (has_only_control_traffic_on_udp(deployment, identity_.node_id)) {
+    background_receiver_.emplace(input_, metrics);
+    background_senders_.emplace_back(input_.get_socket(), identity_, kByTimer, "udp-send", metrics);
+  } else if (needs_stream_senders(deployment, identity_.node_id)) {
+    for (const char* name : {"send-urgent", "send-bulk"}) {
+      background_senders_.emplace_back(input_.get_socket(), identity_, kByCaller, name, metrics);
     }
   }
 }
 
 Result<> NetworkTransport::load_peers(const Deployment& deployment) {
-  const NodeConfig* node = deployment.find_node(node_id_);
-  if (node == nullptr && node_id_.role != Role::kTool) {
-    return make_error("the config has no node {}", format_node_name(node_id_));
+  const NodeConfig* node = deployment.find_node(identity_.node_id);
+  if (node == nullptr && identity_.node_id.role != Role::kTool) {
+    return make_error("the config has no node {}", format_node_name(identity_.node_id));
   }
-  Result<std::vector<SharedMemoryLink>> links;
   if (node != nullptr && deployment.transport == TransportKind::kSharedMemory) {
-    links = open_shared_memory_links(deployment, *node);
+    KESTREL_RETURN_IF_ERROR(rings_.open_links(deployment, *node));
   }
-  KESTREL_RETURN_IF_ERROR(links);
-  KESTREL_RETURN_IF_ERROR(sender_.load_routes(deployment, node_id_));
+  KESTREL_RETURN_IF_ERROR(sender_.load_routes(deployment));
   for (BackgroundSender& sender : background_senders_) {
-    KESTREL_RETURN_IF_ERROR(sender.load_routes(deployment, node_id_));
+    KESTREL_RETURN_IF_ERROR(sender.load_routes(deployment));
   }
-  links_ = std::move(*links);
-  links_by_peer_.clear();
-  for (SharedMemoryLink& link : links_) {
-    links_by_peer_[link.peer] = &link;
-  }
-  return {};
+  return background_receiver_ ? background_receiver_->load_peers(deployment)
+                              : input_.load_peers(deployment);
 }
 
 void NetworkTransport::send(NodeId destination, MessageKind kind, Bytes header, Bytes body) {
   KESTREL_ASSERT(header.size() + body.size() <= max_payload_size_,
                  "payload of {} + {} bytes exceeds {}", header.size(), body.size(),
                  max_payload_size_);
-  const OutboundDatagram datagram{destination, kind, header, body};
-  if (kind == MessageKind::kChannel || kind == MessageKind::kReplication) {
-    if (const auto link = links_by_peer_.find(destination); link != links_by_peer_.end()) {
-      send_to_ring(*link->second, datagram);
-      return;
-    }
+  RingLinks::Link* const link = is_order_path(kind) ? rings_.find_link(destination) : nullptr;
+  if (link == nullptr) {
+    return send_over_udp({destination, kind, header, body});
   }
-  if (background_senders_.empty()) [[likely]] {
-    sender_.send(datagram);
-  } else {
-    send_in_background(datagram);
+  rings_.send(*link, kind, header, body);
+  link->send_time = scheduler_.get_time();
+  if (link->outbound.take_wakeup_request()) [[unlikely]] {
+    send_over_udp({destination, kWakeupKind});
   }
 }
 
+bool NetworkTransport::is_link_ready(NodeId destination, Urgency urgency) {
+  if (const RingLinks::Link* const link = rings_.find_link(destination)) {
+    return urgency != Urgency::kBackground ||
+           scheduler_.get_time() - link->send_time >= ring_background_interval_;
+  }
+  const bool is_ready = scheduler_.is_due(udp_send_times_[destination], urgency);
+  if (is_ready) {
+    released_link_ = {destination, urgency};
+  }
+  return is_ready;
+}
+
+void NetworkTransport::send_over_udp(const OutboundDatagram& datagram) {
+  if (!background_senders_.empty()) {
+    const auto tool = tool_addresses_.find(datagram.destination);
+    BackgroundSender& sender =
+        is_urgent(datagram) ? background_senders_.front() : background_senders_.back();
+    return sender.send(datagram, tool == tool_addresses_.end() ? nullptr : &tool->second);
+  }
+  if (datagram.destination != released_link_.first) {
+    return sender_.send(datagram);
+  }
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  sender_.send(datagram);
+  scheduler_.record_send(released_link_.second, std::chrono::steady_clock::now() - start_time);
+  udp_send_times_[datagram.destination] = scheduler_.get_time();
+}
+
 void NetworkTransport::flush() {
+  released_link_.first = {Role::kTool};
   sender_.flush();
   for (BackgroundSender& sender : background_senders_) {
     sender.flush();
   }
 }
 
-void NetworkTransport::send_in_background(const OutboundDatagram& datagram) {
-  const auto tool = tool_addresses_.find(datagram.destination);
-  background_senders_[is_urgent(datagram) ? 0 : 1].send(
-      datagram, tool == tool_addresses_.end() ? nullptr : &tool->second);
+void NetworkTransport::run_timers(MonotonicTime now) {
+  if (now - probe_time_ < UdpSender::kProbeInterval) {
+    return;
+  }
+  probe_time_ = now;
+  incompatibility_flag_.set(!has_compatible_peer_ &&
+                            metrics_.get_value("packets_incompatible_total") +
+                                    metrics_.get_value("ring_packets_incompatible_total") >
+                                0);
+  sender_.probe_next_route();
+  std::ranges::for_each(background_senders_, &BackgroundSender::publish_counters);
+  if (!background_receiver_) {
+    input_.run_timers(now);
+  }
 }
 
-BatchStatus NetworkTransport::receive_from_rings(const Handler& handler) {
-  std::size_t packet_count = 0;
-  std::size_t consecutive_empty_count = 0;
-  while (consecutive_empty_count < links_.size() && packet_count < kMaxBatchSize) {
-    link_index_ = link_index_ + 1 < links_.size() ? link_index_ + 1 : 0;
-    PacketRing& ring = links_[link_index_].inbound;
-    if (ring.is_empty()) {
-      ++consecutive_empty_count;
-      continue;
-    }
-    const Bytes packet = ring.peek();
-    if (const auto datagram = codec_.decode(packet)) {
-      deliver_datagram(packet, *datagram, handler);
-    }
-    ring.pop();
-    consecutive_empty_count = 0;
-    ++packet_count;
-  }
-  ring_receive_count_.add(packet_count);
-  return get_batch_status(packet_count, kMaxBatchSize);
+BatchStatus NetworkTransport::receive_unicast(const Handler& handler) {
+  handler_ = &handler;
+  return background_receiver_ ? background_receiver_->receive(udp_handler_)
+                              : input_.receive_unicast(udp_handler_);
 }
 
 BatchStatus NetworkTransport::receive_multicast(const Handler& handler) {
-  return multicast_ ? receive_udp(*multicast_, handler) : BatchStatus::kEmpty;
+  handler_ = &handler;
+  return background_receiver_ ? BatchStatus::kEmpty : input_.receive_multicast(udp_handler_);
 }
 
 BatchStatus NetworkTransport::receive_delayed(const Handler& handler) {
-  std::size_t packet_count = 0;
-  for (; faults_.has_queued_packets() && packet_count < kMaxDelayedBatchSize; ++packet_count) {
-    const auto packet = faults_.take_due_packet(std::chrono::steady_clock::now());
-    if (!packet) {
+  std::size_t count = 0;
+  for (; faults_.has_queued_packets() && count < kMaxDelayedBatchSize; ++count) {
+    const auto datagram = faults_.take_due_datagram(std::chrono::steady_clock::now());
+    if (!datagram) {
       break;
     }
-    if (const auto datagram = codec_.verify_and_decode(*packet)) {
-      handler(*datagram);
-    }
+    handler({datagram->source, datagram->kind, datagram->payload});
   }
-  return get_batch_status(packet_count, kMaxDelayedBatchSize);
+  return get_batch_status(count, kMaxDelayedBatchSize);
 }
 
-void NetworkTransport::wait_for_input(Duration timeout, std::span<const int> other_descriptors) {
-  poll_entries_.assign({{unicast_.get_socket().get(), POLLIN},
-                        {multicast_ ? multicast_->get_socket().get() : -1, POLLIN}});
+void NetworkTransport::on_udp_datagram(const Datagram& datagram,
+                                       const SocketAddress& source_address) {
+  if (datagram.source.role == Role::kTool) {
+    sender_.set_tool_address(datagram.source, source_address);
+    tool_addresses_[datagram.source] = source_address;
+  }
+  deliver_datagram(datagram, *handler_);
+}
+
+bool NetworkTransport::wait_for_input(Duration timeout, std::span<const int> other_descriptors) {
+  if (faults_.has_queued_packets()) {
+    timeout = std::min(timeout, faults_.get_next_due_time() - std::chrono::steady_clock::now());
+  }
+  const std::array socket_entries = input_.get_poll_entries();
+  poll_entries_.assign(socket_entries.begin(), socket_entries.end());
   for (const int descriptor : other_descriptors) {
     poll_entries_.push_back({descriptor, POLLIN});
   }
-  set_wakeup_requests(true);
-  if (std::ranges::all_of(links_, &PacketRing::is_empty, &SharedMemoryLink::inbound)) {
+  if (timeout > Duration{} && rings_.request_wakeups()) {
     const timespec native_timeout{timeout / 1s, (timeout % 1s).count()};
     // A failure, such as EINTR, only ends the sleep early.
     ::ppoll(poll_entries_.data(), poll_entries_.size(), &native_timeout, nullptr);
   }
-  set_wakeup_requests(false);
-}
-
-void NetworkTransport::send_to_ring(SharedMemoryLink& link, const OutboundDatagram& datagram) {
-  const MutableBytes packet = link.outbound.reserve(datagram.get_packet_size());
-  if (packet.empty()) {
-    ring_drop_count_.add();
-    return;
-  }
-  codec_.encode(datagram, packet);
-  link.outbound.publish();
-  ring_send_count_.add();
-  if (link.can_peer_sleep && link.outbound.take_wakeup_request()) {
-    sender_.send_wakeup(link.peer);
-  }
-}
-
-BatchStatus NetworkTransport::receive_udp(UdpReceiver& receiver, const Handler& handler) {
-  const UdpReceiver::Batch batch = receiver.receive_batch();
-  for (const auto& [packet, source_address] : batch.packets) {
-    if (const auto datagram = codec_.verify_and_decode(packet)) {
-      if (datagram->source.role == Role::kTool) {
-        sender_.set_tool_address(datagram->source, source_address);
-        tool_addresses_[datagram->source] = source_address;
-      }
-      deliver_datagram(packet, *datagram, handler);
-    }
-  }
-  return batch.status;
-}
-
-void NetworkTransport::deliver_datagram(Bytes packet, const Datagram& datagram,
-                                        const Handler& handler) {
-  if (!faults_.has_rules() ||
-      faults_.admit_packet(packet, datagram, std::chrono::steady_clock::now())) {
-    handler(datagram);
-  }
-}
-
-void NetworkTransport::set_wakeup_requests(bool is_requested) {
-  for (SharedMemoryLink& link : links_) {
-    link.inbound.set_wakeup_request(is_requested);
-  }
+  rings_.cancel_wakeups();
+  return std::ranges::any_of(std::span{poll_entries_}.last(other_descriptors.size()),
+                             &pollfd::revents);
 }
 
 }  // namespace kestrel

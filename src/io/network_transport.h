@@ -1,30 +1,32 @@
 #pragma once
 
+#include <poll.h>
+
 #include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include <poll.h>
-
 #include "config/deployment.h"
 #include "core/node.h"
+#include "io/background_receiver.h"
 #include "io/background_sender.h"
 #include "io/fault_injector.h"
-#include "io/shared_memory_link.h"
-#include "io/udp_receiver.h"
-#include "io/udp_sender.h"
+#include "io/ring_links.h"
+#include "io/send_scheduler.h"
 
 namespace kestrel {
 
 /// One node's Transport, used from one thread. With `transport = "shm"`, channel and replication
-/// datagrams within a host use rings. Everything else uses UDP.
+/// datagrams within a host use rings, and everything else uses UDP. If rings carry all of a polling
+/// node's orders, other threads serve its sockets, so that no order waits for a system call.
 class NetworkTransport final : public Transport {
  public:
   using Handler = std::function<void(const Datagram&)>;
 
   /// `node_id` is in `deployment` or is a tool. Fails if another process has the node's UDP port.
+  /// Its threads inherit the caller's CPU affinity.
   [[nodiscard]] static Result<std::unique_ptr<NetworkTransport>> open(const Deployment& deployment,
                                                                       NodeId node_id,
                                                                       std::uint64_t fingerprint,
@@ -35,44 +37,72 @@ class NetworkTransport final : public Transport {
   void set_fault_rules(FaultRules rules) { faults_.set_rules(std::move(rules)); }
 
   void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
+  bool is_link_ready(NodeId destination, Urgency urgency) override;
   /// Sends what UdpSender has held back. Call it after each batch of sends.
   void flush();
+  /// Call it at least every UdpSender::kProbeInterval.
+  void run_timers(MonotonicTime now);
 
+  [[nodiscard]] SendScheduler& get_scheduler() { return scheduler_; }
+
+  [[nodiscard]] bool has_ring_input() const { return rings_.has_input(); }
   /// Each passes one bounded batch to `handler`, which may call `send`. None blocks.
-  BatchStatus receive_from_rings(const Handler& handler);
-  BatchStatus receive_unicast(const Handler& handler) { return receive_udp(unicast_, handler); }
+  BatchStatus receive_from_rings(const auto& handler, std::size_t max_count_per_ring = 16) {
+    return rings_.receive(max_count_per_ring,
+                          [&](const Datagram& datagram) { deliver_datagram(datagram, handler); });
+  }
+  BatchStatus receive_unicast(const Handler& handler);
   BatchStatus receive_multicast(const Handler& handler);
   BatchStatus receive_delayed(const Handler& handler);
 
+  /// Returns false if receive_unicast, receive_multicast and receive_delayed would find nothing.
+  [[nodiscard]] bool may_have_other_input() const {
+    return !background_receiver_ || background_receiver_->has_input() ||
+           faults_.has_queued_packets();
+  }
+
   /// Sleeps until a datagram arrives, one of `other_descriptors` is readable or `timeout` expires.
-  void wait_for_input(Duration timeout, std::span<const int> other_descriptors = {});
+  /// Only for a tool, or a node whose `idle_mode` is `sleep`. Returns whether one of
+  /// `other_descriptors` is readable.
+  bool wait_for_input(Duration timeout, std::span<const int> other_descriptors = {});
 
  private:
-  NetworkTransport(const Deployment& deployment, NodeId node_id, std::uint64_t fingerprint,
+  NetworkTransport(const Deployment& deployment, const PacketIdentity& identity,
                    FileDescriptor socket, Metrics& metrics);
 
-  void send_in_background(const OutboundDatagram& datagram);
-  void send_to_ring(SharedMemoryLink& link, const OutboundDatagram& datagram);
-  BatchStatus receive_udp(UdpReceiver& receiver, const Handler& handler);
-  void deliver_datagram(Bytes packet, const Datagram& datagram, const Handler& handler);
-  void set_wakeup_requests(bool is_requested);
+  void start_threads(const Deployment& deployment, Metrics& metrics);
+  void send_over_udp(const OutboundDatagram& datagram);
+  void on_udp_datagram(const Datagram& datagram, const SocketAddress& source_address);
 
-  NodeId node_id_;
+  void deliver_datagram(const Datagram& datagram, const auto& handler) {
+    has_compatible_peer_ = true;
+    if (!faults_.has_rules() || faults_.admit_datagram(datagram, std::chrono::steady_clock::now()))
+        [[likely]] {
+      handler(datagram);
+    }
+  }
+
+  PacketIdentity identity_;
   std::size_t max_payload_size_;
-  PacketCodec codec_;
-  UdpReceiver unicast_;
-  std::optional<UdpReceiver> multicast_;
-  UdpSender sender_;
-  std::deque<BackgroundSender> background_senders_;  // None, or the urgent and the bulk one.
-  NodeMap<SocketAddress> tool_addresses_;
-  std::vector<SharedMemoryLink> links_;
-  NodeMap<SharedMemoryLink*> links_by_peer_;
-  std::size_t link_index_ = 0;  // The link polled last; batches continue round-robin from it.
+  Duration ring_background_interval_;
+  RingLinks rings_;
+  SendScheduler scheduler_;
   FaultInjector faults_;
+  UdpInput input_;
+  UdpSender sender_;
+  std::optional<BackgroundReceiver> background_receiver_;
+  std::deque<BackgroundSender> background_senders_;  // The first is for urgent datagrams.
+  NodeMap<SocketAddress> tool_addresses_;
+  NodeMap<MonotonicTime> udp_send_times_;
+  /// The link that is_link_ready last released, and for what.
+  std::pair<NodeId, Urgency> released_link_{{Role::kTool}, Urgency::kBackground};
+  const Handler* handler_ = nullptr;  // Of the current receive call.
+  UdpInput::Handler udp_handler_;
+  MonotonicTime probe_time_;
+  bool has_compatible_peer_ = false;
+  Metrics& metrics_;
+  Metric& incompatibility_flag_;
   std::vector<pollfd> poll_entries_;
-  Metric& ring_send_count_;
-  Metric& ring_receive_count_;
-  Metric& ring_drop_count_;
 };
 
 }  // namespace kestrel

@@ -60,7 +60,7 @@ void NodeRuntime::add_task_route(const std::string& path, std::function<void()> 
   });
 }
 
-Result<std::unique_ptr<TcpServer>> NodeRuntime::open_client_server() {
+Result<std::unique_ptr<ClientServer>> NodeRuntime::open_client_server() {
   const std::size_t reserved_count = kReservedDescriptorCount + deployment_.nodes.size();
   if (descriptor_limit_ <= reserved_count) {
     return make_error("RLIMIT_NOFILE is {}; a gateway needs over {}", descriptor_limit_,
@@ -69,7 +69,9 @@ Result<std::unique_ptr<TcpServer>> NodeRuntime::open_client_server() {
   const auto address =
       parse_socket_address(deployment_.get_address(node_config_), node_config_.client_port);
   KESTREL_RETURN_IF_ERROR(address);
-  return TcpServer::open(*address, descriptor_limit_ - reserved_count, metrics_);
+  return ClientServer::open(*address, descriptor_limit_ - reserved_count,
+                            node_config_.idle_mode == IdleMode::kSleep, transport_->get_scheduler(),
+                            metrics_);
 }
 
 Result<Disk*> NodeRuntime::open_disk() {
@@ -166,9 +168,10 @@ Result<> NodeRuntime::prepare_process() {
 
 Result<> NodeRuntime::open_network() {
   const std::uint64_t fingerprint = compute_fingerprint(genesis_, deployment_.cluster.engine_count);
-  auto transport = NetworkTransport::open(deployment_, node_config_.id, fingerprint, metrics_);
-  KESTREL_RETURN_IF_ERROR(transport);
-  transport_ = std::move(*transport);
+  KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {
+    return NetworkTransport::open(deployment_, node_config_.id, fingerprint, metrics_)
+        .map([this](auto transport) { transport_ = std::move(transport); });
+  }));
   loop_.emplace(*transport_, node_config_.idle_mode, metrics_);
   context_.emplace(NodeContext{.node_id = node_config_.id,
                                .nonce = generate_nonce(),

@@ -36,7 +36,7 @@ class NodeRuntime {
   void add_task_route(const std::string& path, std::function<void()> task);
 
   /// Listens on the node's client port.
-  [[nodiscard]] Result<std::unique_ptr<TcpServer>> open_client_server();
+  [[nodiscard]] Result<std::unique_ptr<ClientServer>> open_client_server();
   /// Opens the node's data directory. The runtime's destructor completes pending operations.
   [[nodiscard]] Result<Disk*> open_disk();
   /// Calls `function` and waits for it. Threads that it starts inherit the background CPUs.

@@ -17,22 +17,23 @@ bool is_resource_exhausted(int error) {
 
 Result<std::unique_ptr<TcpServer>> TcpServer::open(const SocketAddress& address,
                                                    std::size_t max_connection_count,
-                                                   Metrics& metrics) {
+                                                   Metrics& metrics, ConnectionId first_id) {
   auto listener = open_tcp_listener(address);
   KESTREL_RETURN_IF_ERROR(listener);
   KESTREL_RETURN_IF_ERROR(set_socket_option(*listener, SOL_SOCKET, SO_TIMESTAMPNS, 1));
   auto epoll = Epoll::open();
   KESTREL_RETURN_IF_ERROR(epoll);
   KESTREL_RETURN_IF_ERROR(epoll->add(*listener, EPOLLIN, kListenerToken));
-  return std::unique_ptr<TcpServer>{
-      new TcpServer{std::move(*listener), std::move(*epoll), max_connection_count, metrics}};
+  return std::unique_ptr<TcpServer>{new TcpServer{std::move(*listener), std::move(*epoll),
+                                                  max_connection_count, metrics, first_id}};
 }
 
 TcpServer::TcpServer(FileDescriptor listener, Epoll epoll, std::size_t max_connection_count,
-                     Metrics& metrics)
+                     Metrics& metrics, ConnectionId first_id)
     : listener_{std::move(listener)},
       epoll_{std::move(epoll)},
       max_connection_count_{max_connection_count},
+      connections_(to_underlying(first_id)),
       socket_wait_timer_{metrics, OrderStage::kSocketWait},
       connection_count_{metrics.add_gauge("tcp_connections", "Open client connections")},
       read_count_{metrics.add_counter("tcp_reads_total", "Reads from client connections")},
@@ -54,7 +55,14 @@ std::size_t TcpServer::write(ConnectionId connection_id, Bytes bytes) {
   return size;
 }
 
+void TcpServer::set_reading_paused(ConnectionId connection_id, bool is_paused) {
+  if (std::exchange(get_open_connection(connection_id).is_paused, is_paused) != is_paused) {
+    update_events(connection_id);
+  }
+}
+
 void TcpServer::close(ConnectionId connection_id) {
+  set_reading_paused(connection_id, false);
   set_write_blocked(connection_id, false);
   Connection& connection = get_open_connection(connection_id);
   ::shutdown(connection.socket.get(), SHUT_WR);  // If it fails, so does the next read.
@@ -68,7 +76,7 @@ void TcpServer::release_connection(ConnectionId connection_id) {
     linger_deadlines_.erase({*connection.linger_deadline, connection_id});
   }
   free_ids_.push_back(connection_id);
-  connection_count_.set(connections_.size() - free_ids_.size());
+  connection_count_.set(connection_count_.get_value() - 1);
 }
 
 void TcpServer::release_expired_connections() {
@@ -128,8 +136,8 @@ void TcpServer::accept_connections(ConnectionHandler& handler, ClockReading now)
 
 Result<ConnectionId> TcpServer::add_connection(FileDescriptor socket) {
   if (free_ids_.empty()) {
-    if (connections_.size() >= max_connection_count_) {
-      return make_error("{} are open, the most that RLIMIT_NOFILE allows", connections_.size());
+    if (connection_count_.get_value() >= max_connection_count_) {
+      return make_error("{} are open, the most that RLIMIT_NOFILE allows", max_connection_count_);
     }
     free_ids_.push_back(static_cast<ConnectionId>(connections_.size()));
     connections_.emplace_back();
@@ -150,12 +158,17 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
     set_write_blocked(connection_id, false);
     handler.on_writable(connection_id);
   }
-  if (event.events == EPOLLOUT || !connection.socket.is_open()) {
+  const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
+  if (event.events == EPOLLOUT || !connection.socket.is_open() ||
+      (connection.is_paused && !has_failed)) {
     return 0;
   }
   read_count_.add();
   WallTime receive_time = WallTime::max();
-  const auto size = read_socket(connection.socket, read_buffer_, &receive_time);
+  // Epoll reports a failure also while a connection is paused. Its unread input is then dropped.
+  const auto size = connection.is_paused
+                        ? std::nullopt
+                        : read_socket(connection.socket, read_buffer_, &receive_time);
   const ClockReading now = read_clocks();
   const bool is_open = connection.is_open();
   if (!size) {
@@ -187,11 +200,17 @@ TcpServer::Connection& TcpServer::get_open_connection(ConnectionId connection_id
 }
 
 void TcpServer::set_write_blocked(ConnectionId connection_id, bool is_blocked) {
-  Connection& connection = get_open_connection(connection_id);
-  if (std::exchange(connection.is_write_blocked, is_blocked) != is_blocked) {
-    set_events(connection.socket, is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN,
-               to_underlying(connection_id));
+  if (std::exchange(get_open_connection(connection_id).is_write_blocked, is_blocked) !=
+      is_blocked) {
+    update_events(connection_id);
   }
+}
+
+void TcpServer::update_events(ConnectionId connection_id) {
+  const Connection& connection = get_open_connection(connection_id);
+  const std::uint32_t read_events = connection.is_paused ? 0 : std::uint32_t{EPOLLIN};
+  set_events(connection.socket, connection.is_write_blocked ? read_events | EPOLLOUT : read_events,
+             to_underlying(connection_id));
 }
 
 void TcpServer::set_events(const FileDescriptor& socket, std::uint32_t events,

@@ -21,12 +21,14 @@ class TcpServer final : public ConnectionTransport {
   static constexpr std::size_t kMaxReadSize = 16 << 10;
   static constexpr Duration kLingerTimeout = 2s;
 
-  /// Connections beyond `max_connection_count` are closed at once.
+  /// Connections beyond `max_connection_count` are closed at once. Ids start at `first_id`.
   [[nodiscard]] static Result<std::unique_ptr<TcpServer>> open(const SocketAddress& address,
                                                                std::size_t max_connection_count,
-                                                               Metrics& metrics);
+                                                               Metrics& metrics,
+                                                               ConnectionId first_id = {});
 
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  void set_reading_paused(ConnectionId connection_id, bool is_paused) override;
   /// Ends the output, and discards input until the client closes or kLingerTimeout expires. Closing
   /// the socket at once would answer that input with a reset, which destroys the unsent output.
   void close(ConnectionId connection_id) override;
@@ -35,6 +37,7 @@ class TcpServer final : public ConnectionTransport {
   /// read each.
   BatchStatus deliver_events(ConnectionHandler& handler);
 
+  [[nodiscard]] bool has_connections() const { return connection_count_.get_value() > 0; }
   /// The descriptor is readable while there are events to deliver.
   [[nodiscard]] int get_descriptor() const { return epoll_.get_descriptor(); }
   [[nodiscard]] SocketAddress get_address() const { return get_local_address(listener_); }
@@ -45,13 +48,14 @@ class TcpServer final : public ConnectionTransport {
   struct Connection {
     FileDescriptor socket;
     bool is_write_blocked = false;
+    bool is_paused = false;
     std::optional<MonotonicTime> linger_deadline;  // Set by close.
 
     [[nodiscard]] bool is_open() const { return socket.is_open() && !linger_deadline; }
   };
 
   TcpServer(FileDescriptor listener, Epoll epoll, std::size_t max_connection_count,
-            Metrics& metrics);
+            Metrics& metrics, ConnectionId first_id);
 
   void accept_connections(ConnectionHandler& handler, ClockReading now);
   Result<ConnectionId> add_connection(FileDescriptor socket);
@@ -61,6 +65,7 @@ class TcpServer final : public ConnectionTransport {
   void release_expired_connections();
   Connection& get_open_connection(ConnectionId connection_id);
   void set_write_blocked(ConnectionId connection_id, bool is_blocked);
+  void update_events(ConnectionId connection_id);
   void set_events(const FileDescriptor& socket, std::uint32_t events, std::uint64_t token);
 
   FileDescriptor listener_;

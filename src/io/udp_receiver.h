@@ -35,6 +35,10 @@ class UdpReceiver {
   UdpReceiver(FileDescriptor socket, std::size_t min_batch_size, Metrics& metrics);
 
   [[nodiscard]] Batch receive_batch();
+  void replace_socket(FileDescriptor socket) {
+    socket_ = std::move(socket);
+    kernel_drop_count_ = 0;
+  }
   [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
 
  private:

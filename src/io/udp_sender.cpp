@@ -35,11 +35,13 @@ ssize_t send_segments(int socket, const sockaddr* address, Bytes bytes,
 
 }  // namespace
 
-UdpSender::UdpSender(const FileDescriptor& bound_socket, PacketCodec& codec,
-                     std::size_t max_payload_size, Metrics& metrics)
+UdpSender::UdpSender(const FileDescriptor& bound_socket, const PacketIdentity& identity,
+                     Metrics& metrics)
     : bound_socket_{bound_socket},
-      codec_{codec},
-      max_packet_size_{max_payload_size + sizeof(PacketTrailer)},
+      node_id_{identity.node_id},
+      encoder_{identity},
+      max_packet_size_{identity.settings.mtu - ClusterConfig::kPacketOverhead +
+                       sizeof(PacketTrailer)},
       max_burst_bytes_{std::min(kMaxPacketSize / max_packet_size_, kMaxSegmentCount) *
                        max_packet_size_},
       packet_buffer_(max_packet_size_),
@@ -48,15 +50,15 @@ UdpSender::UdpSender(const FileDescriptor& bound_socket, PacketCodec& codec,
       system_call_count_{
           metrics.add_counter("udp_send_calls_total", "System calls that send UDP packets")},
       error_count_{metrics, "udp_send_errors_total", "UDP sends that failed or had no route"} {
-  KESTREL_ASSERT(max_packet_size_ <= kMaxPacketSize, "max_payload_size is {}", max_payload_size);
+  KESTREL_ASSERT(max_packet_size_ <= kMaxPacketSize, "mtu is {}", identity.settings.mtu);
 }
 
-Result<> UdpSender::load_routes(const Deployment& deployment, NodeId node_id) {
+Result<> UdpSender::load_routes(const Deployment& deployment) {
   NodeMap<Route> routes;
   const auto add_route = [&](NodeId destination, const std::string& host, std::uint16_t port) {
     return parse_socket_address(host, port).map([&](const SocketAddress& address) {
       // A tool sends from its bound socket, because replies go to its source address.
-      routes[destination] = {destination, address, node_id.role != Role::kTool};
+      routes[destination] = {destination, address, node_id_.role != Role::kTool};
     });
   };
   std::vector<NodeId> subscriber_routes;
@@ -71,10 +73,11 @@ Result<> UdpSender::load_routes(const Deployment& deployment, NodeId node_id) {
         add_route(kAllSubscribers, deployment.multicast_group, deployment.multicast_port));
     subscriber_routes = std::vector{kAllSubscribers};
   }
-  multicast_ttl_ = deployment.hosts.size() > 1 ? 1 : 0;
+  has_several_hosts_ = deployment.hosts.size() > 1;
   KESTREL_RETURN_IF_ERROR(set_send_options(bound_socket_));
   flush();
   routes_ = std::move(routes);
+  unprobed_routes_.clear();
   subscriber_routes_ = std::move(subscriber_routes);
   return {};
 }
@@ -90,8 +93,7 @@ void UdpSender::send(const OutboundDatagram& datagram) {
   const std::size_t trailer_size =
       compute_trailer_size(payload_size, max_packet_size_ - sizeof(PacketTrailer));
   const MutableBytes packet{packet_buffer_.data(), payload_size + trailer_size};
-  codec_.encode(datagram, packet);
-  codec_.sign(packet);
+  encoder_.encode(datagram, packet);
   if (datagram.destination != kAllSubscribers) {
     send_packet(datagram.destination, packet);
     return;
@@ -101,12 +103,20 @@ void UdpSender::send(const OutboundDatagram& datagram) {
   }
 }
 
-void UdpSender::send_wakeup(NodeId destination) {
-  Route& route = routes_.at(destination);
-  report_error(route, transmit(route, {}));
+void UdpSender::probe_next_route() {
+  if (unprobed_routes_.empty()) {
+    return;
+  }
+  Route& route = routes_.at(unprobed_routes_.front());
+  unprobed_routes_.pop_front();
+  const ByteBuffer filler(max_packet_size_ - sizeof(PacketTrailer));
+  send({route.destination, kPathProbeKind});
+  send({route.destination, kPathProbeKind, {}, filler});
+  flush();
+  route.needs_probe = false;
 }
 
-void UdpSender::flush() {
+void UdpSender::flush_bursts() {
   for (const NodeId destination : unflushed_routes_) {
     flush_burst(routes_.at(destination));
   }
@@ -122,6 +132,10 @@ void UdpSender::send_packet(NodeId destination, Bytes packet) {
   }
   send_count_.add();
   Route& route = position->second;
+  if (!route.needs_probe && has_several_hosts_ && destination.role != Role::kTool) [[unlikely]] {
+    route.needs_probe = true;
+    unprobed_routes_.push_back(destination);
+  }
   const bool ends_burst = packet.size() < max_packet_size_ || !route.supports_gso;
   if (route.burst.empty()) {
     if (ends_burst) {
@@ -174,7 +188,11 @@ int UdpSender::transmit(Route& route, Bytes packets) {
   return errno;
 }
 
-void UdpSender::report_error(const Route& route, int error) {
+void UdpSender::report_error(Route& route, int error) {
+  // IP_MULTICAST_IF resolves to an interface index, which changes if the interface is recreated.
+  if (error != 0 && !is_queue_full(error) && route.destination == kAllSubscribers) {
+    route.should_connect = true;
+  }
   if (error != 0) {
     error_count_.report("dropped a packet for {} at {}: {}", format_node_name(route.destination),
                         format_socket_address(route.address),
@@ -187,8 +205,8 @@ const FileDescriptor& UdpSender::select_socket(Route& route) {
     if (auto socket = open_connected_socket(route.address)) {
       route.connected_socket = std::move(*socket);
     } else {
-      spdlog::warn("sending to {} without a connected socket: {}",
-                   format_node_name(route.destination), socket.error().message);
+      error_count_.report("cannot open a connected socket for {}: {}",
+                          format_node_name(route.destination), socket.error().message);
     }
   }
   return route.connected_socket.is_open() ? route.connected_socket : bound_socket_;
@@ -209,7 +227,8 @@ Result<> UdpSender::set_send_options(const FileDescriptor& socket) const {
   const in_addr interface_address = get_local_address(bound_socket_).native.sin_addr;
   KESTREL_RETURN_IF_ERROR(
       set_socket_option(socket, IPPROTO_IP, IP_MULTICAST_IF, interface_address));
-  KESTREL_RETURN_IF_ERROR(set_socket_option(socket, IPPROTO_IP, IP_MULTICAST_TTL, multicast_ttl_));
+  KESTREL_RETURN_IF_ERROR(
+      set_socket_option(socket, IPPROTO_IP, IP_MULTICAST_TTL, has_several_hosts_ ? 1 : 0));
   return set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "config/deployment.h"
@@ -14,47 +15,58 @@ namespace kestrel {
 /// that a burst passes through the network stack once (GSO).
 class UdpSender {
  public:
-  /// `bound_socket` is the node's receiving socket. It and `codec` must outlive the sender.
-  UdpSender(const FileDescriptor& bound_socket, PacketCodec& codec, std::size_t max_payload_size,
-            Metrics& metrics);
+  static constexpr Duration kProbeInterval = 50ms;  // Between calls of probe_next_route.
 
-  /// Replaces all routes with those of `node_id` in `deployment`. A failure changes nothing.
-  [[nodiscard]] Result<> load_routes(const Deployment& deployment, NodeId node_id);
+  /// `bound_socket` is the node's receiving socket, and must outlive the sender.
+  UdpSender(const FileDescriptor& bound_socket, const PacketIdentity& identity, Metrics& metrics);
+
+  /// Replaces all routes with those of `deployment`. A failure changes nothing.
+  [[nodiscard]] Result<> load_routes(const Deployment& deployment);
   void set_tool_address(NodeId tool, const SocketAddress& address);
 
   void send(const OutboundDatagram& datagram);
-  /// Sends an empty datagram, whose only effect is to end the destination's sleep.
-  void send_wakeup(NodeId destination);
-  void flush();
+  void flush() {
+    if (!unflushed_routes_.empty()) {
+      flush_bursts();
+    }
+  }
+
+  /// Sends an empty and a full probe on the next route that has carried traffic since its last
+  /// probe, if the cluster has several hosts. UdpInput compares how many of each arrive.
+  void probe_next_route();
 
  private:
   struct Route {
     NodeId destination;
     SocketAddress address;
-    bool should_connect = false;  // True until the first send.
+    bool should_connect = false;  // At the next send.
     bool supports_gso = true;
+    bool needs_probe = false;
     FileDescriptor connected_socket;  // If it is not open, the route uses the bound socket.
     ByteBuffer burst;                 // Unsent packets of max_packet_size_ bytes each.
   };
 
   void send_packet(NodeId destination, Bytes packet);
+  void flush_bursts();
   void flush_burst(Route& route);
   /// Sends one packet, or a burst if `packets` exceeds max_packet_size_. Returns 0 or an errno.
   int transmit(Route& route, Bytes packets);
-  void report_error(const Route& route, int error);
+  void report_error(Route& route, int error);
   const FileDescriptor& select_socket(Route& route);
   [[nodiscard]] Result<FileDescriptor> open_connected_socket(const SocketAddress& address) const;
   [[nodiscard]] Result<> set_send_options(const FileDescriptor& socket) const;
 
   const FileDescriptor& bound_socket_;
-  PacketCodec& codec_;
+  NodeId node_id_;
+  PacketEncoder encoder_;
   std::size_t max_packet_size_;
   std::size_t max_burst_bytes_;
-  int multicast_ttl_ = 0;
+  bool has_several_hosts_ = false;
   ByteBuffer packet_buffer_;
   NodeMap<Route> routes_;
   std::vector<NodeId> subscriber_routes_;  // With multicast, only kAllSubscribers.
   std::vector<NodeId> unflushed_routes_;
+  std::deque<NodeId> unprobed_routes_;
   Metric& send_count_;
   Metric& system_call_count_;
   WarningCounter error_count_;

@@ -92,21 +92,23 @@ Seeds make_stream_packet_seeds() {
   return seeds;
 }
 
-PacketCodec& get_codec() {
+const PacketIdentity kIdentity{.node_id = {Role::kTool}};
+
+std::optional<Datagram> decode_packet(Bytes packet) {
   static Metrics metrics;
-  static PacketCodec codec{SecretKey{}, NodeId{}, 1, metrics};
-  return codec;
+  static PacketDecoder decoder{kIdentity, metrics};
+  return decoder.decode(packet, kIdentity.address);
 }
 
 /// Signs the input, so that the fields behind the tag are reached too.
 void run_packet_trailer(Bytes input) {
-  KESTREL_ASSERT(!get_codec().verify_and_decode(input), "accepted {} unsigned bytes", input.size());
+  KESTREL_ASSERT(!decode_packet(input), "accepted {} unsigned bytes", input.size());
   if (input.size() < sizeof(PacketTrailer)) {
     return;
   }
   ByteBuffer packet{input.begin(), input.end()};
-  get_codec().sign(packet);
-  if (const auto datagram = get_codec().verify_and_decode(packet)) {
+  PacketEncoder{kIdentity}.sign(packet);
+  if (const auto datagram = decode_packet(packet)) {
     KESTREL_ASSERT(datagram->payload.size() <= input.size() - sizeof(PacketTrailer),
                    "the payload of {} bytes overlaps the trailer", datagram->payload.size());
   }
@@ -115,7 +117,8 @@ void run_packet_trailer(Bytes input) {
 Seeds make_packet_trailer_seeds() {
   const ByteBuffer body(8);
   ByteBuffer packet(64);
-  get_codec().encode({.body = body}, packet);
+  PacketEncoder{kIdentity}.encode({.destination = kIdentity.node_id, .body = body}, packet);
+  packet.back() ^= std::byte{1};  // The target signs it.
   return {packet};
 }
 

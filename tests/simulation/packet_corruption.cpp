@@ -7,12 +7,14 @@ namespace kestrel::simulation {
 void check_corruption_is_detected(Environment& environment, NodeId destination,
                                   const Packet& packet) {
   Metrics metrics;
-  PacketCodec codec{SecretKey{1}, destination, 0, metrics};
+  const PacketIdentity identity{SecretKey{1}, destination};
+  PacketDecoder decoder{identity, metrics};
+  decoder.set_node_addresses({{destination, identity.address}});
   const OutboundDatagram datagram{destination, packet.kind, {}, packet.payload};
   ByteBuffer bytes(datagram.get_packet_size());
-  codec.encode(datagram, bytes);
-  codec.sign(bytes);  // Its nonce is not seeded, but only the decoder's verdict affects the run.
-  KESTREL_ASSERT(codec.verify_and_decode(bytes), "an intact packet of {} bytes was refused",
+  // Its salt is not seeded, but only the decoder's verdict affects the run.
+  PacketEncoder{identity}.encode(datagram, bytes);
+  KESTREL_ASSERT(decoder.decode(bytes, {}), "an intact packet of {} bytes was refused",
                  bytes.size());
 
   const std::size_t offset = environment.random.draw_below(bytes.size());
@@ -21,7 +23,7 @@ void check_corruption_is_detected(Environment& environment, NodeId destination,
   } else {
     bytes[offset] ^= std::byte{1} << environment.random.draw_below(8);
   }
-  environment.checks.require(!codec.verify_and_decode(bytes), Check::kProtocol,
+  environment.checks.require(!decoder.decode(bytes, {}), Check::kProtocol,
                              "a packet that is corrupt at offset {} was accepted", offset);
 }
 

@@ -18,3 +18,5 @@ target_link_libraries(stream_test PRIVATE kestrel_accounts kestrel_sequencer)
 
 # The gateway's peers in its tests are the real nodes.
 target_link_libraries(gateway_test PRIVATE kestrel_accounts kestrel_engine kestrel_sequencer)
+
+target_link_libraries(io_test PRIVATE kestrel_client)

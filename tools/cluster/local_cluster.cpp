@@ -8,6 +8,7 @@
 #include "cluster/host_addresses.h"
 #include "cluster/watchdog.h"
 #include "core/cpu_affinity.h"
+#include "io/node_health.h"
 
 namespace kestrel {
 namespace {
@@ -200,9 +201,11 @@ Result<> LocalCluster::wait_for_nodes(std::vector<NodeId> node_ids, Duration tim
     for (const NodeId node_id : std::exchange(node_ids, {})) {
       const std::string name = format_node_name(node_id);
       const NodeStatus status = fetch_status(node_id);
-      if (!find_pid(node_id)) {
+      const bool has_exited = !find_pid(node_id);
+      if (has_exited || status.state == kIncompatibleState) {
         const fs::path log_path = make_spawn_options(name).log_path;
-        return make_error("{} exited; {} ends with:\n{}", name, log_path.string(),
+        return make_error("{} {}; {} ends with:\n{}", name,
+                          has_exited ? "exited" : "differs from its peers", log_path.string(),
                           read_log_tail(log_path));
       }
       if (!is_ready(status)) {

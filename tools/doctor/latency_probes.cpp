@@ -10,7 +10,7 @@
 #include <memory>
 
 #include "core/cpu_affinity.h"
-#include "io/packet_ring.h"
+#include "core/shared_ring.h"
 #include "io/socket.h"
 #include "io/udp_receiver.h"
 
@@ -131,22 +131,16 @@ Result<LatencySummary> measure_wakeup_latency(const ProbeOptions& options) {
 }
 
 Result<LatencySummary> measure_ring_latency(const ProbeOptions& options) {
-  struct RingMemory {
-    alignas(
-        PacketRing::kHeaderSize) std::array<std::byte, PacketRing::kHeaderSize + (512 << 10)> bytes;
-  };
-  const auto memory = std::make_unique<RingMemory>();
-  alignas(64) PacketRing producer{memory->bytes};
-  alignas(64) PacketRing consumer{memory->bytes};
-  const auto send_message = [&] {
-    std::ranges::fill(producer.reserve(sizeof(Message)), std::byte{1});
-    producer.publish();
-  };
+  const auto memory = std::make_unique<RingMemory<512 << 10>>();
+  alignas(64) RingProducer producer{memory->bytes};
+  alignas(64) RingConsumer consumer{memory->bytes, false};
+  const std::array<std::byte, 56> message{};  // One cache line, as an order is.
+  const auto send_message = [&] { std::ignore = producer.push(0, {}, message); };
   const auto receive_message = [&] {
-    if (consumer.is_empty()) {
+    if (!consumer.has_record()) {
       return false;
     }
-    const bool is_complete = consumer.peek().back() == std::byte{1};
+    const bool is_complete = std::ranges::equal(consumer.peek()->payload, message);
     consumer.pop();
     return is_complete;
   };

@@ -11,8 +11,30 @@
 #include <system_error>
 
 namespace kestrel {
+namespace {
+
+constexpr std::string_view kRingPrefix = "shm:";
+constexpr Duration kRingSocketPollInterval = 1ms;  // Bounds how late a polling client sees a close.
+
+bool connect_over_tcp(const FileDescriptor& socket, const sockaddr_in& address) {
+  const int enabled = 1;
+  return setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0 &&
+         connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+bool connect_to_rings(const FileDescriptor& socket, const sockaddr_in& tcp_address) {
+  const auto address = RingConnection::get_listen_address(tcp_address);
+  return connect(socket.get(), address.get_pointer(), address.size) == 0;
+}
+
+}  // namespace
 
 Result<ClientSocket::Address> ClientSocket::resolve_address(const std::string& text) {
+  if (text.starts_with(kRingPrefix) && text.find(':', kRingPrefix.size()) != std::string::npos) {
+    return resolve_address(text.substr(kRingPrefix.size())).map([](Address address) {
+      return Address{address.native, true};
+    });
+  }
   const std::size_t colon_index = text.rfind(':');
   const std::string port = colon_index == std::string::npos ? "" : text.substr(colon_index + 1);
   std::uint16_t port_number = 0;
@@ -29,7 +51,7 @@ Result<ClientSocket::Address> ClientSocket::resolve_address(const std::string& t
     return make_error("cannot resolve gateway address '{}': {}", text, gai_strerror(status));
   }
   Address address{};
-  std::memcpy(&address, results->ai_addr, sizeof(address));
+  std::memcpy(&address.native, results->ai_addr, sizeof(address.native));
   freeaddrinfo(results);
   return address;
 }
@@ -46,18 +68,19 @@ Result<std::vector<ClientSocket::Address>> ClientSocket::resolve_addresses(
 }
 
 void ClientSocket::connect(std::size_t gateway_index) {
-  const Address& address = addresses_.at(gateway_index);
-  const auto* socket_address = reinterpret_cast<const sockaddr*>(&address);
-  const int enabled = 1;
-  socket_ = FileDescriptor{socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  if (!socket_.is_open() ||
-      setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) != 0 ||
-      ::connect(socket_.get(), socket_address, sizeof(address)) != 0) {
+  const auto& [address, uses_rings] = addresses_.at(gateway_index);
+  uses_rings_ = uses_rings;
+  socket_ = FileDescriptor{
+      socket(uses_rings ? AF_UNIX : AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  if (!socket_.is_open() || !(uses_rings ? connect_to_rings : connect_over_tcp)(socket_, address)) {
     record_error(errno);
   }
 }
 
 std::size_t ClientSocket::write(Bytes bytes) {
+  if (uses_rings_) {
+    return rings_ ? rings_->write(bytes) : 0;
+  }
   const ssize_t size = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (size < 0) {
     record_error(errno);
@@ -67,8 +90,20 @@ std::size_t ClientSocket::write(Bytes bytes) {
 }
 
 void ClientSocket::close() {
+  rings_.reset();
   socket_ = {};
   error_number_ = 0;
+}
+
+// The rings' socket is always writable, so POLLOUT ends the wait at once. The gateway's next report
+// or heartbeat wakes a client whose ring is full.
+pollfd ClientSocket::get_poll_entry(bool has_output) const {
+  bool needs_write_event = has_output && !uses_rings_;
+  if (rings_) {
+    socket_poll_time_ = {};
+    needs_write_event = !rings_->request_wakeup() || (has_output && rings_->is_writable());
+  }
+  return {socket_.get(), static_cast<short>(needs_write_event ? POLLIN | POLLOUT : POLLIN), 0};
 }
 
 void ClientSocket::wait_for_event(Duration timeout, bool has_output) const {
@@ -81,7 +116,10 @@ void ClientSocket::wait_for_event(Duration timeout, bool has_output) const {
 }
 
 Result<Bytes> ClientSocket::read(MutableBytes buffer) {
-  if (socket_.is_open()) {
+  if (uses_rings_ && socket_.is_open() && error_number_ == 0) {
+    return read_rings(buffer);
+  }
+  if (!uses_rings_ && socket_.is_open()) {
     // Input precedes a write error: it may hold the End of Session packet.
     const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (size > 0) {
@@ -97,6 +135,34 @@ Result<Bytes> ClientSocket::read(MutableBytes buffer) {
     return make_error("{}", std::system_category().message(error_number_));
   }
   return Bytes{};
+}
+
+Result<Bytes> ClientSocket::read_rings(MutableBytes buffer) {
+  if (!rings_) {
+    auto rings = RingConnection::attach(socket_.get(), can_sleep_);
+    KESTREL_RETURN_IF_ERROR(rings);
+    rings_ = std::move(*rings);
+    return Bytes{};
+  }
+  // Input precedes a close: it may hold the End of Session packet.
+  if (!rings_->has_input() && !poll_ring_socket() && !rings_->has_input()) {
+    return make_error("the gateway closed the connection");
+  }
+  if (const auto input = rings_->read(buffer)) {
+    return *input;
+  }
+  return make_error("the gateway's ring holds an invalid record");
+}
+
+// Returns false if the gateway has closed the connection.
+bool ClientSocket::poll_ring_socket() {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  if (now < socket_poll_time_) {
+    return true;
+  }
+  socket_poll_time_ = now + kRingSocketPollInterval;
+  rings_->cancel_wakeup();
+  return rings_->poll_socket();
 }
 
 void ClientSocket::record_error(int error_number) {

@@ -1,5 +1,6 @@
 #include "io/event_loop.h"
 
+#include "client/client_socket.h"
 #include "io/node_health.h"
 #include "test_network.h"
 
@@ -44,8 +45,10 @@ class EventLoopTest : public testing::TestWithParam<IdleMode> {
   Metrics metrics_;
   std::unique_ptr<NetworkTransport> gateway_ = network_.open_node(kGateway);
   std::unique_ptr<NetworkTransport> engine_ = network_.open_node(kEngine);
-  std::unique_ptr<TcpServer> server_ =
-      take_value(TcpServer::open(*parse_socket_address("127.0.0.1", 0), 1, metrics_));
+  std::unique_ptr<ClientServer> server_ = take_value(
+      ClientServer::open(*parse_socket_address("127.0.0.1", 0), 1, GetParam() == IdleMode::kSleep,
+                         gateway_->get_scheduler(), metrics_));
+  TcpServer& tcp_server_ = server_->get_tcp_server();
   ForwardingNode node_{*gateway_};
   EventLoop loop_{*gateway_, GetParam(), metrics_};
   std::jthread thread_;
@@ -74,12 +77,24 @@ TEST_P(EventLoopTest, NodeIsUnhealthyOnceItsLoopHasNotPolledForTheTimeout) {
 }
 
 TEST_P(EventLoopTest, ForwardsOrderBeforeReadingEarlierStreamDatagram) {
-  const FileDescriptor client = take_value(start_tcp_connection(server_->get_address()));
-  ASSERT_TRUE(wait_until([&] { return server_->deliver_events(node_) != BatchStatus::kEmpty; }));
+  const FileDescriptor client = take_value(start_tcp_connection(tcp_server_.get_address()));
+  ASSERT_TRUE(wait_until([&] { return tcp_server_.deliver_events(node_) != BatchStatus::kEmpty; }));
   send_text(*engine_, kAllSubscribers, "stream", MessageKind::kStream);
   ASSERT_EQ(write_socket(client, to_payload("order")), 5);
   start_loop();
   EXPECT_THAT(receive_texts(*engine_, 2), testing::ElementsAre("order", "stream"));
+}
+
+TEST_P(EventLoopTest, ForwardsInputFromARingClient) {
+  start_loop();
+  ClientSocket client{{{tcp_server_.get_address().native, true}}};
+  client.connect(0);
+  ByteBuffer buffer(RingConnection::kMaxRecordSize);
+  for (const char* text : {"first", "second"}) {
+    ASSERT_TRUE(
+        wait_until([&] { return client.read(buffer) && client.write(to_payload(text)) > 0; }));
+    EXPECT_THAT(receive_texts(*engine_, 1), testing::ElementsAre(text));
+  }
 }
 
 TEST_P(EventLoopTest, FlushesFullDatagramAfterPoll) {

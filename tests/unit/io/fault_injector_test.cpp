@@ -11,10 +11,8 @@ class FaultInjectorTest : public testing::Test {
   std::string inject_packets(std::string_view input, Duration time = {}) {
     std::string output;
     for (const char character : input) {
-      const OutboundDatagram datagram{kEngine, MessageKind::kChannel, to_bytes(character)};
-      ByteBuffer packet(datagram.get_packet_size());
-      codec_.encode(datagram, packet);
-      if (injector_.admit_packet(packet, *codec_.decode(packet), MonotonicTime{time})) {
+      const Datagram datagram{kEngine, MessageKind::kChannel, to_bytes(character)};
+      if (injector_.admit_datagram(datagram, MonotonicTime{time})) {
         output += character;
       }
       output += take_due_packets(time);
@@ -24,15 +22,14 @@ class FaultInjectorTest : public testing::Test {
 
   std::string take_due_packets(Duration time) {
     std::string output;
-    while (const auto packet = injector_.take_due_packet(MonotonicTime{time})) {
-      output += to_text(codec_.verify_and_decode(*packet).value().payload);
+    while (const auto datagram = injector_.take_due_datagram(MonotonicTime{time})) {
+      output += to_text(datagram->payload);
     }
     return output;
   }
 
   Metrics metrics_;
-  PacketCodec codec_{{}, kEngine, kFingerprint, metrics_};
-  FaultInjector injector_{codec_, metrics_};
+  FaultInjector injector_{{.node_id = kEngine}, metrics_};
 };
 
 TEST_F(FaultInjectorTest, AppliesAndCountsMatchingRules) {

@@ -1,3 +1,4 @@
+#include "io/node_health.h"
 #include "io/tool_endpoint.h"
 #include "test_network.h"
 
@@ -120,6 +121,7 @@ TEST(BackgroundSenderTest, DeliversBeyondItsQueueInOrderAndRepliesToTool) {
     sequencer->flush();
     ASSERT_EQ(receive_texts(*gateway, texts.size()), texts);
   }
+  sequencer->run_timers(read_clocks().monotonic);
   EXPECT_GT(network.metrics[kSequencer].get_value("udp_packets_sent_total"), 0);
 
   const auto tool = take_value(ToolEndpoint::open(network.deployment, kFingerprint));
@@ -133,6 +135,38 @@ TEST(BackgroundSenderTest, DeliversBeyondItsQueueInOrderAndRepliesToTool) {
   std::string reply;
   tool->receive(kTestTimeout, [&](const Datagram& datagram) { reply = to_text(datagram.payload); });
   EXPECT_EQ(reply, "reply");
+}
+
+TEST(BackgroundReceiverTest, ServesTheSocketsOfAPollingGatewayOnRings) {
+  TestNetwork network{TransportKind::kSharedMemory};
+  network.deployment.nodes[0].idle_mode = IdleMode::kSpin;
+  const auto gateway = network.open_node(kGateway);
+  const auto sequencer = network.open_node(kSequencer);
+  EXPECT_FALSE(gateway->may_have_other_input());
+  send_text(*sequencer, kAllSubscribers, "event", MessageKind::kStream);
+  EXPECT_THAT(receive_texts(*gateway, 1), ElementsAre("event"));
+  send_text(*gateway, kSequencer, "request", MessageKind::kRetransmitRequest);
+  EXPECT_THAT(receive_texts(*sequencer, 1), ElementsAre("request"));
+}
+
+TEST(PathProbeTest, NodeIsUnhealthyWhileOnlySmallProbesArrive) {
+  TestNetwork network;
+  network.deployment.hosts.push_back({"other", "127.0.0.2"});
+  const auto gateway = network.open_node(kGateway);
+  const auto engine = network.open_node(kEngine);
+  Metrics& metrics = network.metrics[kEngine];
+  metrics.set_state("leader", true);
+  for (int index = 0; index < 9; ++index) {
+    send_text(*gateway, kEngine, "", kPathProbeKind);
+  }
+  send_text(*gateway, kEngine, "small");
+  EXPECT_THAT(receive_texts(*engine, 1), ElementsAre("small"));
+  EXPECT_STREQ(assess_health(metrics, {}).state, "mtu_blocked");
+
+  gateway->run_timers(read_clocks().monotonic);
+  send_text(*gateway, kEngine, "small");
+  EXPECT_THAT(receive_texts(*engine, 1), ElementsAre("small"));
+  EXPECT_TRUE(assess_health(metrics, {}).is_healthy);
 }
 
 TEST(StreamFanoutTest, SendsBurstToEachRouteInOneSystemCall) {

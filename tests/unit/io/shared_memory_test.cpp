@@ -49,37 +49,79 @@ void expect_intact_packets(NetworkTransport& transport, std::size_t min_count = 
   }
 }
 
-TEST(PacketRingTest, MatchesQueueAcrossWrapsAndInterruptedOperations) {
-  constexpr std::size_t kCapacity = 2048;
-  alignas(128) std::array<std::byte, PacketRing::kHeaderSize + kCapacity> memory{};
-  PacketRing producer{memory};
-  PacketRing consumer{memory};
+constexpr std::size_t kRingCapacity = 2048;
+
+/// Every cache line of the payload starts with what will be its header on the ring's next lap.
+ByteBuffer make_deceptive_payload(std::size_t size, std::uint64_t position) {
+  ByteBuffer payload(size, static_cast<std::byte>(position));
+  for (std::size_t offset = SharedRing::kLineSize - 8; offset + 4 <= size;
+       offset += SharedRing::kLineSize) {
+    const std::uint32_t sequence = 2 * (++position + kRingCapacity / SharedRing::kLineSize) + 1;
+    std::memcpy(&payload[offset], &sequence, sizeof(sequence));
+  }
+  return payload;
+}
+
+struct ObservedProducer : RingProducer {
+  using RingProducer::position_;
+  using RingProducer::RingProducer;
+};
+
+TEST(SharedRingTest, MatchesQueueAcrossWrapsRestartsAndPayloadsThatLookLikeHeaders) {
+  RingMemory<kRingCapacity> memory;
+  ObservedProducer producer{memory.bytes};
+  RingConsumer consumer{memory.bytes, false};
   std::deque<std::string> expected;
   std::mt19937 random{1};
   for (int step = 0; step < 100'000; ++step) {
-    ASSERT_EQ(consumer.is_empty(), expected.empty());
-    const bool is_interrupted = random() % 10 == 0;
+    ASSERT_EQ(consumer.has_record(), !expected.empty());
+    const bool is_restarted = random() % 10 == 0;
     if (random() % 2 == 0 && !expected.empty()) {
-      ASSERT_EQ(to_text(consumer.peek()), expected.front());
-      if (is_interrupted) {
-        consumer = PacketRing{memory};
+      ASSERT_EQ(to_text(consumer.peek().value().payload), expected.front());
+      if (is_restarted) {
+        consumer = RingConsumer{memory.bytes, false};
       } else {
         consumer.pop();
         expected.pop_front();
       }
       continue;
     }
-    const MutableBytes packet = producer.reserve(1 + random() % 900);
-    std::ranges::fill(packet, static_cast<std::byte>(step));
-    if (packet.empty()) {
-      ASSERT_FALSE(expected.empty());
-    } else if (is_interrupted) {
-      producer = PacketRing{memory};
+    const ByteBuffer payload = make_deceptive_payload(random() % 900, producer.position_);
+    if (producer.push(0, {}, payload)) {
+      expected.push_back(to_text(payload));
     } else {
-      producer.publish();
-      expected.push_back(to_text(packet));
+      ASSERT_FALSE(expected.empty());
+    }
+    if (is_restarted) {
+      producer = ObservedProducer{memory.bytes};
     }
   }
+}
+
+TEST(SharedRingTest, StaysWithinItsMemoryWhateverThePeerWrites) {
+  std::mt19937_64 random{1};
+  for (int round = 0; round < 2000; ++round) {
+    RingMemory<kRingCapacity> memory;
+    RingConsumer consumer{memory.bytes, false};
+    for (std::uint64_t position = 0; position < kRingCapacity / SharedRing::kLineSize; ++position) {
+      const std::uint64_t header = (random() & 0x0100'0fff) << 32 | (2 * position + 1);
+      std::memcpy(&memory.bytes[SharedRing::kControlSize + position * SharedRing::kLineSize],
+                  &header, sizeof(header));
+    }
+    for (std::optional<RingConsumer::Record> record;
+         consumer.has_record() && (record = consumer.peek()); consumer.pop()) {
+      ASSERT_LE(std::to_address(record->payload.end()), memory.bytes.data() + memory.bytes.size());
+    }
+  }
+}
+
+TEST(SharedMemoryTest, RefusesAPeerWithAnotherMtu) {
+  TestNetwork network{TransportKind::kSharedMemory};
+  const auto engine = network.open_node(kEngine);
+  network.deployment.cluster.mtu = 60'000;
+  send_text(*network.open_node(kGateway), kEngine, "small");
+  EXPECT_THAT(receive_texts(*engine, 0), testing::IsEmpty());
+  EXPECT_EQ(network.metrics[kEngine].get_value("ring_packets_incompatible_total"), 1);
 }
 
 TEST(SharedMemoryTest, SurvivesPausedAndKilledProducers) {

@@ -1,0 +1,200 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+#include <optional>
+
+#include "core/bytes.h"
+#include "core/prefetch.h"
+
+namespace kestrel {
+
+/// A single-producer, single-consumer queue of records in memory that two processes may share.
+///
+/// A record starts on a cache line with a header that names its own position, so the consumer
+/// polls the line that brings the payload. Zeroed memory is an empty ring, and each operation takes
+/// effect in one store, so either process may be killed at any instruction and attach again.
+/// Neither end accesses memory outside the ring, whatever the other writes.
+class SharedRing {
+ public:
+  static constexpr std::size_t kControlSize = 4096;
+  static constexpr std::size_t kLineSize = 64;
+
+  /// `memory` is aligned to 128 bytes. Its size is kControlSize plus a capacity, which is a power
+  /// of two and over twice the largest record.
+  explicit SharedRing(MutableBytes memory);
+
+ protected:
+  struct RecordHeader {
+    std::uint32_t sequence = 0;
+    std::uint16_t size = 0;
+    std::uint8_t tag = 0;
+    std::uint8_t is_wrap = 0;  // The record is at the start of the buffer instead.
+  };
+
+  /// 128 bytes keep adjacent-line prefetch from pairing the fields of different writers.
+  struct Control {
+    alignas(128) std::atomic<std::uint64_t> read_position;
+    alignas(128) std::atomic<bool> is_wakeup_requested;
+    alignas(128) std::atomic<bool> can_consumer_sleep;
+    std::atomic<std::uint64_t> producer_label;
+  };
+
+  /// Odd, so that zeroed memory matches no position.
+  static std::uint32_t get_sequence(std::uint64_t position) { return 2 * position + 1; }
+  static std::uint64_t count_lines(std::size_t payload_size) {
+    return (sizeof(RecordHeader) + payload_size + kLineSize - 1) / kLineSize;
+  }
+
+  [[nodiscard]] std::byte* get_line(std::uint64_t position) const {
+    return lines_ + (position & (line_count_ - 1)) * kLineSize;
+  }
+  [[nodiscard]] std::uint64_t count_lines_to_end(std::uint64_t position) const {
+    return line_count_ - (position & (line_count_ - 1));
+  }
+  [[nodiscard]] RecordHeader load_header(std::uint64_t position) const {
+    return std::bit_cast<RecordHeader>(get_header_word(position).load(std::memory_order_acquire));
+  }
+  void store_header(std::uint64_t position, RecordHeader header) const {
+    get_header_word(position).store(std::bit_cast<std::uint64_t>(header),
+                                    std::memory_order_release);
+  }
+  [[nodiscard]] bool has_record_at(std::uint64_t position) const {
+    return load_header(position).sequence == get_sequence(position);
+  }
+  /// Moves `position_` past the records that are queued.
+  void skip_records();
+
+  Control* control_;
+  std::byte* lines_;
+  std::uint64_t line_count_;
+  std::uint64_t position_;  // Of the next record. It counts lines, and never wraps.
+
+ private:
+  [[nodiscard]] std::atomic_ref<std::uint64_t> get_header_word(std::uint64_t position) const {
+    return std::atomic_ref{*reinterpret_cast<std::uint64_t*>(get_line(position))};
+  }
+};
+
+class RingProducer : public SharedRing {
+ public:
+  /// Continues after the queued records. The consumer can read `label`.
+  explicit RingProducer(MutableBytes memory, std::uint64_t label = 0);
+
+  /// Queues `header` followed by `body`, at most 65,535 bytes. Returns false if the ring is full.
+  [[nodiscard]] bool push(std::uint8_t tag, Bytes header, Bytes body) {
+    const std::size_t size = header.size() + body.size();
+    const std::uint64_t line_count = count_lines(size);
+    const std::uint64_t start = find_start(line_count);
+    const std::uint64_t end = start + line_count;
+    if (!has_space_through(end)) [[unlikely]] {
+      return false;
+    }
+    std::byte* const payload = get_line(start) + sizeof(RecordHeader);
+    std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), payload));
+    // An older payload can look like the next header. Only then is that line taken from the
+    // consumer, which will poll it.
+    if (has_record_at(end)) [[unlikely]] {
+      store_header(end, {});
+    }
+    store_header(start, {get_sequence(start), static_cast<std::uint16_t>(size), tag});
+    if (start != position_) [[unlikely]] {
+      store_header(position_, {.sequence = get_sequence(position_), .is_wrap = 1});
+    }
+    position_ = end;
+    prefetch_line(get_line(end + 1));
+    prefetch_line(get_line(end + 2));
+    return true;
+  }
+
+  [[nodiscard]] bool has_space(std::size_t size) {
+    return has_space_through(find_start(count_lines(size)) + count_lines(size));
+  }
+
+  /// After `push`: returns true once for each sleep of the consumer, which the caller then ends.
+  [[nodiscard]] bool take_wakeup_request() {
+    if (!control_->can_consumer_sleep.load(std::memory_order_relaxed)) {
+      return false;
+    }
+    // With the fence in request_wakeup: the consumer sees the record, or this sees the request.
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    return control_->is_wakeup_requested.load() && control_->is_wakeup_requested.exchange(false);
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t find_start(std::uint64_t line_count) const {
+    const std::uint64_t remaining_count = count_lines_to_end(position_);
+    return line_count <= remaining_count ? position_ : position_ + remaining_count;
+  }
+
+  /// The line at `end` must be free too, because `push` may clear it.
+  [[nodiscard]] bool has_space_through(std::uint64_t end) {
+    if (end - read_position_ >= line_count_) [[unlikely]] {
+      read_position_ = control_->read_position.load(std::memory_order_acquire);
+    }
+    return end - read_position_ < line_count_;
+  }
+
+  std::uint64_t read_position_;  // Reloaded only when the ring appears full.
+};
+
+class RingConsumer : public SharedRing {
+ public:
+  struct Record {
+    std::uint8_t tag = 0;
+    Bytes payload;  // In the ring: copy it first if the producer is not trusted.
+  };
+
+  /// Only a consumer that `can_sleep` may request wakeups. That costs each push a fence.
+  RingConsumer(MutableBytes memory, bool can_sleep);
+
+  [[nodiscard]] bool has_record() const { return has_record_at(position_); }
+
+  /// Returns the oldest record, which is valid until `pop`, or std::nullopt if it extends past the
+  /// ring. Requires has_record().
+  [[nodiscard]] std::optional<Record> peek() {
+    std::uint64_t start = position_;
+    RecordHeader header = load_header(start);
+    if (header.is_wrap != 0) [[unlikely]] {
+      start += count_lines_to_end(start);
+      header = load_header(start);
+    }
+    const std::uint64_t line_count = count_lines(header.size);
+    if (line_count > count_lines_to_end(start)) [[unlikely]] {
+      return std::nullopt;
+    }
+    next_position_ = start + line_count;
+    prefetch_line(get_line(start + 1));
+    prefetch_line(get_line(next_position_));
+    return Record{header.tag, {get_line(start) + sizeof(RecordHeader), header.size}};
+  }
+
+  void pop() {
+    position_ = next_position_;
+    control_->read_position.store(position_, std::memory_order_release);
+  }
+
+  void discard_all();
+
+  /// Returns true if the caller may sleep, because the ring is empty and the next push wakes it.
+  [[nodiscard]] bool request_wakeup() const;
+  void cancel_wakeup() const {
+    control_->is_wakeup_requested.store(false, std::memory_order_relaxed);
+  }
+
+  [[nodiscard]] std::uint64_t get_producer_label() const {
+    return control_->producer_label.load(std::memory_order_relaxed);
+  }
+
+ private:
+  std::uint64_t next_position_ = 0;  // The end of the peeked record.
+};
+
+/// The memory of a ring between two threads of one process.
+template <std::size_t Capacity>
+struct alignas(128) RingMemory {
+  std::array<std::byte, SharedRing::kControlSize + Capacity> bytes{};
+};
+
+}  // namespace kestrel

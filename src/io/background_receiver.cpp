@@ -1,0 +1,64 @@
+#include "io/background_receiver.h"
+
+#include <pthread.h>
+
+namespace kestrel {
+namespace {
+
+constexpr int kPollTimeoutMs = 50;  // Bounds the wait for the thread to stop.
+
+}  // namespace
+
+BackgroundReceiver::BackgroundReceiver(UdpInput& input, Metrics& metrics)
+    : ring_memory_{std::make_unique<decltype(ring_memory_)::element_type>()},
+      consumer_{ring_memory_->bytes, false},
+      producer_{ring_memory_->bytes},
+      drop_count_{metrics.add_counter("udp_queue_drops_total",
+                                      "Datagrams dropped because the event loop did not read")},
+      input_{input},
+      thread_{[this](const std::stop_token& stop_token) { run_thread(stop_token); }} {
+  ::pthread_setname_np(thread_.native_handle(), "udp-receive");
+}
+
+Result<> BackgroundReceiver::load_peers(const Deployment& deployment) {
+  const std::scoped_lock lock{mutex_};
+  return input_.load_peers(deployment);
+}
+
+BatchStatus BackgroundReceiver::receive(const UdpInput::Handler& handler) {
+  if (!consumer_.has_record()) {
+    return BatchStatus::kEmpty;
+  }
+  const auto [tag, record] = consumer_.peek().value();
+  RecordHeader header;
+  std::memcpy(&header, record.data(), sizeof(header));
+  handler({header.source, static_cast<MessageKind>(tag), record.subspan(sizeof(header))},
+          header.source_address);
+  consumer_.pop();
+  return consumer_.has_record() ? BatchStatus::kFull : BatchStatus::kPartial;
+}
+
+void BackgroundReceiver::run_thread(const std::stop_token& stop_token) {
+  const UdpInput::Handler queue_datagram = [&](const Datagram& datagram,
+                                               const SocketAddress& source_address) {
+    const RecordHeader header{datagram.source, source_address};
+    if (!producer_.push(to_underlying(datagram.kind), std::as_bytes(std::span{&header, 1}),
+                        datagram.payload)) {
+      drop_count_.add();
+    }
+  };
+  while (!stop_token.stop_requested()) {
+    std::array entries = input_.get_poll_entries();
+    ::poll(entries.data(), entries.size(), kPollTimeoutMs);  // A failure only ends the wait early.
+    const std::scoped_lock lock{mutex_};
+    if (entries[0].revents != 0) {
+      input_.receive_unicast(queue_datagram);
+    }
+    if (entries[1].revents != 0) {
+      input_.receive_multicast(queue_datagram);
+    }
+    input_.run_timers(std::chrono::steady_clock::now());
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,122 @@
+#include "io/ring_links.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "core/file_descriptor.h"
+
+namespace kestrel {
+namespace {
+
+constexpr int kLayoutVersion = 2;  // Part of the file name. Covers SharedRing and both capacities.
+constexpr std::size_t kChannelRingBytes = 512 << 10;  // Holds the full window of a channel.
+constexpr std::size_t kReplicationRingBytes = 2 << 20;
+
+bool is_same_group(NodeId first, NodeId second) {
+  return get_replica(first, 0) == get_replica(second, 0);
+}
+
+bool is_channel_client(Role client, Role group) {
+  return (client == Role::kGateway && is_replicated(group)) ||
+         (client == Role::kEngine && group == Role::kSequencer);
+}
+
+bool needs_link(const NodeConfig& first, const NodeConfig& second) {
+  return first.id != second.id && first.host == second.host &&
+         (is_same_group(first.id, second.id) || is_channel_client(first.id.role, second.id.role) ||
+          is_channel_client(second.id.role, first.id.role));
+}
+
+/// Every step is idempotent, so both ends may run it at once.
+Result<std::shared_ptr<void>> map_shared_file(const std::string& name, std::size_t size) {
+  const FileDescriptor file{::shm_open(name.c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR)};
+  struct stat status{};
+  if (!file.is_open() || ::fstat(file.get(), &status) != 0) {
+    return make_errno_error("cannot open /dev/shm{}", name);
+  }
+  if (status.st_uid != ::geteuid() || (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return make_error("/dev/shm{} has owner {} and mode {:04o}; expected owner {} and mode 0600",
+                      name, status.st_uid, status.st_mode & ALLPERMS, ::geteuid());
+  }
+  // Allocation turns a full tmpfs into an error here instead of a SIGBUS later.
+  if (TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, 0, size)) != 0) {
+    return make_errno_error("cannot allocate {} bytes for /dev/shm{}", size, name);
+  }
+  void* address =
+      ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
+  if (address == MAP_FAILED) {
+    return make_errno_error("cannot map /dev/shm{}", name);
+  }
+  return std::shared_ptr<void>{address, [size](void* start) { ::munmap(start, size); }};
+}
+
+/// The address keeps a running copy of the cluster from sharing the file.
+std::string format_link_name(const Deployment& deployment, const NodeConfig& lower,
+                             const NodeConfig& higher) {
+  return fmt::format("/{}-link-v{}-{}-{}-{}-{}", deployment.shared_memory_prefix, kLayoutVersion,
+                     deployment.get_address(lower), lower.udp_port, format_node_name(lower.id),
+                     format_node_name(higher.id));
+}
+
+}  // namespace
+
+RingLinks::RingLinks(const PacketIdentity& identity, Metrics& metrics)
+    : label_{std::bit_cast<std::uint64_t>(identity.settings)},
+      max_payload_size_{identity.settings.mtu - ClusterConfig::kPacketOverhead},
+      send_count_{metrics.add_counter("ring_packets_sent_total", "Packets written to rings")},
+      receive_count_{metrics.add_counter("ring_packets_received_total", "Packets read from rings")},
+      drop_count_{metrics.add_counter("ring_send_drops_total", "Packets dropped at a full ring")},
+      incompatible_count_{metrics, "ring_packets_incompatible_total",
+                          "Packets from a peer with another genesis or shared setting"} {}
+
+Result<> RingLinks::open_links(const Deployment& deployment, const NodeConfig& node) {
+  std::vector<RingConsumer> inbound_rings;
+  std::vector<Link> links;
+  for (const NodeConfig& peer : deployment.nodes) {
+    if (!needs_link(node, peer)) {
+      continue;
+    }
+    const bool is_lower = node.id < peer.id;
+    const std::size_t ring_size =
+        SharedRing::kControlSize +
+        (is_same_group(node.id, peer.id) ? kReplicationRingBytes : kChannelRingBytes);
+    const auto mapping = map_shared_file(
+        format_link_name(deployment, is_lower ? node : peer, is_lower ? peer : node),
+        2 * ring_size);
+    KESTREL_RETURN_IF_ERROR(mapping);
+    const MutableBytes memory{static_cast<std::byte*>(mapping->get()), 2 * ring_size};
+    inbound_rings.emplace_back(is_lower ? memory.last(ring_size) : memory.first(ring_size),
+                               node.idle_mode == IdleMode::kSleep);
+    const RingProducer outbound{is_lower ? memory.first(ring_size) : memory.last(ring_size),
+                                label_};
+    links.push_back({.outbound = outbound, .peer = peer.id, .mapping = *mapping});
+  }
+  inbound_rings_ = std::move(inbound_rings);
+  links_ = std::move(links);
+  std::ranges::for_each(inbound_rings_, &RingConsumer::discard_all);
+  links_by_key_.clear();
+  for (Link& link : links_) {
+    links_by_key_.resize(std::max(links_by_key_.size(), get_key(link.peer) + 1));
+    links_by_key_[get_key(link.peer)] = &link;
+  }
+  return {};
+}
+
+bool RingLinks::request_wakeups() const {
+  return std::ranges::all_of(inbound_rings_, &RingConsumer::request_wakeup);
+}
+
+void RingLinks::cancel_wakeups() const {
+  std::ranges::for_each(inbound_rings_, &RingConsumer::cancel_wakeup);
+}
+
+void RingLinks::report_incompatible_peer(NodeId peer, std::uint64_t peer_label) {
+  incompatible_count_.report("refused {}: {}", format_node_name(peer),
+                             describe_differences(std::bit_cast<SharedSettings>(peer_label),
+                                                  std::bit_cast<SharedSettings>(label_)));
+}
+
+}  // namespace kestrel

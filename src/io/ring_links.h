@@ -1,0 +1,110 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "config/deployment.h"
+#include "core/shared_ring.h"
+#include "io/batch_status.h"
+#include "io/packet_codec.h"
+
+namespace kestrel {
+
+/// A node's rings to and from its order-path peers on the same host. Each pair of nodes shares one
+/// file in /dev/shm, whose permissions authenticate its records.
+class RingLinks {
+ public:
+  struct Link {
+    RingProducer outbound;
+    NodeId peer;
+    MonotonicTime send_time;
+    std::shared_ptr<void> mapping;
+  };
+
+  RingLinks(const PacketIdentity& identity, Metrics& metrics);
+
+  /// Creates or attaches the links of `node`, which has no other process. Like a new socket, a link
+  /// starts with no inbound datagrams. A failure keeps the previous links.
+  [[nodiscard]] Result<> open_links(const Deployment& deployment, const NodeConfig& node);
+
+  [[nodiscard]] bool has_links() const { return !links_.empty(); }
+
+  /// Returns null if `peer` has no ring.
+  [[nodiscard]] Link* find_link(NodeId peer) {
+    const std::size_t key = get_key(peer);
+    return key < links_by_key_.size() ? links_by_key_[key] : nullptr;
+  }
+
+  /// Drops the datagram if the ring is full.
+  void send(Link& link, MessageKind kind, Bytes header, Bytes body) {
+    const bool is_sent = link.outbound.push(to_underlying(kind), header, body);
+    (is_sent ? send_count_ : drop_count_).add();
+  }
+
+  /// Reads every ring before it branches on any, so that their cache misses overlap.
+  [[nodiscard]] bool has_input() const {
+    bool has_record = false;
+    for (const RingConsumer& ring : inbound_rings_) {
+      has_record |= ring.has_record();
+    }
+    return has_record;
+  }
+
+  /// Passes at most `max_count` datagrams of each ring to `handler`, which may call `send`.
+  BatchStatus receive(std::size_t max_count, const auto& handler) {
+    BatchStatus status = BatchStatus::kEmpty;
+    for (std::size_t index = 0; index < inbound_rings_.size(); ++index) {
+      if (inbound_rings_[index].has_record()) {
+        status = std::max(status, receive_from_ring(index, max_count, handler));
+      }
+    }
+    return status;
+  }
+
+  /// Returns true if the caller may sleep until a peer wakes it. cancel_wakeups follows.
+  [[nodiscard]] bool request_wakeups() const;
+  void cancel_wakeups() const;
+
+ private:
+  /// Small and dense for the roles that have rings, so that a lookup is one load.
+  static std::size_t get_key(NodeId peer) {
+    return peer.role <= Role::kSequencer
+               ? std::size_t{peer.index} << 4 | to_underlying(peer.role) << 2 |
+                     (peer.replica_index & 3)
+               : SIZE_MAX;
+  }
+
+  BatchStatus receive_from_ring(std::size_t index, std::size_t max_count, const auto& handler) {
+    RingConsumer& ring = inbound_rings_[index];
+    const NodeId peer = links_[index].peer;
+    std::size_t count = 0;
+    do {
+      const auto record = ring.peek();
+      KESTREL_ASSERT(record.has_value(), "the ring from {} is corrupt", format_node_name(peer));
+      if (ring.get_producer_label() == label_ && record->payload.size() <= max_payload_size_)
+          [[likely]] {
+        handler(Datagram{peer, static_cast<MessageKind>(record->tag), record->payload});
+      } else {
+        report_incompatible_peer(peer, ring.get_producer_label());
+      }
+      ring.pop();
+    } while (++count < max_count && ring.has_record());
+    receive_count_.add(count);
+    return get_batch_status(count, std::max<std::size_t>(max_count, 2));
+  }
+
+  void report_incompatible_peer(NodeId peer, std::uint64_t peer_label);
+
+  std::vector<RingConsumer> inbound_rings_;  // Parallel to `links_`, and compact for the scan.
+  std::vector<Link> links_;
+  std::vector<Link*> links_by_key_;
+  std::uint64_t label_;  // This node's SharedSettings.
+  std::size_t max_payload_size_;
+  Metric& send_count_;
+  Metric& receive_count_;
+  Metric& drop_count_;
+  WarningCounter incompatible_count_;
+};
+
+}  // namespace kestrel

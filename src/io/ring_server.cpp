@@ -1,0 +1,186 @@
+#include "io/ring_server.h"
+
+#include <algorithm>
+#include <climits>
+
+#include "core/ids.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::uint64_t kListenerToken = UINT64_MAX;
+/// More than a ring holds. It bounds the reads from a client that writes after it has closed.
+constexpr std::size_t kMaxFinalReadCount = 128;
+
+}  // namespace
+
+Result<std::unique_ptr<RingServer>> RingServer::open(const SocketAddress& tcp_address,
+                                                     bool can_sleep, Metrics& metrics) {
+  const auto address = RingConnection::get_listen_address(tcp_address.native);
+  FileDescriptor listener{::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  if (::bind(listener.get(), address.get_pointer(), address.size) != 0 ||
+      ::listen(listener.get(), INT_MAX) != 0) {
+    return make_errno_error("cannot listen on the Unix socket @{}", address.native.sun_path + 1);
+  }
+  auto epoll = Epoll::open();
+  KESTREL_RETURN_IF_ERROR(epoll);
+  KESTREL_RETURN_IF_ERROR(epoll->add(listener, EPOLLIN, kListenerToken));
+  return std::unique_ptr<RingServer>{
+      new RingServer{std::move(listener), std::move(*epoll), can_sleep, metrics}};
+}
+
+RingServer::RingServer(FileDescriptor listener, Epoll epoll, bool can_sleep, Metrics& metrics)
+    : listener_{std::move(listener)},
+      epoll_{std::move(epoll)},
+      can_sleep_{can_sleep},
+      connection_count_{metrics.add_gauge("ring_connections", "Clients on shared-memory rings")},
+      error_count_{metrics, "ring_connection_errors_total",
+                   "Ring clients that were refused, or that wrote an invalid record"} {}
+
+std::size_t RingServer::write(ConnectionId connection_id, Bytes bytes) {
+  Connection& connection = connections_[to_underlying(connection_id)];
+  KESTREL_ASSERT(connection.rings.has_value(), "connection {} is not open", connection_id);
+  const std::size_t size = connection.rings->write(bytes);
+  connection.is_write_blocked = size < bytes.size();
+  return size;
+}
+
+void RingServer::set_reading_paused(ConnectionId connection_id, bool is_paused) {
+  connections_[to_underlying(connection_id)].is_paused = is_paused;
+  update_polled_connections();
+}
+
+// The client's mapping keeps what was written.
+void RingServer::close(ConnectionId connection_id) {
+  connections_[to_underlying(connection_id)] = {};
+  update_polled_connections();
+}
+
+// By index, because the handler may close or pause connections. One may then miss this round.
+BatchStatus RingServer::deliver_input(ConnectionHandler& handler, std::size_t max_count,
+                                      ClockReading now) {
+  BatchStatus status = BatchStatus::kEmpty;
+  for (std::size_t index = 0; index < polled_connections_.size(); ++index) {
+    Connection& connection = *polled_connections_[index];
+    if (connection.rings->has_input()) {
+      read_connection(connection, handler, max_count, now);
+      status = BatchStatus::kPartial;
+    }
+  }
+  return status;
+}
+
+bool RingServer::read_connection(Connection& connection, ConnectionHandler& handler,
+                                 std::size_t max_count, ClockReading now) {
+  if (const auto bytes = connection.rings->read(read_buffer_, max_count)) [[likely]] {
+    handler.on_data(get_id(connection), *bytes, now);
+  } else {
+    error_count_.report("closed a client whose ring holds an invalid record");
+    disconnect(connection, handler, now);
+  }
+  return connection.rings.has_value();
+}
+
+BatchStatus RingServer::deliver_events(ConnectionHandler& handler) {
+  std::array<epoll_event, 16> buffer;
+  bool is_listener_ready = false;
+  std::size_t event_count = 0;
+  for (const epoll_event& event : epoll_.wait(buffer)) {
+    ++event_count;
+    if (event.data.u64 == kListenerToken) {
+      is_listener_ready = true;
+    } else if (Connection& connection = connections_[event.data.u64];
+               connection.rings && !connection.rings->poll_socket()) {
+      on_client_closed(connection, handler);
+    }
+  }
+  for (Connection& connection : std::span{connections_}.first(id_limit_)) {
+    if (connection.is_write_blocked && connection.rings->is_writable()) {
+      ++event_count;
+      connection.is_write_blocked = false;
+      handler.on_writable(get_id(connection));
+    }
+  }
+  // Last, so that no event of this batch reaches a new connection that reuses an id.
+  if (is_listener_ready) {
+    accept_connection(handler);
+  }
+  return get_batch_status(event_count, buffer.size());
+}
+
+// As on a socket, what the client wrote precedes its close.
+void RingServer::on_client_closed(Connection& connection, ConnectionHandler& handler) {
+  const ClockReading now = read_clocks();
+  for (std::size_t count = 0;
+       count < kMaxFinalReadCount && !connection.is_paused && connection.rings->has_input();
+       ++count) {
+    if (!read_connection(connection, handler, SIZE_MAX, now)) {
+      return;
+    }
+  }
+  disconnect(connection, handler, now);
+}
+
+void RingServer::disconnect(Connection& connection, ConnectionHandler& handler, ClockReading now) {
+  close(get_id(connection));
+  handler.on_disconnect(get_id(connection), now);
+}
+
+void RingServer::accept_connection(ConnectionHandler& handler) {
+  FileDescriptor socket{::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+  if (!socket.is_open()) {
+    return;
+  }
+  if (const auto connection_id = add_connection(std::move(socket))) {
+    handler.on_connect(*connection_id, read_clocks());
+  } else {
+    error_count_.report("refused a ring client: {}", connection_id.error().message);
+  }
+}
+
+Result<ConnectionId> RingServer::add_connection(FileDescriptor socket) {
+  const auto connection =
+      std::ranges::find_if(connections_, [](const Connection& entry) { return !entry.rings; });
+  if (connection == connections_.end()) {
+    return make_error("{} are open, which is the limit", kMaxConnectionCount);
+  }
+  const ConnectionId connection_id = get_id(*connection);
+  auto rings = RingConnection::create(socket.get(), can_sleep_);
+  KESTREL_RETURN_IF_ERROR(rings);
+  KESTREL_RETURN_IF_ERROR(epoll_.add(socket, EPOLLIN, to_underlying(connection_id)));
+  *connection = {std::move(*rings), std::move(socket)};
+  id_limit_ = std::max<std::size_t>(id_limit_, to_underlying(connection_id) + 1);
+  update_polled_connections();
+  return connection_id;
+}
+
+void RingServer::update_polled_connections() {
+  std::size_t open_count = 0;
+  polled_connections_.clear();
+  for (Connection& connection : std::span{connections_}.first(id_limit_)) {
+    open_count += connection.rings ? 1 : 0;
+    if (connection.rings && !connection.is_paused) {
+      polled_connections_.push_back(&connection);
+    }
+  }
+  connection_count_.set(open_count);
+}
+
+bool RingServer::request_wakeups() const {
+  return std::ranges::all_of(polled_connections_, [](const Connection* connection) {
+    return connection->rings->request_wakeup();
+  });
+}
+
+void RingServer::cancel_wakeups() const {
+  for (const Connection* connection : polled_connections_) {
+    connection->rings->cancel_wakeup();
+  }
+}
+
+bool RingServer::has_blocked_writes() const {
+  return std::ranges::any_of(std::span{connections_}.first(id_limit_),
+                             &Connection::is_write_blocked);
+}
+
+}  // namespace kestrel

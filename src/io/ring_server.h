@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/connection.h"
+#include "core/ring_connection.h"
+#include "io/batch_status.h"
+#include "io/epoll.h"
+#include "io/socket.h"
+#include "io/warning_counter.h"
+
+namespace kestrel {
+
+/// Accepts and serves clients on this host over shared-memory rings. Their bytes are as untrusted
+/// as a socket's: they are copied before the handler sees them, and the login authenticates them.
+class RingServer final : public ConnectionTransport {
+ public:
+  /// Every round polls each connection. Their ids are below this.
+  static constexpr std::size_t kMaxConnectionCount = 256;
+
+  /// `tcp_address` is the gateway's, from which clients derive this server's.
+  [[nodiscard]] static Result<std::unique_ptr<RingServer>> open(const SocketAddress& tcp_address,
+                                                                bool can_sleep, Metrics& metrics);
+
+  std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  void set_reading_paused(ConnectionId connection_id, bool is_paused) override;
+  void close(ConnectionId connection_id) override;
+
+  /// Reads every ring before it branches on any, so that their cache misses overlap.
+  [[nodiscard]] bool has_input() const {
+    bool has_input = false;
+    for (const Connection* connection : polled_connections_) {
+      has_input |= connection->rings->has_input();
+    }
+    return has_input;
+  }
+
+  /// Delivers at most `max_count` records of each connection. Makes no system call.
+  BatchStatus deliver_input(ConnectionHandler& handler, std::size_t max_count, ClockReading now);
+  /// Delivers connects, disconnects and on_writable.
+  BatchStatus deliver_events(ConnectionHandler& handler);
+
+  /// Returns true if the caller may sleep until the descriptor is readable. cancel_wakeups follows.
+  [[nodiscard]] bool request_wakeups() const;
+  void cancel_wakeups() const;
+  /// A client that reads sends no wakeup, so the caller must then call deliver_events regularly.
+  [[nodiscard]] bool has_blocked_writes() const;
+  [[nodiscard]] int get_descriptor() const { return epoll_.get_descriptor(); }
+
+ private:
+  struct Connection {
+    std::optional<RingConnection> rings;  // Empty if the id is free.
+    FileDescriptor socket;
+    bool is_paused = false;
+    bool is_write_blocked = false;
+  };
+
+  RingServer(FileDescriptor listener, Epoll epoll, bool can_sleep, Metrics& metrics);
+
+  void accept_connection(ConnectionHandler& handler);
+  Result<ConnectionId> add_connection(FileDescriptor socket);
+  /// Returns false if the connection has ended.
+  bool read_connection(Connection& connection, ConnectionHandler& handler, std::size_t max_count,
+                       ClockReading now);
+  void on_client_closed(Connection& connection, ConnectionHandler& handler);
+  void disconnect(Connection& connection, ConnectionHandler& handler, ClockReading now);
+  void update_polled_connections();
+  [[nodiscard]] ConnectionId get_id(const Connection& connection) const {
+    return static_cast<ConnectionId>(&connection - connections_.data());
+  }
+
+  std::vector<Connection*> polled_connections_;  // Those that are open and not paused.
+  std::array<Connection, kMaxConnectionCount> connections_;
+  std::size_t id_limit_ = 0;  // No connection has had this id or a higher one.
+  std::array<std::byte, RingConnection::kMaxRecordSize> read_buffer_{};
+  FileDescriptor listener_;
+  Epoll epoll_;
+  bool can_sleep_;
+  Metric& connection_count_;
+  WarningCounter error_count_;
+};
+
+}  // namespace kestrel

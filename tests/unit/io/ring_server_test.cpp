@@ -1,0 +1,122 @@
+#include "io/ring_server.h"
+
+#include <sys/mman.h>
+
+#include "client/client_socket.h"
+#include "test_network.h"
+
+namespace kestrel {
+namespace {
+
+constexpr ConnectionId kFirstId{0};
+
+class RingServerTest : public testing::Test, public ConnectionHandler {
+ protected:
+  void on_connect(ConnectionId, ClockReading) override { events_ += "[connect]"; }
+  void on_writable(ConnectionId) override { events_ += "[writable]"; }
+  void on_disconnect(ConnectionId, ClockReading) override { events_ += "[disconnect]"; }
+  void on_data(ConnectionId, Bytes bytes, ClockReading) override { events_ += to_text(bytes); }
+
+  /// Returns the events since the last call.
+  std::string serve_clients() {
+    server_->deliver_events(*this);
+    server_->deliver_input(*this, SIZE_MAX, {});
+    return std::exchange(events_, "");
+  }
+
+  void connect_client() {
+    client_.connect(0);
+    ASSERT_EQ(serve_clients(), "[connect]");
+    ASSERT_EQ(read_client(), "");
+  }
+
+  std::string read_client() {
+    const Result<Bytes> input = client_.read(buffer_);
+    return input ? to_text(*input) : input.error().message;
+  }
+
+  bool is_client_ready_to_poll() {
+    pollfd entry = client_.get_poll_entry(false);
+    return ::poll(&entry, 1, 0) > 0;
+  }
+
+  Metrics metrics_;
+  SocketAddress address_ = *parse_socket_address(TestNetwork{}.deployment.hosts[0].address, 1);
+  std::unique_ptr<RingServer> server_ = take_value(RingServer::open(address_, false, metrics_));
+  ClientSocket client_{{{address_.native, true}}};
+  ByteBuffer buffer_ = ByteBuffer(1 << 20);
+  std::string events_;
+};
+
+TEST_F(RingServerTest, DeliversDataBeforeDisconnectAndReusesId) {
+  for (int round = 0; round < 3; ++round) {
+    connect_client();
+    EXPECT_EQ(client_.write(to_payload("order")), 5);
+    client_.close();
+    EXPECT_EQ(serve_clients(), "order[disconnect]");
+  }
+}
+
+TEST_F(RingServerTest, ClientReadsOutputBeforeTheClose) {
+  connect_client();
+  server_->write(kFirstId, to_payload("report"));
+  server_->close(kFirstId);
+  EXPECT_EQ(read_client(), "report");
+  EXPECT_EQ(read_client(), "the gateway closed the connection");
+}
+
+TEST_F(RingServerTest, ShortWriteIsFollowedByOnWritable) {
+  connect_client();
+  const std::string text(1 << 20, 'x');
+  const std::size_t size = server_->write(kFirstId, to_payload(text));
+  ASSERT_LT(size, text.size());
+  EXPECT_EQ(serve_clients(), "");
+  EXPECT_EQ(read_client(), text.substr(0, size));
+  EXPECT_EQ(serve_clients(), "[writable]");
+}
+
+TEST_F(RingServerTest, PausedConnectionDeliversNothingUntilResumed) {
+  connect_client();
+  server_->set_reading_paused(kFirstId, true);
+  client_.write(to_payload("order"));
+  EXPECT_EQ(serve_clients(), "");
+  server_->set_reading_paused(kFirstId, false);
+  EXPECT_EQ(serve_clients(), "order");
+}
+
+TEST_F(RingServerTest, ReportWakesASleepingClient) {
+  connect_client();
+  EXPECT_FALSE(is_client_ready_to_poll());
+  server_->write(kFirstId, to_payload("report"));
+  EXPECT_TRUE(is_client_ready_to_poll());
+  EXPECT_EQ(read_client(), "report");
+  EXPECT_EQ(read_client(), "");
+  EXPECT_FALSE(is_client_ready_to_poll());
+}
+
+TEST_F(RingServerTest, MemoryCannotShrinkAndAnInvalidRecordEndsOnlyItsConnection) {
+  const FileDescriptor socket{::socket(AF_UNIX, SOCK_STREAM, 0)};
+  const auto address = RingConnection::get_listen_address(address_.native);
+  ASSERT_EQ(::connect(socket.get(), address.get_pointer(), address.size), 0);
+  ASSERT_EQ(serve_clients(), "[connect]");
+  connect_client();
+
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(int))> control{};
+  iovec vector{buffer_.data(), 1};
+  msghdr header{.msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = &control,
+                .msg_controllen = control.size()};
+  ASSERT_EQ(::recvmsg(socket.get(), &header, 0), 1);
+  const FileDescriptor memory{load_value<int>(Bytes{control}.subspan(CMSG_LEN(0)))};
+  EXPECT_NE(::ftruncate(memory.get(), 0), 0);
+
+  const std::uint64_t oversized_header = std::uint64_t{UINT16_MAX} << 32 | 1;
+  ASSERT_EQ(::pwrite(memory.get(), &oversized_header, 8, SharedRing::kControlSize), 8);
+  client_.write(to_payload("order"));
+  EXPECT_EQ(serve_clients(), "[disconnect]");
+  EXPECT_EQ(serve_clients(), "order");
+}
+
+}  // namespace
+}  // namespace kestrel
