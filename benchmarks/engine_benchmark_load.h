@@ -31,7 +31,7 @@ struct FencedEngine {
 
   void apply_command(Bytes messages, NodeId source = kGateway) {
     for (const NodeId peer : {kGateway, make_sequencer_node()}) {
-      harness.channels.get_channel(peer).state.outbound.confirm_offset(UINT64_MAX);
+      harness.confirm_messages(peer);
     }
     engine.on_messages(source, messages, {});
   }

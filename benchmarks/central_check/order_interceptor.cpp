@@ -14,14 +14,30 @@ bool is_engine_channel(NodeId peer, MessageKind kind) {
   return peer.role == Role::kEngine && kind == MessageKind::kChannel;
 }
 
-Bytes filter_new_messages(ChannelState& state, const SegmentHeader& segment, Bytes messages) {
-  return state.apply_segment({.session = segment.session, .offset = segment.offset}, messages);
+/// Returns the number of the last of `messages`, which follow `header`.
+std::uint32_t find_last_count(const DataHeader& header, Bytes messages) {
+  std::uint32_t count = header.previous_count;
+  while (!consume_message(messages).empty()) {
+    ++count;
+  }
+  return count;
 }
 
-/// Returns whether `next` can replace `first` as the header of both datagrams' messages.
-bool is_continuation(const SegmentHeader& first, std::size_t size, const SegmentHeader& next) {
-  return !first.has_gap && next.session == first.session && next.round == first.round &&
-         next.offset == first.offset + size;
+/// Returns those of `messages` that follow the first `count`, and advances `count`.
+Bytes filter_new_messages(std::uint32_t& count, const DataHeader& header, Bytes messages) {
+  const std::uint32_t last_count = find_last_count(header, messages);
+  for (std::uint32_t number = header.previous_count; number < std::min(count, last_count);
+       ++number) {
+    std::ignore = consume_message(messages);
+  }
+  count = std::max(count, last_count);
+  return messages;
+}
+
+/// Returns whether `segment` is a data segment that takes a relayed path.
+bool is_relayed_data(Bytes segment) {
+  return load_value<SegmentType>(segment) == SegmentType::kRelayed &&
+         load_value<SegmentType>(segment.subspan(sizeof(Path))) == SegmentType::kData;
 }
 
 void make_ineffective(EnterRequest& request) { request.instrument_id = kNoInstrument; }
@@ -51,33 +67,29 @@ OrderInterceptor::OrderInterceptor(const NodeContext& context, CheckClient& clie
 }
 
 void OrderInterceptor::send(NodeId destination, MessageKind kind, Bytes header, Bytes body) {
-  if (!is_engine_channel(destination, kind)) {
-    transport_.send(destination, kind, header, body);
+  const bool is_intercepted = is_engine_channel(destination, kind);
+  if (is_intercepted && load_value<SegmentType>(header) == SegmentType::kProbe) {
+    send_probe(links_[destination.index], destination, load_value<Probe>(header));
+    return;
+  }
+  if (!is_intercepted || load_value<SegmentType>(header) != SegmentType::kData) {
+    if (!is_intercepted || !is_relayed_data(header)) {
+      transport_.send(destination, kind, header, body);
+    }
     return;
   }
   EngineLink& link = links_[destination.index];
-  if (link.held_datagrams.full()) {
+  HeldDatagram datagram{.destination = destination, .header = load_value<DataHeader>(header)};
+  if (std::exchange(link.session, datagram.header.session) != datagram.header.session) {
+    link.request_count = 0;
+    link.response_count = 0;
+  }
+  if (link.held_datagrams.full() || datagram.header.previous_count > link.request_count) {
     return;  // The channel retransmits.
   }
-  KESTREL_ASSERT(header.size() == sizeof(ChannelDatagramHeader), "header has {} bytes",
-                 header.size());
-  HeldDatagram datagram{.destination = destination,
-                        .header = load_value<ChannelDatagramHeader>(header)};
-  SegmentHeader& segment = datagram.header.segment;
-  if (body.empty()) {
-    // A confirmation or probe overtakes the held datagrams, so it must not reveal them as a gap.
-    if (!link.held_datagrams.empty() && segment.type != SegmentType::kOpen) {
-      segment.offset = std::min(segment.offset, link.held_datagrams.front().header.segment.offset);
-    }
-    transport_.send(destination, kind, to_bytes(datagram.header), {});
-    return;
-  }
-  if (segment.session != link.requests.session) {
-    link.requests = {.session = segment.session, .nonce = 1};
-    link.responses = {.session = segment.session, .nonce = 1};
-  }
+  datagram.last_count = find_last_count(datagram.header, body);
   datagram.order_count =
-      queue_reservations(link, filter_new_messages(link.requests, segment, body));
+      queue_reservations(link, filter_new_messages(link.request_count, datagram.header, body));
   if (datagram.order_count == 0 && link.held_datagrams.empty()) {
     transport_.send(destination, kind, header, body);  // Cancels need no verdict.
   } else {
@@ -86,19 +98,26 @@ void OrderInterceptor::send(NodeId destination, MessageKind kind, Bytes header, 
 }
 
 Datagram OrderInterceptor::on_datagram(const Datagram& datagram) {
-  const auto decoded = is_engine_channel(datagram.source, datagram.kind)
-                           ? decode_channel_datagram(datagram.payload)
-                           : std::nullopt;
-  if (!decoded) {
+  if (!is_engine_channel(datagram.source, datagram.kind)) {
     return datagram;
+  }
+  const Datagram dropped_datagram{datagram.source, datagram.kind, {}};
+  if (load_value<SegmentType>(datagram.payload) != SegmentType::kData) {
+    return is_relayed_data(datagram.payload) ? dropped_datagram : datagram;
+  }
+  const auto header = load_value<DataHeader>(datagram.payload);
+  EngineLink& link = links_.at(datagram.source.index);
+  if (header.session != link.session || header.previous_count > link.response_count) {
+    return dropped_datagram;
   }
   Datagram result = datagram;
   if (!refused_orders_.empty()) {
     relabeled_payload_.assign(datagram.payload.begin(), datagram.payload.end());
     result.payload = relabeled_payload_;
   }
-  EngineLink& link = links_.at(datagram.source.index);
-  Bytes messages = filter_new_messages(link.responses, decoded->header.segment, decoded->messages);
+  Bytes messages = filter_new_messages(
+      link.response_count, header,
+      datagram.payload.subspan(sizeof(header) + header.mark_count * sizeof(TimeMark)));
   while (!messages.empty()) {
     const Bytes message = consume_message(messages);
     if (get_message_type(message) != MessageType::kOrderResponse) {
@@ -145,6 +164,15 @@ void OrderInterceptor::flush_operations(MonotonicTime now) {
         client_.send_operations(std::span{operations_}.subspan(first_pending_index_), now);
     release_deadline_ = now + kReleaseDelay;
   }
+}
+
+/// A probe overtakes the held datagrams, so it must not reveal them as a gap.
+void OrderInterceptor::send_probe(const EngineLink& link, NodeId destination, Probe probe) {
+  if (!link.held_datagrams.empty()) {
+    probe.sent_count = std::min<std::uint64_t>(probe.sent_count,
+                                               link.held_datagrams.front().header.previous_count);
+  }
+  transport_.send(destination, MessageKind::kChannel, to_bytes(probe), {});
 }
 
 /// Returns the number of enters and replaces in `messages`.
@@ -230,17 +258,15 @@ void OrderInterceptor::invalidate_if_refused(ByteBuffer& messages, Bytes message
 /// would.
 void OrderInterceptor::forward_next_datagrams(EngineLink& link) {
   HeldDatagram merged = take_datagram(link);
-  const std::uint64_t offset = merged.header.segment.offset;
   while (has_checked_datagram(link)) {
     const HeldDatagram& next = link.held_datagrams.front();
-    if (next.destination != merged.destination ||
-        !is_continuation(merged.header.segment, merged.messages.size(), next.header.segment) ||
+    if (next.destination != merged.destination || next.header.session != merged.header.session ||
+        next.header.previous_count != merged.last_count ||
         merged.messages.size() + next.messages.size() > max_merged_size_) {
       break;
     }
     append_bytes(merged.messages, next.messages);
-    merged.header = next.header;
-    merged.header.segment.offset = offset;
+    merged.last_count = next.last_count;
     free_buffers_.push_back(take_datagram(link).messages);
   }
   for (Bytes messages = merged.messages; !refused_orders_.empty() && !messages.empty();) {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "central_check/check_client.h"
-#include "channel/channel_state.h"
+#include "channel/channel_format.h"
 #include "core/node_context.h"
 #include "wire/order_messages.h"
 
@@ -18,7 +18,10 @@ namespace kestrel::central_check {
 /// response is in transit. A refused one is therefore repeated once, after the engines have
 /// answered every forwarded order or after `gateway.hold_timeout`. No order is forwarded meanwhile.
 ///
-/// A channel addresses messages by byte offset, so a refused order cannot be removed. It is made
+/// Only direct paths carry messages, and responses are taken in order: the channel repairs what is
+/// dropped for these two reasons.
+///
+/// A channel addresses messages by number, so a refused order cannot be removed. It is made
 /// ineffective instead, and the engine's answer is relabeled as a kInsufficientBalance reject.
 class OrderInterceptor final : public Transport {
  public:
@@ -41,17 +44,20 @@ class OrderInterceptor final : public Transport {
     NodeId destination;
     std::uint64_t required_verdict_count = 0;
     std::size_t order_count = 0;  // Enters and replaces, without retransmitted ones.
-    ChannelDatagramHeader header;
+    DataHeader header;
+    std::uint32_t last_count = 0;
     ByteBuffer messages;
   };
 
   struct EngineLink {
-    ChannelState requests;  // These two only filter out retransmitted messages.
-    ChannelState responses;
+    std::uint16_t session = 0;
+    std::uint32_t request_count = 0;  // These two only filter out retransmitted messages.
+    std::uint32_t response_count = 0;
     boost::circular_buffer<HeldDatagram> held_datagrams;
     std::deque<Price> reserve_prices;  // Of the unanswered enters and replaces, oldest first.
   };
 
+  void send_probe(const EngineLink& link, NodeId destination, Probe probe);
   std::size_t queue_reservations(EngineLink& link, Bytes messages);
   void queue_release(const EngineLink& link, const OrderResponse& response);
   void queue_operation(OrderKey order, Money increment);

@@ -1,1 +1,1 @@
-kestrel_add_library(channel kestrel_replication kestrel_wire)
+kestrel_add_library(channel kestrel_replication kestrel_wire kestrel_legacy)

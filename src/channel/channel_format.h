@@ -1,73 +1,96 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <optional>
 
-#include "core/bytes.h"
 #include "core/flag.h"
+#include "core/history_id.h"
 #include "core/node_id.h"
 #include "core/time.h"
 
+// The datagrams of a channel, which are called segments. Each direction numbers the messages of a
+// session from 1. docs/channels.md describes the protocol.
+
 namespace kestrel {
 
-enum class SegmentType : std::uint8_t {
-  kData,     // Messages, or only a confirmation.
-  kProbe,    // Empty data that asks for an immediate answer. It exposes tail loss.
-  kOpen,     // From a client: replace `session` with a new one for `nonce`.
-  kSession,  // To a client: the current session and its nonce, which is 0 if it is closed.
-  kClose,    // Only in a group's log: the leader closes `session`.
-};
+enum class SegmentType : std::uint8_t { kData, kProbe, kAck, kRelayed };
 
-/// The part of a channel datagram that a group commits. Offsets count bytes within a session.
-struct SegmentHeader {
-  SegmentType type{};
-  std::uint8_t round = 0;      // Rises, modulo 256, each time the sender rewinds.
-  Flag has_gap = false;        // Asks for a rewind to `confirmed_offset`.
-  std::uint8_t gap_round = 0;  // The round in which the gap was seen.
-  std::uint32_t session = 0;
-  std::uint64_t offset = 0;            // Of the first message; the nonce in kOpen and kSession.
-  std::uint64_t confirmed_offset = 0;  // The sender has processed everything below it.
-};
-
-/// Followed by `mark_count` CommitMarks and then the messages.
-struct ChannelDatagramHeader {
-  SegmentHeader segment;
-  WallTime send_time;      // From a group: a time at which all messages were committed and applied.
-  std::uint32_t view = 0;  // From a group: orders `leader_index` values.
-  std::uint8_t leader_index = 0;
+/// From a sender. Followed by `mark_count` TimeMarks and then whole messages.
+struct DataHeader {
+  SegmentType type = SegmentType::kData;
   std::uint8_t mark_count = 0;
-  std::uint16_t padding = 0;
+  std::uint16_t session = 0;         // The low bits.
+  std::uint32_t previous_count = 0;  // The low bits of the number of earlier messages.
+  WallTime time;  // Of the first message. From a group: when it had been committed and applied.
+};
+static_assert(sizeof(DataHeader) == 16, "a header and an order fit a ring's cache line");
+
+/// The messages from byte `offset` on have the header's time plus `delay_ns`.
+struct TimeMark {
+  std::uint32_t offset = 0;
+  std::uint32_t delay_ns = 0;
 };
 
-/// The datagram's messages below `end_offset` were applied at least `age_ns` before `send_time`.
-struct CommitMark {
-  std::uint32_t end_offset = 0;
-  std::uint32_t age_ns = 0;
+/// What one end has committed. A group logs it, so this is also a stored format.
+struct Confirmation {
+  std::uint32_t session = 0;
+  std::uint32_t padding = 0;
+  std::uint64_t received_count = 0;
+  std::uint64_t discarded_count = 0;  // Of its own messages, because the other end confirmed them.
+  std::uint64_t v1_received_offset = 0;  // The bytes that it received under log format 1.
+  HistoryPosition seen_position;         // The newest that it knows of the other end's history.
+  HistoryPosition own_position;          // Zero from a client, or until `seen_position` is checked.
 };
 
-struct ChannelDatagram {
-  ChannelDatagramHeader header;
-  Bytes marks;
-  Bytes messages;
+/// From a sender. It exposes tail loss, tests a path, opens a session and serves as the heartbeat.
+struct Probe {
+  SegmentType type = SegmentType::kProbe;
+  std::array<std::uint8_t, 7> padding{};
+  std::uint64_t number = 0;         // Rises with each probe; 0 asks for no answer.
+  std::uint64_t opening_nonce = 0;  // If non-zero, asks to replace the confirmation's session.
+  std::uint64_t sent_count = 0;
+  Confirmation confirmation;
 };
 
-/// Returns std::nullopt if `payload` is truncated.
-[[nodiscard]] inline std::optional<ChannelDatagram> decode_channel_datagram(Bytes payload) {
-  const auto header = consume_value<ChannelDatagramHeader>(payload);
-  if (!header || payload.size() < header->mark_count * sizeof(CommitMark)) {
-    return std::nullopt;
+/// From a receiver, and never logged. Followed by the replication::Gaps to resend.
+struct Ack {
+  SegmentType type = SegmentType::kAck;
+  std::array<std::uint8_t, 3> padding{};
+  std::uint32_t session = 0;
+  std::uint64_t nonce = 0;           // Of the session; 0 if it is closed.
+  std::uint64_t probe_number = 0;    // Of the probe that this answers, or 0.
+  std::uint64_t received_count = 0;  // At a group, only committed messages count.
+  std::uint64_t view = 0;            // This and the other fields are zero from a client.
+  LogTime log_time;
+  HistoryPosition own_position;
+};
+
+/// The nodes that a segment visits: the sender, a member of its group, a member of the receiver's
+/// group and the receiver. Neighbors may be the same node. Precedes a segment that is relayed.
+struct Path {
+  SegmentType type = SegmentType::kRelayed;
+  Flag is_reversed = false;  // For an Ack.
+  std::uint8_t exit_index = 0;
+  std::uint8_t receiver_index = 0;
+  NodeId sender;
+  NodeId entry;
+
+  [[nodiscard]] NodeId get_exit() const { return get_replica(sender, exit_index); }
+  [[nodiscard]] NodeId get_receiver() const { return get_replica(entry, receiver_index); }
+  [[nodiscard]] int get_relay_count() const {
+    return int{exit_index != sender.replica_index} + int{receiver_index != entry.replica_index};
   }
-  const Bytes marks = payload.first(header->mark_count * sizeof(CommitMark));
-  return ChannelDatagram{*header, marks, payload.subspan(marks.size())};
+};
+
+[[nodiscard]] constexpr std::uint8_t get_member_count(NodeId node_id) {
+  return is_replicated(node_id.role) ? kReplicaCount : 1;
 }
 
-/// Precedes the messages of one command in a replicated log.
-struct CommandHeader {
-  SegmentHeader segment;
-  NodeId peer;                         // Replica 0 identifies a group.
-  std::uint8_t responder_index = 0;    // The replica that sends on all channels from here on.
-  std::uint8_t peer_leader_index = 0;  // Logged because the responder gets no datagrams itself.
-  std::uint16_t padding = 0;
-};
+[[nodiscard]] constexpr Path make_direct_path(NodeId sender, NodeId receiver) {
+  return {.exit_index = sender.replica_index,
+          .receiver_index = receiver.replica_index,
+          .sender = sender,
+          .entry = receiver};
+}
 
 }  // namespace kestrel

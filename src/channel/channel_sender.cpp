@@ -2,191 +2,174 @@
 
 #include <algorithm>
 
-#include "replication/replica.h"
+#include "channel/channel_receiver.h"
+#include "channel/log_adapter.h"
 
 namespace kestrel {
 namespace {
 
-// A batch of this size already amortizes its system call.
-constexpr std::uint64_t kMaxPacedBytes = 28 << 10;
+constexpr std::size_t kMaxSegmentsPerFlush = 32;
 
-// Responses are about twice the size of their requests, and both windows reopen through the same
-// log. With equal windows, a backlog of requests would grow an unbounded one of responses.
-constexpr std::uint64_t kResponseWindowFactor = 2;
-
-// A confirmation without messages costs a group one log entry, so it waits for some to carry it.
-constexpr Duration kConfirmationDelay = 2ms;
-
-// Space reserved for commit marks. Without them, a full datagram is still padded to the MTU for
-// GSO.
-constexpr std::size_t kMinMarkCount = 24;
-
-std::size_t get_max_messages_size(const ClusterConfig& config) {
-  return std::min(Replica::get_max_command_size(config) - sizeof(CommandHeader),
-                  config.get_max_payload_size() - sizeof(ChannelDatagramHeader) -
-                      kMinMarkCount * sizeof(CommitMark));
-}
-
-Pacer make_pacer(const NodeContext& context, NodeId peer) {
-  const PacingConfig& pacing = context.config.pacing;
-  if (is_replicated(context.node_id.role)) {
-    return {pacing.response_interval, peer.index};
-  }
-  return {pacing.order_interval, context.node_id.index};
-}
+// A confirmation costs a group one log entry. Fewer messages than this wait for the heartbeat.
+constexpr std::uint64_t kMinConfirmationCount = 256;
 
 }  // namespace
 
-ChannelSender::ChannelSender(const NodeContext& context, NodeId peer)
-    : transport_{context.transport},
-      rewind_count_{context.metrics.add_counter(
-          "channel_rewinds_total", "Times that a channel resent unconfirmed messages")},
-      peer_{peer},
-      max_messages_size_{get_max_messages_size(context.config)},
-      max_payload_size_{context.config.get_max_payload_size()},
-      window_bytes_{context.config.channel.window_bytes},
-      congestion_window_{(peer.role == Role::kGateway ? kResponseWindowFactor : 1) * window_bytes_},
-      heartbeat_interval_{context.config.channel.heartbeat_interval},
-      pacer_{make_pacer(context, peer)} {}
-
-void ChannelSender::set_peer_leader(std::uint8_t leader_index, const ChannelState& state) {
-  if (leader_index != peer_.replica_index && leader_index < kReplicaCount) {
-    peer_.replica_index = leader_index;
-    rewind_to(state.outbound.get_begin_offset());
-  }
+ChannelSender::ChannelSender(const NodeContext& context, SegmentRouter& router, NodeId peer,
+                             const ChannelState& state)
+    : router_{router},
+      state_{state},
+      paths_{context, router, peer},
+      urgency_{is_replicated(context.node_id.role) ? Urgency::kResponse : Urgency::kCritical},
+      has_time_marks_{peer.role == Role::kGateway},
+      max_body_size_{
+          std::min(LogReplica::get_max_command_size(context.config),
+                   context.config.get_max_payload_size() - sizeof(Path) - sizeof(DataHeader))},
+      window_{context.config.channel.window_bytes},
+      resent_count_{context.metrics.add_counter("channel_resent_messages_total",
+                                                "Messages that a channel sent again on request")} {
+  restart_session();
 }
 
-void ChannelSender::on_segment_applied(const SegmentHeader& segment, const ChannelState& state) {
-  // Segments of an earlier round that were already in flight report the same gap again.
-  if (segment.has_gap && segment.gap_round == round_) {
-    congestion_window_.on_loss();
-    rewind_to(segment.confirmed_offset);
+bool ChannelSender::send_messages(std::uint64_t sendable_count, MonotonicTime now) {
+  if (session_ != state_.session || nonce_ != state_.nonce) [[unlikely]] {
+    restart_session();
   }
-  if (segment.offset > state.received_offset) {
-    gap_round_ = segment.round;
+  if (state_.received_count >= confirmed_count_ + kMinConfirmationCount) {
+    confirmation_deadline_ = std::min(confirmation_deadline_, now + kAckDelay);
   }
-  if (gap_round_ || segment.type == SegmentType::kProbe ||
-      state.received_offset >= announced_offset_ + window_bytes_ / 4) {
-    confirmation_deadline_ = MonotonicTime::min();
+  acked_count_ = std::max(acked_count_, state_.outbound.get_begin_count());
+  sent_count_ = std::max(sent_count_, acked_count_);
+  const std::uint64_t last_count = std::min(sendable_count, get_window_end());
+  if (sent_count_ >= last_count) {
+    return true;
   }
-}
-
-bool ChannelSender::flush(const ChannelState& state, Leadership leadership, ClockReading now) {
-  sent_offset_ = std::max(sent_offset_, state.outbound.get_begin_offset());
-  const std::uint64_t unsent_size = state.outbound.get_end_offset() - sent_offset_;
-  if (unsent_size > 0 && unsent_size < kMaxPacedBytes && !pacer_.try_send(now.monotonic)) {
-    if (leadership.view != 0) {
-      commit_times_.record_time(state.outbound.get_end_offset(), now.wall);
-    }
+  if (!router_.is_path_ready(paths_.get_path(), urgency_)) {
     return false;
   }
-  ChannelDatagramHeader header{.segment = {.round = round_,
-                                           .has_gap = gap_round_.has_value(),
-                                           .gap_round = gap_round_.value_or(0),
-                                           .session = state.session,
-                                           .offset = sent_offset_,
-                                           .confirmed_offset = state.received_offset},
-                               .send_time = now.wall,
-                               .view = leadership.view,
-                               .leader_index = leadership.leader_index};
-  send_messages(state, header, now.monotonic);
-  update_deadlines(state, now.monotonic);
-  if (now.monotonic >= std::min(probe_deadline_, heartbeat_deadline_)) {
-    header.segment.type = SegmentType::kProbe;
-    send_to_leader(header, {}, now.monotonic);
-    send_to_backups(header);
-    probe_deadline_ = now.monotonic + kProbeInterval;
-  } else if (now.monotonic >= confirmation_deadline_) {
-    send_to_leader(header, {}, now.monotonic);
+  for (std::size_t index = 0; index < kMaxSegmentsPerFlush && sent_count_ < last_count; ++index) {
+    sent_count_ = send_segment(sent_count_, last_count);
+  }
+  paths_.expect_progress(now);
+  return sent_count_ == last_count;
+}
+
+void ChannelSender::run_timers(std::uint64_t opening_nonce, HistoryPosition own_position,
+                               MonotonicTime now) {
+  if (now < get_deadline()) {
+    return;
+  }
+  const Probe probe{.opening_nonce = opening_nonce,
+                    .sent_count = sent_count_,
+                    .confirmation = {.session = state_.session,
+                                     .received_count = state_.received_count,
+                                     .discarded_count = state_.outbound.get_begin_count(),
+                                     .v1_received_offset = state_.v1_received_offset,
+                                     .seen_position = state_.seen_position,
+                                     .own_position = own_position}};
+  if (now >= paths_.get_probe_deadline()) {
+    paths_.send_probe(probe, now);
+  } else {
+    router_.send_segment(paths_.get_path(), to_bytes(probe), {});
+  }
+  confirmed_count_ = state_.received_count;
+  confirmation_deadline_ = MonotonicTime::max();
+}
+
+bool ChannelSender::on_ack(const Segment& segment, MonotonicTime now) {
+  const auto ack = load_value<Ack>(segment.bytes);
+  if (!paths_.on_ack(segment.path, ack)) {
+    return false;
+  }
+  if (session_ != state_.session || ack.session != session_ || ack.nonce != nonce_ ||
+      !state_.is_open()) {
+    return true;
+  }
+  const bool has_progress = ack.received_count > acked_count_;
+  if (has_progress) {
+    window_.on_progress((ack.received_count - acked_count_) * kNominalMessageSize);
+    acked_count_ = ack.received_count;
+  }
+  if (acked_count_ >= sent_count_ || has_progress) {
+    paths_.on_progress(acked_count_ >= sent_count_, now);
+  }
+  // A probe that preceded the newest repair still reports the gaps that the repair fills.
+  const Bytes gaps = segment.bytes.subspan(sizeof(Ack));
+  if (!gaps.empty() && (ack.probe_number == 0 || ack.probe_number > repair_probe_number_)) {
+    repair_probe_number_ = ack.probe_number == 0 ? repair_probe_number_ : paths_.get_probe_number();
+    repair_gaps(gaps);
   }
   return true;
 }
 
-void ChannelSender::send_handshake(const SegmentHeader& segment, Leadership leadership) {
-  const ChannelDatagramHeader header{
-      .segment = segment, .view = leadership.view, .leader_index = leadership.leader_index};
-  transport_.send(peer_, MessageKind::kChannel, to_bytes(header), {});
-  send_to_backups(header);
+void ChannelSender::restart_session() {
+  session_ = state_.session;
+  nonce_ = state_.nonce;
+  acked_count_ = state_.outbound.get_begin_count();
+  sent_count_ = acked_count_;
+  loss_count_ = 0;
+  confirmed_count_ = state_.received_count;
+  paths_.request_probe();
 }
 
-void ChannelSender::resume_sending(const ChannelState& state) {
-  rewind_to(state.outbound.get_begin_offset());
-  probe_deadline_ = MonotonicTime::min();
-}
-
-void ChannelSender::skip_to_end(const ChannelState& state) {
-  commit_times_.clear();
-  sent_offset_ = state.outbound.get_end_offset();
-  announced_offset_ = state.received_offset;
-  confirmation_deadline_ = MonotonicTime::max();
-  gap_round_.reset();
-}
-
-void ChannelSender::reset_offsets() { skip_to_end({}); }
-
-void ChannelSender::rewind_to(std::uint64_t offset) {
-  if (offset < sent_offset_) {
-    sent_offset_ = offset;
-    ++round_;
-    rewind_count_.add();
+void ChannelSender::repair_gaps(Bytes gaps) {
+  if (acked_count_ >= loss_count_) {
+    window_.on_loss();
+    loss_count_ = sent_count_;
   }
-}
-
-void ChannelSender::send_messages(const ChannelState& state, ChannelDatagramHeader& header,
-                                  MonotonicTime now) {
-  const MessageQueue& queue = state.outbound;
-  const std::uint64_t limit =
-      std::min(queue.get_end_offset(), queue.get_begin_offset() + congestion_window_.get_bytes());
-  while (sent_offset_ < limit) {
-    const Bytes messages = queue.get_messages(sent_offset_, max_messages_size_);
-    send_to_leader(header, messages, now);
-    sent_offset_ += messages.size();
-    congestion_window_.on_progress(messages.size());
-    header.segment.offset = sent_offset_;
-  }
-  commit_times_.clear();
-}
-
-void ChannelSender::update_deadlines(const ChannelState& state, MonotonicTime now) {
-  if (state.received_offset > announced_offset_) {
-    confirmation_deadline_ = std::min(confirmation_deadline_, now + kConfirmationDelay);
-  }
-  if (probe_deadline_ == MonotonicTime::min()) {
-    return;
-  }
-  if (state.outbound.get_size() == 0) {
-    probe_deadline_ = MonotonicTime::max();
-  } else if (probe_deadline_ == MonotonicTime::max() ||
-             progress_offset_ != state.outbound.get_begin_offset()) {
-    progress_offset_ = state.outbound.get_begin_offset();
-    probe_deadline_ = now + kProbeInterval;
-  }
-}
-
-void ChannelSender::send_to_leader(ChannelDatagramHeader header, Bytes messages,
-                                   MonotonicTime now) {
-  const std::size_t free_size = max_payload_size_ - sizeof(header) - messages.size();
-  header_buffer_.resize(sizeof(header));
-  header.mark_count =
-      commit_times_.append_marks(header_buffer_, header, free_size / sizeof(CommitMark));
-  std::ranges::copy(to_bytes(header), header_buffer_.begin());
-  transport_.send(peer_, MessageKind::kChannel, header_buffer_, messages);
-  announced_offset_ = header.segment.confirmed_offset;
-  confirmation_deadline_ = MonotonicTime::max();
-  heartbeat_deadline_ = now + heartbeat_interval_;
-  gap_round_.reset();
-}
-
-// One of them may have become the leader.
-void ChannelSender::send_to_backups(const ChannelDatagramHeader& header) {
-  if (!is_replicated(peer_.role)) {
-    return;
-  }
-  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-    if (index != peer_.replica_index) {
-      transport_.send(get_replica(peer_, index), MessageKind::kChannel, to_bytes(header), {});
+  const MessageQueue& queue = state_.outbound;
+  while (const auto gap = consume_value<replication::Gap>(gaps)) {
+    const std::uint64_t first = std::max({gap->previous, acked_count_, queue.get_begin_count()});
+    const std::uint64_t last =
+        std::min({gap->last, sent_count_, queue.get_end_count(), get_window_end()});
+    for (std::uint64_t count = first; count < last;) {
+      count = send_segment(count, last);
+    }
+    resent_count_.add(std::max(first, last) - first);
+    if (gap->last >= sent_count_) {  // The reduced window limits the rest of a lost tail.
+      sent_count_ = std::min(sent_count_, std::max(first, last));
     }
   }
+}
+
+std::uint64_t ChannelSender::get_window_end() const {
+  return acked_count_ + window_.get_bytes() / kNominalMessageSize;
+}
+
+std::uint64_t ChannelSender::send_segment(std::uint64_t previous_count, std::uint64_t last_count) {
+  const MessageRun run = state_.outbound.read_messages(previous_count, last_count, max_body_size_);
+  DataHeader header{.session = static_cast<std::uint16_t>(session_),
+                    .previous_count = static_cast<std::uint32_t>(previous_count),
+                    .time = run.times.front()};
+  if (!has_time_marks_ || run.times.front() == run.times.back()) {
+    router_.send_segment(paths_.get_path(), to_bytes(header), run.bytes);
+    return previous_count + run.get_count();
+  }
+  header_buffer_.resize(sizeof(header));
+  const std::size_t count = append_time_marks(run);
+  header.mark_count = (header_buffer_.size() - sizeof(header)) / sizeof(TimeMark);
+  std::ranges::copy(to_bytes(header), header_buffer_.begin());
+  router_.send_segment(paths_.get_path(), header_buffer_,
+                       run.bytes.first(run.get_prefix_size(count)));
+  return previous_count + count;
+}
+
+std::size_t ChannelSender::append_time_marks(const MessageRun& run) {
+  std::size_t mark_count = 0;
+  for (std::size_t index = 1; index < run.get_count(); ++index) {
+    const bool needs_mark = run.times[index] != run.times[index - 1];
+    const auto delay_ns = static_cast<std::uint64_t>((run.times[index] - run.times[0]).count());
+    mark_count += needs_mark ? 1 : 0;
+    if (mark_count > UINT8_MAX || delay_ns > UINT32_MAX ||
+        mark_count * sizeof(TimeMark) + run.get_prefix_size(index + 1) > max_body_size_) {
+      return index;
+    }
+    if (needs_mark) {
+      append_value(header_buffer_, TimeMark{static_cast<std::uint32_t>(run.get_prefix_size(index)),
+                                            static_cast<std::uint32_t>(delay_ns)});
+    }
+  }
+  return run.get_count();
 }
 
 }  // namespace kestrel

@@ -1,86 +1,64 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "channel/channel_state.h"
-#include "channel/commit_times.h"
+#include "channel/path_selector.h"
 #include "core/congestion_window.h"
-#include "core/node_context.h"
-#include "core/pacer.h"
 
 namespace kestrel {
 
-/// How long a sender waits for a confirmation before it probes. A probe carries no messages, so an
-/// early one is cheap and the value need not adapt to the round trip.
-inline constexpr Duration kProbeInterval = 6ms;
-
-/// How often an idle channel is flushed to run its timers.
-inline constexpr Duration kTimerInterval = 500us;
-
-/// A group's view and leader, as a replica announces them. Announced views start at 1.
-struct Leadership {
-  std::uint32_t view = 0;
-  std::uint8_t leader_index = 0;
-};
-
-/// Transmits one end of a channel: flow control, go-back-N repair, confirmations and leader
-/// discovery. Its state is local and affects only progress, never what is delivered.
+/// Transmits the messages of one end of a channel: flow control and selective repair. A client has
+/// one, and a group's responder has one for each peer. It affects only progress, never what is
+/// delivered.
 class ChannelSender {
  public:
-  ChannelSender(const NodeContext& context, NodeId peer);
+  /// Starts at the first unconfirmed message of `state`, and again when its session changes.
+  ChannelSender(const NodeContext& context, SegmentRouter& router, NodeId peer,
+                const ChannelState& state);
 
-  /// Redirects the channel, and resends what is unconfirmed, if the peer has another leader.
-  void set_peer_leader(std::uint8_t leader_index, const ChannelState& state);
+  /// Sends what the window allows of the first `sendable_count` messages. Returns false if some of
+  /// that remains for the next call.
+  [[nodiscard]] bool send_messages(std::uint64_t sendable_count, MonotonicTime now);
 
-  /// Schedules the answer to a data or probe segment that `state` has just applied.
-  void on_segment_applied(const SegmentHeader& segment, const ChannelState& state);
+  /// Sends the probe or the confirmation that is due. Call it after send_messages.
+  void run_timers(std::uint64_t opening_nonce, HistoryPosition own_position, MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_deadline() const {
+    return std::min(paths_.get_probe_deadline(), confirmation_deadline_);
+  }
 
-  /// Sends new messages and whatever confirmation, probe or heartbeat is due. Returns false if
-  /// pacing holds messages back, in which case the caller flushes again at its next poll.
-  [[nodiscard]] bool flush(const ChannelState& state, Leadership leadership, ClockReading now);
+  /// Resends the requested gaps. Returns false if `segment` is from a replaced leader.
+  bool on_ack(const Segment& segment, MonotonicTime now);
 
-  /// Sends a kOpen or kSession segment. For a group, every replica gets it.
-  void send_handshake(const SegmentHeader& segment, Leadership leadership);
-
-  /// Treats everything in `state` as sent, because another replica sends it.
-  void skip_to_end(const ChannelState& state);
-
-  /// Takes over from another replica: the next flush resends what is unconfirmed, and probes.
-  void resume_sending(const ChannelState& state);
-
-  /// Restarts at offset 0, for a new session.
-  void reset_offsets();
-
-  [[nodiscard]] std::uint64_t get_window_bytes() const { return window_bytes_; }
+  [[nodiscard]] bool is_peer_answering() const { return paths_.is_peer_answering(); }
 
  private:
-  void rewind_to(std::uint64_t offset);
-  void send_messages(const ChannelState& state, ChannelDatagramHeader& header, MonotonicTime now);
-  void update_deadlines(const ChannelState& state, MonotonicTime now);
-  void send_to_leader(ChannelDatagramHeader header, Bytes messages, MonotonicTime now);
-  void send_to_backups(const ChannelDatagramHeader& header);
+  void restart_session();
+  void repair_gaps(Bytes gaps);
+  [[nodiscard]] std::uint64_t get_window_end() const;
+  /// Sends one segment of the messages in (`previous_count`, `last_count`]. Returns its last count.
+  std::uint64_t send_segment(std::uint64_t previous_count, std::uint64_t last_count);
+  /// Appends marks to header_buffer_, and returns how many messages of `run` fit beside them.
+  std::size_t append_time_marks(const MessageRun& run);
 
-  Transport& transport_;
-  Metric& rewind_count_;
-  NodeId peer_;  // For a group, its leader.
-  std::size_t max_messages_size_;
-  std::size_t max_payload_size_;
-  std::uint64_t window_bytes_;
-  CongestionWindow congestion_window_;
-  Duration heartbeat_interval_;
-  Pacer pacer_;
-  CommitTimeLog commit_times_;
+  SegmentRouter& router_;
+  const ChannelState& state_;
+  PathSelector paths_;
+  Urgency urgency_;
+  bool has_time_marks_;
+  std::size_t max_body_size_;
+  CongestionWindow window_;
+  Metric& resent_count_;
   ByteBuffer header_buffer_;
 
-  std::uint64_t sent_offset_ = 0;
-  std::uint64_t progress_offset_ = 0;   // Confirmed by the peer when probe_deadline_ was last set.
-  std::uint64_t announced_offset_ = 0;  // The newest confirmation sent.
-  std::uint8_t round_ = 0;
-  std::optional<std::uint8_t> gap_round_;
-  MonotonicTime probe_deadline_ = MonotonicTime::max();
+  std::uint32_t session_ = 0;
+  std::uint64_t nonce_ = 0;
+  std::uint64_t acked_count_ = 0;  // Can exceed the queue's end after another responder was faster.
+  std::uint64_t sent_count_ = 0;
+  std::uint64_t loss_count_ = 0;           // sent_count_ when a loss last reduced the window.
+  std::uint64_t repair_probe_number_ = 0;  // Later probes follow the newest repair.
+  std::uint64_t confirmed_count_ = 0;      // Of received messages, in the newest probe.
   MonotonicTime confirmation_deadline_ = MonotonicTime::max();
-  MonotonicTime heartbeat_deadline_;
 };
 
 }  // namespace kestrel

@@ -12,19 +12,33 @@ namespace kestrel {
 struct ChannelState {
   std::uint32_t session = 0;  // Rises with each open and close.
   std::uint64_t nonce = 0;    // Of the client that opened the session; 0 while closed.
-  std::uint64_t received_offset = 0;
+  std::uint64_t received_count = 0;
   MessageQueue outbound;
+
+  /// The newest position of a peer group's history on which this end's state may depend.
+  HistoryPosition seen_position;
+  /// The peer's evidence of this group has been checked in the current view. Until then it gets no
+  /// messages and no position, which could replace that evidence.
+  Flag is_peer_checked = false;
+
+  /// Log format 1 addressed messages by byte offset. These are the offsets of the first message of
+  /// each direction, when the upgrade restarted the numbering.
+  std::uint64_t v1_received_offset = 0;
+  std::uint64_t v1_confirmed_offset = 0;
 
   [[nodiscard]] bool is_open() const { return nonce != 0; }
 
-  /// Applies a segment from the peer. Returns the part of `messages` that is new and in order.
-  [[nodiscard]] Bytes apply_segment(const SegmentHeader& segment, Bytes messages);
-};
+  /// Drops the messages of both directions. A `new_nonce` of 0 leaves the session closed.
+  void start_session(std::uint32_t new_session, std::uint64_t new_nonce) {
+    session = new_session;
+    nonce = new_nonce;
+    received_count = 0;
+    outbound = {};
+  }
 
-/// Returns a group's end of a new channel to `peer`. Both ends of a channel between groups are
-/// durable, so its one session is always open.
-inline ChannelState make_initial_channel_state(NodeId peer) {
-  return {.nonce = is_replicated(peer.role) ? 1U : 0U};
-}
+  void update_seen_position(HistoryPosition position) {
+    seen_position = position.index > seen_position.index ? position : seen_position;
+  }
+};
 
 }  // namespace kestrel

@@ -1,41 +1,80 @@
 #include "channel/channel_table.h"
 
+#include <algorithm>
+
 #include "core/serialization.h"
 
 namespace kestrel {
+namespace {
 
-void ChannelTable::save_state(CheckpointWriter& checkpoint) const {
-  save_field(checkpoint, std::uint64_t{channels_.size()});
-  for (const auto& [peer, channel] : channels_) {
-    const ChannelState& state = channel.state;
-    save_fields(checkpoint, peer, state.session, state.nonce, state.received_offset);
-    state.outbound.save_state(checkpoint);
-  }
+/// A lookup creates a channel on one replica only, so a checkpoint omits those without any state.
+bool has_state(const ChannelState& state) {
+  return state.session != 0 || state.is_peer_checked || state.received_count != 0 ||
+         state.outbound.get_end_count() != 0 || state.seen_position.index != 0 ||
+         state.v1_received_offset != 0 || state.v1_confirmed_offset != 0;
 }
 
-void ChannelTable::load_state(Bytes& checkpoint) {
-  channels_.clear();
-  dirty_channels_.clear();
-  index_ = {};
+/// Calls `load_channel` for each channel of a checkpoint, after reading its peer.
+void load_channels(ChannelTable& channels, Bytes& checkpoint, auto load_channel) {
   std::uint64_t channel_count = 0;
   load_field(checkpoint, channel_count);
-  while (channels_.size() < channel_count) {
+  for (; channel_count > 0; --channel_count) {
     NodeId peer;
     load_field(checkpoint, peer);
     KESTREL_ASSERT(is_valid_peer(peer), "peer has role {} and index {}", to_underlying(peer.role),
                    peer.index);
-    ChannelState& state = create_channel(peer).state;
-    load_fields(checkpoint, state.session, state.nonce, state.received_offset);
-    state.outbound.load_state(checkpoint);
+    Channel& channel = channels.get_channel(peer);
+    load_channel(peer, channel.state);
+    channels.mark_dirty(channel);
   }
 }
 
-Channel& ChannelTable::create_channel(NodeId peer) {
-  Channel& channel =
-      channels_.try_emplace(peer, Channel{peer, ChannelSender{context_, peer}}).first->second;
-  channel.state = make_initial_channel_state(peer);
-  index_[to_underlying(peer.role)][peer.index] = &channel;
-  return channel;
+}  // namespace
+
+void ChannelTable::save_state(CheckpointWriter& checkpoint) const {
+  const auto& channels = channels_.get_values();
+  const std::uint64_t channel_count = std::ranges::count_if(
+      channels, [](const auto& entry) { return has_state(entry.second.state); });
+  save_field(checkpoint, channel_count);
+  for (const auto& [peer, channel] : channels) {
+    if (const ChannelState& state = channel.state; has_state(state)) {
+      save_fields(checkpoint, peer, state.session, state.nonce, state.received_count,
+                  state.seen_position, state.is_peer_checked, state.v1_received_offset,
+                  state.v1_confirmed_offset);
+      state.outbound.save_state(checkpoint);
+    }
+  }
+}
+
+void ChannelTable::load_state(Bytes& checkpoint) {
+  clear_channels();
+  load_channels(*this, checkpoint, [&](NodeId /*peer*/, ChannelState& state) {
+    load_fields(checkpoint, state.session, state.nonce, state.received_count, state.seen_position,
+                state.is_peer_checked, state.v1_received_offset, state.v1_confirmed_offset);
+    state.outbound.load_state(checkpoint);
+  });
+}
+
+void ChannelTable::load_v1_state(Bytes& checkpoint) {
+  clear_channels();
+  load_channels(*this, checkpoint, [&](NodeId peer, ChannelState& state) {
+    std::uint64_t received_offset = 0;
+    std::uint64_t confirmed_offset = 0;
+    ByteBuffer messages;
+    load_fields(checkpoint, state.session, state.nonce, received_offset, confirmed_offset,
+                messages);
+    if (is_replicated(peer.role)) {
+      state.v1_received_offset = received_offset;
+      state.v1_confirmed_offset = confirmed_offset;
+      state.outbound.push_messages(messages);
+    }
+  });
+}
+
+void ChannelTable::clear_channels() {
+  for (auto& [peer, channel] : get_channels()) {
+    channel.state = Channel{peer}.state;
+  }
 }
 
 }  // namespace kestrel

@@ -1,36 +1,27 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <vector>
 
-#include "channel/channel_sender.h"
 #include "channel/channel_state.h"
-#include "core/node_context.h"
+#include "channel/peer_map.h"
 
 namespace kestrel {
 
-/// A replica's end of one channel. Only `state` is replicated.
+/// A replica's end of one channel.
 struct Channel {
+  /// Both ends of a channel between groups are durable, so its one session is always open.
+  explicit Channel(NodeId node_id)
+      : peer{get_replica(node_id, 0)}, state{.nonce = is_replicated(node_id.role) ? 1U : 0U} {}
+
   NodeId peer;
-  ChannelSender sender;
+  bool is_dirty = false;  // Not replicated.
   ChannelState state;
-  Duration silent_duration{};  // Measured while this replica leads.
-  std::uint64_t proposed_offset =
-      0;  // The end of the in-order messages that this replica proposed.
-  bool is_session_reply_due = false;
-  bool is_dirty = false;
 };
 
 /// A replica's channels to its peers, and the only output of a replicated service.
 class ChannelTable {
  public:
-  explicit ChannelTable(const NodeContext& context) : context_{context} {}
-
-  [[nodiscard]] static bool is_valid_peer(NodeId peer) {
-    return peer.role <= Role::kAdmin && peer.index < kMaxGatewayCount;
-  }
-
   /// Queues `message`, or drops it if `peer` is a client with no open session.
   template <WireValue Message>
   void send_message(NodeId peer, const Message& message) {
@@ -40,6 +31,7 @@ class ChannelTable {
   }
 
   /// Returns the queue for a message that is constructed in place, or null if it would be dropped.
+  /// Call it again in each step of a command, because it also schedules the transmission.
   [[nodiscard]] MessageQueue* prepare_queue(NodeId peer) {
     Channel& channel = get_channel(peer);
     if (!channel.state.is_open()) [[unlikely]] {
@@ -52,21 +44,14 @@ class ChannelTable {
   /// Returns whether the group `peer` is so far behind that new work for it must be refused. The
   /// limit decides replicated outcomes, so it is a constant and not a setting.
   [[nodiscard]] bool is_congested(NodeId peer) {
-    constexpr std::size_t kMaxGroupBacklogBytes = 32 << 20;
-    return get_channel(peer).state.outbound.get_size() > kMaxGroupBacklogBytes;
+    constexpr std::uint64_t kMaxGroupBacklogCount = 600'000;
+    return get_channel(peer).state.outbound.get_count() > kMaxGroupBacklogCount;
   }
 
-  /// Creates the channel on first use, so call it only while applying a command.
-  [[nodiscard]] Channel& get_channel(NodeId peer) {
-    Channel* channel = find_channel(peer);
-    return channel != nullptr ? *channel : create_channel(peer);
-  }
+  [[nodiscard]] Channel& get_channel(NodeId peer) { return channels_.get_value(peer, peer); }
 
-  [[nodiscard]] Channel* find_channel(NodeId peer) {
-    return index_[to_underlying(peer.role)][peer.index];
-  }
-
-  [[nodiscard]] std::map<NodeId, Channel>& get_channels() { return channels_; }
+  /// Replicas differ in which channels that were never opened they list.
+  [[nodiscard]] std::map<NodeId, Channel>& get_channels() { return channels_.get_values(); }
 
   void mark_dirty(Channel& channel) {
     if (!channel.is_dirty) {
@@ -74,6 +59,8 @@ class ChannelTable {
       dirty_channels_.push_back(&channel);
     }
   }
+
+  [[nodiscard]] bool has_dirty_channels() const { return !dirty_channels_.empty(); }
 
   /// Calls `flush` on each marked channel. It stays marked if `flush` returns false.
   void drain_dirty_channels(auto flush) {
@@ -84,14 +71,15 @@ class ChannelTable {
   }
 
   void save_state(CheckpointWriter& checkpoint) const;
+  /// References to channels stay valid.
   void load_state(Bytes& checkpoint);
+  /// Like load_state, for format version 1. Only the channels to groups keep their messages.
+  void load_v1_state(Bytes& checkpoint);
 
  private:
-  Channel& create_channel(NodeId peer);
+  void clear_channels();
 
-  NodeContext context_;
-  std::map<NodeId, Channel> channels_;
-  std::array<std::array<Channel*, kMaxGatewayCount>, to_underlying(Role::kAdmin) + 1> index_{};
+  PeerMap<Channel> channels_;
   std::vector<Channel*> dirty_channels_;
 };
 

@@ -1,51 +1,107 @@
 #include "channel/message_queue.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "core/serialization.h"
 #include "wire/message_type.h"
 
 namespace kestrel {
+namespace {
 
-void MessageQueue::confirm_offset(std::uint64_t offset) {
-  offset = std::clamp(offset, begin_offset_, get_end_offset());
-  head_ += offset - begin_offset_;
-  begin_offset_ = offset;
-  if (head_ == tail_) {
-    head_ = 0;
-    tail_ = 0;
+constexpr std::size_t kMaxSpareBlockCount = 16;  // Steady traffic allocates nothing.
+
+}  // namespace
+
+void MessageQueue::push_messages(Bytes messages) {
+  while (!messages.empty()) {
+    const Bytes message = consume_message(messages);
+    KESTREL_ASSERT(!message.empty(), "the last {} bytes are no message", messages.size());
+    std::memcpy(allocate_bytes(message.size()), message.data(), message.size());
   }
 }
 
-Bytes MessageQueue::get_messages(std::uint64_t offset, std::size_t max_size) const {
-  const Bytes messages = Bytes{buffer_}.first(tail_).subspan(head_ + (offset - begin_offset_));
-  if (messages.size() <= max_size) {
-    return messages;
+void MessageQueue::stamp_messages(WallTime time) {
+  while (stamped_count_ < end_count_) {
+    Block& block = find_block(stamped_count_);
+    for (std::size_t index = stamped_count_ - block.previous_count; index < block.count; ++index) {
+      block.times[index] = time;
+    }
+    stamped_count_ = block.previous_count + block.count;
   }
-  Bytes remainder = messages.first(max_size);
-  while (!consume_message(remainder).empty()) {
+}
+
+void MessageQueue::confirm_messages(std::uint64_t count) {
+  KESTREL_ASSERT(count <= end_count_, "count {} > {}", count, end_count_);
+  stamped_count_ = std::max(stamped_count_, count);
+  auto first_block = blocks_.begin();
+  for (; begin_count_ < count; ++first_block) {
+    const Block& block = **first_block;
+    const std::size_t end_index = std::min(count - block.previous_count, block.count);
+    size_ -= block.offsets[end_index] - block.offsets[begin_count_ - block.previous_count];
+    begin_count_ = block.previous_count + end_index;
+    if (end_index < block.count) {
+      break;
+    }
+    if (spare_blocks_.size() < kMaxSpareBlockCount) {
+      spare_blocks_.push_back(std::move(*first_block));
+    }
   }
-  return messages.first(max_size - remainder.size());
+  blocks_.erase(blocks_.begin(), first_block);
+  tail_ = blocks_.empty() ? nullptr : tail_;
+}
+
+MessageRun MessageQueue::read_messages(std::uint64_t previous_count, std::uint64_t last_count,
+                                       std::size_t max_size) const {
+  const Block& block = find_block(previous_count);
+  const std::size_t index = previous_count - block.previous_count;
+  const std::size_t count = std::min(last_count - previous_count, block.count - index);
+  auto offsets = std::span{block.offsets}.subspan(index, count + 1);
+  if (const std::size_t max_offset = offsets.front() + max_size; offsets.back() > max_offset) {
+    offsets = {offsets.begin(), std::ranges::upper_bound(offsets, max_offset)};
+  }
+  return {Bytes{block.bytes}.subspan(offsets.front(), offsets.back() - offsets.front()), offsets,
+          std::span{block.times}.subspan(index, offsets.size() - 1)};
+}
+
+ByteBuffer MessageQueue::copy_messages(std::uint64_t previous_count) const {
+  ByteBuffer messages;
+  while (previous_count < end_count_) {
+    const MessageRun run = read_messages(previous_count, end_count_, Block::kMaxSize);
+    append_bytes(messages, run.bytes);
+    previous_count += run.get_count();
+  }
+  return messages;
 }
 
 void MessageQueue::save_state(CheckpointWriter& checkpoint) const {
-  save_field(checkpoint, begin_offset_);
-  save_array(checkpoint, Bytes{buffer_}.subspan(head_, get_size()));
+  save_fields(checkpoint, begin_count_, copy_messages(begin_count_));
 }
 
 void MessageQueue::load_state(Bytes& checkpoint) {
-  load_fields(checkpoint, begin_offset_, buffer_);
-  head_ = 0;
-  tail_ = buffer_.size();
+  *this = {};
+  ByteBuffer messages;
+  load_fields(checkpoint, begin_count_, messages);
+  stamped_count_ = begin_count_;
+  end_count_ = begin_count_;
+  push_messages(messages);
 }
 
-// Leaves at least half of the buffer free, so that compaction is amortized O(1) per byte.
-void MessageQueue::reserve_space(std::size_t size) {
-  constexpr std::size_t kMinCapacity = 8192;
-  buffer_.resize(std::max({buffer_.size(), 2 * (get_size() + size), kMinCapacity}));
-  std::memmove(buffer_.data(), buffer_.data() + head_, get_size());
-  tail_ -= head_;
-  head_ = 0;
+void MessageQueue::add_block() {
+  if (spare_blocks_.empty()) {
+    spare_blocks_.push_back(std::make_unique<Block>());
+  }
+  tail_ = blocks_.emplace_back(std::move(spare_blocks_.back())).get();
+  spare_blocks_.pop_back();
+  tail_->previous_count = end_count_;
+  tail_->count = 0;
+}
+
+MessageQueue::Block& MessageQueue::find_block(std::uint64_t previous_count) const {
+  if (previous_count >= tail_->previous_count) [[likely]] {
+    return *tail_;
+  }
+  return **std::prev(std::ranges::upper_bound(blocks_, previous_count, {}, &Block::previous_count));
 }
 
 }  // namespace kestrel

@@ -1,16 +1,34 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <cstring>
+#include <memory>
 #include <new>
+#include <span>
+#include <vector>
 
 #include "core/bytes.h"
 #include "core/checkpoint_writer.h"
+#include "core/time.h"
 
 namespace kestrel {
 
-/// Outbound messages that the peer has not confirmed, addressed by byte offset. Its owner bounds
-/// it.
+/// Consecutive messages of a MessageQueue.
+struct MessageRun {
+  Bytes bytes;
+  std::span<const std::uint16_t> offsets;  // Of each message and of the end, from a common origin.
+  std::span<const WallTime> times;
+
+  [[nodiscard]] std::size_t get_count() const { return times.size(); }
+  /// Returns the size of the first `count` messages.
+  [[nodiscard]] std::size_t get_prefix_size(std::size_t count) const {
+    return offsets[count] - offsets[0];
+  }
+};
+
+/// The outbound messages that a peer has not confirmed: those after the first get_begin_count(),
+/// through get_end_count(). They are stored in blocks, so none ever moves, no operation copies a
+/// backlog, and the memory of a large one is returned.
 class MessageQueue {
  public:
   template <WireValue Message>
@@ -22,33 +40,69 @@ class MessageQueue {
   template <WireValue Message>
   [[nodiscard]] void* allocate_message() {
     static_assert(sizeof(Message) % alignof(std::uint64_t) == 0, "later messages stay aligned");
-    if (tail_ + sizeof(Message) > buffer_.size()) [[unlikely]] {
-      reserve_space(sizeof(Message));
-    }
-    tail_ += sizeof(Message);
-    return &buffer_[tail_ - sizeof(Message)];
+    return allocate_bytes(sizeof(Message));
   }
 
-  /// Discards the messages below `offset`.
-  void confirm_offset(std::uint64_t offset);
+  /// Appends encoded whole messages.
+  void push_messages(Bytes messages);
 
-  /// Returns the whole messages from `offset` on that fit in `max_size` bytes.
-  [[nodiscard]] Bytes get_messages(std::uint64_t offset, std::size_t max_size) const;
+  /// Gives `time` to the messages that were appended since the last call. It is not saved.
+  void stamp_messages(WallTime time);
 
-  [[nodiscard]] std::uint64_t get_begin_offset() const { return begin_offset_; }
-  [[nodiscard]] std::uint64_t get_end_offset() const { return begin_offset_ + get_size(); }
-  [[nodiscard]] std::size_t get_size() const { return tail_ - head_; }
+  /// Discards the first `count` messages ever appended. Requires `count` <= get_end_count().
+  void confirm_messages(std::uint64_t count);
+
+  /// Returns one or more messages after the first `previous_count`, at most through `last_count`,
+  /// that fit in `max_size` bytes. Both counts must be within the queue, and must differ.
+  [[nodiscard]] MessageRun read_messages(std::uint64_t previous_count, std::uint64_t last_count,
+                                         std::size_t max_size) const;
+  /// Returns a copy of all messages after the first `previous_count`.
+  [[nodiscard]] ByteBuffer copy_messages(std::uint64_t previous_count) const;
+
+  [[nodiscard]] std::uint64_t get_begin_count() const { return begin_count_; }
+  [[nodiscard]] std::uint64_t get_end_count() const { return end_count_; }
+  [[nodiscard]] std::uint64_t get_count() const { return end_count_ - begin_count_; }
+  /// Returns the size of the messages in bytes.
+  [[nodiscard]] std::size_t get_size() const { return size_; }
 
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 
  private:
-  void reserve_space(std::size_t size);
+  struct Block {
+    static constexpr std::size_t kMaxCount = 1024;
+    static constexpr std::size_t kMaxSize = 32 << 10;
 
-  ByteBuffer buffer_;
-  std::size_t head_ = 0;  // Index of begin_offset_ in buffer_.
-  std::size_t tail_ = 0;
-  std::uint64_t begin_offset_ = 0;
+    std::uint64_t previous_count = 0;
+    std::size_t count = 0;
+    std::array<std::uint16_t, kMaxCount + 1> offsets;
+    std::array<WallTime, kMaxCount> times;
+    alignas(std::uint64_t) std::array<std::byte, kMaxSize> bytes;
+  };
+
+  void* allocate_bytes(std::size_t size) {
+    if (tail_ == nullptr || tail_->count == Block::kMaxCount ||
+        tail_->offsets[tail_->count] + size > Block::kMaxSize) [[unlikely]] {
+      add_block();
+    }
+    const std::uint16_t offset = tail_->offsets[tail_->count];
+    tail_->offsets[++tail_->count] = static_cast<std::uint16_t>(offset + size);
+    ++end_count_;
+    size_ += size;
+    return &tail_->bytes[offset];
+  }
+
+  void add_block();
+  /// Returns the block of the message after the first `previous_count`.
+  [[nodiscard]] Block& find_block(std::uint64_t previous_count) const;
+
+  Block* tail_ = nullptr;  // The last of blocks_, if any.
+  std::uint64_t begin_count_ = 0;
+  std::uint64_t stamped_count_ = 0;
+  std::uint64_t end_count_ = 0;
+  std::size_t size_ = 0;
+  std::vector<std::unique_ptr<Block>> blocks_;
+  std::vector<std::unique_ptr<Block>> spare_blocks_;
 };
 
 }  // namespace kestrel

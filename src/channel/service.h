@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/checkpoint_writer.h"
+#include "core/history_id.h"
 #include "core/node_id.h"
 #include "core/time.h"
 
@@ -14,6 +15,13 @@ class Service {
 
   /// `messages` holds whole messages; read them with consume_message.
   virtual void on_messages(NodeId peer, Bytes messages, EntryTime time) = 0;
+
+  /// In a backlog, announces the messages of later calls. It must not change the state.
+  virtual void prefetch_messages(NodeId /*peer*/, Bytes /*messages*/) {}
+  /// See StateMachine::can_leader_defer_apply.
+  [[nodiscard]] virtual bool can_leader_defer_apply() const { return false; }
+  /// The following input belongs to a new leader's history.
+  virtual void on_history_started(HistoryId /*history_id*/) {}
 
   /// See StateMachine::has_unfinished_command.
   [[nodiscard]] virtual bool has_unfinished_command() const { return false; }
@@ -29,6 +37,8 @@ class Service {
   virtual void load_state(Bytes& checkpoint) = 0;
   /// Like load_state, for this service's part of a checkpoint of format version 1.
   virtual void load_v1_state(Bytes& checkpoint) { load_state(checkpoint); }
+  /// Receives the stream events that a sequencer's entries of format version 1 produce.
+  virtual void on_v1_events(Bytes /*events*/) {}
 
   /// See StateMachine::estimate_state_size.
   [[nodiscard]] virtual std::size_t estimate_state_size() const { return 0; }

@@ -1,23 +1,21 @@
 #include "channel/service_host.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace kestrel {
+namespace {
+
+// Bounds the effect on timestamps of a responder whose clock jumps ahead.
+constexpr Duration kMaxCommitDelay = 10s;
+
+}  // namespace
 
 ServiceHost::ServiceHost(const NodeContext& context, Disk& disk, ChannelTable& channels,
                          Service& service)
-    : config_{context.config.channel},
-      should_backup_respond_{context.config.pacing.respond_from_backup},
-      replica_index_{context.node_id.replica_index},
-      channels_{channels},
-      service_{service},
-      closed_count_{context.metrics.add_counter(
-          "channel_sessions_closed_total",
-          "Channel sessions ended by a restart, a timeout or an overflow")},
-      transit_timer_{context.metrics, OrderStage::kTransit},
-      commit_timer_{context.metrics, OrderStage::kCommit},
-      replica_{context, disk, *this} {}
+    : ServiceMachine{context, channels, service},
+      replica_{context, disk, *this},
+      host_{context, channels, replica_},
+      commit_timer_{context.metrics, OrderStage::kCommit} {}
 
 void ServiceHost::on_datagram(const Datagram& datagram, ClockReading now) {
   if (datagram.kind == MessageKind::kReplication) {
@@ -27,164 +25,100 @@ void ServiceHost::on_datagram(const Datagram& datagram, ClockReading now) {
   }
 }
 
-void ServiceHost::on_poll(ClockReading now) {
-  replica_.on_poll(now);
-  if (replica_.is_leader() && announced_view_ != get_leadership().view) {
-    // Responding until the first command of the view redirects every peer at once.
-    announced_view_ = get_leadership().view;
-    is_responder_ = false;
-    set_responder(replica_index_);
+void ServiceHost::on_flush(ClockReading now) {
+  update_roles();
+  GroupInput* const input = find_input();
+  if (output_) {
+    output_->run_timers(now.monotonic);
   }
-  if (now.monotonic >= timer_time_ + kTimerInterval) {
-    run_timers(now);
+  if (host_.channels.has_dirty_channels()) {
+    update_commit_time(now.wall);
+    host_.channels.drain_dirty_channels([&](Channel& channel) {
+      channel.state.outbound.stamp_messages(commit_time_);
+      const bool is_flushed = !output_ || output_->flush_channel(channel, now.monotonic);
+      if (input != nullptr) {
+        input->flush_channel(channel, now.monotonic);
+      }
+      return is_flushed;
+    });
+    commit_timer_.finish_batch(now.wall);
   }
+  if (input != nullptr) {
+    input->flush(now);
+  }
+  replica_.on_flush(now);
 }
 
-void ServiceHost::on_flush(ClockReading now) {
-  commit_timer_.finish_batch(now.wall);
-  channels_.drain_dirty_channels([&](Channel& channel) { return flush_channel(channel, now); });
+MonotonicTime ServiceHost::get_next_deadline(MonotonicTime /*now*/) const {
+  return std::min({replica_.get_next_deadline(),
+                   input_ && replica_.is_leader() ? input_->get_deadline() : MonotonicTime::max(),
+                   output_ ? output_->get_deadline() : MonotonicTime::max()});
+}
+
+void ServiceHost::apply_command(Command command, EntryTime time) {
+  entry_time_ = time.wall;
+  if (get_command_type(command.tag) != CommandType::kConfirmation) {
+    host_.position = replica_.get_history_position();
+  }
+  if (output_ && get_command_type(command.tag) == CommandType::kMessages) {
+    commit_timer_.add_item(time.wall, command.body.size());
+  }
+  ServiceMachine::apply_command(command, time);
+}
+
+void ServiceHost::on_history_started(HistoryId id) {
+  host_.position = replica_.get_history_position();
+  ServiceMachine::on_history_started(id);
+}
+
+bool ServiceHost::has_history_position(HistoryPosition position) const {
+  return replica_.check_history(position) == HistoryCheck::kContained;
 }
 
 void ServiceHost::on_channel_datagram(const Datagram& datagram, ClockReading now) {
-  const auto decoded = decode_channel_datagram(datagram.payload);
-  const NodeId peer = kestrel::get_replica(datagram.source, 0);
-  if (!decoded || !ChannelTable::is_valid_peer(peer) ||
-      decoded->header.segment.type > SegmentType::kOpen) {
+  const auto segment = host_.router.route_datagram(datagram, replica_.get_leader_index());
+  if (!segment) {
     return;
   }
-  const SegmentHeader& segment = decoded->header.segment;
-  Channel* const channel = channels_.find_channel(peer);
-  Bytes messages = decoded->messages;
-  if (channel != nullptr) {
-    channel->silent_duration = {};
-    // Every replica would discard messages after a gap, so only their header is worth replicating.
-    if (segment.offset > std::max(channel->proposed_offset, channel->state.received_offset)) {
-      messages = {};
-    }
-  }
-  if (peer.role == Role::kGateway) {
-    transit_timer_.add_item(decoded->header.send_time, decoded->messages.size());
-    transit_timer_.finish_batch(now.wall);
-  }
-  // A refused proposal is a lost datagram: the peer's next segment or probe repairs it.
-  const CommandHeader header{
-      .segment = segment, .peer = peer, .peer_leader_index = decoded->header.leader_index};
-  if (propose_command(header, messages, now) && channel != nullptr && !messages.empty()) {
-    channel->proposed_offset = std::max(channel->proposed_offset, segment.offset + messages.size());
+  GroupInput* const input = find_input();
+  if (segment->type == SegmentType::kData && input != nullptr) [[likely]] {
+    input->on_data(*segment, now);
+  } else if (segment->type == SegmentType::kProbe && input != nullptr) {
+    input->on_probe(*segment, now);
+  } else if (segment->type == SegmentType::kAck && output_) {
+    output_->on_ack(*segment, now.monotonic);
   }
 }
 
-bool ServiceHost::propose_command(CommandHeader header, Bytes messages, ClockReading now) {
-  if (!replica_.is_leader()) {
-    return false;
+void ServiceHost::update_roles() {
+  const std::uint64_t view = replica_.get_view() + 1;
+  // A replica serves only in a view whose leader is running, so a replay cannot satisfy this.
+  is_verified_ = is_verified_ || (get_verified_view() == view && replica_.is_serving());
+  if (input_ && input_->get_view() != view) {
+    input_.reset();
   }
-  header.responder_index =
-      should_backup_respond_ ? replica_.get_first_backup_index() : replica_index_;
-  return replica_.propose(to_bytes(header), messages, now);
-}
-
-void ServiceHost::apply_command(Bytes command, EntryTime time) {
-  const auto header = load_value<CommandHeader>(command);
-  KESTREL_ASSERT(ChannelTable::is_valid_peer(header.peer), "peer has role {} and index {}",
-                 to_underlying(header.peer.role), header.peer.index);
-  set_responder(header.responder_index);
-  Channel& channel = channels_.get_channel(header.peer);
-  const std::uint32_t session = channel.state.session;
-  const bool was_open = channel.state.is_open();
-  const Bytes messages =
-      channel.state.apply_segment(header.segment, command.subspan(sizeof(header)));
-  channels_.mark_dirty(channel);
-  if (channel.state.session != session) {
-    on_session_changed(channel, was_open);
+  if (!input_ && replica_.is_leader()) {
+    input_.emplace(host_, is_verified_);
   }
-  if (channel.state.session != header.segment.session) {
-    channel.is_session_reply_due = true;
-    return;
-  }
-  channel.sender.set_peer_leader(header.peer_leader_index, channel.state);
-  channel.sender.on_segment_applied(header.segment, channel.state);
-  service_.on_messages(header.peer, messages, time);
-  if (is_responder_) {
-    commit_timer_.add_item(time.wall, messages.size());
+  if (!replica_.is_responder()) {
+    output_.reset();
+  } else if (!output_) {
+    output_.emplace(host_);
   }
 }
 
-void ServiceHost::on_session_changed(Channel& channel, bool was_open) {
-  channel.sender.reset_offsets();
-  channel.proposed_offset = 0;
-  if (was_open) {
-    closed_count_.add();
-    service_.on_channel_closed(channel.peer);
-  }
+GroupInput* ServiceHost::find_input() {
+  const bool is_current =
+      input_ && replica_.is_leader() && input_->get_view() == replica_.get_view() + 1;
+  return is_current ? &*input_ : nullptr;
 }
 
-void ServiceHost::save_state(CheckpointWriter& checkpoint) const {
-  channels_.save_state(checkpoint);
-  service_.save_state(checkpoint);
-}
-
-void ServiceHost::load_state(Bytes checkpoint) {
-  channels_.load_state(checkpoint);
-  service_.load_state(checkpoint);
-  KESTREL_ASSERT(checkpoint.empty(), "{} checkpoint bytes are unread", checkpoint.size());
-}
-
-void ServiceHost::set_responder(std::uint8_t replica_index) {
-  const bool was_responder = std::exchange(is_responder_, replica_index == replica_index_);
-  if (was_responder || !is_responder_) {
-    return;
-  }
-  for (auto& [peer, channel] : channels_.get_channels()) {
-    channel.silent_duration = {};
-    channel.sender.resume_sending(channel.state);
-    channels_.mark_dirty(channel);
-  }
-}
-
-void ServiceHost::run_timers(ClockReading now) {
-  // Time for which this process was stalled does not count against its peers.
-  const Duration elapsed = std::min(now.monotonic - timer_time_, config_.heartbeat_interval);
-  timer_time_ = now.monotonic;
-  if (!is_responder_ && !replica_.is_leader()) {
-    return;
-  }
-  for (auto& [peer, channel] : channels_.get_channels()) {
-    channels_.mark_dirty(channel);
-    if (replica_.is_leader() && channel.state.is_open() && !is_replicated(peer.role)) {
-      close_if_unresponsive(channel, elapsed, now);
-    }
-  }
-}
-
-void ServiceHost::close_if_unresponsive(Channel& channel, Duration elapsed, ClockReading now) {
-  channel.silent_duration += elapsed;
-  if (channel.silent_duration < config_.timeout &&
-      channel.state.outbound.get_size() <= config_.max_unconfirmed_bytes) {
-    return;
-  }
-  const SegmentHeader segment{.type = SegmentType::kClose, .session = channel.state.session};
-  if (propose_command({segment, channel.peer}, {}, now)) {
-    channel.silent_duration = {};
-  }
-}
-
-bool ServiceHost::flush_channel(Channel& channel, ClockReading now) {
-  const ChannelState& state = channel.state;
-  const bool is_session_reply_due = std::exchange(channel.is_session_reply_due, false);
-  if (!is_responder_ || !replica_.is_serving()) {
-    channel.sender.skip_to_end(state);
-    return true;
-  }
-  if (is_session_reply_due) {
-    channel.sender.send_handshake(
-        {.type = SegmentType::kSession, .session = state.session, .offset = state.nonce},
-        get_leadership());
-  }
-  return !state.is_open() || channel.sender.flush(state, get_leadership(), now);
-}
-
-Leadership ServiceHost::get_leadership() const {
-  return {static_cast<std::uint32_t>(replica_.get_view() + 1), replica_.get_leader_index()};
+/// Output is stamped when it has been applied, not when it is sent or resent, so timestamps follow
+/// the order of the log. A replay keeps the times of its entries.
+void ServiceHost::update_commit_time(WallTime now) {
+  const WallTime time = replica_.is_serving() ? now : entry_time_;
+  commit_time_ =
+      std::max(commit_time_, std::clamp(time, entry_time_, entry_time_ + kMaxCommitDelay));
 }
 
 }  // namespace kestrel

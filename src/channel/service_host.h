@@ -1,59 +1,51 @@
 #pragma once
 
-#include "channel/channel_table.h"
-#include "channel/service.h"
+#include <optional>
+
+#include "channel/group_input.h"
+#include "channel/group_output.h"
+#include "channel/service_machine.h"
 #include "core/node.h"
-#include "core/order_stages.h"
-#include "replication/replica.h"
 
 namespace kestrel {
 
-/// Runs one replica of a Service: commits each channel datagram as a command, delivers its new
-/// messages, and transmits what the service queues.
-class ServiceHost final : public Node, private StateMachine {
+/// Runs one replica of a Service. While the replica leads, a GroupInput logs what the peers send.
+/// While it responds, a GroupOutput transmits what the service queues. It always relays.
+class ServiceHost final : public Node, private ServiceMachine {
  public:
   ServiceHost(const NodeContext& context, Disk& disk, ChannelTable& channels, Service& service);
 
   void on_datagram(const Datagram& datagram, ClockReading now) override;
-  void on_poll(ClockReading now) override;
+  void on_poll(ClockReading now) override { replica_.on_poll(now); }
   void on_flush(ClockReading now) override;
-  bool has_deferred_work() const override { return replica_.has_unapplied_entries(); }
+  bool has_deferred_work() const override {
+    return replica_.has_deferred_work() || host_.channels.has_dirty_channels();
+  }
+  MonotonicTime get_next_deadline(MonotonicTime now) const override;
   void on_stop() override { replica_.on_stop(); }
 
-  [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  [[nodiscard]] const LogReplica& get_replica() const { return replica_; }
 
  private:
-  void apply_command(Bytes command, EntryTime time) override;
-  void save_state(CheckpointWriter& checkpoint) const override;
-  void load_state(Bytes checkpoint) override;
-  std::size_t estimate_state_size() const override { return service_.estimate_state_size(); }
-  bool is_checkpoint_releasable() override { return service_.is_checkpoint_releasable(); }
-  bool is_checkpoint_installable(Bytes checkpoint) override {
-    return service_.is_checkpoint_installable(checkpoint);
-  }
-  bool is_backfilling() const override { return service_.is_backfilling(); }
+  void apply_command(Command command, EntryTime time) override;
+  void on_history_started(HistoryId id) override;
+  void on_divergence(const std::string& reason) override { replica_.stop_on_divergence(reason); }
+  bool has_history_position(HistoryPosition position) const override;
 
   void on_channel_datagram(const Datagram& datagram, ClockReading now);
-  void on_session_changed(Channel& channel, bool was_open);
-  void run_timers(ClockReading now);
-  void close_if_unresponsive(Channel& channel, Duration elapsed, ClockReading now);
-  void set_responder(std::uint8_t replica_index);
-  bool propose_command(CommandHeader header, Bytes messages, ClockReading now);
-  [[nodiscard]] bool flush_channel(Channel& channel, ClockReading now);
-  [[nodiscard]] Leadership get_leadership() const;
+  void update_roles();
+  /// Returns null unless this replica leads.
+  [[nodiscard]] GroupInput* find_input();
+  void update_commit_time(WallTime now);
 
-  const ChannelConfig& config_;
-  bool should_backup_respond_;
-  std::uint8_t replica_index_;
-  ChannelTable& channels_;
-  Service& service_;
-  Metric& closed_count_;
-  StageTimer transit_timer_;
+  LogReplica replica_;
+  HostContext host_;
+  std::optional<GroupInput> input_;  // Lasts for its view, because it knows what is proposed.
+  std::optional<GroupOutput> output_;
+  bool is_verified_ = false;  // See GroupInput.
+  WallTime entry_time_;       // Of the newest applied command.
+  WallTime commit_time_;
   StageTimer commit_timer_;
-  Replica replica_;
-  std::uint32_t announced_view_ = 0;
-  bool is_responder_ = false;  // Any replica may be: what it has applied is committed.
-  MonotonicTime timer_time_;
 };
 
 }  // namespace kestrel

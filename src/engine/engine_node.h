@@ -9,7 +9,7 @@ namespace kestrel {
 class EngineNode final : public Node {
  public:
   EngineNode(const NodeContext& context, Disk& disk)
-      : channels_{context}, engine_{context, channels_}, host_{context, disk, channels_, engine_} {}
+      : engine_{context, channels_}, host_{context, disk, channels_, engine_} {}
 
   void on_datagram(const Datagram& datagram, ClockReading now) override {
     host_.on_datagram(datagram, now);
@@ -19,7 +19,7 @@ class EngineNode final : public Node {
   bool has_deferred_work() const override { return host_.has_deferred_work(); }
   void on_stop() override { host_.on_stop(); }
 
-  [[nodiscard]] const Replica& get_replica() const { return host_.get_replica(); }
+  [[nodiscard]] const auto& get_replica() const { return host_.get_replica(); }
 
  private:
   ChannelTable channels_;

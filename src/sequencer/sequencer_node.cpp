@@ -3,8 +3,7 @@
 namespace kestrel {
 
 SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
-    : channels_{context},
-      stream_server_{context, disk},
+    : stream_server_{context, disk},
       sequencer_{context, channels_,
                  [this](EventSpan events) {
                    for (const StreamEvent& event : events) {

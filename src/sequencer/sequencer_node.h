@@ -17,7 +17,7 @@ class SequencerNode final : public Node, private Service {
   bool has_deferred_work() const override { return host_.has_deferred_work(); }
   void on_stop() override;
 
-  [[nodiscard]] const Replica& get_replica() const { return host_.get_replica(); }
+  [[nodiscard]] const auto& get_replica() const { return host_.get_replica(); }
   /// For inspection by the simulator.
   StreamServer& get_stream_server() { return stream_server_; }
 

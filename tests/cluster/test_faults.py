@@ -20,7 +20,7 @@ RECOVERY_METRICS = {
     "account-service-crash": None,
     "stale-snapshot": "stream_history_queries_total",
     "login-storm": "stream_history_queries_total",
-    "datagram-loss": "channel_rewinds_total",
+    "datagram-loss": "channel_resent_messages_total",
     "stream-loss": "replay_retransmitted_events_total",
     "retransmit-outage": "gateway_stream_gap_rejects_total",
     "partition": "replication_leader_timeouts_total",

@@ -41,7 +41,7 @@ void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLo
                    index);
     check_quorum(node_id, group, {entry->header.view, index});
     if (is_engine) {
-      apply_engine_entry(static_cast<EngineId>(node_id.index), group.reader, *entry);
+      apply_engine_entry(static_cast<EngineId>(node_id.index), *entry);
     }
   }
 }
@@ -71,18 +71,29 @@ void CommitObserver::check_quorum(NodeId node_id, const Group& group, LogPositio
       get_role_name(node_id.role), node_id.index, position.index, position.view, copy_count);
 }
 
-void CommitObserver::apply_engine_entry(EngineId engine_id, CommandReader& reader,
-                                        const LogEntry& entry) {
-  ModelEngine& engine = engines_[to_underlying(engine_id)];
+void CommitObserver::apply_engine_entry(EngineId engine_id, const LogEntry& entry) {
   Bytes commands = entry.get_commands();
-  while (const auto command = consume_command(commands)) {
-    CommandReader::Delivery delivery = reader.read_command(*command);
-    if (delivery.is_closed) {
-      engine.on_channel_closed(delivery.peer);
+  while (const auto bytes = consume_command(commands)) {
+    if (const auto command = decode_command(*bytes)) {
+      apply_engine_command(engine_id, *command);
     }
-    history_.get_router().on_engine_messages(engine_id, delivery.peer, delivery.messages);
-    while (!delivery.messages.empty()) {
-      engine.on_message(delivery.peer, consume_message(delivery.messages));
+  }
+}
+
+void CommitObserver::apply_engine_command(EngineId engine_id, Command command) {
+  ModelEngine& engine = engines_[to_underlying(engine_id)];
+  std::set<NodeId>& open_peers = groups_[to_underlying(engine_id)].open_peers;
+  const NodeId peer = get_command_peer(command.tag);
+  const CommandType type = get_command_type(command.tag);
+  if ((type == CommandType::kOpen || type == CommandType::kClose) && open_peers.erase(peer) > 0) {
+    engine.on_channel_closed(peer);
+  }
+  if (type == CommandType::kOpen) {
+    open_peers.insert(peer);
+  } else if (type == CommandType::kMessages) {
+    history_.get_router().on_engine_messages(engine_id, peer, command.body);
+    while (!command.body.empty()) {
+      engine.on_message(peer, consume_message(command.body));
     }
   }
 }

@@ -2,9 +2,10 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <vector>
 
-#include "channel/command_reader.h"
+#include "channel/channel_command.h"
 #include "checker/checker.h"
 #include "replication/replicated_log.h"
 #include "simulation/model_engine.h"
@@ -32,11 +33,12 @@ class CommitObserver {
   struct Group {
     std::vector<std::uint64_t> entry_hashes;  // Of the committed entries from index 1.
     std::array<LogPosition, kReplicaCount> highest_positions;  // That each replica has ever stored.
-    CommandReader reader{1};
+    std::set<NodeId> open_peers;
   };
 
   void check_quorum(NodeId node_id, const Group& group, LogPosition position) const;
-  void apply_engine_entry(EngineId engine_id, CommandReader& reader, const LogEntry& entry);
+  void apply_engine_entry(EngineId engine_id, const LogEntry& entry);
+  void apply_engine_command(EngineId engine_id, Command command);
   void observe_event(const StreamEvent& event);
 
   GroundTruth& truth_;

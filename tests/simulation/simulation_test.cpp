@@ -10,7 +10,7 @@ namespace {
 
 /// Paths that only a fault or a race reaches. Every "fault_" counter is required as well.
 constexpr const char* kRequiredCounters[] = {
-    "channel_rewinds_total",
+    "channel_resent_messages_total",
     "channel_sessions_closed_total",
     "engine_stale_epoch_rejects_total",
     "gateway_accounts_killed_total",

@@ -17,18 +17,24 @@ struct ServiceHarness {
 
   void open_channel(NodeId peer) { channels.get_channel(peer).state.nonce = 1; }
 
+  void confirm_messages(NodeId peer) {
+    MessageQueue& queue = channels.get_channel(peer).state.outbound;
+    queue.confirm_messages(queue.get_end_count());
+  }
+
   /// Confirms everything queued for `peer`, and returns the messages of type `Message`.
   template <WireValue Message>
   std::vector<Message> take_messages(NodeId peer) {
     auto messages = peek_messages<Message>(peer);
-    channels.get_channel(peer).state.outbound.confirm_offset(UINT64_MAX);
+    confirm_messages(peer);
     return messages;
   }
 
   template <WireValue Message>
   std::vector<Message> peek_messages(NodeId peer) {
     const MessageQueue& queue = channels.get_channel(peer).state.outbound;
-    Bytes bytes = queue.get_messages(queue.get_begin_offset(), SIZE_MAX);
+    const ByteBuffer buffer = queue.copy_messages(queue.get_begin_count());
+    Bytes bytes = buffer;
     std::vector<Message> messages;
     while (!bytes.empty()) {
       const Bytes message = consume_message(bytes);
@@ -44,7 +50,7 @@ struct ServiceHarness {
   RecordingTransport transport;
   Metrics metrics;
   NodeContext context;
-  ChannelTable channels{context};
+  ChannelTable channels;
 };
 
 }  // namespace kestrel

@@ -1,4 +1,4 @@
-#include "channel/command_reader.h"
+#include "channel/channel_command.h"
 #include "checker/log_reader.h"
 #include "checker/replica_cursor.h"
 #include "replication/committed_log_reader.h"
@@ -53,13 +53,9 @@ class EngineLogReader final : public LogReader {
       : engine_id_{engine_id},
         cursor_{deployment, make_engine_node(engine_id), CommittedLogReader::open} {}
 
-  /// Reads the retained entries only to learn the channels' positions.
   Result<> skip_to_end() {
     return cursor_.visit_replicas([&](CommittedLogReader& log) {
-      if (next_index_ < log.get_first_index()) {
-        next_index_ = log.get_first_index();
-        command_reader_ = {};
-      }
+      next_index_ = std::max(next_index_, log.get_first_index());
       Result<bool> has_entry = true;
       while (has_entry.value_or(false)) {
         has_entry = read_entry(log, nullptr);
@@ -86,14 +82,12 @@ class EngineLogReader final : public LogReader {
     if (!*entry) {
       return false;
     }
-    if (!command_reader_) {
-      command_reader_.emplace(next_index_);
-    }
     Bytes commands = (*entry)->get_commands();
-    while (const auto command = consume_command(commands)) {
-      const CommandReader::Delivery delivery = command_reader_->read_command(*command);
-      if (router != nullptr) {
-        router->on_engine_messages(engine_id_, delivery.peer, delivery.messages);
+    while (const auto bytes = consume_command(commands)) {
+      const auto command = decode_command(*bytes);
+      if (router != nullptr && command &&
+          get_command_type(command->tag) == CommandType::kMessages) {
+        router->on_engine_messages(engine_id_, get_command_peer(command->tag), command->body);
       }
     }
     ++next_index_;
@@ -102,7 +96,6 @@ class EngineLogReader final : public LogReader {
 
   EngineId engine_id_;
   ReplicaCursor<CommittedLogReader> cursor_;
-  std::optional<CommandReader> command_reader_;
   std::uint64_t next_index_ = 1;
 };
 

@@ -2,7 +2,7 @@
 
 #include <xxhash.h>
 
-#include "channel/command_reader.h"
+#include "channel/service_machine.h"
 #include "replication/applier.h"
 #include "sequencer/sequencer.h"
 #include "storage/posix_disk.h"
@@ -97,27 +97,23 @@ std::optional<StreamEvent> find_journaled_event(std::span<Source> sources, Seque
   return std::nullopt;
 }
 
-Result<> replay_log(Source& source, ChannelTable& channels, Sequencer& sequencer) {
+Result<> replay_log(Source& source, ServiceMachine& machine) {
   if (source.checkpoint) {
     Bytes state = Bytes{source.checkpoint->payload}.subspan(sizeof(replication::CheckpointHeader));
-    channels.load_state(state);
-    sequencer.load_state(state);
+    LogReplica::skip_state(state);
+    machine.load_state(state);
   }
   const std::uint64_t last_index = source.summary.log_position.index;
   for (std::uint64_t index = source.get_checkpoint_index() + 1; index <= last_index; ++index) {
     const auto entry = source.log->read(index).and_then(decode_entry);
     KESTREL_RETURN_IF_ERROR(entry);
     Bytes commands = entry->get_commands();
-    while (auto command = consume_command(commands)) {
-      const auto header = consume_value<CommandHeader>(*command).value();
-      const auto delivery =
-          CommandReader::apply_command(channels.get_channel(header.peer).state, header, *command);
-      if (delivery.is_closed) {
-        sequencer.on_channel_closed(header.peer);
+    while (const auto bytes = consume_command(commands)) {
+      if (const auto command = decode_command(*bytes)) {
+        machine.apply_command(*command, {entry->header.time});
       }
-      sequencer.on_messages(header.peer, delivery.messages, {entry->header.time});
-      while (sequencer.has_unfinished_command()) {
-        sequencer.resume_command();
+      while (machine.has_unfinished_command()) {
+        machine.resume_command();
       }
     }
   }
@@ -181,11 +177,12 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
       }
     }
   };
-  ChannelTable channels{context};
+  ChannelTable channels;
   Sequencer sequencer{context, channels, compare_events};
   Source& newest = *std::ranges::max_element(
       sources, {}, [](const Source& source) { return source.summary.log_position; });
-  KESTREL_RETURN_IF_ERROR(replay_log(newest, channels, sequencer));
+  ServiceMachine machine{context, channels, sequencer, /*is_service_partial=*/true};
+  KESTREL_RETURN_IF_ERROR(replay_log(newest, machine));
 
   ExchangeState state = sequencer.get_state();
   RequestLog requests = sequencer.get_request_log();

@@ -1,7 +1,9 @@
 #include "inspection/journal_inspection.h"
 
-#include "channel/command_reader.h"
+#include "channel/channel_command.h"
 #include "inspection/message_json.h"
+#include "legacy/v1/message_type.h"
+#include "legacy/v1_command_reader.h"
 #include "replication/committed_log_reader.h"
 #include "stream/trade_journal_patch.h"
 #include "stream/trade_journal_reader.h"
@@ -68,28 +70,57 @@ bool contains_account_id(Bytes message, AccountId account_id) {
   return false;
 }
 
-Result<> visit_delivery(std::uint64_t index, const EntryHeader& header,
-                        CommandReader::Delivery delivery, std::optional<AccountId> account_id,
-                        const RowVisitor& visit_row) {
-  const auto visit_fields = [&](const Json& fields) {
+/// Turns the commands of one log entry into rows.
+struct EntryVisitor {
+  Result<> visit_fields(NodeId peer, const Json& fields) const {
     Json row{{"index", index},
-             {"view", header.view},
-             {"time", format_time(header.time)},
-             {"peer", format_node_name(delivery.peer)}};
+             {"view", view},
+             {"time", format_time(time)},
+             {"peer", format_node_name(peer)}};
     row.update(fields);
     return !account_id || references_account(fields, *account_id) ? visit_row(row) : Result<>{};
-  };
-  if (delivery.is_closed) {
-    KESTREL_RETURN_IF_ERROR(visit_fields({{"type", "channel_closed"}}));
   }
-  for (Bytes message = consume_message(delivery.messages); !message.empty();
-       message = consume_message(delivery.messages)) {
-    if (!account_id || contains_account_id(message, *account_id)) {
-      KESTREL_RETURN_IF_ERROR(visit_fields(describe_message(message)));
+
+  Result<> visit_messages(NodeId peer, Bytes messages, Bytes (*consume)(Bytes&),
+                          Json (*describe)(Bytes)) const {
+    for (Bytes message = consume(messages); !message.empty(); message = consume(messages)) {
+      if (!account_id || contains_account_id(message, *account_id)) {
+        KESTREL_RETURN_IF_ERROR(visit_fields(peer, describe(message)));
+      }
+    }
+    return {};
+  }
+
+  Result<> visit_command(Command command) const {
+    const NodeId peer = get_command_peer(command.tag);
+    switch (get_command_type(command.tag)) {
+      case CommandType::kMessages:
+        return visit_messages(peer, command.body, consume_message, describe_message);
+      case CommandType::kOpen:
+        return visit_fields(peer, {{"type", "channel_opened"}});
+      case CommandType::kClose:
+        return visit_fields(peer, {{"type", "channel_closed"}});
+      case CommandType::kPeerSilent:
+        return visit_fields(peer, {{"type", "peer_silent"}});
+      default:
+        return {};
     }
   }
-  return {};
-}
+
+  Result<> visit_v1_delivery(const V1CommandReader::Delivery& delivery) const {
+    if (delivery.is_closed) {
+      return visit_fields(delivery.peer, {{"type", "channel_closed"}});
+    }
+    return visit_messages(delivery.peer, delivery.messages, v1::consume_message,
+                          describe_v1_message);
+  }
+
+  std::uint64_t index = 0;
+  std::uint64_t view = 0;
+  WallTime time;
+  std::optional<AccountId> account_id;
+  const RowVisitor& visit_row;
+};
 
 /// Returns the first and last selected index. A running replica's later appends are excluded.
 Result<std::pair<std::uint64_t, std::uint64_t>> resolve_range(const JournalReader& journal,
@@ -132,9 +163,7 @@ Result<> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
   KESTREL_RETURN_IF_ERROR(range);
   auto log = CommittedLogReader::open(disk);
   KESTREL_RETURN_IF_ERROR(log);
-  // Entries before the selection are decoded too: they determine which segments are duplicates.
-  log->seek_to_index(log->get_first_index());
-  CommandReader command_reader{log->get_first_index()};
+  log->seek_to_index(range->first);
   for (std::uint64_t index = log->get_next_index(); index <= range->second; ++index) {
     const auto entry = log->read_next_entry();
     KESTREL_RETURN_IF_ERROR(entry);
@@ -142,11 +171,11 @@ Result<> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
       break;
     }
     Bytes commands = (*entry)->get_commands();
-    while (const auto command = consume_command(commands)) {
-      const auto delivery = command_reader.read_command(*command);
-      if (index >= range->first) {
-        KESTREL_RETURN_IF_ERROR(
-            visit_delivery(index, (*entry)->header, delivery, selection.account_id, visit_row));
+    const EntryVisitor visitor{index, (*entry)->header.view, (*entry)->header.time,
+                               selection.account_id, visit_row};
+    while (const auto bytes = consume_command(commands)) {
+      if (const auto command = decode_command(*bytes)) {
+        KESTREL_RETURN_IF_ERROR(visitor.visit_command(*command));
       }
     }
   }

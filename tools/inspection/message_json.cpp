@@ -1,6 +1,8 @@
 #include "inspection/message_json.h"
 
 #include "core/decimal.h"
+#include "legacy/v1/order_messages.h"
+#include "legacy/v1/sequencer_messages.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
 
@@ -17,6 +19,14 @@ Json describe_fenced_request(const char* type_name, const auto& request, const J
   return result;
 }
 
+bool is_immediate_or_cancel(const auto& request) {
+  if constexpr (requires { request.time_in_force; }) {
+    return request.time_in_force != v1::TimeInForce::kDay;
+  } else {
+    return request.is_immediate_or_cancel;
+  }
+}
+
 Json describe_order(const char* type_name, const auto& request) {
   return describe_fenced_request(
       type_name, request,
@@ -24,7 +34,7 @@ Json describe_order(const char* type_name, const auto& request) {
        {"quantity", request.quantity},
        {"price", format_price(request.price)},
        {"reserve_price", format_price(request.reserve_price)},
-       {"time_in_force", request.is_immediate_or_cancel ? "ioc" : "day"}});
+       {"time_in_force", is_immediate_or_cancel(request) ? "ioc" : "day"}});
 }
 
 Json describe_fields(const EnterRequest& request) {
@@ -34,14 +44,24 @@ Json describe_fields(const EnterRequest& request) {
   return result;
 }
 
-Json describe_fields(const ReplaceRequest& request) {
+Json describe_fields(const v1::EnterRequest& request) {
+  Json result = describe_order("enter", request);
+  result["side"] = get_side_name(static_cast<Side>(request.side));
+  result["instrument_id"] = request.instrument_id;
+  return result;
+}
+
+template <typename Message, typename Current, typename V1>
+concept AnyVersion = std::same_as<Message, Current> || std::same_as<Message, V1>;
+
+Json describe_fields(const AnyVersion<ReplaceRequest, v1::ReplaceRequest> auto& request) {
   Json result = describe_order("replace", request);
   result["original_order_id"] = request.original_order_id;
   result["additional_reserved"] = format_money(request.additional_reserved);
   return result;
 }
 
-Json describe_fields(const CancelRequest& request) {
+Json describe_fields(const AnyVersion<CancelRequest, v1::CancelRequest> auto& request) {
   return describe_fenced_request("cancel", request,
                                  {{"order_id", request.order_id}, {"quantity", request.quantity}});
 }
@@ -97,22 +117,23 @@ Json describe_fields(const AcquireRequest& request) {
           {"expected_epoch", request.expected_epoch}};
 }
 
-Json describe_fields(const WithdrawalDecision& decision) {
-  return describe_fenced_request("withdrawal_decision", decision,
-                                 {{"request_key", format_request_key(decision.request_id)},
-                                  {"amount", format_money(decision.amount)},
-                                  {"status", describe_status(decision.status)}});
+Json describe_fields(const AnyVersion<WithdrawalDecision, v1::WithdrawalDecision> auto& decision) {
+  return describe_fenced_request(
+      "withdrawal_decision", decision,
+      {{"request_key", format_request_key(static_cast<RequestId>(decision.request_id))},
+       {"amount", format_money(decision.amount)},
+       {"status", describe_status(static_cast<RequestStatus>(decision.status))}});
 }
 
-Json describe_fields(const AdminRequest& request) {
+Json describe_fields(const AnyVersion<AdminRequest, v1::AdminRequest> auto& request) {
   return {{"type", "admin_request"},
-          {"request_key", format_request_key(request.request_id)},
-          {"event", describe_event(request.event)}};
+          {"request_key", format_request_key(static_cast<RequestId>(request.request_id))},
+          {"event", describe_event(std::bit_cast<StreamEvent>(request.event))}};
 }
 
 template <typename Message, typename... OtherMessages>
 Json describe_one_of(Bytes message) {
-  if (get_message_type(message) == Message{}.type) {
+  if (to_underlying(kestrel::get_message_type(message)) == to_underlying(Message{}.type)) {
     return describe_fields(load_value<Message>(message));
   }
   if constexpr (sizeof...(OtherMessages) > 0) {
@@ -128,6 +149,12 @@ Json describe_message(Bytes message) {
   return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, ModifyRequest, Stamp,
                          MassCancelRequest, FenceRequest, Trade, CommandApplied, EngineCommand,
                          AcquireRequest, WithdrawalDecision, AdminRequest>(message);
+}
+
+Json describe_v1_message(Bytes message) {
+  return describe_one_of<v1::EnterRequest, v1::ReplaceRequest, v1::CancelRequest, MassCancelRequest,
+                         FenceRequest, Trade, CommandApplied, EngineCommand, AcquireRequest,
+                         v1::WithdrawalDecision, v1::AdminRequest>(message);
 }
 
 }  // namespace kestrel

@@ -1,214 +1,341 @@
 #include <gtest/gtest.h>
+#include <algorithm>
 
-#include <map>
-#include <memory>
-#include <random>
-
-#include "channel/channel_client.h"
-#include "channel/service_host.h"
-#include "core/serialization.h"
-#include "support/memory_disk.h"
-#include "support/service_harness.h"
-#include "wire/sequencer_messages.h"
+#include "test_network.h"
 
 namespace kestrel {
 namespace {
 
-constexpr Duration kStep = 200us;
+using Delays = std::vector<Duration>;
 
-/// Answers each AcquireRequest with its tag and the number of requests that it has seen.
-class CountingService final : public Service {
- public:
-  explicit CountingService(ChannelTable& channels) : channels_{channels} {}
-
-  void on_messages(NodeId peer, Bytes messages, EntryTime /*time*/) override {
-    while (const auto request = consume_value<AcquireRequest>(messages)) {
-      channels_.send_message(peer, AcquireReply{.epoch = Epoch{++count_}, .tag = request->tag});
-    }
-  }
-  void on_channel_closed(NodeId /*peer*/) override {}
-  void save_state(CheckpointWriter& checkpoint) const override { save_field(checkpoint, count_); }
-  void load_state(Bytes& checkpoint) override { load_field(checkpoint, count_); }
-
- private:
-  ChannelTable& channels_;
-  std::uint64_t count_ = 0;
-};
-
-struct Member {
-  ServiceHarness harness;
-  MemoryDisk disk{1};
-  CountingService service{harness.channels};
-  ServiceHost host{harness.context, disk, harness.channels, service};
-};
+bool is_segment(const RecordedDatagram& datagram, SegmentType type) {
+  return datagram.kind == MessageKind::kChannel &&
+         load_value<SegmentType>(datagram.payload) == type;
+}
 
 class ChannelTest : public testing::TestWithParam<unsigned> {
  protected:
-  ChannelTest() {
-    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-      members_[index].reset(new Member{ServiceHarness{make_sequencer_node(index), {}}});
-    }
+  /// Connects a client to the engine.
+  TestClient& start_cluster(NodeId node_id = kGateway) {
+    network_.start_group(kSequencer);
+    network_.start_group(kEngine);
+    return connect_client(node_id);
   }
 
-  /// Advances the time by kStep, and adds every node's output to `network_`.
-  void poll_nodes(bool is_client_running) {
-    now_.monotonic += kStep;
-    if (is_client_running) {
-      client_.on_poll(now_);
-    }
-    collect_datagrams(client_harness_);
-    for (const auto& member : members_) {
-      if (member) {
-        member->host.on_poll(now_);
-        member->host.on_flush(now_);
-        collect_datagrams(member->harness);
-      }
-    }
+  TestClient& connect_client(NodeId node_id) {
+    TestClient& client = network_.add_client(node_id, kEngine);
+    EXPECT_TRUE(network_.run_until([&] { return client.channel->is_open(); }, 2s));
+    network_.run_for(300ms);
+    return client;
   }
 
-  /// The network drops a tenth of the datagrams, duplicates a tenth and reorders.
-  void run_step(bool is_client_running = true) {
-    poll_nodes(is_client_running);
-    std::erase_if(network_, [&](const auto& packet) {
-      const auto draw = random_() % 20;
-      if (draw < 9) {
-        deliver_datagram(packet.first, packet.second, is_client_running);
-      }
-      return draw >= 1 && draw < 10;
-    });
+  [[nodiscard]] bool wait_for_replies(TestClient& client, std::size_t count, Duration timeout) {
+    return network_.run_until([&] { return client.replies.size() >= count; }, timeout);
   }
 
-  void run_for(Duration duration, bool is_client_running = true) {
-    for (const auto deadline = now_.monotonic + duration; now_.monotonic < deadline;) {
-      run_step(is_client_running);
-    }
+  std::uint64_t get_log_index(NodeId group) {
+    return network_.get_leader(group).host->get_replica().get_applied_index();
   }
 
-  void collect_datagrams(ServiceHarness& harness) {
-    for (RecordedDatagram& datagram : harness.transport.take_datagrams()) {
-      network_.emplace_back(harness.context.node_id, std::move(datagram));
-    }
-  }
-
-  void deliver_datagram(NodeId source, const RecordedDatagram& recorded, bool is_client_running) {
-    const Datagram datagram{source, recorded.kind, recorded.payload};
-    if (recorded.destination.role == Role::kSequencer) {
-      if (const auto& member = members_[recorded.destination.replica_index]) {
-        member->host.on_datagram(datagram, now_);
-      }
-    } else if (is_client_running) {
-      auto delivery = client_.on_datagram(datagram, now_.monotonic);
-      reset_count_ += delivery.is_reset ? 1 : 0;
-      while (const auto reply = consume_value<AcquireReply>(delivery.messages)) {
-        replies_.push_back(*reply);
-      }
-    }
-  }
-
-  void kill_leader() {
-    for (auto& member : members_) {
-      if (member->host.get_replica().is_leader()) {
-        return member.reset();
-      }
-    }
-    FAIL() << "the group has no leader";
-  }
-
-  std::mt19937 random_{GetParam()};
-  ClockReading now_;
-  std::array<std::unique_ptr<Member>, kReplicaCount> members_;
-  ServiceHarness client_harness_{make_gateway_node(GatewayId{3}), {}};
-  ChannelClient client_{client_harness_.context, make_sequencer_node()};
-  std::vector<std::pair<NodeId, RecordedDatagram>> network_;
-  std::vector<AcquireReply> replies_;
-  int reset_count_ = 0;
+  TestNetwork network_{GetParam()};
 };
 
-TEST_P(ChannelTest, DeliversOnceAndInOrderAcrossLossAndALeaderCrash) {
+class ChannelFaultTest : public ChannelTest {};
+
+TEST_P(ChannelFaultTest, DeliversOnceAndInOrderAcrossLossAndLeaderCrashes) {
   constexpr std::uint64_t kRequestCount = 20'000;
+  network_.filter = network_.make_lossy_filter();
+  TestClient& client = start_cluster();
   for (std::uint64_t tag = 1; tag <= kRequestCount; ++tag) {
-    client_.send_message(AcquireRequest{.tag = tag});
+    client.channel->send_message(AcquireRequest{.account_id = AccountId{1}, .tag = tag});
     if (tag <= 3'000) {
-      run_step();
+      network_.run_step();
     }
-    if (tag == 2'000) {
-      kill_leader();
+    if (tag == 1'000 || tag == 2'000) {
+      network_.replicas.erase(network_.find_leader(tag == 1'000 ? kSequencer : kEngine));
     }
   }
-  run_for(2s);
-  ASSERT_EQ(replies_.size(), kRequestCount);
+  network_.run_for(2s);
+  ASSERT_EQ(client.replies.size(), kRequestCount);
+  Bytes forwarded = network_.get_leader(kSequencer).service.group_messages;
+  ASSERT_EQ(forwarded.size(), kRequestCount * sizeof(CommandApplied));
   for (std::uint64_t index = 0; index < kRequestCount; ++index) {
-    ASSERT_EQ(replies_[index].tag, index + 1);
-    ASSERT_EQ(replies_[index].epoch, Epoch{index + 1});
+    ASSERT_EQ(client.replies[index].tag, index + 1);
+    ASSERT_EQ(client.replies[index].epoch, Epoch{index + 1});
+    ASSERT_EQ(consume_value<CommandApplied>(forwarded)->sequence, Sequence{index + 1});
   }
-  EXPECT_EQ(client_.get_unconfirmed_bytes(), 0U);
-  EXPECT_EQ(reset_count_, 0);
+  EXPECT_EQ(client.channel->get_unconfirmed_bytes(), 0U);
+  EXPECT_EQ(client.reset_count, 0);
+  for (auto& [peer, channel] : network_.get_leader(kEngine).harness.channels.get_channels()) {
+    EXPECT_EQ(channel.state.outbound.get_count(), 0U);
+  }
 }
 
-TEST_P(ChannelTest, ResetsOnceAfterTheTimeoutButNotWhileIdle) {
-  const Duration timeout = client_harness_.config.channel.timeout;
-  run_for(timeout + 1s);
-  EXPECT_EQ(reset_count_, 0);
-  run_for(timeout + 1s, false);
-  run_for(1s);
-  EXPECT_EQ(reset_count_, 1);
-  client_.send_message(AcquireRequest{.tag = 9});
-  run_for(1s);
-  ASSERT_EQ(replies_.size(), 1U);
-  EXPECT_EQ(replies_[0].tag, 9U);
+TEST_P(ChannelFaultTest, ResetsOnceAfterTheTimeoutButNotWhileIdle) {
+  network_.config.channel.timeout = 1s;
+  network_.filter = network_.make_lossy_filter();
+  TestClient& client = start_cluster();
+  network_.run_for(2s);
+  EXPECT_EQ(client.reset_count, 0);
+  client.is_paused = true;
+  network_.run_for(2s);
+  client.is_paused = false;
+  network_.run_for(500ms);
+  EXPECT_EQ(client.reset_count, 1);
+  client.channel->send_message(AcquireRequest{.tag = 9});
+  network_.run_for(500ms);
+  ASSERT_EQ(client.replies.size(), 1U);
+  EXPECT_EQ(client.replies[0].tag, 9U);
 }
 
-TEST_P(ChannelTest, SendsAndReplicatesFewUselessBytesOverAFullLink) {
+TEST_P(ChannelFaultTest, CommitTimesFollowTheLogAcrossClientsAndRepairs) {
+  TestClient& first = start_cluster();
+  TestClient& second = connect_client(make_gateway_node(GatewayId{4}));
+  network_.filter = [&, lossy_filter = network_.make_lossy_filter()](
+                        NodeId source, const RecordedDatagram& datagram) {
+    return datagram.kind == MessageKind::kChannel ? lossy_filter(source, datagram) : Delays{0s};
+  };
+  const WallTime start_time = network_.now.wall;
+  for (int index = 0; index < 1000; ++index) {
+    (index % 2 == 0 ? first : second).channel->send_message(AcquireRequest{});
+    network_.run_step();
+  }
+  ASSERT_TRUE(wait_for_replies(first, 500, 1s) && wait_for_replies(second, 500, 1s));
+  std::vector<WallTime> times(1000);
+  for (const TestClient* client : {&first, &second}) {
+    for (std::size_t index = 0; index < client->replies.size(); ++index) {
+      times.at(to_underlying(client->replies[index].epoch) - 1) = client->commit_times[index];
+    }
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(times));
+  EXPECT_GT(times.front(), start_time);
+  EXPECT_GT(times.back(), start_time + 1000 * TestNetwork::kStep);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ChannelFaultTest, testing::Range(1U, 6U));
+
+class ChannelScenarioTest : public ChannelTest {};
+
+TEST_P(ChannelScenarioTest, SendsAndReplicatesFewUselessBytesOverAFullLink) {
   constexpr std::size_t kMessageBytes = 8 << 20;
   constexpr std::size_t kQueueBytes = 128 << 10;
   constexpr std::size_t kBytesPerStep = 4 << 10;
-  run_for(200ms);
-  while (client_.get_unconfirmed_bytes() < kMessageBytes) {
-    client_.send_message(AcquireRequest{});
+  TestClient& client = start_cluster();
+  while (client.channel->get_unconfirmed_bytes() < kMessageBytes) {
+    client.channel->send_message(AcquireRequest{});
   }
   std::size_t queued_bytes = 0;
   std::size_t sent_bytes = 0;
   std::size_t replicated_bytes = 0;
-  std::multimap<MonotonicTime, std::pair<NodeId, RecordedDatagram>> arrivals;
-  const MonotonicTime deadline = now_.monotonic + 5s;
-  while (client_.get_unconfirmed_bytes() > 0 && now_.monotonic < deadline) {
-    poll_nodes(true);
+  network_.filter = [&](NodeId source, const RecordedDatagram& datagram) {
+    const std::size_t size = datagram.payload.size();
+    const bool is_replication = datagram.kind == MessageKind::kReplication;
+    replicated_bytes += is_replication && source.role == Role::kEngine ? size : 0;
+    if (source != kGateway) {
+      return Delays{1ms};
+    }
+    sent_bytes += size;
+    if (queued_bytes + size > kQueueBytes) {
+      return Delays{};
+    }
+    queued_bytes += size;
+    return Delays{1ms + TestNetwork::kStep * (queued_bytes / kBytesPerStep)};
+  };
+  const auto is_confirmed = [&] {
     queued_bytes -= std::min(queued_bytes, kBytesPerStep);
-    for (auto& [source, datagram] : std::exchange(network_, {})) {
-      const std::size_t size = datagram.payload.size();
-      Duration delay = 1ms;
-      if (source.role == Role::kGateway) {
-        sent_bytes += size;
-        if (queued_bytes + size > kQueueBytes) {
-          continue;
-        }
-        queued_bytes += size;
-        delay += kStep * (queued_bytes / kBytesPerStep);
-      }
-      replicated_bytes += datagram.kind == MessageKind::kReplication ? size : 0;
-      arrivals.emplace(now_.monotonic + delay, std::pair{source, std::move(datagram)});
-    }
-    while (!arrivals.empty() && arrivals.begin()->first <= now_.monotonic) {
-      const auto arrival = arrivals.extract(arrivals.begin());
-      deliver_datagram(arrival.mapped().first, arrival.mapped().second, true);
-    }
-  }
-  EXPECT_EQ(client_.get_unconfirmed_bytes(), 0U);
+    return client.channel->get_unconfirmed_bytes() == 0;
+  };
+  EXPECT_TRUE(network_.run_until(is_confirmed, 5s));
   EXPECT_LT(sent_bytes, kMessageBytes * 3 / 2);
   EXPECT_LT(replicated_bytes, 2 * kMessageBytes * 21 / 20);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ChannelTest, testing::Range(1U, 11U));
-
-TEST(ChannelStateTest, DelayedOpenCannotEndALaterSession) {
-  ChannelState state;
-  const SegmentHeader first_open{.type = SegmentType::kOpen, .session = 0, .offset = 11};
-  std::ignore = state.apply_segment(first_open, {});
-  std::ignore = state.apply_segment({.type = SegmentType::kOpen, .session = 1, .offset = 22}, {});
-  std::ignore = state.apply_segment(first_open, {});
-  EXPECT_EQ(state.session, 2U);
-  EXPECT_EQ(state.nonce, 22U);
+TEST_P(ChannelScenarioTest, ResendsOnlyTheLostSegment) {
+  TestClient& client = start_cluster();
+  int segment_count = 0;
+  network_.filter = [&](NodeId source, const RecordedDatagram& datagram) {
+    const bool is_data = source == kGateway && is_segment(datagram, SegmentType::kData);
+    return is_data && ++segment_count == 1 ? Delays{} : Delays{1ms};
+  };
+  for (int index = 0; index < 20; ++index) {
+    client.channel->send_message(AcquireRequest{});
+    network_.run_step();
+  }
+  ASSERT_TRUE(wait_for_replies(client, 20, 100ms));
+  EXPECT_EQ(segment_count, 21);
 }
+
+TEST_P(ChannelScenarioTest, IdleChannelsLogNothingAndSendOnlyHeartbeats) {
+  TestClient& client = start_cluster();
+  client.channel->send_message(AcquireRequest{.account_id = AccountId{1}});
+  network_.run_for(1s);
+  const std::array indexes{get_log_index(kEngine), get_log_index(kSequencer)};
+  const LogTime log_time = client.channel->get_log_time();
+  int datagram_count = 0;
+  network_.filter = [&](NodeId source, const RecordedDatagram& /*datagram*/) {
+    datagram_count += source == kGateway ? 1 : 0;
+    return Delays{0s};
+  };
+  network_.run_for(2s);
+  EXPECT_EQ((std::array{get_log_index(kEngine), get_log_index(kSequencer)}), indexes);
+  EXPECT_EQ(datagram_count, 2 * (2s / network_.config.channel.heartbeat_interval));
+  EXPECT_GE(client.channel->get_log_time(), log_time);
+}
+
+TEST_P(ChannelScenarioTest, DelayedOpenCannotEndALaterSession) {
+  std::vector<RecordedDatagram> first_datagrams;
+  network_.filter = [&](NodeId source, const RecordedDatagram& datagram) {
+    if (source == kGateway) {
+      first_datagrams.push_back(datagram);
+    }
+    return Delays{0s};
+  };
+  start_cluster().channel->send_message(AcquireRequest{});
+  network_.run_for(100ms);
+  network_.filter = {};
+  TestClient& client = connect_client(kGateway);
+  for (const RecordedDatagram& datagram : first_datagrams) {
+    client.harness.transport.send(datagram.destination, datagram.kind, datagram.payload, {});
+  }
+  network_.run_for(500ms);
+  EXPECT_EQ(client.reset_count, 0);
+  EXPECT_EQ(network_.get_leader(kEngine).service.close_count, 1);
+  EXPECT_EQ(network_.get_leader(kEngine).service.request_count, 1U);
+}
+
+TEST_P(ChannelScenarioTest, SilenceIsLoggedOnceWithinASecondAndKeepsTheSession) {
+  TestClient& client = start_cluster();
+  const CountingService& service = network_.get_leader(kEngine).service;
+  client.is_paused = true;
+  network_.run_for(500ms);
+  EXPECT_EQ(service.silence_count, 0);
+  network_.run_for(300ms);
+  EXPECT_EQ(service.silence_count, 1);
+  network_.run_for(2s);
+  client.is_paused = false;
+  network_.run_for(1s);
+  EXPECT_EQ(service.silence_count, 1);
+  EXPECT_EQ(client.reset_count, 0);
+}
+
+TEST_P(ChannelScenarioTest, PauseOfTheGroupIsNotTheClientsSilence) {
+  TestClient& client = start_cluster();
+  network_.now.monotonic += 1min;
+  client.is_paused = true;
+  network_.run_for(100ms);
+  client.is_paused = false;
+  network_.run_for(1s);
+  EXPECT_EQ(network_.get_leader(kEngine).service.silence_count, 0);
+  EXPECT_EQ(client.reset_count, 0);
+}
+
+TEST_P(ChannelScenarioTest, LargeOutputIsPagedAndDelaysFurtherInput) {
+  constexpr std::uint64_t kReplyCount = 50'000;
+  network_.config.channel.max_unconfirmed_bytes = 64 << 10;
+  network_.config.mtu = 1500;
+  TestClient& client = start_cluster();
+  const MessageQueue& queue =
+      network_.get_leader(kEngine).harness.channels.get_channel(kGateway).state.outbound;
+  std::uint64_t max_queued_count = 0;
+  for (int index = 0; index < 4; ++index) {
+    client.channel->send_message(AcquireRequest{.expected_epoch = Epoch{kReplyCount - 1}});
+    network_.run_for(2ms);
+  }
+  const auto is_complete = [&] {
+    max_queued_count = std::max(max_queued_count, queue.get_count());
+    return client.replies.size() == 4 * kReplyCount;
+  };
+  EXPECT_TRUE(network_.run_until(is_complete, 2s));
+  EXPECT_LT(max_queued_count, kReplyCount * 11 / 10);
+  EXPECT_EQ(client.reset_count, 0);
+}
+
+TEST_P(ChannelScenarioTest, ChannelWithoutProgressClosesThoughProbesArrive) {
+  network_.config.channel.timeout = 1s;
+  TestClient& client = start_cluster();
+  network_.filter = [](NodeId /*source*/, const RecordedDatagram& datagram) {
+    const bool is_dropped = datagram.destination == kGateway && datagram.payload.size() > 1000;
+    return is_dropped ? Delays{} : Delays{0s};
+  };
+  client.channel->send_message(AcquireRequest{.expected_epoch = Epoch{100}});
+  network_.run_for(900ms);
+  EXPECT_EQ(client.reset_count, 0);
+  network_.run_for(600ms);
+  EXPECT_EQ(client.reset_count, 1);
+}
+
+TEST_P(ChannelScenarioTest, FloodingGatewayGetsOnlyItsShareOfASlowLog) {
+  network_.config.channel.window_bytes = 4 << 20;
+  TestClient& flooder = start_cluster();
+  TestClient& light_client = connect_client(make_gateway_node(GatewayId{4}));
+  network_.filter = [](NodeId /*source*/, const RecordedDatagram& datagram) {
+    return Delays{datagram.kind == MessageKind::kReplication ? 5ms : 0ms};
+  };
+  for (int index = 0; index < 80'000; ++index) {
+    flooder.channel->send_message(AcquireRequest{});
+  }
+  network_.run_for(2ms);
+  light_client.channel->send_message(AcquireRequest{});
+  ASSERT_TRUE(wait_for_replies(light_client, 1, 20ms));
+  EXPECT_LT(light_client.replies[0].epoch, Epoch{10'000});
+  EXPECT_TRUE(wait_for_replies(flooder, 80'000, 1s));
+}
+
+TEST_P(ChannelScenarioTest, DISABLED_AdminReplyWaitsForASyncAndOtherRepliesDoNot) {
+  TestClient& gateway = start_cluster();
+  TestClient& admin = connect_client({Role::kAdmin});
+  for (auto& [node_id, disk] : network_.disks) {
+    disk.set_manual_completion(true);
+  }
+  admin.channel->send_message(AcquireRequest{});
+  gateway.channel->send_message(AcquireRequest{});
+  network_.run_for(100ms);
+  EXPECT_EQ(gateway.replies.size(), 1U);
+  EXPECT_EQ(admin.replies.size(), 0U);
+  for (auto& [node_id, disk] : network_.disks) {
+    disk.complete_all_operations();
+    disk.set_manual_completion(false);
+  }
+  EXPECT_TRUE(wait_for_replies(admin, 1, 100ms));
+}
+
+TEST_P(ChannelScenarioTest, GroupThatIsDownIsNotAnsweringAndItsReplayIsNotTimed) {
+  TestClient& client = start_cluster();
+  client.channel->send_message(AcquireRequest{});
+  network_.run_for(200ms);
+  EXPECT_TRUE(client.channel->is_answering());
+  network_.stop_group(kEngine);
+  network_.run_for(1200ms);
+  EXPECT_FALSE(client.channel->is_answering());
+  network_.start_group(kEngine);
+  EXPECT_TRUE(network_.run_until([&] { return client.channel->is_answering(); }, 1s));
+  for (const auto& [node_id, replica] : network_.replicas) {
+    for (const auto& [name, histogram] : replica->harness.metrics.get_histograms()) {
+      EXPECT_TRUE(!name.starts_with("stage_") || histogram.get_sum() == 0) << name;
+    }
+  }
+}
+
+TEST_P(ChannelScenarioTest, MalformedSegmentsChangeNothing) {
+  TestClient& client = start_cluster();
+  for (int index = 0; index < 20'000; ++index) {
+    ByteBuffer bytes(network_.random() % 100);
+    for (std::byte& value : bytes) {
+      value = static_cast<std::byte>(network_.random() % 4);
+    }
+    // A well-formed probe is evidence, which is believed.
+    if (bytes.size() < sizeof(Probe)) {
+      const NodeId replica = get_replica(kEngine, index % kReplicaCount);
+      network_.replicas.at(replica)->host->on_datagram({kGateway, MessageKind::kChannel, bytes},
+                                                       network_.now);
+    }
+  }
+  client.channel->send_message(AcquireRequest{.tag = 5});
+  ASSERT_TRUE(wait_for_replies(client, 1, 1s));
+  EXPECT_EQ(client.replies[0].epoch, Epoch{1});
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ChannelScenarioTest, testing::Values(1U));
 
 }  // namespace
 }  // namespace kestrel

@@ -1,0 +1,285 @@
+#include "channel/group_input.h"
+
+#include <spdlog/spdlog.h>
+#include <algorithm>
+#include <utility>
+
+#include "channel/path_selector.h"
+
+namespace kestrel {
+namespace {
+
+// Once this many of the gateways' messages are unapplied, each gateway gets an equal share of it.
+// A light gateway is thus never delayed by admission, and waits behind a few milliseconds of work.
+constexpr std::uint64_t kMaxUnappliedCount = 8192;
+
+// Leaves the rest of a second for the commit and the cancels.
+constexpr Duration kPeerSilenceTimeout = 700ms;
+constexpr int kMinSilentHeartbeatCount = 4;
+
+// After this time, one peer group's check is enough.
+constexpr Duration kVerificationTimeout = 2s;
+
+bool is_newer(const Confirmation& next, const Confirmation& previous) {
+  return next.session > previous.session ||
+         (next.session == previous.session && next.received_count > previous.received_count) ||
+         next.own_position.index > previous.own_position.index;
+}
+
+}  // namespace
+
+GroupInput::GroupInput(HostContext& host, bool is_verified)
+    : host_{host},
+      config_{host.node.config.channel},
+      view_{host.replica.get_view() + 1},
+      is_verified_{is_verified},
+      transit_timer_{host.node.metrics, OrderStage::kTransit},
+      closed_count_{host.node.metrics.add_counter(
+          "channel_sessions_closed_total", "Channel sessions ended by a restart or a timeout")} {}
+
+void GroupInput::on_data(const Segment& segment, ClockReading now) {
+  Peer& peer = get_peer(segment.path.sender);
+  peer.silent_duration = {};
+  peer.receiver.on_data(
+      segment, [&](const MessageBatch& batch) { return propose_messages(peer, batch, now); });
+  propose_kept_messages(peer, now);
+  send_due_ack(peer, now.monotonic);
+}
+
+void GroupInput::on_probe(const Segment& segment, ClockReading now) {
+  const auto probe = load_value<Probe>(segment.bytes);
+  Peer& peer = get_peer(segment.path.sender);
+  peer.silent_duration = {};
+  peer.is_silence_logged = false;
+  flush_channel(peer.channel, now.monotonic);
+  // Without an answer, the peer repeats the probe.
+  if (peer.is_session_ending || !propose_confirmation(peer, probe.confirmation, now)) {
+    return;
+  }
+  // This is a compare-and-swap: a delayed duplicate cannot end a later session.
+  if (probe.opening_nonce != 0 && probe.confirmation.session == peer.session && is_verified_ &&
+      !is_replicated(peer.channel.peer.role)) {
+    peer.is_session_ending =
+        propose_command(CommandType::kOpen, peer, to_bytes(probe.opening_nonce), now);
+    closed_count_.add(peer.is_session_ending && peer.channel.state.is_open() ? 1 : 0);
+  }
+  peer.receiver.answer_probe(segment.path, probe, make_ack(peer, now.monotonic));
+}
+
+void GroupInput::flush_channel(const Channel& channel, MonotonicTime now) {
+  if (channel.state.session == 0 && !channel.state.is_open()) {
+    return;
+  }
+  Peer& peer = get_peer(channel.peer);
+  if (peer.session != channel.state.session) [[unlikely]] {
+    restart_session(peer, now);
+  }
+  count_unapplied_messages(peer);
+  send_due_ack(peer, now);
+  if (!is_verified_) [[unlikely]] {
+    deadline_ = {};
+  }
+}
+
+GroupInput::Peer& GroupInput::get_peer(NodeId node_id) {
+  return peers_.get_value(node_id, host_, host_.channels.get_channel(node_id));
+}
+
+void GroupInput::restart_session(Peer& peer, MonotonicTime now) {
+  peer.receiver.restart_session();
+  peer.session = peer.channel.state.session;
+  peer.is_session_ending = false;
+  peer.confirmation.reset();
+  peer.silent_duration = {};
+  peer.stalled_duration = {};
+  announce_state(peer, now);
+}
+
+bool GroupInput::propose_command(CommandType type, const Peer& peer, Bytes body, ClockReading now) {
+  return host_.replica.propose(make_command_tag(type, peer.channel.peer), body, now);
+}
+
+bool GroupInput::propose_messages(Peer& peer, const MessageBatch& batch, ClockReading now) {
+  const Bytes messages = batch.get_new_messages();
+  if (!is_admissible(peer) || !propose_command(CommandType::kMessages, peer, messages, now))
+      [[unlikely]] {
+    if (!std::exchange(peer.is_waiting, true)) {
+      waiting_peers_.push_back(&peer);
+    }
+    return false;
+  }
+  if (peer.channel.peer.role == Role::kGateway) {
+    const std::uint64_t count = batch.last_count - peer.receiver.get_accepted_count();
+    peer.unapplied_count += count;
+    unapplied_count_ += count;
+    transit_timer_.add_item(batch.time, messages.size());
+    transit_timer_.finish_batch(now.wall);
+  }
+  return true;
+}
+
+/// Returns true also if `confirmation` has nothing new.
+bool GroupInput::propose_confirmation(Peer& peer, const Confirmation& confirmation,
+                                      ClockReading now) {
+  if (peer.confirmation && !is_newer(confirmation, *peer.confirmation)) {
+    return true;
+  }
+  if (!propose_command(CommandType::kConfirmation, peer, to_bytes(confirmation), now)) {
+    return false;
+  }
+  peer.confirmation = confirmation;
+  peer.stalled_duration = {};
+  return true;
+}
+
+bool GroupInput::is_admissible(const Peer& peer) const {
+  const Role role = peer.channel.peer.role;
+  if (!peer.confirmation || peer.is_session_ending) {
+    return false;
+  }
+  if (is_replicated(role)) {
+    return true;
+  }
+  if (!is_verified_ || has_output_backlog(peer) ||
+      (peer.is_throttled && peer.unapplied_count > 0)) {
+    return false;
+  }
+  return unapplied_count_ < kMaxUnappliedCount ||
+         peer.unapplied_count * gateway_count_ < kMaxUnappliedCount;
+}
+
+/// Each message may queue more output, so the input of such a client waits.
+bool GroupInput::has_output_backlog(const Peer& peer) const {
+  return peer.channel.state.outbound.get_size() > config_.max_unconfirmed_bytes;
+}
+
+void GroupInput::count_unapplied_messages(Peer& peer) {
+  if (peer.channel.peer.role == Role::kGateway) {
+    unapplied_count_ -= peer.unapplied_count;
+    peer.unapplied_count = peer.receiver.get_accepted_count() - peer.channel.state.received_count;
+    unapplied_count_ += peer.unapplied_count;
+  }
+}
+
+void GroupInput::propose_kept_messages(Peer& peer, ClockReading now) {
+  const auto propose = [&](const MessageBatch& batch) {
+    return propose_messages(peer, batch, now);
+  };
+  while (!peer.is_waiting && peer.receiver.take_kept_segment(propose)) {
+  }
+  peer.is_throttled = peer.is_waiting && (peer.is_throttled || has_output_backlog(peer));
+}
+
+void GroupInput::run_deferred_work(ClockReading now) {
+  if (now.monotonic >= tick_deadline_) {
+    run_tick(now);
+  }
+  if (!is_verification_logged_) {
+    verify_history(now);
+  }
+  // A peer that must wait again goes to the end, so the peers take turns.
+  for (std::size_t count = waiting_peers_.size(); count > 0; --count) {
+    Peer& peer = *waiting_peers_.front();
+    waiting_peers_.pop_front();
+    peer.is_waiting = !is_admissible(peer);
+    if (peer.is_waiting) {
+      waiting_peers_.push_back(&peer);
+    }
+    propose_kept_messages(peer, now);
+  }
+  if (now.monotonic >= deadline_) {
+    deadline_ = tick_deadline_;
+    for (auto& [node_id, peer] : peers_.get_values()) {
+      send_due_ack(peer, now.monotonic);
+    }
+  }
+}
+
+/// Timeouts count ticks, so a pause of this process adds one interval at most.
+void GroupInput::run_tick(ClockReading now) {
+  const bool is_first_tick = tick_deadline_ == MonotonicTime{};
+  tick_deadline_ = get_next_tick(now.monotonic, config_.heartbeat_interval);
+  if (is_first_tick) {
+    for (const NodeId group : host_.list_peer_groups()) {
+      get_peer(group);
+    }
+  }
+  gateway_count_ = 0;
+  for (auto& [node_id, channel] : host_.channels.get_channels()) {
+    if (!channel.state.is_open()) {
+      continue;
+    }
+    gateway_count_ += node_id.role == Role::kGateway ? 1 : 0;
+    if (is_first_tick) {
+      announce_state(get_peer(node_id), now.monotonic);
+    } else if (!is_replicated(node_id.role)) {
+      check_client(get_peer(node_id), now);
+    }
+  }
+  if (!is_verified_ && unverified_duration_ < kVerificationTimeout) {
+    unverified_duration_ += config_.heartbeat_interval;
+    if (unverified_duration_ >= kVerificationTimeout) {
+      spdlog::warn("a peer group has not checked this log; clients are served once one has");
+    }
+  }
+}
+
+void GroupInput::check_client(Peer& peer, ClockReading now) {
+  const MessageQueue& queue = peer.channel.state.outbound;
+  const bool is_behind =
+      peer.confirmation && peer.confirmation->received_count < queue.get_end_count();
+  peer.silent_duration += config_.heartbeat_interval;
+  peer.stalled_duration = is_behind ? peer.stalled_duration + config_.heartbeat_interval : 0s;
+  if (peer.is_session_ending) {
+    return;
+  }
+  const Duration silence_timeout =
+      std::max(kPeerSilenceTimeout, kMinSilentHeartbeatCount * config_.heartbeat_interval);
+  if (std::max(peer.silent_duration, peer.stalled_duration) > config_.timeout) {
+    peer.is_session_ending = propose_command(CommandType::kClose, peer, {}, now);
+    closed_count_.add(peer.is_session_ending ? 1 : 0);
+  } else if (peer.silent_duration >= silence_timeout && !peer.is_silence_logged &&
+             peer.channel.peer.role == Role::kGateway) {
+    peer.is_silence_logged = propose_command(CommandType::kPeerSilent, peer, {}, now);
+  }
+}
+
+/// Every engine holds a recent position of the sequencer's history, so a dead one does not block
+/// the others. It is still checked before any message passes between it and the sequencer.
+void GroupInput::verify_history(ClockReading now) {
+  if (!is_verified_) {
+    const std::vector<NodeId> groups = host_.list_peer_groups();
+    const auto checked_count = std::ranges::count_if(groups, [&](NodeId group) {
+      return host_.channels.get_channel(group).state.is_peer_checked;
+    });
+    is_verified_ = checked_count == std::ssize(groups) ||
+                   (checked_count > 0 && unverified_duration_ >= kVerificationTimeout);
+  }
+  is_verification_logged_ =
+      is_verified_ &&
+      host_.replica.propose(make_command_tag(CommandType::kVerified, {}), to_bytes(view_), now);
+}
+
+void GroupInput::send_due_ack(Peer& peer, MonotonicTime now) {
+  if (peer.receiver.is_ack_due(now)) {
+    peer.receiver.send_ack(make_ack(peer, now));
+  }
+  deadline_ = std::min(deadline_, peer.receiver.get_deadline());
+}
+
+/// Tells the peer of a new leader or session sooner than its next probe would.
+void GroupInput::announce_state(Peer& peer, MonotonicTime now) {
+  const NodeId node_id = peer.channel.peer;
+  for (std::uint8_t index = 0; index < get_member_count(node_id); ++index) {
+    peer.receiver.announce_state(make_direct_path(get_replica(node_id, index), host_.node.node_id),
+                                 make_ack(peer, now));
+  }
+}
+
+Ack GroupInput::make_ack(const Peer& peer, MonotonicTime now) const {
+  return {.view = view_,
+          .log_time = host_.replica.get_log_time({.monotonic = now}),
+          .own_position = host_.get_position(peer.channel.state)};
+}
+
+}  // namespace kestrel

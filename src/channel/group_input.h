@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "channel/channel_receiver.h"
+#include "channel/host_context.h"
+#include "core/order_stages.h"
+
+namespace kestrel {
+
+/// The leader's side of a group's channels, for one view. It decides what enters the log: each
+/// message once and in order, new confirmations, and the start and end of sessions.
+class GroupInput {
+ public:
+  /// `is_verified` says that this process has already served, or followed a leader that did.
+  /// Otherwise the log may be an older copy, and clients wait until the peer groups have checked
+  /// it.
+  GroupInput(HostContext& host, bool is_verified);
+
+  void on_data(const Segment& segment, ClockReading now);
+  void on_probe(const Segment& segment, ClockReading now);
+  /// Call for each channel whose state has changed.
+  void flush_channel(const Channel& channel, MonotonicTime now);
+  /// Proposes messages that had to wait, and runs the timers.
+  void flush(ClockReading now) {
+    if (now.monotonic >= deadline_ || !waiting_peers_.empty()) {
+      run_deferred_work(now);
+    }
+  }
+
+  [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
+  [[nodiscard]] std::uint64_t get_view() const { return view_; }
+
+ private:
+  struct Peer {
+    Peer(HostContext& host, const Channel& peer_channel)
+        : channel{peer_channel},
+          receiver{host.node, host.router, channel.state},
+          session{channel.state.session} {}
+
+    const Channel& channel;
+    ChannelReceiver receiver;
+    std::uint32_t session;
+    /// An open or a close is proposed. Commands name no session, so nothing may follow it yet.
+    bool is_session_ending = false;
+    bool is_waiting = false;
+    bool is_throttled =
+        false;  // Input that an output backlog delayed enters one segment at a time.
+    bool is_silence_logged = false;
+    std::uint64_t unapplied_count = 0;  // Its share of unapplied_count_.
+    /// The newest proposed in this view and session. Messages follow the first, which checks them.
+    std::optional<Confirmation> confirmation;
+    Duration silent_duration{};
+    Duration stalled_duration{};  // For which it has confirmed none of the queued messages.
+  };
+
+  Peer& get_peer(NodeId node_id);
+  void restart_session(Peer& peer, MonotonicTime now);
+  bool propose_command(CommandType type, const Peer& peer, Bytes body, ClockReading now);
+  bool propose_messages(Peer& peer, const MessageBatch& batch, ClockReading now);
+  bool propose_confirmation(Peer& peer, const Confirmation& confirmation, ClockReading now);
+  [[nodiscard]] bool is_admissible(const Peer& peer) const;
+  [[nodiscard]] bool has_output_backlog(const Peer& peer) const;
+  void count_unapplied_messages(Peer& peer);
+  void propose_kept_messages(Peer& peer, ClockReading now);
+
+  void run_deferred_work(ClockReading now);
+  void run_tick(ClockReading now);
+  void check_client(Peer& peer, ClockReading now);
+  void verify_history(ClockReading now);
+  void send_due_ack(Peer& peer, MonotonicTime now);
+  void announce_state(Peer& peer, MonotonicTime now);
+  [[nodiscard]] Ack make_ack(const Peer& peer, MonotonicTime now) const;
+
+  HostContext& host_;
+  const ChannelConfig& config_;
+  std::uint64_t view_;  // Plus one, so that it exceeds a client's 0.
+  bool is_verified_;
+  bool is_verification_logged_ = false;
+  Duration unverified_duration_{};
+  std::uint64_t unapplied_count_ = 0;  // The gateways' proposed messages.
+  std::uint64_t gateway_count_ = 0;
+  std::deque<Peer*> waiting_peers_;  // They may have kept segments that follow no gap.
+  MonotonicTime deadline_;
+  MonotonicTime tick_deadline_;
+  StageTimer transit_timer_;
+  Metric& closed_count_;
+  PeerMap<Peer> peers_;
+};
+
+}  // namespace kestrel

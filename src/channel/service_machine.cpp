@@ -1,0 +1,169 @@
+#include "channel/service_machine.h"
+
+#include "core/result.h"
+#include "core/serialization.h"
+#include "wire/message_type.h"
+
+namespace kestrel {
+namespace {
+
+std::uint64_t count_messages(Bytes messages) {
+  std::uint64_t count = 0;
+  while (!consume_message(messages).empty()) {
+    ++count;
+  }
+  return count;
+}
+
+/// Each end upgrades by itself, so only the peer's first confirmation tells which of the messages
+/// of format 1 it lacks. Those become the first ones; nothing has been sent before it.
+Result<> discard_v1_messages(ChannelState& state, std::uint64_t received_offset) {
+  if (received_offset == state.v1_confirmed_offset) {
+    return {};
+  }
+  const std::uint64_t size = received_offset - state.v1_confirmed_offset;
+  if (state.outbound.get_begin_count() != 0 || size > state.outbound.get_size()) {
+    return make_error("it received {} bytes before the upgrade, and this group had {} confirmed",
+                      received_offset, state.v1_confirmed_offset);
+  }
+  const ByteBuffer messages = state.outbound.copy_messages(0);
+  state.outbound = {};
+  state.outbound.push_messages(Bytes{messages}.subspan(size));
+  state.v1_confirmed_offset = received_offset;
+  return {};
+}
+
+Result<> confirm_messages(ChannelState& state, const Confirmation& confirmation) {
+  KESTREL_RETURN_IF_ERROR(discard_v1_messages(state, confirmation.v1_received_offset));
+  if (confirmation.received_count > state.outbound.get_end_count()) {
+    return make_error("it has received {} messages, but this group has sent {}",
+                      confirmation.received_count, state.outbound.get_end_count());
+  }
+  if (confirmation.discarded_count > state.received_count) {
+    return make_error("this group had confirmed {} of its messages, but now has {}",
+                      confirmation.discarded_count, state.received_count);
+  }
+  state.outbound.confirm_messages(confirmation.received_count);
+  return {};
+}
+
+}  // namespace
+
+void ServiceMachine::apply_command(Command command, EntryTime time) {
+  const NodeId peer = get_command_peer(command.tag);
+  KESTREL_ASSERT(is_valid_peer(peer), "tag {} has no peer", command.tag);
+  Channel& channel = channels_.get_channel(peer);
+  channels_.mark_dirty(channel);
+  switch (get_command_type(command.tag)) {
+    [[likely]] case CommandType::kMessages:
+      channel.state.received_count += count_messages(command.body);
+      return service_.on_messages(peer, command.body, time);
+    case CommandType::kConfirmation:
+      return apply_confirmation(channel, load_value<Confirmation>(command.body));
+    case CommandType::kOpen:
+      return change_session(channel, load_value<std::uint64_t>(command.body));
+    case CommandType::kClose:
+      return change_session(channel, 0);
+    case CommandType::kPeerSilent:
+      return service_.on_peer_silent(peer);
+    case CommandType::kVerified:
+      verified_view_ = load_value<std::uint64_t>(command.body);
+      return;
+  }
+  KESTREL_ASSERT(false, "tag {} has no command type", command.tag);
+}
+
+void ServiceMachine::prefetch_commands(std::span<const Command> commands) {
+  for (const Command& command : commands) {
+    if (get_command_type(command.tag) == CommandType::kMessages) {
+      service_.prefetch_messages(get_command_peer(command.tag), command.body);
+    }
+  }
+}
+
+void ServiceMachine::on_history_started(HistoryId id) {
+  for (auto& [peer, channel] : channels_.get_channels()) {
+    channel.state.is_peer_checked = false;
+  }
+  service_.on_history_started(id);
+}
+
+void ServiceMachine::save_state(CheckpointWriter& checkpoint) const {
+  save_field(checkpoint, verified_view_);
+  channels_.save_state(checkpoint);
+  service_.save_state(checkpoint);
+}
+
+void ServiceMachine::load_state(Bytes checkpoint) {
+  v1_state_.reset();
+  load_field(checkpoint, verified_view_);
+  channels_.load_state(checkpoint);
+  service_.load_state(checkpoint);
+  KESTREL_ASSERT(checkpoint.empty() || is_service_partial_, "{} checkpoint bytes are unread",
+                 checkpoint.size());
+}
+
+void ServiceMachine::load_v1_state(Bytes checkpoint) { get_v1_state().load_state(checkpoint); }
+
+void ServiceMachine::apply_v1_command(Bytes command, WallTime time) {
+  get_v1_state().apply_command(command, time);
+}
+
+void ServiceMachine::upgrade_state() {
+  const ByteBuffer v1_checkpoint = get_v1_state().save_state();
+  v1_state_.reset();
+  Bytes checkpoint = v1_checkpoint;
+  channels_.load_v1_state(checkpoint);
+  service_.load_v1_state(checkpoint);
+  KESTREL_ASSERT(checkpoint.empty() || is_service_partial_, "{} checkpoint bytes are unread",
+                 checkpoint.size());
+  for (auto& [peer, channel] : channels_.get_channels()) {
+    if (!is_replicated(peer.role) && channel.state.is_open()) {
+      change_session(channel, 0);
+    }
+    while (service_.has_unfinished_command()) {
+      service_.resume_command();
+    }
+  }
+}
+
+/// The peer wrote `confirmation` from committed state before this entry was appended. Whatever it
+/// names must therefore be in the log by now, which a leader could not conclude from its own state,
+/// because it may have been replaced.
+void ServiceMachine::apply_confirmation(Channel& channel, const Confirmation& confirmation) {
+  ChannelState& state = channel.state;
+  const HistoryPosition position = confirmation.seen_position;
+  Result<> result;
+  if (position.index != 0 && !has_history_position(position)) {
+    result = make_error("it has seen entry {} of history {:016x}, which this log lacks",
+                        position.index, to_underlying(position.id));
+  } else if (confirmation.session == state.session) {
+    result = confirm_messages(state, confirmation);
+  }
+  if (!result) {
+    const char* const role_name = get_role_name(channel.peer.role);
+    return on_divergence(fmt::format(
+        "{} {} knows another history of this group, whose data may be from an older copy: {}",
+        role_name, channel.peer.index, result.error().message));
+  }
+  state.is_peer_checked = true;
+  state.update_seen_position(confirmation.own_position);
+}
+
+void ServiceMachine::change_session(Channel& channel, std::uint64_t nonce) {
+  const bool was_open = channel.state.is_open();
+  channel.state.start_session(channel.state.session + 1, nonce);
+  if (was_open) {
+    service_.on_channel_closed(channel.peer);
+  }
+}
+
+V1State& ServiceMachine::get_v1_state() {
+  if (!v1_state_) {
+    v1_state_ = std::make_unique<V1State>(context_, context_.genesis.engine_count,
+                                          [this](Bytes events) { service_.on_v1_events(events); });
+  }
+  return *v1_state_;
+}
+
+}  // namespace kestrel

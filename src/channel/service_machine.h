@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "channel/channel_table.h"
+#include "channel/log_adapter.h"
+#include "channel/service.h"
+#include "core/node_context.h"
+#include "legacy/v1_state.h"
+
+namespace kestrel {
+
+/// The replicated state of a group: a Service and its channels. It needs no Replica, so a tool can
+/// replay a stored log into it.
+class ServiceMachine : public LogStateMachine {
+ public:
+  /// With `is_service_partial`, `service` reads only a prefix of its part of a checkpoint.
+  ServiceMachine(const NodeContext& context, ChannelTable& channels, Service& service,
+                 bool is_service_partial = false)
+      : context_{context},
+        channels_{channels},
+        service_{service},
+        is_service_partial_{is_service_partial} {}
+
+  void apply_command(Command command, EntryTime time) override;
+  void prefetch_commands(std::span<const Command> commands) override;
+  void on_history_started(HistoryId id) override;
+  void save_state(CheckpointWriter& checkpoint) const override;
+  void load_state(Bytes checkpoint) override;
+
+  void load_v1_state(Bytes checkpoint) override;
+  void apply_v1_command(Bytes command, WallTime time) override;
+  void upgrade_state() override;
+
+  bool has_unfinished_command() const override { return service_.has_unfinished_command(); }
+  void resume_command() override { service_.resume_command(); }
+  bool can_leader_defer_apply() const override { return service_.can_leader_defer_apply(); }
+  std::size_t estimate_state_size() const override { return service_.estimate_state_size(); }
+  bool is_checkpoint_releasable() override { return service_.is_checkpoint_releasable(); }
+  bool is_checkpoint_installable(Bytes checkpoint) override {
+    return service_.is_checkpoint_installable(checkpoint);
+  }
+  bool is_backfilling() const override { return service_.is_backfilling(); }
+
+  /// Returns the newest view, plus one, whose leader knew that this history is the peers'.
+  [[nodiscard]] std::uint64_t get_verified_view() const { return verified_view_; }
+
+ protected:
+  /// Receives the reason why a logged confirmation contradicts this group's history.
+  virtual void on_divergence(const std::string& /*reason*/) {}
+  [[nodiscard]] virtual bool has_history_position(HistoryPosition /*position*/) const {
+    return true;
+  }
+
+ private:
+  void apply_confirmation(Channel& channel, const Confirmation& confirmation);
+  void change_session(Channel& channel, std::uint64_t nonce);
+  V1State& get_v1_state();
+
+  NodeContext context_;
+  ChannelTable& channels_;
+  Service& service_;
+  bool is_service_partial_;
+  std::uint64_t verified_view_ = 0;
+  std::unique_ptr<V1State> v1_state_;  // Until the upgrade.
+};
+
+}  // namespace kestrel

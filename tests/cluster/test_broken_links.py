@@ -1,0 +1,21 @@
+"""Tests that trading continues, without an election, while a replica cannot reach its peers."""
+
+from support.session import PRICE, open_session
+from support.waiting import wait_until
+
+
+def test_gateway_is_served_through_a_backup_and_names_the_link(start_exchange, transport):
+    cluster = start_exchange("replication.leader_timeout=5s")
+    session = open_session(cluster)
+    leader, gateway = cluster.find_leader("engine-0"), cluster.gateways[0]
+    leader.set_fault_rules({"sources": ["gateway", "sequencer"], "drop": 1})
+    gateway.set_fault_rules({"sources": [leader.name], "drop": 1})
+
+    session.generate_trade_reports(10)
+
+    session.wait_for_exposure(filled=10 * PRICE)
+    assert cluster.find_leader("engine-0") is leader
+    wait_until(lambda: any(
+        line.startswith("kestrel_channel_link_down") and f'peer="{leader.name}"' in line
+        and line.endswith(" 1") for line in gateway.send_request("GET", "/metrics")[1].split("\n")),
+        "the faulty link's metric")
