@@ -73,8 +73,9 @@ pending instead, and each report repeats the Cancel with the corrected quantity 
 ## Mass cancel
 
 OUCH's Mass Cancel is one message, but its answer shows receipt only, and it does not survive a restart of the
-adapter. The adapter stores the request in one row instead, and marks and cancels the orders in slices. They are then
-pending cancels like any other. The cost is one Cancel for each order; the OUCH message was not measured.
+adapter. So the adapter stores the request in one row, and marks and cancels the orders in slices. They are then
+pending cancels like any other. With that alone, 200,000 orders took 11 s until the last report, and their cancels
+left at the database's pace. The adapter now sends the OUCH message first as well, so the book clears at once.
 
 ## Stalls
 

@@ -9,7 +9,6 @@ namespace kestrel::fix {
 namespace {
 
 constexpr Duration kTimerInterval = 10ms;
-constexpr Duration kMinPause = 1s;
 constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 
 }  // namespace

@@ -107,7 +107,9 @@ void Connection::process_input(SessionEngine& engine) {
     held_count_ -= held_count_ > 0 ? 1 : 0;
   }
   const bool is_holding = can_read() && is_held();
-  if (is_holding || context_.now.monotonic < timer_start_time_) {
+  // The engine reads the clock itself, so it would also see a pause within this round.
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  if (is_holding || now < timer_start_time_ || now - context_.now.monotonic >= kMinPause) {
     keep_session_alive(engine);
   } else {
     engine.on_poll();

@@ -41,12 +41,9 @@ bool is_same_order(const Order& order, const OrderTerms& terms, const ouch::Ente
          terms.price == static_cast<Price>(entry.price);
 }
 
-/// Side 2 stands for the side of the market, and so includes short sales.
 bool matches_filter(const Order& order, const Message& filter) {
-  const std::string side = get_field(filter, Tag::kSide);
   return get_field(filter, Tag::kSymbol, order.symbol) == order.symbol &&
-         (side.empty() || side == format_side(order.side) ||
-          (side == format_side(Side::kSell) && !is_buy(order.side)));
+         matches_side_filter(order.side, filter);
 }
 
 }  // namespace

@@ -216,6 +216,29 @@ void RequestHandler::start_mass_cancel(const Message& request) {
   }
   store_.save_request(request.at(Tag::kClOrdId), 0);
   store_.get_mass_cancel() = {make_mass_cancel_report(request, store_.allocate_identifier())};
+  submit_mass_cancel(store_.get_mass_cancel().report);
+}
+
+/// Clears the book at once, whatever its size. It may be lost or refused: the tracker's single
+/// cancels, which follow in slices, are the ones that survive a failure.
+void RequestHandler::submit_mass_cancel(const Message& filter) {
+  const Symbol symbol = pad_text<Symbol>(get_field(filter, Tag::kSymbol)).value();
+  const auto submit_request = [&](std::optional<Side> side) {
+    if (client_.is_account_ready(0) &&
+        client_.cancel_orders(
+            {.order_id = store_.get_next_order_id(), .symbol = symbol, .side_filter = side})) {
+      store_.advance_order_id();
+    }
+  };
+  if (!filter.contains(Tag::kSide)) {
+    submit_request(std::nullopt);
+    return;
+  }
+  for (const Side side : {Side::kBuy, Side::kSell, Side::kSellShort, Side::kSellShortExempt}) {
+    if (matches_side_filter(side, filter)) {
+      submit_request(side);
+    }
+  }
 }
 
 }  // namespace kestrel::fix

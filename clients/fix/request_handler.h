@@ -33,6 +33,7 @@ class RequestHandler {
   void amend_order(const Message& request);
   AmendResult replace_order(const Message& request, Order& order);
   void start_mass_cancel(const Message& request);
+  void submit_mass_cancel(const Message& filter);
 
   /// Returns the OUCH fields of a NewOrderSingle or replace that may be submitted now.
   [[nodiscard]] tl::expected<ouch::EnterOrder, OrderRejection> check_order(const Message& request);

@@ -223,6 +223,11 @@ tl::expected<void, MassCancelRejection> check_mass_cancel(const Message& request
   return {};
 }
 
+bool matches_side_filter(Side side, const Message& filter) {
+  const std::string code = get_field(filter, Tag::kSide, format_side(side));
+  return code == format_side(side) || (code == format_side(Side::kSell) && !is_buy(side));
+}
+
 std::string format_side(Side side) {
   const auto* side_code = std::ranges::find(kSideCodes, side, &SideCode::second);
   KESTREL_ASSERT(side_code != std::end(kSideCodes), "side {} was not validated", side);

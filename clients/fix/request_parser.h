@@ -53,6 +53,9 @@ struct ExpectedValues {
 [[nodiscard]] tl::expected<void, MassCancelRejection> check_mass_cancel(
     const Message& request, const ExpectedValues& expected_values);
 
+/// In a mass cancel, Side 2 stands for the side of the market, and so includes short sales.
+[[nodiscard]] bool matches_side_filter(Side side, const Message& filter);
+
 /// Returns the value of Side (54).
 [[nodiscard]] std::string format_side(Side side);
 

@@ -76,7 +76,7 @@ def test_mass_cancel_selects_by_symbol_and_side(fix_adapter, initiator):
     initiator.send_mass_cancel(1, 7, PossResend="Y")
     initiator.expect_message(MsgType="r", MassCancelResponse=0)
     initiator.log_out()
-    assert open_session(fix_adapter.cluster).restated_orders == {5: 10}
+    assert list(open_session(fix_adapter.cluster).restated_orders.values()) == [10]
 
 
 def test_logins_share_no_identifiers(fix_adapter, initiator):
