@@ -87,8 +87,9 @@ Result<bench::BenchOptions> resolve_options(const BenchArguments& arguments) {
                       .seed = arguments.seed.value_or(std::random_device{}())};
   // One send for each request would take more CPU than the cluster has; see journal/pacing.md.
   constexpr double kRatePerDelayMicrosecond = 15'000;
-  options.batch_delay = 1us * arguments.batch_delay_us.value_or(options.workload.rates.rate /
-                                                                kRatePerDelayMicrosecond);
+  const double default_delay_us =
+      options.cluster.has_ring_clients ? 0 : options.workload.rates.rate / kRatePerDelayMicrosecond;
+  options.batch_delay = 1us * arguments.batch_delay_us.value_or(default_delay_us);
   if (!arguments.surge.empty()) {
     KESTREL_RETURN_IF_ERROR(add_surge(arguments, options));
   }
@@ -153,7 +154,7 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
       ->check(CLI::Range(std::size_t{1}, bench::kMaxThreadCount));
   command.add_option("--batch-delay-us", arguments.batch_delay_us,
                      "Time for which a session collects requests for one send call; default: 1 for "
-                     "each 15000 orders/s");
+                     "each 15000 orders/s over TCP, and 0 on rings");
 }
 
 }  // namespace
@@ -173,7 +174,8 @@ void add_bench_command(CLI::App& app) {
   const std::vector<CLI::Option*> cluster_options = command.get_options();
   auto* config = command.add_option("--config", options.config_path, "Use this running cluster");
   for (CLI::Option* option : cluster_options) {
-    if (option != command.get_help_ptr() && !option->check_lname("profile")) {
+    if (option != command.get_help_ptr() && !option->check_lname("profile") &&
+        !option->check_lname("client-transport")) {
       config->excludes(option);
     }
   }

@@ -144,6 +144,12 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
   add_setting_option(command, options, "--durability", "replication.durability",
                      "replicated or fsync; `cluster init` on one machine defaults to fsync");
   add_setting_option(command, options, "--transport", "transport", "udp or shm");
+  command
+      .add_option_function<std::string>(
+          "--client-transport",
+          [&options](const std::string& name) { options.has_ring_clients = name == "shm"; },
+          "The clients' link to the gateways, for which a polling profile is laid out")
+      ->check(CLI::IsMember({"tcp", "shm"}));
   add_setting_option(command, options, "--mtu", "mtu", "Largest IP packet in bytes");
   add_setting_option(command, options, "--fanout", "stream.fanout",
                      "multicast, unicast or partitioned");

@@ -12,14 +12,16 @@ from support.waiting import wait_until
 
 
 @pytest.mark.parametrize("is_killed", [False, True], ids=["paused", "killed"])
-def test_cpp_client_moves_and_receives_its_missed_execution(start_exchange, transport, is_killed):
+@pytest.mark.parametrize("address_prefix", ["", "shm:"], ids=["tcp", "rings"])
+def test_cpp_client_moves_and_receives_its_missed_execution(start_exchange, transport, is_killed,
+                                                            address_prefix):
     def expect_lines(*expected_lines):
         assert tuple(process.stdout.readline().strip() for _ in expected_lines) == expected_lines
 
     cluster = start_exchange()
     seller = open_session(cluster, 2, 1)
     command = [BUILD_DIRECTORY / "failover_client", *get_credentials(cluster, 1),
-               *cluster.gateway_addresses]
+               *(address_prefix + address for address in cluster.gateway_addresses)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             expect_lines("ready 0", "accepted 1")

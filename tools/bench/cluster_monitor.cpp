@@ -68,6 +68,11 @@ void sample_metrics(NodeStatus status, NodeRecord& record) {
   record.journal_lag_bytes.values.push_back(get_metric(status, "replication_unsynced_bytes") +
                                             get_metric(status, "trade_journal_lag_events") *
                                                 sizeof(StreamEvent));
+  for (const auto& [name, value] : status.metrics) {
+    if (name.ends_with("_total")) {
+      record.increases[name] += compute_increase(name);
+    }
+  }
   sample_histograms(status, record);
   record.last_status = std::move(status);
 }

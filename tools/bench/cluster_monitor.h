@@ -26,6 +26,7 @@ struct NodeRecord {
   std::uint64_t view_change_count = 0;
   std::uint64_t checkpoint_count = 0;
   std::map<std::string, std::vector<std::uint64_t>> histograms;  // Since the first sample.
+  std::map<std::string, std::uint64_t> increases;  // Of each counter, since the first sample.
   SampleSeries stream_lag_events;
   SampleSeries journal_lag_bytes;
   // The following are measured on this host only.

@@ -12,6 +12,7 @@
 #include "checker/log_feeder.h"
 #include "core/cpu_affinity.h"
 #include "core/heap.h"
+#include "io/socket.h"
 
 namespace kestrel::bench {
 namespace {
@@ -19,13 +20,14 @@ namespace {
 constexpr std::size_t kProcessHeapReserveBytes = 256 << 20;
 constexpr std::size_t kThreadHeapReserveBytes = 40 << 20;
 
-Result<std::vector<SocketAddress>> list_gateway_addresses(const Deployment& deployment) {
-  std::vector<SocketAddress> addresses;
+Result<std::vector<ClientSocket::Address>> list_gateway_addresses(const Deployment& deployment,
+                                                                  bool uses_rings) {
+  std::vector<ClientSocket::Address> addresses;
   for (const NodeConfig& node : deployment.nodes) {
     if (node.id.role == Role::kGateway) {
       const auto address = parse_socket_address(deployment.get_address(node), node.client_port);
       KESTREL_RETURN_IF_ERROR(address);
-      addresses.push_back(*address);
+      addresses.push_back({address->native, uses_rings});
     }
   }
   return addresses;
@@ -74,7 +76,8 @@ void run_thread(LoadThread& load_thread, const std::vector<int>& cpus) {
 }
 
 Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) {
-  const auto addresses = list_gateway_addresses(task.deployment);
+  const auto addresses =
+      list_gateway_addresses(task.deployment, task.options.cluster.has_ring_clients);
   KESTREL_RETURN_IF_ERROR(addresses);
   std::vector<std::unique_ptr<LoadThread>> load_threads;
   std::vector<std::vector<int>> cpu_sets;
@@ -82,7 +85,7 @@ Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) 
     ThreadPlan& plan = task.plans[index];
     auto epoll = Epoll::open();
     KESTREL_RETURN_IF_ERROR(epoll);
-    SocketContext sockets{*addresses, std::move(*epoll)};
+    SocketContext sockets{*addresses, std::move(*epoll), !plan.cpu};
     SessionContext context{.sockets = std::move(sockets),
                            .checker = checker.get_shard(index),
                            .warmup = task.options.warmup};
@@ -94,9 +97,13 @@ Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) 
   std::vector<std::jthread> threads;
   threads.reserve(load_threads.size());
   for (std::size_t index = 0; index < load_threads.size(); ++index) {
+    checker.get_shard(index).start_thread();
     threads.emplace_back(run_thread, std::ref(*load_threads[index]), cpu_sets[index]);
   }
-  threads.clear();
+  for (std::size_t index = 0; index < threads.size(); ++index) {
+    threads[index].join();
+    checker.get_shard(index).stop_thread();
+  }
 
   LoadResult result;
   for (const auto& load_thread : load_threads) {

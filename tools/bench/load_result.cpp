@@ -10,8 +10,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeriodStatistics, sent_counts, unsent_count, 
                                    execution_count, resolved_count, outage_start_time,
                                    outage_end_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadStatistics, periods, gateways, send_delay,
-                                   last_activity_time, unanswered_count, reused_order_id_count,
-                                   send_call_count, disconnect_counts)
+                                   scheduled_to_accept, last_activity_time, unanswered_count,
+                                   reused_order_id_count, send_call_count, disconnect_counts)
 
 namespace {
 

@@ -80,7 +80,7 @@ void LoadSession::run_timers(MutableBytes buffer) {
     read_input(buffer);  // Otherwise this thread's own delay would count as the gateway's silence.
     client_.on_poll(context_.now);
   }
-  if (!backlogs_.empty()) {
+  if (!backlogs_.empty() || client_.get_output_size() > 0) {
     flush_output();
   }
 }
@@ -88,19 +88,20 @@ void LoadSession::run_timers(MutableBytes buffer) {
 void LoadSession::read_input(MutableBytes buffer) {
   const Result<Bytes> bytes = socket_.read_bytes(buffer);
   context_.now = std::chrono::steady_clock::now();
+  const std::size_t output_size = client_.get_output_size();
   if (!bytes) {
     client_.on_disconnect(context_.now, bytes.error().message);
   } else if (!bytes->empty()) {
     last_input_time_ = context_.get_run_time();
-    const std::size_t output_size = client_.get_output_size();
     client_.on_data(*bytes, context_.now);
     for (const ReceivedAck& ack : context_.acks) {
       record_ack(ack);
     }
     context_.acks.clear();
-    if (client_.get_output_size() > output_size) {
-      flush_output();  // The next step of a login.
-    }
+  }
+  // The next step of a login, or what waited for a ring to attach or to have space.
+  if (client_.get_output_size() > (context_.sockets.uses_rings() ? 0 : output_size)) {
+    flush_output();
   }
 }
 
@@ -184,6 +185,7 @@ void LoadSession::record_ack(const ReceivedAck& ack) {
   record_latencies(ack.is_interrupted ? period.interrupted : period.uninterrupted);
   if (scheduled_time >= context_.warmup) {
     record_latencies(statistics.gateways[ack.gateway_index]);
+    statistics.scheduled_to_accept.record_latency(send_time - scheduled_wall_time + accept_latency);
     statistics.send_delay.record_latency(send_time - scheduled_wall_time);
   }
 }

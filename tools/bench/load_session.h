@@ -58,6 +58,7 @@ class LoadSession final : private ClientListener {
   void on_socket_event(std::uint32_t events, MutableBytes buffer);
   void run_timers(MutableBytes buffer);
 
+  [[nodiscard]] const ClientSocket& get_socket() const { return socket_.get_socket(); }
   [[nodiscard]] const ClientSession& get_client() const { return client_; }
 
  private:

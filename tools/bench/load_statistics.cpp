@@ -73,6 +73,7 @@ void LoadStatistics::merge_statistics(const LoadStatistics& other) {
     gateways[index].merge_latencies(other.gateways[index]);
   }
   send_delay.merge_histogram(other.send_delay);
+  scheduled_to_accept.merge_histogram(other.scheduled_to_accept);
   last_activity_time = std::max(last_activity_time, other.last_activity_time);
   unanswered_count += other.unanswered_count;
   reused_order_id_count += other.reused_order_id_count;

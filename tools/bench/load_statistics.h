@@ -51,9 +51,10 @@ struct LoadStatistics {
   static constexpr Duration kPeriod = 100ms;
 
   std::vector<PeriodStatistics> periods;
-  std::vector<Latencies> gateways;  // Indexed by gateway; excludes the warm-up.
-  LatencyHistogram send_delay;      // From scheduled time to send call; excludes the warm-up.
-  RunTime last_activity_time{};     // Of the last request or ack.
+  std::vector<Latencies> gateways;       // Indexed by gateway; excludes the warm-up.
+  LatencyHistogram send_delay;           // From scheduled time to send call; excludes the warm-up.
+  LatencyHistogram scheduled_to_accept;  // Excludes the warm-up.
+  RunTime last_activity_time{};          // Of the last request or ack.
   std::uint64_t unanswered_count = 0;
   std::uint64_t reused_order_id_count = 0;
   std::uint64_t send_call_count = 0;

@@ -9,6 +9,7 @@ constexpr Duration kTickInterval = 1ms;
 constexpr std::size_t kMaxTimersPerTick = 256;
 constexpr std::uint64_t kTicksPerPhaseCheck = 25;  // The check of Phase::kDrain scans all orders.
 constexpr std::size_t kMaxBatchSize = 2'048;       // Of requests and of socket events.
+constexpr std::size_t kMaxRingBatchSize = 32;  // A write is cheap, so requests wait for few others.
 constexpr std::size_t kInputBufferSize = 256 << 10;
 constexpr std::uint64_t kRequestsPerBalanceQuery = 500;
 
@@ -20,7 +21,6 @@ LoadThread::LoadThread(ThreadPlan plan, SessionContext context, const LoadContro
       progress_{progress},
       context_{std::move(context)},
       source_{std::move(plan.source)},
-      is_polling_{plan.cpu.has_value()},
       batch_delay_{options.batch_delay},
       flush_queue_(plan.logins.size()),
       is_flush_queued_(plan.logins.size()),
@@ -48,8 +48,8 @@ void LoadThread::run_loop() {
     }
     flush_sessions();
     const bool had_events = receive_reports();
-    const bool had_backlog = context_.checker.advance_checks();
-    if (!is_polling_ && !had_events && !had_backlog) {
+    context_.checker.note_log_batches();
+    if (context_.sockets.can_sleep && !had_events) {
       sleep_until_event();
     }
   }
@@ -78,8 +78,8 @@ void LoadThread::prefetch_order(AccountSlot slot, OrderId order_id, LookupStep s
 
 void LoadThread::submit_due_requests() {
   const RunTime due_time = std::min(context_.get_run_time(), control_.end_time.load());
-  for (std::size_t count = 0; count < kMaxBatchSize && source_->get_next_time() < due_time;
-       ++count) {
+  const std::size_t max_count = context_.sockets.uses_rings() ? kMaxRingBatchSize : kMaxBatchSize;
+  for (std::size_t count = 0; count < max_count && source_->get_next_time() < due_time; ++count) {
     const ScheduledRequest request = source_->take_request(*this);
     const AccountAddress address = accounts_[request.account_slot];
     LoadSession& session = *sessions_[address.session_index];
@@ -108,6 +108,22 @@ void LoadThread::flush_sessions() {
 }
 
 bool LoadThread::receive_reports() {
+  if (!context_.sockets.uses_rings()) {
+    return receive_socket_events();
+  }
+  // The sockets of rings carry only wakeups, connects and closes. A polling thread reads them on
+  // ticks.
+  bool has_input = context_.sockets.can_sleep && receive_socket_events();
+  for (const auto& session : sessions_) {
+    if (session->get_socket().has_ring_input()) {
+      session->on_socket_event(EPOLLIN, input_buffer_);
+      has_input = true;
+    }
+  }
+  return has_input;
+}
+
+bool LoadThread::receive_socket_events() {
   const std::span<epoll_event> events = context_.sockets.epoll.wait(events_);
   for (const epoll_event& event : events) {
     sessions_[event.data.u64]->on_socket_event(event.events, input_buffer_);
@@ -124,7 +140,11 @@ void LoadThread::sleep_until_event() {
   if (!flush_queue_.empty()) {
     timeout = std::min(timeout, flush_queue_.front().time - context_.now);
   }
-  if (timeout > 0s) {
+  const auto can_sleep = [](const auto& session) {
+    return session->get_socket().get_poll_entry(false).events == POLLIN;
+  };
+  if (timeout > 0s &&
+      (!context_.sockets.uses_rings() || std::ranges::all_of(sessions_, can_sleep))) {
     pollfd descriptor{.fd = context_.sockets.epoll.get_descriptor(), .events = POLLIN};
     const timespec native_timeout{.tv_nsec = timeout.count()};
     ::ppoll(&descriptor, 1, &native_timeout, nullptr);
@@ -135,6 +155,7 @@ void LoadThread::on_tick() {
   if (const Phase phase = control_.phase; phase != phase_) {
     enter_phase(phase);
   }
+  receive_socket_events();
   if (move_count_ != control_.move_count) {
     move_sessions();
   }

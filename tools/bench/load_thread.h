@@ -40,8 +40,9 @@ class LoadThread final : private OrderView {
   void submit_due_requests();
   void queue_flush(std::uint32_t session_index);
   void flush_sessions();
-  /// Returns false if no socket had an event.
+  /// Both return false if no connection had an event.
   bool receive_reports();
+  bool receive_socket_events();
   void sleep_until_event();
 
   void on_tick();
@@ -54,7 +55,6 @@ class LoadThread final : private OrderView {
   ThreadProgress& progress_;
   SessionContext context_;
   std::unique_ptr<RequestSource> source_;
-  bool is_polling_;
   Duration batch_delay_;
   std::vector<std::unique_ptr<LoadSession>> sessions_;
   std::vector<AccountAddress> accounts_;  // Indexed by AccountSlot.

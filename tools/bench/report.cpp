@@ -91,6 +91,7 @@ class ReportBuilder {
   void add_setup() {
     const BenchOptions& options = run_.options;
     report_["transport"] = get_transport_name(run_.deployment.transport);
+    report_["client_transport"] = options.cluster.has_ring_clients ? "shm" : "tcp";
     const Durability durability = run_.deployment.cluster.replication.durability;
     report_["durability"] = durability == Durability::kFsync ? "fsync" : "replicated";
     report_["gateway_count"] = run_.deployment.count_nodes(Role::kGateway);
@@ -116,6 +117,9 @@ class ReportBuilder {
     report_["trade_reports_per_second"] = compute_rate(total_.execution_count, duration);
     report_.update(describe_latencies(latencies));
     report_["send_delay_us"] = describe_histogram(statistics_.send_delay);
+    report_["scheduled_to_accept_us"] =
+        is_single_machine_ ? describe_histogram(statistics_.scheduled_to_accept) : Report{};
+    report_["stage_ns_per_request"] = describe_stage_costs(run_.nodes);
     report_["stage_latency_us"] = is_single_machine_ ? describe_stages(run_.nodes) : Report{};
     const double share = compute_ratio(latencies.accept.count_samples_below(kLatencyGoal),
                                        latencies.accept.count_samples());

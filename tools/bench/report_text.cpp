@@ -42,10 +42,11 @@ std::string format_p99(const Report& entry) {
 
 std::string format_load(const Report& report) {
   const auto get_value = [&](const char* key) { return get_number(report, key); };
-  return format_line("cluster", "{} gateways, {} engines, {} transport, {} accounts on {} sessions",
+  return format_line("cluster",
+                     "{} gateways, {} engines, {} transport, {} accounts on {} {} sessions",
                      get_value("gateway_count"), get_value("engine_count"),
                      get_text(report, "transport"), get_value("account_count"),
-                     get_value("session_count")) +
+                     get_value("session_count"), get_text(report, "client_transport")) +
          format_line("durability", "{}", get_text(report, "durability")) +
          format_line("workload", "{}, seed {}, {:.1f} s", get_text(report, "workload"),
                      report["seed"].dump(), get_value("duration_seconds")) +
@@ -64,7 +65,8 @@ std::string format_latencies(const Report& report) {
   if (!report["accept_latency_us"].is_null()) {
     text = format_line("accept us", "{}; {:.1f}% under 20 us",
                        format_members(report["accept_latency_us"]),
-                       100 * get_number(report, "share_under_20us"));
+                       100 * get_number(report, "share_under_20us")) +
+           format_line("from schedule", "{}", format_members(report["scheduled_to_accept_us"]));
   }
   for (const auto& [label, stage] : report["stage_latency_us"].items()) {
     text += format_line("  " + label, "{}", format_members(stage));
@@ -72,6 +74,7 @@ std::string format_latencies(const Report& report) {
   const Report& second = report["worst_second"];
   const Report& gateway = report["worst_gateway"];
   return text + format_line("round trip us", "{}", format_members(report["round_trip_us"])) +
+         format_line("ns a request", "{}", format_members(report["stage_ns_per_request"])) +
          format_line("send delay us", "{}", format_members(report["send_delay_us"])) +
          format_line("worst second", "{}: {}", get_number(second, "second"), format_p99(second)) +
          format_line("worst gateway", "{}: {}", get_number(gateway, "gateway"),

@@ -1,5 +1,8 @@
 #include "checker/checker_shard.h"
 
+#include <pthread.h>
+#include <unistd.h>
+
 #include <bit>
 
 #include "checker/shard_accounts.h"
@@ -7,9 +10,7 @@
 namespace kestrel::history {
 namespace {
 
-/// advance_checks takes the backlog divided by this, rounded up. Its share of the thread thus rises
-/// until it keeps up, while a burst of requests is checked after it has been sent.
-constexpr std::size_t kBacklogDivisor = 16;
+constexpr int kThreadNiceValue = 10;  // The cluster's own background threads go first.
 
 }  // namespace
 
@@ -34,87 +35,97 @@ CheckerShard::CheckerShard(const CheckerConfig& config, std::size_t shard_index,
 
 CheckerShard::~CheckerShard() = default;
 
+void CheckerShard::start_thread() {
+  thread_ = std::jthread{[this](const std::stop_token& stop_token) {
+    ::pthread_setname_np(::pthread_self(), "checker");
+    std::ignore = ::nice(kThreadNiceValue);  // On Linux, it applies to the calling thread.
+    for (bool is_stopping = false; !is_stopping; std::this_thread::sleep_for(1ms)) {
+      is_stopping = stop_token.stop_requested();
+      while (check_oldest_entry()) {
+      }
+    }
+  }};
+}
+
 SessionId CheckerShard::on_session_start(std::uint32_t client_id,
                                          std::span<const AccountId> account_ids) {
-  check_backlog();
-  writer_.write_record({RecordType::kSessionStart, client_id, std::as_bytes(account_ids)});
-  return accounts_->start_session(client_id, account_ids);
+  close_batch([this, client_id, ids = std::vector(account_ids.begin(), account_ids.end())] {
+    writer_.write_record({RecordType::kSessionStart, client_id, std::as_bytes(std::span{ids})});
+    std::ignore = accounts_->start_session(client_id, ids);
+  });
+  return SessionId{session_count_++};
 }
 
 void CheckerShard::on_session_end(SessionId session_id) {
-  check_backlog();
-  writer_.write_record({RecordType::kSessionEnd, to_underlying(session_id)});
-  accounts_->end_session(session_id);
+  close_batch([this, session_id] {
+    writer_.write_record({RecordType::kSessionEnd, to_underlying(session_id)});
+    accounts_->end_session(session_id);
+  });
 }
 
 void CheckerShard::on_withdrawal_request(AccountId account_id, Money amount) {
-  check_backlog();
-  writer_.write_record(
-      {RecordType::kWithdrawalRequest, to_underlying(account_id), to_bytes(amount)});
-  accounts_->get_account({account_id}).on_withdrawal_request(amount);
+  close_batch([this, account_id, amount] {
+    writer_.write_record(
+        {RecordType::kWithdrawalRequest, to_underlying(account_id), to_bytes(amount)});
+    accounts_->get_account({account_id}).on_withdrawal_request(amount);
+  });
 }
 
 void CheckerShard::on_quiescence() {
-  check_backlog();
-  writer_.write_record({RecordType::kQuiescence});
-  accounts_->get_state().is_quiescent = true;
-}
-
-bool CheckerShard::advance_checks() {
-  for (std::size_t count = count_new_log_batches(); count > 0; --count) {
-    queue_log_batch();
-  }
-  const std::size_t entry_count = backlog_.get_entry_count();
-  for (std::size_t count = 0; count * kBacklogDivisor < entry_count; ++count) {
-    check_oldest_entry();
-  }
-  return entry_count > 0;
+  close_batch([this] {
+    writer_.write_record({RecordType::kQuiescence});
+    accounts_->get_state().is_quiescent = true;
+  });
 }
 
 bool CheckerShard::check_log_batch() {
-  const bool has_batch = count_new_log_batches() > 0;
+  const bool has_batch = has_new_log_batch();
   if (has_batch) {
     queue_log_batch();
+  } else if (!backlog_.get_open_batch().get_messages().empty()) {
+    close_batch({});
   }
-  check_backlog();
+  while (!thread_.joinable() && check_oldest_entry()) {
+  }
   return has_batch;
 }
 
 void CheckerShard::queue_log_batch() {
   ++queued_log_batch_count_;
-  close_batch(/*precedes_log_batch=*/true);
-}
-
-void CheckerShard::close_batch(bool precedes_log_batch) {
-  if (backlog_.is_full()) {
-    check_oldest_entry();
-  }
-  backlog_.close_batch(precedes_log_batch);
-}
-
-void CheckerShard::check_backlog() {
-  if (!backlog_.get_open_batch().get_messages().empty()) {
-    close_batch(/*precedes_log_batch=*/false);
-  }
-  while (backlog_.get_entry_count() > 0) {
-    check_oldest_entry();
-  }
-}
-
-void CheckerShard::check_oldest_entry() {
-  const auto& [batch, precedes_log_batch] = backlog_.get_oldest_entry();
-  accounts_->apply_messages(*batch);
-  for (const MessageBatch::Message& message : batch->get_messages()) {
-    writer_.write_record({message.is_report ? RecordType::kReport : RecordType::kRequest,
-                          to_underlying(message.session_id), batch->get_bytes(message)});
-  }
-  if (precedes_log_batch) {
+  close_batch([this] {
     writer_.write_record({RecordType::kBatchApplied});
     accounts_->apply_log_batch(log_queue_.get_oldest_batch());
     log_queue_.remove_oldest_batch();
-    --queued_log_batch_count_;
+  });
+}
+
+void CheckerShard::close_batch(std::function<void()> next_input) {
+  while (backlog_.is_full()) {
+    if (thread_.joinable()) {
+      std::this_thread::yield();
+    } else {
+      check_oldest_entry();
+    }
+  }
+  backlog_.close_batch(std::move(next_input));
+}
+
+bool CheckerShard::check_oldest_entry() {
+  const InputBacklog::Entry* const entry = backlog_.find_oldest_entry();
+  if (entry == nullptr) {
+    return false;
+  }
+  const auto& [batch, next_input] = *entry;
+  accounts_->apply_messages(batch);
+  for (const MessageBatch::Message& message : batch.get_messages()) {
+    writer_.write_record({message.is_report ? RecordType::kReport : RecordType::kRequest,
+                          to_underlying(message.session_id), batch.get_bytes(message)});
+  }
+  if (next_input) {
+    next_input();
   }
   backlog_.remove_oldest_entry();
+  return true;
 }
 
 const CheckResult& CheckerShard::get_result() const { return accounts_->get_state().result; }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <thread>
 
 #include "checker/check_result.h"
 #include "checker/checker_config.h"
@@ -16,12 +17,18 @@ namespace kestrel::history {
 class ShardAccounts;
 
 /// Checks a subset of the accounts. One thread calls it, in the order in which that thread sent and
-/// received the messages. Messages and log batches wait in a bounded backlog, so that the thread
-/// can check them when it has nothing to send. Their order, and so the result, stays the same.
+/// received the messages. Messages and log batches wait in a bounded backlog, which another
+/// thread can check. Their order, and so the result, stays the same.
 class alignas(64) CheckerShard {
  public:
   CheckerShard(const CheckerConfig& config, std::size_t shard_index, LogQueue& log_queue);
   ~CheckerShard();
+
+  /// From then until stop_thread, a thread of lower priority checks the input. Otherwise
+  /// check_log_batch does.
+  void start_thread();
+  /// Waits until the backlog is checked.
+  void stop_thread() { thread_ = {}; }
 
   /// Starts a session whose reports are numbered from 1. A reconnect that resumes a session keeps
   /// its id. `account_ids` is indexed by UserRefIdx. Sessions with equal `client_id` continue each
@@ -32,7 +39,7 @@ class alignas(64) CheckerShard {
   void on_session_end(SessionId session_id);
 
   /// `message` is an OUCH message without its SoupBinTCP header. Report a request, and each resend
-  /// of it, before the next advance_checks that follows its transmission.
+  /// of it, before the next note_log_batches that follows its transmission.
   void on_request(SessionId session_id, Bytes message) {
     queue_message(session_id, /*is_report=*/false, message);
   }
@@ -49,9 +56,12 @@ class alignas(64) CheckerShard {
   /// account must have received every execution.
   void on_quiescence();
 
-  /// Appends the published log batches to the backlog, and checks a small part of it. Returns
-  /// false, after one atomic load, if there is no complete batch.
-  bool advance_checks();
+  /// Appends the published log batches to the backlog. Without any, it is one atomic load.
+  void note_log_batches() {
+    while (has_new_log_batch()) {
+      queue_log_batch();
+    }
+  }
   /// Checks the whole backlog and then the next log batch. Returns false if there is no such batch.
   bool check_log_batch();
 
@@ -65,17 +75,17 @@ class alignas(64) CheckerShard {
     MessageBatch& batch = backlog_.get_open_batch();
     batch.add_message(session_id, is_report, message);
     if (batch.is_full()) {
-      close_batch(/*precedes_log_batch=*/false);
+      close_batch({});
     }
   }
-  [[nodiscard]] std::size_t count_new_log_batches() const {
-    return log_queue_.get_size() - queued_log_batch_count_;
+  [[nodiscard]] bool has_new_log_batch() const {
+    return log_queue_.get_push_count() > queued_log_batch_count_;
   }
   void queue_log_batch();
-  /// If the backlog is full, first checks its oldest entry.
-  void close_batch(bool precedes_log_batch);
-  void check_backlog();
-  void check_oldest_entry();
+  /// Waits while the backlog is full.
+  void close_batch(std::function<void()> next_input);
+  /// Returns false if the backlog is empty.
+  bool check_oldest_entry();
 
   [[nodiscard]] bool is_awaiting_logs() const;
   void finish_checks();
@@ -83,9 +93,10 @@ class alignas(64) CheckerShard {
   std::unique_ptr<ShardAccounts> accounts_;
   InputBacklog backlog_;
   LogQueue& log_queue_;
-  std::size_t queued_log_batch_count_ =
-      0;  // In the backlog. They stay in log_queue_ until checked.
+  std::size_t queued_log_batch_count_ = 0;  // They stay in log_queue_ until they are checked.
+  std::uint32_t session_count_ = 0;
   HistoryWriter writer_;
+  std::jthread thread_;
 };
 
 }  // namespace kestrel::history

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/circular_buffer.hpp>
 #include <boost/container/static_vector.hpp>
-#include <memory>
+#include <boost/lockfree/spsc_queue.hpp>
+#include <deque>
+#include <functional>
 #include <vector>
 
 #include "core/bytes.h"
@@ -64,44 +65,49 @@ class MessageBatch {
   boost::container::static_vector<Message, kCapacity> messages_;
 };
 
-/// The inputs of a shard that have yet to be checked, in the order in which they were observed.
+/// The inputs of a shard that have yet to be checked, in the order in which they were observed. One
+/// thread may append while another removes.
 class InputBacklog {
  public:
   struct Entry {
-    std::unique_ptr<MessageBatch> messages;
-    bool precedes_log_batch = false;
+    MessageBatch messages;
+    std::function<void()> next_input;  // If set, it applies the input that follows the messages.
   };
 
   /// Returns the batch that follows all entries.
-  [[nodiscard]] MessageBatch& get_open_batch() { return *open_batch_; }
+  [[nodiscard]] MessageBatch& get_open_batch() { return open_entry_->messages; }
 
   /// Appends the open batch as an entry, and opens an empty one. The backlog must not be full.
-  void close_batch(bool precedes_log_batch) {
-    KESTREL_ASSERT(!is_full(), "the backlog has {} entries", entries_.size());
-    entries_.push_back({std::move(open_batch_), precedes_log_batch});
-    if (free_batches_.empty()) {
-      free_batches_.push_back(std::make_unique<MessageBatch>());
+  void close_batch(std::function<void()> next_input) {
+    open_entry_->next_input = std::move(next_input);
+    const bool is_queued = entries_.push(open_entry_);
+    KESTREL_ASSERT(is_queued, "the backlog has {} entries", kMaxEntryCount);
+    if (!free_entries_.pop(open_entry_)) {
+      open_entry_ = &storage_.emplace_back();
     }
-    open_batch_ = std::move(free_batches_.back());
-    free_batches_.pop_back();
   }
+  [[nodiscard]] bool is_full() const { return entries_.write_available() == 0; }
 
-  [[nodiscard]] const Entry& get_oldest_entry() const { return entries_.front(); }
+  /// Returns null if there is no entry.
+  [[nodiscard]] const Entry* find_oldest_entry() const {
+    return entries_.read_available() > 0 ? entries_.front() : nullptr;
+  }
 
   void remove_oldest_entry() {
-    free_batches_.emplace_back(std::move(entries_.front().messages))->clear();
-    entries_.pop_front();
+    Entry* const entry = entries_.front();
+    entry->messages.clear();
+    entries_.pop();
+    free_entries_.push(entry);
   }
 
-  [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
-  [[nodiscard]] bool is_full() const { return entries_.full(); }
-
  private:
-  static constexpr std::size_t kMaxEntryCount = 1024;
+  /// About 3 GB, or 12 million orders. A checker that lags less finishes after the run.
+  static constexpr std::size_t kMaxEntryCount = 1 << 19;
 
-  boost::circular_buffer<Entry> entries_{kMaxEntryCount};
-  std::unique_ptr<MessageBatch> open_batch_ = std::make_unique<MessageBatch>();
-  std::vector<std::unique_ptr<MessageBatch>> free_batches_;  // A stack, whose top is still cached.
+  std::deque<Entry> storage_ = std::deque<Entry>(1);
+  Entry* open_entry_ = &storage_.front();
+  boost::lockfree::spsc_queue<Entry*> entries_{kMaxEntryCount};
+  boost::lockfree::spsc_queue<Entry*> free_entries_{kMaxEntryCount + 2};
 };
 
 }  // namespace kestrel::history

@@ -17,7 +17,7 @@ class LogReader;
 ///   auto feeder = LogFeeder::open(deployment, genesis, config);
 ///   Checker checker{config};
 ///   (*feeder)->start_feeding(checker);
-///   ...  // Log in and trade; each load thread calls advance_checks. Join the load threads.
+///   ...  // Log in and trade; each load thread calls note_log_batches. Join the load threads.
 ///   (*feeder)->finish_feeding();
 ///   auto result = checker.finish_checks();
 class LogFeeder {

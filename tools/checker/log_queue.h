@@ -12,7 +12,9 @@ namespace kestrel::history {
 /// The consumer neither locks nor frees memory, so a preempted producer cannot block it.
 class LogQueue {
  public:
-  [[nodiscard]] std::size_t get_size() const { return size_.load(); }
+  /// Called by the producer.
+  [[nodiscard]] std::size_t get_size() const { return push_count_ - remove_count_; }
+  [[nodiscard]] std::size_t get_push_count() const { return push_count_; }
 
   /// Called by the producer.
   void push_batch(const LogBatch& batch) {
@@ -20,14 +22,14 @@ class LogQueue {
     node.batch = batch;
     linked_nodes_.back()->next = &node;
     linked_nodes_.push_back(&node);
-    ++size_;
+    ++push_count_;
   }
 
   // Called by the consumer, if the queue is not empty.
   [[nodiscard]] const LogBatch& get_oldest_batch() const { return consumed_node_->next->batch; }
   void remove_oldest_batch() {
     consumed_node_ = consumed_node_->next;
-    --size_;
+    ++remove_count_;
   }
 
  private:
@@ -52,7 +54,8 @@ class LogQueue {
   std::deque<Node> nodes_ = std::deque<Node>(1);
   std::deque<Node*> linked_nodes_{&nodes_.front()};  // Ends with consumed_node_ and all after it.
   std::vector<Node*> free_nodes_;
-  alignas(64) std::atomic<std::size_t> size_{0};
+  alignas(64) std::atomic<std::size_t> push_count_{0};
+  alignas(64) std::atomic<std::size_t> remove_count_{0};
   const Node* consumed_node_ = &nodes_.front();  // Precedes the oldest batch.
 };
 

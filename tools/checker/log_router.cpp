@@ -10,7 +10,7 @@ namespace {
 
 // A load thread applies a whole batch between two sends, so batches are small.
 constexpr std::size_t kBatchRecordsPerShard = 128;
-constexpr std::size_t kMaxQueuedBatchCount = 1024;
+constexpr std::size_t kMaxQueuedBatchCount = 32'768;
 
 EngineRecord make_order_record(EngineRecordType type, EngineId engine_id, GatewayId gateway_id,
                                const auto& request) {

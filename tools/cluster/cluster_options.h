@@ -30,7 +30,8 @@ struct ClusterOptions {
   /// For callers that generate their own reference data.
   std::vector<GenesisAccount> accounts;
   std::vector<Instrument> instruments;
-  bool is_benchmark = false;  // Then the accounts of `accounts_path` are test data too.
+  bool has_ring_clients = false;  // Clients use shared memory, which changes the best layout.
+  bool is_benchmark = false;      // Then the accounts of `accounts_path` are test data too.
 
   /// Only test accounts get broker logins, each of which spans unrelated accounts.
   [[nodiscard]] bool has_test_accounts() const { return is_benchmark || accounts_path.empty(); }

@@ -65,6 +65,32 @@ void assign_shared_cpus(Deployment& deployment, Cpus cpus) {
   distribute_nodes(select_nodes(deployment, Role::kGateway), cpus);
 }
 
+// An order on rings waits for a gateway, a leader (replica 0) and a responder (replica 1). If they
+// cannot all have a CPU, the responders keep theirs, because they have the most work for each
+// order.
+void assign_ring_cpus(Deployment& deployment, Cpus cpus) {
+  const std::size_t total_count = cpus.size();
+  deployment.background_cpus = take_background_cpus(cpus, total_count / 8);
+  const Cpus load_cpus = take_cpus(cpus, total_count * 5 / 32);
+  deployment.load_generator_cpus.assign(load_cpus.begin(), load_cpus.end());
+  distribute_nodes(select_nodes(deployment, Role::kSequencer, 0), take_cpus(cpus, 1));
+  const Cpus batching_cpus = take_cpus(cpus, total_count / 16);
+  distribute_nodes(select_nodes(deployment, Role::kEngine, 2), batching_cpus);
+  distribute_nodes(select_nodes(deployment, Role::kSequencer, 1), batching_cpus);
+  distribute_nodes(select_nodes(deployment, Role::kSequencer, 2), batching_cpus, 1);
+
+  const Nodes gateways = select_nodes(deployment, Role::kGateway);
+  const std::size_t engine_count = deployment.count_nodes(Role::kEngine) / kReplicaCount;
+  const bool has_cpu_for_each = gateways.size() + 2 * engine_count <= cpus.size();
+  const std::size_t responder_count =
+      has_cpu_for_each ? engine_count : std::min(engine_count, cpus.size() * 2 / 5);
+  distribute_nodes(select_nodes(deployment, Role::kEngine, 1), take_cpus(cpus, responder_count));
+  distribute_nodes(select_nodes(deployment, Role::kEngine, 0),
+                   take_cpus(cpus, has_cpu_for_each ? engine_count : responder_count / 2));
+  distribute_nodes(gateways, take_cpus(cpus, std::min(gateways.size(), cpus.size())));
+  std::ranges::copy(cpus, std::back_inserter(deployment.load_generator_cpus));
+}
+
 void choose_idle_modes(Deployment& deployment) {
   for (NodeConfig& node : deployment.nodes) {
     if (node.cpu) {
@@ -76,7 +102,7 @@ void choose_idle_modes(Deployment& deployment) {
 
 }  // namespace
 
-bool assign_cpus(Deployment& deployment, Cpus cpus) {
+bool assign_cpus(Deployment& deployment, Cpus cpus, bool has_ring_clients) {
   constexpr std::size_t kMinCpuCount = 8;
   constexpr std::size_t kMaxNodesPerCpu = 3;
   const std::size_t dedicated_count = deployment.count_nodes(Role::kGateway) +
@@ -85,6 +111,11 @@ bool assign_cpus(Deployment& deployment, Cpus cpus) {
   const std::size_t node_cpu_count = std::min(dedicated_count, cpus.size() * 22 / 32);
   if (cpus.size() < kMinCpuCount || dedicated_count > kMaxNodesPerCpu * node_cpu_count) {
     return false;
+  }
+  if (has_ring_clients) {
+    assign_ring_cpus(deployment, cpus);
+    choose_idle_modes(deployment);
+    return true;
   }
   deployment.background_cpus = take_background_cpus(cpus, (cpus.size() - node_cpu_count) * 3 / 11);
   const auto assign =

@@ -48,6 +48,8 @@ class ClientSocket final : public ClientTransport {
   /// connection ended. `buffer` has at least 4,096 bytes.
   [[nodiscard]] Result<Bytes> read(MutableBytes buffer);
 
+  /// Returns the socket, or -1 between connections.
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   /// Returns whether a ring holds input. It makes no system call.
   [[nodiscard]] bool has_ring_input() const { return rings_ && rings_->has_input(); }
 
