@@ -75,7 +75,8 @@ pending instead, and each report repeats the Cancel with the corrected quantity 
 OUCH's Mass Cancel is one message, but its answer shows receipt only, and it does not survive a restart of the
 adapter. So the adapter stores the request in one row, and marks and cancels the orders in slices. They are then
 pending cancels like any other. With that alone, 200,000 orders took 11 s until the last report, and their cancels
-left at the database's pace. The adapter now sends the OUCH message first as well, so the book clears at once.
+left at the database's pace. The adapter now sends the OUCH message first as well, so the book clears at once;
+the last report then took 8 s, in one run on a busy machine.
 
 ## Stalls
 

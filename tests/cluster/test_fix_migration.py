@@ -4,7 +4,7 @@ import contextlib
 import shutil
 
 from support.fix import Adapter, log_on, make_status_request
-from support.session import SYMBOLS, open_session
+from support.session import open_session
 from test_stored_data import FIXTURE_DIRECTORY, stored_cluster  # noqa: F401
 
 
@@ -15,7 +15,7 @@ def test_stored_session_and_order_continue(stored_cluster):  # noqa: F811
         connection.expect_message(ExecType="F", ClOrdID="resting", PossDupFlag="Y")
         connection.send_message(make_status_request("resting"))
         connection.expect_message(ExecType="I", LeavesQty=7)
-        open_session(stored_cluster, 9).execute_order(7, side="S", symbol=SYMBOLS[4])
+        open_session(stored_cluster, 9).execute_order(7, side="S", symbol="SYM004")
         connection.expect_message(ExecType="F", OrderID=1, CumQty=10, OrdStatus=2)
         assert connection.enter_order("new")["OrderID"] == "U00005-2"
 
