@@ -15,7 +15,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} has been unhealthy for a minute"
+          summary: "{{ $labels.node }} on {{ $labels.host }} has been unhealthy for a minute"
       - alert: KestrelNodeReceivesNothing
         expr: increase(kestrel_loop_batches_total[30s]) == 0
         labels: {severity: critical}
@@ -26,7 +26,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.node }} is {{ $labels.state }}"
+          summary: "{{ $labels.node }} on {{ $labels.host }} is {{ $labels.state }}"
       - alert: KestrelGroupHasNoLeader
         expr: >-
           count by (group) (kestrel:replica_state)
@@ -46,6 +46,31 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} had over 5 view changes in 5 minutes"
+      # One series for each broken link, with the hosts of both ends. A peer that is down has none.
+      - record: kestrel:broken_link
+        expr: >-
+          (max by (node, host, peer) (kestrel_channel_link_down) > 0)
+          * on (peer) group_left (peer_host)
+          max by (peer, peer_host) (label_replace(
+            label_replace(kestrel_state, "peer", "$1", "node", "(.+)"), "peer_host", "$1", "host", "(.+)"))
+      - alert: KestrelLinkBroken
+        expr: kestrel:broken_link
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            the link between {{ $labels.node }} on {{ $labels.host }} and {{ $labels.peer }} on
+            {{ $labels.peer_host }} is broken
+      - alert: KestrelHostLosesLinks
+        expr: >-
+          count by (host) (count by (host, peer_host) (kestrel:broken_link)
+            or count by (host, peer_host) (label_replace(label_replace(label_replace(kestrel:broken_link,
+              "own_host", "$1", "host", "(.+)"), "host", "$1", "peer_host", "(.+)"),
+              "peer_host", "$1", "own_host", "(.+)"))) > 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.host }} has broken links with {{ $value }} hosts"
       - alert: KestrelFixSessionWithoutGateway
         expr: kestrel_fix_unready_sessions > 0
         for: 15s
@@ -111,7 +136,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} writes faster than its disk syncs"
+          summary: "{{ $labels.node }} on {{ $labels.host }} writes faster than its disk syncs"
       - alert: KestrelReceiveDrops
         expr: increase(kestrel_udp_receive_drops_total[1m]) > 0
         for: 2m

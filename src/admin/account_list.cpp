@@ -69,9 +69,11 @@ Json describe_rows(const std::vector<AccountRow>& rows, const LedgerCopy& copy) 
                         {"kill_pending", bool{row.ledger->is_kill_pending}},
                         {"gateway", describe_gateway(row.ledger->owner)}});
   }
-  return {{"account_count", copy.ledgers.size()},
-          {"killed_count", std::ranges::count_if(copy.ledgers, &AccountLedger::is_kill_confirmed)},
-          {"accounts", std::move(accounts)}};
+  return {
+      {"account_count", copy.ledgers.size()},
+      {"killed_count", std::ranges::count_if(copy.ledgers, &AccountLedger::is_kill_confirmed)},
+      {"kill_pending_count", std::ranges::count_if(copy.ledgers, &AccountLedger::is_kill_pending)},
+      {"accounts", std::move(accounts)}};
 }
 
 }  // namespace
@@ -82,9 +84,11 @@ ApiResult<Json> list_accounts(Call& call) {
   std::vector<AccountRow> rows = make_rows(*copy);
   const auto after = call.find_value<AccountId>("after");
   const auto is_killed = call.find_value<bool>("killed");
+  const auto is_kill_pending = call.find_value<bool>("kill_pending");
   std::erase_if(rows, [&](const AccountRow& row) {
     return (after && row.ledger->account_id <= *after) ||
-           (is_killed && row.ledger->is_kill_confirmed() != *is_killed);
+           (is_killed && row.ledger->is_kill_confirmed() != *is_killed) ||
+           (is_kill_pending && row.ledger->is_kill_pending != *is_kill_pending);
   });
   truncate_rows(rows, call.find_value<std::uint32_t>("limit").value_or(UINT32_MAX),
                 [](const AccountRow& row) { return row.ledger->account_id; });

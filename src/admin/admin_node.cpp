@@ -76,11 +76,12 @@ void AdminNode::on_poll(ClockReading now) {
   }
 }
 
-void AdminNode::complete_request(const AdminReply& reply) {
+void AdminNode::complete_request(AdminReply reply) {
   unconfirmed_replies_.erase(reply.request_id);
   refusal_count_.add(reply.status == RequestStatus::kOk ? 0 : 1);
   while (const auto entry = pending_requests_.extract(reply.request_id)) {
     entry.mapped().on_reply(reply);
+    reply.is_duplicate = true;  // The audit record shows one attempt as applied.
   }
 }
 

@@ -42,7 +42,7 @@ class AdminNode final : public Node {
     ReplyHandler on_reply;
   };
 
-  void complete_request(const AdminReply& reply);
+  void complete_request(AdminReply reply);
   void fail_pending_requests();
 
   std::uint8_t engine_count_;

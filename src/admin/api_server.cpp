@@ -108,6 +108,17 @@ void add_outcome(Json& record, const ApiResult<Json>& result) {
   }
 }
 
+Json add_late_outcome(Json record, const AdminReply& reply) {
+  record["error"] = nullptr;
+  if (reply.status == RequestStatus::kOk) {
+    add_outcome(record,
+                Json{{"duplicate", bool{reply.is_duplicate}}, {"sequence", reply.sequence}});
+  } else {
+    add_outcome(record, make_api_error(kInvalidArgument, "{}", describe_status(reply.status)));
+  }
+  return record;
+}
+
 ApiError make_audit_error(const Error& cause) {
   return {kUnavailable, "cannot record the action: " + cause.message};
 }
@@ -182,11 +193,12 @@ template <typename Value>
 ApiResult<Value> ApiServer::call_handler(const Endpoint& endpoint,
                                          ApiResult<Value> (*handler)(Call&),
                                          const ApiResult<Json>& values,
-                                         const ReceivedRequest& request) {
+                                         const ReceivedRequest& request,
+                                         std::shared_ptr<LateReply> late_reply) {
   KESTREL_RETURN_IF_ERROR(values);
   auto arguments = Arguments::parse(endpoint.parameters, *values);
   KESTREL_RETURN_IF_ERROR(arguments);
-  Call call{std::move(*arguments), request, cluster_, audit_};
+  Call call{std::move(*arguments), request, cluster_, audit_, std::move(late_reply)};
   return handler(call);
 }
 
@@ -216,11 +228,17 @@ HttpResponse ApiServer::serve_action(const Endpoint& endpoint, const ReceivedReq
   const auto attempt_status =
       audit_.wait_for_local_copy(audit_.append_record(number, record), timeout);
   const auto handler = std::get<Endpoint::JsonHandler>(endpoint.handler);
+  const auto late_reply = std::make_shared<LateReply>();
   ApiResult<Json> result = attempt_status || is_kill_switch
-                               ? call_handler(endpoint, handler, values, request)
+                               ? call_handler(endpoint, handler, values, request, late_reply)
                                : tl::unexpected{make_audit_error(attempt_status.error())};
   add_outcome(record, result);
   const auto copies = audit_.wait_for_copies(audit_.append_record(number, record), timeout);
+  if (record["outcome"] == "unknown") {
+    late_reply->set_handler([this, number, record](const AdminReply& reply) {
+      audit_.append_record(number, add_late_outcome(record, reply));
+    });
+  }
   if (copies.count == 1) {
     spdlog::warn("only one disk has {}: {}", format_json(record), copies.error_message);
   } else if (copies.count == 0) {

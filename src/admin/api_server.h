@@ -23,7 +23,8 @@ class ApiServer {
   void record_unauthorized_action(const Endpoint& endpoint, const ReceivedRequest& request);
   template <typename Value>
   ApiResult<Value> call_handler(const Endpoint& endpoint, ApiResult<Value> (*handler)(Call&),
-                                const ApiResult<Json>& values, const ReceivedRequest& request);
+                                const ApiResult<Json>& values, const ReceivedRequest& request,
+                                std::shared_ptr<LateReply> late_reply = {});
 
   ClusterAccess& cluster_;
   AuditMirror& audit_;

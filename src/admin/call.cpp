@@ -47,7 +47,7 @@ ApiResult<Json> Call::submit_batch(std::span<const AdminRequest> batch,
                           format_subject(kMaxAdminBatchSize), kMaxAdminBatchSize);
   }
   const auto request_id = get_value<std::string>("request_id");
-  const auto reply = cluster_.submit_batch(make_request_key(request_id), batch);
+  const auto reply = cluster_.submit_batch(make_request_key(request_id), batch, late_reply_);
   KESTREL_RETURN_IF_ERROR(reply);
   if (reply->status != RequestStatus::kOk) {
     return make_api_error(get_error_kind(reply->status), "{}: {}{}",

@@ -15,8 +15,12 @@ class Call : public Arguments {
   using SubjectFormatter = std::function<std::string(std::size_t index)>;
 
   Call(Arguments arguments, const ReceivedRequest& request, ClusterAccess& cluster,
-       AuditMirror& audit)
-      : Arguments{std::move(arguments)}, request_{request}, cluster_{cluster}, audit_{audit} {}
+       AuditMirror& audit, std::shared_ptr<LateReply> late_reply)
+      : Arguments{std::move(arguments)},
+        request_{request},
+        cluster_{cluster},
+        audit_{audit},
+        late_reply_{std::move(late_reply)} {}
 
   [[nodiscard]] AccountId get_account_id() const { return get_value<AccountId>("account_id"); }
   [[nodiscard]] std::string_view get_body() const { return request_.body; }
@@ -63,6 +67,7 @@ class Call : public Arguments {
   const ReceivedRequest& request_;
   ClusterAccess& cluster_;
   AuditMirror& audit_;
+  std::shared_ptr<LateReply> late_reply_;  // Null for a query.
   std::shared_ptr<ClusterReader> reader_;
 };
 

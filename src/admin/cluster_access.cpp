@@ -61,15 +61,20 @@ ApiResult<std::shared_ptr<ClusterReader>> ClusterAccess::acquire_reader() {
 }
 
 ApiResult<AdminReply> ClusterAccess::submit_batch(const RequestKey& key,
-                                                  std::span<const AdminRequest> batch) {
+                                                  std::span<const AdminRequest> batch,
+                                                  const std::shared_ptr<LateReply>& late_reply) {
   constexpr Duration kRetryInterval = 20ms;
   const MonotonicTime deadline = read_clocks().monotonic + kSubmitTimeout;
   while (read_clocks().monotonic < deadline) {
     const auto promise = std::make_shared<std::promise<AdminReply>>();
     std::future<AdminReply> future = promise->get_future();
     const bool is_submitted = loop_.execute_task([&] {
-      node_.submit_batch(key, batch,
-                         [promise](const AdminReply& reply) { promise->set_value(reply); });
+      node_.submit_batch(key, batch, [promise, late_reply](const AdminReply& reply) {
+        promise->set_value(reply);
+        if (reply.status != RequestStatus::kUnavailable) {
+          late_reply->set_reply(reply);
+        }
+      });
     });
     if (!is_submitted || future.wait_until(deadline) != std::future_status::ready) {
       break;

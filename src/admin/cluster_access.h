@@ -4,6 +4,7 @@
 
 #include "admin/admin_node.h"
 #include "admin/cluster_reader.h"
+#include "admin/late_reply.h"
 #include "stream/reference_data.h"
 
 namespace kestrel {
@@ -24,9 +25,11 @@ class ClusterAccess {
   /// The reader returns to a pool when the pointer is released.
   [[nodiscard]] ApiResult<std::shared_ptr<ClusterReader>> acquire_reader();
 
-  /// Returns the sequencer's final reply. Retries while the status is kUnavailable.
+  /// Returns the sequencer's final reply. Retries while the status is kUnavailable. `late_reply`
+  /// gets it too, also after the timeout.
   [[nodiscard]] ApiResult<AdminReply> submit_batch(const RequestKey& key,
-                                                   std::span<const AdminRequest> batch);
+                                                   std::span<const AdminRequest> batch,
+                                                   const std::shared_ptr<LateReply>& late_reply);
 
   /// Calls `visit` with reference data that reflects at least `min_sequence`.
   [[nodiscard]] ApiResult<> visit_reference_data(

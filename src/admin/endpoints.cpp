@@ -79,6 +79,7 @@ std::vector<Endpoint> make_account_endpoints() {
        list_accounts,
        {{"after", AccountId{}, "Only ids above this one"},
         {"killed", false, "Only accounts with this kill switch state"},
+        {"kill_pending", false, "true: only accounts whose kill an engine has yet to confirm"},
         {"limit", std::uint32_t{}, "Maximum row count (default: all)"}}},
       {"top", "List the accounts nearest their limit", kQuery, list_top_accounts, {limit}},
   };

@@ -4,7 +4,9 @@
 #include <limits>
 
 #include "cli/operation_commands.h"
+#include "cluster/applied_config.h"
 #include "cluster/init.h"
+#include "cluster/node_actions.h"
 #include "cluster/profile.h"
 #include "cluster/status_report.h"
 #include "config/credentials.h"
@@ -47,45 +49,102 @@ void add_init_command(CLI::App& parent) {
   set_action(command, [directory, options] { return run_init(*directory, *options); });
 }
 
+/// The options of the commands that act on an existing cluster directory.
+struct ControlOptions {
+  std::string directory;
+  LaunchOptions launch;
+};
+
+CLI::App& add_directory_command(CLI::App& parent, const std::string& name,
+                                const std::string& description,
+                                std::function<Result<>(const ControlOptions&)> action) {
+  auto& command = *parent.add_subcommand(name, description);
+  const auto options = std::make_shared<ControlOptions>();
+  command.add_option("DIR", options->directory, "Cluster directory, or its cluster.toml")
+      ->required();
+  command.add_option("--host", options->launch.host,
+                     "Host name; default: by this machine's addresses");
+  set_action(command, [options, action = std::move(action)] { return action(*options); });
+  return command;
+}
+
+using LayoutAction =
+    std::function<Result<>(const LocalCluster&, const std::optional<Error>& config_error)>;
+
+/// As add_control_command, for an action that must also work while the config is invalid.
+CLI::App& add_layout_command(CLI::App& parent, const std::string& name,
+                             const std::string& description, const LayoutAction& action) {
+  return add_directory_command(
+      parent, name, description, [action](const ControlOptions& options) -> Result<> {
+        const auto layout = load_usable_layout(options.directory);
+        KESTREL_RETURN_IF_ERROR(layout);
+        if (layout->config_error) {
+          fmt::print(stderr, "warning: {}\nUsing {} instead.\n", layout->config_error->message,
+                     layout->deployment.config_path.string());
+        }
+        const auto cluster = LocalCluster::open(layout->deployment, options.launch);
+        KESTREL_RETURN_IF_ERROR(cluster);
+        return action(*cluster, layout->config_error);
+      });
+}
+
+Result<> run_up(const LocalCluster& cluster, std::span<const std::string> names, Duration timeout) {
+  const auto node_ids = select_nodes(cluster, names);
+  KESTREL_RETURN_IF_ERROR(node_ids);
+  record_applied_config(cluster);
+  KESTREL_RETURN_IF_ERROR(cluster.start_nodes(*node_ids));
+  if (timeout > 0s) {
+    KESTREL_RETURN_IF_ERROR(cluster.wait_until_healthy(*node_ids, timeout));
+    fmt::print("{} nodes on this host are healthy.\n", node_ids->size());
+  }
+  return {};
+}
+
 void add_up_command(CLI::App& parent) {
   const auto timeout_seconds = std::make_shared<int>(60);
-  const auto start_nodes = [timeout_seconds](const LocalCluster& cluster) -> Result<> {
-    if (*timeout_seconds == 0) {
-      return cluster.start_missing_nodes();
-    }
-    KESTREL_RETURN_IF_ERROR(cluster.start_all(*timeout_seconds * 1s));
-    fmt::print("{} nodes on this host are healthy.\n", cluster.get_local_nodes().size());
-    if (const auto upgraded = upgrade_genesis(cluster.get_deployment()); !upgraded) {
-      fmt::print(stderr,
-                 "warning: engines cannot be added until the genesis file is upgraded: {}\n",
-                 upgraded.error().message);
-    }
-    return {};
-  };
-  add_control_command(parent, "up", "Start this host's missing nodes", start_nodes)
-      .add_option("--timeout", *timeout_seconds, "Seconds to wait for health; 0 does not wait")
+  const auto names = std::make_shared<std::vector<std::string>>();
+  auto& command = add_control_command(
+      parent, "up", "Start this host's missing nodes",
+      [=](const LocalCluster& cluster) { return run_up(cluster, *names, *timeout_seconds * 1s); });
+  command.add_option("NODE", *names, "Default: all of this host");
+  command.add_option("--timeout", *timeout_seconds, "Seconds to wait for health; 0 does not wait")
       ->check(CLI::Range(0, 86'400))
       ->capture_default_str();
 }
 
 void add_status_command(CLI::App& parent) {
   const auto is_json = std::make_shared<bool>();
-  const auto print_status = [is_json](const LocalCluster& cluster) -> Result<> {
-    const auto format_status = *is_json ? format_status_json : format_status_table;
-    fmt::print("{}", format_status(cluster.get_deployment(), cluster.fetch_statuses()));
-    return {};
+  const auto print_status = [is_json](const LocalCluster& cluster,
+                                      const std::optional<Error>& config_error) {
+    const Deployment& deployment = cluster.get_deployment();
+    const std::vector<NodeStatus> statuses = cluster.fetch_statuses();
+    fmt::print("{}", *is_json ? format_status_json(deployment, statuses, config_error)
+                              : format_status_table(deployment, statuses));
+    return Result<>{};
   };
-  add_control_command(parent, "status", "Show the state of every node", print_status)
+  add_layout_command(parent, "status", "Show the state of every node", print_status)
       .add_flag("--json", *is_json, "Print one JSON object");
+}
+
+Result<> run_down(const LocalCluster& cluster, std::span<const std::string> names, bool is_forced) {
+  if (names.empty()) {
+    return is_forced ? cluster.kill_all() : cluster.stop_all();
+  }
+  return select_nodes(cluster, names).and_then([&](const std::vector<NodeId>& node_ids) {
+    return stop_named_nodes(cluster, node_ids, is_forced);
+  });
 }
 
 void add_down_command(CLI::App& parent) {
   const auto is_forced = std::make_shared<bool>();
-  const auto stop_nodes = [is_forced](const LocalCluster& cluster) {
-    return *is_forced ? cluster.kill_all() : cluster.stop_all();
-  };
-  add_control_command(parent, "down", "Stop this host's nodes", stop_nodes)
-      .add_flag("--force", *is_forced, "Use SIGKILL; replicas treat this as a power loss");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  auto& command = add_layout_command(parent, "down", "Stop this host's nodes",
+                                     [=](const LocalCluster& cluster, const auto&) {
+                                       return run_down(cluster, *names, *is_forced);
+                                     });
+  command.add_option("NODE", *names, "Default: all of this host");
+  command.add_flag("--force", *is_forced,
+                   "Use SIGKILL. Without NODE, replicas treat it as a power loss");
 }
 
 /// The process behind LaunchOptions::stop_with_parent. Hidden from --help.
@@ -108,17 +167,21 @@ void add_watchdog_command(CLI::App& parent) {
 
 CLI::App& add_control_command(CLI::App& parent, const std::string& name,
                               const std::string& description, ClusterAction action) {
-  auto& command = *parent.add_subcommand(name, description);
-  const auto directory = std::make_shared<std::string>();
-  const auto options = std::make_shared<LaunchOptions>();
-  command.add_option("DIR", *directory, "Cluster directory, or its cluster.toml")->required();
-  command.add_option("--host", options->host, "Host name; default: by this machine's addresses");
-  set_action(command, [directory, options, action = std::move(action)]() -> Result<> {
-    auto deployment = load_deployment(*directory);
-    KESTREL_RETURN_IF_ERROR(deployment);
-    return LocalCluster::open(std::move(*deployment), *options).and_then(action);
-  });
-  return command;
+  return add_directory_command(
+      parent, name, description, [action = std::move(action)](const ControlOptions& options) {
+        return load_deployment(options.directory)
+            .and_then([&](Deployment deployment) {
+              return LocalCluster::open(std::move(deployment), options.launch);
+            })
+            .and_then(action);
+      });
+}
+
+// A full disk must not keep nodes from starting.
+void record_applied_config(const LocalCluster& cluster) {
+  if (const auto result = save_applied_config(cluster.get_deployment()); !result) {
+    fmt::print(stderr, "warning: {}\n", result.error().message);
+  }
 }
 
 void add_cluster_options(CLI::App& command, ClusterOptions& options) {

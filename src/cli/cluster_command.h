@@ -12,6 +12,9 @@ using ClusterAction = std::function<Result<>(const LocalCluster&)>;
 CLI::App& add_control_command(CLI::App& parent, const std::string& name,
                               const std::string& description, ClusterAction action);
 
+/// Calls save_applied_config, and prints its error as a warning.
+void record_applied_config(const LocalCluster& cluster);
+
 /// Adds `kestrel cluster` and its subcommands.
 void add_cluster_command(CLI::App& app);
 

@@ -35,7 +35,7 @@ Result<> save_layout(const Deployment& deployment) {
 
 Result<> run_add_gateway(const LocalCluster& cluster, const Options& options) {
   Deployment deployment = cluster.get_deployment();
-  KESTREL_RETURN_IF_ERROR(add_gateway(deployment, options.host_entry));
+  KESTREL_RETURN_IF_ERROR(add_node(deployment, Role::kGateway, options.host_entry));
   KESTREL_RETURN_IF_ERROR(save_layout(deployment));
   const NodeConfig& gateway = deployment.nodes.back();
   fmt::print("{} will take clients on {}:{}.\n", format_node_name(gateway.id),
@@ -43,14 +43,26 @@ Result<> run_add_gateway(const LocalCluster& cluster, const Options& options) {
   return {};
 }
 
+Result<> run_add_admin(const LocalCluster& cluster, const Options& options) {
+  Deployment deployment = cluster.get_deployment();
+  KESTREL_RETURN_IF_ERROR(add_node(deployment, Role::kAdmin, options.host_entry));
+  return save_layout(deployment);
+}
+
+Result<> run_reload(const LocalCluster& cluster) {
+  record_applied_config(cluster);
+  return reload_nodes(cluster);
+}
+
 Result<> run_move(const LocalCluster& cluster, const Options& options) {
   Deployment deployment = cluster.get_deployment();
   KESTREL_RETURN_IF_ERROR(move_nodes(deployment, options.name, options.host_entry));
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
-  // A moved replica starts with an empty disk, and three empty disks would form a new group.
   for (const NodeConfig& node : cluster.get_deployment().nodes) {
-    if (is_replicated(node.id.role) && deployment.find_node(node.id)->host != node.host) {
-      KESTREL_RETURN_IF_ERROR(wait_for_redundancy(cluster.get_deployment(), node.id, 0s));
+    const bool is_exempt = options.accepts_data_loss && !is_replicated(node.id.role);
+    if (deployment.find_node(node.id)->host != node.host && !is_exempt) {
+      KESTREL_RETURN_IF_ERROR(
+          check_data_outlives_move(cluster.get_deployment(), deployment, node.id));
     }
   }
   return save_layout(deployment);
@@ -64,19 +76,12 @@ Result<> run_drain(const LocalCluster& cluster, const Options& options) {
   });
 }
 
-Result<std::vector<NodeId>> select_nodes(const LocalCluster& cluster, const Options& options) {
-  std::vector<NodeId> node_ids;
-  for (const std::string& name : options.node_names) {
-    const auto node_id = resolve_node_name(cluster.get_deployment(), name);
-    KESTREL_RETURN_IF_ERROR(node_id);
-    node_ids.push_back(*node_id);
-  }
-  return node_ids.empty() ? cluster.get_local_nodes() : node_ids;
-}
-
 Result<> run_restart(const LocalCluster& cluster, const Options& options) {
-  const auto node_ids = select_nodes(cluster, options);
+  const auto node_ids = select_nodes(cluster, options.node_names);
   KESTREL_RETURN_IF_ERROR(node_ids);
+  if (!options.is_check_only) {
+    record_applied_config(cluster);
+  }
   const Duration timeout = options.timeout_seconds * 1s;
   for (const NodeId node_id : *node_ids) {
     KESTREL_RETURN_IF_ERROR(options.is_check_only
@@ -147,13 +152,17 @@ void add_operation_commands(CLI::App& parent) {
   add_command("add-gateway", "Add a gateway to the config", run_add_gateway)
       ->add_option("--on", options->host_entry, kHostDescription)
       ->required();
+  add_command("add-admin", "Add an admin node to the config", run_add_admin)
+      ->add_option("--on", options->host_entry, kHostDescription)
+      ->required();
 
   auto* move = add_command("move", "Assign nodes to another host in the config", run_move);
   move->add_option("NAME", options->name, "A node, or a host for all its nodes")->required();
   move->add_option("--to", options->host_entry, kHostDescription)->required();
+  move->add_flag("--accept-data-loss", options->accepts_data_loss,
+                 "Move an account service or admin node also if no copy of its data stays");
 
-  add_control_command(parent, "reload", "Apply changed addresses to this host's nodes",
-                      reload_nodes);
+  add_control_command(parent, "reload", "Apply changed addresses to this host's nodes", run_reload);
 
   auto* drain = add_command("drain", "Move a gateway's clients to other gateways", run_drain);
   drain->add_option("GATEWAY", options->name, "Such as gateway-3, on any host")->required();

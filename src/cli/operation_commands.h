@@ -4,7 +4,7 @@
 
 namespace kestrel {
 
-/// Adds add-gateway, move, reload, drain, restart and new-generation to `kestrel cluster`.
+/// Adds the subcommands of `kestrel cluster` that change an existing cluster.
 void add_operation_commands(CLI::App& parent);
 
 }  // namespace kestrel

@@ -82,6 +82,12 @@ struct Deployment {
 /// Returns "udp" or "shm".
 [[nodiscard]] const char* get_transport_name(TransportKind transport);
 
+/// Returns the absolute path of the config file that `path` is or contains.
+[[nodiscard]] std::filesystem::path resolve_config_path(const std::filesystem::path& path);
+
+/// As load_deployment, but leaves the secrets unset.
+[[nodiscard]] Result<Deployment> load_layout(const std::filesystem::path& path);
+
 /// Reads and validates a config file and its secrets. `path` may also name the directory that
 /// contains cluster.toml.
 [[nodiscard]] Result<Deployment> load_deployment(const std::filesystem::path& path);

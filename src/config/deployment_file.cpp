@@ -111,17 +111,27 @@ std::string format_config(Deployment& deployment) {
 
 }  // namespace
 
-Result<Deployment> load_deployment(const fs::path& path) {
+fs::path resolve_config_path(const fs::path& path) {
+  std::error_code ignored_error;  // Reading the file reports the cause.
+  return fs::absolute(fs::is_directory(path, ignored_error) ? path / kConfigFileName : path,
+                      ignored_error);
+}
+
+Result<Deployment> load_layout(const fs::path& path) {
   Deployment deployment;
-  std::error_code ignored_error;
-  const auto config_path = fs::is_directory(path, ignored_error) ? path / kConfigFileName : path;
-  deployment.config_path = fs::absolute(config_path, ignored_error);
+  deployment.config_path = resolve_config_path(path);
   KESTREL_RETURN_IF_ERROR(read_config(deployment));
   fill_derived_values(deployment);
   if (const auto result = validate_deployment(deployment); !result) {
     return make_error("{}: {}", deployment.config_path.string(), result.error().message);
   }
-  KESTREL_RETURN_IF_ERROR(read_secrets(deployment));
+  return deployment;
+}
+
+Result<Deployment> load_deployment(const fs::path& path) {
+  auto deployment = load_layout(path);
+  KESTREL_RETURN_IF_ERROR(deployment);
+  KESTREL_RETURN_IF_ERROR(read_secrets(*deployment));
   return deployment;
 }
 

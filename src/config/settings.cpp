@@ -11,23 +11,6 @@ constexpr std::int64_t kMaxBytes = std::int64_t{1} << 50;
 constexpr std::int64_t kMaxBufferBytes = std::int64_t{1} << 31;
 constexpr std::int64_t kMaxEventCount = 1'000'000'000;
 
-/// The inverse of format_node_name, for the roles that a config may contain.
-std::optional<NodeId> parse_configured_name(const std::string& name) {
-  unsigned first = 0;
-  unsigned second = 0;
-  std::sscanf(name.c_str(), "%*[a-z-]%4u-%1u", &first, &second);
-  const auto index = static_cast<std::uint16_t>(first);
-  for (const NodeId node_id :
-       {NodeId{Role::kGateway, 0, index},
-        NodeId{Role::kEngine, static_cast<std::uint8_t>(second), index}, make_sequencer_node(index),
-        NodeId{Role::kAccountService, 0, index}, NodeId{Role::kAdmin, 0, index}}) {
-    if (node_id.replica_index < kReplicaCount && format_node_name(node_id) == name) {
-      return node_id;
-    }
-  }
-  return std::nullopt;
-}
-
 Setting bind_node_name(NodeId& node_id) {
   return {"name", [&node_id] { return SettingValue{format_node_name(node_id)}; },
           [&node_id](const SettingValue& value) -> Result<> {
@@ -56,6 +39,22 @@ Result<> assign_to_nodes(Deployment& deployment, std::string_view prefix, std::s
 }
 
 }  // namespace
+
+std::optional<NodeId> parse_configured_name(const std::string& name) {
+  unsigned first = 0;
+  unsigned second = 0;
+  std::sscanf(name.c_str(), "%*[a-z-]%4u-%1u", &first, &second);
+  const auto index = static_cast<std::uint16_t>(first);
+  for (const NodeId node_id :
+       {NodeId{Role::kGateway, 0, index},
+        NodeId{Role::kEngine, static_cast<std::uint8_t>(second), index}, make_sequencer_node(index),
+        NodeId{Role::kAccountService, 0, index}, NodeId{Role::kAdmin, 0, index}}) {
+    if (node_id.replica_index < kReplicaCount && format_node_name(node_id) == name) {
+      return node_id;
+    }
+  }
+  return std::nullopt;
+}
 
 Settings bind_cluster_settings(Deployment& deployment) {
   auto& replication = deployment.cluster.replication;

@@ -7,6 +7,9 @@
 
 namespace kestrel {
 
+/// The inverse of format_node_name, for the roles that a config may contain.
+[[nodiscard]] std::optional<NodeId> parse_configured_name(const std::string& name);
+
 // These tables drive parsing, writing and command-line overrides.
 [[nodiscard]] Settings bind_cluster_settings(Deployment& deployment);
 [[nodiscard]] Settings bind_secret_settings(Deployment& deployment);

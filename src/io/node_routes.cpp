@@ -60,6 +60,19 @@ BaseUnitMetric convert_to_base_unit(const std::string& name) {
   return {name.substr(0, name.size() - kSuffix.size()) + "_seconds", 1e6};
 }
 
+/// Splits a metric name of the form name{key="value"}.
+std::pair<std::string, std::optional<prometheus::ClientMetric::Label>> split_label(
+    const std::string& text) {
+  const std::size_t key_offset = text.find('{') + 1;
+  if (key_offset == 0) {
+    return {text, std::nullopt};
+  }
+  const std::size_t value_offset = text.find('"') + 1;
+  return {text.substr(0, key_offset - 1),
+          {{text.substr(key_offset, text.find('=') - key_offset),
+            text.substr(value_offset, text.rfind('"') - value_offset)}}};
+}
+
 prometheus::ClientMetric::Histogram make_prometheus_histogram(const HistogramMetric& histogram,
                                                               double divisor) {
   prometheus::ClientMetric::Histogram result;
@@ -75,16 +88,27 @@ prometheus::ClientMetric::Histogram make_prometheus_histogram(const HistogramMet
 
 std::string format_prometheus_metrics(const ProcessLabels& labels, const Metrics& metrics) {
   std::vector<prometheus::MetricFamily> families;
-  const auto add_family = [&](const std::string& name, const char* help, MetricType type,
+  const auto add_family = [&](const std::string& labeled_name, const char* help, MetricType type,
                               double value) {
+    const auto [name, label] = split_label(labeled_name);
     const auto [exported_name, divisor] = convert_to_base_unit(name);
     prometheus::ClientMetric sample;
     sample.label = {{"node", labels.name}, {"role", labels.role}};
+    if (!labels.host.empty()) {
+      sample.label.push_back({"host", labels.host});
+    }
+    if (label) {
+      sample.label.push_back(*label);
+    }
     sample.counter.value = value / divisor;
     sample.gauge.value = value / divisor;
     const auto family_type = type == MetricType::kCounter ? prometheus::MetricType::Counter
                                                           : prometheus::MetricType::Gauge;
-    families.push_back({"kestrel_" + exported_name, help, family_type, {sample}});
+    // Metrics are sorted by name, so a family's members are adjacent.
+    if (families.empty() || families.back().name != "kestrel_" + exported_name) {
+      families.push_back({"kestrel_" + exported_name, help, family_type});
+    }
+    families.back().metric.push_back(sample);
   };
   for (const auto& [name, metric] : metrics.get_metrics()) {
     add_family(name, metric.get_help(), metric.get_type(), metric.get_value());

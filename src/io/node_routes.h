@@ -14,6 +14,7 @@ class NetworkTransport;
 struct ProcessLabels {
   std::string name;
   std::string role;
+  std::string host;  // Empty for a process that is not in the config.
 };
 
 /// Adds GET /health, /status and /metrics. They never involve the event loop's thread.

@@ -102,9 +102,10 @@ Result<> NodeRuntime::call_on_background_cpus(const std::function<Result<>()>& f
 
 Result<> NodeRuntime::run(Node& node) {
   get_http_router().token = deployment_.admin_token;
-  add_status_routes(get_http_router(),
-                    {format_node_name(node_config_.id), get_role_name(node_config_.id.role)},
-                    metrics_);
+  add_status_routes(
+      get_http_router(),
+      {format_node_name(node_config_.id), get_role_name(node_config_.id.role), node_config_.host},
+      metrics_);
   add_fault_route(get_http_router(), deployment_, *loop_, *transport_);
   add_action_route(get_http_router(), "/reload", [this] { return reload_peers(); });
   const std::string& address = deployment_.get_address(node_config_);

@@ -36,3 +36,26 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, node: engine-0-0}
             exp_annotations: {summary: engine-0-0 has read corrupt data since it started}
+
+  - name: one host loses its links to two others
+    interval: 5s
+    input_series:
+      - {series: 'kestrel_state{node="engine-0-0",host="a"}', values: 1x12}
+      - {series: 'kestrel_state{node="engine-0-2",host="c"}', values: 1x12}
+      - {series: 'kestrel_channel_link_down{node="gateway-0",host="a",peer="engine-0-2"}', values: 1x12}
+      - {series: 'kestrel_channel_link_down{node="gateway-1",host="b",peer="engine-0-0"}', values: 1x12}
+      - {series: 'kestrel_channel_link_down{node="gateway-1",host="b",peer="engine-0-2"}', values: 0x12}
+      - {series: 'kestrel_channel_link_down{node="gateway-1",host="b",peer="engine-1-2"}', values: 1x12}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: KestrelHostLosesLinks
+        exp_alerts:
+          - exp_labels: {severity: critical, host: a}
+            exp_annotations: {summary: a has broken links with 2 hosts}
+      - eval_time: 1m
+        alertname: KestrelLinkBroken
+        exp_alerts:
+          - exp_labels: {severity: warning, node: gateway-0, host: a, peer: engine-0-2, peer_host: c}
+            exp_annotations: {summary: the link between gateway-0 on a and engine-0-2 on c is broken}
+          - exp_labels: {severity: warning, node: gateway-1, host: b, peer: engine-0-0, peer_host: a}
+            exp_annotations: {summary: the link between gateway-1 on b and engine-0-0 on a is broken}

@@ -1,5 +1,6 @@
 """Tests `kestrel cluster` with real nodes."""
 
+import json
 import resource
 import secrets
 
@@ -66,3 +67,31 @@ def test_empty_exchange_trades_once_the_risk_desk_has_filled_it(start_cluster):
     desk.apply_action("account create 1 --balance 1000")
     cluster.passwords["FIRM"] = desk.apply_action("login create FIRM 1")["password"]
     open_session(cluster, "FIRM").spend_remaining_balance(10)
+
+
+def test_named_nodes_stop_and_start_alone(start_cluster):
+    cluster = start_cluster()
+    cluster.run_command("down", "gateway-1", "engine-0-0")
+    cluster.run_command("down", "admin-0", "--force")
+    cluster.run_command("up", "engine-0-0")
+    running_names = {node["name"] for node in cluster.fetch_running_nodes()}
+    assert cluster.nodes.keys() - running_names == {"gateway-1", "admin-0"}
+
+
+@pytest.mark.parametrize("edit", ["syntax error", "missing secrets", "removed node"])
+def test_edited_config_blocks_neither_status_nor_down(start_cluster, edit):
+    cluster = start_cluster()
+    text = cluster.config_path.read_text()
+    if edit == "missing secrets":
+        (cluster.directory / "secrets.toml").rename(cluster.directory / "moved")
+    else:
+        cluster.nodes["engine-0-1"].kill()
+        cluster.config_path.write_text(
+            "[" + text if edit == "syntax error" else text[:text.rindex("[[nodes]]")])
+    report = json.loads(cluster.run_command("status", "--json"))
+    assert bool(report["config_error"]) == (edit == "syntax error")
+    assert report["nodes"][0]["pid"] == cluster.gateways[0].read_pid()
+    cluster.run_command("down")
+    cluster.config_path.write_text(text)
+    assert not cluster.fetch_running_nodes()
+    assert not cluster.list_shared_memory_files()

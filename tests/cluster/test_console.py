@@ -4,13 +4,15 @@ import re
 
 import pytest
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 from kestrel_client import Canceled, RejectReason
 from support.browser import start_browser
+from support.cluster import kill_nodes
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, open_session
 from support.trader import BackgroundLoad
-from support.waiting import wait_until
+from support.waiting import wait_for_value, wait_until
 
 
 class Console:
@@ -32,12 +34,28 @@ class Console:
         self.find_element("#search input").send_keys(f"{account_id}\n")
         self.wait_for_text("#account-title", f"Account {account_id}$")
 
-    def confirm_action(self, name, reason=""):
-        wait_until(self.find_element(f"#{name}").is_displayed)
-        self.find_element(f"#{name}").click()
-        self.find_element("#confirmation input").send_keys(reason)
+    def open_dialog(self, selector):
+        wait_until(lambda: self.read_text(selector), selector)
+        self.find_element(selector).click()
+
+    def send_action(self, selector, reason="test", **values):
+        self.open_dialog(selector)
+        for name, value in (values | {"reason": reason}).items():
+            self.find_element(f"#confirmation [name={name}]").send_keys(value)
         self.find_element("#confirm").click()
-        self.wait_for_text("#action-result", r"at sequence \d+")
+
+    def confirm_action(self, selector, reason="test", **values):
+        self.send_action(selector, reason, **values)
+        self.wait_for_text("#action-result", r"^[^\n]*confirmed at sequence \d+$")
+
+    def find_clipped_elements(self, width, height):
+        self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+            "width": width, "height": height, "deviceScaleFactor": 1, "mobile": False})
+        return self.browser.execute_script(
+            "return [...document.querySelectorAll('html, .panel, .tile, .panel > div:not(.chart)')]"
+            ".filter((e) => e.scrollWidth > e.clientWidth ||"
+            "  (e.tagName != 'HTML' && e.scrollHeight > e.clientHeight))"
+            ".map((e) => e.innerText.slice(0, 40));")
 
 
 @pytest.fixture
@@ -57,8 +75,10 @@ def console(cluster):
 
 def test_token_leaves_the_address_and_a_wrong_one_is_refused(cluster, console):
     assert cluster.admin_token not in console.browser.current_url
-    console.browser.execute_script("sessionStorage.clear()")
-    console.browser.refresh()
+    console.find_element("#sign-out").click()
+    console.wait_for_text("#login", "Sign in")
+    assert console.browser.execute_script("return sessionStorage.length") == 0
+    assert "gateway-0" not in console.browser.page_source
     console.find_element("#login input").send_keys("wrong\n")
     console.wait_for_text("#login-error", "not accepted")
     console.find_element("#login input").send_keys(f"{cluster.admin_token}\n")
@@ -73,7 +93,7 @@ def test_overview_shows_rates_latency_and_a_leader_change(cluster, console):
         wait_until(lambda: console.browser.find_elements(By.CSS_SELECTOR, "#latency-chart [d*=L]"))
         old_leader = cluster.find_leader("sequencer")
         old_leader.kill()
-        console.wait_for_text(f"[title={old_leader.name}]", "unreachable")
+        console.wait_for_text("#groups", f"{old_leader.name} unreachable")
         console.wait_for_text(f"[title={cluster.find_leader('sequencer').name}]", "leader")
         console.wait_for_text("#health", "14 of 15")
 
@@ -91,32 +111,116 @@ def test_account_nearest_its_limit_can_be_killed_and_reinstated(cluster, console
     console.find_element("#top-accounts a").click()
     console.wait_for_text("#account-totals", r"Available\s+100,000.00")
 
-    console.find_element("#kill").click()
+    console.open_dialog("#kill")
     console.find_element("#dismiss").click()
     assert RiskDesk(cluster).fetch_audit_records() == []
 
-    console.confirm_action("kill", "<b>limit</b> & more")
+    console.confirm_action("#kill", "<b>limit</b> & more")
     session.expect_report(Canceled, order_id=order_id, reason="S")
     console.wait_for_text("#account-state", "killed")
-    console.wait_for_text("#account-actions", "account kill.*applied.*<b>limit</b> & more")
+    console.wait_for_text("#account-exposure", r"Open orders\s+0\n")
+    console.wait_for_text("#account-actions",
+                          r"\d{4}-\d\d-\d\d .*account kill.*applied.*<b>limit</b> & more")
     cluster.gateways[0].wait_for_metric("gateway_accounts_killed_total")
     session.expect_order_reject(RejectReason.ACCOUNT_KILLED)
 
-    console.confirm_action("reinstate")
+    console.confirm_action("#reinstate")
     order_id = session.enter_order(FULL_QUANTITY)
-    console.confirm_action("cancel-orders")
+    console.confirm_action("#cancel-orders")
     session.expect_report(Canceled, order_id=order_id, reason="S")
 
 
 def test_unknown_account_is_reported(console):
     console.open_account(4242)
     console.wait_for_text("#connection-error", "account 4242 does not exist")
+    console.wait_for_text("#account-state", "unknown account")
+    assert not console.read_text("#kill")
+
+
+def test_unconfirmed_kill_is_retried_until_its_outcome(cluster, console):
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    console.open_account(3)
+    console.send_action("#kill")
+    console.wait_for_text("#action-result", "not yet confirmed; retry 1 .*engine-1")
+    console.wait_for_text("#account-state", "not yet confirmed")
+    console.find_element(".brand").click()
+    console.wait_for_text("#killed-accounts", r"3\s+kill not yet confirmed")
+    console.open_account(4)
+    cluster.start_nodes()
+    desk = RiskDesk(cluster)
+    wait_for_value(lambda: {record["outcome"] for record in desk.fetch_audit_records()},
+                   {"applied", "duplicate"})
+    assert not console.read_text("#action-result")
+    console.open_account(3)
+    console.wait_for_text("#action-result", "Kill account 3: confirmed")
+    console.wait_for_text("#account-actions", "account kill.*applied.*attempts$")
+
+
+def test_kill_needs_a_reason_and_keeps_all_of_it(cluster, console):
+    console.open_account(3)
+    console.open_dialog("#kill")
+    reason_input = console.find_element("[name=reason]")
+    for text in ["\n\n", " \n", "x" * 201 + "\n"]:
+        reason_input.send_keys(text)
+        assert console.read_text("#confirmation-title") and not console.read_text("#action-result")
+    assert "the limit is 200" in reason_input.get_property("validationMessage")
+    reason_input.send_keys(Keys.BACKSPACE, "\n")
+    console.wait_for_text("#action-result", "confirmed at")
+    assert RiskDesk(cluster).fetch_audit_records()[0]["arguments"]["reason"] == "x" * 200
+
+
+def test_controls_change_balances_limits_logins_and_instruments(cluster, console):
+    console.open_account(3)
+    console.confirm_action("#deposit", amount="2.5")
+    console.wait_for_text("#account-totals", r"Balance\s+1,000,002.50")
+    console.send_action("#withdraw", amount="2000000")
+    console.wait_for_text("#action-result", "refused: account 3")
+    message = console.read_text("#action-result").split("refused: ")[1]
+    console.wait_for_text("#account-actions", f"refused.*{re.escape(message)}")
+    console.confirm_action("#set-limits", max_open_orders="7")
+    console.confirm_action("#restrict", symbol="SYM001")
+    console.wait_for_text("#account-limits", r"(?s)Open orders\s+7.*SYM001")
+    console.confirm_action("#account-logins button")
+    console.wait_for_text("#account-logins", r"U00003\s+disabled")
+
+    console.find_element("[href='#market']").click()
+    console.find_element("#instrument-filter").send_keys("sym005")
+    console.confirm_action("#instruments button")
+    console.confirm_action("#instruments button + button", lower_band="95", upper_band="96")
+    console.wait_for_text("#instruments", r"SYM005\s+halted.*95.00\s+96.00")
+    console.confirm_action("#day-control button")
+    console.wait_for_text("#market", "Day 1: closed")
+
+
+def test_figures_of_paused_gateways_are_unknown_and_not_zero(cluster, console):
+    console.wait_for_text("#totals", r"Active accounts\s+0")
+    for gateway in cluster.gateways:
+        gateway.pause()
+    console.wait_for_text("#totals", r"Stream lag\s+–")
+    console.wait_for_text("#totals", r"Active accounts\s+–\s+sessions: –; 0 of 2 gateways")
+
+
+def test_nothing_is_clipped_on_a_laptop_or_a_phone(cluster, console):
+    RiskDesk(cluster).run_command("account kill 99 --operator", "o" * 50, "--reason", "x" * 200)
+    cluster.nodes["account-service-1"].kill()
+    for fragment, texts in [
+        ("", {"#groups": "unreachable", "#actions": "xxx", "#killed-accounts": "99",
+              "#top-accounts": "%"}),
+        ("account=99", {"#account-actions": "xxx", "#account-events": "killed",
+                        "#account-totals": "Balance"}),
+        ("market", {"#instruments": "SYM007"}),
+    ]:
+        console.browser.execute_script("location.hash = arguments[0]", fragment)
+        for selector, text in texts.items():
+            console.wait_for_text(selector, text)
+        for size in [(1280, 720), (375, 667)]:
+            wait_for_value(lambda: console.find_clipped_elements(*size), [])
 
 
 def test_console_fails_over_and_reports_the_loss_of_every_admin_node(cluster, console):
     cluster.nodes["admin-0"].kill()
     console.open_account(3)
-    console.confirm_action("kill")
+    console.confirm_action("#kill")
     console.wait_for_text("#account-state", "killed")
 
     cluster.nodes["admin-1"].kill()

@@ -6,7 +6,7 @@ import re
 
 from support.cluster import REPOSITORY_DIRECTORY, run_program
 from support.fix import HTTP_PORT
-from support.waiting import TIMEOUT_SECONDS
+from support.waiting import TIMEOUT_SECONDS, wait_until
 
 CONFIG_DIRECTORY = REPOSITORY_DIRECTORY / "config/prometheus"
 
@@ -32,3 +32,13 @@ def test_every_named_metric_is_exported(fix_adapter):
     for path in [CONFIG_DIRECTORY / "alerts.yml", REPOSITORY_DIRECTORY / "docs/monitoring.md"]:
         names = set(re.findall(r"\bkestrel_\w+", path.read_text()))
         assert names and names - exported_names == set()
+
+
+def test_status_names_the_node_whose_links_are_broken(start_exchange):
+    cluster = start_exchange()
+    cluster.set_fault_rules("engine-0", {"sources": ["gateway-1"], "drop": 1})
+    wait_until(lambda: re.search("fault: .*gateway-1.*engine-0-", cluster.run_command("status")))
+    assert re.search(r'link_down\{node="gateway-1",.*,peer="engine-0-."\} 1',
+                     fetch_metrics(cluster.gateways[1].http_address))
+    cluster.set_fault_rules("engine-0")
+    wait_until(lambda: "fault:" not in cluster.run_command("status"))

@@ -24,7 +24,7 @@ def test_reports_status_and_prometheus_metrics(start_cluster):
     assert status["metrics"]["udp_packets_received_total"] > 0
     text = gateway.send_request("GET", "/metrics")[1]
     assert "# TYPE kestrel_udp_packets_received_total counter\n" in text
-    assert 'kestrel_healthy{node="gateway-0",role="gateway"} 1' in text
+    assert 'kestrel_healthy{node="gateway-0",role="gateway",host="local"} 1' in text
 
 
 def test_refuses_fault_rules_by_default(start_cluster):

@@ -4,7 +4,8 @@ import pytest
 
 from support.cluster import run_kestrel
 from support.hosts import Hosts, draw_loopback_network
-from support.session import FULL_QUANTITY, open_session, send_login
+from support.risk_desk import RiskDesk
+from support.session import BALANCE, FULL_QUANTITY, open_session, send_login
 from support.small_disk import SmallDisk
 from support.trader import BackgroundLoad
 from support.waiting import wait_until
@@ -101,6 +102,34 @@ def test_second_replica_cannot_move_before_the_first_has_caught_up(init_exchange
     hosts.cluster.run_command("move", "engine-0-0", "--to", hosts.get_entry("d"))
     message = expect_error(hosts.cluster, "move", "engine-0-1", "--to", hosts.get_entry("e"))
     assert "engine-0-0 (unreachable)" in message
+
+
+@pytest.mark.parametrize("role", ["account-service", "admin"])
+def test_last_copy_of_a_roles_data_does_not_move(init_exchange, watch_directory, role):
+    hosts = Hosts(init_exchange, watch_directory)
+    RiskDesk(hosts.cluster).run_command("account deposit 1 5")
+    records = RiskDesk(hosts.cluster).fetch_audit_records()
+    second_move = ("move", f"{role}-1", "--to", hosts.get_entry("e"))
+    hosts.cluster.run_command("move", f"{role}-0", "--to", hosts.get_entry("d"))
+    assert f"{role}-0 (unreachable)" in expect_error(hosts.cluster, *second_move)
+    hosts.install_host("d")
+    hosts.apply_config("abcd")
+    hosts.cluster.run_command(*second_move)
+    hosts.install_host("e")
+    hosts.apply_config("abcde")
+    assert RiskDesk(hosts.cluster).fetch_audit_records() == records
+    assert open_session(hosts.cluster).query_balance().balance == BALANCE + 50_000
+
+
+def test_added_admin_node_copies_the_audit_record(start_exchange):
+    cluster = start_exchange(options=["--admins=1"])
+    desk = RiskDesk(cluster)
+    desk.run_command("account deposit 1 5")
+    for arguments in [("add-admin", "--on=local"), ("reload",), ("up",)]:
+        cluster.run_command(*arguments)
+    wait_until(lambda: list(cluster.directory.glob("data/admin-1/*.jsonl")))
+    cluster.nodes["admin-0"].kill()
+    assert [record["outcome"] for record in desk.fetch_audit_records()] == ["applied"]
 
 
 def test_every_node_restarts_in_turn_under_load(init_exchange, watch_directory, transport):

@@ -30,7 +30,7 @@ void assign_unused_paths(NodeConfig& node) {
 
 }  // namespace
 
-Result<> add_gateway(Deployment& deployment, const std::string& host_entry) {
+Result<> add_node(Deployment& deployment, Role role, const std::string& host_entry) {
   constexpr std::uint16_t kPortCount = 3;
   const auto host = find_or_add_host(deployment, host_entry);
   KESTREL_RETURN_IF_ERROR(host);
@@ -39,14 +39,13 @@ Result<> add_gateway(Deployment& deployment, const std::string& host_entry) {
     port = std::max({port, node.udp_port, node.client_port, node.http_port});
   }
   if (port > UINT16_MAX - kPortCount) {
-    return make_error("a gateway needs {} ports above {}", kPortCount, port);
+    return make_error("the node needs {} ports above {}", kPortCount, port);
   }
-  NodeConfig gateway{
-      make_gateway_node(static_cast<GatewayId>(deployment.count_nodes(Role::kGateway))), *host};
-  gateway.client_port = ++port;
-  gateway.udp_port = ++port;
-  gateway.http_port = ++port;
-  deployment.nodes.push_back(gateway);
+  NodeConfig node{{role, 0, static_cast<std::uint16_t>(deployment.count_nodes(role))}, *host};
+  node.client_port = role == Role::kGateway ? ++port : 0;
+  node.udp_port = ++port;
+  node.http_port = ++port;
+  deployment.nodes.push_back(node);
   return {};
 }
 

@@ -9,8 +9,8 @@
 
 namespace kestrel {
 
-/// Adds the next gateway, with ports above those in use.
-[[nodiscard]] Result<> add_gateway(Deployment& deployment, const std::string& host_entry);
+/// Adds the next gateway or admin node, with ports above those in use.
+[[nodiscard]] Result<> add_node(Deployment& deployment, Role role, const std::string& host_entry);
 
 /// Assigns the node `name`, or every node of the host `name`, to another host.
 [[nodiscard]] Result<> move_nodes(Deployment& deployment, const std::string& name,

@@ -7,6 +7,7 @@
 
 #include "cluster/host_addresses.h"
 #include "cluster/watchdog.h"
+#include "config/settings.h"
 #include "core/cpu_affinity.h"
 #include "io/node_health.h"
 
@@ -65,16 +66,16 @@ Result<LocalCluster> LocalCluster::open(Deployment deployment, const LaunchOptio
 }
 
 Result<> LocalCluster::start_all(Duration timeout) const {
-  KESTREL_RETURN_IF_ERROR(start_missing_nodes());
+  KESTREL_RETURN_IF_ERROR(start_nodes(local_nodes_));
   return wait_until_healthy(timeout);
 }
 
-Result<> LocalCluster::start_missing_nodes() const {
-  if (local_nodes_.empty()) {
+Result<> LocalCluster::start_nodes(const std::vector<NodeId>& node_ids) const {
+  if (node_ids.empty()) {
     return make_error("{} puts no node on an address of this machine",
                       deployment_.config_path.string());
   }
-  for (const NodeId node_id : local_nodes_) {
+  for (const NodeId node_id : node_ids) {
     KESTREL_RETURN_IF_ERROR(start_node(node_id));
   }
   return {};
@@ -96,7 +97,7 @@ Result<> LocalCluster::stop_all() const {
   std::erase_if(gateways, [](NodeId node_id) { return node_id.role != Role::kGateway; });
   KESTREL_RETURN_IF_ERROR(end_processes(gateways, SIGTERM));
   const auto restart_result = restart_crashed_replicas();
-  KESTREL_RETURN_IF_ERROR(end_processes(local_nodes_, SIGTERM));
+  KESTREL_RETURN_IF_ERROR(end_processes(list_stoppable_nodes(), SIGTERM));
   if (!restart_result) {
     return make_error(
         "all nodes are stopped, but the markers were kept (--force removes them) because a "
@@ -107,7 +108,7 @@ Result<> LocalCluster::stop_all() const {
 }
 
 Result<> LocalCluster::kill_all() const {
-  KESTREL_RETURN_IF_ERROR(end_processes(local_nodes_, SIGKILL));
+  KESTREL_RETURN_IF_ERROR(end_processes(list_stoppable_nodes(), SIGKILL));
   KESTREL_RETURN_IF_ERROR(check_no_foreground_nodes());
   return remove_shared_memory();
 }
@@ -221,6 +222,19 @@ Result<> LocalCluster::wait_for_nodes(std::vector<NodeId> node_ids, Duration tim
     }
     std::this_thread::sleep_for(kPollInterval);
   }
+}
+
+/// Includes the running nodes that an edit has removed from the config.
+std::vector<NodeId> LocalCluster::list_stoppable_nodes() const {
+  std::vector<NodeId> node_ids = local_nodes_;
+  std::error_code error;
+  for (const fs::path& path : fs::directory_iterator{deployment_.get_directory() / "run", error}) {
+    const auto node_id = parse_configured_name(path.stem());
+    if (node_id && deployment_.find_node(*node_id) == nullptr) {
+      node_ids.push_back(*node_id);
+    }
+  }
+  return node_ids;
 }
 
 Result<> LocalCluster::end_processes(const std::vector<NodeId>& node_ids, int signal_number) const {

@@ -34,7 +34,7 @@ class LocalCluster {
 
   /// Starts the local nodes that are not running, then calls wait_until_healthy.
   [[nodiscard]] Result<> start_all(Duration timeout = 60s) const;
-  [[nodiscard]] Result<> start_missing_nodes() const;
+  [[nodiscard]] Result<> start_nodes(const std::vector<NodeId>& node_ids) const;
   /// Waits for every local node. Fails at once, with the end of its log, if one exits.
   [[nodiscard]] Result<> wait_until_healthy(Duration timeout) const;
   [[nodiscard]] Result<> wait_until_healthy(std::vector<NodeId> node_ids, Duration timeout) const;
@@ -66,6 +66,7 @@ class LocalCluster {
   [[nodiscard]] NodeStatus fetch_status(NodeId node_id) const;
   [[nodiscard]] Result<> wait_for_nodes(std::vector<NodeId> node_ids, Duration timeout,
                                         bool (*is_ready)(const NodeStatus&)) const;
+  [[nodiscard]] std::vector<NodeId> list_stoppable_nodes() const;
   [[nodiscard]] Result<> end_processes(const std::vector<NodeId>& node_ids,
                                        int signal_number) const;
   [[nodiscard]] Result<> check_no_foreground_nodes() const;

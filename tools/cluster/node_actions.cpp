@@ -1,6 +1,9 @@
 #include "cluster/node_actions.h"
 
 #include <algorithm>
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "cluster/host_addresses.h"
@@ -63,6 +66,32 @@ Result<> check_redundancy(const Deployment& deployment, NodeId node_id) {
                     peer_states);
 }
 
+/// Succeeds if `peer` could refill the empty disk of `node_id`, an account service or admin node.
+Result<> check_has_copy(const Deployment& deployment, const NodeConfig& peer, NodeId node_id) {
+  if (const NodeStatus status = fetch_status(deployment, peer.id); !status.is_healthy) {
+    return make_error("{}", status.state);
+  }
+  if (node_id.role != Role::kAdmin || !fetch_status(deployment, node_id).pid) {
+    return {};
+  }
+  // This query first copies the other nodes' audit files.
+  const auto body =
+      send_node_request(deployment, peer, {"GET", "/api/v1/audit/list?limit=0"}, kRequestTimeout);
+  KESTREL_RETURN_IF_ERROR(body);
+  const auto names =
+      nlohmann::json::parse(*body).at("unreachable_nodes").get<std::set<std::string>>();
+  return names.contains(format_node_name(node_id)) ? make_error("cannot copy the audit record")
+                                                   : Result<>{};
+}
+
+Result<> check_is_controlled(const LocalCluster& cluster, const NodeStatus& status) {
+  if (!cluster.is_local_node(status.node_id) || (status.pid && !cluster.find_pid(status.node_id))) {
+    return make_error("{} belongs to another host or to a service manager",
+                      format_node_name(status.node_id));
+  }
+  return {};
+}
+
 /// Returns whether process `pid` serves `node` at the address of a host that it has left.
 bool runs_on_former_host(const Deployment& deployment, NodeConfig node, pid_t pid) {
   const std::string current_host = node.host;
@@ -83,6 +112,55 @@ Result<NodeId> resolve_node_name(const Deployment& deployment, std::string_view 
     return node->id;
   }
   return make_error("{} has no node \"{}\"", deployment.config_path.string(), name);
+}
+
+Result<std::vector<NodeId>> select_nodes(const LocalCluster& cluster,
+                                         std::span<const std::string> names) {
+  std::vector<NodeId> node_ids;
+  for (const std::string& name : names) {
+    const auto node_id = resolve_node_name(cluster.get_deployment(), name);
+    KESTREL_RETURN_IF_ERROR(node_id);
+    node_ids.push_back(*node_id);
+  }
+  return node_ids.empty() ? cluster.get_local_nodes() : node_ids;
+}
+
+Result<> stop_named_nodes(const LocalCluster& cluster, std::span<const NodeId> node_ids,
+                          bool is_forced) {
+  for (const NodeId node_id : node_ids) {
+    KESTREL_RETURN_IF_ERROR(
+        check_is_controlled(cluster, fetch_status(cluster.get_deployment(), node_id)));
+  }
+  for (const NodeId node_id : node_ids) {
+    if (cluster.find_pid(node_id)) {
+      KESTREL_RETURN_IF_ERROR(is_forced ? cluster.signal_node(node_id, SIGKILL)
+                                        : cluster.stop_node(node_id));
+    }
+  }
+  return {};
+}
+
+Result<> check_data_outlives_move(const Deployment& before, const Deployment& after,
+                                  NodeId node_id) {
+  if (is_replicated(node_id.role)) {
+    return wait_for_redundancy(before, node_id, 0s);  // Three empty disks would form a new group.
+  }
+  if (node_id.role == Role::kGateway) {
+    return {};
+  }
+  std::string peer_states;
+  for (const NodeConfig& peer : before.nodes) {
+    if (peer.id.role == node_id.role && after.find_node(peer.id)->host == peer.host) {
+      const auto result = check_has_copy(before, peer, node_id);
+      if (result) {
+        return {};
+      }
+      peer_states += fmt::format(" {} ({})", format_node_name(peer.id), result.error().message);
+    }
+  }
+  return make_error("cannot move {}: no node that stays has a copy of its data{}{}",
+                    format_node_name(node_id), peer_states.empty() ? "" : "; its peers are",
+                    peer_states);
 }
 
 Result<> drain_gateway(const Deployment& deployment, NodeId node_id, Duration timeout) {
@@ -110,10 +188,7 @@ Result<> wait_for_redundancy(const Deployment& deployment, NodeId node_id, Durat
 Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration timeout) {
   const Deployment& deployment = cluster.get_deployment();
   const NodeStatus status = fetch_status(deployment, node_id);
-  if (!cluster.is_local_node(node_id) || (status.pid && !cluster.find_pid(node_id))) {
-    return make_error("{} belongs to another host or to a service manager",
-                      format_node_name(node_id));
-  }
+  KESTREL_RETURN_IF_ERROR(check_is_controlled(cluster, status));
   KESTREL_RETURN_IF_ERROR(wait_for_redundancy(deployment, node_id, timeout));
   if (node_id.role == Role::kGateway && status.is_healthy) {
     KESTREL_RETURN_IF_ERROR(drain_gateway(deployment, node_id, timeout));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+#include <string>
 #include <string_view>
 
 #include "cluster/local_cluster.h"
@@ -7,6 +9,18 @@
 namespace kestrel {
 
 [[nodiscard]] Result<NodeId> resolve_node_name(const Deployment& deployment, std::string_view name);
+
+/// Returns the nodes called `names`, or this host's if there is no name.
+[[nodiscard]] Result<std::vector<NodeId>> select_nodes(const LocalCluster& cluster,
+                                                       std::span<const std::string> names);
+
+/// Stops local nodes, and leaves their shared-memory files. `is_forced` makes it a crash.
+[[nodiscard]] Result<> stop_named_nodes(const LocalCluster& cluster,
+                                        std::span<const NodeId> node_ids, bool is_forced);
+
+/// A moved node starts with an empty disk. Fails unless the nodes that stay can refill it.
+[[nodiscard]] Result<> check_data_outlives_move(const Deployment& before, const Deployment& after,
+                                                NodeId node_id);
 
 /// Makes a gateway on any host refuse logins and end its sessions, and waits until none is left.
 [[nodiscard]] Result<> drain_gateway(const Deployment& deployment, NodeId node_id,

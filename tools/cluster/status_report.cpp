@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cluster/link_faults.h"
+
 namespace kestrel {
 namespace {
 
@@ -36,25 +38,37 @@ Json describe_node(const Deployment& deployment, const NodeStatus& status) {
 
 std::string format_status_table(const Deployment& deployment,
                                 std::span<const NodeStatus> statuses) {
-  constexpr const char* kRowFormat = "{:<19} {:<8} {:<13} {:<8} {:<22} {}\n";
-  std::string table = fmt::format(kRowFormat, "NODE", "PID", "STATE", "HEALTHY", "HTTP", "CLIENTS");
+  constexpr const char* kRowFormat = "{:<19} {:<8} {:<13} {:<8} {:<22} {:<22} {}\n";
+  std::string table =
+      fmt::format(kRowFormat, "NODE", "PID", "STATE", "HEALTHY", "HTTP", "CLIENTS", "HOST");
   for (const NodeStatus& status : statuses) {
     const NodeConfig& node = *deployment.find_node(status.node_id);
     table +=
         fmt::format(kRowFormat, format_node_name(node.id),
                     status.pid ? std::to_string(*status.pid) : "-", status.state,
                     status.is_healthy ? "yes" : "no", format_port(deployment, node, node.http_port),
-                    format_port(deployment, node, node.client_port));
+                    format_port(deployment, node, node.client_port), node.host);
+  }
+  for (const std::string& description : diagnose_links(deployment, statuses).descriptions) {
+    table += fmt::format("fault: {}\n", description);
   }
   return table;
 }
 
-std::string format_status_json(const Deployment& deployment, std::span<const NodeStatus> statuses) {
-  Json report{{"healthy", std::ranges::all_of(statuses, &NodeStatus::is_healthy)}};
+std::string format_status_json(const Deployment& deployment, std::span<const NodeStatus> statuses,
+                               const std::optional<Error>& config_error) {
+  const LinkReport link_report = diagnose_links(deployment, statuses);
+  Json report{{"healthy", std::ranges::all_of(statuses, &NodeStatus::is_healthy)},
+              {"config_error", config_error ? Json(config_error->message) : Json()},
+              {"faults", link_report.descriptions},
+              {"broken_links", Json::array()}};
+  for (const auto& [node, peer] : link_report.links) {
+    report["broken_links"].push_back(Json::array({format_node_name(node), format_node_name(peer)}));
+  }
   for (const NodeStatus& status : statuses) {
     report["nodes"].push_back(describe_node(deployment, status));
   }
-  return report.dump(2) + '\n';
+  return report.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
 }  // namespace kestrel

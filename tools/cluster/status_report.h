@@ -7,12 +7,13 @@
 
 namespace kestrel {
 
-/// Returns a table with one line for each node.
+/// Returns a table with one line for each node, and then one for each network fault.
 [[nodiscard]] std::string format_status_table(const Deployment& deployment,
                                               std::span<const NodeStatus> statuses);
 
-/// Returns {"healthy": bool, "nodes": [...]}. docs/configuration.md lists the members.
+/// Returns one object, whose members docs/configuration.md lists.
 [[nodiscard]] std::string format_status_json(const Deployment& deployment,
-                                             std::span<const NodeStatus> statuses);
+                                             std::span<const NodeStatus> statuses,
+                                             const std::optional<Error>& config_error);
 
 }  // namespace kestrel

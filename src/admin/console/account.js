@@ -1,22 +1,52 @@
 // The account page and its actions.
 
+const KILL_SWITCH_DELAY_MS = 500;
+const AMOUNT_FIELD = {name: "amount", label: "Amount", placeholder: "Such as 2500.50"};
+const SYMBOL_FIELD = {name: "symbol", label: "Symbol"};
+const LIMIT_FIELDS = [
+  {name: "max_order_notional", label: "Order notional"},
+  {name: "max_order_quantity", label: "Order quantity"},
+  {name: "max_open_orders", label: "Open orders"},
+  {name: "max_messages_per_second", label: "Messages per second"},
+  {
+    name: "self_trade_prevention",
+    label: "Self-trade prevention",
+    choices: ["off", "cancel_newest", "cancel_oldest"],
+  },
+].map((field) => ({...field, placeholder: "Unchanged", isOptional: true}));
+
 // The keys are both button ids and endpoint names.
 const ACCOUNT_ACTIONS = {
   "kill": {
     title: "Kill",
     description: "Every engine cancels the account's orders and rejects new ones until it is " +
       "reinstated. This works even if its gateway does not respond.",
-    result: "killed",
   },
-  "reinstate": {
-    title: "Reinstate",
-    description: "The account can enter orders again.",
-    result: "reinstated",
-  },
+  "reinstate": {title: "Reinstate", description: "The account can enter orders again."},
   "cancel-orders": {
     title: "Cancel all orders of",
     description: "Every engine cancels the account's open orders. It can still enter new ones.",
-    result: "orders canceled",
+  },
+  "deposit": {title: "Deposit into", description: "Raises the balance.", fields: [AMOUNT_FIELD]},
+  "withdraw": {
+    title: "Withdraw from",
+    description: "Lowers the balance, if the amount is available.",
+    fields: [AMOUNT_FIELD],
+  },
+  "set-limits": {
+    title: "Change the limits of",
+    description: "0 disables a limit. Open orders stay.",
+    fields: LIMIT_FIELDS,
+  },
+  "restrict": {
+    title: "Restrict a symbol for",
+    description: "The account's new orders in the symbol are rejected.",
+    fields: [SYMBOL_FIELD],
+  },
+  "unrestrict": {
+    title: "Unrestrict a symbol for",
+    description: "The account can trade the symbol again.",
+    fields: [SYMBOL_FIELD],
   },
 };
 
@@ -39,15 +69,21 @@ function renderLimits({limits, restricted_symbols: symbols}) {
   ]));
 }
 
+let killSwitchTimer;
+
+function showAccountActions(names) {
+  clearTimeout(killSwitchTimer);
+  Object.keys(ACCOUNT_ACTIONS).forEach((name) => getElement(name).hidden = !names.includes(name));
+}
+
 function renderAccount(account) {
   const {owner} = account;
+  getElement("account").classList.remove("unknown");
   // All amounts come from one source, so that they reflect one sequence.
   const amounts = owner.balance === undefined ? account : owner;
-  const killState = account.kill_pending ? "kill not yet confirmed" : account.killed && "killed";
-  const [state, className] = killState ? [killState, "error"] : OWNER_STATES[owner.state];
-  renderInto("account-state", makeBadge(state, className));
-  getElement("kill").hidden = account.killed;
-  getElement("reinstate").hidden = !account.killed;
+  renderInto("account-state", makeKillBadge(account) ?? makeBadge(...OWNER_STATES[owner.state]));
+  showAccountActions(Object.keys(ACCOUNT_ACTIONS).filter(
+    (name) => name !== (account.killed ? "kill" : "reinstate")));
   renderInto("account-totals",
     makeTile("Balance", formatAmount(amounts.balance), "credit limit for the day"),
     makeTile("Filled", formatAmount(amounts.filled), "buys and sells today", "info"),
@@ -56,7 +92,7 @@ function renderAccount(account) {
     makeTile("Available", formatAmount(amounts.available), "for orders and withdrawals"));
   renderInto("account-exposure", makeExposureBar(amounts), makeTable(["", ">"], [
     ["Gateway", owner.gateway],
-    ["Open orders", formatCount(owner.open_order_count)],
+    ["Open orders", formatCount(account.killed ? 0 : owner.open_order_count)],
     ["Epoch", amounts.epoch],
     ["As of sequence", amounts.sequence],
   ]));
@@ -74,48 +110,48 @@ function formatEventDetails({type, details}) {
 
 function renderAccountEvents({events}) {
   const rows = events.map(
-    (event) => [event.sequence, event.type.replaceAll("_", " "), formatEventDetails(event)]);
+    (event) => [event.sequence, event.type.replaceAll("_", " "), makeText(formatEventDetails(event), "wrap")]);
   renderInto("account-events", makeTable(["Sequence", "Event", "Details"], rows, "No events"));
 }
 
-async function runAccountAction(name, accountId, reason) {
-  const renderResult = (text, className) =>
-    renderInto("action-result", makeText(`Account ${accountId}: ${text}`, className));
-  renderResult("waiting for the engines…", "muted");
-  try {
-    const {sequence} = await sendAction(`account/${name}`, {account_id: accountId, reason});
-    renderResult(`${ACCOUNT_ACTIONS[name].result} at sequence ${sequence}`, "ok");
-  } catch (error) {
-    const outcome = error instanceof RefusalError ? "refused" : "outcome unknown";
-    renderResult(`${outcome}: ${error.message}`, "error");
+function renderLogins({logins}) {
+  const rows = logins.map(({username, enabled, account_ids: accountIds}) => {
+    const verb = enabled ? "Disable" : "Enable";
+    const button = makeActionButton(verb, {
+      path: "login/update",
+      title: `${verb} login ${username}`,
+      description: `Accounts of this login: ${accountIds.length}. Disabling ends its sessions.`,
+      values: {username, enabled: !enabled},
+    });
+    const badge = enabled ? makeBadge("enabled", "ok") : makeBadge("disabled", "error");
+    return [username, badge, formatCount(accountIds.length), button];
+  });
+  renderInto("account-logins", makeTable(["Login", "State", ">Accounts", ">"], rows, "No logins"));
+}
+
+function renderAccountError(error) {
+  if (error instanceof RefusalError) {
+    showAccountActions([]);
+    renderInto("account-state", makeBadge("unknown account", "error"));
+    getElement("account").classList.add("unknown");
   }
 }
 
-function confirmAccountAction(name, accountId) {
-  const dialog = getElement("confirmation");
-  const form = getElement("confirmation-form");
-  const title = `${ACCOUNT_ACTIONS[name].title} account ${accountId}`;
-  getElement("confirmation-title").textContent = `${title}?`;
-  getElement("confirmation-text").textContent = ACCOUNT_ACTIONS[name].description;
-  getElement("confirm").textContent = title;
-  getElement("dismiss").onclick = () => dialog.close();
-  form.reset();
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    dialog.close();
-    runAccountAction(name, accountId, form.reason.value || undefined);
-  };
-  dialog.showModal();
-}
-
-// The kill switch is usable at once: it must not depend on any query.
 function resetAccountPage(accountId) {
   document.querySelectorAll("[data-account]").forEach((element) => element.replaceChildren());
+  getElement("account").classList.remove("unknown");
   getElement("account-title").textContent = `Account ${accountId}`;
-  for (const name of Object.keys(ACCOUNT_ACTIONS)) {
-    getElement(name).hidden = name === "reinstate";
-    getElement(name).onclick = () => confirmAccountAction(name, accountId);
+  for (const [name, action] of Object.entries(ACCOUNT_ACTIONS)) {
+    getElement(name).onclick = () => confirmAction({
+      ...action,
+      path: `account/${name}`,
+      title: `${action.title} account ${accountId}`,
+      values: {account_id: accountId},
+    });
   }
+  // The kill switch must not depend on a query, so it waits only briefly for "unknown account".
+  showAccountActions([]);
+  killSwitchTimer = setTimeout(() => showAccountActions(["kill"]), KILL_SWITCH_DELAY_MS);
 }
 
 const makeAccountPolls = (accountId) => [
@@ -124,6 +160,13 @@ const makeAccountPolls = (accountId) => [
     elementIds: ["account-state", "account-totals", "account-exposure", "account-limits"],
     fetchData: () => fetchQuery("account/show", {account_id: accountId}),
     renderData: renderAccount,
+    renderError: renderAccountError,
+  },
+  {
+    intervalMs: 2000,
+    elementIds: ["account-logins"],
+    fetchData: () => fetchQuery("login/list", {account_id: accountId}),
+    renderData: renderLogins,
   },
   {
     intervalMs: 1000,
@@ -134,7 +177,7 @@ const makeAccountPolls = (accountId) => [
   {
     intervalMs: 2000,
     elementIds: ["account-actions"],
-    fetchData: () => fetchQuery("audit/list", {account_id: accountId, limit: 20}),
+    fetchData: () => fetchQuery("audit/list", {account_id: accountId, limit: AUDIT_FETCH_COUNT}),
     renderData: ({records}) => renderInto("account-actions", makeAuditTable(records)),
   },
 ];

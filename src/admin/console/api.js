@@ -1,6 +1,13 @@
 // Calls the admin API, and fails over to the other admin nodes.
 
-const REQUEST_TIMEOUT_MS = 5000;
+// A node gives up on an action after 8 s, and then says what is missing.
+const ACTION_TIMEOUT_MS = 15000;
+const QUERY_TIMEOUT_MS = 8000;
+// After this long without an answer, the next node gets the request too.
+const HEDGE_DELAY_MS = 2000;
+const KILL_SWITCH_HEDGE_DELAY_MS = 400;
+
+const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
 // The first is the node that answered last.
 let adminUrls = [location.origin];
@@ -13,35 +20,46 @@ class RefusalError extends Error {
   }
 }
 
-async function callApi(target, options = {}) {
-  let lastError;
-  for (const url of adminUrls) {
-    let response;
-    let body;
-    try {
-      response = await fetch(`${url}/api/v1/${target}`, {
-        ...options,
-        headers: {Authorization: `Bearer ${sessionStorage.getItem("token")}`},
-        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-      });
-      body = await response.json();
-    } catch {
-      lastError ??= new Error("no admin node is responding");
-      continue;
-    }
-    if (response.ok) {
-      adminUrls = [...new Set([url, ...adminUrls])];
-      return body;
-    }
-    if (response.status < 500) {
-      throw new RefusalError(response.status, body.error);
-    }
-    lastError = new Error(body.error);
+const isTokenRefusal = (error) => [401, 429].includes(error?.status);
+
+// A response of 500 or above: the request may be repeated at any node.
+class ServerError extends Error {}
+
+async function callNode(url, target, options) {
+  const response = await fetch(`${url}/api/v1/${target}`,
+    {...options, headers: {Authorization: `Bearer ${sessionStorage.getItem("token")}`}});
+  const body = await response.json();
+  if (response.status >= 500) {
+    throw new ServerError(body.error);
   }
-  throw lastError;
+  adminUrls = [...new Set([url, ...adminUrls])];
+  return {status: response.status, body};
 }
 
-const fetchQuery = (path, values = {}) => callApi(`${path}?${new URLSearchParams(values)}`);
+async function callApi(target, options, timeoutMs, hedgeDelayMs) {
+  const controller = new AbortController();
+  let previousTurn = Promise.resolve();
+  const attempts = adminUrls.map((url) => {
+    const turn = previousTurn;
+    const attempt = turn.then(() => callNode(url, target,
+      {...options, signal: AbortSignal.any([controller.signal, AbortSignal.timeout(timeoutMs)])}));
+    const failure = new Promise((resolve) => attempt.catch(resolve));
+    previousTurn = turn.then(() => Promise.race([failure, sleep(hedgeDelayMs)]));
+    return attempt;
+  });
+  const {status, body} = await Promise.any(attempts).catch(({errors}) => {
+    throw errors.find((error) => error instanceof ServerError) ??
+      new Error("no admin node is responding");
+  });
+  controller.abort();
+  if (status !== 200) {
+    throw new RefusalError(status, body.error);
+  }
+  return body;
+}
+
+const fetchQuery = (path, values = {}) =>
+  callApi(`${path}?${new URLSearchParams(values)}`, {}, QUERY_TIMEOUT_MS, HEDGE_DELAY_MS);
 
 // The date lets the sequencer drop the id after 30 days.
 function generateRequestId() {
@@ -50,10 +68,22 @@ function generateRequestId() {
   return `auto-${date}-${Array.from(words, (word) => word.toString(16).padStart(16, "0")).join("")}`;
 }
 
-// Every attempt has the same request id, so the action applies once.
-function sendAction(path, values) {
+// Repeats the action until it is applied or refused, and calls `onRetry` with each failure. Every
+// attempt has the same request id, so the action applies once.
+async function sendAction(path, values, onRetry) {
   const body = JSON.stringify({...values, request_id: generateRequestId(), operator: "console"});
-  return callApi(path, {method: "POST", body});
+  const hedgeDelayMs = path.endsWith("/kill") ? KILL_SWITCH_HEDGE_DELAY_MS : HEDGE_DELAY_MS;
+  while (true) {
+    try {
+      return await callApi(path, {method: "POST", body}, ACTION_TIMEOUT_MS, hedgeDelayMs);
+    } catch (error) {
+      if (error instanceof RefusalError) {
+        throw error;
+      }
+      onRetry(error);
+      await sleep(1000);
+    }
+  }
 }
 
 async function fetchNodes() {

@@ -37,6 +37,14 @@ const makeText = (text, className = "") => makeElement("span", {class: className
 const makeBadge = (text, className) => makeText(text, `badge ${className}`);
 const makeAccountLink = (id) => id === null ? "" : makeElement("a", {href: `#account=${id}`}, id);
 
+// Returns null for an account that can trade.
+function makeKillBadge({killed, kill_pending: isPending}) {
+  if (isPending) {
+    return makeBadge("kill not yet confirmed", "warning");
+  }
+  return killed ? makeBadge("killed", "error") : null;
+}
+
 function makeTile(label, value, detail, className = "") {
   return makeElement("div", {class: "tile"},
     makeElement("small", {}, label),
@@ -49,10 +57,12 @@ function makeTable(headings, rows, emptyText) {
   if (rows.length === 0) {
     return makeElement("p", {class: "empty"}, emptyText);
   }
-  const makeRow = (tag, cells) => makeElement("tr", {}, cells.map((cell, index) =>
-    makeElement(tag, {class: headings[index].startsWith(">") ? "number" : ""}, cell ?? NO_VALUE)));
   const labels = headings.map((heading) => heading.replace(">", ""));
-  return makeElement("table", {},
+  const makeRow = (tag, cells) => makeElement("tr", {}, cells.map((cell, index) =>
+    makeElement(tag,
+      {class: headings[index].startsWith(">") ? "number" : "", "data-label": labels[index]},
+      cell ?? NO_VALUE)));
+  return makeElement("table", {class: headings.length > 2 ? "wide" : ""},
     labels.some(Boolean) ? makeRow("th", labels) : [], rows.map((cells) => makeRow("td", cells)));
 }
 
@@ -85,16 +95,38 @@ function formatLatency(microseconds) {
   return `${Number((microseconds / divisor).toPrecision(3))} ${unit}`;
 }
 
+const AUDIT_FETCH_COUNT = 40;
+const AUDIT_ROW_COUNT = 12;
+const OUTCOME_RANKS = {applied: 3, duplicate: 2, refused: 1};
+
+// Retries of one request become one row, which shows its most conclusive outcome.
+function mergeAttempts(records) {
+  const getKey = (record) => record.request_id === null ? record :
+    JSON.stringify([record.request_id, record.action, record.account_id, record.arguments]);
+  const getRank = ({outcome}) => OUTCOME_RANKS[outcome] ?? 0;
+  return [...Map.groupBy(records.toReversed(), getKey).values()].map((attempts) => ({
+    ...attempts.toSorted((left, right) => getRank(right) - getRank(left))[0],
+    attemptCount: attempts.length,
+  }));
+}
+
+function formatAuditDetails({arguments: values, error, attemptCount}) {
+  const parts = Object.entries(values).filter(([name]) => name !== "sha256").map(
+    ([name, value]) => name === "reason" ? `“${value}”` : `${name.replaceAll("_", " ")} ${value}`);
+  const text = [...parts, ...(attemptCount > 1 ? [`${attemptCount} attempts`] : [])].join(", ");
+  return makeText([text, error ? makeText(` ${error}`, "error") : ""], "wrap");
+}
+
 function makeAuditTable(records) {
-  const classNames = {applied: "ok", duplicate: "muted", unknown: "warning"};
-  const rows = records.toReversed().map((record) => [
-    makeElement("time", {title: record.time}, record.time.slice(11, 19)),
+  const classNames = {applied: "ok", duplicate: "ok", unknown: "warning"};
+  const rows = mergeAttempts(records).slice(0, AUDIT_ROW_COUNT).map((record) => [
+    makeElement("time", {title: record.time}, record.time.slice(0, 19).replace("T", " ")),
     record.action,
     makeAccountLink(record.account_id),
-    makeBadge(record.outcome, classNames[record.outcome] ?? "error"),
-    record.operator,
-    makeText(Object.entries(record.arguments).filter(([name]) => name !== "sha256").map(
-      ([name, value]) => name === "reason" ? `“${value}”` : `${name} ${value}`).join(", "), "wrap"),
+    makeBadge(record.outcome === "duplicate" ? "applied" : record.outcome,
+      classNames[record.outcome] ?? "error"),
+    makeText(record.operator ?? NO_VALUE, "wrap"),
+    formatAuditDetails(record),
   ]);
   return makeTable(["UTC", "Action", "Account", "Outcome", "Operator", "Details"], rows,
     "No actions yet");

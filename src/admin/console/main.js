@@ -9,8 +9,11 @@ const COMMON_POLLS = [
     intervalMs: 2000,
     elementIds: ["market"],
     fetchData: () => fetchQuery("day/show"),
-    renderData: ({day_number: dayNumber, phase}) => renderInto("market",
-      makeBadge(`Day ${dayNumber}: ${phase}`, phase === "open" ? "ok" : "warning")),
+    renderData: (day) => {
+      renderInto("market",
+        makeBadge(`Day ${day.day_number}: ${day.phase}`, day.phase === "open" ? "ok" : "warning"));
+      renderDayControl(day);
+    },
   },
   {
     intervalMs: 1000,
@@ -31,7 +34,7 @@ async function refreshPoll(poll, signal) {
   if (signal.aborted) {
     return;
   }
-  if (error?.status === 401) {
+  if (isTokenRefusal(error)) {
     sessionStorage.removeItem("token");
     getElement("login-error").textContent = "The token was not accepted.";
     showPage();
@@ -40,6 +43,7 @@ async function refreshPoll(poll, signal) {
   poll.elementIds.forEach((id) => getElement(id).classList.toggle("stale", Boolean(error)));
   if (error) {
     pollErrors.set(poll, error.message);
+    poll.renderError?.(error);
   } else {
     pollErrors.delete(poll);
     poll.renderData(data);
@@ -54,13 +58,15 @@ async function runPoll(poll, signal) {
   }
 }
 
-function selectPage(pageId, polls) {
+function selectPage(pageId, polls, pageKey = pageId) {
+  currentPageKey = pageKey;
+  renderActionStatuses();
   pageController.abort();
   pageController = new AbortController();
   pollErrors.clear();
   renderPollErrors();
   getElement("confirmation").close();
-  getElement("search").hidden = pageId === "login";
+  getElement("navigation").hidden = pageId === "login";
   document.querySelectorAll("main").forEach((page) => page.hidden = page.id !== pageId);
   polls.forEach((poll) => runPoll(poll, pageController.signal));
 }
@@ -75,8 +81,11 @@ function showPage() {
   if (!sessionStorage.getItem("token")) {
     selectPage("login", []);
   } else if (fragment.has("account")) {
-    resetAccountPage(fragment.get("account"));
-    selectPage("account", [...COMMON_POLLS, ...makeAccountPolls(fragment.get("account"))]);
+    const accountId = fragment.get("account");
+    resetAccountPage(accountId);
+    selectPage("account", [...COMMON_POLLS, ...makeAccountPolls(accountId)], `account ${accountId}`);
+  } else if (fragment.has("market")) {
+    selectPage("market-page", [...COMMON_POLLS, ...MARKET_POLLS]);
   } else {
     selectPage("overview", [...COMMON_POLLS, ...OVERVIEW_POLLS]);
   }
@@ -92,6 +101,11 @@ getElement("search").onsubmit = (event) => {
   event.preventDefault();
   location.hash = `account=${event.target.account.value}`;
   event.target.reset();
+};
+// The reload discards everything that the page has fetched.
+getElement("sign-out").onclick = () => {
+  sessionStorage.removeItem("token");
+  location.reload();
 };
 addEventListener("hashchange", showPage);
 showPage();

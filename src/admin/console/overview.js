@@ -1,6 +1,8 @@
 // The overview page. Rates and percentiles are differences between two polls of each node.
 
 const LATENCY_HISTOGRAM = "gateway_order_latency_microseconds";
+const MAX_KILLED_ROWS = 20;
+const MAX_NAMED_NODES = 3;
 
 const LATENCY_CHART = {
   description: "Order latency percentiles",
@@ -68,26 +70,35 @@ function makeSample(nodes, gateways) {
   };
 }
 
+// A figure is unknown, and not 0, while no gateway answers.
 function renderTotals(sample, gateways) {
-  const getValues = (name) => gateways.map((node) => node.metrics?.[name] ?? 0);
-  const gapCount = sumValues(getValues("gateway_stream_gap"));
+  const answering = gateways.filter((node) => node.metrics);
+  const aggregate = (name, combine) =>
+    formatCount(answering.length ? combine(answering.map((node) => node.metrics[name] ?? 0)) : null);
+  const coverage = answering.length < gateways.length ?
+    `; ${answering.length} of ${gateways.length} gateways answer` : "";
+  const hasGap = answering.some((node) => node.metrics.gateway_stream_gap);
   renderInto("totals",
     makeTile("Orders/s", formatCount(sample.orderRate), "committed, with cancels"),
     makeTile("Trade reports/s", formatCount(sample.reportRate), "sequenced"),
-    makeTile("Rejects/s", formatCount(sample.rejectRate), "by gateway checks"),
+    makeTile("Rejects/s", formatCount(sample.rejectRate), `by gateway checks${coverage}`),
     makeTile("Latency p99", formatLatency(sample.p99), `p50 ${formatLatency(sample.p50)}`),
-    makeTile("Stream lag", formatCount(Math.max(...getValues("stream_lag_events"))),
-      `gateways with a gap: ${gapCount}`, gapCount ? "error" : ""),
-    makeTile("Active accounts", formatCount(sumValues(getValues("gateway_accounts"))),
-      `sessions: ${formatCount(sumValues(getValues("gateway_sessions")))}`));
+    makeTile("Stream lag", aggregate("stream_lag_events", (values) => Math.max(...values)),
+      `gateways with a gap: ${aggregate("gateway_stream_gap", sumValues)}${coverage}`,
+      hasGap ? "error" : ""),
+    makeTile("Active accounts", aggregate("gateway_accounts", sumValues),
+      `sessions: ${aggregate("gateway_sessions", sumValues)}${coverage}`));
 }
 
-function makeStateBadge(node) {
+function makeStateBadge(node, text = node.state) {
   const healthyClassName = {leader: "info", backup: "muted"}[node.state] ?? "ok";
-  const badge = makeBadge(node.state, node.healthy ? healthyClassName : "error");
+  const badge = makeBadge(text, node.healthy ? healthyClassName : "error");
   badge.title = node.name;
   return badge;
 }
+
+const makeMemberBadge = (node) =>
+  makeStateBadge(node, node.healthy ? node.state : `${node.name} ${node.state}`);
 
 // Unhealthy nodes come first in both tables, so that they are visible without scrolling.
 function renderGateways(gateways) {
@@ -96,12 +107,13 @@ function renderGateways(gateways) {
     makeStateBadge(node),
     formatCount(node.metrics?.gateway_accounts),
     formatCount(computeRate(node, "gateway_orders_approved_total")),
+    formatCount(computeRate(node, "gateway_orders_rejected_total")),
     formatLatency(computePercentile([node], 0.99)),
     formatCount(node.metrics?.stream_lag_events),
     formatCount(node.metrics?.stream_gaps_total),
   ]);
-  renderInto("gateways",
-    makeTable(["Node", "State", ">Accounts", ">Approved/s", ">p99", ">Lag", ">Gaps"], rows));
+  renderInto("gateways", makeTable(
+    ["Node", "State", ">Accounts", ">Approved/s", ">Rejects/s", ">p99", ">Lag", ">Gaps"], rows));
 }
 
 function makeGroupRow([name, members]) {
@@ -109,7 +121,7 @@ function makeGroupRow([name, members]) {
   const counter = name === "sequencer" ? "sequencer_trade_reports_total" : "engine_requests_total";
   return [
     name,
-    makeText(members.flatMap((node) => [makeStateBadge(node), " "])),
+    makeText(members.map(makeMemberBadge), "badges"),
     leader?.metrics.replication_view ?? "",
     leader ? formatCount(computeRate(leader, counter)) : "",
   ];
@@ -124,9 +136,11 @@ function renderGroups(nodes) {
 }
 
 function renderHealth(nodes) {
-  const healthyCount = nodes.filter((node) => node.healthy).length;
-  renderInto("health", makeBadge(`${healthyCount} of ${nodes.length} nodes healthy`,
-    healthyCount === nodes.length ? "ok" : "error"));
+  const names = nodes.filter((node) => !node.healthy).map((node) => node.name);
+  const suffix = names.length > 0 && names.length <= MAX_NAMED_NODES ? `; not ${names.join(", ")}` : "";
+  renderInto("health", makeBadge(
+    `${nodes.length - names.length} of ${nodes.length} nodes healthy${suffix}`,
+    names.length === 0 ? "ok" : "error"));
 }
 
 function makeMetricsRenderer() {
@@ -148,15 +162,15 @@ function makeMetricsRenderer() {
   };
 }
 
-function renderTopAccounts({accounts, account_count: accountCount, killed_count: killedCount}) {
+function renderTopAccounts({accounts, account_count: accountCount}) {
   renderInto("account-counts",
-    makeText(`of ${formatCount(accountCount)}; ${formatCount(killedCount)} killed`));
+    makeText(`of ${formatCount(accountCount)}`));
   const [filled, reserved, balances] = ["filled", "reserved", "balance"].map(
     (name) => formatAmountColumn(accounts.map((account) => account[name])));
   const rows = accounts.map((account, index) => [
     makeAccountLink(account.account_id),
-    account.killed ? makeBadge("killed", "error") : makeExposureBar(account),
-    `${account.used_percent}%`,
+    makeKillBadge(account) ?? makeExposureBar(account),
+    `${account.reserved === null ? "≥ " : ""}${account.used_percent}%`,
     makeText(filled[index], "info"),
     makeText(reserved[index], "warning"),
     balances[index],
@@ -165,7 +179,30 @@ function renderTopAccounts({accounts, account_count: accountCount, killed_count:
     makeTable(["Account", "", ">Used", ">Filled", ">Reserved", ">Balance"], rows, "No accounts"));
 }
 
+async function fetchKilledAccounts() {
+  const fetchList = (filter) => fetchQuery("account/list", {...filter, limit: MAX_KILLED_ROWS});
+  const killed = await fetchList({killed: true});
+  const pending = killed.kill_pending_count ? await fetchList({kill_pending: true}) : {accounts: []};
+  const accounts = [...pending.accounts, ...killed.accounts];
+  return {accounts, totalCount: killed.killed_count + killed.kill_pending_count};
+}
+
+function renderKilledAccounts({accounts, totalCount}) {
+  renderInto("killed-count", makeText(accounts.length < totalCount ?
+    `${accounts.length} of ${formatCount(totalCount)}` : ""));
+  const rows = accounts.map((account) => [makeAccountLink(account.account_id),
+    makeKillBadge(account), formatAmount(account.filled), formatAmount(account.balance)]);
+  renderInto("killed-accounts",
+    makeTable(["Account", "State", ">Filled", ">Balance"], rows, "No account is killed"));
+}
+
 const OVERVIEW_POLLS = [
+  {
+    intervalMs: 3000,
+    elementIds: ["killed-accounts"],
+    fetchData: fetchKilledAccounts,
+    renderData: renderKilledAccounts,
+  },
   {
     intervalMs: 3000,
     elementIds: ["top-accounts"],
@@ -175,7 +212,7 @@ const OVERVIEW_POLLS = [
   {
     intervalMs: 2000,
     elementIds: ["actions"],
-    fetchData: () => fetchQuery("audit/list", {limit: 10}),
+    fetchData: () => fetchQuery("audit/list", {limit: AUDIT_FETCH_COUNT}),
     renderData: ({records}) => renderInto("actions", makeAuditTable(records)),
   },
 ];

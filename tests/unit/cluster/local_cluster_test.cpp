@@ -106,7 +106,7 @@ TEST_F(LocalClusterTest, ReportsTheLogOfANodeThatExits) {
 TEST_F(LocalClusterTest, NodesOutliveTheStartingThreadButNotTheOwner) {
   {
     const LocalCluster owner = open_cluster({.stop_with_parent = true});
-    std::thread{[&] { EXPECT_TRUE(owner.start_missing_nodes()); }}.join();
+    std::thread{[&] { EXPECT_TRUE(owner.start_nodes(owner.get_local_nodes())); }}.join();
     EXPECT_EQ(get_error_text(owner.wait_until_healthy(60s)), "");
   }
   expect_nothing_remains();

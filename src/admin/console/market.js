@@ -1,0 +1,62 @@
+// The market page: the trading day and the instruments.
+
+const MAX_INSTRUMENT_ROWS = 100;
+
+let instruments = [];
+
+function renderDayControl({day_number: dayNumber, phase}) {
+  const action = phase === "open"
+    ? {path: "day/end", title: `End day ${dayNumber}`, description: "Every open order expires."}
+    : {path: "day/start", title: "Start the next day", description: "Filled amounts restart at 0."};
+  renderInto("day-control", makeActionButton(action.title, action));
+}
+
+function makeInstrumentRow({symbol, halted, engine}, prices) {
+  const haltAction = halted
+    ? {path: "instrument/resume", title: `Resume ${symbol}`, description: "Orders are accepted again."}
+    : {path: "instrument/halt", title: `Halt ${symbol}`, description: "New orders are rejected."};
+  const bandAction = {
+    path: "instrument/set-bands",
+    title: `Change the band of ${symbol}`,
+    description: "Nothing trades outside the band.",
+    fields: [{name: "lower_band", label: "Lowest price"}, {name: "upper_band", label: "Highest price"}],
+  };
+  return [
+    symbol,
+    halted ? makeBadge("halted", "error") : makeBadge("trading", "ok"),
+    engine,
+    ...prices,
+    makeText([
+      makeActionButton(halted ? "Resume" : "Halt", {...haltAction, values: {symbol}}), " ",
+      makeActionButton("Band", {...bandAction, values: {symbol}}),
+    ]),
+  ];
+}
+
+// Halted instruments come first.
+function renderInstruments() {
+  const filter = getElement("instrument-filter").value.toUpperCase();
+  const shown = instruments.filter(({symbol}) => symbol.toUpperCase().includes(filter))
+    .sort((left, right) => right.halted - left.halted).slice(0, MAX_INSTRUMENT_ROWS);
+  renderInto("instrument-count", makeText(`${shown.length} of ${formatCount(instruments.length)}`));
+  const columns = ["tick_size", "lower_band", "upper_band"].map(
+    (name) => formatAmountColumn(shown.map((instrument) => instrument[name])));
+  const rows = shown.map(
+    (instrument, index) => makeInstrumentRow(instrument, columns.map((column) => column[index])));
+  renderInto("instruments", makeTable(["Symbol", "State", ">Engine", ">Tick", ">Low", ">High", ">"],
+    rows, "No instruments"));
+}
+
+getElement("instrument-filter").oninput = renderInstruments;
+
+const MARKET_POLLS = [
+  {
+    intervalMs: 1000,
+    elementIds: ["instruments"],
+    fetchData: () => fetchQuery("instrument/list"),
+    renderData: (reply) => {
+      instruments = reply.instruments;
+      renderInstruments();
+    },
+  },
+];
