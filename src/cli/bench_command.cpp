@@ -139,7 +139,12 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
   command.add_option("--seed", arguments.seed, "Seed of data and faults; default: random");
   command
       .add_option("--workload", arguments.workload_name,
-                  "standard, hot-account, hot-instrument, cancel-heavy or deep-book")
+                  "standard, hot-account, hot-instrument, cancel-heavy, deep-book, at-limit, "
+                  "large-books or sweeps")
+      ->excludes(trace);
+  command
+      .add_flag("--noisy-client", options.has_noisy_client,
+                "Add a session that sends as fast as its gateway reads")
       ->excludes(trace);
   command
       .add_option("--surge", arguments.surge, "Send RATE orders/s for SECONDS from second START")

@@ -60,6 +60,17 @@ def test_builtin_workload_has_the_documented_mix(transport):
     assert "shorter than 60 s" in report["not_sustained_because"]
 
 
+@pytest.mark.parametrize("options", [
+    ("--workload", "at-limit"), ("--workload", "sweeps"), ("--noisy-client",),
+    ("--workload", "large-books", "--account-count", 2000)], ids=lambda options: options[:2][-1])
+def test_stress_is_checked_and_reported_apart_from_bystanders(options):
+    report = run_bench("--rate", 3000, "--duration", 2.5, "--warmup", 0.5, "--seed", 1, *options)
+    stress, bystanders = report["stress_accounts"], report["bystanders"]
+    assert stress["accepted_count"] + bystanders["accepted_count"] == report["accepted_count"]
+    assert min(stress["accepted_count"], bystanders["accepted_count"]) > 0
+    assert bystanders["disconnect_count"] == 0
+
+
 def test_text_report_shows_both_latencies():
     output = run_kestrel("bench", *SHORT_LOAD, "--surge", "4000:0.2:0.2",
                          "--fault", "gateway-crash").stdout

@@ -29,8 +29,8 @@ RECOVERY_METRICS = {
 }
 
 
-def run_faults(transport, history_directory, seed, fault_name):
-    report = run_bench(*SHORT_LOAD, "--transport", transport, "--seed", seed,
+def run_faults(transport, history_directory, seed, fault_name, *options):
+    report = run_bench(*SHORT_LOAD, *options, "--transport", transport, "--seed", seed,
                        "--fault", fault_name, "--history", history_directory)
     assert sum(second["accepted_count"] for second in report["seconds"][-2:]) > 0
     assert json.loads(run_kestrel("verify", history_directory, "--json").stdout) == report["check"]
@@ -48,6 +48,13 @@ def test_single_fault_keeps_the_promises(transport, tmp_path, fault_name):
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_random_faults_keep_the_promises(transport, tmp_path, seed):
     assert len(run_faults(transport, tmp_path, seed, "random")["faults"]) >= 3
+
+
+@pytest.mark.parametrize("fault_name", ["gateway-pause", "gateway-crash", "login-storm", "random"])
+def test_faults_with_clients_on_rings_keep_the_promises(tmp_path, fault_name):
+    report = run_faults("shm", tmp_path, 1, fault_name, "--client-transport", "shm")
+    assert report["client_transport"] == "shm"
+    assert sum_metric(report, "tcp_reads_total") == 0
 
 
 def test_recovery_time_includes_detection():

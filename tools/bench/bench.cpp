@@ -2,6 +2,9 @@
 
 #include <cstdlib>
 
+#include "admin/api_client.h"
+#include "admin/request_id.h"
+#include "bench/stress_sources.h"
 #include "cluster/init.h"
 #include "cluster/profile.h"
 #include "config/genesis_file.h"
@@ -83,6 +86,25 @@ Result<> stop_cluster(const LocalCluster& cluster, const BenchOptions& options) 
   return options.cluster_directory.empty() ? Result<>{} : cluster.stop_all();
 }
 
+Result<> kill_and_reinstate(const Deployment& deployment, AccountId account_id) {
+  auto client = admin::ApiClient::create({.config_path = deployment.config_path});
+  KESTREL_RETURN_IF_ERROR(client);
+  const auto& endpoints =
+      std::ranges::find(admin::get_endpoint_groups(), std::string_view{"account"},
+                        &admin::EndpointGroup::name)
+          ->endpoints;
+  for (const char* action : {"kill", "reinstate"}) {
+    const auto response = client->call_endpoint(
+        *std::ranges::find(endpoints, action, &admin::Endpoint::name),
+        {{"account_id", to_underlying(account_id)}, {"request_id", admin::generate_request_id()}});
+    KESTREL_RETURN_IF_ERROR(response);
+    if (response->status != 200) {
+      return make_error("account {} {} failed: {}", action, account_id, response->body);
+    }
+  }
+  return {};
+}
+
 /// Runs `run.plan` and `fault_rounds` on `cluster`, and completes `run`.
 Result<> run_load(const LocalCluster& cluster, const Genesis& genesis,
                   std::span<const FaultRound> fault_rounds, RunRecord& run) {
@@ -106,6 +128,11 @@ Result<> run_load(const LocalCluster& cluster, const Genesis& genesis,
       options.warmup + std::min(kFirstFaultDelay, (plan.end_time - options.warmup) / 3);
   sleep_unless_interrupted(fault_time - load.get_run_time());
   run.faults = run_faults(fault_rounds, cluster, load, options.workload.seed);
+  if (plan.killed_account_id) {
+    sleep_unless_interrupted(get_large_book_event_time(options.workload, kKilledAccountIndex) -
+                             load.get_run_time());
+    KESTREL_RETURN_IF_ERROR(kill_and_reinstate(run.deployment, *plan.killed_account_id));
+  }
   if (is_extensible) {
     plan.end_time = std::max(plan.end_time, load.get_run_time());
   }

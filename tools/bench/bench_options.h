@@ -31,8 +31,13 @@ struct BenchOptions {
   std::optional<std::size_t> thread_count;
   SessionMode session_mode = SessionMode::kBroker;
   bool allows_real_accounts = false;
+  bool has_noisy_client = false;
   Shard shard;
   std::vector<std::string> faults;
+
+  [[nodiscard]] bool has_stress() const {
+    return has_noisy_client || workload.shape.stress.kind != StressKind::kNone;
+  }
 };
 
 }  // namespace kestrel::bench

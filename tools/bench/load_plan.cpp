@@ -1,15 +1,12 @@
 #include "bench/load_plan.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
+#include "bench/stress_plan.h"
 #include "bench/trace.h"
 #include "bench/workload.h"
 #include "core/cpu_affinity.h"
 
 namespace kestrel::bench {
 namespace {
-
-using AccountShares = boost::unordered_flat_map<AccountId, double>;
 
 Result<std::vector<LoginPlan>> select_logins(const BenchOptions& options,
                                              const Deployment& deployment) {
@@ -134,18 +131,49 @@ void distribute_logins(std::span<LoginPlan> logins, const AccountShares& shares,
   }
 }
 
-void attach_workloads(const WorkloadConfig& config, const Genesis& genesis,
-                      const AccountShares& shares, LoadPlan& plan) {
-  for (ThreadPlan& thread : plan.threads) {
-    const std::vector<AccountId> account_ids = list_account_ids(thread);
-    std::vector<double> slot_shares(account_ids.size());
-    std::ranges::transform(account_ids, slot_shares.begin(),
-                           [&](AccountId account_id) { return shares.at(account_id); });
+std::unique_ptr<RequestSource> make_source(const WorkloadConfig& config, const Genesis& genesis,
+                                           const AccountShares& shares, const StressPlan& stress,
+                                           const ThreadPlan& thread) {
+  const std::vector<AccountId> account_ids = list_account_ids(thread);
+  std::vector<double> slot_shares(account_ids.size());
+  std::ranges::transform(account_ids, slot_shares.begin(), [&](AccountId account_id) {
+    return stress.is_stress_account(account_id) ? 0 : shares.at(account_id);
+  });
+  auto sources = stress.make_sources(config, genesis, account_ids);
+  if (sum_weights(slot_shares) > 0) {
     // An account id is unique to its thread, also among several generators.
-    thread.source = std::make_unique<Workload>(config, genesis.instruments, slot_shares,
-                                               to_underlying(account_ids.front()));
+    sources.push_back(std::make_unique<Workload>(config, genesis.instruments, slot_shares,
+                                                 to_underlying(account_ids.front())));
   }
-  plan.end_time = config.end_time;
+  return merge_sources(std::move(sources));
+}
+
+Result<> plan_workload(const BenchOptions& options, const Genesis& genesis,
+                       std::size_t gateway_count, std::vector<LoginPlan> logins,
+                       AccountShares shares, LoadPlan& plan) {
+  plan.top_account_share = assign_workload_shares(options.workload, genesis, shares);
+  const auto stress = StressPlan::create(options, genesis, logins, shares);
+  KESTREL_RETURN_IF_ERROR(stress);
+  ThreadPlan stress_thread{.is_in_background = true};
+  for (LoginPlan& login : logins) {
+    login.has_stress_account = stress->is_stress_account(login.credential.account_ids.front());
+    if (stress->needs_own_thread(login)) {
+      login.gateway_index = stress_thread.logins.size() % gateway_count;
+      stress_thread.logins.push_back(login);
+    }
+  }
+  std::erase_if(logins, [&](const LoginPlan& login) { return stress->needs_own_thread(login); });
+  plan.threads.resize(std::min(plan.threads.size(), logins.size()));
+  distribute_logins(logins, shares, gateway_count, options, plan.threads);
+  if (!stress_thread.logins.empty()) {
+    plan.threads.push_back(std::move(stress_thread));
+  }
+  for (ThreadPlan& thread : plan.threads) {
+    thread.source = make_source(options.workload, genesis, shares, *stress, thread);
+  }
+  plan.killed_account_id = stress->find_killed_account();
+  plan.end_time = options.workload.end_time;
+  return {};
 }
 
 Result<> attach_trace(const std::filesystem::path& directory, const Genesis& genesis,
@@ -187,9 +215,8 @@ Result<LoadPlan> plan_load(const BenchOptions& options, const Deployment& deploy
                 .session_count = logins->size(),
                 .account_count = shares.size()};
   if (options.trace_directory.empty()) {
-    plan.top_account_share = assign_workload_shares(options.workload, genesis, shares);
-    distribute_logins(*logins, shares, gateway_count, options, plan.threads);
-    attach_workloads(options.workload, genesis, shares, plan);
+    KESTREL_RETURN_IF_ERROR(plan_workload(options, genesis, gateway_count, std::move(*logins),
+                                          std::move(shares), plan));
   } else {
     distribute_logins(*logins, shares, gateway_count, options, plan.threads);
     KESTREL_RETURN_IF_ERROR(attach_trace(options.trace_directory, genesis, plan));

@@ -11,12 +11,14 @@ namespace kestrel::bench {
 
 struct LoginPlan {
   ClientCredential credential;
-  std::size_t gateway_index = 0;  // Of the first connection.
+  std::size_t gateway_index = 0;    // Of the first connection.
+  bool has_stress_account = false;  // Then it is the first; see StressPlan.
 };
 
 struct ThreadPlan {
   std::vector<LoginPlan> logins;
   std::optional<int> cpu;  // A thread with a CPU of its own polls; the others sleep when idle.
+  bool is_in_background = false;  // It keeps off the CPUs of the other load threads.
   std::unique_ptr<RequestSource> source;
 };
 
@@ -28,8 +30,9 @@ struct LoadPlan {
   std::vector<ThreadPlan> threads;
   std::size_t session_count = 0;
   std::size_t account_count = 0;
-  std::optional<double> top_account_share;  // Of the built-in workload.
-  RunTime end_time{};                       // Faults may extend the built-in workload.
+  std::optional<double> top_account_share;     // Of the built-in workload.
+  std::optional<AccountId> killed_account_id;  // The risk desk kills it during the run.
+  RunTime end_time{};                          // Faults may extend the built-in workload.
 };
 
 /// Selects this generator's logins and balances them over threads. Reads the whole trace, if any.

@@ -88,8 +88,12 @@ Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) 
     SocketContext sockets{*addresses, std::move(*epoll), !plan.cpu};
     SessionContext context{.sockets = std::move(sockets),
                            .checker = checker.get_shard(index),
-                           .warmup = task.options.warmup};
-    cpu_sets.push_back(plan.cpu ? std::vector{*plan.cpu} : task.deployment.load_generator_cpus);
+                           .warmup = task.options.warmup,
+                           .has_stress = task.options.has_stress()};
+    const std::vector<int>& shared_cpus = plan.is_in_background
+                                              ? task.deployment.background_cpus
+                                              : task.deployment.load_generator_cpus;
+    cpu_sets.push_back(plan.cpu ? std::vector{*plan.cpu} : shared_cpus);
     load_threads.push_back(std::make_unique<LoadThread>(
         std::move(plan), std::move(context), task.control, task.progress[index], task.options));
   }

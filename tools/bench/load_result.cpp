@@ -5,13 +5,15 @@
 namespace kestrel::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Latencies, accept, round_trip)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupStatistics, latencies, unavailable_count, disconnect_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeriodStatistics, sent_counts, unsent_count, reject_counts,
                                    uninterrupted, interrupted, received_accept_count,
                                    execution_count, resolved_count, outage_start_time,
                                    outage_end_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadStatistics, periods, gateways, send_delay,
-                                   scheduled_to_accept, last_activity_time, unanswered_count,
-                                   reused_order_id_count, send_call_count, disconnect_counts)
+                                   scheduled_to_accept, stress_accounts, bystanders,
+                                   last_activity_time, unanswered_count, reused_order_id_count,
+                                   send_call_count, disconnect_counts)
 
 namespace {
 

@@ -10,8 +10,10 @@ constexpr std::size_t kMaxBacklogCount = 1'000'000;  // Per load thread.
 }  // namespace
 
 LoadSession::LoadSession(SessionContext& context, std::uint32_t session_index,
-                         const ClientCredential& credential, std::size_t gateway_index)
+                         const ClientCredential& credential, std::size_t gateway_index,
+                         bool has_stress_account)
     : context_{context},
+      has_stress_account_{has_stress_account},
       socket_{context.sockets, session_index},
       tap_{context.checker, session_index, credential.account_ids},
       client_{{.username = credential.username,
@@ -106,6 +108,9 @@ void LoadSession::read_input(MutableBytes buffer) {
 }
 
 bool LoadSession::try_submit(std::uint8_t account_index, const ScheduledRequest& request) {
+  if (request.action > Action::kReplace) [[unlikely]] {
+    return try_submit_event(account_index, request);
+  }
   const SubmitResult<> result =
       request.action == Action::kCancel
           ? client_.cancel_order({.order_id = request.order_id, .account_index = account_index})
@@ -121,6 +126,15 @@ bool LoadSession::try_submit(std::uint8_t account_index, const ScheduledRequest&
     return true;
   }
   return false;
+}
+
+bool LoadSession::try_submit_event(std::uint8_t account_index, const ScheduledRequest& request) {
+  if (request.action == Action::kMove) {
+    move_to_next_gateway();
+    return true;
+  }
+  return client_.cancel_orders({.order_id = request.order_id, .account_index = account_index})
+      .has_value();
 }
 
 SubmitResult<> LoadSession::submit_order(std::uint8_t account_index,
@@ -161,7 +175,7 @@ void LoadSession::on_accepted(const ouch::Accepted& report) {
   const bool is_interrupted = scheduled_time < last_ready_time_ &&
                               scheduled_time < accounts_[report.account_index].ready_time;
   context_.acks.emplace_back(RequestTag{scheduled_time, serial_number}, report.timestamp,
-                             client_.get_gateway_index(), is_interrupted);
+                             client_.get_gateway_index(), is_interrupted, report.account_index);
 }
 
 void LoadSession::record_ack(const ReceivedAck& ack) {
@@ -185,6 +199,9 @@ void LoadSession::record_ack(const ReceivedAck& ack) {
   record_latencies(ack.is_interrupted ? period.interrupted : period.uninterrupted);
   if (scheduled_time >= context_.warmup) {
     record_latencies(statistics.gateways[ack.gateway_index]);
+    if (context_.has_stress) {
+      record_latencies(get_group(ack.account_index).latencies);
+    }
     statistics.scheduled_to_accept.record_latency(send_time - scheduled_wall_time + accept_latency);
     statistics.send_delay.record_latency(send_time - scheduled_wall_time);
   }
@@ -200,6 +217,7 @@ void LoadSession::on_rejected(const ouch::Rejected& report) {
   const RunTime scheduled_time = tag_time < 0s || tag_time > now ? now : tag_time;  // If untagged.
   ++context_.statistics.get_period(scheduled_time).reject_counts[report.reason];
   if (is_unavailability(report.reason)) {
+    ++get_group(report.account_index).unavailable_count;
     context_.statistics.record_outage(scheduled_time, now);
   }
 }
@@ -232,6 +250,7 @@ void LoadSession::on_account_ready(std::uint8_t account_index, RecoveryOutcome /
 }
 
 void LoadSession::on_connection_closed(std::size_t /*gateway_index*/, std::string_view cause) {
+  ++get_group(0).disconnect_count;
   ++context_.statistics.disconnect_counts[std::string{cause}];
   for (Account& account : accounts_) {
     if (std::exchange(account.is_ready, false)) {

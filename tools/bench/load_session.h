@@ -18,6 +18,7 @@ struct ReceivedAck {
   ouch::Timestamp timestamp = 0;
   std::uint32_t gateway_index = 0;
   bool is_interrupted = false;
+  std::uint8_t account_index = 0;
 };
 
 /// What the sessions of one load thread share.
@@ -25,6 +26,7 @@ struct SessionContext {
   SocketContext sockets;
   history::CheckerShard& checker;
   RunTime warmup{};
+  bool has_stress = false;                 // Then bystanders are measured separately.
   std::optional<ClockReading> start_time;  // Of the load; absent during the first login.
   MonotonicTime now{};                     // Read after each receive call.
   LoadStatistics statistics;
@@ -43,7 +45,8 @@ class LoadSession final : private ClientListener {
  public:
   /// `session_index` is the token of the socket's epoll events.
   LoadSession(SessionContext& context, std::uint32_t session_index,
-              const ClientCredential& credential, std::size_t gateway_index);
+              const ClientCredential& credential, std::size_t gateway_index,
+              bool has_stress_account);
 
   /// Queues `request` for the next flush_output or, if its account cannot send, for a later one.
   void submit_request(std::uint8_t account_index, const ScheduledRequest& request);
@@ -74,6 +77,11 @@ class LoadSession final : private ClientListener {
   [[nodiscard]] bool try_submit(std::uint8_t account_index, const ScheduledRequest& request);
   [[nodiscard]] SubmitResult<> submit_order(std::uint8_t account_index,
                                             const ScheduledRequest& request);
+  [[nodiscard]] bool try_submit_event(std::uint8_t account_index, const ScheduledRequest& request);
+  [[nodiscard]] GroupStatistics& get_group(std::uint8_t account_index) {
+    return has_stress_account_ && account_index == 0 ? context_.statistics.stress_accounts
+                                                     : context_.statistics.bystanders;
+  }
   void submit_backlogs();
   void read_input(MutableBytes buffer);
   void record_ack(const ReceivedAck& ack);
@@ -87,6 +95,7 @@ class LoadSession final : private ClientListener {
   void on_connection_closed(std::size_t gateway_index, std::string_view cause) override;
 
   SessionContext& context_;
+  bool has_stress_account_;
   TimedSocket socket_;
   history::SessionTap tap_;
   ClientSession client_;

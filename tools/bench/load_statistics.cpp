@@ -26,6 +26,12 @@ void Latencies::merge_latencies(const Latencies& other) {
   round_trip.merge_histogram(other.round_trip);
 }
 
+void GroupStatistics::merge_group(const GroupStatistics& other) {
+  latencies.merge_latencies(other.latencies);
+  unavailable_count += other.unavailable_count;
+  disconnect_count += other.disconnect_count;
+}
+
 void PeriodStatistics::merge_period(const PeriodStatistics& other) {
   std::ranges::transform(sent_counts, other.sent_counts, sent_counts.begin(), std::plus{});
   unsent_count += other.unsent_count;
@@ -74,6 +80,8 @@ void LoadStatistics::merge_statistics(const LoadStatistics& other) {
   }
   send_delay.merge_histogram(other.send_delay);
   scheduled_to_accept.merge_histogram(other.scheduled_to_accept);
+  stress_accounts.merge_group(other.stress_accounts);
+  bystanders.merge_group(other.bystanders);
   last_activity_time = std::max(last_activity_time, other.last_activity_time);
   unanswered_count += other.unanswered_count;
   reused_order_id_count += other.reused_order_id_count;

@@ -20,6 +20,15 @@ struct Latencies {
   void merge_latencies(const Latencies& other);
 };
 
+/// Of the accounts that cause a workload's particular load, or of all others.
+struct GroupStatistics {
+  Latencies latencies;  // Excludes the warm-up.
+  std::uint64_t unavailable_count = 0;
+  std::uint64_t disconnect_count = 0;
+
+  void merge_group(const GroupStatistics& other);
+};
+
 /// What happened in one period of a run.
 struct PeriodStatistics {
   // Of the requests that were scheduled in the period.
@@ -54,7 +63,9 @@ struct LoadStatistics {
   std::vector<Latencies> gateways;       // Indexed by gateway; excludes the warm-up.
   LatencyHistogram send_delay;           // From scheduled time to send call; excludes the warm-up.
   LatencyHistogram scheduled_to_accept;  // Excludes the warm-up.
-  RunTime last_activity_time{};          // Of the last request or ack.
+  GroupStatistics stress_accounts;
+  GroupStatistics bystanders;
+  RunTime last_activity_time{};  // Of the last request or ack.
   std::uint64_t unanswered_count = 0;
   std::uint64_t reused_order_id_count = 0;
   std::uint64_t send_call_count = 0;

@@ -27,10 +27,10 @@ LoadThread::LoadThread(ThreadPlan plan, SessionContext context, const LoadContro
       events_(kMaxBatchSize),
       input_buffer_(kInputBufferSize) {
   context_.statistics.gateways.resize(context_.sockets.gateway_addresses.size());
-  for (const auto& [credential, gateway_index] : plan.logins) {
+  for (const auto& [credential, gateway_index, has_stress_account] : plan.logins) {
     const auto session_index = static_cast<std::uint32_t>(sessions_.size());
-    sessions_.push_back(
-        std::make_unique<LoadSession>(context_, session_index, credential, gateway_index));
+    sessions_.push_back(std::make_unique<LoadSession>(context_, session_index, credential,
+                                                      gateway_index, has_stress_account));
     for (std::uint32_t index = 0; index < credential.account_ids.size(); ++index) {
       accounts_.push_back({session_index, index});
     }

@@ -34,6 +34,8 @@ class LoadThread final : private OrderView {
 
   [[nodiscard]] OrderId get_next_order_id(AccountSlot slot) const override;
   [[nodiscard]] bool is_order_closed(AccountSlot slot, OrderId order_id) const override;
+  [[nodiscard]] bool has_backlog() const override { return context_.backlog_count > 0; }
+  [[nodiscard]] RunTime get_run_time() const override { return context_.get_run_time(); }
   void prefetch_slot(AccountSlot slot) const override { prefetch_line(&accounts_[slot]); }
   void prefetch_order(AccountSlot slot, OrderId order_id, LookupStep step) const override;
 

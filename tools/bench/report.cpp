@@ -60,6 +60,10 @@ class ReportBuilder {
     add_setup();
     add_rates_and_latencies();
     add_counts();
+    if (run_.options.has_stress()) {
+      report_["stress_accounts"] = describe_group(statistics_.stress_accounts);
+      report_["bystanders"] = describe_group(statistics_.bystanders);
+    }
     add_faults();
     add_surge();
     add_seconds();
@@ -76,6 +80,14 @@ class ReportBuilder {
     return {
         {"accept_latency_us", is_single_machine_ ? describe_histogram(latencies.accept) : Report{}},
         {"round_trip_us", describe_histogram(latencies.round_trip)}};
+  }
+
+  [[nodiscard]] Report describe_group(const GroupStatistics& group) const {
+    Report report = describe_latencies(group.latencies);
+    report["accepted_count"] = group.latencies.round_trip.count_samples();
+    report["unavailable_count"] = group.unavailable_count;
+    report["disconnect_count"] = group.disconnect_count;
+    return report;
   }
 
   [[nodiscard]] Duration get_round_trip_limit() const { return is_single_machine_ ? 2ms : 20ms; }

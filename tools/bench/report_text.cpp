@@ -68,6 +68,12 @@ std::string format_latencies(const Report& report) {
                        100 * get_number(report, "share_under_20us")) +
            format_line("from schedule", "{}", format_members(report["scheduled_to_accept_us"]));
   }
+  for (const char* name : {"bystanders", "stress_accounts"}) {
+    if (report.contains(name)) {
+      text += format_line(name, "{}, unavailable {}", format_p99(report[name]),
+                          get_number(report[name], "unavailable_count"));
+    }
+  }
   for (const auto& [label, stage] : report["stage_latency_us"].items()) {
     text += format_line("  " + label, "{}", format_members(stage));
   }

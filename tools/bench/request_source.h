@@ -8,7 +8,8 @@
 
 namespace kestrel::bench {
 
-enum class Action : std::uint8_t { kNew, kCancel, kReplace };
+/// The first three are orders. kMove makes the account's session log in at another gateway.
+enum class Action : std::uint8_t { kNew, kCancel, kReplace, kMassCancel, kMove };
 
 /// Numbers the accounts of one load thread from 0, in the order of its logins.
 using AccountSlot = std::uint32_t;
@@ -34,6 +35,9 @@ class OrderView {
   [[nodiscard]] virtual OrderId get_next_order_id(AccountSlot slot) const = 0;
   /// False while the order is queued, unanswered or open.
   [[nodiscard]] virtual bool is_order_closed(AccountSlot slot, OrderId order_id) const = 0;
+  /// Returns whether requests wait because a connection takes no more.
+  [[nodiscard]] virtual bool has_backlog() const { return false; }
+  [[nodiscard]] virtual RunTime get_run_time() const { return {}; }
   /// Precedes the steps of prefetch_order.
   virtual void prefetch_slot(AccountSlot /*slot*/) const {}
   /// Announces a likely request for the order, which need not exist yet. Affects only speed.

@@ -11,6 +11,17 @@ namespace {
 constexpr std::size_t kOrdersPerLevel = 4;
 constexpr std::size_t kPrefetchDistance = 3;  // In draws, for each LookupStep.
 
+std::vector<double> draw_book_shares(const WorkloadConfig& config,
+                                     std::span<const Instrument> instruments) {
+  std::vector<double> shares = draw_instrument_shares(config, instruments.size());
+  for (std::size_t index = 0; index < shares.size(); ++index) {
+    if (config.shape.stress.kind == StressKind::kSweeps && is_swept(instruments[index])) {
+      shares[index] = 0;
+    }
+  }
+  return shares;
+}
+
 }  // namespace
 
 Workload::Workload(const WorkloadConfig& config, std::span<const Instrument> instruments,
@@ -19,7 +30,7 @@ Workload::Workload(const WorkloadConfig& config, std::span<const Instrument> ins
       random_{~config.seed, stream_index},
       schedule_{config.rates, sum_weights(account_shares), config.seed},
       account_table_{account_shares},
-      book_table_{draw_instrument_shares(config, instruments.size())},
+      book_table_{draw_book_shares(config, instruments)},
       next_order_ids_(account_shares.size()),
       max_day_order_count_{static_cast<std::size_t>(
           std::ceil(static_cast<double>(shape_.orders_per_book * instruments.size()) *

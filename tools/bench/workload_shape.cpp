@@ -7,16 +7,20 @@
 namespace kestrel::bench {
 namespace {
 
-constexpr std::array<WorkloadShape, 5> kShapes{{
+constexpr std::array<WorkloadShape, 8> kShapes{{
     {.name = "standard"},
     {.name = "hot-account", .top_account_share = 1.0 / 3},
     {.name = "hot-instrument", .top_instrument_share = 1.0 / 3},
     {.name = "cancel-heavy", .ioc_share = 0.0125, .replace_share = 0},
     {.name = "deep-book", .orders_per_book = 2'500},
+    {.name = "at-limit", .stress = {StressKind::kQuotes, 50, 1.0 / 3}},
+    {.name = "large-books", .stress = {StressKind::kLargeBooks, 10, 1.0 / 3}},
+    {.name = "sweeps", .stress = {StressKind::kSweeps, 16, 0.36}},  // One report for each order.
 }};
 
 constexpr double kLimitedTrafficShare = 0.02;
 constexpr double kMaxLimitedTrafficShare = 0.03;
+constexpr Money kQuotingBalance{10'000'000 * kUnitsPerCurrency};
 constexpr Money kUnreachableBalance{kMaxBalance.units / 10};
 
 // Indexes of independent random sequences. Lower ones belong to load threads and burst periods.
@@ -63,6 +67,8 @@ Price get_middle_price(const Instrument& instrument) {
   return Price{price - price % to_underlying(instrument.tick_size)};
 }
 
+bool is_swept(const Instrument& instrument) { return to_underlying(instrument.engine_id) % 3 == 0; }
+
 std::vector<Instrument> generate_instruments(std::size_t count, std::uint64_t seed) {
   constexpr std::uint32_t kCent = kUnitsPerCurrency / 100;
   Random random{seed, kPriceStream};
@@ -86,7 +92,9 @@ std::vector<GenesisAccount> generate_accounts(const WorkloadConfig& config, std:
   for (std::uint32_t index = 0; index < count; ++index) {
     Money balance = kUnreachableBalance;
     const double share = shares[index];
-    if (share < kLimitedTrafficShare / 3 && limited_share + share <= kLimitedTrafficShare) {
+    if (index < config.shape.stress.account_count) {
+      balance = config.shape.stress.kind == StressKind::kQuotes ? kQuotingBalance : balance;
+    } else if (share < kLimitedTrafficShare / 3 && limited_share + share <= kLimitedTrafficShare) {
       limited_share += share;
       balance.units = static_cast<std::int64_t>(share * filled_units * random.draw_fraction());
     }

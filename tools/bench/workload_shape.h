@@ -10,6 +10,15 @@
 
 namespace kestrel::bench {
 
+enum class StressKind : std::uint8_t { kNone, kQuotes, kLargeBooks, kSweeps, kFlood };
+
+/// Accounts that behave differently from the rest. See stress_sources.cpp.
+struct StressShape {
+  StressKind kind{};
+  std::size_t account_count = 0;  // At most half of the logins have one.
+  double traffic_share = 0;       // Of all of them, while they send.
+};
+
 /// Requests that are neither IOC orders nor replaces are day orders and cancels, in the proportion
 /// that keeps the depth of the books constant.
 struct WorkloadShape {
@@ -19,6 +28,7 @@ struct WorkloadShape {
   double top_account_share = 0;      // 0 keeps the Zipf share.
   double top_instrument_share = 0;   // 0 keeps the Zipf share.
   std::size_t orders_per_book = 80;  // Upper bound of the mean over all instruments.
+  StressShape stress;
 };
 
 [[nodiscard]] Result<WorkloadShape> find_workload_shape(std::string_view name);
@@ -35,6 +45,9 @@ inline constexpr Quantity kMaxWorkloadQuantity = 2;
 
 /// Returns the multiple of the tick size in the middle of the price band.
 [[nodiscard]] Price get_middle_price(const Instrument& instrument);
+
+/// Returns whether `sweeps` keeps the engine of `instrument` for its sweeps: one engine in three.
+[[nodiscard]] bool is_swept(const Instrument& instrument);
 
 [[nodiscard]] std::vector<Instrument> generate_instruments(std::size_t count, std::uint64_t seed);
 
