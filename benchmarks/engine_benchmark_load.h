@@ -34,6 +34,9 @@ struct FencedEngine {
       harness.confirm_messages(peer);
     }
     engine.on_messages(source, messages, {});
+    while (engine.has_unfinished_command()) {
+      engine.resume_command();
+    }
   }
 
   ServiceHarness harness;

@@ -89,7 +89,7 @@ void OrderInterceptor::send(NodeId destination, MessageKind kind, Bytes header, 
   }
   datagram.last_count = find_last_count(datagram.header, body);
   datagram.order_count =
-      queue_reservations(link, filter_new_messages(link.request_count, datagram.header, body));
+      queue_reservations(filter_new_messages(link.request_count, datagram.header, body));
   if (datagram.order_count == 0 && link.held_datagrams.empty()) {
     transport_.send(destination, kind, header, body);  // Cancels need no verdict.
   } else {
@@ -126,7 +126,7 @@ Datagram OrderInterceptor::on_datagram(const Datagram& datagram) {
     auto response = load_value<OrderResponse>(message);
     if (refused_orders_.empty() ||
         refused_orders_.erase({response.account_id, response.order_id}) == 0) [[likely]] {
-      queue_release(link, response);
+      queue_operation({response.account_id, response.order_id}, response.released);
     } else {
       response.outcome = Outcome::kRejected;
       response.code = to_underlying(RejectReason::kInsufficientBalance);
@@ -135,7 +135,6 @@ Datagram OrderInterceptor::on_datagram(const Datagram& datagram) {
     }
     if (response.completed_request == MessageType::kEnterRequest ||
         response.completed_request == MessageType::kReplaceRequest) {
-      link.reserve_prices.pop_front();
       --unanswered_order_count_;
     }
   }
@@ -176,34 +175,23 @@ void OrderInterceptor::send_probe(const EngineLink& link, NodeId destination, Pr
 }
 
 /// Returns the number of enters and replaces in `messages`.
-std::size_t OrderInterceptor::queue_reservations(EngineLink& link, Bytes messages) {
-  const std::size_t previous_count = link.reserve_prices.size();
+std::size_t OrderInterceptor::queue_reservations(Bytes messages) {
+  std::size_t order_count = 0;
   while (!messages.empty()) {
     const Bytes message = consume_message(messages);
     if (get_message_type(message) == MessageType::kEnterRequest) {
       const auto request = load_value<EnterRequest>(message);
-      link.reserve_prices.push_back(request.reserve_price);
+      ++order_count;
       queue_operation({request.account_id, request.order_id},
                       Money{} - compute_notional(request.reserve_price, request.quantity));
     } else if (get_message_type(message) == MessageType::kReplaceRequest) {
       const auto request = load_value<ReplaceRequest>(message);
-      link.reserve_prices.push_back(request.reserve_price);
+      ++order_count;
       queue_operation({request.account_id, request.order_id},
                       Money{} - request.additional_reserved);
     }
   }
-  return link.reserve_prices.size() - previous_count;
-}
-
-void OrderInterceptor::queue_release(const EngineLink& link, const OrderResponse& response) {
-  Money released = response.released;
-  // A resting order executes at its reserve price. An incoming one may execute below it.
-  if (response.outcome == Outcome::kExecuted &&
-      response.code == to_underlying(Liquidity::kRemoved)) {
-    released += compute_notional(link.reserve_prices.front(), response.quantity) -
-                compute_notional(response.price, response.quantity);
-  }
-  queue_operation({response.account_id, response.order_id}, released);
+  return order_count;
 }
 
 void OrderInterceptor::queue_operation(OrderKey order, Money increment) {

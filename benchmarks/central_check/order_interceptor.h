@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
-#include <deque>
 #include <map>
 #include <set>
 
@@ -54,12 +53,10 @@ class OrderInterceptor final : public Transport {
     std::uint32_t request_count = 0;  // These two only filter out retransmitted messages.
     std::uint32_t response_count = 0;
     boost::circular_buffer<HeldDatagram> held_datagrams;
-    std::deque<Price> reserve_prices;  // Of the unanswered enters and replaces, oldest first.
   };
 
   void send_probe(const EngineLink& link, NodeId destination, Probe probe);
-  std::size_t queue_reservations(EngineLink& link, Bytes messages);
-  void queue_release(const EngineLink& link, const OrderResponse& response);
+  std::size_t queue_reservations(Bytes messages);
   void queue_operation(OrderKey order, Money increment);
   void hold_datagram(HeldDatagram datagram, Bytes messages);
   void forward_next_datagrams(EngineLink& link);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "core/checkpoint_writer.h"
 #include "core/history_id.h"
 #include "core/node_id.h"
@@ -16,8 +18,8 @@ class Service {
   /// `messages` holds whole messages; read them with consume_message.
   virtual void on_messages(NodeId peer, Bytes messages, EntryTime time) = 0;
 
-  /// In a backlog, announces the messages of later calls. It must not change the state.
-  virtual void prefetch_messages(NodeId /*peer*/, Bytes /*messages*/) {}
+  /// In a backlog, announces the messages of the next calls. It must not change the state.
+  virtual void prefetch_messages(std::span<const Bytes> /*commands*/) {}
   /// See StateMachine::can_leader_defer_apply.
   [[nodiscard]] virtual bool can_leader_defer_apply() const { return false; }
   /// The following input belongs to a new leader's history.

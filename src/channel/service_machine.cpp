@@ -1,5 +1,8 @@
 #include "channel/service_machine.h"
 
+#include <boost/container/static_vector.hpp>
+
+#include "core/prefetch.h"
 #include "core/result.h"
 #include "core/serialization.h"
 #include "wire/message_type.h"
@@ -74,11 +77,14 @@ void ServiceMachine::apply_command(Command command, EntryTime time) {
 }
 
 void ServiceMachine::prefetch_commands(std::span<const Command> commands) {
+  boost::container::static_vector<Bytes, kPrefetchBatchSize> bodies;
   for (const Command& command : commands) {
-    if (get_command_type(command.tag) == CommandType::kMessages) {
-      service_.prefetch_messages(get_command_peer(command.tag), command.body);
+    if (get_command_type(command.tag) == CommandType::kMessages &&
+        bodies.size() < bodies.capacity()) {
+      bodies.push_back(command.body);
     }
   }
+  service_.prefetch_messages({bodies.data(), bodies.size()});
 }
 
 void ServiceMachine::on_history_started(HistoryId id) {

@@ -31,13 +31,13 @@ class SnapshotVector final : private SnapshotSource {
            std::views::transform([this](std::size_t index) -> auto& { return (*this)[index]; });
   }
 
-  void push_back(const Value& value) { values_.push_back(value); }
-
-  /// Keeps the memory. First copies whatever a snapshot still lacks.
-  void clear() {
-    copy_snapshot_part(SIZE_MAX);
-    values_.clear();
+  void push_back(const Value& value) {
+    preserve_element(size());
+    values_.push_back(value);
   }
+
+  /// Takes constant time. An incomplete snapshot reads the removed elements from the kept memory.
+  void clear() { values_.clear(); }
 
   /// Starts a snapshot, in the format of a std::vector.
   friend void save_field(CheckpointWriter& checkpoint, const SnapshotVector& values) {

@@ -1,2 +1,2 @@
 find_package(absl REQUIRED GLOBAL)
-kestrel_add_library(engine kestrel_channel absl::btree)
+kestrel_add_library(engine kestrel_channel kestrel_legacy absl::btree)

@@ -1,28 +1,84 @@
 #pragma once
 
+#include <array>
 #include <span>
-#include <vector>
 
 #include "core/account_index_map.h"
 #include "core/flag.h"
 #include "core/prefetch.h"
 #include "core/reference_data.h"
 #include "core/snapshot_vector.h"
+#include "wire/order_messages.h"
 
 namespace kestrel {
 
-/// An account's fence and counters at one engine.
+/// Estimates the number of requests in the last second of log time, from two fixed windows.
+struct RequestCounter {
+  void add_request(LogTime time) {
+    if (get_window(time) != window) [[unlikely]] {
+      *this = advance_to(time);
+    }
+    ++count;
+  }
+
+  [[nodiscard]] std::uint32_t estimate_recent_count(LogTime time) const {
+    const RequestCounter counter = advance_to(time);
+    const Duration overlap = 1s - time.time_since_epoch() % 1s;
+    return counter.count + static_cast<std::uint32_t>(counter.previous_count * overlap / 1s);
+  }
+
+  [[nodiscard]] RequestCounter advance_to(LogTime time) const {
+    const std::uint32_t next = get_window(time);
+    return next == window ? *this : RequestCounter{next, 0, next == window + 1 ? count : 0};
+  }
+
+  [[nodiscard]] static std::uint32_t get_window(LogTime time) {
+    return static_cast<std::uint32_t>(time.time_since_epoch() / 1s);
+  }
+
+  std::uint32_t window = 0;
+  std::uint32_t count = 0;
+  std::uint32_t previous_count = 0;
+};
+
+/// What orders and executions use of an account at one engine. See FenceReply for the counters.
 struct alignas(64) EngineAccount {
+  void reserve_amount(bool is_buy, Money amount) {
+    net_reserved += amount;
+    side_counters[is_buy] += amount;
+  }
+
+  void release_amount(bool is_buy, Money amount) {
+    net_reserved -= amount;
+    side_counters[is_buy] -= amount;
+  }
+
+  void record_execution(bool is_buy, Money value, MatchNumber match_number) {
+    side_counters[!is_buy] -= value;
+    ++execution_count;
+    last_match_number = match_number;
+  }
+
   AccountId account_id{};
-  GatewayId owner = kNoGateway;  // The gateway that holds `epoch`.
-  Flag cancel_on_disconnect = false;
-  std::uint8_t padding = 0;
-  Epoch epoch{};
+  GatewayId owner = kNoGateway;  // The gateway that holds AccountControl::epoch.
+  EpochTag epoch_tag;
+  OrderId highest_order_id{};  // Of the trading day.
+  RequestCounter recent_requests;
   MoneyCounter net_reserved;  // All that gateways reserved here, less all that was released.
+  std::array<MoneyCounter, 2> side_counters;  // For sells, and for buys.
   std::uint64_t execution_count = 0;
   MatchNumber last_match_number{};
-  OrderId highest_order_id{};
-  std::array<std::uint32_t, 5> tail_padding{};
+};
+static_assert(sizeof(EngineAccount) == 64);
+
+/// The rest of an account, which only fences and the sequencer's commands change.
+struct AccountControl {
+  Epoch epoch{};
+  Sequence control_sequence{};                // Of the account's newest control.
+  std::uint64_t earlier_execution_count = 0;  // Before this trading day.
+  MoneyCounter carried_counter;
+  Flag cancel_on_disconnect = false;
+  std::array<std::uint8_t, 7> padding{};
 };
 
 /// The accounts of the genesis, followed by the others in the order of their first message.
@@ -37,6 +93,7 @@ class EngineAccountTable {
   /// `account_id` is new. Returns its index.
   AccountIndex add_account(AccountId account_id) {
     accounts_.push_back({.account_id = account_id});
+    controls_.push_back({});
     return indexes_.add_account(account_id);
   }
 
@@ -48,27 +105,53 @@ class EngineAccountTable {
   void prefetch_account(AccountIndex index) const { prefetch_line(&accounts_[index]); }
 
   EngineAccount& operator[](AccountIndex index) { return accounts_[index]; }
-  /// Unlike operator[], it never copies the account into a checkpoint.
+  AccountControl& get_control(AccountIndex index) { return controls_[index]; }
+  // Unlike the two functions above, these never copy the account into a checkpoint.
   [[nodiscard]] const EngineAccount& read_account(AccountIndex index) const {
     return accounts_[index];
+  }
+  [[nodiscard]] const AccountControl& read_control(AccountIndex index) const {
+    return controls_[index];
+  }
+
+  void set_fence(AccountIndex index, Epoch epoch, GatewayId owner, bool cancel_on_disconnect) {
+    accounts_[index].owner = owner;
+    accounts_[index].epoch_tag = epoch;
+    controls_[index].epoch = epoch;
+    controls_[index].cancel_on_disconnect = cancel_on_disconnect;
+  }
+
+  /// The account has no resting order, so its buy counter is its executed buys less its sells.
+  void start_day(AccountIndex index) {
+    EngineAccount& account = accounts_[index];
+    account.highest_order_id = {};
+    controls_[index].earlier_execution_count = account.execution_count;
+    controls_[index].carried_counter = account.side_counters[1];
   }
 
   [[nodiscard]] AccountIndex get_account_count() const {
     return static_cast<AccountIndex>(accounts_.size());
   }
 
-  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, accounts_); }
+  [[nodiscard]] std::size_t estimate_state_size() const {
+    return accounts_.size() * (sizeof(EngineAccount) + sizeof(AccountControl));
+  }
+
+  void save_state(CheckpointWriter& checkpoint) const {
+    save_fields(checkpoint, accounts_, controls_);
+  }
 
   void load_state(Bytes& checkpoint) {
-    load_field(checkpoint, accounts_);
+    load_fields(checkpoint, accounts_, controls_);
     indexes_ = {};
     for (AccountIndex index = 0; index < accounts_.size(); ++index) {
-      indexes_.add_account(accounts_[index].account_id);
+      indexes_.add_account(read_account(index).account_id);
     }
   }
 
  private:
   SnapshotVector<EngineAccount> accounts_;
+  SnapshotVector<AccountControl> controls_;
   AccountIndexMap indexes_;
 };
 

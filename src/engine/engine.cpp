@@ -3,41 +3,32 @@
 #include <algorithm>
 
 #include "engine/request_prefetch.h"
+#include "engine/v1_checkpoint.h"
 
 namespace kestrel {
 namespace {
 
-/// Returns what the gateway reserved when it approved `request`.
-Money get_reservation(const auto& request) {
+/// No gateway sends other values. They would overflow an amount, on every replica and each replay.
+bool has_valid_amounts(const auto& request) {
   if constexpr (requires { request.additional_reserved; }) {
-    return request.additional_reserved;
-  } else if constexpr (requires { request.reserve_price; }) {
-    return compute_notional(request.reserve_price, request.quantity);
-  } else {
-    return {};
+    if (request.additional_reserved < Money{} || request.additional_reserved > kMaxBalance) {
+      return false;
+    }
   }
+  if constexpr (requires { request.reserve_price; }) {
+    return request.quantity <= kMaxQuantity;
+  }
+  return true;
 }
 
-/// Returns the answer to a request that changes nothing: kRejected with a reason, else kIgnored.
-OrderResponse make_refusal(const auto& request, std::optional<RejectReason> reason = {}) {
-  OrderResponse response{.epoch = request.epoch,
-                         .account_id = request.account_id,
-                         .outcome = reason ? Outcome::kRejected : Outcome::kIgnored,
-                         .code = to_underlying(reason.value_or(RejectReason{})),
-                         .released = get_reservation(request)};
-  if constexpr (requires { request.order_id; }) {
-    response.order_id = request.order_id;
-  }
-  if constexpr (requires { request.original_order_id; }) {
-    response.original_order_id = request.original_order_id;
-  }
-  return response;
+/// Cancel on disconnect names no order and uses up no number, so it is valid on any day.
+bool is_for_one_day(const auto& request) {
+  return !std::same_as<decltype(request), const MassCancelRequest&> ||
+         request.order_id != OrderId{};
 }
 
-TakerTerms make_taker_terms(const auto& request, WallTime time) {
-  return {request.reserve_price,
-          request.is_immediate_or_cancel ? TimeInForce::kImmediateOrCancel : TimeInForce::kDay,
-          request.self_trade_prevention, time};
+void use_order_id(EngineAccount& account, OrderId order_id) {
+  account.highest_order_id = std::max(account.highest_order_id, order_id);
 }
 
 }  // namespace
@@ -46,51 +37,103 @@ Engine::Engine(const NodeContext& context, ChannelTable& channels)
     : channels_{channels},
       accounts_{context.genesis.accounts},
       orders_{context.nonce},
+      market_{context.genesis.market},
       responses_{channels},
-      matcher_{context, accounts_, orders_, responses_, channels},
-      market_phase_{context.genesis.market.phase},
+      matcher_{context, accounts_, orders_, responses_, channels, steps_},
       last_order_reference_{get_engine_base(context)},
       request_count_{context.metrics.add_counter(
           "engine_requests_total", "Order requests admitted under the current epoch")},
       stale_request_count_{context.metrics.add_counter("engine_stale_epoch_rejects_total",
                                                        "Requests and fences rejected by epoch")},
+      expired_count_{context.metrics.add_counter("engine_expired_rejects_total",
+                                                 "Orders logged after their deadline")},
+      stale_control_count_{
+          context.metrics.add_counter("engine_stale_control_rejects_total",
+                                      "Requests checked before a newer control or market open")},
       fence_count_{context.metrics.add_counter("engine_fences_total", "Fences committed")},
       open_order_count_{context.metrics.add_gauge("engine_open_orders", "Resting orders")} {
   for (const Instrument& instrument : context.genesis.instruments) {
     set_instrument(instrument);
   }
   orders_.reserve_accounts(accounts_.get_account_count());
+  deferred_buffer_.reserve(UINT16_MAX);  // The largest datagram.
 }
 
 void Engine::on_messages(NodeId peer, Bytes messages, EntryTime time) {
-  command_time_ = time.wall;
-  if (peer.role == Role::kGateway) {
-    on_gateway_messages(GatewayId{peer.index}, messages);
-  } else if (peer.role == Role::kSequencer) {
-    on_sequencer_messages(messages);
+  steps_.start_slice();
+  command_time_ = time;
+  if (peer.role == Role::kGateway) [[likely]] {
+    messages = apply_requests(GatewayId{peer.index}, messages);
+  }
+  if (!messages.empty() || steps_.has_added_steps()) [[unlikely]] {
+    defer_messages(peer, messages);
+    return run_slice();
   }
   open_order_count_.set(orders_.get_order_count());
 }
 
-[[gnu::flatten]] void Engine::on_gateway_messages(GatewayId gateway_id, Bytes messages) {
-  responses_.begin_command(gateway_id);
-  RequestBatch batch;
-  do {
-    batch.read_and_prefetch(messages, accounts_, orders_);
-    for (const std::byte* const message : batch.get_messages()) {
-      on_gateway_message(gateway_id, message);
-    }
-  } while (batch.get_messages().size() == kPrefetchBatchSize);
-  responses_.end_command();
+void Engine::prefetch_messages(std::span<const Bytes> commands) {
+  prefetch_requests(commands, accounts_, orders_);
 }
 
-void Engine::on_sequencer_messages(Bytes messages) {
-  for (Bytes message = consume_message(messages); !message.empty();
-       message = consume_message(messages)) {
-    if (get_message_type(message) == MessageType::kEngineCommand) {
-      on_command(load_value<EngineCommand>(message).event);
-    }
+void Engine::resume_command() {
+  steps_.start_slice();
+  run_slice();
+}
+
+void Engine::on_peer_silent(NodeId peer) {
+  if (peer.role == Role::kGateway) {
+    fences_.cancel_on_disconnect(GatewayId{peer.index});
+    resume_command();
   }
+}
+
+void Engine::on_channel_closed(NodeId peer) {
+  if (peer.role == Role::kGateway) {
+    stamps_.clear_stamp(GatewayId{peer.index});
+  }
+  on_peer_silent(peer);
+}
+
+void Engine::save_state(CheckpointWriter& checkpoint) const {
+  KESTREL_ASSERT(!has_unfinished_command(), "a checkpoint started within a command");
+  market_.save_state(checkpoint);
+  stamps_.save_state(checkpoint);
+  save_field(checkpoint, last_order_reference_);
+  matcher_.save_state(checkpoint);
+  accounts_.save_state(checkpoint);
+  orders_.save_state(checkpoint);
+}
+
+void Engine::load_state(Bytes& checkpoint) {
+  steps_.clear();
+  canceler_.clear_summaries();
+  market_.load_state(checkpoint);
+  stamps_.load_state(checkpoint);
+  load_field(checkpoint, last_order_reference_);
+  matcher_.load_state(checkpoint);
+  accounts_.load_state(checkpoint);
+  orders_.load_state(checkpoint);
+  orders_.reserve_accounts(accounts_.get_account_count());
+  for (std::uint16_t index = 0; const InstrumentRules& rules : market_.get_instruments()) {
+    orders_.add_instrument(InstrumentId{index++}, std::max(rules.tick_size, Price{1}));
+  }
+  orders_.rebuild_indexes();
+  open_order_count_.set(orders_.get_order_count());
+}
+
+void Engine::load_v1_state(Bytes& checkpoint) {
+  const ByteBuffer converted = convert_v1_engine_checkpoint(checkpoint);
+  Bytes unread = converted;
+  load_state(unread);
+}
+
+Engine::AccountTotals Engine::get_account_totals(AccountId account_id) const {
+  const AccountIndex index = accounts_.find_index(account_id);
+  if (index == kNoAccountIndex) {
+    return {};
+  }
+  return {accounts_.read_account(index).net_reserved, orders_.get_account_orders(index).count};
 }
 
 inline AccountIndex Engine::get_account_index(AccountId account_id) {
@@ -106,163 +149,177 @@ inline AccountIndex Engine::get_account_index(AccountId account_id) {
   return accounts_.add_account(account_id);
 }
 
-void Engine::on_channel_closed(NodeId peer) {
-  for (AccountIndex index = 0; index < accounts_.get_account_count(); ++index) {
-    const EngineAccount& account = accounts_.read_account(index);
-    if (account.cancel_on_disconnect && make_gateway_node(account.owner) == peer) {
-      matcher_.cancel_orders(index, CancelReason::kSystem);
+[[gnu::flatten]] Bytes Engine::apply_requests(GatewayId gateway_id, Bytes messages) {
+  responses_.select_gateway(gateway_id);
+  std::size_t count = 0;
+  do {
+    // The misses of a single request overlap without help.
+    if (messages.size() > sizeof(ReplaceRequest) && count++ % kPrefetchBatchSize == 0) {
+      prefetch_requests({&messages, 1}, accounts_, orders_);
     }
-  }
-}
-
-void Engine::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, instruments_, market_phase_, last_order_reference_);
-  matcher_.save_state(checkpoint);
-  accounts_.save_state(checkpoint);
-  orders_.save_state(checkpoint);
-}
-
-void Engine::load_state(Bytes& checkpoint) {
-  load_fields(checkpoint, instruments_, market_phase_, last_order_reference_);
-  matcher_.load_state(checkpoint);
-  accounts_.load_state(checkpoint);
-  orders_.load_state(checkpoint);
-  orders_.reserve_accounts(accounts_.get_account_count());
-  for (std::size_t index = 0; index < instruments_.size(); ++index) {
-    if (instruments_[index].tick_size != Price{}) {
-      orders_.add_instrument(static_cast<InstrumentId>(index), instruments_[index].tick_size);
+    const Bytes message = consume_message(messages);
+    if (message.empty()) [[unlikely]] {
+      return {};
     }
-  }
-  orders_.rebuild_indexes();
+    on_gateway_message(gateway_id, message);
+  } while (!messages.empty() && !steps_.has_added_steps() && steps_.try_spend_unit());
+  return messages;
 }
 
-void Engine::reject_stale_request(GatewayId gateway_id, const auto& request) {
-  stale_request_count_.add();
-  OrderResponse response = make_refusal(request, RejectReason::kStaleEpoch);
-  response.completed_request = request.type;
-  channels_.send_message(make_gateway_node(gateway_id), response);
+Bytes Engine::apply_next_command(Bytes messages) {
+  const Bytes message = consume_message(messages);
+  if (message.empty()) {
+    return {};
+  }
+  if (get_message_type(message) == MessageType::kEngineCommand) {
+    on_command(load_value<EngineCommand>(message).event);
+  }
+  return messages;
+}
+
+[[gnu::noinline]] void Engine::defer_messages(NodeId peer, Bytes messages) {
+  if (messages.empty() || (peer.role != Role::kGateway && peer.role != Role::kSequencer)) {
+    return;
+  }
+  deferred_buffer_.assign(messages.begin(), messages.end());
+  deferred_messages_ = deferred_buffer_;
+  steps_.add_step([this, peer] {
+    deferred_messages_ = peer.role == Role::kGateway
+                             ? apply_requests(GatewayId{peer.index}, deferred_messages_)
+                             : apply_next_command(deferred_messages_);
+    return deferred_messages_.empty();
+  });
+}
+
+[[gnu::noinline]] void Engine::run_slice() {
+  responses_.select_gateway(kNoGateway);
+  steps_.run_slice();
+  open_order_count_.set(orders_.get_order_count());
 }
 
 // P2: every order request passes this check, after it is committed and in log order.
+bool Engine::is_from_owner(const Origin& origin, const auto& request) const {
+  if constexpr (std::same_as<decltype(request.epoch), Epoch>) {
+    if (request.epoch != accounts_.read_control(origin.account_index).epoch) {
+      return false;
+    }
+  }
+  return origin.gateway_id == origin.account.owner && request.epoch == origin.account.epoch_tag;
+}
+
 void Engine::admit_request(GatewayId gateway_id, const auto& request) {
-  const AccountIndex account_index = get_account_index(request.account_id);
-  EngineAccount& account = accounts_[account_index];
-  if (request.epoch != account.epoch || gateway_id != account.owner) [[unlikely]] {
-    reject_stale_request(gateway_id, request);
+  if (!has_valid_amounts(request)) [[unlikely]] {
     return;
   }
+  const AccountIndex account_index = get_account_index(request.account_id);
+  const Origin origin{gateway_id, account_index, accounts_[account_index]};
+  if (!is_from_owner(origin, request)) [[unlikely]] {
+    stale_request_count_.add();
+    return responses_.write_refusal(gateway_id, request, RejectReason::kStaleEpoch);
+  }
   request_count_.add();
-  account.net_reserved += get_reservation(request);
-  on_request(account, account_index, request);
-  responses_.complete_request(request.type);
+  if (stamps_.precedes_market_open(gateway_id) && is_for_one_day(request)) [[unlikely]] {
+    stale_control_count_.add();
+    return responses_.write_refusal(gateway_id, request, RejectReason::kStaleControl);
+  }
+  on_request(origin, request);
 }
 
-void Engine::on_gateway_message(GatewayId gateway_id, const std::byte* message) {
+void Engine::on_gateway_message(GatewayId gateway_id, Bytes message) {
   // Conditional branches are predicted better than a jump table.
-  const auto type = load_unaligned<MessageType>(message);
+  const auto type = load_unaligned<MessageType>(message.data());
   if (type == MessageType::kEnterRequest) {
-    admit_request(gateway_id, load_unaligned<EnterRequest>(message));
+    admit_request(gateway_id, load_unaligned<EnterRequest>(message.data()));
   } else if (type == MessageType::kCancelRequest) {
-    admit_request(gateway_id, load_unaligned<CancelRequest>(message));
+    admit_request(gateway_id, load_unaligned<CancelRequest>(message.data()));
   } else if (type == MessageType::kReplaceRequest) {
-    admit_request(gateway_id, load_unaligned<ReplaceRequest>(message));
+    admit_request(gateway_id, load_unaligned<ReplaceRequest>(message.data()));
   } else {
-    on_account_message(gateway_id, message);
+    on_rare_message(gateway_id, message);
   }
 }
 
-[[gnu::noinline]] void Engine::on_account_message(GatewayId gateway_id, const std::byte* message) {
-  const auto type = load_unaligned<MessageType>(message);
-  if (type == MessageType::kMassCancelRequest) {
-    admit_request(gateway_id, load_unaligned<MassCancelRequest>(message));
+[[gnu::noinline]] void Engine::on_rare_message(GatewayId gateway_id, Bytes message) {
+  const MessageType type = get_message_type(message);
+  if (type == MessageType::kStamp) {
+    stamps_.set_stamp(gateway_id, load_value<Stamp>(message));
+  } else if (type == MessageType::kModifyRequest) {
+    admit_request(gateway_id, load_value<ModifyRequest>(message));
+  } else if (type == MessageType::kMassCancelRequest) {
+    admit_request(gateway_id, load_value<MassCancelRequest>(message));
   } else if (type == MessageType::kFenceRequest) {
-    on_fence(gateway_id, load_unaligned<FenceRequest>(message));
+    on_fence(gateway_id, load_value<FenceRequest>(message));
   }
 }
 
 void Engine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
   const AccountIndex account_index = get_account_index(request.account_id);
-  EngineAccount& account = accounts_[account_index];
   // An epoch is granted once and a channel delivers once, so a valid fence is strictly higher.
-  if (request.epoch <= account.epoch) {
-    reject_stale_request(gateway_id, request);
-    return;
+  if (request.epoch <= accounts_.read_control(account_index).epoch) {
+    stale_request_count_.add();
+    return responses_.write_refusal(gateway_id, request, RejectReason::kStaleEpoch);
   }
   fence_count_.add();
-  // No session inherits the orders, and the previous owner's channel can no longer cancel them.
-  if (request.is_sessionless && account.cancel_on_disconnect) {
-    matcher_.cancel_orders(account_index, CancelReason::kSystem);
-  }
-  account.epoch = request.epoch;
-  account.owner = gateway_id;
-  account.cancel_on_disconnect = request.cancel_on_disconnect;
-  send_fence_reply(account_index);
+  fences_.apply_fence(gateway_id, account_index, request, command_time_.log);
 }
 
-void Engine::send_fence_reply(AccountIndex account_index) {
-  const EngineAccount& account = accounts_[account_index];
-  const NodeId gateway = make_gateway_node(account.owner);
-  orders_.visit_account_orders(account_index, [&](OrderIndex index) {
-    const Order& order = orders_.read_order(index);
-    channels_.send_message(gateway, OpenOrder{.side = order.side,
-                                              .instrument_id = order.instrument_id,
-                                              .account_id = account.account_id,
-                                              .epoch = account.epoch,
-                                              .order_id = order.order_id,
-                                              .open_quantity = order.open_quantity,
-                                              .executed_quantity = order.executed_quantity,
-                                              .price = order.price,
-                                              .order_reference = order.order_reference,
-                                              .attributes = order.attributes});
-  });
-  channels_.send_message(gateway, FenceReply{.account_id = account.account_id,
-                                             .epoch = account.epoch,
-                                             .net_reserved = account.net_reserved,
-                                             .execution_count = account.execution_count,
-                                             .last_match_number = account.last_match_number,
-                                             .highest_order_id = account.highest_order_id});
+void Engine::match_order(const Origin& origin, Order& order, OrderIndex index,
+                         const auto& request) {
+  matcher_.match_order({.account = origin.account,
+                        .order = order,
+                        .index = index,
+                        .key = orders_.make_key(order),
+                        .reserve_price = request.reserve_price,
+                        .is_immediate_or_cancel = request.is_immediate_or_cancel,
+                        .self_trade_prevention = request.self_trade_prevention,
+                        .request_type = request.type,
+                        .time = command_time_.wall});
 }
 
-void Engine::on_request(EngineAccount& account, AccountIndex account_index,
-                        const EnterRequest& request) {
-  if (!is_id_available(account, account_index, request.order_id)) {
-    return responses_.write_response(account, make_refusal(request));
+void Engine::on_request(const Origin& origin, const EnterRequest& request) {
+  EngineAccount& account = origin.account;
+  account.recent_requests.add_request(command_time_.log);
+  if (!is_id_available(origin, request.order_id)) [[unlikely]] {
+    return responses_.write_refusal(origin.gateway_id, request);
   }
-  account.highest_order_id = std::max(account.highest_order_id, request.order_id);
-  if (const auto reason = check_order(request.instrument_id, request.price)) {
-    return responses_.write_response(account, make_refusal(request, reason));
+  use_order_id(account, request.order_id);
+  if (const auto reason = check_order(origin, request.instrument_id, request.price)) [[unlikely]] {
+    return responses_.write_refusal(origin.gateway_id, request, reason);
   }
+  const Side side = unpack_side(request.side);
+  account.reserve_amount(is_buy(side), compute_notional(request.reserve_price, request.quantity));
   const OrderIndex index = orders_.allocate_slot();
-  Order& order = *new (&orders_.get_order(index)) Order{.account_index = account_index,
+  Order& order = *new (&orders_.get_order(index)) Order{.account_index = origin.account_index,
                                                         .order_id = request.order_id,
                                                         .open_quantity = request.quantity,
                                                         .price = request.price,
                                                         .instrument_id = request.instrument_id,
-                                                        .side = unpack_side(request.side),
+                                                        .side = side,
                                                         .order_reference = ++last_order_reference_,
                                                         .attributes = request.attributes};
-  responses_.write_response(account, OrderResponse{.order_id = order.order_id,
-                                                   .quantity = order.open_quantity,
-                                                   .outcome = Outcome::kAccepted,
-                                                   .reference = order.order_reference});
-  matcher_.match_order(account, order, index, make_taker_terms(request, command_time_));
+  responses_.write_change(account, request.order_id, is_buy(side),
+                          {.outcome = Outcome::kAccepted,
+                           .quantity = request.quantity,
+                           .reference = order.order_reference});
+  match_order(origin, order, index, request);
 }
 
-void Engine::on_request(EngineAccount& account, AccountIndex account_index,
-                        const ReplaceRequest& request) {
-  const OrderIndex index = orders_.get_ids().find_order(account_index, request.original_order_id);
-  if (index == kNoOrder || !is_id_available(account, account_index, request.order_id)) {
-    return responses_.write_response(account, make_refusal(request));
+void Engine::on_request(const Origin& origin, const ReplaceRequest& request) {
+  origin.account.recent_requests.add_request(command_time_.log);
+  const OrderIndex index =
+      orders_.get_ids().find_order(origin.account_index, request.original_order_id);
+  if (index == kNoOrder || !is_id_available(origin, request.order_id)) {
+    return responses_.write_refusal(origin.gateway_id, request);
   }
-  account.highest_order_id = std::max(account.highest_order_id, request.order_id);
-  if (const auto reason = check_order(orders_.read_order(index).instrument_id, request.price)) {
-    return responses_.write_response(account, make_refusal(request, reason));
+  use_order_id(origin.account, request.order_id);
+  const InstrumentId instrument_id = orders_.read_order(index).instrument_id;
+  if (const auto reason = check_order(origin, instrument_id, request.price)) [[unlikely]] {
+    return responses_.write_refusal(origin.gateway_id, request, reason);
   }
-  replace_order(account, index, request);
+  replace_order(origin, index, request);
 }
 
-void Engine::replace_order(EngineAccount& account, OrderIndex index,
-                           const ReplaceRequest& request) {
+void Engine::replace_order(const Origin& origin, OrderIndex index, const ReplaceRequest& request) {
   Order& order = orders_.get_order(index);
   const Money available =
       compute_notional(order.price, order.open_quantity) + request.additional_reserved;
@@ -270,119 +327,150 @@ void Engine::replace_order(EngineAccount& account, OrderIndex index,
   const Money required = compute_notional(request.reserve_price, quantity);
   // P1: the gateway sized `additional_reserved` from a view that may predate fills and cancels.
   if (required > available) {
-    return responses_.write_response(account,
-                                     make_refusal(request, RejectReason::kReplaceNotAllowed));
+    return responses_.write_refusal(origin.gateway_id, request, RejectReason::kReplaceNotAllowed);
   }
+  origin.account.reserve_amount(is_buy(order.side), request.additional_reserved);
   orders_.unlink_order(index);
   order.open_quantity = quantity;
   order.order_id = request.order_id;
   order.price = request.price;
   order.order_reference = ++last_order_reference_;
   order.attributes = request.attributes;
-  responses_.write_response(account, OrderResponse{.order_id = order.order_id,
-                                                   .original_order_id = request.original_order_id,
-                                                   .quantity = order.open_quantity,
-                                                   .outcome = Outcome::kReplaced,
-                                                   .released = available - required,
-                                                   .reference = order.order_reference});
-  matcher_.match_order(account, order, index, make_taker_terms(request, command_time_));
+  responses_.write_change(origin.account, order.order_id, is_buy(order.side),
+                          {.outcome = Outcome::kReplaced,
+                           .original_order_id = request.original_order_id,
+                           .quantity = quantity,
+                           .released = available - required,
+                           .reference = order.order_reference});
+  match_order(origin, order, index, request);
 }
 
-void Engine::on_request(EngineAccount& account, AccountIndex account_index,
-                        const CancelRequest& request) {
-  const OrderIndex index = orders_.get_ids().find_order(account_index, request.order_id);
+void Engine::on_request(const Origin& origin, const CancelRequest& request) {
+  const OrderIndex index = orders_.get_ids().find_order(origin.account_index, request.order_id);
   if (index == kNoOrder || request.quantity >= orders_.read_order(index).open_quantity) {
-    return responses_.write_response(account, make_refusal(request));
+    return responses_.write_refusal(origin.gateway_id, request);
   }
-  matcher_.reduce_order(account, index, request.quantity, request.reason);
+  matcher_.reduce_order(origin.account, index, request.quantity, request.reason);
+  responses_.complete_request(request.type);
 }
 
-void Engine::on_request(EngineAccount& account, AccountIndex account_index,
-                        const MassCancelRequest& request) {
-  account.highest_order_id = std::max(account.highest_order_id, request.order_id);
-  matcher_.cancel_orders(account_index, request.reason, request.instrument_id, request.side);
-  responses_.write_response(
-      account, OrderResponse{.order_id = request.order_id, .outcome = Outcome::kIgnored});
+void Engine::on_request(const Origin& origin, const ModifyRequest& request) {
+  const OrderIndex index = orders_.get_ids().find_order(origin.account_index, request.order_id);
+  if (index == kNoOrder) {
+    return responses_.write_refusal(origin.gateway_id, request);
+  }
+  Order& order = orders_.get_order(index);
+  const Side side = unpack_side(pack_side(request.side));
+  const Quantity quantity = std::min(request.quantity, order.open_quantity);
+  if (is_buy(side) != is_buy(order.side) ||
+      (side == order.side && quantity == order.open_quantity)) {
+    return responses_.write_refusal(origin.gateway_id, request);
+  }
+  if (std::exchange(order.side, side) != side) {
+    canceler_.on_side_changed(order);
+  }
+  responses_.write_change(
+      origin.account, order.order_id, is_buy(side),
+      {.outcome = Outcome::kModified,
+       .code = static_cast<std::uint16_t>(side),
+       .quantity = quantity,
+       .released = compute_notional(order.price, order.open_quantity - quantity)});
+  responses_.complete_request(request.type);
+  orders_.reduce_order(order, index, quantity);
+}
+
+void Engine::on_request(const Origin& origin, const MassCancelRequest& request) {
+  use_order_id(origin.account, request.order_id);
+  canceler_.cancel_orders(origin.account_index, {request.instrument_id, request.side},
+                          request.reason);
+  steps_.add_action([this, gateway_id = origin.gateway_id, request] {
+    responses_.write_refusal(gateway_id, request);
+  });
 }
 
 // A mass cancel may overtake held orders, so a lower id alone does not make a duplicate.
-inline bool Engine::is_id_available(const EngineAccount& account, AccountIndex account_index,
-                                    OrderId order_id) const {
-  return order_id > account.highest_order_id ||
+inline bool Engine::is_id_available(const Origin& origin, OrderId order_id) const {
+  return order_id > origin.account.highest_order_id ||
          (order_id != OrderId{} &&
-          orders_.get_ids().find_order(account_index, order_id) == kNoOrder);
+          orders_.get_ids().find_order(origin.account_index, order_id) == kNoOrder);
 }
 
 // Inlined because GCC returns a small optional through the stack, which defeats store forwarding.
 [[gnu::always_inline]] inline std::optional<RejectReason> Engine::check_order(
-    InstrumentId instrument_id, Price price) {
-  if (market_phase_ != MarketPhase::kOpen) {
-    return RejectReason::kMarketClosed;
+    const Origin& origin, InstrumentId instrument_id, Price price) {
+  if (stamps_.is_expired(origin.gateway_id, command_time_.log)) [[unlikely]] {
+    expired_count_.add();
+    return RejectReason::kExpired;
   }
-  // A gateway can learn of a new instrument before its engine does.
-  const std::size_t index = to_underlying(instrument_id);
-  if (index >= instruments_.size() || instruments_[index].tick_size == Price{}) {
-    return RejectReason::kUnknownSymbol;
+  if (stamps_.precedes_control(origin.gateway_id, accounts_, origin.account_index)) [[unlikely]] {
+    stale_control_count_.add();
+    return RejectReason::kStaleControl;
   }
-  if (instruments_[index].is_halted) {
-    return RejectReason::kHalted;
+  if (const auto reason = market_.check_price(instrument_id, price)) [[unlikely]] {
+    return reason;
   }
-  if (to_underlying(price) % to_underlying(instruments_[index].tick_size) != 0) {
-    return RejectReason::kInvalidTick;
-  }
-  if (channels_.is_congested(make_sequencer_node())) {
+  if (channels_.is_congested(make_sequencer_node())) [[unlikely]] {
     return RejectReason::kOverloaded;
   }
   return std::nullopt;
 }
 
 void Engine::on_command(const StreamEvent& event) {
-  switch (event.type) {
-    case EventType::kInstrumentChanged:
-      set_instrument(event.get_body<Instrument>());
-      break;
-    case EventType::kMarketChanged:
-      set_market_phase(event.get_body<MarketState>().phase);
-      break;
-    case EventType::kAccountKilled:
-      kill_account(get_account_index(event.account_id), event.get_body<EpochChange>().epoch);
-      break;
-    case EventType::kMassCancelOrdered:
-      matcher_.cancel_orders(get_account_index(event.account_id), CancelReason::kSupervisory,
-                             event.get_body<MassCancelOrder>().instrument_id);
-      break;
-    default:
-      break;
+  if (event.type == EventType::kInstrumentChanged) {
+    const auto instrument = event.get_body<Instrument>();
+    if (instrument.tick_size != Price{}) {
+      set_instrument(instrument);
+      canceler_.cancel_outside_band(instrument);
+    }
+  } else if (event.type == EventType::kMarketChanged) {
+    set_market(event.get_body<MarketState>(), event.sequence);
+  } else if (event.type == EventType::kAccountKilled) {
+    fences_.kill_account(get_account_index(event.account_id), event.get_body<EpochChange>().epoch);
+  } else if (event.type == EventType::kMassCancelOrdered) {
+    canceler_.cancel_orders(get_account_index(event.account_id),
+                            {event.get_body<MassCancelOrder>().instrument_id},
+                            CancelReason::kSupervisory);
+  } else if (event.account_id != kNoAccount) {
+    stamps_.on_control(accounts_.get_control(get_account_index(event.account_id)), event.sequence);
   }
-  channels_.send_message(make_sequencer_node(), CommandApplied{.sequence = event.sequence});
+  // A command without a sequence only repeats reference data, after an upgrade.
+  if (event.sequence != Sequence{}) {
+    steps_.add_action([this, sequence = event.sequence] {
+      channels_.send_message(make_sequencer_node(), CommandApplied{.sequence = sequence});
+    });
+  }
 }
 
 void Engine::set_instrument(const Instrument& instrument) {
-  KESTREL_ASSERT(instrument.tick_size != Price{}, "instrument {} has tick_size 0", instrument.id);
-  const std::size_t index = to_underlying(instrument.id);
-  instruments_.resize(std::max(instruments_.size(), index + 1));
-  instruments_[index] = {instrument.tick_size, instrument.is_halted};
+  market_.set_instrument(instrument.id, {instrument.tick_size, instrument.lower_band,
+                                         instrument.upper_band, instrument.is_halted});
   orders_.add_instrument(instrument.id, instrument.tick_size);
 }
 
-// Cancels first, so that the previous owner can report the cancels to its client.
-void Engine::kill_account(AccountIndex account_index, Epoch epoch) {
-  matcher_.cancel_orders(account_index, CancelReason::kSupervisory);
-  EngineAccount& account = accounts_[account_index];
-  if (epoch > account.epoch) {
-    account.epoch = epoch;
-    account.owner = kNoGateway;
+void Engine::set_market(const MarketState& market, Sequence sequence) {
+  const bool was_open = market_.is_open();
+  market_.set_market(market);
+  if (market_.is_open() && !was_open) {
+    start_day(sequence);
+  } else if (!market_.is_open() && was_open) {
+    close_day();
   }
 }
 
-void Engine::set_market_phase(MarketPhase phase) {
-  market_phase_ = phase;
-  if (phase == MarketPhase::kOpen) {
-    return;
-  }
-  for (AccountIndex index = 0; index < accounts_.get_account_count(); ++index) {
-    matcher_.cancel_orders(index, CancelReason::kExpired);
-  }
+void Engine::start_day(Sequence sequence) {
+  stamps_.on_market_open(sequence);
+  steps_.add_step([this, index = AccountIndex{0}]() mutable {
+    if (index == accounts_.get_account_count()) {
+      return true;
+    }
+    accounts_.start_day(index++);
+    return false;
+  });
+}
+
+void Engine::close_day() {
+  canceler_.cancel_accounts([](AccountIndex) { return true; }, CancelReason::kExpired);
+  steps_.add_action([this] { orders_.clear_slots(); });
 }
 
 }  // namespace kestrel

@@ -1,77 +1,109 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "channel/service.h"
-#include "engine/matcher.h"
+#include "engine/fence_handler.h"
+#include "engine/stamp_table.h"
 #include "wire/sequencer_messages.h"
 
 namespace kestrel {
 
-/// One engine's replicated logic: it admits requests by epoch, then passes them to the Matcher.
+/// One engine's replicated logic: it admits requests by epoch and stamp, passes them to the
+/// Matcher, and applies the sequencer's commands. Work that grows with the state runs in a
+/// StepQueue.
 class Engine final : public Service {
  public:
+  struct AccountTotals {
+    MoneyCounter net_reserved;
+    std::uint32_t open_order_count = 0;
+  };
+
   Engine(const NodeContext& context, ChannelTable& channels);
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
+  void prefetch_messages(std::span<const Bytes> commands) override;
+  [[nodiscard]] bool can_leader_defer_apply() const override { return true; }
+  [[nodiscard]] bool has_unfinished_command() const override { return steps_.has_queued_steps(); }
+  void resume_command() override;
+  void on_peer_silent(NodeId peer) override;
   void on_channel_closed(NodeId peer) override;
+
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
+  void load_v1_state(Bytes& checkpoint) override;
   [[nodiscard]] std::size_t estimate_state_size() const override {
-    return orders_.estimate_state_size() + accounts_.get_account_count() * sizeof(EngineAccount);
+    return orders_.estimate_state_size() + accounts_.estimate_state_size() + sizeof(stamps_);
   }
 
+  [[nodiscard]] AccountTotals get_account_totals(AccountId account_id) const;
+  /// Affects no result. See StepQueue.
+  void set_slice_size(std::int32_t slice_size) { steps_.set_slice_size(slice_size); }
+
  private:
-  struct InstrumentState {
-    Price tick_size{};  // 0 if the instrument is unknown.
-    Flag is_halted = false;
-    std::array<std::uint8_t, 3> padding{};
+  /// The sender and the account of an admitted request.
+  struct Origin {
+    GatewayId gateway_id{};
+    AccountIndex account_index = 0;
+    EngineAccount& account;
   };
 
   /// Adds the account if it is new.
   AccountIndex get_account_index(AccountId account_id);
   AccountIndex add_account(AccountId account_id);
 
-  void on_gateway_messages(GatewayId gateway_id, Bytes messages);
-  void on_sequencer_messages(Bytes messages);
-  void on_gateway_message(GatewayId gateway_id, const std::byte* message);
-  void on_account_message(GatewayId gateway_id, const std::byte* message);
-  void on_fence(GatewayId gateway_id, const FenceRequest& request);
-  void send_fence_reply(AccountIndex account_index);
-  void admit_request(GatewayId gateway_id, const auto& request);
-  void reject_stale_request(GatewayId gateway_id, const auto& request);
+  /// Both apply at least one message, and return those that must wait for added steps or for the
+  /// next slice.
+  Bytes apply_requests(GatewayId gateway_id, Bytes messages);
+  Bytes apply_next_command(Bytes messages);
+  void defer_messages(NodeId peer, Bytes messages);
+  void run_slice();
 
-  void on_request(EngineAccount& account, AccountIndex account_index, const EnterRequest& request);
-  void on_request(EngineAccount& account, AccountIndex account_index,
-                  const ReplaceRequest& request);
-  void on_request(EngineAccount& account, AccountIndex account_index, const CancelRequest& request);
-  void on_request(EngineAccount& account, AccountIndex account_index,
-                  const MassCancelRequest& request);
-  void replace_order(EngineAccount& account, OrderIndex index, const ReplaceRequest& request);
-  [[nodiscard]] std::optional<RejectReason> check_order(InstrumentId instrument_id, Price price);
-  [[nodiscard]] bool is_id_available(const EngineAccount& account, AccountIndex account_index,
-                                     OrderId order_id) const;
+  void on_gateway_message(GatewayId gateway_id, Bytes message);
+  void on_rare_message(GatewayId gateway_id, Bytes message);
+  void on_fence(GatewayId gateway_id, const FenceRequest& request);
+  void admit_request(GatewayId gateway_id, const auto& request);
+  [[nodiscard]] bool is_from_owner(const Origin& origin, const auto& request) const;
+
+  void on_request(const Origin& origin, const EnterRequest& request);
+  void on_request(const Origin& origin, const ReplaceRequest& request);
+  void on_request(const Origin& origin, const CancelRequest& request);
+  void on_request(const Origin& origin, const ModifyRequest& request);
+  void on_request(const Origin& origin, const MassCancelRequest& request);
+  void replace_order(const Origin& origin, OrderIndex index, const ReplaceRequest& request);
+  void match_order(const Origin& origin, Order& order, OrderIndex index, const auto& request);
+  [[nodiscard]] std::optional<RejectReason> check_order(const Origin& origin,
+                                                        InstrumentId instrument_id, Price price);
+  [[nodiscard]] bool is_id_available(const Origin& origin, OrderId order_id) const;
 
   void on_command(const StreamEvent& event);
   void set_instrument(const Instrument& instrument);
-  void kill_account(AccountIndex account_index, Epoch epoch);
-  void set_market_phase(MarketPhase phase);
+  void set_market(const MarketState& market, Sequence sequence);
+  void start_day(Sequence sequence);
+  void close_day();
 
   ChannelTable& channels_;
+  StepQueue steps_;
   EngineAccountTable accounts_;
   OrderStore orders_;
+  MarketTable market_;
   ResponseWriter responses_;
   Matcher matcher_;
-  std::vector<InstrumentState> instruments_;  // Indexed by InstrumentId.
-  MarketPhase market_phase_;
   std::uint64_t last_order_reference_;
-  WallTime command_time_;
+  EntryTime command_time_;
 
   Metric& request_count_;
   Metric& stale_request_count_;
+  Metric& expired_count_;
+  Metric& stale_control_count_;
   Metric& fence_count_;
   Metric& open_order_count_;
+
+  StampTable stamps_;
+  ByteBuffer deferred_buffer_;
+  Bytes deferred_messages_;  // What the unfinished command has yet to apply; in deferred_buffer_.
+  MassCanceler canceler_{accounts_, orders_, matcher_, steps_};
+  FenceHandler fences_{accounts_, orders_, market_, canceler_, channels_, steps_};
 };
 
 }  // namespace kestrel

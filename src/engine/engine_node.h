@@ -20,6 +20,7 @@ class EngineNode final : public Node {
   void on_stop() override { host_.on_stop(); }
 
   [[nodiscard]] const auto& get_replica() const { return host_.get_replica(); }
+  void set_slice_size(std::int32_t slice_size) { engine_.set_slice_size(slice_size); }
 
  private:
   ChannelTable channels_;

@@ -7,96 +7,107 @@
 namespace kestrel {
 
 Matcher::Matcher(const NodeContext& context, EngineAccountTable& accounts, OrderStore& orders,
-                 ResponseWriter& responses, ChannelTable& channels)
+                 ResponseWriter& responses, ChannelTable& channels, StepQueue& steps)
     : accounts_{accounts},
       orders_{orders},
       responses_{responses},
       channels_{channels},
+      steps_{steps},
       match_count_{context.metrics.add_counter("engine_matches_total", "Matches executed")},
       last_match_number_{get_engine_base(context)} {}
 
-[[gnu::flatten]] bool Matcher::take_liquidity(EngineAccount& account, Order& taker,
-                                              PriceLevels::Key limit, const TakerTerms& terms) {
-  const std::optional<CancelReason> cancel_reason = execute_matches(account, taker, limit, terms);
-  if (taker.open_quantity > 0 && cancel_reason) {
-    write_canceled(account, taker, taker.open_quantity, terms.reserve_price, *cancel_reason);
+[[gnu::flatten]] void Matcher::take_liquidity(const Taker& taker) {
+  if (!has_maker(taker)) {
+    return finish_order(taker, std::nullopt);
   }
-  return taker.open_quantity > 0 && !cancel_reason;
-}
-
-void Matcher::cancel_orders(AccountIndex account_index, CancelReason reason,
-                            InstrumentId instrument_id, Side side) {
-  orders_.visit_account_orders(account_index, [&](OrderIndex index) {
-    const Order& order = orders_.read_order(index);
-    if ((instrument_id == kNoInstrument || instrument_id == order.instrument_id) &&
-        (side == Side{} || side == order.side)) {
-      reduce_order(accounts_[account_index], index, 0, reason);
-    }
-  });
-}
-
-std::optional<CancelReason> Matcher::execute_matches(EngineAccount& account, Order& taker,
-                                                     PriceLevels::Key limit,
-                                                     const TakerTerms& terms) {
-  const PriceLevels& levels = orders_.get_levels();
-  while (taker.open_quantity > 0 && levels.has_order_within(limit)) {
-    const OrderIndex maker_index = levels.find_best_order(limit.book_index);
-    Order& maker = orders_.get_order(maker_index);
-    if (maker.account_index == taker.account_index &&
-        terms.self_trade_prevention != SelfTradePrevention::kOff) {
-      if (terms.self_trade_prevention == SelfTradePrevention::kCancelNewest) {
-        return CancelReason::kSelfTrade;
-      }
-      reduce_order(account, maker_index, 0, CancelReason::kSelfTrade);
-      continue;
-    }
-    // P1: the gateway reserved no more than `reserve_price` for each share.
-    if (maker.price > terms.reserve_price) {
-      return CancelReason::kReservePrice;
-    }
-    execute_match(maker, account, taker, terms);
-    if (maker.open_quantity == 0) {
-      orders_.erase_order(maker, maker_index);
+  while (!advance_sweep(taker)) {
+    if (!steps_.try_spend_unit()) [[unlikely]] {
+      return steps_.add_step([this, taker] { return advance_sweep(taker); });
     }
   }
-  if (terms.time_in_force == TimeInForce::kImmediateOrCancel) {
-    return CancelReason::kImmediateOrCancel;
+}
+
+bool Matcher::advance_sweep(const Taker& taker) {
+  const std::optional<CancelReason> cancel_reason = match_best_order(taker);
+  if (!cancel_reason && has_maker(taker)) {
+    return false;
+  }
+  finish_order(taker, cancel_reason);
+  return true;
+}
+
+std::optional<CancelReason> Matcher::match_best_order(const Taker& taker) {
+  const OrderIndex maker_index =
+      orders_.get_levels().find_best_order(taker.key.get_opposite().book_index);
+  Order& maker = orders_.get_order(maker_index);
+  if (maker.account_index == taker.order.account_index &&
+      taker.self_trade_prevention != SelfTradePrevention::kOff) {
+    if (taker.self_trade_prevention == SelfTradePrevention::kCancelNewest) {
+      return CancelReason::kSelfTrade;
+    }
+    reduce_order(taker.account, maker_index, 0, CancelReason::kSelfTrade);
+    return std::nullopt;
+  }
+  // P1 and the notional limit: the gateway approved no more than `reserve_price` for each share.
+  if (maker.price > taker.reserve_price) {
+    return CancelReason::kReservePrice;
+  }
+  execute_match(maker, taker);
+  if (maker.open_quantity == 0) {
+    orders_.erase_order(maker, maker_index);
   }
   return std::nullopt;
 }
 
-void Matcher::execute_match(Order& maker, EngineAccount& taker_account, Order& taker,
-                            const TakerTerms& terms) {
+void Matcher::finish_order(const Taker& taker, std::optional<CancelReason> cancel_reason) {
+  Order& order = taker.order;
+  if (order.open_quantity == 0) {
+    orders_.free_slot(order, taker.index);
+  } else if (cancel_reason || taker.is_immediate_or_cancel) {
+    write_canceled(taker.account, order, order.open_quantity, taker.reserve_price,
+                   cancel_reason.value_or(CancelReason::kImmediateOrCancel));
+    orders_.free_slot(order, taker.index);
+  } else {
+    rest_order(taker);
+  }
+  responses_.complete_request(taker.request_type);
+}
+
+void Matcher::execute_match(Order& maker, const Taker& taker) {
   EngineAccount& maker_account = accounts_[maker.account_index];
-  const Quantity quantity = std::min(maker.open_quantity, taker.open_quantity);
+  const Quantity quantity = std::min(maker.open_quantity, taker.order.open_quantity);
+  const Price price = maker.price;
   MessageQueue& trades = *channels_.prepare_queue(make_sequencer_node());  // A group's is open.
   new (trades.allocate_message<Trade>())
       Trade{.maker_side = maker.side,
-            .taker_side = taker.side,
+            .taker_side = taker.order.side,
             .instrument_id = maker.instrument_id,
             .match_number = MatchNumber{++last_match_number_},
-            .time = terms.time,
+            .time = taker.time,
             .quantity = quantity,
-            .price = maker.price,
-            .maker = {maker_account.account_id, maker.order_id, maker.price},
-            .taker = {taker_account.account_id, taker.order_id, terms.reserve_price}};
-  record_execution(maker_account, maker, quantity, maker.price, Liquidity::kAdded);
-  record_execution(taker_account, taker, quantity, maker.price, Liquidity::kRemoved);
+            .price = price,
+            .maker = {maker_account.account_id, maker.order_id, price},
+            .taker = {taker.account.account_id, taker.order.order_id, price}};
+  record_execution(maker_account, maker, price, quantity, price, Liquidity::kAdded);
+  record_execution(taker.account, taker.order, taker.reserve_price, quantity, price,
+                   Liquidity::kRemoved);
   match_count_.add();
 }
 
-void Matcher::record_execution(EngineAccount& account, Order& order, Quantity quantity, Price price,
-                               Liquidity liquidity) {
+// The response releases the price improvement, so the trade report never changes the exposure.
+void Matcher::record_execution(EngineAccount& account, Order& order, Price reserve_price,
+                               Quantity quantity, Price price, Liquidity liquidity) {
   order.open_quantity -= quantity;
   order.executed_quantity += quantity;
-  ++account.execution_count;
-  account.last_match_number = MatchNumber{last_match_number_};
-  responses_.write_response(account, OrderResponse{.order_id = order.order_id,
-                                                   .quantity = quantity,
-                                                   .outcome = Outcome::kExecuted,
-                                                   .code = static_cast<std::uint16_t>(liquidity),
-                                                   .price = price,
-                                                   .reference = last_match_number_});
+  account.record_execution(is_buy(order.side), compute_notional(price, quantity),
+                           MatchNumber{last_match_number_});
+  responses_.write_change(account, order.order_id, is_buy(order.side),
+                          {.outcome = Outcome::kExecuted,
+                           .code = static_cast<std::uint16_t>(liquidity),
+                           .quantity = quantity,
+                           .price = price,
+                           .released = compute_surplus(reserve_price, price, quantity),
+                           .reference = last_match_number_});
 }
 
 }  // namespace kestrel

@@ -1,16 +1,24 @@
 #pragma once
 
+#include <optional>
+
 #include "engine/account_table.h"
 #include "engine/order_store.h"
 #include "engine/response_writer.h"
+#include "engine/step_queue.h"
 
 namespace kestrel {
 
-/// The terms that apply to an order only while it takes liquidity.
-struct TakerTerms {
+/// An accepted order that does not rest yet, with the terms that apply only until it does.
+struct Taker {
+  EngineAccount& account;
+  Order& order;
+  OrderIndex index = kNoOrder;  // Of `order`.
+  PriceLevels::Key key;
   Price reserve_price{};
-  TimeInForce time_in_force{};
+  bool is_immediate_or_cancel = false;
   SelfTradePrevention self_trade_prevention{};
+  MessageType request_type{};
   WallTime time;
 };
 
@@ -18,39 +26,27 @@ struct TakerTerms {
 class Matcher {
  public:
   Matcher(const NodeContext& context, EngineAccountTable& accounts, OrderStore& orders,
-          ResponseWriter& responses, ChannelTable& channels);
+          ResponseWriter& responses, ChannelTable& channels, StepQueue& steps);
 
-  /// Executes the accepted order `taker`, which is in slot `index`, then rests or cancels its
-  /// remainder.
-  void match_order(EngineAccount& account, Order& taker, OrderIndex index,
-                   const TakerTerms& terms) {
-    const PriceLevels::Key key = orders_.make_key(taker);
-    const bool can_rest_at_once = terms.time_in_force == TimeInForce::kDay &&
-                                  taker.open_quantity > 0 &&
-                                  !orders_.get_levels().has_order_within(key.get_opposite());
-    if (!can_rest_at_once && !take_liquidity(account, taker, key.get_opposite(), terms)) {
-      return orders_.free_slot(taker, index);
+  /// Executes the order, rests or cancels its remainder, and completes its request. A sweep that
+  /// exceeds the slice continues as a step.
+  void match_order(const Taker& taker) {
+    if (taker.is_immediate_or_cancel || taker.order.open_quantity == 0 || has_maker(taker)) {
+      return take_liquidity(
+          Taker{taker});  // The copy keeps `taker` in registers on the other path.
     }
-    // A resting order executes at its own price, so a sell no longer needs its surplus.
-    responses_.add_release(account, compute_notional(terms.reserve_price, taker.open_quantity) -
-                                        compute_notional(taker.price, taker.open_quantity));
-    orders_.link_order(taker, index, key);
+    rest_order(taker);
+    responses_.complete_request(taker.request_type);
   }
 
-  /// Cancels all but `remaining_quantity`, which is less than the order's open quantity.
+  /// Cancels all but `remaining_quantity`, which is less than the order's open quantity. The order
+  /// keeps its priority.
   void reduce_order(EngineAccount& account, OrderIndex index, Quantity remaining_quantity,
                     CancelReason reason) {
     Order& order = orders_.get_order(index);
     write_canceled(account, order, order.open_quantity - remaining_quantity, order.price, reason);
-    order.open_quantity = remaining_quantity;
-    if (remaining_quantity == 0) {
-      orders_.erase_order(order, index);
-    }
+    orders_.reduce_order(order, index, remaining_quantity);
   }
-
-  /// Cancels the account's orders. kNoInstrument and Side{} select all.
-  void cancel_orders(AccountIndex account_index, CancelReason reason,
-                     InstrumentId instrument_id = kNoInstrument, Side side = {});
 
   void save_state(CheckpointWriter& checkpoint) const {
     save_field(checkpoint, last_match_number_);
@@ -58,32 +54,48 @@ class Matcher {
   void load_state(Bytes& checkpoint) { load_field(checkpoint, last_match_number_); }
 
  private:
-  /// Executes `taker` against the orders within `limit`, and cancels a remainder that must not
-  /// rest. Returns whether a remainder is left.
-  bool take_liquidity(EngineAccount& account, Order& taker, PriceLevels::Key limit,
-                      const TakerTerms& terms);
-  /// Returns the reason for which the remainder must not rest, if there is one.
-  std::optional<CancelReason> execute_matches(EngineAccount& account, Order& taker,
-                                              PriceLevels::Key limit, const TakerTerms& terms);
-  void execute_match(Order& maker, EngineAccount& taker_account, Order& taker,
-                     const TakerTerms& terms);
-  void record_execution(EngineAccount& account, Order& order, Quantity quantity, Price price,
-                        Liquidity liquidity);
+  [[nodiscard]] bool has_maker(const Taker& taker) const {
+    return taker.order.open_quantity > 0 &&
+           orders_.get_levels().has_order_within(taker.key.get_opposite());
+  }
+
+  void rest_order(const Taker& taker) {
+    // A resting order executes at its own price, so a sell no longer needs its surplus.
+    responses_.release_surplus(
+        taker.account,
+        compute_surplus(taker.reserve_price, taker.order.price, taker.order.open_quantity));
+    orders_.link_order(taker.order, taker.index, taker.key);
+  }
+
+  void take_liquidity(const Taker& taker);
+  /// Meets the best maker, which exists. Returns true once it has completed the request.
+  bool advance_sweep(const Taker& taker);
+  /// Returns the reason for which the taker's remainder is canceled, if there is one.
+  std::optional<CancelReason> match_best_order(const Taker& taker);
+  void finish_order(const Taker& taker, std::optional<CancelReason> cancel_reason);
+  void execute_match(Order& maker, const Taker& taker);
+  void record_execution(EngineAccount& account, Order& order, Price reserve_price,
+                        Quantity quantity, Price price, Liquidity liquidity);
+
+  [[nodiscard]] static Money compute_surplus(Price reserve_price, Price price, Quantity quantity) {
+    return Money{(std::int64_t{to_underlying(reserve_price)} - to_underlying(price)) * quantity};
+  }
 
   void write_canceled(EngineAccount& account, const Order& order, Quantity quantity,
                       Price reserve_price, CancelReason reason) {
-    responses_.write_response(account,
-                              OrderResponse{.order_id = order.order_id,
-                                            .quantity = quantity,
-                                            .outcome = Outcome::kCanceled,
-                                            .code = static_cast<std::uint16_t>(reason),
-                                            .released = compute_notional(reserve_price, quantity)});
+    responses_.write_change(account, order.order_id, is_buy(order.side),
+                            {.outcome = Outcome::kCanceled,
+                             .code = static_cast<std::uint16_t>(reason),
+                             .quantity = quantity,
+                             .price = reserve_price,
+                             .released = compute_notional(reserve_price, quantity)});
   }
 
   EngineAccountTable& accounts_;
   OrderStore& orders_;
   ResponseWriter& responses_;
   ChannelTable& channels_;
+  StepQueue& steps_;
   Metric& match_count_;
   std::uint64_t last_match_number_;
 };

@@ -36,6 +36,7 @@ template <OrderLinks OrderNode::* Links>
 class OrderList {
  public:
   [[nodiscard]] OrderIndex get_first() const { return first_; }
+  [[nodiscard]] OrderIndex get_last() const { return last_; }
 
   void append_order(OrderNodes& nodes, OrderNode& node, OrderIndex index) {
     const OrderIndex previous = last_;

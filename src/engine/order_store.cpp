@@ -16,6 +16,14 @@ void OrderStore::reserve_accounts(std::size_t account_count) {
   }
 }
 
+void OrderStore::clear_slots() {
+  KESTREL_ASSERT(order_count_ == 0, "{} orders rest", order_count_);
+  orders_.clear();
+  first_free_index_ = kNoOrder;
+  ids_.clear();
+  add_slot();  // kNoOrder.
+}
+
 void OrderStore::save_state(CheckpointWriter& checkpoint) const {
   save_fields(checkpoint, orders_, first_free_index_);
 }

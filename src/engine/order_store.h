@@ -25,6 +25,12 @@ struct Order {
   OrderAttributes attributes;
 };
 
+/// An account's resting orders, in the order of their references.
+struct alignas(16) AccountOrders {
+  OrderList<&OrderNode::account_links> list;
+  std::uint32_t count = 0;
+};
+
 /// An engine's orders, indexed by price-time priority, by id and by account. It allocates only to
 /// exceed its previous peak size.
 ///
@@ -64,7 +70,9 @@ class OrderStore {
     node.order_id = order.order_id;
     ids_.insert_order(node, index);
     levels_.insert_order(node, index, key);
-    account_orders_[order.account_index].append_order(nodes_, node, index);
+    AccountOrders& account_orders = account_orders_[order.account_index];
+    account_orders.list.append_order(nodes_, node, index);
+    ++account_orders.count;
     ++order_count_;
   }
 
@@ -72,7 +80,9 @@ class OrderStore {
   void unlink_order(OrderIndex index) {
     const OrderNode& node = nodes_[index];
     ids_.erase_order(node, index);
-    account_orders_[node.account_index].remove_order(nodes_, node);
+    AccountOrders& account_orders = account_orders_[node.account_index];
+    account_orders.list.remove_order(nodes_, node);
+    --account_orders.count;
     levels_.erase_order(node);
     --order_count_;
   }
@@ -81,6 +91,17 @@ class OrderStore {
     unlink_order(index);
     free_slot(order, index);
   }
+
+  /// The order keeps its priority, unless `remaining_quantity` is 0.
+  void reduce_order(Order& order, OrderIndex index, Quantity remaining_quantity) {
+    order.open_quantity = remaining_quantity;
+    if (remaining_quantity == 0) {
+      erase_order(order, index);
+    }
+  }
+
+  /// Drops the free slots, so that checkpoints omit them. No order rests.
+  void clear_slots();
 
   [[nodiscard]] Order& get_order(OrderIndex index) { return orders_[index]; }
   /// Unlike get_order, it never copies the order into a checkpoint.
@@ -97,11 +118,8 @@ class OrderStore {
     prefetch_line(&account_orders_[account_index]);
   }
 
-  /// Calls `visit(OrderIndex)` on the account's orders, oldest first. It may erase that order.
-  void visit_account_orders(AccountIndex account_index, auto visit) {
-    for (OrderIndex index = account_orders_[account_index].get_first(); index != kNoOrder;) {
-      visit(std::exchange(index, nodes_[index].account_links.next));
-    }
+  [[nodiscard]] const AccountOrders& get_account_orders(AccountIndex account_index) const {
+    return account_orders_[account_index];
   }
 
   [[nodiscard]] std::size_t get_order_count() const { return order_count_; }
@@ -122,7 +140,7 @@ class OrderStore {
   OrderNodes nodes_;
   OrderIdIndex ids_;
   PriceLevels levels_{nodes_};
-  StableVector<OrderList<&OrderNode::account_links>> account_orders_;  // Indexed by AccountIndex.
+  StableVector<AccountOrders> account_orders_;  // Indexed by AccountIndex.
   std::size_t order_count_ = 0;
 };
 

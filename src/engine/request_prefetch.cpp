@@ -134,22 +134,17 @@ class BatchPrefetcher {
 
 }  // namespace
 
-[[gnu::flatten]] void RequestBatch::read_and_prefetch(Bytes& messages,
-                                                      const EngineAccountTable& accounts,
-                                                      const OrderStore& orders) {
+[[gnu::flatten]] void prefetch_requests(std::span<const Bytes> commands,
+                                        const EngineAccountTable& accounts,
+                                        const OrderStore& orders) {
   BatchPrefetcher prefetcher{accounts, orders};
-  Bytes remainder = messages;
   std::size_t count = 0;
-  for (; count < kPrefetchBatchSize; ++count) {
-    const Bytes message = consume_message(remainder);
-    if (message.empty()) {
-      break;
+  for (Bytes messages : commands) {
+    for (Bytes message;
+         count < kPrefetchBatchSize && !(message = consume_message(messages)).empty(); ++count) {
+      prefetcher.add_request(message.data());
     }
-    messages_[count] = message.data();
-    prefetcher.add_request(message.data());
   }
-  messages = remainder;
-  size_ = count;
   prefetcher.prefetch_orders();
 }
 

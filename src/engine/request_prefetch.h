@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "engine/account_table.h"
 #include "engine/order_store.h"
 
@@ -11,21 +13,9 @@ template <WireValue Value>
   return load_value<Value>({address, sizeof(Value)});
 }
 
-/// Up to kPrefetchBatchSize messages from a gateway.
-class RequestBatch {
- public:
-  /// Replaces the batch with whole messages that it removes from `messages`. Starts loading the
-  /// accounts and orders that they will touch, and changes none.
-  void read_and_prefetch(Bytes& messages, const EngineAccountTable& accounts,
-                         const OrderStore& orders);
-
-  [[nodiscard]] std::span<const std::byte* const> get_messages() const {
-    return {messages_.data(), size_};
-  }
-
- private:
-  std::array<const std::byte*, kPrefetchBatchSize> messages_;
-  std::size_t size_ = 0;
-};
+/// Starts loading the accounts and orders that the first kPrefetchBatchSize messages of `commands`
+/// will touch. Each command holds whole messages.
+void prefetch_requests(std::span<const Bytes> commands, const EngineAccountTable& accounts,
+                       const OrderStore& orders);
 
 }  // namespace kestrel

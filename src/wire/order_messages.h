@@ -154,7 +154,7 @@ struct MassCancelRequest {
 struct FenceRequest {
   MessageType type = MessageType::kFenceRequest;
   Flag cancel_on_disconnect = false;  // Cancel the account's orders if this gateway is silent.
-  Flag is_sessionless = false;        // The account was acquired for a withdrawal.
+  Flag is_sessionless = false;  // The account was acquired for a withdrawal: restate no order.
   std::uint8_t padding = 0;
   AccountId account_id{};
   Epoch epoch{};
@@ -165,7 +165,7 @@ enum class Outcome : std::uint8_t {
   kAccepted,  // quantity; reference is the order reference number.
   kReplaced,  // original_order_id; quantity now open, before any execution; reference.
   kExecuted,  // quantity, price; reference is the match number; code is the Liquidity.
-  kCanceled,  // quantity removed; code is the CancelReason.
+  kCanceled,  // quantity removed, which had reserved price; code is the CancelReason.
   kRejected,  // code is the RejectReason. Any request, a fence too, can get kStaleEpoch.
   kIgnored,   // The request changed nothing, or a mass cancel has finished.
   kModified,  // quantity now open; code is the Side.
@@ -186,7 +186,9 @@ struct OrderResponse {
   Outcome outcome : 3 {};
   std::uint16_t code : 9 = 0;
   Price price{};
-  Money released;  // To subtract from net_reserved, whatever the outcome.
+  /// To subtract from net_reserved, whatever the outcome. When a sell starts to rest, the last
+  /// response to its request includes its surplus, also if that is the self-trade cancel of a buy.
+  Money released;
   std::uint64_t reference = 0;
 };
 static_assert(sizeof(OrderResponse) == 40);

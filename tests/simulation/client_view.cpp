@@ -15,7 +15,7 @@ void ClientView::on_cancel_sent(OrderId order_id, Quantity quantity) {
 }
 
 void ClientView::on_acknowledged(const auto& report) {
-  const TrueOrder* const true_order = find_true_order(report.order_id, report.client_order_id);
+  const TrueOrder* const true_order = account_.find_order(report.order_id, report.client_order_id);
   const bool is_committed = true_order != nullptr &&
                             true_order->accepted_quantity == report.quantity &&
                             std::cmp_equal(true_order->price, report.price);
@@ -37,8 +37,9 @@ void ClientView::on_replaced(const ouch::Replaced& report) {
 }
 
 void ClientView::on_canceled(const ouch::Canceled& report) {
-  const Quantity canceled_quantity = orders_[report.order_id].canceled_quantity += report.quantity;
-  const TrueOrder* const true_order = account_.find_order(report.order_id);
+  Order& order = orders_[report.order_id];
+  const Quantity canceled_quantity = order.canceled_quantity += report.quantity;
+  const TrueOrder* const true_order = account_.find_order(report.order_id, order.client_order_id);
   checks_.require(true_order != nullptr && canceled_quantity <= true_order->canceled_quantity,
                   Check::kDurableAck,
                   "no engine has committed the cancel of {} of order {} of account {}",
@@ -62,9 +63,9 @@ void ClientView::on_executed(const ouch::Executed& report) {
 
 void ClientView::on_request_closed(OrderId order_id) {
   if (const Order* const order = find_pending_request(order_id)) {
-    checks_.require(find_true_order(order_id, order->client_order_id) == nullptr, Check::kProtocol,
-                    "order {} of account {} was rejected after an engine accepted it", order_id,
-                    account_id_);
+    checks_.require(
+        account_.find_order(order_id, order->client_order_id) == nullptr, Check::kProtocol,
+        "order {} of account {} was rejected after an engine accepted it", order_id, account_id_);
     truth_.closed_orders.insert(order->client_order_id);
     orders_.erase(order_id);
   }
@@ -72,7 +73,7 @@ void ClientView::on_request_closed(OrderId order_id) {
 
 void ClientView::on_order_resolved(const OrderResolution& resolution) {
   const ouch::EnterOrder& terms = resolution.order;
-  const TrueOrder* const true_order = find_true_order(terms.order_id, terms.client_order_id);
+  const TrueOrder* const true_order = account_.find_order(terms.order_id, terms.client_order_id);
   const Quantity true_quantity = true_order != nullptr ? true_order->open_quantity : 0;
   const Quantity max_quantity = true_order != nullptr ? true_order->accepted_quantity : 0;
   checks_.require(
@@ -133,7 +134,7 @@ Result<> ClientView::check_converged() const {
   for (const auto& [order_id, true_order] : account_.orders) {
     const Quantity open_quantity =
         orders_.contains(order_id) ? orders_.at(order_id).open_quantity : 0;
-    if (open_quantity != true_order.open_quantity) {
+    if (&true_order == account_.find_order(order_id) && open_quantity != true_order.open_quantity) {
       return make_error("order {} of account {} has {} open; its client counts {}", order_id,
                         account_id_, true_order.open_quantity, open_quantity);
     }
@@ -179,12 +180,6 @@ void ClientView::reduce_order(OrderId order_id, Quantity quantity) {
   if (order.open_quantity == 0) {
     orders_.erase(order_id);
   }
-}
-
-const TrueOrder* ClientView::find_true_order(OrderId order_id,
-                                             const ClientOrderId& client_order_id) const {
-  const TrueOrder* const order = account_.find_order(order_id);
-  return order != nullptr && order->client_order_id == client_order_id ? order : nullptr;
 }
 
 }  // namespace kestrel::simulation

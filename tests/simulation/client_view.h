@@ -65,9 +65,6 @@ class ClientView {
   void on_acknowledged(const auto& report);
   Order* find_pending_request(OrderId order_id);
   void reduce_order(OrderId order_id, Quantity quantity);
-  /// Returns the accepted order with both ids, if any. Two clients can use the same `order_id`.
-  [[nodiscard]] const TrueOrder* find_true_order(OrderId order_id,
-                                                 const ClientOrderId& client_order_id) const;
 
   GroundTruth& truth_;
   const Checks& checks_;

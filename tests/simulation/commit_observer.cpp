@@ -90,6 +90,8 @@ void CommitObserver::apply_engine_command(EngineId engine_id, Command command) {
   }
   if (type == CommandType::kOpen) {
     open_peers.insert(peer);
+  } else if (type == CommandType::kPeerSilent) {
+    engine.on_peer_silent(peer);
   } else if (type == CommandType::kMessages) {
     history_.get_router().on_engine_messages(engine_id, peer, command.body);
     while (!command.body.empty()) {

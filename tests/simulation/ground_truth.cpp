@@ -21,8 +21,17 @@ const TrueLedger& TrueAccount::find_ledger_at(Sequence sequence) const {
 }
 
 const TrueOrder* TrueAccount::find_order(OrderId order_id) const {
-  const auto entry = orders.find(order_id);
-  return entry == orders.end() ? nullptr : &entry->second;
+  const auto [first, last] = orders.equal_range(order_id);
+  return first == last ? nullptr : &std::prev(last)->second;
+}
+
+const TrueOrder* TrueAccount::find_order(OrderId order_id,
+                                         const ClientOrderId& client_order_id) const {
+  const auto [first, last] = orders.equal_range(order_id);
+  const auto entry = std::find_if(first, last, [&](const auto& candidate) {
+    return candidate.second.client_order_id == client_order_id;
+  });
+  return entry == last ? nullptr : &entry->second;
 }
 
 bool TrueAccount::has_fence_above(Epoch epoch) const {

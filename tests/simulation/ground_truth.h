@@ -19,6 +19,7 @@ struct TrueOrder {
   AccountId account_id{};
   OrderId order_id{};
   ClientOrderId client_order_id{};  // Unique within a run.
+  std::uint32_t day_number = 0;
   InstrumentId instrument_id{};
   Side side{};
   std::int64_t price = 0;
@@ -62,11 +63,14 @@ struct TrueAccount {
   [[nodiscard]] std::int64_t find_lowest_exposure_since(Duration time) const;
   [[nodiscard]] const TrueLedger& get_ledger() const { return ledgers.back(); }
   [[nodiscard]] const TrueLedger& find_ledger_at(Sequence sequence) const;
+  /// Returns the newest order with this id.
   [[nodiscard]] const TrueOrder* find_order(OrderId order_id) const;
+  [[nodiscard]] const TrueOrder* find_order(OrderId order_id,
+                                            const ClientOrderId& client_order_id) const;
   [[nodiscard]] bool has_fence_above(Epoch epoch) const;
 
   // From the engines' logs.
-  std::map<OrderId, TrueOrder> orders;
+  std::multimap<OrderId, TrueOrder> orders;  // An id may recur on a later day.
   std::set<TrueExecution> executions;
   std::int64_t open_value = 0;
   std::int64_t executed_value = 0;

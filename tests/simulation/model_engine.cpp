@@ -13,7 +13,7 @@ ModelEngine::ModelEngine(GroundTruth& truth, EngineId engine_id)
       last_match_number_{
           get_engine_base(engine_id, truth.environment.scenario.genesis.generation)} {
   for (const Instrument& instrument : truth.instruments) {
-    trading_instruments_.insert(instrument.id);
+    instruments_[instrument.id] = instrument;
   }
 }
 
@@ -24,9 +24,17 @@ void ModelEngine::admit_request(GatewayId gateway_id, Bytes message) {
   spdlog::debug("engine {} commits request type {}: account {} order {} tag {} (fence {})",
                 engine_id_, request.type, request.account_id, request.order_id,
                 EpochTag{request.epoch}.get_bits(), fence.epoch);
-  if (request.epoch == fence.epoch && gateway_id == fence.owner) {
-    on_request(request);
+  if (request.epoch != fence.epoch || gateway_id != fence.owner) {
+    return;
   }
+  const bool is_disconnect =
+      std::same_as<Request, MassCancelRequest> && request.order_id == OrderId{};
+  if (stamps_.contains(gateway_id) && stamps_[gateway_id].sequence < open_sequence_ &&
+      !is_disconnect) {
+    ++truth_.environment.coverage["sim_requests_of_earlier_days"];
+    return;
+  }
+  on_request(request);
 }
 
 void ModelEngine::on_message(NodeId peer, Bytes message) {
@@ -38,6 +46,11 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
       return admit_request<ReplaceRequest>(gateway_id, message);
     case MessageType::kCancelRequest:
       return admit_request<CancelRequest>(gateway_id, message);
+    case MessageType::kModifyRequest:
+      return admit_request<ModifyRequest>(gateway_id, message);
+    case MessageType::kStamp:
+      stamps_[gateway_id] = load_value<Stamp>(message);
+      return;
     case MessageType::kMassCancelRequest:
       return admit_request<MassCancelRequest>(gateway_id, message);
     case MessageType::kFenceRequest:
@@ -62,6 +75,13 @@ void ModelEngine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
 
 void ModelEngine::on_channel_closed(NodeId peer) {
   spdlog::debug("engine {} closes the channel of {}", engine_id_, format_node_name(peer));
+  if (peer.role == Role::kGateway) {
+    stamps_.erase(GatewayId{peer.index});
+  }
+  on_peer_silent(peer);
+}
+
+void ModelEngine::on_peer_silent(NodeId peer) {
   const std::size_t order_count = resting_orders_.size();
   cancel_orders([&](const TrueOrder& order) {
     const Fence& fence = fences_[order.account_id];
@@ -71,14 +91,38 @@ void ModelEngine::on_channel_closed(NodeId peer) {
       order_count - resting_orders_.size();
 }
 
+bool ModelEngine::is_acceptable(const auto& request, InstrumentId instrument_id) {
+  auto& coverage = truth_.environment.coverage;
+  if (const auto entry = stamps_.find(fences_[request.account_id].owner); entry != stamps_.end()) {
+    const Stamp& stamp = entry->second;
+    if (std::chrono::abs(log_time_ - stamp.log_time) > 1s) {
+      ++coverage["sim_expired_orders"];
+      return false;
+    }
+    if (stamp.sequence < control_sequences_[request.account_id]) {
+      ++coverage["sim_orders_behind_controls"];
+      return false;
+    }
+  }
+  const auto entry = instruments_.find(instrument_id);
+  if (!is_market_open_ || entry == instruments_.end() || entry->second.is_halted) {
+    return false;
+  }
+  return entry->second.lower_band <= request.price && request.price <= entry->second.upper_band;
+}
+
 void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
   terms.account_id = request.account_id;
   terms.order_id = request.order_id;
   terms.client_order_id = request.attributes.client_order_id;
+  terms.day_number = day_number_;
   terms.price = to_underlying(request.price);
   const Checks& checks = truth_.environment.checks;
-  const auto [entry, is_new] =
-      truth_.accounts[terms.account_id].orders.emplace(terms.order_id, terms);
+  TrueAccount& account = truth_.accounts[terms.account_id];
+  const TrueOrder* const earlier = account.find_order(terms.order_id);
+  const bool is_new = account.find_order(terms.order_id, terms.client_order_id) == nullptr &&
+                      (earlier == nullptr || earlier->day_number != day_number_);
+  truth_.environment.coverage["sim_order_ids_reused"] += earlier != nullptr ? 1 : 0;
   if (!checks.require(is_new, Check::kProtocol, "order {} of account {} was accepted twice",
                       terms.order_id, terms.account_id)) {
     return;
@@ -89,7 +133,7 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
   truth_.check_single_owner(terms.account_id, fences_[terms.account_id].epoch,
                             fences_[terms.account_id].owner);
 
-  TrueOrder& order = entry->second;
+  TrueOrder& order = account.orders.emplace(terms.order_id, terms)->second;
   const std::int64_t reserve_price = to_underlying(request.reserve_price);
   set_open_quantity(order, order.accepted_quantity);
   truth_.check_exposure(order.account_id, (reserve_price - order.price) * order.open_quantity);
@@ -102,7 +146,7 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
 }
 
 void ModelEngine::on_request(const EnterRequest& request) {
-  if (is_trading(request.instrument_id)) {
+  if (is_acceptable(request, request.instrument_id)) {
     accept_order({.instrument_id = request.instrument_id,
                   .side = unpack_side(request.side),
                   .accepted_quantity = request.quantity},
@@ -112,7 +156,7 @@ void ModelEngine::on_request(const EnterRequest& request) {
 
 void ModelEngine::on_request(const ReplaceRequest& request) {
   TrueOrder* const original = find_resting_order(request.account_id, request.original_order_id);
-  if (original == nullptr || !is_trading(original->instrument_id)) {
+  if (original == nullptr || !is_acceptable(request, original->instrument_id)) {
     return;
   }
   const Quantity quantity =
@@ -136,6 +180,14 @@ void ModelEngine::on_request(const CancelRequest& request) {
   }
 }
 
+void ModelEngine::on_request(const ModifyRequest& request) {
+  TrueOrder* const order = find_resting_order(request.account_id, request.order_id);
+  if (order != nullptr && is_buy(order->side) == is_buy(request.side)) {
+    order->side = request.side;
+    cancel_order(*order, std::min(request.quantity, order->open_quantity));
+  }
+}
+
 void ModelEngine::on_request(const MassCancelRequest& request) {
   cancel_account_orders(request.account_id, request.instrument_id, request.side);
 }
@@ -143,20 +195,32 @@ void ModelEngine::on_request(const MassCancelRequest& request) {
 void ModelEngine::on_command(const StreamEvent& event) {
   truth_.command_sequences[to_underlying(engine_id_)] = event.sequence;
   if (event.type == EventType::kInstrumentChanged) {
-    const auto instrument = event.get_body<Instrument>();
-    trading_instruments_.erase(instrument.id);
-    if (!instrument.is_halted) {
-      trading_instruments_.insert(instrument.id);
-    }
+    set_instrument(event.get_body<Instrument>());
   } else if (event.type == EventType::kMarketChanged) {
     is_market_open_ = event.get_body<MarketState>().phase == MarketPhase::kOpen;
+    day_number_ = event.get_body<MarketState>().day_number;
+    open_sequence_ = is_market_open_ ? event.sequence : open_sequence_;
     cancel_orders([this](const TrueOrder&) { return !is_market_open_; });
   } else if (event.type == EventType::kAccountKilled) {
     cancel_account_orders(event.account_id, kNoInstrument);
     raise_fence(event.account_id, {event.get_body<EpochChange>().epoch});
   } else if (event.type == EventType::kMassCancelOrdered) {
     cancel_account_orders(event.account_id, event.get_body<MassCancelOrder>().instrument_id);
+  } else {
+    control_sequences_[event.account_id] = event.sequence;
   }
+}
+
+void ModelEngine::set_instrument(const Instrument& instrument) {
+  instruments_[instrument.id] = instrument;
+  const std::size_t order_count = resting_orders_.size();
+  cancel_orders([&](const TrueOrder& order) {
+    return order.instrument_id == instrument.id &&
+           (is_buy(order.side) ? order.price > to_underlying(instrument.upper_band)
+                               : order.price < to_underlying(instrument.lower_band));
+  });
+  truth_.environment.coverage["sim_orders_canceled_by_bands"] +=
+      order_count - resting_orders_.size();
 }
 
 void ModelEngine::raise_fence(AccountId account_id, const Fence& fence) {
@@ -183,6 +247,12 @@ bool ModelEngine::match_order(TrueOrder& taker, std::int64_t reserve_price,
     if (maker->price > taker.price) {
       ++truth_.environment.coverage["sim_sells_above_limit"];
     }
+    const Instrument& instrument = instruments_.at(taker.instrument_id);
+    truth_.environment.checks.require(to_underlying(instrument.lower_band) <= maker->price &&
+                                          maker->price <= to_underlying(instrument.upper_band),
+                                      Check::kAccountLimit,
+                                      "a trade at {} is outside the band of instrument {}",
+                                      maker->price, instrument.id);
     ++last_match_number_;
     const Quantity quantity = std::min(maker->open_quantity, taker.open_quantity);
     execute_order(*maker, quantity, maker->price);
@@ -233,10 +303,6 @@ void ModelEngine::set_open_quantity(TrueOrder& order, Quantity quantity) {
     std::erase(resting_orders_, &order);
   }
   truth_.check_exposure(order.account_id);
-}
-
-bool ModelEngine::is_trading(InstrumentId instrument_id) const {
-  return is_market_open_ && trading_instruments_.contains(instrument_id);
 }
 
 TrueOrder* ModelEngine::find_resting_order(AccountId account_id, OrderId order_id) const {

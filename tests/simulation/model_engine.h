@@ -15,7 +15,10 @@ class ModelEngine {
  public:
   ModelEngine(GroundTruth& truth, EngineId engine_id);
 
+  /// `log_time` is that of the entry whose messages follow.
+  void set_log_time(LogTime log_time) { log_time_ = log_time; }
   void on_message(NodeId peer, Bytes message);
+  void on_peer_silent(NodeId peer);
   void on_channel_closed(NodeId peer);
 
  private:
@@ -30,8 +33,10 @@ class ModelEngine {
   void on_request(const EnterRequest& request);
   void on_request(const ReplaceRequest& request);
   void on_request(const CancelRequest& request);
+  void on_request(const ModifyRequest& request);
   void on_request(const MassCancelRequest& request);
   void on_command(const StreamEvent& event);
+  void set_instrument(const Instrument& instrument);
   void on_fence(GatewayId gateway_id, const FenceRequest& request);
   void raise_fence(AccountId account_id, const Fence& fence);
 
@@ -44,7 +49,8 @@ class ModelEngine {
   void cancel_account_orders(AccountId account_id, InstrumentId instrument_id, Side side = {});
   void set_open_quantity(TrueOrder& order, Quantity quantity);
 
-  [[nodiscard]] bool is_trading(InstrumentId instrument_id) const;
+  /// Returns whether the stamp, the market and the instrument let an Enter or Replace be accepted.
+  [[nodiscard]] bool is_acceptable(const auto& request, InstrumentId instrument_id);
   [[nodiscard]] TrueOrder* find_resting_order(AccountId account_id, OrderId order_id) const;
   [[nodiscard]] TrueOrder* find_best_maker(const TrueOrder& taker) const;
 
@@ -52,7 +58,12 @@ class ModelEngine {
   EngineId engine_id_;
   std::uint64_t last_match_number_;
   bool is_market_open_ = true;
-  std::set<InstrumentId> trading_instruments_;
+  std::uint32_t day_number_ = truth_.environment.scenario.genesis.market.day_number;
+  LogTime log_time_;
+  Sequence open_sequence_{};
+  std::map<InstrumentId, Instrument> instruments_;
+  std::map<GatewayId, Stamp> stamps_;
+  std::map<AccountId, Sequence> control_sequences_;
   std::map<AccountId, Fence> fences_;
   std::vector<TrueOrder*> resting_orders_;  // Oldest first.
 };

@@ -10,7 +10,12 @@ template <typename ReplicaNode>
 class ObservedReplica final : public Node {
  public:
   ObservedReplica(const NodeContext& context, Disk& disk, CommitObserver& observer)
-      : node_{context, disk}, node_id_{context.node_id}, observer_{observer} {}
+      : node_{context, disk}, node_id_{context.node_id}, observer_{observer} {
+    if constexpr (requires { node_.set_slice_size(1); }) {
+      // Differs among the replicas and their restarts, which must still agree.
+      node_.set_slice_size(1 << context.nonce % 6);
+    }
+  }
 
   void on_datagram(const Datagram& datagram, ClockReading now) override {
     node_.on_datagram(datagram, now);

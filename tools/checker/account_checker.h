@@ -21,6 +21,7 @@ struct Restatement {
   std::vector<ouch::Executed> executions;
   bool has_all_executions = false;  // All that the session's client had missed.
   OrderId next_order_id{};
+  std::uint32_t day_number = 0;  // Of `next_order_id`; 0 if unknown.
   std::optional<Epoch> epoch;
 };
 
@@ -98,6 +99,7 @@ class alignas(64) AccountChecker {
   /// `execution` precedes the view's restatement, which did not list it.
   void on_unapplied_execution(const Execution& execution);
 
+  void restart_order_ids(const Restatement& restatement);
   void apply_restated_execution(const ouch::Executed& report);
   void resolve_order(Order& order, const Restatement& restatement);
   void restate_order(const ouch::Accepted& report);
@@ -115,7 +117,9 @@ class alignas(64) AccountChecker {
   ExposureCheck exposure_check_;
   BalanceCheck balance_check_;
   Epoch view_epoch_{};
-  OrderId first_order_id_{};  // Lower ids were used before this history.
+  std::uint32_t view_day_number_ = 0;
+  std::uint32_t restart_day_number_ = 0;  // The latest day on which the order ids restarted.
+  OrderId first_order_id_{};              // Lower ids were used before this history.
 };
 
 }  // namespace kestrel::history

@@ -51,7 +51,8 @@ void AccountChecker::on_trade_report(Sequence sequence, const TradeReport& repor
       .reserve_price = is_buy(report.side) || is_pending_replace ? report.reserve_price : Price{}};
   if (!client_id_) {
     state_.executed_value += execution.get_value();
-  } else if (pair_execution(execution)) {  // LogRouter reports duplicates on the stream.
+  } else if (pair_execution(execution) && state_.shard.day_number >= restart_day_number_) {
+    // LogRouter reports duplicates. An earlier day's ids do not show how far the stream has come.
     exposure_check_.on_trade_report(state_, report);
     refusal_check_.on_trade_report(sequence, report);
     restatement_check_.on_trade_report(state_, report.order_id);

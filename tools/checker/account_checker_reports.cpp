@@ -103,14 +103,18 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled
                                                 state_.mass_cancel_request_index}),
                                       change);
   } else if (report.reason == CancelReason::kImmediateOrCancel ||
-             report.reason == CancelReason::kReservePrice) {
+             (report.reason == CancelReason::kReservePrice && order->is_immediate)) {
+    // A day order may instead have been canceled by a new band, which no request caused.
     refusal_check_.on_exposure_change(order->request_index, change);
   }
 }
 
 void AccountChecker::on_report(std::uint32_t session_index, const ouch::Executed& report) {
   Order* order = state_.orders.find_order(report.order_id);
-  const std::optional<Execution> execution = count_execution(report, order);
+  const bool has_known_order =
+      session_index == view_session_index_ || report.order_id > state_.highest_reused_id;
+  const std::optional<Execution> execution =
+      count_execution(report, has_known_order ? order : nullptr);
   if (!execution) {
     return;
   }

@@ -29,6 +29,7 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
   for (const auto& [order_id, report] : restatement.open_orders) {
     restate_order(report);
   }
+  restart_order_ids(restatement);
   ++state_.shard.result.counts.restatement_count;
   view_session_index_ = restatement.session_index;
   view_epoch_ = restatement.epoch.value_or(view_epoch_);
@@ -36,9 +37,23 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
   exposure_check_.check_exposure(state_, state_.highest_accepted_id, restatement.start_sequence);
 }
 
+// Order ids are per trading day, so a new day's client may use them again.
+void AccountChecker::restart_order_ids(const Restatement& restatement) {
+  const bool is_new_day = restatement.day_number > view_day_number_;
+  view_day_number_ = std::max(view_day_number_, restatement.day_number);
+  if (is_new_day && restatement.next_order_id <= state_.highest_accepted_id) {
+    state_.highest_reused_id = std::max(state_.highest_reused_id, state_.highest_accepted_id);
+    state_.highest_accepted_id = OrderId{to_underlying(restatement.next_order_id) - 1};
+    first_order_id_ = std::min(first_order_id_, restatement.next_order_id);
+    restart_day_number_ = restatement.day_number;
+    exposure_check_.on_order_ids_restarted();
+  }
+}
+
 void AccountChecker::apply_restated_execution(const ouch::Executed& report) {
   Order* order = state_.orders.find_order(report.order_id);
-  const std::optional<Execution> execution = count_execution(report, order);
+  const std::optional<Execution> execution =
+      count_execution(report, report.order_id > state_.highest_reused_id ? order : nullptr);
   if (!execution) {
     return;
   }

@@ -20,6 +20,7 @@ void AccountSession::on_report(const ouch::AccountQueryResponse& report) {
     Restatement& restatement = recovery_->restatement;
     restatement.has_all_executions &= !report.is_history_unavailable;
     restatement.next_order_id = report.next_order_id;
+    restatement.day_number = report.trading_day;
     restatement.epoch = report.epoch;
     highest_used_id_ = std::max(highest_used_id_, OrderId{to_underlying(report.next_order_id) - 1});
     finish_recovery();

@@ -23,6 +23,11 @@ struct ShardState {
   bool has_new_cancel_on_disconnect = false;  // Some login enabled it after genesis.
   Sequence stream_sequence{};                 // All events through it have been applied.
   Sequence expiry_end_sequence{};  // An order sent before it may have expired with its day.
+  std::uint32_t day_number = 0;    // Of the stream's latest market event.
+  // Of all bands that the stream has set. Buys above the first and sells below the second may have
+  // been canceled.
+  Price lowest_upper_band = kMaxPrice;
+  Price highest_lower_band{};
   CheckResult result;
   TradeRing trades;
   ExecutionMatcher executions;
@@ -40,6 +45,7 @@ struct AccountState {
   Money open_value;      // Of the open orders, at their limit prices.
   Money executed_value;  // Received by a client, or traded before the first login.
   OrderId highest_accepted_id{};
+  OrderId highest_reused_id{};  // Late evidence of an id up to it may be of an earlier day's order.
   RequestIndex mass_cancel_request_index = 0;  // Of the latest one; 0 for none.
   Epoch spent_epoch{};                         // The highest with a valid order in an engine's log.
   bool has_range_error = false;

@@ -40,7 +40,8 @@ void EngineLogCheck::on_order_record(AccountState& account, const EngineRecord& 
     return;
   }
   // An order from before this history has request_index 0 and counts as logged from the start.
-  if (order->is_logged && is_enter && !order->is_ambiguous && order->request_index != 0) {
+  if (order->is_logged && is_enter && !order->is_ambiguous && order->request_index != 0 &&
+      order->id > account.highest_reused_id) {
     account.add_violation(Promise::kProtocol, order->id, "entered a second time, at engine {}",
                           record.engine_id);
   }

@@ -64,7 +64,8 @@ void ExposureCheck::add_excess(const AccountState& account, OrderId order_id,
 }
 
 bool ExposureCheck::resolve_excess(const AccountState& account, const Excess& excess) const {
-  const bool has_stream_passed = highest_traded_id_ >= excess.last_approved_id;
+  const bool has_stream_passed =
+      highest_traded_id_ >= std::max(excess.last_approved_id, OrderId{1});
   if (!account.replay.has_baseline() || !account.shard.has_stream()) {
     if (has_stream_passed) {
       account.skip_check();

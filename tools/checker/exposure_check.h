@@ -36,6 +36,8 @@ class ExposureCheck {
     }
   }
 
+  void on_order_ids_restarted() { highest_traded_id_ = {}; }
+
   /// Call when the limit has changed.
   void resolve_excesses(const AccountState& account);
   void finish_checks(const AccountState& account) {

@@ -176,6 +176,11 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
   } else if (event.type == EventType::kMarketChanged) {
     const bool is_open = event.get_body<MarketState>().phase == MarketPhase::kOpen;
     state_.expiry_end_sequence = is_open ? event.sequence : kMaxSequence;
+    state_.day_number = event.get_body<MarketState>().day_number;
+  } else if (event.type == EventType::kInstrumentChanged) {
+    const auto instrument = event.get_body<Instrument>();
+    state_.lowest_upper_band = std::min(state_.lowest_upper_band, instrument.upper_band);
+    state_.highest_lower_band = std::max(state_.highest_lower_band, instrument.lower_band);
   } else if (event.type == EventType::kCredentialChanged) {
     state_.has_new_cancel_on_disconnect |= event.get_body<Credential>().cancel_on_disconnect;
   } else if (event.type == EventType::kAccountBound) {

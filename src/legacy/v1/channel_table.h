@@ -44,7 +44,7 @@ class ChannelTable {
 
   /// Creates the channel on first use.
   [[nodiscard]] Channel& get_channel(NodeId peer) {
-    return channels_.try_emplace(peer, Channel{make_initial_channel_state(peer)}).first->second;
+    return channels_.try_emplace(peer, Channel{v1::make_initial_channel_state(peer)}).first->second;
   }
 
   [[nodiscard]] const std::map<NodeId, Channel>& get_channels() const { return channels_; }

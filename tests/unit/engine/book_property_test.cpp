@@ -34,12 +34,19 @@ class BookPropertyTest : public EngineTest, public testing::WithParamInterface<u
       return compare_outcomes(order);
     }
     const EnterRequest target = std::next(orders.begin(), draw_below(orders.size()))->terms;
-    if (action < 165) {
+    if (action < 145) {
+      const Side sell_side = action % 2 == 0 ? Side::kSell : Side::kSellShort;
+      compare_outcomes(ModifyRequest{.side = draw_below(3) == 0 ? Side::kBuy : sell_side,
+                                     .epoch = kFirstEpoch,
+                                     .account_id = target.account_id,
+                                     .order_id = target.order_id,
+                                     .quantity = draw_below(20)});
+    } else if (action < 165) {
       compare_outcomes(CancelRequest{.epoch = kFirstEpoch,
                                      .account_id = target.account_id,
                                      .order_id = target.order_id,
                                      .quantity = action % 2 * order.quantity});
-    } else if (action < 199) {
+    } else if (action < 194) {
       compare_outcomes(ReplaceRequest{.epoch = kFirstEpoch,
                                       .account_id = target.account_id,
                                       .order_id = order.order_id,
@@ -49,9 +56,11 @@ class BookPropertyTest : public EngineTest, public testing::WithParamInterface<u
                                       .reserve_price = order.price,
                                       .additional_reserved = compute_notional(order.price, 50)});
     } else {
-      compare_outcomes(MassCancelRequest{.instrument_id = target.instrument_id,
-                                         .account_id = target.account_id,
-                                         .epoch = kFirstEpoch});
+      compare_outcomes(MassCancelRequest{
+          .instrument_id = action == 194 ? kNoInstrument : target.instrument_id,
+          .account_id = target.account_id,
+          .epoch = kFirstEpoch,
+          .side = action == 199 ? Side{} : unpack_side(static_cast<PackedSide>(draw_below(4)))});
     }
   }
 
@@ -63,25 +72,33 @@ class BookPropertyTest : public EngineTest, public testing::WithParamInterface<u
     for (const OrderResponse& response : harness_.take_messages<OrderResponse>(kGatewayA)) {
       completion_count += response.completed_request == request.type ? 1 : 0;
       if (response.outcome == Outcome::kExecuted || response.outcome == Outcome::kCanceled) {
-        reports.push_back(NaiveBook::format_report(response.account_id, response.order_id,
-                                                   response.quantity, response.price));
+        reports.push_back(NaiveBook::format_report(
+            response.account_id, response.order_id, response.quantity,
+            response.outcome == Outcome::kExecuted ? response.price : Price{}));
       }
     }
     ASSERT_EQ(completion_count, 1);
     ASSERT_THAT(reports, testing::UnorderedElementsAreArray(naive_book_.take_reports()));
   }
 
-  /// Returns, for each account, what its trades consumed and its open orders reserve.
-  std::array<MoneyCounter, 4> compute_expected_net_reserved() {
-    std::array<MoneyCounter, 4> expected{};
+  /// Returns each account's counters, from its trades and its open orders.
+  std::array<FenceReply, 4> compute_expected_counters() {
+    std::array<FenceReply, 4> expected{};
+    const auto add_value = [&](AccountId account_id, Side side, Money value, bool is_executed) {
+      FenceReply& reply = expected.at(to_underlying(account_id));
+      reply.net_reserved += value;
+      (is_buy(side) ? reply.buy_counter : reply.sell_counter) += value;
+      (is_buy(side) ? reply.sell_counter : reply.buy_counter) -= is_executed ? value : Money{};
+    };
     for (const Trade& trade : harness_.take_messages<Trade>(make_sequencer_node())) {
-      for (const TradeParty& party : {trade.maker, trade.taker}) {
-        expected.at(to_underlying(party.account_id)) +=
-            compute_notional(party.reserve_price, trade.quantity);
-      }
+      add_value(trade.maker.account_id, trade.maker_side,
+                compute_notional(trade.maker.reserve_price, trade.quantity), true);
+      add_value(trade.taker.account_id, trade.taker_side,
+                compute_notional(trade.taker.reserve_price, trade.quantity), true);
     }
     for (const auto& [terms, executed_quantity] : naive_book_.get_orders()) {
-      expected.at(to_underlying(terms.account_id)) += compute_notional(terms.price, terms.quantity);
+      add_value(terms.account_id, unpack_side(terms.side),
+                compute_notional(terms.price, terms.quantity), false);
     }
     return expected;
   }
@@ -97,10 +114,12 @@ TEST_P(BookPropertyTest, MatchesNaiveBookAndConservesReservationsAcrossCheckpoin
       restart_from_checkpoint();
     }
   }
-  const auto expected = compute_expected_net_reserved();
+  const auto expected = compute_expected_counters();
   for (std::uint32_t account = 0; account < expected.size(); ++account) {
-    send_message(FenceRequest{.account_id = AccountId{account}, .epoch = Epoch{3}}, kGatewayB);
-    EXPECT_EQ(harness_.take_messages<FenceReply>(kGatewayB).at(0).net_reserved, expected[account]);
+    const FenceReply reply = fence_account(account);
+    EXPECT_EQ(reply.net_reserved, expected[account].net_reserved);
+    EXPECT_EQ(reply.buy_counter, expected[account].buy_counter);
+    EXPECT_EQ(reply.sell_counter, expected[account].sell_counter);
   }
 }
 
@@ -124,8 +143,10 @@ TEST_P(BookPropertyTest, RestartedReplicaHasTheSameCheckpoints) {
       append_value(messages,
                    MassCancelRequest{.account_id = order.account_id, .epoch = kFirstEpoch});
     }
-    engine_->on_messages(kGatewayA, messages, {});
-    replica.on_messages(kGatewayA, messages, {});
+    for (Engine* const engine : {&*engine_, &replica}) {
+      engine->on_messages(kGatewayA, messages, {});
+      finish_command(*engine);
+    }
   }
 }
 

@@ -37,7 +37,40 @@ class EngineTest : public testing::Test {
   }
 
   void send_message(const auto& message, NodeId peer = kGatewayA) {
-    engine_->on_messages(peer, to_bytes(message), {});
+    engine_->on_messages(peer, to_bytes(message), {.log = log_time_});
+    finish_command(*engine_);
+  }
+
+  void send_command(std::uint64_t sequence, EventType type, AccountId account_id,
+                    const auto& body) {
+    EngineCommand command{.event = make_event(type, account_id, body)};
+    command.event.sequence = Sequence{sequence};
+    send_message(command, make_sequencer_node());
+  }
+
+  void set_market(std::uint64_t sequence, std::uint32_t day_number, MarketPhase phase) {
+    send_command(sequence, EventType::kMarketChanged, kNoAccount, MarketState{day_number, phase});
+  }
+
+  void send_stamp(std::uint64_t sequence, NodeId gateway = kGatewayA) {
+    send_message(Stamp{.log_time = log_time_, .sequence = Sequence{sequence}}, gateway);
+  }
+
+  /// Moves the account to kGatewayB.
+  FenceReply fence_account(std::uint32_t account) {
+    send_message(FenceRequest{.account_id = AccountId{account}, .epoch = Epoch{++last_epoch_}},
+                 kGatewayB);
+    return harness_.take_messages<FenceReply>(kGatewayB).at(0);
+  }
+
+  static void finish_command(Engine& engine) {
+    while (engine.has_unfinished_command()) {
+      engine.resume_command();
+    }
+  }
+
+  static Instrument make_instrument(std::uint16_t id, std::uint32_t tick_size) {
+    return {.id = InstrumentId{id}, .tick_size = Price{tick_size}, .upper_band = kMaxPrice};
   }
 
   /// Returns each response as "<outcome> <account>/<order id> <quantity> released <amount>".
@@ -57,10 +90,11 @@ class EngineTest : public testing::Test {
     engine_.emplace(harness_.context, harness_.channels).load_state(bytes);
   }
 
-  ServiceHarness harness_{make_engine_node(EngineId{1}),
-                          {.instruments = {{.id = InstrumentId{0}, .tick_size = Price{1}},
-                                           {.id = InstrumentId{1}, .tick_size = Price{1}},
-                                           {.id = InstrumentId{3}, .tick_size = Price{25}}}}};
+  ServiceHarness harness_{
+      make_engine_node(EngineId{1}),
+      {.instruments = {make_instrument(0, 1), make_instrument(1, 1), make_instrument(3, 25)}}};
+  LogTime log_time_;
+  std::uint64_t last_epoch_ = 10;
   std::optional<Engine> engine_{std::in_place, harness_.context, harness_.channels};
 
  private:
@@ -76,6 +110,8 @@ class EngineTest : public testing::Test {
         return fmt::format("canceled:{}", static_cast<char>(+response.code));
       case Outcome::kRejected:
         return fmt::format("rejected:{:x}", +response.code);
+      case Outcome::kModified:
+        return fmt::format("modified:{}", static_cast<char>(response.code));
       default:
         return "ignored";
     }

@@ -11,10 +11,10 @@ TEST_F(EngineTest, SellExecutesAboveItsLimitAndReleasesSurplusWhenItRests) {
   send_message(make_order(1, 1, Side::kSell, 10, 100, 110));
   EXPECT_THAT(take_responses(),
               ElementsAre("accepted 0/1 4 released 0", "accepted 1/1 10 released 0",
-                          "executed@105 0/1 4 released 0", "executed@105 1/1 4 released 60"));
+                          "executed@105 0/1 4 released 0", "executed@105 1/1 4 released 80"));
   const auto trades = harness_.take_messages<Trade>(make_sequencer_node());
   ASSERT_EQ(trades.size(), 1U);
-  EXPECT_EQ(trades[0].taker.reserve_price, Price{110});
+  EXPECT_EQ(trades[0].taker.reserve_price, Price{105});
   EXPECT_EQ(get_engine_id(trades[0].match_number), EngineId{1});
 }
 
@@ -80,9 +80,7 @@ TEST_F(EngineTest, OneOrderSweepsTwentyThousand) {
 TEST_F(EngineTest, KillSwitchCancelsAndFencesWithoutTheOwner) {
   send_message(make_order(0, 1, Side::kBuy, 4, 100));
   take_responses();
-  send_message(EngineCommand{.event = make_event(EventType::kAccountKilled, AccountId{0},
-                                                 EpochChange{Epoch{3}})},
-               make_sequencer_node());
+  send_command(1, EventType::kAccountKilled, AccountId{0}, EpochChange{Epoch{3}});
   send_message(make_order(0, 2, Side::kBuy, 1, 100));
   EXPECT_THAT(take_responses(),
               ElementsAre("canceled:S 0/1 4 released 400", "rejected:103 0/2 0 released 100"));
@@ -92,9 +90,7 @@ TEST_F(EngineTest, KillSwitchCancelsAndFencesWithoutTheOwner) {
 TEST_F(EngineTest, EndOfDayExpiresOrdersAndRejectsNewOnes) {
   send_message(make_order(0, 1, Side::kBuy, 4, 100));
   take_responses();
-  send_message(EngineCommand{.event = make_event(EventType::kMarketChanged, kNoAccount,
-                                                 MarketState{1, MarketPhase::kClosing})},
-               make_sequencer_node());
+  set_market(1, 1, MarketPhase::kClosing);
   restart_from_checkpoint();
   send_message(make_order(0, 2, Side::kBuy, 1, 100));
   EXPECT_THAT(take_responses(),
@@ -148,6 +144,101 @@ TEST_F(EngineTest, ClosedChannelCancelsOnlyAccountsThatAskedForIt) {
   EXPECT_THAT(take_responses(), IsEmpty());
   engine_->on_channel_closed(kGatewayA);
   EXPECT_THAT(take_responses(), ElementsAre("canceled:Z 1/1 5 released 500"));
+}
+
+TEST_F(EngineTest, SilentGatewayLosesOrdersOnceAndKeepsTrading) {
+  send_message(
+      FenceRequest{.cancel_on_disconnect = true, .account_id = AccountId{0}, .epoch = Epoch{3}});
+  EnterRequest order = make_order(0, 1, Side::kBuy, 4, 100);
+  order.epoch = Epoch{3};
+  send_message(order);
+  send_message(make_order(1, 1, Side::kBuy, 5, 100));
+  take_responses();
+  engine_->on_peer_silent(kGatewayA);
+  engine_->on_peer_silent(kGatewayA);
+  order.order_id = OrderId{2};
+  send_message(order);
+  EXPECT_THAT(take_responses(),
+              ElementsAre("canceled:Z 0/1 4 released 400", "accepted 0/2 4 released 0"));
+}
+
+TEST_F(EngineTest, FormerOwnerIsRejectedWhenItsEpochHasTheCurrentTag) {
+  const Epoch epoch{to_underlying(kFirstEpoch) + 65'536};
+  ASSERT_EQ(EpochTag{epoch}, kFirstEpoch);
+  send_message(FenceRequest{.account_id = AccountId{0}, .epoch = epoch}, kGatewayB);
+  send_message(FenceRequest{.account_id = AccountId{1}, .epoch = epoch});
+  send_message(make_order(0, 1, Side::kBuy, 1, 100));
+  send_message(MassCancelRequest{.account_id = AccountId{1}, .epoch = kFirstEpoch});
+  EXPECT_THAT(take_responses(),
+              ElementsAre("rejected:103 0/1 0 released 100", "rejected:103 1/0 0 released 0"));
+}
+
+TEST_F(EngineTest, ExecutedReleasesABuysPriceImprovement) {
+  send_message(make_order(0, 1, Side::kSell, 4, 90));
+  send_message(make_order(1, 1, Side::kBuy, 10, 100));
+  EXPECT_THAT(take_responses(), testing::Contains("executed@90 1/1 4 released 40"));
+  EXPECT_EQ(engine_->get_account_totals(AccountId{1}).net_reserved.units, 4U * 90 + 6 * 100);
+  EXPECT_EQ(engine_->get_account_totals(AccountId{1}).open_order_count, 1U);
+}
+
+TEST_F(EngineTest, ModifyAndPartialCancelKeepPriority) {
+  const auto send_modify = [&](std::uint32_t order_id, Side side, Quantity quantity) {
+    send_message(ModifyRequest{
+        .side = side, .epoch = kFirstEpoch, .order_id = OrderId{order_id}, .quantity = quantity});
+  };
+  send_message(make_order(0, 1, Side::kSell, 10, 100));
+  send_message(make_order(0, 2, Side::kSell, 10, 100));
+  take_responses();
+  send_modify(1, Side::kSell, 11);
+  send_modify(1, Side::kBuy, 5);
+  send_modify(3, Side::kSell, 5);
+  send_modify(1, Side::kSellShort, 11);
+  send_modify(1, Side::kSellShort, 7);
+  send_message(CancelRequest{.epoch = kFirstEpoch, .order_id = OrderId{1}, .quantity = 6});
+  send_message(make_order(1, 1, Side::kBuy, 6, 100));
+  send_modify(2, Side::kSell, 0);
+  EXPECT_THAT(take_responses(),
+              ElementsAre("ignored 0/1 0 released 0", "ignored 0/1 0 released 0",
+                          "ignored 0/3 0 released 0", "modified:T 0/1 10 released 0",
+                          "modified:T 0/1 7 released 300", "canceled:U 0/1 1 released 100",
+                          "accepted 1/1 6 released 0", "executed@100 0/1 6 released 0",
+                          "executed@100 1/1 6 released 0", "modified:S 0/2 0 released 1000"));
+  EXPECT_EQ(harness_.take_messages<Trade>(make_sequencer_node()).at(0).maker_side,
+            Side::kSellShort);
+  EXPECT_EQ(harness_.metrics.get_value("engine_open_orders"), 0U);
+}
+
+TEST_F(EngineTest, FenceReplyEstimatesTheRequestsOfTheLastSecond) {
+  log_time_ = LogTime{10'900ms};
+  send_stamp(0);
+  for (std::uint32_t order_id = 1; order_id <= 100; ++order_id) {
+    send_message(make_order(0, order_id, Side::kBuy, 1, 100));
+    send_message(CancelRequest{.epoch = kFirstEpoch, .order_id = OrderId{order_id}});
+  }
+  EXPECT_EQ(fence_account(0).recent_request_count, 100U);
+  log_time_ = LogTime{11'250ms};
+  EXPECT_EQ(fence_account(0).recent_request_count, 75U);
+  log_time_ = LogTime{12s};
+  EXPECT_EQ(fence_account(0).recent_request_count, 0U);
+}
+
+TEST_F(EngineTest, SessionlessFenceRestatesNoOrder) {
+  send_message(make_order(0, 1, Side::kBuy, 4, 100));
+  send_message(FenceRequest{.is_sessionless = true, .epoch = Epoch{3}}, kGatewayB);
+  EXPECT_THAT(harness_.peek_messages<OpenOrder>(kGatewayB), IsEmpty());
+  EXPECT_EQ(harness_.take_messages<FenceReply>(kGatewayB).at(0).net_reserved.units, 400U);
+}
+
+TEST_F(EngineTest, DropsRequestsWithAmountsThatWouldOverflow) {
+  send_message(make_order(0, 1, Side::kBuy, 4, 100));
+  take_responses();
+  send_message(make_order(0, 2, Side::kBuy, kMaxQuantity + 1, 100));
+  send_message(ReplaceRequest{.epoch = kFirstEpoch,
+                              .order_id = OrderId{3},
+                              .original_order_id = OrderId{1},
+                              .additional_reserved = Money{INT64_MAX}});
+  EXPECT_THAT(take_responses(), IsEmpty());
+  EXPECT_EQ(fence_account(0).net_reserved.units, 400U);
 }
 
 }  // namespace

@@ -45,10 +45,21 @@ class NaiveBook {
     erase_closed_orders();
   }
 
+  void on_request(const ModifyRequest& request) {
+    EnterRequest& terms = find_order(request.account_id, request.order_id)->terms;
+    if (is_buy(unpack_side(terms.side)) == is_buy(request.side)) {
+      terms.side = pack_side(request.side);
+      terms.quantity = std::min<Quantity>(terms.quantity, request.quantity);
+    }
+    erase_closed_orders();
+  }
+
   void on_request(const MassCancelRequest& request) {
     for (NaiveOrder& order : orders_) {
       if (order.terms.account_id == request.account_id &&
-          order.terms.instrument_id == request.instrument_id) {
+          (request.instrument_id == kNoInstrument ||
+           order.terms.instrument_id == request.instrument_id) &&
+          (request.side == Side{} || unpack_side(order.terms.side) == request.side)) {
         cancel_quantity(order, order.terms.quantity);
       }
     }

@@ -1,0 +1,140 @@
+#include "engine/mass_canceler.h"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kMinSummarizedOrderCount = 16;
+constexpr AccountIndex kSkippedAccountsPerUnit = 16;
+
+bool is_selected(const Order& order, MassCanceler::Filter filter) {
+  return (filter.instrument_id == kNoInstrument || filter.instrument_id == order.instrument_id) &&
+         (filter.side == Side{} || filter.side == order.side);
+}
+
+}  // namespace
+
+void MassCanceler::cancel_orders(AccountIndex account_index, Filter filter, CancelReason reason) {
+  const AccountOrders& account_orders = orders_.get_account_orders(account_index);
+  if ((filter.instrument_id == kNoInstrument && filter.side == Side{}) ||
+      account_orders.count < kMinSummarizedOrderCount) {
+    return cancel_from_order(account_orders.list.get_first(), filter, reason);
+  }
+  Summary& summary = summaries_[account_index];
+  extend_summary(account_index, summary);
+  steps_.add_action([=, this, &summary] {
+    cancel_from_reference(account_index, summary.take_first_reference(filter), filter, reason);
+  });
+}
+
+void MassCanceler::cancel_accounts(std::function<bool(AccountIndex)> is_selected,
+                                   CancelReason reason) {
+  steps_.add_step(
+      [this, is_selected = std::move(is_selected), reason, index = AccountIndex{0}]() mutable {
+        const AccountIndex end =
+            std::min(index + kSkippedAccountsPerUnit, accounts_.get_account_count());
+        for (; index < end; ++index) {
+          if (orders_.get_account_orders(index).count > 0 && is_selected(index)) {
+            cancel_orders(index++, {}, reason);
+            return false;
+          }
+        }
+        return index == accounts_.get_account_count();
+      });
+}
+
+void MassCanceler::cancel_outside_band(const Instrument& instrument) {
+  for (const bool is_bid : {true, false}) {
+    steps_.add_step([this, instrument, is_bid] {
+      const OrderIndex index =
+          orders_.get_levels().find_best_order(PriceLevels::get_book_index(instrument.id, is_bid));
+      const Price price = orders_.read_order(index).price;
+      const bool is_outside =
+          is_bid ? price > instrument.upper_band : price < instrument.lower_band;
+      if (index == kNoOrder || !is_outside) {
+        return true;
+      }
+      cancel_order(index, CancelReason::kReservePrice);
+      return false;
+    });
+  }
+}
+
+void MassCanceler::on_side_changed(const Order& order) {
+  if (const auto entry = summaries_.find(order.account_index); entry != summaries_.end()) {
+    entry->second.add_order(order);
+  }
+}
+
+void MassCanceler::extend_summary(AccountIndex account_index, Summary& summary) {
+  const OrderIndex last_index = orders_.get_account_orders(account_index).list.get_last();
+  const std::uint64_t covered_reference = summary.last_reference;
+  summary.last_reference =
+      std::max(covered_reference, orders_.read_order(last_index).order_reference);
+  steps_.add_step([this, &summary, covered_reference, index = last_index]() mutable {
+    if (index == kNoOrder || orders_.read_order(index).order_reference <= covered_reference) {
+      return true;
+    }
+    summary.add_order(orders_.read_order(index));
+    index = orders_.get_node(index).account_links.previous;
+    return false;
+  });
+}
+
+void MassCanceler::cancel_from_reference(AccountIndex account_index, std::uint64_t reference,
+                                         Filter filter, CancelReason reason) {
+  steps_.add_step([=, this, index = orders_.get_account_orders(account_index).list.get_last(),
+                   first_index = kNoOrder]() mutable {
+    if (index == kNoOrder || orders_.read_order(index).order_reference < reference) {
+      cancel_from_order(first_index, filter, reason);
+      return true;
+    }
+    first_index = std::exchange(index, orders_.get_node(index).account_links.previous);
+    return false;
+  });
+}
+
+void MassCanceler::cancel_from_order(OrderIndex first_index, Filter filter, CancelReason reason) {
+  if (first_index == kNoOrder) {
+    return;
+  }
+  steps_.add_step([this, filter, reason, next_index = first_index]() mutable {
+    const OrderIndex index =
+        std::exchange(next_index, orders_.get_node(next_index).account_links.next);
+    if (is_selected(orders_.read_order(index), filter)) {
+      cancel_order(index, reason);
+    }
+    return next_index == kNoOrder;
+  });
+}
+
+void MassCanceler::cancel_order(OrderIndex index, CancelReason reason) {
+  matcher_.reduce_order(accounts_[orders_.read_order(index).account_index], index, 0, reason);
+}
+
+void MassCanceler::Summary::add_order(const Order& order) {
+  std::uint64_t& reference =
+      first_references.try_emplace({order.side, order.instrument_id}, UINT64_MAX).first->second;
+  reference = std::min(reference, order.order_reference);
+}
+
+std::uint64_t MassCanceler::Summary::take_first_reference(Filter filter) {
+  const InstrumentId first_instrument_id =
+      filter.instrument_id == kNoInstrument ? InstrumentId{} : filter.instrument_id;
+  std::uint64_t reference = UINT64_MAX;
+  for (const Side side : {Side::kBuy, Side::kSell, Side::kSellShort, Side::kSellShortExempt}) {
+    if (filter.side != Side{} && filter.side != side) {
+      continue;
+    }
+    const auto first = first_references.lower_bound({side, first_instrument_id});
+    const auto last = first_references.upper_bound({side, filter.instrument_id});
+    for (auto entry = first; entry != last; ++entry) {
+      reference = std::min(reference, entry->second);
+    }
+    first_references.erase(first, last);
+  }
+  return reference;
+}
+
+}  // namespace kestrel

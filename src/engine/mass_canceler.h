@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+#include <utility>
+
+#include "engine/matcher.h"
+
+namespace kestrel {
+
+/// Cancels sets of orders. Each function only adds steps. An account's orders go oldest first.
+class MassCanceler {
+ public:
+  /// kNoInstrument and Side{} select all.
+  struct Filter {
+    InstrumentId instrument_id = kNoInstrument;
+    Side side{};
+  };
+
+  MassCanceler(EngineAccountTable& accounts, OrderStore& orders, Matcher& matcher, StepQueue& steps)
+      : accounts_{accounts}, orders_{orders}, matcher_{matcher}, steps_{steps} {}
+
+  void cancel_orders(AccountIndex account_index, Filter filter, CancelReason reason);
+  void cancel_accounts(std::function<bool(AccountIndex)> is_selected, CancelReason reason);
+  /// Cancels the buys above the band and the sells below it. No other order can trade outside it,
+  /// because a taker's limit is within it.
+  void cancel_outside_band(const Instrument& instrument);
+
+  void on_side_changed(const Order& order);
+  /// Call when the order table is replaced.
+  void clear_summaries() { summaries_.clear(); }
+
+ private:
+  /// Lets a filtered mass cancel skip the orders that are older than its first match. Mass cancels
+  /// build it, so that orders do not pay for it. It is derived state, and affects only speed.
+  struct Summary {
+    std::uint64_t last_reference = 0;  // It covers the account's orders up to this one.
+    /// A lower bound of their order references, for each side and instrument that they may have.
+    absl::btree_map<std::pair<Side, InstrumentId>, std::uint64_t> first_references;
+
+    void add_order(const Order& order);
+    /// Removes the entries that `filter` selects. Returns their minimum, or UINT64_MAX.
+    std::uint64_t take_first_reference(Filter filter);
+  };
+
+  void extend_summary(AccountIndex account_index, Summary& summary);
+  void cancel_from_reference(AccountIndex account_index, std::uint64_t reference, Filter filter,
+                             CancelReason reason);
+  void cancel_from_order(OrderIndex first_index, Filter filter, CancelReason reason);
+  void cancel_order(OrderIndex index, CancelReason reason);
+
+  EngineAccountTable& accounts_;
+  OrderStore& orders_;
+  Matcher& matcher_;
+  StepQueue& steps_;
+  std::map<AccountIndex, Summary> summaries_;
+};
+
+}  // namespace kestrel

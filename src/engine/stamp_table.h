@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "core/serialization.h"
+#include "engine/account_table.h"
+
+namespace kestrel {
+
+/// Each gateway's newest Stamp, and the rules by which a stamp makes a request too old.
+class StampTable {
+ public:
+  void set_stamp(GatewayId gateway_id, const Stamp& stamp) {
+    stamps_[to_underlying(gateway_id)] = {stamp.log_time, stamp.sequence};
+  }
+  void clear_stamp(GatewayId gateway_id) { stamps_[to_underlying(gateway_id)] = {}; }
+
+  void on_control(AccountControl& account, Sequence sequence) {
+    account.control_sequence = std::max(account.control_sequence, sequence);
+    newest_control_sequence_ = std::max(newest_control_sequence_, sequence);
+  }
+  void on_market_open(Sequence sequence) { open_sequence_ = sequence; }
+
+  /// A stamp that is as far ahead of `entry_time` predates a restart of the whole group.
+  [[nodiscard]] bool is_expired(GatewayId gateway_id, LogTime entry_time) const {
+    // Unsigned, so that no value of a stamp overflows.
+    const std::uint64_t age = to_ticks(entry_time) - to_ticks(get_stamp(gateway_id).log_time);
+    return age + kOrderDeadline.count() > 2 * kOrderDeadline.count() && has_stamp(gateway_id);
+  }
+
+  /// Returns whether the gateway checked its request without the account's newest control.
+  [[nodiscard]] bool precedes_control(GatewayId gateway_id, const EngineAccountTable& accounts,
+                                      AccountIndex account_index) const {
+    const Sequence sequence = get_stamp(gateway_id).sequence;
+    // The first comparison usually saves a cache miss.
+    return sequence < newest_control_sequence_ &&
+           sequence < accounts.read_control(account_index).control_sequence &&
+           has_stamp(gateway_id);
+  }
+
+  /// Returns whether the gateway's request belongs to an earlier trading day.
+  [[nodiscard]] bool precedes_market_open(GatewayId gateway_id) const {
+    return get_stamp(gateway_id).sequence < open_sequence_ && has_stamp(gateway_id);
+  }
+
+  void save_state(CheckpointWriter& checkpoint) const {
+    save_fields(checkpoint, stamps_, newest_control_sequence_, open_sequence_);
+  }
+  void load_state(Bytes& checkpoint) {
+    load_fields(checkpoint, stamps_, newest_control_sequence_, open_sequence_);
+  }
+
+ private:
+  struct Entry {
+    LogTime log_time;
+    Sequence sequence{};
+  };
+
+  [[nodiscard]] static std::uint64_t to_ticks(LogTime time) {
+    return static_cast<std::uint64_t>(time.time_since_epoch().count());
+  }
+  [[nodiscard]] const Entry& get_stamp(GatewayId gateway_id) const {
+    return stamps_[to_underlying(gateway_id)];
+  }
+  [[nodiscard]] bool has_stamp(GatewayId gateway_id) const {
+    return get_stamp(gateway_id).log_time != LogTime{} ||
+           get_stamp(gateway_id).sequence != Sequence{};
+  }
+
+  Sequence newest_control_sequence_{};  // Of any account.
+  Sequence open_sequence_{};
+  std::array<Entry, kMaxGatewayCount> stamps_{};
+};
+
+}  // namespace kestrel
