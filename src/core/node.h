@@ -25,6 +25,7 @@ enum class MessageKind : std::uint8_t {
   kSnapshotReply,
   kLedgerTransfer,   // Between account services.
   kJournalStatus,    // Between sequencer replicas.
+  kCrashHint,        // From a node on a replica's host to that replica's peers.
   kExposureRequest,  // Accounts as a gateway sees them.
   kExposureReply,
 };
@@ -33,6 +34,14 @@ struct Datagram {
   NodeId source;  // Authenticated.
   MessageKind kind{};
   Bytes payload;  // Unaligned; valid only during the call that receives it.
+};
+
+/// The process of `node_id` with `nonce` has ended. It only replaces a timeout: no safety property
+/// depends on it.
+struct CrashHint {
+  NodeId node_id;
+  std::uint32_t padding = 0;
+  std::uint64_t nonce = 0;
 };
 
 inline constexpr std::size_t kPacketTrailerSize = 48;  // Addresses and authenticates a payload.

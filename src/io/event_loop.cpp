@@ -174,11 +174,21 @@ void EventLoop::update_time() {
   const MonotonicTime time = std::chrono::steady_clock::now();
   const Duration elapsed = time - now_.monotonic;
   now_ = {time, WallTime{time.time_since_epoch() + wall_offset_}};
-  if (Metric* const busy_time = std::exchange(unfinished_busy_time_, nullptr)) {
+  Metric* const busy_time = std::exchange(unfinished_busy_time_, nullptr);
+  if (busy_time != nullptr) {
     busy_time->add(elapsed.count());
   }
-  if (elapsed > sleep_timeout_ + kStallThreshold) [[unlikely]] {
+  if (elapsed > StallLog::kMinDuration) [[unlikely]] {
+    record_stall(elapsed, busy_time == nullptr && !node_->has_deferred_work());
+  }
+}
+
+void EventLoop::record_stall(Duration duration, bool was_idle) {
+  if (duration > sleep_timeout_ + kStallThreshold) {
     stall_count_.add();
+  }
+  if (idle_mode_ == IdleMode::kSpin) {
+    stall_log_.add_stall({now_.wall - duration, static_cast<std::uint32_t>(std::min<Duration>(duration, 1s).count()), was_idle});
   }
 }
 

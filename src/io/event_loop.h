@@ -8,6 +8,7 @@
 
 #include "io/client_server.h"
 #include "io/network_transport.h"
+#include "io/stall_log.h"
 
 namespace kestrel {
 
@@ -30,6 +31,9 @@ class EventLoop {
   /// running it if the loop has stopped. For any thread but the loop's.
   bool execute_task(std::function<void()> task);
 
+  /// For a task.
+  [[nodiscard]] const StallLog& get_stall_log() const { return stall_log_; }
+
  private:
   /// The batches of one input, and the time from their start to the end of the flush that follows.
   struct InputMetrics {
@@ -46,6 +50,7 @@ class EventLoop {
   BatchStatus finish_batch(BatchStatus status, InputMetrics& metrics);
   BatchStatus finish_client_events(BatchStatus status);
   void update_time();
+  void record_stall(Duration duration, bool was_idle);
   void poll_node();
   void flush_node();
   void run_timers();
@@ -75,6 +80,7 @@ class EventLoop {
   InputMetrics ring_metrics_;
   InputMetrics socket_metrics_;
   Metric* unfinished_busy_time_ = nullptr;  // The next clock reading ends its batch.
+  StallLog stall_log_;
   Metric& batch_count_;
   Metric& stall_count_;
   Metric& poll_time_;

@@ -147,6 +147,13 @@ Result<> NetworkTransport::load_peers(const Deployment& deployment) {
                               : input_.load_peers(deployment);
 }
 
+Result<> NetworkTransport::watch_for_crash(const Deployment& deployment) {
+  crash_watcher_.reset();
+  return CrashWatcher::start(deployment, input_.get_socket(), identity_).map([this](auto watcher) {
+    crash_watcher_ = std::move(watcher);
+  });
+}
+
 void NetworkTransport::send(NodeId destination, MessageKind kind, Bytes header, Bytes body) {
   KESTREL_ASSERT(header.size() + body.size() <= max_payload_size_,
                  "payload of {} + {} bytes exceeds {}", header.size(), body.size(),

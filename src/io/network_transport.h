@@ -12,6 +12,7 @@
 #include "core/node.h"
 #include "io/background_receiver.h"
 #include "io/background_sender.h"
+#include "io/crash_watch.h"
 #include "io/fault_injector.h"
 #include "io/ring_links.h"
 #include "io/send_scheduler.h"
@@ -42,6 +43,9 @@ class NetworkTransport final : public Transport {
   void flush();
   /// Call it at least every UdpSender::kProbeInterval.
   void run_timers(MonotonicTime now);
+
+  /// Starts a thread, which inherits the caller's CPU affinity. See CrashWatcher.
+  [[nodiscard]] Result<> watch_for_crash(const Deployment& deployment);
 
   [[nodiscard]] SendScheduler& get_scheduler() { return scheduler_; }
 
@@ -92,6 +96,7 @@ class NetworkTransport final : public Transport {
   UdpSender sender_;
   std::optional<BackgroundReceiver> background_receiver_;
   std::deque<BackgroundSender> background_senders_;  // The first is for urgent datagrams.
+  std::unique_ptr<CrashWatcher> crash_watcher_;
   NodeMap<SocketAddress> tool_addresses_;
   NodeMap<MonotonicTime> udp_send_times_;
   /// The link that is_link_ready last released, and for what.

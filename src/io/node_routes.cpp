@@ -172,6 +172,18 @@ void add_action_route(HttpRouter& router, const std::string& path,
       {.handler = run_action, .pool = &kControlPool, .max_body_bytes = kMaxControlBodyBytes});
 }
 
+void add_stall_route(HttpRouter& router, EventLoop& loop) {
+  const auto copy_stalls = [&loop](const ReceivedRequest&) {
+    HttpResponse response{.headers = {{"Content-Type", "application/octet-stream"}}};
+    loop.execute_task([&] {
+      const Bytes bytes = loop.get_stall_log().get_bytes();
+      response.body.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    });
+    return response;
+  };
+  router.add_route("GET", "/stalls", {.handler = copy_stalls, .pool = &kControlPool});
+}
+
 void add_fault_route(HttpRouter& router, const Deployment& deployment, EventLoop& loop,
                      NetworkTransport& transport) {
   const auto set_rules = [&](const ReceivedRequest& request) {

@@ -25,6 +25,9 @@ void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Me
 void add_action_route(HttpRouter& router, const std::string& path,
                       std::function<Result<>()> action);
 
+/// Adds GET /stalls, which needs the admin token and returns the bytes of the loop's StallLog.
+void add_stall_route(HttpRouter& router, EventLoop& loop);
+
 /// Adds PUT /faults. The arguments must outlive the router's threads.
 void add_fault_route(HttpRouter& router, const Deployment& deployment, EventLoop& loop,
                      NetworkTransport& transport);

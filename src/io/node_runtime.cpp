@@ -108,6 +108,15 @@ Result<> NodeRuntime::run(Node& node) {
       metrics_);
   add_fault_route(get_http_router(), deployment_, *loop_, *transport_);
   add_action_route(get_http_router(), "/reload", [this] { return reload_peers(); });
+  add_stall_route(get_http_router(), *loop_);
+  std::optional<LivenessLock> liveness_lock;
+  if (is_replicated(node_config_.id.role)) {
+    auto lock = LivenessLock::acquire(deployment_, node_config_, context_->nonce);
+    KESTREL_RETURN_IF_ERROR(lock);
+    liveness_lock = std::move(*lock);
+  }
+  KESTREL_RETURN_IF_ERROR(
+      call_on_background_cpus([this] { return transport_->watch_for_crash(deployment_); }));
   const std::string& address = deployment_.get_address(node_config_);
   std::thread signal_thread;
   KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {
@@ -194,10 +203,11 @@ void NodeRuntime::handle_signals() {
 }
 
 Result<> NodeRuntime::reload_peers() {
+  const std::scoped_lock lock{reload_mutex_};
   Result<> result = load_deployment(deployment_.config_path).and_then([&](const auto& deployment) {
     Result<> load_result = make_error("the node is stopping");
     loop_->execute_task([&] { load_result = transport_->load_peers(deployment); });
-    return load_result;
+    return load_result.and_then([&] { return transport_->watch_for_crash(deployment); });
   });
   if (result) {
     spdlog::info("reloaded the node addresses from {}", deployment_.config_path.string());

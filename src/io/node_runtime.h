@@ -61,6 +61,7 @@ class NodeRuntime {
   Genesis genesis_;
   std::size_t descriptor_limit_ = 0;
   std::vector<int> background_cpus_;
+  std::mutex reload_mutex_;  // A signal and a request can reload at once.
   Metrics metrics_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<NetworkTransport> transport_;

@@ -1,12 +1,8 @@
 #include "io/ring_links.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 
-#include "core/file_descriptor.h"
+#include "io/shared_file.h"
 
 namespace kestrel {
 namespace {
@@ -28,29 +24,6 @@ bool needs_link(const NodeConfig& first, const NodeConfig& second) {
   return first.id != second.id && first.host == second.host &&
          (is_same_group(first.id, second.id) || is_channel_client(first.id.role, second.id.role) ||
           is_channel_client(second.id.role, first.id.role));
-}
-
-/// Every step is idempotent, so both ends may run it at once.
-Result<std::shared_ptr<void>> map_shared_file(const std::string& name, std::size_t size) {
-  const FileDescriptor file{::shm_open(name.c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR)};
-  struct stat status{};
-  if (!file.is_open() || ::fstat(file.get(), &status) != 0) {
-    return make_errno_error("cannot open /dev/shm{}", name);
-  }
-  if (status.st_uid != ::geteuid() || (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-    return make_error("/dev/shm{} has owner {} and mode {:04o}; expected owner {} and mode 0600",
-                      name, status.st_uid, status.st_mode & ALLPERMS, ::geteuid());
-  }
-  // Allocation turns a full tmpfs into an error here instead of a SIGBUS later.
-  if (TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, 0, size)) != 0) {
-    return make_errno_error("cannot allocate {} bytes for /dev/shm{}", size, name);
-  }
-  void* address =
-      ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
-  if (address == MAP_FAILED) {
-    return make_errno_error("cannot map /dev/shm{}", name);
-  }
-  return std::shared_ptr<void>{address, [size](void* start) { ::munmap(start, size); }};
 }
 
 /// The address keeps a running copy of the cluster from sharing the file.

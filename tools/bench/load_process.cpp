@@ -104,14 +104,18 @@ Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) 
     checker.get_shard(index).start_thread();
     threads.emplace_back(run_thread, std::ref(*load_threads[index]), cpu_sets[index]);
   }
+  std::ranges::for_each(threads, &std::jthread::join);
+  const auto floor = StallFloor::fetch(task.deployment);
   for (std::size_t index = 0; index < threads.size(); ++index) {
-    threads[index].join();
     checker.get_shard(index).stop_thread();
   }
 
-  LoadResult result;
+  LoadResult result{.statistics = {.has_stall_floor = floor.has_value()}};
   for (const auto& load_thread : load_threads) {
     result.statistics.merge_statistics(load_thread->get_context().statistics);
+    for (const SlowOrder& order : load_thread->get_context().slow_orders) {
+      result.statistics.stall_explained_count += floor && floor->is_explained(order) ? kSlowOrderStride : 0;
+    }
     result.unrecovered_account_count += load_thread->get_context().unaudited_account_count;
   }
   return result;

@@ -5,12 +5,16 @@
 
 #include "bench/load_statistics.h"
 #include "bench/request_tag.h"
+#include "bench/stall_floor.h"
 #include "bench/timed_socket.h"
 #include "checker/session_tap.h"
 #include "client/client_session.h"
 #include "config/credentials.h"
 
 namespace kestrel::bench {
+
+inline constexpr std::uint64_t kSlowOrderStride = 16;
+inline constexpr std::size_t kMaxSlowOrderCount = 1 << 18;  // Later ones count as not explained.
 
 /// An Accepted report whose latencies have yet to be recorded.
 struct ReceivedAck {
@@ -19,6 +23,7 @@ struct ReceivedAck {
   std::uint32_t gateway_index = 0;
   bool is_interrupted = false;
   std::uint8_t account_index = 0;
+  EngineId engine_id{};
 };
 
 /// What the sessions of one load thread share.
@@ -31,6 +36,8 @@ struct SessionContext {
   MonotonicTime now{};                     // Read after each receive call.
   LoadStatistics statistics;
   std::vector<ReceivedAck> acks;  // Of one read. Recorded together, so their cache misses overlap.
+  std::vector<SlowOrder> slow_orders;  // One in kSlowOrderStride, after the warm-up.
+  std::uint64_t slow_order_count = 0;
   std::size_t backlog_count = 0;  // Requests that wait for their account or connection.
   std::size_t unready_account_count = 0;
   std::size_t unaudited_account_count = 0;

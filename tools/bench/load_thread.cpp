@@ -27,6 +27,7 @@ LoadThread::LoadThread(ThreadPlan plan, SessionContext context, const LoadContro
       events_(kMaxBatchSize),
       input_buffer_(kInputBufferSize) {
   context_.statistics.gateways.resize(context_.sockets.gateway_addresses.size());
+  context_.slow_orders.reserve(kMaxSlowOrderCount);
   for (const auto& [credential, gateway_index, has_stress_account] : plan.logins) {
     const auto session_index = static_cast<std::uint32_t>(sessions_.size());
     sessions_.push_back(std::make_unique<LoadSession>(context_, session_index, credential,

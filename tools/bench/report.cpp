@@ -4,13 +4,13 @@
 
 #include "bench/report_checks.h"
 #include "bench/stage_report.h"
+#include "bench/stall_floor.h"
 #include "cluster/host_addresses.h"
 #include "wire/ouch.h"
 
 namespace kestrel::bench {
 namespace {
 
-constexpr Duration kLatencyGoal = 20us;
 constexpr Duration kPeriod = LoadStatistics::kPeriod;
 
 struct Trend {
@@ -136,6 +136,8 @@ class ReportBuilder {
     const double share = compute_ratio(latencies.accept.count_samples_below(kLatencyGoal),
                                        latencies.accept.count_samples());
     report_["share_under_20us"] = is_single_machine_ ? Report(share) : Report{};
+    const std::uint64_t explained_count = statistics_.stall_explained_count;
+    report_["excess_share"] = statistics_.has_stall_floor ? Report(1 - share - compute_ratio(explained_count, latencies.accept.count_samples())) : Report{};
   }
 
   void add_counts() {

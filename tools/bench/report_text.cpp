@@ -68,6 +68,9 @@ std::string format_latencies(const Report& report) {
                        100 * get_number(report, "share_under_20us")) +
            format_line("from schedule", "{}", format_members(report["scheduled_to_accept_us"]));
   }
+  if (!report["excess_share"].is_null()) {
+    text += format_line("excess", "{:.2f}% over 20 us without a stall of the host to explain it", 100 * get_number(report, "excess_share"));
+  }
   for (const char* name : {"bystanders", "stress_accounts"}) {
     if (report.contains(name)) {
       text += format_line(name, "{}, unavailable {}", format_p99(report[name]),
