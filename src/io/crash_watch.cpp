@@ -78,8 +78,8 @@ Result<std::unique_ptr<CrashWatcher>> CrashWatcher::start(const Deployment& depl
   if (replica == nullptr) {
     return nullptr;
   }
-  std::unique_ptr<CrashWatcher> watcher{
-      new CrashWatcher{replica->id, format_file_name(deployment, *replica), bound_socket, identity}};
+  std::unique_ptr<CrashWatcher> watcher{new CrashWatcher{
+      replica->id, format_file_name(deployment, *replica), bound_socket, identity}};
   KESTREL_RETURN_IF_ERROR(watcher->sender_.load_routes(deployment));
   watcher->thread_ = std::jthread{std::bind_front(&CrashWatcher::run_thread, watcher.get())};
   return watcher;

@@ -188,7 +188,9 @@ void EventLoop::record_stall(Duration duration, bool was_idle) {
     stall_count_.add();
   }
   if (idle_mode_ == IdleMode::kSpin) {
-    stall_log_.add_stall({now_.wall - duration, static_cast<std::uint32_t>(std::min<Duration>(duration, 1s).count()), was_idle});
+    stall_log_.add_stall({now_.wall - duration,
+                          static_cast<std::uint32_t>(std::min<Duration>(duration, 1s).count()),
+                          was_idle});
   }
 }
 

@@ -8,8 +8,10 @@
 
 namespace kestrel {
 
-Result<std::shared_ptr<void>> map_shared_file(const std::string& name, std::size_t size, bool should_create) {
-  const FileDescriptor file{::shm_open(name.c_str(), should_create ? O_RDWR | O_CREAT : O_RDWR, S_IRUSR | S_IWUSR)};
+Result<std::shared_ptr<void>> map_shared_file(const std::string& name, std::size_t size,
+                                              bool should_create) {
+  const FileDescriptor file{
+      ::shm_open(name.c_str(), should_create ? O_RDWR | O_CREAT : O_RDWR, S_IRUSR | S_IWUSR)};
   struct stat status{};
   if (!file.is_open() || ::fstat(file.get(), &status) != 0) {
     return make_errno_error("cannot open /dev/shm{}", name);

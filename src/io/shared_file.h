@@ -7,8 +7,8 @@
 
 namespace kestrel {
 
-/// Maps and pre-faults `size` bytes of the file `name` in /dev/shm, which only this user may access.
-/// Every step is idempotent, so several processes may run it at once.
+/// Maps and pre-faults `size` bytes of the file `name` in /dev/shm, which only this user may
+/// access. Every step is idempotent, so several processes may run it at once.
 [[nodiscard]] Result<std::shared_ptr<void>> map_shared_file(const std::string& name,
                                                             std::size_t size,
                                                             bool should_create = true);

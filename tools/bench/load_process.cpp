@@ -114,7 +114,8 @@ Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) 
   for (const auto& load_thread : load_threads) {
     result.statistics.merge_statistics(load_thread->get_context().statistics);
     for (const SlowOrder& order : load_thread->get_context().slow_orders) {
-      result.statistics.stall_explained_count += floor && floor->is_explained(order) ? kSlowOrderStride : 0;
+      result.statistics.stall_explained_count +=
+          floor && floor->is_explained(order) ? kSlowOrderStride : 0;
     }
     result.unrecovered_account_count += load_thread->get_context().unaudited_account_count;
   }

@@ -175,7 +175,8 @@ void LoadSession::on_accepted(const ouch::Accepted& report) {
   const bool is_interrupted = scheduled_time < last_ready_time_ &&
                               scheduled_time < accounts_[report.account_index].ready_time;
   context_.acks.emplace_back(RequestTag{scheduled_time, serial_number}, report.timestamp,
-                             client_.get_gateway_index(), is_interrupted, report.account_index, get_engine_id(MatchNumber{report.order_reference}));
+                             client_.get_gateway_index(), is_interrupted, report.account_index,
+                             get_engine_id(MatchNumber{report.order_reference}));
 }
 
 void LoadSession::record_ack(const ReceivedAck& ack) {
@@ -199,8 +200,10 @@ void LoadSession::record_ack(const ReceivedAck& ack) {
   record_latencies(ack.is_interrupted ? period.interrupted : period.uninterrupted);
   if (scheduled_time >= context_.warmup) {
     record_latencies(statistics.gateways[ack.gateway_index]);
-    if (accept_latency >= kLatencyGoal && ++context_.slow_order_count % kSlowOrderStride == 0 && context_.slow_orders.size() < kMaxSlowOrderCount) {
-      context_.slow_orders.push_back({send_time, static_cast<GatewayId>(ack.gateway_index), ack.engine_id});
+    if (accept_latency >= kLatencyGoal && ++context_.slow_order_count % kSlowOrderStride == 0 &&
+        context_.slow_orders.size() < kMaxSlowOrderCount) {
+      context_.slow_orders.push_back(
+          {send_time, static_cast<GatewayId>(ack.gateway_index), ack.engine_id});
     }
     if (context_.has_stress) {
       record_latencies(get_group(ack.account_index).latencies);

@@ -137,7 +137,10 @@ class ReportBuilder {
                                        latencies.accept.count_samples());
     report_["share_under_20us"] = is_single_machine_ ? Report(share) : Report{};
     const std::uint64_t explained_count = statistics_.stall_explained_count;
-    report_["excess_share"] = statistics_.has_stall_floor ? Report(1 - share - compute_ratio(explained_count, latencies.accept.count_samples())) : Report{};
+    report_["excess_share"] =
+        statistics_.has_stall_floor
+            ? Report(1 - share - compute_ratio(explained_count, latencies.accept.count_samples()))
+            : Report{};
   }
 
   void add_counts() {

@@ -69,7 +69,8 @@ std::string format_latencies(const Report& report) {
            format_line("from schedule", "{}", format_members(report["scheduled_to_accept_us"]));
   }
   if (!report["excess_share"].is_null()) {
-    text += format_line("excess", "{:.2f}% over 20 us without a stall of the host to explain it", 100 * get_number(report, "excess_share"));
+    text += format_line("excess", "{:.2f}% over 20 us without a stall of the host to explain it",
+                        100 * get_number(report, "excess_share"));
   }
   for (const char* name : {"bystanders", "stress_accounts"}) {
     if (report.contains(name)) {

@@ -40,7 +40,8 @@ StallFloor::StallFloor(std::map<NodeId, std::vector<Stall>> stalls) {
 std::optional<StallFloor> StallFloor::fetch(const Deployment& deployment) {
   std::map<NodeId, std::vector<Stall>> stalls;
   for (const NodeConfig& node : deployment.nodes) {
-    if (node.id.role != Role::kGateway && (node.id.role != Role::kEngine || node.id.replica_index == 2)) {
+    if (node.id.role != Role::kGateway &&
+        (node.id.role != Role::kEngine || node.id.replica_index == 2)) {
       continue;
     }
     if (node.idle_mode != IdleMode::kSpin) {
@@ -61,11 +62,13 @@ std::optional<StallFloor> StallFloor::fetch(const Deployment& deployment) {
 
 bool StallFloor::is_explained(const SlowOrder& order) const {
   WallTime time = order.send_time;
-  for (const NodeId node_id : {make_gateway_node(order.gateway_id), make_engine_node(order.engine_id, 0),
-                               make_engine_node(order.engine_id, 1)}) {
+  for (const NodeId node_id :
+       {make_gateway_node(order.gateway_id), make_engine_node(order.engine_id, 0),
+        make_engine_node(order.engine_id, 1)}) {
     const std::vector<Stall>& stalls = stalls_.at(node_id);
     time += kHopDuration;
-    for (auto stall = find_stall(stalls, time); stall != stalls.end() && stall->start_time <= time; ++stall) {
+    for (auto stall = find_stall(stalls, time); stall != stalls.end() && stall->start_time <= time;
+         ++stall) {
       time = get_end_time(*stall);
     }
   }

@@ -21,8 +21,8 @@ struct SlowOrder {
 /// The host's stalls of each node on the path of orders.
 class StallFloor {
  public:
-  /// A stall in which a node had work counts only if another node was stalled while idle at the same
-  /// time, as at a timer tick, because it could otherwise be the node's own slow step.
+  /// A stall in which a node had work counts only if another node was stalled while idle at the
+  /// same time, as at a timer tick, because it could otherwise be the node's own slow step.
   explicit StallFloor(std::map<NodeId, std::vector<Stall>> stalls);
 
   /// Returns std::nullopt unless every gateway, leader and responder spins, and answers.

@@ -54,7 +54,6 @@ void AccountChecker::on_trade_report(Sequence sequence, const TradeReport& repor
   } else if (pair_execution(execution) && state_.shard.day_number >= restart_day_number_) {
     // LogRouter reports duplicates. An earlier day's ids do not show how far the stream has come.
     exposure_check_.on_trade_report(state_, report);
-    refusal_check_.on_trade_report(sequence, report);
     restatement_check_.on_trade_report(state_, report.order_id);
   }
 }

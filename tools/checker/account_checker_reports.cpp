@@ -99,9 +99,10 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled
   const Money change = set_open_quantity(*order, order->open_quantity - report.quantity);
   if (report.reason == CancelReason::kUser) {
     // The report does not name its request. The latest candidate favors the gateway.
-    refusal_check_.on_exposure_change(std::max({order->request_index, order->cancel_request_index,
-                                                state_.mass_cancel_request_index}),
-                                      change);
+    refusal_check_.on_cancel(state_,
+                             std::max({order->request_index, order->cancel_request_index,
+                                       state_.mass_cancel_request_index}),
+                             change);
   } else if (report.reason == CancelReason::kImmediateOrCancel ||
              (report.reason == CancelReason::kReservePrice && order->is_immediate)) {
     // A day order may instead have been canceled by a new band, which no request caused.

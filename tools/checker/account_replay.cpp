@@ -51,7 +51,7 @@ void AccountReplay::set_baseline(Amounts amounts) {
 }
 
 std::optional<AccountReplay::LaterTrades> AccountReplay::sum_trades_after(
-    Sequence sequence, const TradeRing& ring, OrderId end_order_id) const {
+    Sequence sequence, const TradeRing& ring) const {
   LaterTrades sums;
   for (TradeRing::Link link = last_trade_; link.sequence > sequence;) {
     const TradeRing::Entry* entry = ring.find_entry(link.index);
@@ -60,9 +60,7 @@ std::optional<AccountReplay::LaterTrades> AccountReplay::sum_trades_after(
     }
     const Money value = compute_notional(entry->price, entry->quantity);
     sums.value += value;
-    if (entry->order_id < end_order_id) {
-      sums.surplus += compute_notional(entry->reserve_price, entry->quantity) - value;
-    }
+    sums.surplus += compute_notional(entry->reserve_price, entry->quantity) - value;
     link = entry->previous;
   }
   return sums;

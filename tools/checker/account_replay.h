@@ -73,10 +73,9 @@ class AccountReplay {
   void set_baseline(Amounts amounts);
   [[nodiscard]] bool has_baseline() const { return has_baseline_; }
 
-  /// Returns std::nullopt if `ring` no longer reaches back to `sequence`. Only orders with an id
-  /// below `end_order_id` count toward the surplus.
-  [[nodiscard]] std::optional<LaterTrades> sum_trades_after(
-      Sequence sequence, const TradeRing& ring, OrderId end_order_id = OrderId{UINT32_MAX}) const;
+  /// Returns std::nullopt if `ring` no longer reaches back to `sequence`.
+  [[nodiscard]] std::optional<LaterTrades> sum_trades_after(Sequence sequence,
+                                                            const TradeRing& ring) const;
 
   [[nodiscard]] Amounts get_amounts(Sequence sequence, const LaterTrades& later_trades) const;
   [[nodiscard]] Money get_traded_value() const { return traded_value_; }

@@ -53,9 +53,7 @@ bool is_replayed(const AccountState& account, Sequence sequence) {
 
 void RefusalCheck::on_balance_reject(AccountState& account, const Order& order, Sequence sequence) {
   const auto required_amount = compute_required_amount(account.orders, order);
-  const auto later_trades =
-      account.replay.sum_trades_after(sequence, account.shard.trades, order.id);
-  if (!required_amount || !later_trades || !account.shard.has_stream()) {
+  if (!required_amount || !account.shard.has_stream()) {
     account.skip_check();
     return;
   }
@@ -65,26 +63,35 @@ void RefusalCheck::on_balance_reject(AccountState& account, const Order& order, 
   refusals_.push_back({.order_id = order.id,
                        .request_index = order.request_index,
                        .sequence = sequence,
-                       .exposure = account.get_exposure() + later_trades->surplus,
+                       .exposure = account.get_exposure() - sum_later_cancels(order.request_index),
                        .required_amount = *required_amount});
+}
+
+void RefusalCheck::on_cancel(AccountState& account, RequestIndex cause_index, Money amount) {
+  on_exposure_change(cause_index, amount);
+  if (cancels_.size() >= cancel_prune_size_) {
+    const RequestIndex oldest_pending_index = find_oldest_pending_request(account.orders);
+    std::erase_if(cancels_, [&](const Cancel& cancel) {
+      return cancel.request_index < oldest_pending_index;
+    });
+    cancel_prune_size_ =
+        kMinPruneSize + 2 * cancels_.size() + account.orders.get_orders().size() / 2;
+  }
+  cancels_.push_back({cause_index, amount});
+}
+
+Money RefusalCheck::sum_later_cancels(RequestIndex request_index) const {
+  Money sum;
+  for (const Cancel& cancel : cancels_) {
+    sum += cancel.request_index > request_index ? cancel.exposure_change : Money{};
+  }
+  return sum;
 }
 
 void RefusalCheck::on_request_in_doubt(const AccountState& account, RequestIndex request_index) {
   while (!refusals_.empty() && refusals_.back().request_index > request_index) {
     refusals_.pop_back();
     account.skip_check();
-  }
-}
-
-void RefusalCheck::on_trade_report(Sequence sequence, const TradeReport& report) {
-  if (report.reserve_price == report.price) {
-    return;
-  }
-  const Money surplus = compute_notional(report.reserve_price, report.quantity) -
-                        compute_notional(report.price, report.quantity);
-  for (auto refusal = std::ranges::upper_bound(refusals_, report.order_id, {}, &Refusal::order_id);
-       refusal != refusals_.end() && refusal->sequence < sequence; ++refusal) {
-    refusal->exposure += surplus;
   }
 }
 

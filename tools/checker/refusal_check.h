@@ -8,9 +8,9 @@ namespace kestrel::history {
 
 /// Counts balance rejects of orders that fitted.
 ///
-/// A reject is checked at the stream sequence that it names, as if every earlier request of the
-/// account had been answered. An execution that the stream reports after that sequence counts at
-/// its reserve price. Concurrent withdrawals and unsolicited cancels count in the gateway's favor.
+/// A reject is checked at the stream sequence that it names, in request order: as if every earlier
+/// request of the account had taken effect, with its executions at the trade price, and no later
+/// one. Concurrent withdrawals and unsolicited cancels count in the gateway's favor.
 class RefusalCheck {
  public:
   void on_balance_reject(AccountState& account, const Order& order, Sequence sequence);
@@ -23,10 +23,12 @@ class RefusalCheck {
     }
   }
 
+  /// Like on_exposure_change, for a cancel, which may have overtaken a request that is held.
+  void on_cancel(AccountState& account, RequestIndex cause_index, Money amount);
+
   /// The outcome of request `request_index` will never be known, so later rejects are not checked.
   void on_request_in_doubt(const AccountState& account, RequestIndex request_index);
 
-  void on_trade_report(Sequence sequence, const TradeReport& report);
   void on_withdrawal_request(Money amount);
   /// At `sequence`, the gateway had no withdrawal reserved.
   void on_withdrawals_settled(Sequence sequence);
@@ -43,6 +45,12 @@ class RefusalCheck {
     Money required_amount;
   };
 
+  struct Cancel {
+    RequestIndex request_index = 0;
+    Money exposure_change;
+  };
+
+  [[nodiscard]] Money sum_later_cancels(RequestIndex request_index) const;
   [[nodiscard]] Money compute_available_amount(const AccountState& account,
                                                const Refusal& refusal) const;
   void check_refusal(const AccountState& account, const Refusal& refusal) const;
@@ -50,6 +58,8 @@ class RefusalCheck {
 
   std::vector<Refusal> refusals_;  // In request order.
   std::size_t prune_size_ = 0;
+  std::vector<Cancel> cancels_;  // Answered, and perhaps later than an unanswered request.
+  std::size_t cancel_prune_size_ = 0;
   WithdrawalSum requested_withdrawals_ = 0;
 };
 

@@ -93,12 +93,27 @@ TEST_P(Scenario, LaterAndUnsolicitedCancelsAreNotCredited) {
   expect_findings({});
 }
 
-TEST_P(Scenario, ExecutionCountsAtItsReservePriceUntilItsSequence) {
+TEST_P(Scenario, LaterCancelIsNotCreditedEvenIfAnsweredFirst) {
+  log_in();
+  accept_order(1, {5, 100});
+  accept_order(2, {5, 100});
+  send_cancel(1);
+  send_order(3, {6, 100});
+  send_order(4, {5, 100});
+  send_cancel(2);
+  receive_cancel(1, 5);
+  receive_cancel(2, 5);
+  receive_reject(3, RejectReason::kInsufficientBalance, sequence_);
+  receive_reject(4, RejectReason::kInsufficientBalance, sequence_);
+  expect_findings({{Promise::kNoWrongRefusal, "order 4"}});
+}
+
+TEST_P(Scenario, ExecutionCountsAtItsTradePriceEvenBeforeItsSequence) {
   log_in();
   accept_order(1, {5, 100, Side::kSell});
   execute_trade(make_trade(1, 5, 100, 200));
-  refuse_order(2, {}, sequence_ - 1);
-  refuse_order(3, {5, 100});
+  refuse_order(2, {6, 100}, sequence_ - 1);
+  refuse_order(3, {5, 100}, sequence_ - 1);
   expect_findings({{Promise::kNoWrongRefusal, "order 3"}});
 }
 
