@@ -26,9 +26,13 @@ ChannelSender::ChannelSender(const NodeContext& context, SegmentRouter& router, 
           std::min(LogReplica::get_max_command_size(context.config),
                    context.config.get_max_payload_size() - sizeof(Path) - sizeof(DataHeader))},
       window_{context.config.channel.window_bytes},
-      resent_count_{context.metrics.add_counter("channel_resent_messages_total",
-                                                "Messages that a channel sent again on request")} {
+      resent_count_{add_resent_counter(context.metrics)} {
   restart_session();
+}
+
+Metric& ChannelSender::add_resent_counter(Metrics& metrics) {
+  return metrics.add_counter("channel_resent_messages_total",
+                             "Messages that a channel sent again on request");
 }
 
 bool ChannelSender::send_messages(std::uint64_t sendable_count, MonotonicTime now) {

@@ -17,6 +17,8 @@ class ChannelSender {
   ChannelSender(const NodeContext& context, SegmentRouter& router, NodeId peer,
                 const ChannelState& state);
 
+  static Metric& add_resent_counter(Metrics& metrics);
+
   /// Sends what the window allows of the first `sendable_count` messages. Returns false if some of
   /// that remains for the next call.
   [[nodiscard]] bool send_messages(std::uint64_t sendable_count, MonotonicTime now);

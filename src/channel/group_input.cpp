@@ -32,10 +32,7 @@ GroupInput::GroupInput(HostContext& host, bool is_verified)
     : host_{host},
       config_{host.node.config.channel},
       view_{host.replica.get_view() + 1},
-      is_verified_{is_verified},
-      transit_timer_{host.node.metrics, OrderStage::kTransit},
-      closed_count_{host.node.metrics.add_counter(
-          "channel_sessions_closed_total", "Channel sessions ended by a restart or a timeout")} {}
+      is_verified_{is_verified} {}
 
 void GroupInput::on_data(const Segment& segment, ClockReading now) {
   Peer& peer = get_peer(segment.path.sender);
@@ -61,7 +58,7 @@ void GroupInput::on_probe(const Segment& segment, ClockReading now) {
       !is_replicated(peer.channel.peer.role)) {
     peer.is_session_ending =
         propose_command(CommandType::kOpen, peer, to_bytes(probe.opening_nonce), now);
-    closed_count_.add(peer.is_session_ending && peer.channel.state.is_open() ? 1 : 0);
+    host_.closed_count.add(peer.is_session_ending && peer.channel.state.is_open() ? 1 : 0);
   }
   peer.receiver.answer_probe(segment.path, probe, make_ack(peer, now.monotonic));
 }
@@ -112,8 +109,8 @@ bool GroupInput::propose_messages(Peer& peer, const MessageBatch& batch, ClockRe
     const std::uint64_t count = batch.last_count - peer.receiver.get_accepted_count();
     peer.unapplied_count += count;
     unapplied_count_ += count;
-    transit_timer_.add_item(batch.time, messages.size());
-    transit_timer_.finish_batch(now.wall);
+    host_.transit_timer.add_item(batch.time, messages.size());
+    host_.transit_timer.finish_batch(now.wall);
   }
   return true;
 }
@@ -237,7 +234,7 @@ void GroupInput::check_client(Peer& peer, ClockReading now) {
       std::max(kPeerSilenceTimeout, kMinSilentHeartbeatCount * config_.heartbeat_interval);
   if (std::max(peer.silent_duration, peer.stalled_duration) > config_.timeout) {
     peer.is_session_ending = propose_command(CommandType::kClose, peer, {}, now);
-    closed_count_.add(peer.is_session_ending ? 1 : 0);
+    host_.closed_count.add(peer.is_session_ending ? 1 : 0);
   } else if (peer.silent_duration >= silence_timeout && !peer.is_silence_logged &&
              peer.channel.peer.role == Role::kGateway) {
     peer.is_silence_logged = propose_command(CommandType::kPeerSilent, peer, {}, now);

@@ -6,7 +6,6 @@
 
 #include "channel/channel_receiver.h"
 #include "channel/host_context.h"
-#include "core/order_stages.h"
 
 namespace kestrel {
 
@@ -85,8 +84,6 @@ class GroupInput {
   std::deque<Peer*> waiting_peers_;  // They may have kept segments that follow no gap.
   MonotonicTime deadline_;
   MonotonicTime tick_deadline_;
-  StageTimer transit_timer_;
-  Metric& closed_count_;
   PeerMap<Peer> peers_;
 };
 

@@ -2,9 +2,11 @@
 
 #include <vector>
 
+#include "channel/channel_sender.h"
 #include "channel/channel_table.h"
 #include "channel/log_adapter.h"
 #include "channel/segment_router.h"
+#include "core/order_stages.h"
 
 namespace kestrel {
 
@@ -18,6 +20,12 @@ struct HostContext {
   /// idle groups would log each other's positions without end.
   HistoryPosition position;
 
+  // Every replica exports these, whether or not it has had the role.
+  StageTimer transit_timer{node.metrics, OrderStage::kTransit};
+  Metric& closed_count = node.metrics.add_counter(
+      "channel_sessions_closed_total", "Channel sessions ended by a restart or a timeout");
+  Metric& resent_count = ChannelSender::add_resent_counter(node.metrics);
+
   /// Returns the position to present on the channel with `state`.
   [[nodiscard]] HistoryPosition get_position(const ChannelState& state) const {
     return state.is_peer_checked ? position : HistoryPosition{};
@@ -29,6 +37,7 @@ struct HostContext {
       return {make_sequencer_node()};
     }
     std::vector<NodeId> groups;
+    groups.reserve(node.config.engine_count);
     for (std::size_t index = 0; index < node.config.engine_count; ++index) {
       groups.push_back(make_engine_node(static_cast<EngineId>(index)));
     }
