@@ -39,6 +39,9 @@ struct NodeConfig {
   std::uint16_t client_port = 0;  // TCP; gateways only.
   std::uint16_t http_port = 0;
   std::optional<int> cpu;  // Of the event loop thread.
+  /// Of a gateway's thread for TCP writes, for which orders then do not wait. It is off because
+  /// that thread polls; set it where the gateway has a `cpu`. See journal/driver.md.
+  std::optional<int> egress_cpu;
   IdleMode idle_mode = IdleMode::kSleep;
   std::filesystem::path data_directory;  // The node creates it if it stores anything.
   std::filesystem::path marker_path;     // On tmpfs; replicas and account services only.

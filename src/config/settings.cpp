@@ -137,6 +137,7 @@ Settings bind_node_settings(NodeConfig& node) {
       bind_setting("client_port", node.client_port, 0, UINT16_MAX),
       bind_setting("http_port", node.http_port, 1, UINT16_MAX),
       bind_cpu("cpu", node.cpu),
+      bind_cpu("egress_cpu", node.egress_cpu),
       bind_enum("idle_mode", node.idle_mode, {"sleep", "yield", "spin"}),
       bind_setting("data_directory", node.data_directory),
       bind_setting("marker_path", node.marker_path),

@@ -25,6 +25,9 @@ std::size_t ClientServer::write(ConnectionId connection_id, Bytes bytes) {
   if (uses_rings(connection_id)) {
     return ring_server_->write(connection_id, bytes);
   }
+  if (tcp_server_->has_egress_thread()) {
+    return tcp_server_->write(connection_id, bytes);
+  }
   const MonotonicTime start_time = std::chrono::steady_clock::now();
   const std::size_t size = tcp_server_->write(connection_id, bytes);
   scheduler_.record_send(Urgency::kResponse, std::chrono::steady_clock::now() - start_time);
@@ -33,7 +36,7 @@ std::size_t ClientServer::write(ConnectionId connection_id, Bytes bytes) {
 }
 
 bool ClientServer::is_connection_ready(ConnectionId connection_id) {
-  return uses_rings(connection_id) ||
+  return uses_rings(connection_id) || tcp_server_->has_egress_thread() ||
          scheduler_.is_due(get_write_time(connection_id), Urgency::kResponse);
 }
 

@@ -69,9 +69,14 @@ Result<std::unique_ptr<ClientServer>> NodeRuntime::open_client_server() {
   const auto address =
       parse_socket_address(deployment_.get_address(node_config_), node_config_.client_port);
   KESTREL_RETURN_IF_ERROR(address);
-  return ClientServer::open(*address, descriptor_limit_ - reserved_count,
-                            node_config_.idle_mode == IdleMode::kSleep, transport_->get_scheduler(),
-                            metrics_);
+  auto server = ClientServer::open(*address, descriptor_limit_ - reserved_count,
+                                   node_config_.idle_mode == IdleMode::kSleep,
+                                   transport_->get_scheduler(), metrics_);
+  if (server && node_config_.egress_cpu) {
+    KESTREL_RETURN_IF_ERROR(
+        (*server)->get_tcp_server().start_egress_thread(*node_config_.egress_cpu));
+  }
+  return server;
 }
 
 Result<Disk*> NodeRuntime::open_disk() {

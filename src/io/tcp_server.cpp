@@ -1,5 +1,7 @@
 #include "io/tcp_server.h"
 
+#include <fcntl.h>
+
 #include "core/ids.h"
 
 namespace kestrel {
@@ -43,11 +45,25 @@ TcpServer::TcpServer(FileDescriptor listener, Epoll epoll, std::size_t max_conne
       accept_error_count_{metrics, "tcp_accept_errors_total",
                           "Connections refused or postponed for lack of resources"} {}
 
+TcpServer::~TcpServer() {
+  for (const Connection& connection : connections_) {
+    if (connection.egress_socket != nullptr) {
+      egress_->remove_socket(*connection.egress_socket);
+    }
+  }
+}
+
+Result<> TcpServer::start_egress_thread(int cpu) {
+  max_connection_count_ /= 2;  // Each has a second descriptor.
+  return TcpEgress::start(cpu).map([this](auto egress) { egress_ = std::move(egress); });
+}
+
 std::size_t TcpServer::write(ConnectionId connection_id, Bytes bytes) {
   write_count_.add();
   // After a failed write, epoll reports the connection and its next read ends it.
-  const std::size_t size =
-      write_socket(get_open_connection(connection_id).socket, bytes).value_or(0);
+  const Connection& connection = get_open_connection(connection_id);
+  const std::size_t size = egress_ ? egress_->write(*connection.egress_socket, bytes)
+                                   : write_socket(connection.socket, bytes).value_or(0);
   if (size < bytes.size()) {
     short_write_count_.add();
     set_write_blocked(connection_id, true);
@@ -65,7 +81,11 @@ void TcpServer::close(ConnectionId connection_id) {
   set_reading_paused(connection_id, false);
   set_write_blocked(connection_id, false);
   Connection& connection = get_open_connection(connection_id);
-  ::shutdown(connection.socket.get(), SHUT_WR);  // If it fails, so does the next read.
+  if (egress_) {
+    egress_->end_output(*connection.egress_socket);
+  } else {
+    ::shutdown(connection.socket.get(), SHUT_WR);  // If it fails, so does the next read.
+  }
   connection.linger_deadline = std::chrono::steady_clock::now() + kLingerTimeout;
   linger_deadlines_.emplace(*connection.linger_deadline, connection_id);
 }
@@ -74,6 +94,11 @@ void TcpServer::release_connection(ConnectionId connection_id) {
   const Connection connection = std::exchange(connections_[to_underlying(connection_id)], {});
   if (connection.linger_deadline) {
     linger_deadlines_.erase({*connection.linger_deadline, connection_id});
+  }
+  if (egress_) {
+    // The duplicate would keep the socket registered.
+    ::epoll_ctl(epoll_.get_descriptor(), EPOLL_CTL_DEL, connection.socket.get(), nullptr);
+    egress_->remove_socket(*connection.egress_socket);
   }
   free_ids_.push_back(connection_id);
   connection_count_.set(connection_count_.get_value() - 1);
@@ -142,10 +167,18 @@ Result<ConnectionId> TcpServer::add_connection(FileDescriptor socket) {
     free_ids_.push_back(static_cast<ConnectionId>(connections_.size()));
     connections_.emplace_back();
   }
+  FileDescriptor duplicate{egress_ ? ::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0) : -1};
+  if (egress_ && !duplicate.is_open()) {
+    return make_errno_error("cannot duplicate its descriptor");
+  }
   const ConnectionId connection_id = free_ids_.back();
   KESTREL_RETURN_IF_ERROR(epoll_.add(socket, EPOLLIN, to_underlying(connection_id)));
   free_ids_.pop_back();
-  connections_[to_underlying(connection_id)].socket = std::move(socket);
+  Connection& connection = connections_[to_underlying(connection_id)];
+  connection.socket = std::move(socket);
+  if (egress_) {
+    connection.egress_socket = TcpEgress::add_socket(std::move(duplicate));
+  }
   connection_count_.add();
   return connection_id;
 }
@@ -163,12 +196,19 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
       (connection.is_paused && !has_failed)) {
     return 0;
   }
+  TcpEgress::Socket* const lock = connection.egress_socket;
+  if (lock != nullptr && !lock->try_lock()) {
+    return 0;  // Epoll reports the connection again.
+  }
   read_count_.add();
   WallTime receive_time = WallTime::max();
   // Epoll reports a failure also while a connection is paused. Its unread input is then dropped.
   const auto size = connection.is_paused
                         ? std::nullopt
                         : read_socket(connection.socket, read_buffer_, &receive_time);
+  if (lock != nullptr) {
+    lock->unlock();
+  }
   const ClockReading now = read_clocks();
   const bool is_open = connection.is_open();
   if (!size) {

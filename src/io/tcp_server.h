@@ -11,11 +11,13 @@
 #include "io/batch_status.h"
 #include "io/epoll.h"
 #include "io/socket.h"
+#include "io/tcp_egress.h"
 #include "io/warning_counter.h"
 
 namespace kestrel {
 
-/// Accepts and serves client connections on one thread. It buffers nothing.
+/// Accepts and serves client connections on one thread. It buffers nothing, unless it has an egress
+/// thread.
 class TcpServer final : public ConnectionTransport {
  public:
   static constexpr std::size_t kMaxReadSize = 16 << 10;
@@ -26,6 +28,12 @@ class TcpServer final : public ConnectionTransport {
                                                                std::size_t max_connection_count,
                                                                Metrics& metrics,
                                                                ConnectionId first_id = {});
+
+  ~TcpServer() override;
+
+  /// Moves the writes to a thread on `cpu`. Call it before the first connection.
+  [[nodiscard]] Result<> start_egress_thread(int cpu);
+  [[nodiscard]] bool has_egress_thread() const { return egress_ != nullptr; }
 
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override;
@@ -47,6 +55,7 @@ class TcpServer final : public ConnectionTransport {
  private:
   struct Connection {
     FileDescriptor socket;
+    TcpEgress::Socket* egress_socket = nullptr;  // It has a duplicate of `socket`.
     bool is_write_blocked = false;
     bool is_paused = false;
     std::optional<MonotonicTime> linger_deadline;  // Set by close.
@@ -70,6 +79,7 @@ class TcpServer final : public ConnectionTransport {
 
   FileDescriptor listener_;
   Epoll epoll_;
+  std::unique_ptr<TcpEgress> egress_;
   std::size_t max_connection_count_;
   std::vector<Connection> connections_;  // Indexed by ConnectionId.
   std::vector<ConnectionId> free_ids_;

@@ -102,7 +102,8 @@ def start_exchange(init_exchange):
 
 
 @pytest.fixture
-def fix_adapter(start_exchange):
-    adapter = Adapter(start_exchange())
+def fix_adapter(start_exchange, request):
+    """An indirect parameter selects the adapter's --client-transport."""
+    adapter = Adapter(start_exchange(), ["--client-transport", getattr(request, "param", "tcp")])
     yield adapter
     adapter.close()

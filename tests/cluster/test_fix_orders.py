@@ -322,6 +322,7 @@ class SelfTradingClient:
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("fix_adapter", ["tcp", "shm"], indirect=True)
 def test_session_continues_across_a_gateway_failover(fix_adapter, fault):
     client = SelfTradingClient(fix_adapter)
     for round_index in range(6):

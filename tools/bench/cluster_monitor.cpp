@@ -51,8 +51,10 @@ void sample_histograms(const NodeStatus& status, NodeRecord& record) {
   for (const auto& [name, counts] : status.histograms) {
     std::vector<std::uint64_t>& totals = record.histograms[name];
     totals.resize(counts.size());
+    std::vector<std::uint64_t>& last_counts = record.last_status.histograms[name];
+    last_counts.resize(counts.size());  // A node may register a histogram late.
     for (std::size_t index = 0; index < counts.size(); ++index) {
-      totals[index] += counts[index] - record.last_status.histograms.at(name).at(index);
+      totals[index] += counts[index] - last_counts[index];
     }
   }
 }

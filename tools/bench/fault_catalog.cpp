@@ -196,10 +196,13 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"partition", kPartitionResources, partition_both_ways},
     {"partition-one-way", kPartitionResources, partition_one_way},
     {"cluster-crash", kAllResources, crash_cluster},
+    {"cpu-contention", kAllResources, [](FaultContext& context) { context.contend_for_cpus(); }},
 });
 
 }  // namespace
 
 std::span<const Fault> list_faults() { return kFaults; }
+
+std::span<const Fault> list_random_faults() { return list_faults().first(kFaults.size() - 1); }
 
 }  // namespace kestrel::bench

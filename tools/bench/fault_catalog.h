@@ -27,5 +27,7 @@ struct Fault {
 };
 
 [[nodiscard]] std::span<const Fault> list_faults();
+/// Omits the faults that affect other programs on the host.
+[[nodiscard]] std::span<const Fault> list_random_faults();
 
 }  // namespace kestrel::bench

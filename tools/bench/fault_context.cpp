@@ -1,5 +1,8 @@
 #include "bench/fault_context.h"
 
+#include "bench/cpu_contention.h"
+#include "core/cpu_affinity.h"
+
 #include <csignal>
 #include <fstream>
 
@@ -129,6 +132,25 @@ void FaultContext::move_sessions(std::size_t stride) {
   load_.move_sessions(stride);
   confirm_condition(fmt::format("1 of every {} sessions logged in again", stride),
                     [&] { return load_.are_accounts_ready(); });
+}
+
+void FaultContext::contend_for_cpus() {
+  const Deployment& deployment = cluster_.get_deployment();
+  std::set<int> cpus{deployment.background_cpus.begin(), deployment.background_cpus.end()};
+  cpus.insert(deployment.load_generator_cpus.begin(), deployment.load_generator_cpus.end());
+  for (const NodeConfig& node : deployment.nodes) {
+    for (const std::optional<int> cpu : {node.cpu, node.egress_cpu}) {
+      if (cpu) {
+        cpus.insert(*cpu);
+      }
+    }
+  }
+  const std::vector<int> cpu_list =
+      cpus.empty() ? get_thread_affinity() : std::vector(cpus.begin(), cpus.end());
+  check_result(take_cpu_slices(cpu_list, 30s, random_).map([&](std::size_t slice_count) {
+    evidence_.push_back(
+        fmt::format("{} slices were taken from {} CPUs", slice_count, cpu_list.size()));
+  }));
 }
 
 std::uint64_t FaultContext::sum_metric(const NodeIds& node_ids, const std::string& name) const {

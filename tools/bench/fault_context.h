@@ -42,6 +42,9 @@ class FaultContext {
   /// Makes every `stride`th session log in at another gateway, and waits for the logins.
   void move_sessions(std::size_t stride);
 
+  /// Takes slices of every CPU that the deployment names, for 30 s.
+  void contend_for_cpus();
+
   /// Sums over the nodes that answer.
   [[nodiscard]] std::uint64_t sum_metric(const NodeIds& node_ids, const std::string& name) const;
   /// Reads a counter, and returns a function that waits until the counter has risen.

@@ -27,7 +27,7 @@ bool add_fault(FaultRound& round, const Fault& fault) {
 FaultRound draw_round(Random& random) {
   FaultRound round;
   for (std::size_t count = 0; count < kDrawsPerRandomRound; ++count) {
-    add_fault(round, list_faults()[random.draw_index(list_faults().size())]);
+    add_fault(round, list_random_faults()[random.draw_index(list_random_faults().size())]);
   }
   return round;
 }

@@ -16,6 +16,7 @@ constexpr std::size_t kMaxConnectionCount = 400;  // Each needs two of 1,024 des
 
 struct Options {
   std::vector<std::string> gateways;
+  std::string client_transport = "tcp";
   std::string state_directory;
   std::string address = "127.0.0.1";
   std::uint16_t port = 9878;
@@ -44,8 +45,11 @@ Result<> serve_clients(AdapterContext& context, TcpServer& server) {
 }
 
 Result<> run_adapter(const Options& options) {
-  const auto gateway_addresses = ClientSocket::resolve_addresses(options.gateways);
+  auto gateway_addresses = ClientSocket::resolve_addresses(options.gateways);
   KESTREL_RETURN_IF_ERROR(gateway_addresses);
+  for (ClientSocket::Address& gateway_address : *gateway_addresses) {
+    gateway_address.uses_rings |= options.client_transport == "shm";
+  }
   const auto address = parse_socket_address(options.address, options.port);
   KESTREL_RETURN_IF_ERROR(address);
   Metrics metrics;
@@ -71,6 +75,10 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--gateways", options.gateways, "Comma-separated HOST:PORT, in failover order")
       ->required()
       ->delimiter(',');
+  app.add_option("--client-transport", options.client_transport,
+                 "The link to the gateways; shm needs them on this host")
+      ->check(CLI::IsMember({"tcp", "shm"}))
+      ->capture_default_str();
   app.add_option("--state-directory", options.state_directory, "Where sessions and orders persist")
       ->required();
   app.add_option("--address", options.address, "IPv4 address to listen on")->capture_default_str();

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "core/cpu_affinity.h"
 #include "test_network.h"
 
 namespace kestrel {
@@ -10,8 +11,16 @@ namespace {
 constexpr ConnectionId kFirstId{0};
 constexpr ConnectionId kSecondId{1};
 
-class TcpServerTest : public testing::Test, public ConnectionHandler {
+/// The parameter selects an egress thread.
+class TcpServerTest : public testing::TestWithParam<bool>, public ConnectionHandler {
  protected:
+  TcpServerTest() {
+    if (GetParam()) {
+      server_ = take_value(TcpServer::open(*parse_socket_address("127.0.0.1", 0), 4, metrics_));
+      EXPECT_TRUE(server_->start_egress_thread(get_thread_affinity().back()));
+    }
+  }
+
   void on_connect(ConnectionId, ClockReading) override { ++connect_count_; }
   void on_writable(ConnectionId) override { ++writable_count_; }
   void on_disconnect(ConnectionId, ClockReading) override { ++disconnect_count_; }
@@ -56,7 +65,9 @@ class TcpServerTest : public testing::Test, public ConnectionHandler {
   int disconnect_count_ = 0;
 };
 
-TEST_F(TcpServerTest, DeliversDataBeforeDisconnectAndReusesId) {
+INSTANTIATE_TEST_SUITE_P(, TcpServerTest, testing::Bool());
+
+TEST_P(TcpServerTest, DeliversDataBeforeDisconnectAndReusesId) {
   for (int count = 1; count <= 3; ++count) {
     EXPECT_EQ(write_socket(connect_client(), to_payload("ab")), 2);
     ASSERT_TRUE(serve_until([&] { return disconnect_count_ == count; }));
@@ -65,7 +76,7 @@ TEST_F(TcpServerTest, DeliversDataBeforeDisconnectAndReusesId) {
   EXPECT_EQ(metrics_.get_value("tcp_connections"), 0);
 }
 
-TEST_F(TcpServerTest, ReportsWritableOnceAfterShortWrite) {
+TEST_P(TcpServerTest, ReportsWritableOnceAfterShortWrite) {
   const FileDescriptor client = connect_client();
   std::size_t unread_size = write_until_blocked();
   ASSERT_TRUE(serve_until([&] {
@@ -76,21 +87,21 @@ TEST_F(TcpServerTest, ReportsWritableOnceAfterShortWrite) {
   EXPECT_EQ(writable_count_, 1);
 }
 
-TEST_F(TcpServerTest, ReportsDisconnectAfterFailedWrite) {
+TEST_P(TcpServerTest, ReportsDisconnectAfterFailedWrite) {
   connect_client();
   write_until_blocked();
   EXPECT_EQ(disconnect_count_, 0);
   EXPECT_TRUE(serve_until([&] { return disconnect_count_ == 1; }));
 }
 
-TEST_F(TcpServerTest, BoundsEachConnectionsShareOfBatch) {
+TEST_P(TcpServerTest, BoundsEachConnectionsShareOfBatch) {
   const FileDescriptor client = connect_client();
   ASSERT_GT(write_socket(client, buffer_), TcpServer::kMaxReadSize);
   ASSERT_TRUE(serve_until([&] { return !received_.empty(); }));
   EXPECT_LE(received_[kFirstId].size(), TcpServer::kMaxReadSize);
 }
 
-TEST_F(TcpServerTest, DeliversNothingForConnectionClosedEarlierInBatch) {
+TEST_P(TcpServerTest, DeliversNothingForConnectionClosedEarlierInBatch) {
   const std::array clients{connect_client(), connect_client()};
   for (const FileDescriptor& client : clients) {
     EXPECT_EQ(write_socket(client, to_payload("a")), 1);
@@ -104,7 +115,7 @@ TEST_F(TcpServerTest, DeliversNothingForConnectionClosedEarlierInBatch) {
   EXPECT_EQ(disconnect_count_, 0);
 }
 
-TEST_F(TcpServerTest, CloseWithUnreadInputDeliversAllOutput) {
+TEST_P(TcpServerTest, CloseWithUnreadInputDeliversAllOutput) {
   const FileDescriptor client = connect_client();
   std::size_t unread_size = write_until_blocked();
   ASSERT_EQ(write_socket(client, to_payload("a")), 1);
@@ -122,14 +133,14 @@ TEST_F(TcpServerTest, CloseWithUnreadInputDeliversAllOutput) {
   EXPECT_EQ(disconnect_count_, 0);
 }
 
-TEST_F(TcpServerTest, ClosesConnectionBeyondLimit) {
+TEST_P(TcpServerTest, ClosesConnectionBeyondLimit) {
   const std::array clients{connect_client(), connect_client(), start_client()};
   ASSERT_TRUE(serve_until([&] { return !read_socket(clients[2], buffer_); }));
   EXPECT_EQ(connect_count_, 2);
   EXPECT_EQ(metrics_.get_value("tcp_accept_errors_total"), 1);
 }
 
-TEST_F(TcpServerTest, AcceptsAgainAfterDescriptorExhaustion) {
+TEST_P(TcpServerTest, AcceptsAgainAfterDescriptorExhaustion) {
 #ifdef __SANITIZE_ADDRESS__
   GTEST_SKIP() << "UBSan opens a pipe to check a vptr, which fails without free descriptors";
 #endif
