@@ -143,7 +143,7 @@ Result<FaultRules> validate_sources(const Deployment& deployment, const FaultRul
 }  // namespace
 
 void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Metrics& metrics) {
-  const auto add_route = [&](const char* path, auto make_response) {
+  const auto add_route = [&](const char* path, const auto& make_response) {
     router.add_route("GET", path, {.handler = make_response, .is_public = true});
   };
   add_route("/health", [&metrics](const ReceivedRequest&) {
