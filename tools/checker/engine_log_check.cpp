@@ -4,6 +4,18 @@
 #include "wire/order_messages.h"
 
 namespace kestrel::history {
+namespace {
+
+const char* describe_broken_rule(EngineRecordType type) {
+  if (type == EngineRecordType::kExpiredOrder) {
+    return "after its deadline";
+  }
+  return type == EngineRecordType::kOrderBeforeControl
+             ? "after a control or market open that its gateway had not applied"
+             : "outside the price band";
+}
+
+}  // namespace
 
 void EngineLogCheck::on_record(AccountState& account, const EngineRecord& record) {
   const std::size_t engine_index = to_underlying(record.engine_id);
@@ -27,6 +39,10 @@ void EngineLogCheck::on_order_record(AccountState& account, const EngineRecord& 
                                      const Fence& fence) {
   Order* order = account.orders.find_order(record.order_id);
   if (order == nullptr) {
+    return;
+  }
+  if (record.type > EngineRecordType::kFence) {
+    stale_requests_[order->id] = {record, fence};
     return;
   }
   const bool is_enter = record.type == EngineRecordType::kEnter;
@@ -91,6 +107,10 @@ void EngineLogCheck::report_unlogged_order(const AccountState& account, const Or
     return;
   }
   const auto& [record, fence] = entry->second;
+  if (record.type > EngineRecordType::kFence) {
+    account.add_violation(Promise::kProtocol, order.id, "accepted, but engine {} logged it {}", record.engine_id, describe_broken_rule(record.type));
+    return;
+  }
   account.add_violation(Promise::kSingleOwner, order.id,
                         "accepted under epoch {} of gateway {}, but engine {} was fenced at epoch "
                         "{} of gateway {}, and epoch {} had spent",

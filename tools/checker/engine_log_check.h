@@ -8,7 +8,7 @@
 namespace kestrel::history {
 
 /// P2 and P4: each acked order is in an engine's log, under the epoch of that engine's latest
-/// fence, and an epoch that spends has been fenced at every engine.
+/// fence and within EngineRules, and an epoch that spends has been fenced at every engine.
 class EngineLogCheck {
  public:
   void on_record(AccountState& account, const EngineRecord& record);

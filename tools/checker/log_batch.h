@@ -10,6 +10,10 @@ enum class EngineRecordType : std::uint8_t {
   kEnter = 1,
   kReplace,
   kFence,  // A gateway's fence, or the kill switch.
+  // An Enter or Replace that its engine must reject.
+  kExpiredOrder,
+  kOrderBeforeControl,
+  kOrderOutsideBand,
 };
 
 /// What the checker needs of one request in an engine's committed log.

@@ -26,14 +26,22 @@ EngineRecord make_order_record(EngineRecordType type, EngineId engine_id, Gatewa
 }
 
 std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gateway_id,
-                                            Bytes message) {
+                                            Bytes message, LogTime time, EngineRules& rules) {
+  const auto convert_order = [&](EngineRecordType type, const auto& request, InstrumentId instrument_id) {
+    EngineRecord record = make_order_record(type, engine_id, gateway_id, request);
+    record.type = rules.find_broken_rule(record, instrument_id, time).value_or(type);
+    return record;
+  };
   switch (get_message_type(message)) {
-    case MessageType::kEnterRequest:
-      return make_order_record(EngineRecordType::kEnter, engine_id, gateway_id,
-                               load_value<EnterRequest>(message));
+    case MessageType::kEnterRequest: {
+      const auto request = load_value<EnterRequest>(message);
+      return convert_order(EngineRecordType::kEnter, request, request.instrument_id);
+    }
     case MessageType::kReplaceRequest:
-      return make_order_record(EngineRecordType::kReplace, engine_id, gateway_id,
-                               load_value<ReplaceRequest>(message));
+      return convert_order(EngineRecordType::kReplace, load_value<ReplaceRequest>(message), kNoInstrument);
+    case MessageType::kStamp:
+      rules.on_stamp(gateway_id, load_value<Stamp>(message));
+      return std::nullopt;
     case MessageType::kFenceRequest: {
       const auto fence = load_value<FenceRequest>(message);
       return EngineRecord{EngineRecordType::kFence, engine_id, gateway_id, fence.account_id,
@@ -41,6 +49,7 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
     }
     case MessageType::kEngineCommand: {
       const StreamEvent event = load_value<EngineCommand>(message).event;
+      rules.on_command(event);
       if (event.type != EventType::kAccountKilled) {
         return std::nullopt;
       }
@@ -105,9 +114,10 @@ void LogRouter::skip_stream_through(Sequence sequence) {
   }
 }
 
-void LogRouter::on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages) {
+void LogRouter::on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages, LogTime time) {
+  EngineRules& rules = engine_rules_.at(to_underlying(engine_id));
   for (Bytes message; !(message = consume_message(messages)).empty();) {
-    if (const auto record = convert_message(engine_id, GatewayId{sender.index}, message)) {
+    if (const auto record = convert_message(engine_id, GatewayId{sender.index}, message, time, rules)) {
       on_engine_record(*record);
     }
   }

@@ -7,6 +7,7 @@
 
 #include "checker/check_result.h"
 #include "checker/checker_config.h"
+#include "checker/engine_rules.h"
 #include "checker/history_file.h"
 #include "checker/log_queue.h"
 #include "core/account_index_map.h"
@@ -28,7 +29,7 @@ class LogRouter {
 
   /// Takes whole channel messages from `sender` that the engine has committed: each once, in the
   /// order of that engine's log.
-  void on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages);
+  void on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages, LogTime time);
   void on_engine_record(const EngineRecord& record);
 
   /// Ends the checks that need `source`, and adds `message` to CheckResult::source_errors.
@@ -67,6 +68,7 @@ class LogRouter {
   bool has_other_clients_;
   bool has_whole_stream_ = true;
   std::array<MatchState, 256> matches_{};  // Indexed by EngineId.
+  std::array<EngineRules, kMaxEngineCount> engine_rules_;
   CheckResult result_;
   HistoryWriter writer_;
 };

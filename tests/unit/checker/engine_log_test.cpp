@@ -56,6 +56,37 @@ TEST_P(Scenario, AckAfterTheKillSwitchIsCaught) {
   expect_findings({{Promise::kSingleOwner, "fenced at epoch 2"}});
 }
 
+TEST_P(Scenario, AckOfAnExpiredOrderIsCaught) {
+  log_in();
+  log_message(0, epoch_, to_bytes(Stamp{.log_time = log_time_}));
+  log_time_ += kOrderDeadline;
+  accept_order(1, {});
+  log_time_ += 1ns;
+  accept_order(2, {});
+  expect_findings({{Promise::kProtocol, "logged it after its deadline"}});
+}
+
+TEST_P(Scenario, AckOfAnOrderStampedBeforeAControlIsCaught) {
+  log_in();
+  EngineCommand command{.event = make_event(EventType::kLimitsChanged, kAccount, AccountLimits{})};
+  command.event.sequence = Sequence{5};
+  log_message(0, epoch_, to_bytes(Stamp{.sequence = Sequence{4}}));
+  log_message(0, epoch_, to_bytes(command));
+  accept_order(1, {});
+  log_message(0, epoch_, to_bytes(Stamp{.sequence = Sequence{5}}));
+  accept_order(2, {});
+  expect_findings({{Promise::kProtocol, "after a control"}});
+}
+
+TEST_P(Scenario, AckOutsideTheEnginesBandIsCaught) {
+  log_in();
+  const Instrument instrument{.lower_band = Price{2}, .upper_band = Price{3}};
+  log_message(0, epoch_, to_bytes(EngineCommand{.event = make_event(EventType::kInstrumentChanged, kNoAccount, instrument)}));
+  accept_order(1, {.price = 3});
+  accept_order(2, {.price = 4});
+  expect_findings({{Promise::kProtocol, "outside the price band"}});
+}
+
 TEST_P(Scenario, EpochGrantedTwiceIsCaught) {
   log_in();
   publish_event(make_event(EventType::kEpochGranted, kAccount, EpochChange{epoch_}));

@@ -94,6 +94,7 @@ class Scenario : public ScratchFilesTest, public testing::WithParamInterface<Log
   SessionId session_id_{};
   Epoch epoch_{};
   Sequence sequence_{};
+  LogTime log_time_;
   std::uint8_t fenced_engine_count_ = 2;
   std::uint64_t match_count_ = 0;
   std::map<AccountId, Sequence> last_sequences_;

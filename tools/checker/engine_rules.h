@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "checker/log_batch.h"
+#include "wire/order_messages.h"
+
+namespace kestrel::history {
+
+/// Follows one engine's log, and finds the orders that its stamps, controls and bands make it
+/// reject. Reading may start within the log, so a rule applies once its inputs have been read.
+class EngineRules {
+ public:
+  void on_stamp(GatewayId gateway_id, const Stamp& stamp) { stamps_[gateway_id] = stamp; }
+
+  void on_command(const StreamEvent& event) {
+    if (event.type == EventType::kInstrumentChanged) {
+      const auto instrument = event.get_body<Instrument>();
+      instruments_[instrument.id] = instrument;
+    } else if (event.type == EventType::kMarketChanged) {
+      const bool is_open = event.get_body<MarketState>().phase == MarketPhase::kOpen;
+      open_sequence_ = is_open ? event.sequence : open_sequence_;
+    } else if (event.type != EventType::kAccountKilled &&
+               event.type != EventType::kMassCancelOrdered) {
+      control_sequences_[event.account_id] = event.sequence;
+    }
+  }
+
+  /// `order` is an Enter or a Replace. A Replace does not name its instrument.
+  [[nodiscard]] std::optional<EngineRecordType> find_broken_rule(const EngineRecord& order,
+                                                                 InstrumentId instrument_id,
+                                                                 LogTime time) const {
+    if (const auto stamp = stamps_.find(order.gateway_id); stamp != stamps_.end()) {
+      const auto& [type, padding, stamp_time, sequence] = stamp->second;
+      if (stamp_time < time - kOrderDeadline || stamp_time > time + kOrderDeadline) {
+        return EngineRecordType::kExpiredOrder;
+      }
+      const auto control = control_sequences_.find(order.account_id);
+      if (sequence < open_sequence_ ||
+          (control != control_sequences_.end() && sequence < control->second)) {
+        return EngineRecordType::kOrderBeforeControl;
+      }
+    }
+    const auto instrument = instruments_.find(instrument_id);
+    if (instrument != instruments_.end() && (order.price < instrument->second.lower_band ||
+                                             order.price > instrument->second.upper_band)) {
+      return EngineRecordType::kOrderOutsideBand;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  Sequence open_sequence_{};
+  std::map<GatewayId, Stamp> stamps_;
+  std::map<AccountId, Sequence> control_sequences_;
+  std::map<InstrumentId, Instrument> instruments_;
+};
+
+}  // namespace kestrel::history
