@@ -1,5 +1,7 @@
 #include <benchmark/benchmark.h>
 
+#include <numeric>
+
 #include "engine_benchmark_load.h"
 
 // Times admission, matching, and the encoding of responses and trades. The engine has all accounts
@@ -81,6 +83,19 @@ double time_longest_command(std::span<FencedEngine, 2> engines,
   return longest_time;
 }
 
+/// Runs a long command on two equal engines, and returns the shorter time of each slice.
+std::vector<double> time_each_slice(std::span<FencedEngine, 2> engines, auto start_command) {
+  const auto time_slice = [&](auto run_slice) {
+    const double first_time = time_operation([&] { run_slice(engines[0].engine); });
+    return std::min(first_time, time_operation([&] { run_slice(engines[1].engine); }));
+  };
+  std::vector<double> times{time_slice(start_command)};
+  while (engines[0].engine.has_unfinished_command()) {
+    times.push_back(time_slice([](Engine& engine) { engine.resume_command(); }));
+  }
+  return times;
+}
+
 AccountId find_busiest_account(std::uint32_t account_count) {
   const auto shares = bench::draw_zipf_shares(account_count, 0, bench::Random{1});
   return static_cast<AccountId>(std::ranges::max_element(shares) - shares.begin());
@@ -101,9 +116,6 @@ void measure_pauses(benchmark::State& state) {
       }
     });
   };
-  const auto time_message = [&](const auto& message, NodeId source = kGateway) {
-    return time_operation([&] { engine.apply_command(to_bytes(message), source); });
-  };
   auto& counters = state.counters;
   for ([[maybe_unused]] auto iteration : state) {
     counters["longest_command"] =
@@ -116,22 +128,35 @@ void measure_pauses(benchmark::State& state) {
     counters["1000_commands_in_checkpoint"] = time_commands();
     ByteBuffer image;
     counters["checkpoint_copy"] = time_operation([&] { image = checkpoint.take_bytes(); });
+    image = serialize_state(engine.engine);  // Makes the two engines equal.
     Bytes unread_image = image;
     counters["checkpoint_load"] =
         time_operation([&] { engines[1].engine.load_state(unread_image); });
 
     const AccountId account_id = find_busiest_account(kLargeAccountCount);
     const Epoch epoch{to_underlying(kEpoch) + 1};
-    counters["channel_close"] = time_operation([&] { engine.engine.on_channel_closed(kGateway); });
-    counters["fence"] = time_message(FenceRequest{.account_id = account_id, .epoch = epoch});
-    counters["fenced_orders"] =
-        static_cast<double>(engine.harness.peek_messages<OpenOrder>(kGateway).size());
-    counters["mass_cancel"] =
-        time_message(MassCancelRequest{.account_id = account_id, .epoch = epoch});
-    const MarketState market{1, MarketPhase::kClosing};
-    counters["market_close"] = time_message(
-        EngineCommand{.event = make_event(EventType::kMarketChanged, kNoAccount, market)},
-        make_sequencer_node());
+    const auto time_slices = [&](const std::string& name, auto start_command) {
+      const std::vector<double> times = time_each_slice(engines, start_command);
+      counters[name + "_total"] = std::reduce(times.begin(), times.end());
+      counters[name + "_longest_slice"] = std::ranges::max(times);
+      counters[name + "_slices"] = static_cast<double>(times.size());
+    };
+    const auto time_message = [&](const std::string& name, const auto& message, NodeId source = kGateway) {
+      time_slices(name, [&](Engine& replica) { replica.on_messages(source, to_bytes(message), {}); });
+    };
+    time_slices("peer_silent", [](Engine& replica) { replica.on_peer_silent(kGateway); });
+    time_message("fence", FenceRequest{.account_id = account_id, .epoch = epoch});
+    counters["fenced_orders"] = engine.engine.get_account_totals(account_id).open_order_count;
+    MassCancelRequest mass_cancel{.account_id = account_id, .epoch = epoch, .side = Side::kSellShortExempt};
+    time_message("first_empty_mass_cancel", mass_cancel);
+    time_message("next_empty_mass_cancel", mass_cancel);
+    mass_cancel.side = {};
+    time_message("mass_cancel", mass_cancel);
+    for (const MarketPhase phase : {MarketPhase::kClosing, MarketPhase::kOpen}) {
+      time_message(phase == MarketPhase::kOpen ? "market_open" : "market_close",
+          EngineCommand{.event = make_event(EventType::kMarketChanged, kNoAccount, MarketState{1, phase})},
+          make_sequencer_node());
+    }
   }
 }
 

@@ -17,11 +17,8 @@ class PeerMap {
 
   /// Constructs the value from `arguments` on first use. Replica 0 is the key of a group.
   Value& get_value(NodeId peer, auto&&... arguments) {
-    Value*& value = index_[get_peer_index(peer)];
-    if (value == nullptr) [[unlikely]] {
-      value = &values_.try_emplace(get_replica(peer, 0), arguments...).first->second;
-    }
-    return *value;
+    Value* const value = index_[get_peer_index(peer)];
+    return value != nullptr ? *value : add_value(peer, arguments...);
   }
 
   void erase_value(NodeId peer) {
@@ -33,6 +30,12 @@ class PeerMap {
   [[nodiscard]] const std::map<NodeId, Value>& get_values() const { return values_; }
 
  private:
+  [[gnu::cold, gnu::noinline]] Value& add_value(NodeId peer, auto&... arguments) {
+    Value& value = values_.try_emplace(get_replica(peer, 0), arguments...).first->second;
+    index_[get_peer_index(peer)] = &value;
+    return value;
+  }
+
   std::map<NodeId, Value> values_;
   std::array<Value*, kPeerIndexCount> index_{};
 };

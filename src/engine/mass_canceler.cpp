@@ -103,6 +103,8 @@ void MassCanceler::cancel_from_order(OrderIndex first_index, Filter filter, Canc
     const OrderIndex index =
         std::exchange(next_index, orders_.get_node(next_index).account_links.next);
     if (is_selected(orders_.read_order(index), filter)) {
+      orders_.prefetch_order(next_index);
+      orders_.prefetch_removal(orders_.get_node(next_index));
       cancel_order(index, reason);
     }
     return next_index == kNoOrder;

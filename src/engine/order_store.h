@@ -118,6 +118,24 @@ class OrderStore {
     prefetch_line(&account_orders_[account_index]);
   }
 
+  void prefetch_order(OrderIndex index) const {
+    prefetch_line(&nodes_[index]);
+    prefetch_line(&orders_[index]);
+    prefetch_line(&orders_[index].order_reference);
+  }
+
+  /// Prefetches what erase_order changes besides the order itself.
+  void prefetch_removal(const OrderNode& node) const {
+    prefetch_account(node.account_index);
+    ids_.prefetch_bucket(node.account_index, node.order_id);
+    levels_.prefetch_level(node.level_index);
+    prefetch_order(node.level_links.next);
+    prefetch_line(&nodes_[node.level_links.previous]);
+    prefetch_line(&nodes_[node.account_links.previous]);
+    prefetch_line(&nodes_[node.account_links.next]);
+    prefetch_order(node.next_in_bucket);
+  }
+
   [[nodiscard]] const AccountOrders& get_account_orders(AccountIndex account_index) const {
     return account_orders_[account_index];
   }

@@ -78,14 +78,14 @@ class BatchPrefetcher {
         const auto book_index =
             PriceLevels::get_book_index(request.instrument_id, !is_buy(unpack_side(request.side)));
         const OrderIndex index = levels_.find_best_order(book_index);
-        prefetch_order(index);
+        orders_.prefetch_order(index);
         removed_orders.append_if(true, index);
       }
     }
     const std::size_t maker_count = removed_orders.get_values().size();
     for (const auto [account_index, order_id] : targets_.get_values()) {
       const OrderIndex index = ids_.predict_order(account_index, order_id);
-      prefetch_order(index);
+      orders_.prefetch_order(index);
       removed_orders.append_if(true, index);
     }
     for (const std::byte* const message : day_orders_.get_values()) {
@@ -105,22 +105,9 @@ class BatchPrefetcher {
   }
 
  private:
-  void prefetch_order(OrderIndex index) const {
-    prefetch_line(&orders_.get_node(index));
-    prefetch_line(&orders_.read_order(index));
-    prefetch_line(&orders_.read_order(index).order_reference);
-  }
-
   void prefetch_removal(const OrderNode& node) const {
     accounts_.prefetch_account(node.account_index);
-    orders_.prefetch_account(node.account_index);
-    ids_.prefetch_bucket(node.account_index, node.order_id);
-    levels_.prefetch_level(node.level_index);
-    prefetch_order(node.level_links.next);
-    prefetch_line(&orders_.get_node(node.level_links.previous));
-    prefetch_line(&orders_.get_node(node.account_links.previous));
-    prefetch_line(&orders_.get_node(node.account_links.next));
-    prefetch_order(node.next_in_bucket);
+    orders_.prefetch_removal(node);
   }
 
   const EngineAccountTable& accounts_;

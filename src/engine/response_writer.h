@@ -58,7 +58,7 @@ class ResponseWriter {
                       .reference = change.reference};
   }
 
-  // These two change the newest response, which the same unit of work must have written.
+  // These two change the newest response, so no slice may end after it is written.
 
   /// Adds a sell's surplus to the release of the newest response, which is for `account`.
   void release_surplus(EngineAccount& account, Money amount) {
@@ -72,8 +72,9 @@ class ResponseWriter {
   }
 
   /// Gives `request` its last response: kRejected with a `reason`, else kIgnored. It releases what
-  /// the gateway has reserved, which the engine has not counted.
-  [[gnu::noinline]] void write_refusal(GatewayId gateway_id, const auto& request,
+  /// the gateway has reserved, which the engine has not counted. Taking a copy lets the caller
+  /// keep `request` in registers.
+  [[gnu::noinline]] void write_refusal(GatewayId gateway_id, auto request,
                                        std::optional<RejectReason> reason = {}) {
     OrderResponse response{.completed_request = request.type,
                            .epoch = request.epoch,

@@ -7,13 +7,12 @@
 
 namespace kestrel {
 
-/// The remaining work of a long command, which runs in slices of `slice_size` units. A unit is
-/// about one order or one account. A step cannot observe where slices end, so the result does not
-/// depend on their size. Output may be sent between any two units, and must not be changed
-/// afterwards.
+/// The remaining work of a long command, which runs in slices of `slice_size` units. A unit is one
+/// request or one match. No result may depend on where slices end. Output may be sent between any
+/// two calls of a step, and must not be changed afterwards.
 class StepQueue {
  public:
-  /// Does one unit of work. Returns whether the step has finished.
+  /// Handles one order or account. Returns whether the step has finished.
   using Step = std::function<bool()>;
 
   static constexpr std::int32_t kDefaultSliceSize = 128;
@@ -39,7 +38,8 @@ class StepQueue {
 
   void run_slice() {
     push_added_steps();
-    while (!stack_.empty() && try_spend_unit()) {
+    while (!stack_.empty() && unit_count_ > 0) {
+      unit_count_ -= kUnitsPerCall;
       if (stack_.back()()) {
         stack_.pop_back();
       }
@@ -50,6 +50,8 @@ class StepQueue {
   void clear() { stack_.clear(); }
 
  private:
+  static constexpr std::int32_t kUnitsPerCall = 4;  // A step usually waits for cache misses.
+
   void push_added_steps() {
     for (; !added_steps_.empty(); added_steps_.pop_back()) {
       stack_.push_back(std::move(added_steps_.back()));

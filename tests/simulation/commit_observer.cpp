@@ -93,7 +93,7 @@ void CommitObserver::apply_engine_command(EngineId engine_id, Command command) {
   } else if (type == CommandType::kPeerSilent) {
     engine.on_peer_silent(peer);
   } else if (type == CommandType::kMessages) {
-    history_.get_router().on_engine_messages(engine_id, peer, command.body);
+    history_.get_router().on_engine_messages(engine_id, peer, command.body, {});
     while (!command.body.empty()) {
       engine.on_message(peer, consume_message(command.body));
     }

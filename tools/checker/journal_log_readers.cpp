@@ -87,7 +87,7 @@ class EngineLogReader final : public LogReader {
       const auto command = decode_command(*bytes);
       if (router != nullptr && command &&
           get_command_type(command->tag) == CommandType::kMessages) {
-        router->on_engine_messages(engine_id_, get_command_peer(command->tag), command->body);
+        router->on_engine_messages(engine_id_, get_command_peer(command->tag), command->body, {});
       }
     }
     ++next_index_;

@@ -115,7 +115,7 @@ class SlicePropertyTest : public EngineTest, public testing::WithParamInterface<
 };
 
 TEST_P(SlicePropertyTest, OutputAndStateDoNotDependOnTheSliceSize) {
-  const std::int32_t slice_size = 1 + static_cast<std::int32_t>(GetParam() % 4);
+  const std::int32_t slice_size = 1 + static_cast<std::int32_t>(GetParam() % 6);
   SlicedEngine whole{harness_, INT32_MAX};
   SlicedEngine sliced{harness_, slice_size};
   std::uint64_t sequence = 0;
@@ -146,7 +146,7 @@ TEST_P(SlicePropertyTest, OutputAndStateDoNotDependOnTheSliceSize) {
   }
   EXPECT_TRUE(serialize_state(sliced.engine) == serialize_state(whole.engine));
   EXPECT_GT(whole.harness.metrics.get_value("engine_matches_total"), 100U);
-  // A unit is at most an accept and a match. A slice may start with one that is not counted.
+  // A unit is at most an accept and a match. Each may lead to one more that is not counted.
   const std::size_t max_unit_size = 4 * sizeof(OrderResponse) + sizeof(Trade);
   EXPECT_LE(sliced.max_slice_output_size, 2 * (slice_size + 1) * max_unit_size);
   EXPECT_GT(whole.max_slice_output_size, 2 * (slice_size + 1) * max_unit_size);
