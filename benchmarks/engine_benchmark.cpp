@@ -141,21 +141,25 @@ void measure_pauses(benchmark::State& state) {
       counters[name + "_longest_slice"] = std::ranges::max(times);
       counters[name + "_slices"] = static_cast<double>(times.size());
     };
-    const auto time_message = [&](const std::string& name, const auto& message, NodeId source = kGateway) {
-      time_slices(name, [&](Engine& replica) { replica.on_messages(source, to_bytes(message), {}); });
+    const auto time_message = [&](const std::string& name, const auto& message,
+                                  NodeId source = kGateway) {
+      time_slices(name,
+                  [&](Engine& replica) { replica.on_messages(source, to_bytes(message), {}); });
     };
     time_slices("peer_silent", [](Engine& replica) { replica.on_peer_silent(kGateway); });
     time_message("fence", FenceRequest{.account_id = account_id, .epoch = epoch});
     counters["fenced_orders"] = engine.engine.get_account_totals(account_id).open_order_count;
-    MassCancelRequest mass_cancel{.account_id = account_id, .epoch = epoch, .side = Side::kSellShortExempt};
+    MassCancelRequest mass_cancel{
+        .account_id = account_id, .epoch = epoch, .side = Side::kSellShortExempt};
     time_message("first_empty_mass_cancel", mass_cancel);
     time_message("next_empty_mass_cancel", mass_cancel);
     mass_cancel.side = {};
     time_message("mass_cancel", mass_cancel);
     for (const MarketPhase phase : {MarketPhase::kClosing, MarketPhase::kOpen}) {
       time_message(phase == MarketPhase::kOpen ? "market_open" : "market_close",
-          EngineCommand{.event = make_event(EventType::kMarketChanged, kNoAccount, MarketState{1, phase})},
-          make_sequencer_node());
+                   EngineCommand{.event = make_event(EventType::kMarketChanged, kNoAccount,
+                                                     MarketState{1, phase})},
+                   make_sequencer_node());
     }
   }
 }

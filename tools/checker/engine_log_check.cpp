@@ -108,7 +108,8 @@ void EngineLogCheck::report_unlogged_order(const AccountState& account, const Or
   }
   const auto& [record, fence] = entry->second;
   if (record.type > EngineRecordType::kFence) {
-    account.add_violation(Promise::kProtocol, order.id, "accepted, but engine {} logged it {}", record.engine_id, describe_broken_rule(record.type));
+    account.add_violation(Promise::kProtocol, order.id, "accepted, but engine {} logged it {}",
+                          record.engine_id, describe_broken_rule(record.type));
     return;
   }
   account.add_violation(Promise::kSingleOwner, order.id,

@@ -25,9 +25,10 @@ EngineRecord make_order_record(EngineRecordType type, EngineId engine_id, Gatewa
           request.reserve_price};
 }
 
-std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gateway_id,
-                                            Bytes message, LogTime time, EngineRules& rules) {
-  const auto convert_order = [&](EngineRecordType type, const auto& request, InstrumentId instrument_id) {
+std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gateway_id, Bytes message,
+                                            LogTime time, EngineRules& rules) {
+  const auto convert_order = [&](EngineRecordType type, const auto& request,
+                                 InstrumentId instrument_id) {
     EngineRecord record = make_order_record(type, engine_id, gateway_id, request);
     record.type = rules.find_broken_rule(record, instrument_id, time).value_or(type);
     return record;
@@ -38,7 +39,8 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
       return convert_order(EngineRecordType::kEnter, request, request.instrument_id);
     }
     case MessageType::kReplaceRequest:
-      return convert_order(EngineRecordType::kReplace, load_value<ReplaceRequest>(message), kNoInstrument);
+      return convert_order(EngineRecordType::kReplace, load_value<ReplaceRequest>(message),
+                           kNoInstrument);
     case MessageType::kStamp:
       rules.on_stamp(gateway_id, load_value<Stamp>(message));
       return std::nullopt;
@@ -114,10 +116,12 @@ void LogRouter::skip_stream_through(Sequence sequence) {
   }
 }
 
-void LogRouter::on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages, LogTime time) {
+void LogRouter::on_engine_messages(EngineId engine_id, NodeId sender, Bytes messages,
+                                   LogTime time) {
   EngineRules& rules = engine_rules_.at(to_underlying(engine_id));
   for (Bytes message; !(message = consume_message(messages)).empty();) {
-    if (const auto record = convert_message(engine_id, GatewayId{sender.index}, message, time, rules)) {
+    if (const auto record =
+            convert_message(engine_id, GatewayId{sender.index}, message, time, rules)) {
       on_engine_record(*record);
     }
   }

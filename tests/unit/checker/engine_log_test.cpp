@@ -81,7 +81,9 @@ TEST_P(Scenario, AckOfAnOrderStampedBeforeAControlIsCaught) {
 TEST_P(Scenario, AckOutsideTheEnginesBandIsCaught) {
   log_in();
   const Instrument instrument{.lower_band = Price{2}, .upper_band = Price{3}};
-  log_message(0, epoch_, to_bytes(EngineCommand{.event = make_event(EventType::kInstrumentChanged, kNoAccount, instrument)}));
+  log_message(0, epoch_,
+              to_bytes(EngineCommand{
+                  .event = make_event(EventType::kInstrumentChanged, kNoAccount, instrument)}));
   accept_order(1, {.price = 3});
   accept_order(2, {.price = 4});
   expect_findings({{Promise::kProtocol, "outside the price band"}});

@@ -45,8 +45,9 @@ void Scenario::publish_transfer(EventType type, std::int64_t amount) {
 // Each epoch has a gateway of its own.
 void Scenario::log_message(std::uint8_t engine_index, Epoch epoch, Bytes message) {
   if (config_.has_engine_logs) {
-    checker_->get_router().on_engine_messages(
-        EngineId{engine_index}, make_gateway_node(static_cast<GatewayId>(epoch)), message, log_time_);
+    checker_->get_router().on_engine_messages(EngineId{engine_index},
+                                              make_gateway_node(static_cast<GatewayId>(epoch)),
+                                              message, log_time_);
   }
   apply_log_timing();
 }
