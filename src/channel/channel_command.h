@@ -3,8 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "channel/log_adapter.h"
 #include "core/node_id.h"
+#include "replication/state_machine.h"
 
 namespace kestrel {
 

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "channel/log_adapter.h"
+#include "replication/replica.h"
 #include "wire/message_type.h"
 
 namespace kestrel {
@@ -16,7 +16,7 @@ ChannelReceiver::ChannelReceiver(const NodeContext& context, SegmentRouter& rout
                                  const ChannelState& state)
     : router_{router},
       state_{state},
-      max_messages_size_{LogReplica::get_max_command_size(context.config)},
+      max_messages_size_{Replica::get_max_command_size(context.config)},
       max_unacked_count_{context.config.channel.window_bytes / kNominalMessageSize /
                          kAcksPerWindow} {
   restart_session();

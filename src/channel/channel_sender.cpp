@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "channel/channel_receiver.h"
-#include "channel/log_adapter.h"
+#include "replication/replica.h"
 
 namespace kestrel {
 namespace {
@@ -23,7 +23,7 @@ ChannelSender::ChannelSender(const NodeContext& context, SegmentRouter& router, 
       urgency_{is_replicated(context.node_id.role) ? Urgency::kResponse : Urgency::kCritical},
       has_time_marks_{peer.role == Role::kGateway},
       max_body_size_{
-          std::min(LogReplica::get_max_command_size(context.config),
+          std::min(Replica::get_max_command_size(context.config),
                    context.config.get_max_payload_size() - sizeof(Path) - sizeof(DataHeader))},
       window_{context.config.channel.window_bytes},
       resent_count_{add_resent_counter(context.metrics)} {

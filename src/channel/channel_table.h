@@ -5,6 +5,7 @@
 
 #include "channel/channel_state.h"
 #include "channel/peer_map.h"
+#include "core/node_context.h"
 
 namespace kestrel {
 

@@ -4,9 +4,9 @@
 
 #include "channel/channel_sender.h"
 #include "channel/channel_table.h"
-#include "channel/log_adapter.h"
 #include "channel/segment_router.h"
 #include "core/order_stages.h"
+#include "replication/replica.h"
 
 namespace kestrel {
 
@@ -14,7 +14,7 @@ namespace kestrel {
 struct HostContext {
   NodeContext node;
   ChannelTable& channels;
-  LogReplica& replica;
+  Replica& replica;
   SegmentRouter router{node};
   /// Of the newest applied entry that a peer can depend on. Confirmations do not count, or two
   /// idle groups would log each other's positions without end.

@@ -44,6 +44,7 @@ void MessageQueue::confirm_messages(std::uint64_t count) {
       break;
     }
     if (spare_blocks_.size() < kMaxSpareBlockCount) {
+      spare_blocks_.reserve(kMaxSpareBlockCount);
       spare_blocks_.push_back(std::move(*first_block));
     }
   }

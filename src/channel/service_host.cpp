@@ -22,6 +22,10 @@ void ServiceHost::on_datagram(const Datagram& datagram, ClockReading now) {
     replica_.on_datagram(datagram, now);
   } else if (datagram.kind == MessageKind::kChannel) {
     on_channel_datagram(datagram, now);
+  } else if (datagram.kind == MessageKind::kCrashHint &&
+             datagram.payload.size() == sizeof(CrashHint)) {
+    const auto hint = load_value<CrashHint>(datagram.payload);
+    replica_.on_peer_crashed(hint.node_id, hint.nonce);
   }
 }
 

@@ -24,7 +24,7 @@ class ServiceHost final : public Node, private ServiceMachine {
   MonotonicTime get_next_deadline(MonotonicTime now) const override;
   void on_stop() override { replica_.on_stop(); }
 
-  [[nodiscard]] const LogReplica& get_replica() const { return replica_; }
+  [[nodiscard]] const Replica& get_replica() const { return replica_; }
 
  private:
   void apply_command(Command command, EntryTime time) override;
@@ -38,7 +38,7 @@ class ServiceHost final : public Node, private ServiceMachine {
   [[nodiscard]] GroupInput* find_input();
   void update_commit_time(WallTime now);
 
-  LogReplica replica_;
+  Replica replica_;
   HostContext host_;
   std::optional<GroupInput> input_;  // Lasts for its view, because it knows what is proposed.
   std::optional<GroupOutput> output_;

@@ -4,16 +4,16 @@
 #include <string>
 
 #include "channel/channel_table.h"
-#include "channel/log_adapter.h"
 #include "channel/service.h"
 #include "core/node_context.h"
 #include "legacy/v1_state.h"
+#include "replication/state_machine.h"
 
 namespace kestrel {
 
 /// The replicated state of a group: a Service and its channels. It needs no Replica, so a tool can
 /// replay a stored log into it.
-class ServiceMachine : public LogStateMachine {
+class ServiceMachine : public StateMachine {
  public:
   /// With `is_service_partial`, `service` reads only a prefix of its part of a checkpoint.
   ServiceMachine(const NodeContext& context, ChannelTable& channels, Service& service,

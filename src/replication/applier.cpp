@@ -3,11 +3,20 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <boost/container/static_vector.hpp>
+#include <utility>
+
 namespace kestrel::replication {
 namespace {
 
-/// Keeps a replay from delaying heartbeats and votes by more than a few milliseconds.
-constexpr std::size_t kMaxAppliedBytesPerPoll = 1 << 20;
+constexpr std::size_t kMaxBatchSize = 16;
+/// A step of an unfinished command counts as this much of a poll's limit. One step for each poll
+/// would be a rate limit on a replica that is polled rarely.
+constexpr std::size_t kStepCostBytes = 4 << 10;
+/// Keeps checkpoints of a large state to a fifth of what a replica writes.
+constexpr std::size_t kLogBytesPerStateByte = 4;
+constexpr std::size_t kSmallStateBytes = 4 << 20;
+constexpr Duration kRetryInterval = 1s;
 constexpr std::size_t kMaxRetainedCheckpointIntervals = 4;
 constexpr Duration kPrepareInterval = 10ms;
 /// Allows for the channels' queues, which StateMachine::estimate_state_size omits.
@@ -25,60 +34,128 @@ Applier::Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChec
       log_{log},
       digests_{digests},
       state_machine_{state_machine},
-      store_{disk, kStateCheckpointName, kReplicationFormatVersion},
+      store_{disk, kStateCheckpointName, kCheckpointVersions},
+      iterator_{log.get_store()},
       spare_buffer_{disk},
       stored_indexes_(kMaxRetainedCheckpointIntervals, 0) {}
 
-Result<LogPosition> Applier::load_checkpoint() {
+Result<> Applier::read_storage() {
   auto checkpoint = store_.load_newest();
   KESTREL_RETURN_IF_ERROR(checkpoint);
   group_.metrics.corruptions.add(store_.get_corrupt_count());
   if (*checkpoint) {
-    image_ = std::make_shared<CheckpointImage>(std::move((*checkpoint)->payload));
-    load_image();
-    stored_indexes_.push_back(applied_position_.index);
+    image_ = std::make_shared<CheckpointImage>(CheckpointImage::from_file(std::move(**checkpoint)));
+    KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(image_->get_cursor()));
+    stored_indexes_.push_back(image_->get_position().index);
   }
-  return applied_position_;
+  return log_.scan(image_.get(), store_.get_fallback_index());
 }
 
-void Applier::poll(std::uint64_t last_index) {
-  std::size_t applied_bytes = 0;
-  while (applied_position_.index < last_index && applied_bytes < kMaxAppliedBytesPerPoll) {
-    const auto entry = log_.read_entry(applied_position_.index + 1);
-    if (!group_.check_result(entry)) {
-      return;
+Result<> Applier::start() {
+  KESTREL_RETURN_IF_ERROR(iterator_.seek_and_wait(log_.get_base_index()));
+  if (image_) {
+    image_->load_into(state_machine_);
+  }
+  return {};
+}
+
+bool Applier::apply_entries(std::size_t max_bytes) {
+  const std::uint64_t start_offset = get_cursor().offset;
+  std::size_t step_bytes = 0;
+  while (get_cursor().offset - start_offset + step_bytes < max_bytes && has_work() &&
+         !group_.failure) {
+    if (is_command_unfinished_) [[unlikely]] {
+      state_machine_.resume_command();
+      is_command_unfinished_ = state_machine_.has_unfinished_command();
+      // Without a backlog, each step's output is sent before the next step.
+      step_bytes +=
+          get_unapplied_bytes() > step_bytes + kStepCostBytes ? kStepCostBytes : max_bytes;
+    } else if (!apply_batch(max_bytes - step_bytes - (get_cursor().offset - start_offset))) {
+      return false;
+    } else if (is_command_unfinished_ && get_unapplied_bytes() < kStepCostBytes) {
+      break;
+    }
+  }
+  return true;
+}
+
+/// Returns false if the entries are not in memory yet.
+bool Applier::apply_batch(std::size_t max_bytes) {
+  const std::uint64_t end_offset = get_cursor().offset + max_bytes;
+  Bytes entries = iterator_.read_entries();
+  if (entries.empty()) [[unlikely]] {
+    group_.failure = iterator_.take_error();
+    return false;
+  }
+  std::size_t count = std::min(log_.get_commit_index() - get_cursor().index, kMaxBatchSize);
+  if (count > 1) {
+    prefetch_entries(entries.first(std::min(entries.size(), max_bytes)), count);
+  }
+  for (;
+       count > 0 && get_cursor().offset < end_offset && !is_command_unfinished_ && !group_.failure;
+       --count) {
+    const auto entry = consume_entry(entries);
+    if (!entry) {
+      break;
     }
     apply_entry(*entry);
-    applied_bytes += entry->bytes.size();
   }
+  return true;
+}
+
+void Applier::prefetch_entries(Bytes entries, std::size_t count) {
+  boost::container::static_vector<Command, kMaxBatchSize> commands;
+  for (auto entry = consume_entry(entries); entry && entry->is_command() && commands.size() < count;
+       entry = consume_entry(entries)) {
+    commands.push_back({entry->header.tag, entry->get_body()});
+  }
+  if (commands.size() > 1) {
+    state_machine_.prefetch_commands({commands.data(), commands.size()});
+  }
+}
+
+void Applier::apply_entry(const StoredEntry& entry) {
+  if (!entry.is_command()) [[unlikely]] {
+    apply_control(entry);
+    return;
+  }
+  iterator_.advance(entry);
+  state_machine_.apply_command({entry.header.tag, entry.get_body()}, get_cursor().get_time());
+  is_command_unfinished_ = state_machine_.has_unfinished_command();
+}
+
+void Applier::apply_control(const StoredEntry& entry) {
+  const LogCursor previous = get_cursor();
+  iterator_.advance(entry);
+  apply_control_entry(state_machine_, previous, get_cursor(), entry);
+  is_command_unfinished_ = state_machine_.has_unfinished_command();
+  if (!get_cursor().context.is_checkpoint) {
+    return;
+  }
+  if (is_checkpoint_in_progress() || !is_buffer_ready()) {
+    group_.metrics.skipped_checkpoints.add();
+  } else {
+    take_checkpoint();
+  }
+}
+
+void Applier::poll() {
   if (phase_ == Phase::kCopying) {
-    copy_state(applied_bytes);
+    copy_state();
   } else if (is_checkpoint_in_progress()) {
     advance_checkpoint();
-  } else if (unusable_index_ > stored_indexes_.back() && unusable_index_ <= get_applied_index()) {
+  } else if (unusable_index_ > stored_indexes_.back() && unusable_index_ <= get_cursor().index &&
+             !is_command_unfinished_ && !get_cursor().is_v1()) {
     take_checkpoint();
   } else if (group_.active_time >= next_prepare_time_) {
     prepare_buffer();
   }
 }
 
-void Applier::apply_entry(const LogEntry& entry) {
-  Bytes commands = entry.get_commands();
-  while (const auto command = consume_command(commands)) {
-    state_machine_.apply_command(*command, {entry.header.time});
-  }
-  applied_position_ = {entry.header.view, applied_position_.index + 1};
-
-  // The count depends only on the log, so all replicas take checkpoints at the same indexes.
-  interval_bytes_ += entry.bytes.size();
-  if (interval_bytes_ >= group_.config.checkpoint_interval_bytes) {
-    interval_bytes_ = 0;
-    if (is_checkpoint_in_progress() || !is_buffer_ready()) {
-      group_.metrics.skipped_checkpoints.add();
-    } else {
-      take_checkpoint();
-    }
-  }
+std::uint64_t Applier::get_checkpoint_interval() const {
+  const std::size_t size = image_ ? image_->bytes.size() : 0;
+  return std::max(group_.config.checkpoint_interval_bytes,
+                  size > kSmallStateBytes ? kLogBytesPerStateByte * size : 0);
 }
 
 std::size_t Applier::estimate_checkpoint_size() const {
@@ -101,14 +178,17 @@ void Applier::prepare_buffer() {
 
 void Applier::take_checkpoint() {
   writer_.emplace(spare_buffer_.take_buffer());
-  writer_->write_bytes(to_bytes(CheckpointHeader{applied_position_, interval_bytes_}));
+  CheckpointImage::write_header(*writer_, get_cursor(), log_.get_view_starts());
   state_machine_.save_state(*writer_);
   last_copy_time_ = group_.active_time;
+  last_copy_offset_ = get_cursor().offset;
   phase_ = Phase::kCopying;
 }
 
 /// `applied_bytes` keeps the copy ahead of a replay, which can cover an interval within kCopyTime.
-void Applier::copy_state(std::size_t applied_bytes) {
+void Applier::copy_state() {
+  const std::size_t applied_bytes =
+      get_cursor().offset - std::exchange(last_copy_offset_, get_cursor().offset);
   const Duration elapsed = group_.active_time - std::exchange(last_copy_time_, group_.active_time);
   const std::size_t paced_bytes =
       writer_->get_size() * std::min(elapsed, kMaxCopyCreditTime) / kCopyTime;
@@ -124,8 +204,15 @@ void Applier::copy_state(std::size_t applied_bytes) {
   phase_ = Phase::kAwaitingRelease;
 }
 
-void Applier::install_checkpoint(ByteBuffer bytes) {
-  received_image_ = std::make_shared<CheckpointImage>(std::move(bytes));
+/// A checkpoint of format 1 is sent only until the next, and the log after it holds the upgrade.
+bool Applier::can_install_checkpoint(const CheckpointImage& image) {
+  return (image.get_cursor().is_v1() ||
+          state_machine_.is_checkpoint_installable(image.get_state())) &&
+         !is_checkpoint_in_progress();
+}
+
+void Applier::install_checkpoint(CheckpointImage image) {
+  received_image_ = std::make_shared<CheckpointImage>(std::move(image));
   store_image(received_image_, Phase::kInstalling);
 }
 
@@ -149,41 +236,57 @@ void Applier::advance_checkpoint() {
   if (store_.is_saving()) {
     return;
   }
-  if (phase_ == Phase::kInstalling) {
-    finish_installation();
-  } else {
+  if (store_.get_error()) {
+    retry_checkpoint();
+    return;
+  }
+  if (phase_ == Phase::kStoring) {
     group_.metrics.checkpoints.add();
     digests_.on_digest(group_.replica_index,
                        {.index = image_->get_position().index, .hash = image_->hash});
+  } else if (is_command_unfinished_) {
+    return;
+  } else {
+    group_.check_result(finish_installation());
   }
   stored_indexes_.push_back(image_->get_position().index);
   phase_ = Phase::kIdle;
 }
 
-void Applier::finish_installation() {
+/// The log is unaffected, so the replica serves meanwhile.
+void Applier::retry_checkpoint() {
+  if (group_.active_time >= retry_time_) {
+    spdlog::error("{}: repeating the write of a checkpoint: {}", group_.name,
+                  store_.get_error()->message);
+    group_.metrics.checkpoint_failures.add();
+    retry_time_ = group_.active_time + kRetryInterval;
+    store_image(phase_ == Phase::kInstalling ? received_image_ : image_, phase_);
+  }
+}
+
+Result<> Applier::finish_installation() {
   image_ = std::move(received_image_);
   const LogPosition position = image_->get_position();
   // A new leader may have extended the log meanwhile, and those entries were acknowledged.
-  if (!log_.has_position(position)) {
-    group_.check_result(log_.reset_to_checkpoint(position));
+  if (log_.has_position(position)) {
+    log_.advance_commit_index(position.index);
+  } else {
+    log_.reset_to_checkpoint(*image_);
   }
-  log_.advance_commit_index(position.index);
-  if (applied_position_.index < position.index) {
-    load_image();
+  if (get_cursor().index < position.index) {
+    KESTREL_RETURN_IF_ERROR(iterator_.seek_and_wait(position.index));
+    image_->load_into(state_machine_);
     group_.metrics.installed_checkpoints.add();
     spdlog::info("{}: installed the leader's checkpoint at index {}", group_.name, position.index);
   }
+  return {};
 }
 
-void Applier::load_image() {
-  interval_bytes_ = load_value<CheckpointHeader>(image_->bytes).interval_bytes;
-  state_machine_.load_state(Bytes{image_->bytes}.subspan(sizeof(CheckpointHeader)));
-  applied_position_ = image_->get_position();
-}
-
-void Applier::trim_log(std::uint64_t needed_index) {
+void Applier::trim_log(LogDemand demand) {
   const std::uint64_t fallback_index = stored_indexes_[stored_indexes_.size() - 2];
-  log_.trim_prefix(std::clamp(needed_index, stored_indexes_.front(), fallback_index));
+  log_.trim_prefix(
+      std::min(std::clamp(demand.needed_index, stored_indexes_.front(), fallback_index),
+               demand.rebuild_index));
   if (unusable_index_ <= stored_indexes_.back()) {
     log_.trim_prefix(unusable_index_);
   }

@@ -7,23 +7,13 @@
 #include "replication/replicated_log.h"
 #include "replication/spare_buffer.h"
 #include "replication/state_machine.h"
-#include "storage/checkpoint_store.h"
 
 namespace kestrel::replication {
 
-struct CheckpointHeader {
-  LogPosition position;
-  std::uint64_t interval_bytes = 0;  // Applied since the last scheduled checkpoint.
-};
-
-/// A checkpoint in memory, shared with the thread that stores it and with transfers to backups.
-struct CheckpointImage {
-  ByteBuffer bytes;        // A CheckpointHeader, then the result of StateMachine::save_state.
-  std::uint64_t hash = 0;  // Written by the thread that stores it.
-
-  [[nodiscard]] LogPosition get_position() const {
-    return load_value<CheckpointHeader>(bytes).position;
-  }
+/// The entries that a leader's backups still need.
+struct LogDemand {
+  std::uint64_t needed_index = UINT64_MAX;   // Those after it are kept for a few checkpoints.
+  std::uint64_t rebuild_index = UINT64_MAX;  // Those after it are kept however long it takes.
 };
 
 /// Drives the StateMachine: applies committed entries, and takes, stores and installs checkpoints.
@@ -32,22 +22,32 @@ class Applier {
   Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChecker& digests,
           StateMachine& state_machine);
 
-  /// Loads the newest intact checkpoint, if any, and returns its position. Blocks.
-  [[nodiscard]] Result<LogPosition> load_checkpoint();
-  /// Applies a bounded amount of the log through the committed `last_index`, and advances a
-  /// checkpoint in progress.
-  void poll(std::uint64_t last_index);
+  /// Reads the newest intact checkpoint, if any, and scans the log after it. Blocks.
+  [[nodiscard]] Result<> read_storage();
+  /// Gives that checkpoint to the state machine, once the log's recovery has finished.
+  [[nodiscard]] Result<> start();
+  /// Applies committed entries, and steps of unfinished commands, until they reach `max_bytes`.
+  /// Returns false if it waits for a file.
+  bool apply_entries(std::size_t max_bytes);
+  /// Advances a checkpoint in progress, or prepares the next.
+  void poll();
 
-  [[nodiscard]] std::uint64_t get_applied_index() const { return applied_position_.index; }
-  [[nodiscard]] std::uint64_t get_applied_view() const { return applied_position_.view; }
+  /// After the last applied entry.
+  [[nodiscard]] const LogCursor& get_cursor() const { return iterator_.get_cursor(); }
+  [[nodiscard]] bool has_work() const {
+    return is_command_unfinished_ || get_cursor().index < log_.get_commit_index();
+  }
+  [[nodiscard]] bool is_command_unfinished() const { return is_command_unfinished_; }
+  [[nodiscard]] std::uint64_t get_unapplied_bytes() const {
+    return log_.get_tail().offset - get_cursor().offset;
+  }
+  /// Returns how much log justifies the next checkpoint.
+  [[nodiscard]] std::uint64_t get_checkpoint_interval() const;
 
   [[nodiscard]] bool is_checkpoint_in_progress() const { return phase_ != Phase::kIdle; }
-  [[nodiscard]] bool can_install_checkpoint(Bytes bytes) {
-    return state_machine_.is_checkpoint_installable(bytes.subspan(sizeof(CheckpointHeader))) &&
-           !is_checkpoint_in_progress();
-  }
+  [[nodiscard]] bool can_install_checkpoint(const CheckpointImage& image);
   /// Stores a checkpoint from the leader, then loads it. Requires can_install_checkpoint.
-  void install_checkpoint(ByteBuffer bytes);
+  void install_checkpoint(CheckpointImage image);
   /// Returns a checkpoint at or after the log's base index, if that is not 0.
   [[nodiscard]] std::shared_ptr<const CheckpointImage> get_checkpoint() const { return image_; }
 
@@ -55,37 +55,41 @@ class Applier {
   void replace_log_prefix(std::uint64_t index) {
     unusable_index_ = std::max(unusable_index_, index);
   }
-  /// Trims the log to the older of the two stored checkpoints. Entries after `needed_index` are
-  /// kept for a bounded number of further checkpoints.
-  void trim_log(std::uint64_t needed_index);
+  /// Trims the log to the older of the two stored checkpoints, or less far for a backup.
+  void trim_log(LogDemand demand);
 
  private:
   enum class Phase : std::uint8_t { kIdle, kCopying, kAwaitingRelease, kStoring, kInstalling };
 
-  void apply_entry(const LogEntry& entry);
+  [[nodiscard]] bool apply_batch(std::size_t max_bytes);
+  void prefetch_entries(Bytes entries, std::size_t count);
+  void apply_entry(const StoredEntry& entry);
+  void apply_control(const StoredEntry& entry);
   [[nodiscard]] std::size_t estimate_checkpoint_size() const;
   [[nodiscard]] bool is_buffer_ready();
   void prepare_buffer();
   void take_checkpoint();
-  void copy_state(std::size_t applied_bytes);
+  void copy_state();
   void advance_checkpoint();
   void store_image(const std::shared_ptr<CheckpointImage>& image, Phase phase);
-  void finish_installation();
-  void load_image();
+  void retry_checkpoint();
+  [[nodiscard]] Result<> finish_installation();
 
   GroupContext& group_;
   ReplicatedLog& log_;
   DigestChecker& digests_;
   StateMachine& state_machine_;
   CheckpointStore store_;
-  LogPosition applied_position_;
-  std::uint64_t interval_bytes_ = 0;
+  LogIterator iterator_;
+  bool is_command_unfinished_ = false;
   std::uint64_t unusable_index_ = 0;
   Phase phase_ = Phase::kIdle;
   std::shared_ptr<CheckpointImage> image_;
   std::shared_ptr<CheckpointImage> received_image_;
   std::optional<CheckpointWriter> writer_;  // Set in Phase::kCopying.
   Duration last_copy_time_{};
+  std::uint64_t last_copy_offset_ = 0;
+  Duration retry_time_{};
   SpareBuffer spare_buffer_;
   Duration next_prepare_time_{};
   boost::circular_buffer<std::uint64_t> stored_indexes_;  // Of the last checkpoints; always full.

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "core/pacer.h"
 #include "replication/applier.h"
 #include "replication/reorder_buffer.h"
 
@@ -14,48 +13,66 @@ class Backup {
   Backup(GroupContext& group, ReplicatedLog& log, Applier& applier, std::uint64_t view)
       : group_{group}, log_{log}, applier_{applier}, view_{view} {}
 
-  /// `message` is a whole datagram of this view that starts with the named header.
+  /// `message` is a whole datagram from the view's leader that starts with the named header.
+  /// on_append returns whether it belongs to this view; the others require that.
+  [[nodiscard]] bool on_append(Bytes message);
   void on_prepare(Bytes message);
+  void on_heartbeat(const Heartbeat& heartbeat);
   void on_chunk(Bytes message);
-  /// Sends one ack for all messages since the last call, then advances the commit index.
-  /// `can_lead`: this replica is healthy and has applied every entry that it knows is committed.
-  void poll(bool can_lead);
-  void on_entries_applied();
+
+  void update_commit_index();
+  /// Runs after the replica's disk or readiness may have changed.
+  void poll(Readiness readiness);
+  [[nodiscard]] bool has_pending_ack() const { return is_ack_pending_; }
+  /// Sends one ack for all messages since the last, unless that was sent microseconds ago.
+  void flush_ack(ClockReading now);
 
   [[nodiscard]] std::uint64_t get_view() const { return view_; }
-  /// Returns whether the state machine has reached the leader's commit index in this view.
-  [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
+  /// Returns whether the state machine has ever reached the leader's commit index in this view.
+  [[nodiscard]] bool check_caught_up();
 
  private:
   struct Transfer {
     LogPosition checkpoint;
     std::uint64_t size = 0;
-    std::uint64_t chunk_count = 0;
-    ByteBuffer bytes;  // Empty again once the Applier has them.
+    std::uint32_t chunk_count = 0;
+    CheckpointImage image;  // Empty again once the Applier has it.
     ReorderBuffer chunks;
   };
 
+  /// The content of an Append or a Prepare.
+  struct EntryBatch {
+    LogPosition previous;
+    Bytes entries;
+    bool is_leader_durable = false;
+  };
+
   [[nodiscard]] std::uint64_t get_matched_index() const;
-  void append_entries(Bytes message);
-  [[nodiscard]] bool store_entry(const LogEntry& entry, std::uint64_t index);
+  [[nodiscard]] EntryBatch decode_batch(Bytes message) const;
+  [[nodiscard]] bool receive_batch(Bytes message);
+  [[nodiscard]] bool buffer_batch(const EntryBatch& batch, Bytes message);
+  bool append_batch(EntryBatch batch);
+  [[nodiscard]] bool store_entry(const StoredEntry& entry, const LogPosition& position);
+  [[nodiscard]] bool check_history(const LogPosition& position);
   void append_chunk(Bytes message);
   void advance_transfer();
-  Ack& schedule_ack(Duration send_time, std::uint64_t checkpoint_index);
-  void send_ack(std::uint64_t quorum_index, bool can_lead);
+  void on_leader_time(LogTime send_time);
 
   GroupContext& group_;
   ReplicatedLog& log_;
   Applier& applier_;
   std::uint64_t view_;
+  std::optional<HistoryId> history_id_;  // The leader's.
   std::uint64_t verified_index_ = 0;  // The log was compared with the leader's through this index.
   std::uint64_t leader_commit_index_ = 0;
   std::uint64_t leader_quorum_index_ = 0;
-  std::uint64_t acknowledged_quorum_index_ = 0;
   bool has_caught_up_ = false;
-  ReorderBuffer prepares_;
+  ReorderBuffer batches_;
   std::optional<Transfer> transfer_;
-  Pacer ack_pacer_{group_.node.config.pacing.replication_interval, group_.replica_index};
-  std::optional<Ack> pending_ack_;
+
+  Ack ack_;  // The last one, with what has been decided for the next.
+  bool is_ack_pending_ = false;
+  MonotonicTime next_ack_time_;
 };
 
 }  // namespace kestrel::replication

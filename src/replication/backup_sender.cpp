@@ -2,93 +2,142 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace kestrel::replication {
 namespace {
 
-/// A lagging backup gets the live traffic's rate plus one byte per this time (50 MB/s).
+/// A backup that has more than this to receive is catching up.
+constexpr std::uint64_t kMaxLiveBytes = 256 << 10;
+/// It gets the live traffic's rate plus one byte per this time (50 MB/s).
 constexpr Duration kCatchUpTimePerByte = 20ns;
 /// It also gets at most this much more in a round trip, which bounds the queue that it builds on a
 /// slower link. The second value applies while commits may be waiting for it.
 constexpr std::int64_t kCatchUpBytesPerRoundTrip = 128 << 10;
 constexpr std::int64_t kUrgentBytesPerRoundTrip = 512 << 10;
-/// Pacing charges this for each datagram's system call, which dominates at a small MTU.
-constexpr std::int64_t kDatagramCostBytes = 4 << 10;
 /// The most time that one poll converts to credit. Without a limit, long polls lengthen the next.
-constexpr Duration kMaxBusyCreditTime = 400us;
-constexpr Duration kMaxIdleCreditTime = 1ms;
+constexpr Duration kMaxCreditTime = 1ms;
 constexpr std::int64_t kUrgentBytesPerPoll = 192 << 10;
 /// Bounds one burst of retransmits.
 constexpr std::size_t kMaxRetransmitBytesPerAck = 256 << 10;
-constexpr Duration kMinProbeTimeout = 250us;
+constexpr Duration kMinProbeTimeout = 500us;
 /// A backup that is silent this long holds back neither log trimming nor a checkpoint buffer.
 constexpr Duration kSilenceTimeout = 5s;
+/// The log is kept for a rebuild while that progresses, up to this size.
+constexpr Duration kRebuildStallTimeout = 30s;
+constexpr std::uint64_t kMaxRebuildBytes = 8ULL << 30;
 
 }  // namespace
 
 BackupSender::BackupSender(GroupContext& group, ReplicatedLog& log, Applier& applier,
-                           std::uint64_t view, std::uint8_t peer_index)
+                           LogPosition view_start, std::uint8_t peer_index)
     : group_{group},
       log_{log},
       applier_{applier},
-      view_{view},
+      view_start_{view_start},
       peer_index_{peer_index},
-      sent_number_{log.get_last_index()},
-      last_poll_time_{group.active_time} {}
+      sent_number_{view_start.index - 1},
+      iterator_{log.get_store()},
+      repair_iterator_{log.get_store()},
+      credited_offset_{log.get_tail().offset},
+      last_poll_time_{group.active_time},
+      lag_index_{view_start.index} {
+  iterator_.seek_to(sent_number_);
+  repair_iterator_.seek_to(sent_number_);
+}
 
-void BackupSender::on_ack(const Ack& ack, Bytes gaps) {
-  if (ack.nonce != peer_nonce_ && ack.echoed_send_time <= newest_echoed_time_) {
-    return;  // A delayed ack from the backup's previous process.
+bool BackupSender::on_ack(const Ack& ack, Bytes gaps) {
+  const bool is_new_process = ack.nonce != last_ack_.nonce;
+  if (is_new_process && ack.echoed_send_time <= last_ack_.echoed_send_time) {
+    return false;  // It may be a delayed ack from the backup's previous process.
   }
-  newest_echoed_time_ = std::max(newest_echoed_time_, ack.echoed_send_time);
+  if (!check_history(ack.matched)) {
+    return false;
+  }
+  if (ack.echoed_send_time > last_ack_.echoed_send_time) {
+    round_trip_time_ += (group_.get_log_time() - ack.echoed_send_time - round_trip_time_) / 8;
+  }
+  if (ack.echoed_send_time >= last_ack_.echoed_send_time) {
+    last_ack_ = ack;
+  }
   last_ack_time_ = group_.active_time;
-  if (ack.echoed_send_time != Duration{}) {
-    round_trip_time_ += (group_.active_time - ack.echoed_send_time - round_trip_time_) / 8;
-  }
   // An ack stays valid if its sender then loses data: it recovers all of this log before it votes.
   peer_quorum_index_ = std::max(peer_quorum_index_, ack.quorum_index);
-  if (std::exchange(peer_nonce_, ack.nonce) != ack.nonce) {
-    matched_index_ = ack.matched_index;
+  if (is_new_process) {
+    matched_index_ = ack.matched.index;
     restart_stream(nullptr);
   }
-  matched_index_ = std::max(matched_index_, ack.matched_index);
+  matched_index_ = std::max(matched_index_, ack.matched.index);
   select_stream();
 
   if (ack.checkpoint_index != (checkpoint_ ? checkpoint_->get_position().index : 0)) {
-    return;
+    return true;
   }
-  acknowledge_through(checkpoint_ ? ack.chunk_count : matched_index_);
-  if (ack.is_probe_reply && !gaps.empty()) {
+  is_rebuilding_ = is_rebuilding_ || checkpoint_;
+  acknowledge_through(checkpoint_ ? std::min<std::uint64_t>(ack.chunk_count, get_last_number())
+                                  : matched_index_);
+  if (ack.is_heartbeat_reply && !gaps.empty()) {
     if (ack.echoed_send_time <= last_probe_repair_time_) {
-      return;  // The probe is older than the last retransmission of these gaps.
+      return true;  // The heartbeat is older than the last retransmission of these gaps.
     }
-    last_probe_repair_time_ = group_.active_time;
+    last_probe_repair_time_ = group_.get_log_time();
   }
   retransmit_gaps(gaps);
+  return true;
 }
 
-void BackupSender::on_entry_appended(std::size_t size) {
-  credit_bytes_ += static_cast<std::int64_t>(size) + kDatagramCostBytes;
-  has_new_entries_ = true;
+/// Shows a backup with another history the entry at which it differs, so that it stops.
+bool BackupSender::check_history(HistoryPosition matched) {
+  const std::uint64_t index = std::min(matched.index, log_.get_last_index());
+  if (index == matched.index && log_.get_position(index).history_id == matched.id) {
+    return true;
+  }
+  if (group_.active_time >= probe_time_) {
+    send_heartbeat(index);
+    probe_time_ = group_.active_time + group_.config.heartbeat_interval;
+  }
+  return false;
 }
 
 void BackupSender::poll(bool is_urgent) {
   select_stream();
   add_catch_up_credit(is_urgent);
-  send_new_data();
-  send_probe_if_due();
+  send_heartbeat_if_due();
+  if (peer_quorum_index_ >= lag_index_) {
+    lag_index_ = log_.get_commit_index();
+    lag_start_time_ = group_.active_time;
+    is_rebuilding_ = is_rebuilding_ && is_catching_up();
+  }
 }
 
-std::uint64_t BackupSender::get_needed_index() const {
-  if (!is_responsive()) {
-    return UINT64_MAX;
+Duration BackupSender::get_deadline() const {
+  const bool can_send = sent_number_ < get_last_number() && !window_.is_full() && is_responsive();
+  if (can_send) {
+    return group_.active_time;
   }
-  return checkpoint_ ? checkpoint_->get_position().index : matched_index_;
+  return window_.is_empty() ? heartbeat_time_ : std::min(heartbeat_time_, probe_time_);
+}
+
+LogDemand BackupSender::get_demand() const {
+  if (!is_responsive()) {
+    return {};
+  }
+  const std::uint64_t index = checkpoint_ ? checkpoint_->get_position().index : matched_index_;
+  const bool is_rebuild_progressing =
+      is_rebuilding_ && group_.active_time - last_progress_time_ < kRebuildStallTimeout &&
+      log_.get_tail().offset -
+              (checkpoint_ ? rebuild_start_offset_ : iterator_.get_cursor().offset) <
+          kMaxRebuildBytes;
+  return {index, is_rebuild_progressing ? index : UINT64_MAX};
 }
 
 bool BackupSender::is_responsive() const {
-  return peer_nonce_ != 0 && group_.active_time - last_ack_time_ < kSilenceTimeout;
+  return last_ack_.nonce != 0 && group_.active_time - last_ack_time_ < kSilenceTimeout;
+}
+
+bool BackupSender::is_catching_up() const {
+  return checkpoint_ || log_.get_tail().offset - iterator_.get_cursor().offset > kMaxLiveBytes;
 }
 
 std::size_t BackupSender::get_chunk_size() const {
@@ -104,6 +153,7 @@ void BackupSender::restart_stream(std::shared_ptr<const CheckpointImage> checkpo
   checkpoint_ = std::move(checkpoint);
   acknowledged_number_ = checkpoint_ ? 0 : matched_index_;
   sent_number_ = acknowledged_number_;
+  last_progress_time_ = group_.active_time;
   window_.clear();
 }
 
@@ -113,6 +163,7 @@ void BackupSender::select_stream() {
   }
   if (!checkpoint_ && matched_index_ < log_.get_base_index() && is_responsive()) {
     restart_stream(applier_.get_checkpoint());
+    rebuild_start_offset_ = log_.get_tail().offset;
     group_.metrics.checkpoint_transfers.add();
     spdlog::info("{}: sending the checkpoint at index {} to replica {}, which is at index {}",
                  group_.name, checkpoint_->get_position().index, peer_index_, matched_index_);
@@ -123,14 +174,14 @@ void BackupSender::acknowledge_through(std::uint64_t number) {
   if (number > acknowledged_number_) {
     acknowledged_number_ = number;
     sent_number_ = std::max(sent_number_, number);
+    last_progress_time_ = group_.active_time;
     window_.release_through(number);
     reset_probe_timer();
   }
 }
 
 void BackupSender::reset_probe_timer() {
-  probe_timeout_ = std::max(2 * round_trip_time_, kMinProbeTimeout) +
-                   2 * group_.node.config.pacing.replication_interval;
+  probe_timeout_ = std::max(2 * round_trip_time_, kMinProbeTimeout);
   probe_time_ = group_.active_time + probe_timeout_;
 }
 
@@ -139,7 +190,7 @@ void BackupSender::retransmit_gaps(Bytes gaps) {
   while (const auto gap = consume_value<Gap>(gaps)) {
     Gap range{std::max(gap->previous, acknowledged_number_), std::min(gap->last, sent_number_)};
     while (range.previous < range.last && sent_bytes < kMaxRetransmitBytesPerAck) {
-      const SentDatagram sent = send_range(range);
+      const SentDatagram sent = send_range(range, repair_iterator_);
       if (sent.size == 0) {
         return;
       }
@@ -153,20 +204,33 @@ void BackupSender::retransmit_gaps(Bytes gaps) {
 
 void BackupSender::add_catch_up_credit(bool is_urgent) {
   const Duration elapsed = group_.active_time - std::exchange(last_poll_time_, group_.active_time);
-  const bool is_busy = std::exchange(has_new_entries_, false);
-  const Duration paced_time = std::min(elapsed, is_busy ? kMaxBusyCreditTime : kMaxIdleCreditTime);
+  const std::uint64_t end_offset = log_.get_tail().offset;
+  const auto live_credit =
+      static_cast<std::int64_t>(end_offset - std::exchange(credited_offset_, end_offset));
   const std::int64_t cpu_credit =
-      is_urgent ? kUrgentBytesPerPoll : paced_time / kCatchUpTimePerByte;
+      is_urgent ? kUrgentBytesPerPoll : std::min(elapsed, kMaxCreditTime) / kCatchUpTimePerByte;
   const std::int64_t bytes_per_round_trip =
       is_urgent ? kUrgentBytesPerRoundTrip : kCatchUpBytesPerRoundTrip;
   const std::int64_t link_credit = bytes_per_round_trip * elapsed / (round_trip_time_ + 1ns);
-  credit_bytes_ += std::min(cpu_credit, link_credit);
+  // Unused credit would allow a burst, and debt must not outlast the catch-up.
+  credit_bytes_ = is_catching_up() ? std::min<std::int64_t>(credit_bytes_, 0) : 0;
+  credit_bytes_ += live_credit + std::min(cpu_credit, link_credit);
 }
 
-void BackupSender::send_new_data() {
+bool BackupSender::send_new_data(Urgency urgency) {
   const std::uint64_t last_number = get_last_number();
-  while (sent_number_ < last_number && credit_bytes_ > 0 && !window_.is_full()) {
-    const SentDatagram sent = send_range({sent_number_, last_number});
+  const bool is_limited = is_catching_up();
+  const auto can_send = [&] {
+    return sent_number_ < last_number && !window_.is_full() && (!is_limited || credit_bytes_ > 0);
+  };
+  if (!can_send()) {
+    return true;
+  }
+  if (!group_.is_link_ready(peer_index_, urgency)) {
+    return false;
+  }
+  do {
+    const SentDatagram sent = send_range({sent_number_, last_number}, iterator_);
     if (sent.size == 0) {
       break;
     }
@@ -175,38 +239,48 @@ void BackupSender::send_new_data() {
     }
     window_.add_item(sent.last_number, sent.size);
     sent_number_ = sent.last_number;
-    credit_bytes_ -= static_cast<std::int64_t>(sent.size) + kDatagramCostBytes;
-  }
-  has_backlog_ = sent_number_ < last_number;
-  // Unused credit would allow a burst, and debt must not delay a backup that has caught up.
-  credit_bytes_ = has_backlog_ ? std::min<std::int64_t>(credit_bytes_, 0) : 0;
+    credit_bytes_ -= static_cast<std::int64_t>(sent.size);
+  } while (can_send());
+  return true;
 }
 
-void BackupSender::send_probe_if_due() {
+void BackupSender::announce_progress() {
+  // In fsync mode a backup commits after the leader's sync, or else after the other backup's.
+  const Heartbeat& last = last_heartbeat_;
+  const std::uint64_t durable_index = std::max(log_.get_quorum_index(), log_.get_commit_index());
+  const std::uint64_t requested_index = log_.get_requested_sync_index();
+  const bool has_news =
+      group_.is_fsync()
+          ? std::min(durable_index, sent_number_) > std::max(last.quorum_index, last.commit_index)
+          : requested_index > last.requested_sync_index ||
+                std::min(log_.get_group_synced_index(), requested_index) > last.group_synced_index;
+  if (has_news && !checkpoint_) {
+    send_heartbeat(sent_number_);
+  }
+}
+
+void BackupSender::send_heartbeat_if_due() {
   const Duration now = group_.active_time;
-  const bool has_timed_out = !window_.is_empty() && now >= probe_time_;
-  const bool is_heartbeat_due = now - last_send_time_ >= group_.config.heartbeat_interval;
-  // In fsync mode a backup commits only after it learns of the leader's sync.
-  const bool has_new_sync =
-      group_.config.durability == Durability::kFsync && !checkpoint_ &&
-      std::min(log_.get_quorum_index(), sent_number_) > announced_quorum_index_;
-  if (has_timed_out) {
+  if (!window_.is_empty() && now >= probe_time_) {
     probe_timeout_ = std::min(2 * probe_timeout_, group_.config.heartbeat_interval);
     probe_time_ = now + probe_timeout_;
     group_.metrics.probes.add();
-  } else if (!is_heartbeat_due && !has_new_sync) {
+  } else if (now < heartbeat_time_) {
     return;
   }
+  // Both senders use the same times, so that an idle leader wakes once for both.
+  const Duration interval = group_.config.heartbeat_interval;
+  heartbeat_time_ = now - now % interval + interval;
   if (checkpoint_) {
     send_chunk(sent_number_, {});
   } else {
-    send_prepare(std::max(sent_number_, log_.get_base_index()), 0, {});
+    send_heartbeat(std::max(sent_number_, log_.get_base_index()));
   }
 }
 
-BackupSender::SentDatagram BackupSender::send_range(Gap range) {
+BackupSender::SentDatagram BackupSender::send_range(Gap range, LogIterator& iterator) {
   if (!checkpoint_) {
-    return send_entries(range);
+    return send_entries(range, iterator);
   }
   const Bytes remainder = Bytes{checkpoint_->bytes}.subspan(range.previous * get_chunk_size());
   const Bytes chunk = remainder.first(std::min(remainder.size(), get_chunk_size()));
@@ -214,74 +288,74 @@ BackupSender::SentDatagram BackupSender::send_range(Gap range) {
   return {range.previous + 1, chunk.size()};
 }
 
-BackupSender::SentDatagram BackupSender::send_entries(Gap range) {
-  const std::size_t max_size = get_max_entry_size(group_.node.config);
-  std::uint64_t last_index = range.previous + 1;
-  Bytes entries = read_entry_bytes(last_index);  // A single entry is sent without a copy.
-  packed_entries_.clear();
-  while (!entries.empty() && last_index < range.last) {
-    const Bytes next_entry = read_entry_bytes(last_index + 1);
-    if (next_entry.empty()) {
-      return {};
-    }
-    if (entries.size() + next_entry.size() > max_size) {
-      break;
-    }
-    if (packed_entries_.empty()) {
-      append_bytes(packed_entries_, entries);
-    }
-    append_bytes(packed_entries_, next_entry);
-    entries = packed_entries_;
-    ++last_index;
-  }
-  if (!entries.empty()) {
-    send_prepare(range.previous, last_index - range.previous, entries);
-  }
-  return {last_index, entries.size()};
-}
-
-/// Returns no bytes if the entry is still being loaded, or if it cannot be sent and the backup gets
-/// a checkpoint instead.
-Bytes BackupSender::read_entry_bytes(std::uint64_t index) {
-  if (index <= log_.get_base_index() || !log_.prefetch_entry(index)) {
+BackupSender::SentDatagram BackupSender::send_entries(Gap range, LogIterator& iterator) {
+  if (range.previous < log_.get_base_index()) [[unlikely]] {
     return {};
   }
-  auto entry = log_.read_entry(index);
-  if (!entry) {
-    group_.metrics.corruptions.add();
-  } else if (entry->bytes.size() > get_max_entry_size(group_.node.config)) {
-    entry =
-        make_error("log entry {} has {} bytes and does not fit mtu {}; restore the previous mtu",
-                   index, entry->bytes.size(), group_.node.config.mtu);
-  } else {
-    return entry->bytes;
+  if (iterator.get_index() != range.previous) [[unlikely]] {
+    iterator.seek_to(range.previous);
   }
+  const Bytes available = iterator.read_entries();
+  const LogCursor& cursor = iterator.get_cursor();
+  const LogPosition previous = cursor.get_position();
+  const std::uint64_t start_offset = cursor.offset;
+  Bytes remainder =
+      available.first(std::min(available.size(), get_max_entry_size(group_.node.config)));
+  while (cursor.index < range.last) {
+    const auto entry = consume_entry(remainder);
+    if (!entry) {
+      break;
+    }
+    iterator.advance(*entry);
+  }
+  const Bytes entries = available.first(cursor.offset - start_offset);
+  if (entries.empty()) [[unlikely]] {
+    if (auto error = iterator.take_error()) {
+      group_.metrics.corruptions.add();
+      on_unusable_entry(range.previous + 1, std::move(*error));
+    } else if (!available.empty()) {
+      on_unusable_entry(range.previous + 1,
+                        {fmt::format("log entry {} does not fit mtu {}; restore the previous mtu",
+                                     range.previous + 1, group_.node.config.mtu)});
+    }
+    return {};
+  }
+  const bool is_durable = log_.get_quorum_index() >= cursor.index;
+  if (previous.view == view_start_.view) [[likely]] {
+    group_.send_message(peer_index_, Append{is_durable, previous.index}, entries);
+  } else {
+    const Prepare prepare{
+        .is_leader_durable = is_durable, .view = view_start_.view, .previous = previous};
+    group_.send_message(peer_index_, prepare, entries);
+  }
+  return {cursor.index, entries.size()};
+}
+
+/// The backup gets a checkpoint instead of a committed entry.
+void BackupSender::on_unusable_entry(std::uint64_t index, Error error) {
   if (index <= log_.get_commit_index()) {
     applier_.replace_log_prefix(index);
   } else {
-    group_.check_result(entry);
+    group_.failure = std::move(error);
   }
-  return {};
 }
 
-void BackupSender::send_prepare(std::uint64_t previous_index, std::uint32_t entry_count,
-                                Bytes entries) {
-  announced_quorum_index_ = log_.get_quorum_index();
-  last_send_time_ = group_.active_time;
-  const Prepare prepare{.entry_count = entry_count,
-                        .view = view_,
-                        .send_time = last_send_time_,
-                        .previous = log_.get_position(previous_index),
-                        .commit_index = log_.get_commit_index(),
-                        .quorum_index = announced_quorum_index_};
-  group_.send_message(peer_index_, prepare, entries);
+void BackupSender::send_heartbeat(std::uint64_t last_sent_index) {
+  last_heartbeat_ = {.view = view_start_.view,
+                     .history_id = view_start_.history_id,
+                     .send_time = group_.get_log_time(),
+                     .last_sent = log_.get_position(last_sent_index),
+                     .commit_index = log_.get_commit_index(),
+                     .quorum_index = log_.get_quorum_index(),
+                     .requested_sync_index = log_.get_requested_sync_index(),
+                     .group_synced_index = log_.get_group_synced_index()};
+  group_.send_message(peer_index_, last_heartbeat_);
 }
 
 void BackupSender::send_chunk(std::uint64_t previous_number, Bytes chunk) {
-  last_send_time_ = group_.active_time;
   const Chunk header{.previous_number = static_cast<std::uint32_t>(previous_number),
-                     .view = view_,
-                     .send_time = last_send_time_,
+                     .view = view_start_.view,
+                     .send_time = group_.get_log_time(),
                      .checkpoint = checkpoint_->get_position(),
                      .checkpoint_size = checkpoint_->bytes.size()};
   group_.send_message(peer_index_, header, chunk);

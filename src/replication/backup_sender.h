@@ -7,26 +7,38 @@
 
 namespace kestrel::replication {
 
-/// The leader's flow-controlled, paced stream to one backup. It carries log entries, or the chunks
-/// of a checkpoint while the backup needs trimmed entries. A "number" is an index or chunk number.
+/// The leader's flow-controlled stream to one backup. It carries log entries, or the chunks of a
+/// checkpoint while the backup needs trimmed entries. A "number" is an index or chunk number.
 class BackupSender {
  public:
-  BackupSender(GroupContext& group, ReplicatedLog& log, Applier& applier, std::uint64_t view,
+  BackupSender(GroupContext& group, ReplicatedLog& log, Applier& applier, LogPosition view_start,
                std::uint8_t peer_index);
 
-  /// Retransmits `gaps` at once.
-  void on_ack(const Ack& ack, Bytes gaps);
-  /// Sends what the window and the pacing allow. Pacing protects the latency of commits, so
-  /// its limit is higher if `is_urgent`, which means that they may be waiting for this backup.
+  /// Retransmits `gaps` at once. Returns false if the ack is stale or from another history.
+  [[nodiscard]] bool on_ack(const Ack& ack, Bytes gaps);
+  /// The backup's process has stopped or crashed.
+  void on_peer_stopped() { stop_time_ = group_.get_log_time(); }
+  /// Sends what the window allows. Returns false if the link is not ready for it.
+  [[nodiscard]] bool send_new_data(Urgency urgency);
+  /// Tells the backup at once of a sync or a commit that it waits for.
+  void announce_progress();
+  /// Runs the timers. A backup that lags is sent data at a limited rate, which protects the latency
+  /// of commits, so the limit is higher if `is_urgent`: they may be waiting for this backup.
   void poll(bool is_urgent);
-  void on_entry_appended(std::size_t size);
 
-  /// Returns whether the last poll left data unsent.
-  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
+  /// Returns when poll is next needed, in active time.
+  [[nodiscard]] Duration get_deadline() const;
+  [[nodiscard]] const Ack& get_last_ack() const { return last_ack_; }
+  [[nodiscard]] Readiness get_readiness() const {
+    return last_ack_.echoed_send_time > stop_time_ ? last_ack_.readiness : Readiness{};
+  }
   [[nodiscard]] std::uint64_t get_quorum_index() const { return peer_quorum_index_; }
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
-  /// Returns the index after which the backup needs the log, or UINT64_MAX if it is silent.
-  [[nodiscard]] std::uint64_t get_needed_index() const;
+  /// Returns for how long the backup has been silent, or has lacked a committed entry.
+  [[nodiscard]] Duration get_lag_time() const {
+    return group_.active_time - std::min(last_ack_time_, lag_start_time_);
+  }
+  [[nodiscard]] LogDemand get_demand() const;
 
  private:
   struct SentDatagram {
@@ -35,52 +47,58 @@ class BackupSender {
   };
 
   [[nodiscard]] bool is_responsive() const;
+  [[nodiscard]] bool is_catching_up() const;
   [[nodiscard]] std::size_t get_chunk_size() const;
   [[nodiscard]] std::uint64_t get_last_number() const;
+  [[nodiscard]] bool check_history(HistoryPosition matched);
   void restart_stream(std::shared_ptr<const CheckpointImage> checkpoint);
   void select_stream();
   void acknowledge_through(std::uint64_t number);
   void reset_probe_timer();
   void retransmit_gaps(Bytes gaps);
   void add_catch_up_credit(bool is_urgent);
-  void send_new_data();
-  void send_probe_if_due();
+  void send_heartbeat_if_due();
 
-  /// Sends one datagram with as much of `range` as fits.
-  SentDatagram send_range(Gap range);
-  SentDatagram send_entries(Gap range);
-  [[nodiscard]] Bytes read_entry_bytes(std::uint64_t index);
-  void send_prepare(std::uint64_t previous_index, std::uint32_t entry_count, Bytes entries);
+  /// Sends one datagram with as much of `range` as fits. `iterator` is then after it.
+  SentDatagram send_range(Gap range, LogIterator& iterator);
+  SentDatagram send_entries(Gap range, LogIterator& iterator);
+  void on_unusable_entry(std::uint64_t index, Error error);
+  void send_heartbeat(std::uint64_t last_sent_index);
   void send_chunk(std::uint64_t previous_number, Bytes chunk);
 
   GroupContext& group_;
   ReplicatedLog& log_;
   Applier& applier_;
-  std::uint64_t view_;
+  LogPosition view_start_;
   std::uint8_t peer_index_;
 
-  std::uint64_t peer_nonce_ = 0;  // 0 until the first ack.
+  Ack last_ack_;  // Its nonce is 0 until the first.
   std::uint64_t matched_index_ = 0;
   std::uint64_t peer_quorum_index_ = 0;
-  std::uint64_t announced_quorum_index_ = 0;
+  Heartbeat last_heartbeat_;
 
   std::shared_ptr<const CheckpointImage> checkpoint_;  // Set during a transfer.
+  bool is_rebuilding_ = false;  // From a transfer's first ack until the backup has caught up.
+  std::uint64_t rebuild_start_offset_ = 0;
   std::uint64_t sent_number_;
   std::uint64_t acknowledged_number_ = 0;
+  LogIterator iterator_;
+  LogIterator repair_iterator_;
   SendWindow window_{kWindowBytes};
   std::int64_t credit_bytes_ = 0;
-  bool has_new_entries_ = false;
-  bool has_backlog_ = false;
-  ByteBuffer packed_entries_;
+  std::uint64_t credited_offset_;
 
   Duration round_trip_time_ = 1ms;
   Duration probe_timeout_{};
   Duration probe_time_{};  // When to probe if the window is still not empty.
+  Duration heartbeat_time_{};
   Duration last_ack_time_{};
-  Duration newest_echoed_time_{};
-  Duration last_send_time_{};
+  Duration last_progress_time_{};
   Duration last_poll_time_;
-  Duration last_probe_repair_time_{};
+  LogTime last_probe_repair_time_;
+  LogTime stop_time_;
+  std::uint64_t lag_index_;  // Committed at `lag_start_time_`, and not acknowledged yet.
+  Duration lag_start_time_{};
 };
 
 }  // namespace kestrel::replication

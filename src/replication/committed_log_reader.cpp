@@ -1,39 +1,122 @@
 #include "replication/committed_log_reader.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace kestrel {
 
+using replication::LogScanner;
+
 Result<CommittedLogReader> CommittedLogReader::open(DiskReader& disk) {
-  auto journal = JournalReader::open(disk, kLogJournalName);
-  KESTREL_RETURN_IF_ERROR(journal);
-  return CommittedLogReader{std::move(*journal)};
+  CommittedLogReader reader{disk};
+  KESTREL_RETURN_IF_ERROR(reader.restart_scan());
+  reader.scanner_.reset();  // The first read starts at the segment that seek_to_index selects.
+  return reader;
 }
 
 Result<std::optional<LogEntry>> CommittedLogReader::read_next_entry() {
-  if (next_index_ > commit_index_) {
-    KESTREL_RETURN_IF_ERROR(refresh_commit_index());
+  if (!scanner_ || cursor_.index >= next_index_) {
+    KESTREL_RETURN_IF_ERROR(restart_scan());
+    if (scanner_ && cursor_.index >= next_index_) {
+      return make_error("log entry {} was trimmed: the log starts at index {}", next_index_,
+                        cursor_.index + 1);
+    }
   }
-  if (next_index_ < journal_->get_first_index()) {
-    return make_error("log entry {} was trimmed: the journal starts at index {}", next_index_,
-                      journal_->get_first_index());
+  while (scanner_) {
+    if (cursor_.index >= commit_index_) {
+      if (const Result<> result = read_ahead(); !result) {
+        // The segment may have been trimmed or replaced meanwhile.
+        KESTREL_RETURN_IF_ERROR(restart_scan());
+        if (!scanner_ || cursor_.index >= next_index_) {
+          return read_next_entry();
+        }
+        return tl::unexpected{result.error()};
+      }
+      if (cursor_.index >= commit_index_) {
+        break;
+      }
+    }
+    Bytes entries = Bytes{entries_}.subspan(consumed_size_);
+    const StoredEntry entry = *consume_entry(entries);
+    consumed_size_ += entry.bytes.size();
+    cursor_.advance(entry);
+    if (cursor_.index == next_index_) {
+      ++next_index_;
+      return decode_entry(cursor_, entry);
+    }
   }
-  if (next_index_ > commit_index_) {
-    return std::nullopt;
-  }
-  const auto entry = journal_->read(next_index_).and_then(decode_entry);
-  if (!entry) {
-    commit_index_ = 0;  // The files may have been replaced, so the next call refreshes.
-    return tl::unexpected{entry.error()};
-  }
-  ++next_index_;
-  return *entry;
+  return std::nullopt;
 }
 
-Result<> CommittedLogReader::refresh_commit_index() {
-  KESTREL_RETURN_IF_ERROR(journal_->refresh());
-  // The read fails if the journal is empty or the replica has just truncated its last entry.
-  const auto last_entry = journal_->read(journal_->get_last_index()).and_then(decode_entry);
-  commit_index_ = last_entry ? last_entry->header.commit_index : 0;
+/// Reads until the commit index advances, or else returns to the cursor: a new leader may replace
+/// the entries that are not committed.
+Result<> CommittedLogReader::read_ahead() {
+  entries_.erase(entries_.begin(), entries_.begin() + std::exchange(consumed_size_, 0));
+  while (cursor_.index >= commit_index_) {
+    const auto block = scanner_->read_block();
+    KESTREL_RETURN_IF_ERROR(block);
+    if (scanner_->get_corruption()) {
+      return tl::unexpected{*scanner_->get_corruption()};
+    }
+    if (block->empty()) {
+      entries_.clear();
+      return scanner_->rewind(cursor_);
+    }
+    append_bytes(entries_, *block);
+    const LogCursor& end = scanner_->get_cursor();
+    commit_index_ = std::min(end.context.commit_index, end.index);
+  }
   return {};
+}
+
+Result<> CommittedLogReader::restart_scan() {
+  // Opening fails if the replica has just removed a listed segment, so it is repeated once.
+  const auto open_scanner = [this](std::uint64_t index) {
+    auto scanner = LogScanner::open(*disk_, index);
+    return scanner ? std::move(scanner) : LogScanner::open(*disk_, index);
+  };
+  scanner_.reset();
+  const auto first = open_scanner(0);
+  KESTREL_RETURN_IF_ERROR(first);
+  first_index_ = *first ? (*first)->get_cursor().index + 1 : 1;
+  auto scanner = open_scanner(next_index_ - 1);
+  KESTREL_RETURN_IF_ERROR(scanner);
+  scanner_ = std::move(*scanner);
+  cursor_ = scanner_ ? scanner_->get_cursor() : LogCursor{};
+  entries_.clear();
+  consumed_size_ = 0;
+  commit_index_ = 0;
+  return {};
+}
+
+Result<std::optional<LogSummary>> summarize_log(DiskReader& disk, bool should_verify) {
+  auto scanner = LogScanner::open(disk, 0);
+  KESTREL_RETURN_IF_ERROR(scanner);
+  const auto first_indexes = replication::kSegmentNames.list_numbers(disk);
+  KESTREL_RETURN_IF_ERROR(first_indexes);
+  const LogCursor start = *scanner ? (*scanner)->get_cursor() : LogCursor{};
+  if (!first_indexes->empty() &&
+      (!*scanner || (should_verify && first_indexes->front() <= start.index))) {
+    return make_error("{} has a corrupt header",
+                      replication::kSegmentNames.format_name(first_indexes->front()));
+  }
+  if (*scanner && !should_verify) {
+    scanner = LogScanner::open(disk, UINT64_MAX);
+    KESTREL_RETURN_IF_ERROR(scanner);
+  }
+  if (!*scanner) {
+    return std::nullopt;
+  }
+  for (bool has_entries = true; has_entries;) {
+    const auto block = (*scanner)->read_block();
+    KESTREL_RETURN_IF_ERROR(block);
+    has_entries = !block->empty();
+  }
+  if (should_verify) {
+    KESTREL_RETURN_IF_ERROR((*scanner)->check_end());
+  }
+  const LogCursor& end = (*scanner)->get_cursor();
+  return LogSummary{start.index + 1, end.index, end.offset - start.offset};
 }
 
 }  // namespace kestrel

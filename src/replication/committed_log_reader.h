@@ -1,18 +1,14 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 
-#include "replication/log_entry.h"
-#include "storage/journal_reader.h"
+#include "replication/log_segment.h"
 
 namespace kestrel {
 
 /// Tails the committed entries in one replica's data directory, while the replica may be running.
-/// An entry becomes visible once a later one records its commit: within a heartbeat interval.
-///
-///   Bytes commands = entry.get_commands();
-///   while (const auto command = consume_command(commands)) { ... entry.header.time ... }
+/// An entry becomes visible once a later one records its commit, and both are written to a file:
+/// within about 30 ms.
 class CommittedLogReader {
  public:
   /// Starts at index 1. `disk` must outlive the reader.
@@ -25,18 +21,35 @@ class CommittedLogReader {
   [[nodiscard]] std::uint64_t get_next_index() const { return next_index_; }
   /// Indexes are equal on all replicas of a group, so one reader can continue where another failed.
   void seek_to_index(std::uint64_t index) { next_index_ = index; }
-  /// Returns the lowest index that the journal held when it was last read.
-  [[nodiscard]] std::uint64_t get_first_index() const { return journal_->get_first_index(); }
+  /// Returns the lowest index that the log held when its files were last listed.
+  [[nodiscard]] std::uint64_t get_first_index() const { return first_index_; }
 
  private:
-  explicit CommittedLogReader(std::unique_ptr<JournalReader> journal)
-      : journal_{std::move(journal)} {}
+  explicit CommittedLogReader(DiskReader& disk) : disk_{&disk} {}
 
-  [[nodiscard]] Result<> refresh_commit_index();
+  [[nodiscard]] Result<> read_ahead();
+  [[nodiscard]] Result<> restart_scan();
 
-  std::unique_ptr<JournalReader> journal_;
+  DiskReader* disk_;
+  std::optional<replication::LogScanner> scanner_;
+  std::uint64_t first_index_ = 1;
   std::uint64_t next_index_ = 1;
+  /// Verified entries that the scanner has passed. Those through `commit_index_` can be returned.
+  ByteBuffer entries_;
+  std::size_t consumed_size_ = 0;
+  LogCursor cursor_;  // After the consumed entries.
   std::uint64_t commit_index_ = 0;
 };
+
+/// The valid entries in a data directory, whether or not they are committed.
+struct LogSummary {
+  std::uint64_t first_index = 1;
+  std::uint64_t last_index = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+/// Returns std::nullopt if `disk` holds no log. With `should_verify` it reads every entry, and
+/// fails if one is corrupt.
+[[nodiscard]] Result<std::optional<LogSummary>> summarize_log(DiskReader& disk, bool should_verify);
 
 }  // namespace kestrel

@@ -1,6 +1,7 @@
 #include "replication/durable_state.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "storage/checksummed_file.h"
 
@@ -8,136 +9,174 @@ namespace kestrel::replication {
 namespace {
 
 constexpr const char* kFileName = "replica.state";
+constexpr Duration kRetryInterval = 100ms;
 
 }  // namespace
 
-Result<> DurableState::open(LogPosition last_position, bool is_log_corrupt) {
-  const auto file = read_file();
-  KESTREL_RETURN_IF_ERROR(file);
-  const auto marker = read_marker();
-  integrity_ = assess_integrity(*file, marker, last_position, is_log_corrupt);
-
-  record_ = file->value_or(Record{.journal_id = group_.node.nonce,
-                                  .node_id = group_.node.node_id,
-                                  .generation = group_.node.genesis.generation});
-  record_.position = {};
-  record_.view = std::max(record_.view, last_position.view);
-  if (marker) {
-    record_.view = std::max(record_.view, marker->view);
-    record_.voter_view = std::max(record_.voter_view, marker->voter_view);
-  }
-  marker_.position = last_position;
-  store_state();
-  return wait_for_write();
-}
-
-Result<std::optional<DurableState::Record>> DurableState::read_file() {
-  const auto file = read_checksummed_file(disk_, kFileName, kReplicationFormatVersion);
+Result<> DurableState::load_file() {
+  const auto file = read_checksummed_file(disk_, kFileName, {1, kReplicationFormatVersion});
   KESTREL_RETURN_IF_ERROR(file);
   if (file->status == FileStatus::kCorrupt) {
     group_.metrics.corruptions.add();
   }
-  Bytes payload = file->payload;
-  const auto record = consume_value<Record>(payload);
+  loaded_file_ = decode_record(file->payload);
+  if (!loaded_file_) {
+    return {};
+  }
+  const Record& record = *loaded_file_;
   const std::uint8_t generation = group_.node.genesis.generation;
-  if (record && (record->node_id != group_.node.node_id || record->generation != generation)) {
+  if (record.node_id != group_.node.node_id || record.generation != generation) {
     return make_error("the data directory belongs to {} in generation {}, not {} in generation {}",
-                      format_node_name(record->node_id), record->generation, group_.name,
-                      generation);
+                      format_node_name(record.node_id), record.generation, group_.name, generation);
   }
-  if (record && record->has_diverged) {
+  KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(record.genesis_id));
+  if (record.has_diverged) {
     return make_error(
-        "the stored state differs from both peers'; move the data directory away and restart");
+        "the stored state has diverged, as an earlier process logged; move the data directory "
+        "away and restart");
   }
+  return {};
+}
+
+std::optional<DurableState::Record> DurableState::decode_record(Bytes bytes) const {
+  if (bytes.size() != sizeof(Record) && bytes.size() != offsetof(Record, genesis_id)) {
+    return std::nullopt;
+  }
+  Record record{.genesis_id = group_.genesis_id};  // Format 1 is taken to be this cluster's.
+  std::memcpy(static_cast<void*>(&record), bytes.data(), bytes.size());
   return record;
 }
 
 std::optional<DurableState::Record> DurableState::read_marker() const {
-  const ByteBuffer buffer = disk_.read_marker();
-  Bytes bytes = buffer;
-  const auto marker = consume_value<Record>(bytes);
-  const bool is_applicable = marker && marker->version == kReplicationFormatVersion &&
+  const auto marker = decode_record(marker_.read_record());
+  const bool is_applicable = marker && marker->genesis_id == group_.genesis_id &&
                              marker->generation == group_.node.genesis.generation;
   return is_applicable ? marker : std::nullopt;
 }
 
-Integrity DurableState::assess_integrity(const std::optional<Record>& file,
-                                         const std::optional<Record>& marker,
-                                         LogPosition last_position, bool is_log_corrupt) {
-  const Record expected = marker.value_or(file.value_or(Record{}));
+void DurableState::assess_log(LogPosition last_position, std::optional<LogPosition> marked_position,
+                              bool is_log_corrupt) {
+  const auto marker = read_marker();
+  Record expected = marker.value_or(loaded_file_.value_or(Record{}));
+  if (marker && marked_position) {
+    expected.last_view = marked_position->view;
+    expected.last_index = marked_position->index;
+  } else if (!marker && expected.integrity == Integrity::kSynced && expected.last_index > 0) {
+    expected.integrity = Integrity::kClosed;  // Format 1 shows a clean stop by its position.
+  }
+  integrity_ = assess_integrity(expected, last_position, is_log_corrupt);
+
+  const Record file = loaded_file_.value_or(Record{.log_id = group_.node.nonce});
+  record_ = {.log_id = file.log_id,
+             .view = std::max({file.view, expected.view, last_position.view}),
+             .voter_view = std::max(file.voter_view, expected.voter_view),
+             .node_id = group_.node.node_id,
+             .generation = group_.node.genesis.generation,
+             .genesis_id = group_.genesis_id};
+  write_marker();
+}
+
+Integrity DurableState::assess_integrity(const Record& expected, LogPosition last_position,
+                                         bool is_log_corrupt) const {
   if (expected.integrity == Integrity::kEmpty) {
     return Integrity::kEmpty;
   }
+  const auto& file = loaded_file_;
   const bool is_complete = file && !is_log_corrupt && file->integrity != Integrity::kDamaged &&
-                           file->journal_id == expected.journal_id && file->view >= expected.view &&
-                           last_position >= expected.position;
+                           file->log_id == expected.log_id && file->view >= expected.view &&
+                           last_position >= LogPosition{expected.last_view, expected.last_index};
   return is_complete ? expected.integrity : Integrity::kDamaged;
 }
 
+Result<> DurableState::replace_file() {
+  update_record();
+  KESTREL_RETURN_IF_ERROR(
+      replace_checksummed_file(disk_, kFileName, kReplicationFormatVersion, to_bytes(record_)));
+  auto file = disk_.open_writable_file(kFileName);
+  KESTREL_RETURN_IF_ERROR(file);
+  file_ = std::move(*file);
+  write_marker();
+  return file_->sync();  // The first sync of an open file also syncs its directory.
+}
+
 void DurableState::poll() {
-  if (!write_operation_ || !disk_.is_complete(*write_operation_)) {
+  if (!write_result_ || !disk_.is_complete(write_operation_)) {
     return;
   }
-  write_operation_.reset();
-  const LogPosition position = marker_.position;
-  marker_ = record_;
-  marker_.integrity = integrity_;
-  mark_position(position);
+  if (write_result_->has_value()) {
+    write_result_ = nullptr;
+    write_error_.reset();
+    write_marker();
+    return;
+  }
+  write_error_ = write_result_->error();
+  if (group_.active_time >= retry_time_) {
+    retry_time_ = group_.active_time + kRetryInterval;
+    start_write();
+  }
 }
 
 void DurableState::enter_view(std::uint64_t view) {
   KESTREL_ASSERT(view > record_.view, "view {} <= current view {}", view, record_.view);
   record_.view = view;
-  store_state();
+  update_record();
+  start_write();
 }
 
 void DurableState::become_voter() {
   integrity_ = Integrity::kIntact;
-  store_state();
-}
-
-void DurableState::mark_position(LogPosition position) {
-  marker_.position = position;
-  disk_.write_marker(to_bytes(marker_));
+  update_record();
+  start_write();
 }
 
 Result<> DurableState::record_clean_stop(LogPosition last_position) {
   if (!is_voter()) {
     return {};  // A clean stop does not restore what was lost before it.
   }
-  record_.integrity = Integrity::kSynced;
-  record_.position = last_position;
-  write_file();
-  return wait_for_write();
+  record_.integrity = Integrity::kClosed;
+  record_.last_view = last_position.view;
+  record_.last_index = last_position.index;
+  return write_and_wait();
 }
 
 Result<> DurableState::record_divergence() {
   record_.has_diverged = true;
-  write_file();
-  return wait_for_write();
+  return write_and_wait();
 }
 
-void DurableState::store_state() {
+void DurableState::update_record() {
   record_.integrity = integrity_;
   if (is_voter()) {
-    const bool is_fsync = group_.config.durability == Durability::kFsync;
+    const bool is_fsync = group_.is_fsync();
     record_.integrity = is_fsync ? Integrity::kSynced : Integrity::kUnsynced;
     record_.voter_view = record_.view;
   }
-  write_file();
 }
 
-void DurableState::write_file() {
-  ByteBuffer payload;
-  append_value(payload, record_);
-  write_operation_ = write_checksummed_file(disk_, kFileName, kReplicationFormatVersion,
-                                            std::move(payload), DiskQueue::kUrgent);
+void DurableState::write_marker() {
+  Record record = record_;
+  record.integrity = integrity_;
+  marker_.write_record(to_bytes(record));
 }
 
-Result<> DurableState::wait_for_write() {
-  KESTREL_RETURN_IF_ERROR(disk_.wait_for(*write_operation_));
+/// Overwrites the file, which is within one sector. Elections wait for this, and unlike a rename it
+/// does not wait for the file system's journal.
+void DurableState::start_write() {
+  write_result_ = std::make_shared<Result<>>();
+  const auto write_file = [file = file_, record = record_, result = write_result_] {
+    const ByteBuffer content = encode_checksummed_file(kReplicationFormatVersion, to_bytes(record));
+    *result = file->write(0, content).and_then([&] { return file->sync(); });
+  };
+  write_operation_ = disk_.run_task(write_file, DiskQueue::kUrgent);
+  disk_.wake_queue(DiskQueue::kUrgent);
+}
+
+Result<> DurableState::write_and_wait() {
+  start_write();
+  KESTREL_RETURN_IF_ERROR(disk_.wait_for(write_operation_));
+  Result<> result = *write_result_;
   poll();
-  return {};
+  return result;
 }
 
 }  // namespace kestrel::replication

@@ -1,24 +1,37 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 
 #include "core/flag.h"
 #include "replication/group_context.h"
+#include "replication/marker.h"
 #include "replication/messages.h"
-#include "storage/disk.h"
 
 namespace kestrel::replication {
 
-/// A replica's view and integrity. They are kept in a synced file and in the tmpfs marker, and a
-/// restart compares the two with the journal to find out what was lost.
+/// A replica's identity, view and integrity. They are kept in a synced file and in the marker, and
+/// a restart compares the two with the log to find out what was lost.
 class DurableState {
  public:
-  DurableState(GroupContext& group, Disk& disk) : group_{group}, disk_{disk} {}
+  DurableState(GroupContext& group, Disk& disk, Marker& marker)
+      : group_{group}, disk_{disk}, marker_{marker} {}
 
-  /// Determines the integrity of a log that ends at `last_position`, and stores it. Blocks.
-  [[nodiscard]] Result<> open(LogPosition last_position, bool is_log_corrupt);
-  /// Collects a completed write.
+  /// Reads the file, and fails if it belongs to another replica or cluster. Blocks.
+  [[nodiscard]] Result<> load_file();
+  /// Returns whether the file is of the current format, which completes an upgrade.
+  [[nodiscard]] bool is_upgraded() const {
+    return loaded_file_ && loaded_file_->version == kReplicationFormatVersion;
+  }
+  /// Determines the integrity of a log that ends at `last_position`, and should end at
+  /// `marked_position` or later.
+  void assess_log(LogPosition last_position, std::optional<LogPosition> marked_position,
+                  bool is_log_corrupt);
+  /// Stores the result. Precedes the calls below. Blocks.
+  [[nodiscard]] Result<> replace_file();
+
+  /// Collects a completed write, and repeats a failed one.
   void poll();
 
   [[nodiscard]] std::uint64_t get_view() const { return record_.view; }
@@ -26,13 +39,12 @@ class DurableState {
   [[nodiscard]] Integrity get_integrity() const { return integrity_; }
   [[nodiscard]] bool is_voter() const { return integrity_ == Integrity::kIntact; }
   /// Returns whether the values above are on disk.
-  [[nodiscard]] bool is_synced() const { return !write_operation_; }
+  [[nodiscard]] bool is_synced() const { return !write_result_; }
+  /// The failure of the last write, until one succeeds.
+  [[nodiscard]] const std::optional<Error>& get_write_error() const { return write_error_; }
 
   void enter_view(std::uint64_t view);
   void become_voter();
-  /// Sets the position that the log must reach after a restart. Call it after an append and before
-  /// a truncation.
-  void mark_position(LogPosition position);
 
   /// Records that the log is synced through `last_position` and will not change. Blocks.
   [[nodiscard]] Result<> record_clean_stop(LogPosition last_position);
@@ -40,34 +52,41 @@ class DurableState {
   [[nodiscard]] Result<> record_divergence();
 
  private:
-  /// The content of both the file and the marker.
+  /// The content of both the file and the marker. Format 1 ends before `genesis_id`.
   struct Record {
-    std::uint64_t journal_id = 0;
+    std::uint64_t log_id = 0;
     std::uint64_t view = 0;
     std::uint64_t voter_view = 0;
-    LogPosition position;  // The log ends here or later.
+    std::uint64_t last_view = 0;  // With `last_index`: the log ends here or later.
+    std::uint64_t last_index = 0;
     NodeId node_id;
     std::uint8_t generation = 0;
     Integrity integrity = Integrity::kEmpty;  // In the file: the value if the marker is lost.
     Flag has_diverged = false;
     std::uint8_t version = kReplicationFormatVersion;
+    std::uint64_t genesis_id = 0;
   };
 
-  [[nodiscard]] Result<std::optional<Record>> read_file();
+  [[nodiscard]] std::optional<Record> decode_record(Bytes bytes) const;
   [[nodiscard]] std::optional<Record> read_marker() const;
-  [[nodiscard]] static Integrity assess_integrity(const std::optional<Record>& file,
-                                                  const std::optional<Record>& marker,
-                                                  LogPosition last_position, bool is_log_corrupt);
-  void store_state();
-  void write_file();
-  [[nodiscard]] Result<> wait_for_write();
+  [[nodiscard]] Integrity assess_integrity(const Record& expected, LogPosition last_position,
+                                           bool is_log_corrupt) const;
+  void update_record();
+  void write_marker();
+  void start_write();
+  [[nodiscard]] Result<> write_and_wait();
 
   GroupContext& group_;
   Disk& disk_;
+  Marker& marker_;
+  std::optional<Record> loaded_file_;
   Record record_;
-  Record marker_;
   Integrity integrity_ = Integrity::kEmpty;
-  std::optional<DiskOperation> write_operation_;
+  FilePointer file_;
+  DiskOperation write_operation_;
+  std::shared_ptr<Result<>> write_result_;  // Set until a write has succeeded.
+  std::optional<Error> write_error_;
+  Duration retry_time_{};
 };
 
 }  // namespace kestrel::replication

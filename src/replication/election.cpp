@@ -7,8 +7,6 @@
 namespace kestrel::replication {
 namespace {
 
-/// A leader or candidate waits longer than its backups: its resignation always costs an election.
-constexpr int kOwnerTimeoutFactor = 4;
 /// Processes that are starting stall, and a new group has no traffic that a failover would help.
 constexpr int kNewGroupTimeoutFactor = 20;
 
@@ -21,6 +19,9 @@ bool is_owner_role(ReplicaRole role) {
 void Election::on_status(std::uint8_t peer_index, const Status& status) {
   Peer& peer = peers_[peer_index];
   peer.nonce = status.nonce;
+  if (!check_peer_history(peer_index, status)) {
+    return;
+  }
   adopt_view(status.view);
   if (status.echoed_nonce == group_.node.nonce) {
     peer.status = status;
@@ -41,6 +42,40 @@ void Election::on_status(std::uint8_t peer_index, const Status& status) {
   }
 }
 
+/// A peer with another history can neither vote nor lead. Of two that differ, only the one with the
+/// higher commit index notices, and it cannot tell which is wrong without the third.
+bool Election::check_peer_history(std::uint8_t peer_index, const Status& status) {
+  Peer& peer = peers_[peer_index];
+  const bool was_foreign = std::exchange(peer.is_foreign, log_.contradicts(status.commit_position));
+  if (!peer.is_foreign) {
+    return true;
+  }
+  peer.status.reset();
+  peer.reply_expiry_time = {};
+  if (!was_foreign) {
+    spdlog::error("{}: replica {} has another history at the committed index {}", group_.name,
+                  peer_index, status.commit_position.index);
+  }
+  if (peers_[group_.peer_indexes[0]].is_foreign && peers_[group_.peer_indexes[1]].is_foreign) {
+    group_.record_divergence("the committed log differs from both peers'");
+  }
+  return false;
+}
+
+bool Election::on_peer_crashed(std::uint8_t peer_index, std::uint64_t nonce) {
+  Peer& peer = peers_[peer_index];
+  if (peer.nonce != nonce) {
+    return false;
+  }
+  peer.reply_expiry_time = {};
+  if (role_ == ReplicaRole::kBackup && peer_index == get_view_owner(state_.get_view())) {
+    spdlog::warn("{}: the leader of view {} has crashed", group_.name, state_.get_view());
+    set_role(ReplicaRole::kLeaderless);
+    crash_hint_expiry_time_ = group_.active_time + timeout_.get_duration();
+  }
+  return true;
+}
+
 bool Election::on_leader_message(std::uint8_t peer_index, std::uint64_t view) {
   if (view < state_.get_view() && group_.active_time >= next_status_time_) {
     broadcast_status();  // Deposes the sender.
@@ -49,7 +84,10 @@ bool Election::on_leader_message(std::uint8_t peer_index, std::uint64_t view) {
     return false;
   }
   adopt_view(view);
-  set_role(ReplicaRole::kBackup);
+  if (group_.active_time >= crash_hint_expiry_time_) {
+    set_role(ReplicaRole::kBackup);
+    has_timed_out_ = false;
+  }
   return true;
 }
 
@@ -89,6 +127,11 @@ void Election::poll() {
   }
 }
 
+bool Election::is_steady() const {
+  return state_.is_voter() && (role_ == ReplicaRole::kLeader || role_ == ReplicaRole::kBackup) &&
+         group_.active_time - contact_time_ < group_.get_max_poll_interval();
+}
+
 void Election::resign_view(const char* reason) {
   spdlog::warn("{}: resigning view {}: {}", group_.name, state_.get_view(), reason);
   group_.metrics.resignations.add();
@@ -108,7 +151,8 @@ Status Election::make_status() const {
           .view = state_.get_view(),
           .nonce = group_.node.nonce,
           .voter_view = state_.get_voter_view(),
-          .last_position = log_.get_last_position()};
+          .last_position = log_.get_last_position(),
+          .commit_position = log_.get_position(log_.get_commit_index())};
 }
 
 void Election::send_status(std::uint8_t peer_index, bool is_request) {
@@ -135,12 +179,14 @@ void Election::set_role(ReplicaRole role) {
 }
 
 void Election::enter_view(std::uint64_t view, ReplicaRole role) {
-  if (state_.get_view() != 0) {
+  // A handover, a stop or a crash is no sign that the timeout is too short.
+  if (std::exchange(has_timed_out_, false)) {
     timeout_.on_view_change(group_.active_time);
   }
   state_.enter_view(view);
   was_synced_ = false;
-  recovery_index_.reset();
+  recovery_position_.reset();
+  crash_hint_expiry_time_ = {};
   set_role(role);
   group_.metrics.view_changes.add();
 }
@@ -164,6 +210,7 @@ void Election::check_timeout() {
   if (role_ == ReplicaRole::kLeaderless || silence < factor * timeout_.get_duration()) {
     return;
   }
+  has_timed_out_ = true;
   if (is_owner_role(role_)) {
     resign_view("no peer answered in time");
     return;
@@ -243,6 +290,7 @@ bool Election::is_restart_safe() {
 
 /// A peer that has synced this view accepts no older entries, so its reported log is final.
 void Election::count_votes() {
+  std::size_t reply_count = 0;
   std::size_t vote_count = 0;
   bool has_quorum = false;
   bool has_more_recent_voter = false;
@@ -251,6 +299,7 @@ void Election::count_votes() {
     if (!status || status->view != state_.get_view() || !status->is_synced) {
       continue;
     }
+    ++reply_count;
     const bool is_voter = status->integrity == Integrity::kIntact;
     if (status->last_position > log_.get_last_position()) {
       has_more_recent_voter |= is_voter;
@@ -269,7 +318,8 @@ void Election::count_votes() {
                  log_.get_last_index());
     group_.metrics.elections_won.add();
     set_role(ReplicaRole::kLeader);
-  } else if (has_more_recent_voter) {
+  } else if (has_more_recent_voter &&
+             (reply_count == 2 || group_.active_time - contact_time_ >= timeout_.get_duration())) {
     resign_view("a peer has a more recent log");
   }
 }
@@ -286,10 +336,10 @@ void Election::advance_recovery() {
     return;
   }
   const Status& leader = (*statuses)[get_view_owner(view)];
-  if (!recovery_index_ && leader.role == ReplicaRole::kLeader && leader.view == view) {
-    recovery_index_ = leader.last_position.index;
+  if (!recovery_position_ && leader.role == ReplicaRole::kLeader && leader.view == view) {
+    recovery_position_ = leader.last_position;
   }
-  if (!recovery_index_) {
+  if (!recovery_position_) {
     return;
   }
   if (state_.get_integrity() == Integrity::kEmpty &&
@@ -305,7 +355,8 @@ void Election::advance_recovery() {
   is_blocked_ = is_blocked_ && role_ == ReplicaRole::kLeaderless;
   // An entry of the current view proves that the log is a prefix of the leader's.
   const LogPosition durable_position = log_.get_position(log_.get_durable_index());
-  if (durable_position >= LogPosition{view, *recovery_index_}) {
+  if (durable_position >= LogPosition{view, recovery_position_->index} &&
+      log_.has_position(*recovery_position_) && !log_.contradicts(*recovery_position_)) {
     spdlog::info("{}: caught up through index {} in view {}; now a voter", group_.name,
                  durable_position.index, view);
     group_.metrics.recoveries.add();

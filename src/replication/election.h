@@ -9,6 +9,9 @@
 
 namespace kestrel::replication {
 
+/// A leader or candidate waits longer than its backups: its resignation always costs an election.
+inline constexpr int kOwnerTimeoutFactor = 4;
+
 /// Decides this replica's view and role, and when it is a voter again after losing data. Replicas
 /// exchange Status messages only while one of them has no leader or is not a voter.
 class Election {
@@ -21,14 +24,19 @@ class Election {
   [[nodiscard]] bool on_leader_message(std::uint8_t peer_index, std::uint64_t view);
   [[nodiscard]] bool on_backup_message(std::uint64_t view);
   void on_handover(std::uint64_t view);
+  /// Returns whether `nonce` is that of the peer's newest known process.
+  bool on_peer_crashed(std::uint8_t peer_index, std::uint64_t nonce);
   void poll();
 
   /// Stops being the leader or candidate of the current view.
   void resign_view(const char* reason);
   /// Notifies the peers that this replica has left, so that they need not wait for a timeout.
   void leave_group();
+  void rejoin_group() { set_role(ReplicaRole::kLeaderless); }
 
   [[nodiscard]] ReplicaRole get_role() const { return role_; }
+  /// Returns whether nothing is expected but the next heartbeat or ack.
+  [[nodiscard]] bool is_steady() const;
   /// Returns whether the group stays down because acknowledged entries may be lost.
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
 
@@ -36,10 +44,12 @@ class Election {
   struct Peer {
     std::uint64_t nonce = 0;
     std::optional<Status> status;  // Sent after this process started.
+    bool is_foreign = false;       // Its committed entries differ from this replica's.
     Duration reply_expiry_time{};  // Until then, the link counts as working in both directions.
   };
 
   [[nodiscard]] Status make_status() const;
+  [[nodiscard]] bool check_peer_history(std::uint8_t peer_index, const Status& status);
   void send_status(std::uint8_t peer_index, bool is_request);
   void broadcast_status();
   void set_role(ReplicaRole role);
@@ -64,10 +74,12 @@ class Election {
   std::array<Peer, kReplicaCount> peers_;
   Duration contact_time_{};  // Of the last message that sustains `role_`.
   Duration next_status_time_{};
+  Duration crash_hint_expiry_time_{};  // Until then, the leader's queued messages are no contact.
+  bool has_timed_out_ = false;         // Since the last contact.
   bool was_synced_ = true;
   bool is_blocked_ = false;
-  /// The leader's last index at some time after this process started, in the current view.
-  std::optional<std::uint64_t> recovery_index_;
+  /// The leader's last position at some time after this process started, in the current view.
+  std::optional<LogPosition> recovery_position_;
 };
 
 }  // namespace kestrel::replication

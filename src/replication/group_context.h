@@ -1,11 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "core/node_context.h"
 #include "core/result.h"
+#include "replication/group_clock.h"
+#include "replication/log_entry.h"
 #include "replication/replica_metrics.h"
 
 namespace kestrel::replication {
@@ -18,6 +22,10 @@ struct GroupContext {
   void send_message(std::uint8_t peer_index, const Header& header, Bytes body = {}) const {
     node.transport.send(get_replica(node.node_id, peer_index), MessageKind::kReplication,
                         to_bytes(header), body);
+  }
+
+  [[nodiscard]] bool is_link_ready(std::uint8_t peer_index, Urgency urgency) const {
+    return node.transport.is_link_ready(get_replica(node.node_id, peer_index), urgency);
   }
 
   template <WireValue Message>
@@ -36,7 +44,43 @@ struct GroupContext {
     return result.has_value();
   }
 
+  /// Records in `failure` that the stored state is not this group's.
+  void record_divergence(std::string_view reason) {
+    if (!failure) {
+      failure = Error{std::string{reason}};
+      has_diverged = true;
+    }
+  }
+
+  /// Fails if stored data with `stored_id` is another cluster's.
+  [[nodiscard]] Result<> check_genesis_id(std::uint64_t stored_id) const {
+    if (stored_id != genesis_id) {
+      return make_error(
+          "the data directory belongs to another cluster: its genesis id is {:016x}, not {:016x}",
+          stored_id, genesis_id);
+    }
+    return {};
+  }
+
+  [[nodiscard]] Result<> check_genesis_id(const LogCursor& cursor) const {
+    const bool has_id = cursor.context.history_id != HistoryId{};
+    return has_id ? check_genesis_id(cursor.context.genesis_id) : Result<>{};
+  }
+
+  void advance_clock(ClockReading reading) {
+    if (reading.monotonic >= now.monotonic) {
+      active_time += std::min(reading.monotonic - now.monotonic, get_max_poll_interval());
+      now = reading;
+    }
+  }
+
+  /// A longer time between two calls counts as a stall of this process.
+  [[nodiscard]] Duration get_max_poll_interval() const { return 2 * config.heartbeat_interval; }
+  [[nodiscard]] LogTime get_log_time() const { return clock.get_time(now.monotonic); }
+  [[nodiscard]] bool is_fsync() const { return config.durability == Durability::kFsync; }
+
   const NodeContext node;
+  const std::uint64_t genesis_id = node.genesis.id;
   const ReplicationConfig& config = node.config.replication;
   const std::string name = format_node_name(node.node_id);
   const std::uint8_t replica_index = node.node_id.replica_index;
@@ -45,10 +89,13 @@ struct GroupContext {
       static_cast<std::uint8_t>((replica_index + 2) % kReplicaCount)};
   ReplicaMetrics metrics{node.metrics};
 
+  ClockReading now;
+  GroupClock clock;
   /// The clock of every timer. It omits this process's stalls, which must not time out its peers.
   Duration active_time = 1ns;
   /// Once set, the replica leaves its group until the process restarts.
   std::optional<Error> failure;
+  bool has_diverged = false;
 };
 
 }  // namespace kestrel::replication

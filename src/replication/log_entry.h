@@ -1,78 +1,155 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <optional>
 
-#include "core/bytes.h"
-#include "core/result.h"
-#include "core/time.h"
-#include "storage/journal_record.h"
+#include "core/flag.h"
+#include "replication/state_machine.h"
+
+// A log is a sequence of unaligned entries, equal in memory, in files and in datagrams. An entry
+// holds one command; what rarely changes is in occasional context entries. See docs/storage.md.
 
 namespace kestrel {
 
-/// Version of log entries, checkpoints and the replica state file.
-inline constexpr std::uint32_t kReplicationFormatVersion = 1;
-inline constexpr const char* kLogJournalName = "log";
-inline constexpr const char* kStateCheckpointName = "state";
+/// Version of log segments, checkpoints, the replica state file and the marker.
+inline constexpr std::uint32_t kReplicationFormatVersion = 2;
 
 /// Identifies an entry and, because one leader writes each view, every entry before it. The log
 /// that ends at the greater position is the more recent one.
 struct LogPosition {
   std::uint64_t view = 0;
   std::uint64_t index = 0;
+  HistoryId history_id{};
 
   auto operator<=>(const LogPosition&) const = default;
 };
 
-using CommandSize = std::uint32_t;
+inline constexpr CommandTag kContextTag = kFirstReservedTag;  // The body is a LogContext.
+inline constexpr CommandTag kV1Tag = kFirstReservedTag + 1;   // A V1Prefix and its commands.
 
-/// Starts an entry: one journal record that fits one datagram. Zero or more commands follow, each
-/// after its CommandSize.
 struct EntryHeader {
-  std::uint64_t view = 0;
-  std::uint64_t commit_index = 0;  // Any log that holds this entry is committed through this index.
-  WallTime time;
-  std::uint64_t size = 0;  // Includes this header.
+  /// Also covers the previous entry's history id and index. An entry is thus invalid anywhere but
+  /// in its own log, and after a truncation has replaced its predecessor.
+  std::uint32_t checksum = 0;
+  std::uint16_t body_size = 0;
+  CommandTag tag = 0;
+  std::uint32_t time_offset_ns = 0;  // From LogContext::base_time.
 };
 
-struct LogEntry {
-  EntryHeader header;
-  Bytes bytes;  // The encoded entry, with its header.
+inline constexpr std::size_t kMaxEntrySize = 64 << 10;
 
-  /// Returns the input for consume_command.
-  [[nodiscard]] Bytes get_commands() const { return bytes.subspan(sizeof(EntryHeader)); }
+/// Applies to its own entry and the following ones. Each view starts with one.
+struct LogContext {
+  std::uint64_t view = 0;
+  HistoryId history_id{};
+  std::uint64_t genesis_id = 0;
+  EntryTime base_time;
+  std::uint64_t commit_index = 0;    // Any log that holds this entry is committed this far.
+  std::uint64_t interval_bytes = 0;  // Logged since the last entry with `is_checkpoint`.
+  std::uint8_t responder_index = 0;
+  Flag is_checkpoint = false;   // Every replica takes a checkpoint after this entry.
+  Flag is_wall_frozen = false;  // The leader's wall clock is behind the log's.
+  std::array<std::uint8_t, 5> padding{};
+};
+
+/// The header of an entry that was imported from log format 1.
+struct V1Prefix {
+  std::uint64_t view = 0;
+  std::uint64_t commit_index = 0;
+  WallTime time;
+};
+
+/// An encoded entry whose size matches its header.
+struct StoredEntry {
+  EntryHeader header;
+  Bytes bytes;  // With the header.
+
+  [[nodiscard]] Bytes get_body() const { return bytes.subspan(sizeof(EntryHeader)); }
+  [[nodiscard]] bool is_command() const { return header.tag < kFirstReservedTag; }
 };
 
 /// Removes the first entry from `entries`. Returns std::nullopt if it holds no whole entry.
-[[nodiscard]] inline std::optional<LogEntry> consume_entry(Bytes& entries) {
-  Bytes remainder = entries;
-  const auto header = consume_value<EntryHeader>(remainder);
-  if (!header || header->size < sizeof(EntryHeader) || header->size > entries.size()) {
+[[nodiscard]] inline std::optional<StoredEntry> consume_entry(Bytes& entries) {
+  if (entries.size() < sizeof(EntryHeader)) {
     return std::nullopt;
   }
-  const LogEntry entry{*header, entries.first(header->size)};
-  entries = entries.subspan(header->size);
+  const auto header = load_value<EntryHeader>(entries);
+  const std::size_t size = sizeof(EntryHeader) + header.body_size;
+  if (size > entries.size()) {
+    return std::nullopt;
+  }
+  const StoredEntry entry{header, entries.first(size)};
+  entries = entries.subspan(size);
   return entry;
 }
 
-[[nodiscard]] inline Result<LogEntry> decode_entry(JournalRecord record) {
-  const auto entry = consume_entry(record.payload);
-  if (!entry) {
-    return make_error("journal record {} is not a log entry", record.first_index);
+/// Fills in the header of `entry`, whose body is already written.
+StoredEntry seal_entry(MutableBytes entry, const LogPosition& previous, CommandTag tag,
+                       std::uint32_t time_offset_ns);
+
+/// Returns the position of `entry` if it is intact and follows `previous`.
+[[nodiscard]] std::optional<LogPosition> verify_entry(const LogPosition& previous,
+                                                      const StoredEntry& entry);
+
+/// The end of an entry, with all that is needed to decode the next.
+struct LogCursor {
+  std::uint64_t offset = 0;  // Counts bytes. Not comparable between replicas.
+  std::uint64_t index = 0;
+  Duration time_offset{};
+  LogContext context;
+
+  /// Moves past `entry`, which is verified.
+  void advance(const StoredEntry& entry) {
+    offset += entry.bytes.size();
+    ++index;
+    time_offset = Duration{entry.header.time_offset_ns};
+    if (!entry.is_command()) [[unlikely]] {
+      load_context(entry);
+    }
   }
-  return *entry;
-}
+
+  [[nodiscard]] LogPosition get_position() const {
+    return {context.view, index, context.history_id};
+  }
+  [[nodiscard]] EntryTime get_time() const {
+    return {context.base_time.wall + (context.is_wall_frozen ? Duration{} : time_offset),
+            context.base_time.log + time_offset};
+  }
+  /// Returns whether the entry is of log format 1.
+  [[nodiscard]] bool is_v1() const { return index > 0 && context.history_id == HistoryId{}; }
+  [[nodiscard]] bool is_at(const LogCursor& other) const {
+    return offset == other.offset && get_position() == other.get_position();
+  }
+
+ private:
+  void load_context(const StoredEntry& entry);
+};
+
+/// Returns the intact entries at the start of `bytes`, and moves `cursor` past them.
+Bytes take_intact_entries(Bytes bytes, LogCursor& cursor);
+
+enum class EntryKind : std::uint8_t { kCommand, kContext, kV1Commands };
+
+/// A decoded entry.
+struct LogEntry {
+  std::uint64_t index = 0;
+  std::uint64_t view = 0;
+  HistoryId history_id{};
+  EntryTime time;
+  EntryKind kind{};
+  Command command;  // For kV1Commands, `body` is the input of consume_v1_command.
+};
+
+/// `cursor` is just past `entry`.
+[[nodiscard]] LogEntry decode_entry(const LogCursor& cursor, const StoredEntry& entry);
+
+/// Applies an entry that is not a command. `previous` and `cursor` are before and after it.
+void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
+                         const LogCursor& cursor, const StoredEntry& entry);
 
 /// Removes the first command from `commands`. Returns std::nullopt if it holds no whole command.
-[[nodiscard]] inline std::optional<Bytes> consume_command(Bytes& commands) {
-  const auto size = consume_value<CommandSize>(commands);
-  if (!size || *size > commands.size()) {
-    return std::nullopt;
-  }
-  const Bytes command = commands.first(*size);
-  commands = commands.subspan(*size);
-  return command;
-}
+[[nodiscard]] std::optional<Bytes> consume_v1_command(Bytes& commands);
 
 }  // namespace kestrel

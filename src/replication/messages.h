@@ -24,39 +24,88 @@ namespace kestrel::replication {
 /// What a replica knows about its own storage. Only kIntact votes and counts toward a commit.
 enum class Integrity : std::uint8_t {
   kIntact,    // It has everything that it acknowledged.
-  kSynced,    // Clean stop or fsync mode: intact, unless the disk is an old copy.
-  kUnsynced,  // Power loss: the end of the journal may be missing.
+  kSynced,    // Power loss in fsync mode: it has what it acknowledged, unless the disk is old.
+  kUnsynced,  // Power loss: the end of the log may be missing.
   kDamaged,   // Acknowledged entries are missing or corrupt. The view is known.
   kEmpty,     // New or erased: even the view is unknown.
+  kClosed,    // Clean stop: it has all that it appended, unless the disk is an old copy.
 };
 
 enum class ReplicaRole : std::uint8_t { kLeaderless, kCandidate, kLeader, kBackup, kStopped };
 
 /// The first field of every message.
-enum class MessageTag : std::uint32_t { kPrepare, kChunk, kAck, kStatus, kDigest, kHandover };
+enum class MessageTag : std::uint8_t {
+  kAppend,
+  kUnsyncedAppend,  // Like kAppend, but the leader's copy does not count toward a commit yet.
+  kPrepare,
+  kHeartbeat,
+  kChunk,
+  kAck,
+  kStatus,
+  kDigest,
+  kHandover,
+};
 
-/// Leader to backup; the entries after `previous` follow. With none it is a probe, which serves
-/// as the heartbeat and asks for every gap through `previous`.
+/// Leader to backup; entries follow whose predecessor is of the leader's own view. Their checksums
+/// confirm the view and the whole index, so that one order still fits a cache line.
+class Append {
+ public:
+  Append() = default;
+  Append(bool is_leader_durable, std::uint64_t previous_index)
+      : bits_{
+            static_cast<std::uint32_t>(previous_index << kTagBits) |
+            to_underlying(is_leader_durable ? MessageTag::kAppend : MessageTag::kUnsyncedAppend)} {}
+
+  [[nodiscard]] bool is_leader_durable() const {
+    return static_cast<MessageTag>(bits_) == MessageTag::kAppend;
+  }
+  /// Returns the index that has the header's low 24 bits and is nearest to `nearby_index`.
+  [[nodiscard]] std::uint64_t get_previous_index(std::uint64_t nearby_index) const {
+    const auto difference =
+        static_cast<std::int32_t>(bits_ - static_cast<std::uint32_t>(nearby_index << kTagBits));
+    return nearby_index + (difference >> kTagBits);
+  }
+
+ private:
+  static constexpr int kTagBits = 8;
+
+  std::uint32_t bits_ = 0;
+};
+
+/// Leader to backup; the entries after `previous` follow.
 struct Prepare {
   MessageTag tag = MessageTag::kPrepare;
-  std::uint32_t entry_count = 0;
+  Flag is_leader_durable = false;
+  std::array<std::uint8_t, 6> padding{};
   std::uint64_t view = 0;
-  Duration send_time{};
   LogPosition previous;
-  std::uint64_t commit_index = 0;
-  std::uint64_t quorum_index = 0;  // The leader's copy counts toward a commit through this index.
 };
 
 [[nodiscard]] inline std::size_t get_max_entry_size(const ClusterConfig& config) {
   return config.get_max_payload_size() - sizeof(Prepare);
 }
 
-/// Leader to backup; chunk `previous_number` + 1 of a checkpoint follows. Empty, it is a probe.
+/// Leader to backup. It asks for an ack with every gap through `last_sent`.
+struct Heartbeat {
+  MessageTag tag = MessageTag::kHeartbeat;
+  std::array<std::uint8_t, 7> padding{};
+  std::uint64_t view = 0;
+  HistoryId history_id{};
+  LogTime send_time;
+  LogPosition last_sent;
+  std::uint64_t commit_index = 0;
+  std::uint64_t quorum_index = 0;  // The leader's copy counts toward a commit through this index.
+  std::uint64_t requested_sync_index = 0;
+  std::uint64_t group_synced_index = 0;
+};
+
+/// Leader to backup; chunk `previous_number` + 1 of a checkpoint follows. Empty, it is a heartbeat.
 struct Chunk {
   MessageTag tag = MessageTag::kChunk;
+  std::array<std::uint8_t, 3> padding{};
   std::uint32_t previous_number = 0;
   std::uint64_t view = 0;
-  Duration send_time{};
+  LogTime send_time;
   LogPosition checkpoint;
   std::uint64_t checkpoint_size = 0;
 };
@@ -69,19 +118,27 @@ struct Gap {
   bool operator==(const Gap&) const = default;
 };
 
+/// What a backup is fit for.
+struct Readiness {
+  Flag can_respond = false;  // It serves, and is not replaying or catching up.
+  Flag can_lead = false;     // It also has everything that is outside the checkpoint.
+};
+
 /// Backup to leader; the gaps to retransmit follow.
 struct Ack {
   MessageTag tag = MessageTag::kAck;
-  Flag is_probe_reply = false;
-  Flag requests_leadership = false;
-  std::array<std::uint8_t, 2> padding{};
+  Flag is_heartbeat_reply = false;
+  Readiness readiness;
+  std::uint32_t chunk_count = 0;
   std::uint64_t view = 0;
-  std::uint64_t nonce = 0;          // Changes when the backup restarts.
-  Duration echoed_send_time{};      // 0 if no message caused this ack.
-  std::uint64_t matched_index = 0;  // The two logs are equal through this index.
-  std::uint64_t quorum_index = 0;   // The backup's copy counts toward a commit through this index.
+  std::uint64_t nonce = 0;   // Changes when the backup restarts.
+  LogTime echoed_send_time;  // Of the newest heartbeat or chunk that this process has received.
+  WallTime wall_time;
+  HistoryPosition matched;         // The two logs are equal through this entry.
+  std::uint64_t quorum_index = 0;  // The backup's copy counts toward a commit through this index.
+  std::uint64_t synced_index = 0;
+  std::uint64_t requested_sync_index = 0;
   std::uint64_t checkpoint_index = 0;  // If not 0, `chunk_count` and the gaps refer to its chunks.
-  std::uint64_t chunk_count = 0;
 };
 
 /// A replica's whole election state. Depending on its fields it is a pre-vote, a vote request, a
@@ -92,23 +149,25 @@ struct Status {
   Integrity integrity{};
   Flag is_synced = false;  // `view` is on disk: the sender accepts no entry of a lower view again.
   Flag is_request = false;
+  std::array<std::uint8_t, 3> padding{};
   std::uint64_t view = 0;
   std::uint64_t nonce = 0;
   std::uint64_t echoed_nonce = 0;  // Proves that this was sent after the recipient started.
   std::uint64_t voter_view = 0;    // The highest view in which the sender may have acknowledged.
   LogPosition last_position;
+  LogPosition commit_position;  // Shows whether two replicas share a history.
 };
 
-/// Leader to replica 0, which has its whole log: start an election without a pre-vote.
+/// Leader to a backup: start an election without a pre-vote.
 struct Handover {
   MessageTag tag = MessageTag::kHandover;
-  std::uint32_t padding = 0;
+  std::array<std::uint8_t, 7> padding{};
   std::uint64_t view = 0;
 };
 
 struct Digest {
   MessageTag tag = MessageTag::kDigest;
-  std::uint32_t padding = 0;
+  std::array<std::uint8_t, 7> padding{};
   std::uint64_t index = 0;
   std::uint64_t hash = 0;  // Of the checkpoint at `index`.
 };

@@ -2,13 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace kestrel {
 
 using namespace replication;
 
 namespace {
 
-constexpr std::uint64_t kApplyPollCount = 32;
+constexpr Duration kTimerInterval = 250us;
+/// How often a sleeping replica looks for a disk operation that something waits for.
+constexpr Duration kUrgentDiskInterval = 100us;
+constexpr Duration kBusyWakeInterval = 1ms;
+constexpr Duration kStartupRetryInterval = 100ms;
+/// Keeps a replay from delaying heartbeats and votes by more than a few milliseconds.
+constexpr std::size_t kMaxAppliedBytesPerPoll = 1 << 20;
+/// A leader that may defer applies this much in an idle poll, and the excess over the second value
+/// in any poll. That is below the backlog at which channels start to limit their peers.
+constexpr std::size_t kIdleAppliedBytes = 128;
+constexpr std::size_t kMaxDeferredBytes = 64 << 10;
+/// A backup with more than this to apply is replaying, and would delay the group's responses.
+constexpr std::size_t kMaxResponderBacklogBytes = 4 << 20;
 
 }  // namespace
 
@@ -19,85 +34,136 @@ Replica::Replica(const NodeContext& context, Disk& disk, StateMachine& state_mac
       applier_{group_, disk, log_, digests_, state_machine} {}
 
 std::size_t Replica::get_max_command_size(const ClusterConfig& config) {
-  return get_max_entry_size(config) - sizeof(EntryHeader) - sizeof(CommandSize);
-}
-
-bool Replica::is_serving() const {
-  return is_leader() || (backup_ && backup_->has_caught_up() && state_.is_voter() &&
-                         state_.is_synced() && election_.get_role() == ReplicaRole::kBackup);
+  return get_max_entry_size(config) - sizeof(EntryHeader);
 }
 
 bool Replica::is_stopped() const { return election_.get_role() == ReplicaRole::kStopped; }
 
-bool Replica::propose(Bytes header, Bytes body, ClockReading now) {
+bool Replica::is_leadership_confirmed(ClockReading now) const {
+  return is_leader() && get_log_time(now) - leader_->get_confirmed_time() <
+                            kOwnerTimeoutFactor * group_.config.leader_timeout;
+}
+
+bool Replica::propose(CommandTag tag, Bytes header, Bytes body, ClockReading now) {
   const std::size_t max_size = get_max_command_size(group_.node.config);
-  KESTREL_ASSERT(header.size() + body.size() <= max_size, "command size {} > {}",
-                 header.size() + body.size(), max_size);
-  return is_leader() && leader_->propose(header, body, now.wall);
+  KESTREL_ASSERT(header.size() + body.size() <= max_size && tag < kFirstReservedTag,
+                 "command of tag {} has size {}, limit {}", tag, header.size() + body.size(),
+                 max_size);
+  group_.advance_clock(now);
+  if (!is_leader() || !leader_->propose(tag, header, body)) {
+    return false;
+  }
+  needs_poll_ = true;
+  has_deferred_work_ = true;
+  has_new_proposals_ = true;
+  return true;
+}
+
+HistoryCheck Replica::check_history(HistoryPosition position) const {
+  const LogPosition applied = applier_.get_cursor().get_position();
+  if (position.index <= applied.index) {
+    const bool is_equal = log_.get_position(position.index).history_id == position.id;
+    return is_equal ? HistoryCheck::kContained : HistoryCheck::kForeign;
+  }
+  const auto has_ended = [&](const LogPosition& start) {
+    return start.history_id == position.id && start.index <= applied.index &&
+           position.id != applied.history_id;
+  };
+  return std::ranges::any_of(log_.get_view_starts(), has_ended) ? HistoryCheck::kForeign
+                                                                : HistoryCheck::kUnknown;
+}
+
+void Replica::stop_on_divergence(std::string_view reason) {
+  group_.record_divergence(reason);
+  is_serving_ = false;
+  needs_poll_ = true;
+}
+
+void Replica::stop_on_failure(Error error) {
+  group_.check_result(Result<>{tl::unexpected{std::move(error)}});
+  is_serving_ = false;
+  needs_poll_ = true;
+}
+
+std::uint64_t Replica::request_sync() {
+  if (get_applied_index() > std::max(get_synced_index(), log_.get_requested_sync_index())) {
+    log_.request_sync(get_applied_index());
+    timer_time_ = {};
+    has_deferred_work_ = true;
+  }
+  return get_applied_index();
 }
 
 void Replica::on_datagram(const Datagram& datagram, ClockReading now) {
   if (!is_open_ || is_stopped() || group_.failure) {
     return;
   }
-  advance_clock(now.monotonic);
-  const std::uint8_t peer_index = datagram.source.replica_index;
-  const bool is_peer = peer_index < kReplicaCount && peer_index != group_.replica_index &&
-                       datagram.source == get_replica(group_.node.node_id, peer_index);
-  if (!is_peer || datagram.payload.size() < sizeof(MessageTag) ||
-      !dispatch_message(peer_index, datagram.payload)) {
+  group_.advance_clock(now);
+  needs_poll_ = true;
+  if (!is_peer(datagram.source) || datagram.payload.size() < sizeof(Append) ||
+      !dispatch_message(datagram.source.replica_index, datagram.payload)) {
     group_.metrics.malformed_datagrams.add();
   }
+}
+
+bool Replica::is_peer(NodeId node_id) const {
+  return node_id.replica_index < kReplicaCount && node_id.replica_index != group_.replica_index &&
+         node_id == get_replica(group_.node.node_id, node_id.replica_index);
 }
 
 /// Returns false if `message` is too short or of an unknown type.
 bool Replica::dispatch_message(std::uint8_t peer_index, Bytes message) {
   Bytes body = message;
+  const auto handle = [&]<typename Header>(std::optional<Header> header, auto on_header) {
+    if (header) {
+      on_header(*header);
+    }
+    return header.has_value();
+  };
   switch (load_value<MessageTag>(message)) {
-    case MessageTag::kPrepare: {
-      const auto prepare = consume_value<Prepare>(body);
-      if (prepare && accept_leader_message(peer_index, prepare->view)) {
-        backup_->on_prepare(message);
+    case MessageTag::kAppend:
+    case MessageTag::kUnsyncedAppend:
+      if (backup_ && peer_index == get_leader_index() && backup_->on_append(message)) {
+        std::ignore = election_.on_leader_message(peer_index, get_view());
       }
-      return prepare.has_value();
-    }
-    case MessageTag::kChunk: {
-      const auto chunk = consume_value<Chunk>(body);
-      if (chunk && accept_leader_message(peer_index, chunk->view)) {
-        backup_->on_chunk(message);
-      }
-      return chunk.has_value();
-    }
-    case MessageTag::kAck: {
-      const auto ack = consume_value<Ack>(body);
-      if (ack && election_.on_backup_message(ack->view)) {
-        leader_->on_ack(peer_index, *ack, body);
-      }
-      return ack.has_value();
-    }
-    case MessageTag::kStatus: {
-      const auto status = consume_value<Status>(body);
-      if (status) {
-        election_.on_status(peer_index, *status);
-        update_role();
-      }
-      return status.has_value();
-    }
-    case MessageTag::kHandover: {
-      const auto handover = consume_value<Handover>(body);
-      if (handover) {
-        election_.on_handover(handover->view);
-        update_role();
-      }
-      return handover.has_value();
-    }
-    case MessageTag::kDigest: {
-      const auto digest = consume_value<Digest>(body);
-      if (digest) {
-        digests_.on_digest(peer_index, *digest);
-      }
-      return digest.has_value();
-    }
+      return true;
+    case MessageTag::kPrepare:
+      return handle(consume_value<Prepare>(body), [&](const Prepare& prepare) {
+        if (accept_leader_message(peer_index, prepare.view)) {
+          backup_->on_prepare(message);
+        }
+      });
+    case MessageTag::kHeartbeat:
+      return handle(consume_value<Heartbeat>(body), [&](const Heartbeat& heartbeat) {
+        if (accept_leader_message(peer_index, heartbeat.view)) {
+          backup_->on_heartbeat(heartbeat);
+        }
+      });
+    case MessageTag::kChunk:
+      return handle(consume_value<Chunk>(body), [&](const Chunk& chunk) {
+        if (accept_leader_message(peer_index, chunk.view)) {
+          backup_->on_chunk(message);
+        }
+      });
+    case MessageTag::kAck:
+      return handle(consume_value<Ack>(body), [&](const Ack& ack) {
+        if (election_.on_backup_message(ack.view)) {
+          leader_->on_ack(peer_index, ack, body);
+        }
+      });
+    case MessageTag::kStatus:
+      return handle(consume_value<Status>(body), [&](const Status& status) {
+        election_.on_status(peer_index, status);
+        on_election_input(peer_index, status.role == ReplicaRole::kStopped);
+      });
+    case MessageTag::kHandover:
+      return handle(consume_value<Handover>(body), [&](const Handover& handover) {
+        election_.on_handover(handover.view);
+        on_election_input(peer_index, false);
+      });
+    case MessageTag::kDigest:
+      return handle(consume_value<Digest>(body),
+                    [&](const Digest& digest) { digests_.on_digest(peer_index, digest); });
   }
   return false;
 }
@@ -105,7 +171,23 @@ bool Replica::dispatch_message(std::uint8_t peer_index, Bytes message) {
 bool Replica::accept_leader_message(std::uint8_t peer_index, std::uint64_t view) {
   const bool is_current = election_.on_leader_message(peer_index, view);
   update_role();
-  return is_current;
+  timer_time_ = {};
+  return is_current && backup_;
+}
+
+void Replica::on_peer_crashed(NodeId node_id, std::uint64_t nonce) {
+  if (is_open_ && !is_stopped() && is_peer(node_id) &&
+      election_.on_peer_crashed(node_id.replica_index, nonce)) {
+    on_election_input(node_id.replica_index, true);
+  }
+}
+
+void Replica::on_election_input(std::uint8_t peer_index, bool has_peer_stopped) {
+  update_role();
+  if (leader_ && has_peer_stopped) {
+    leader_->on_peer_stopped(peer_index);
+  }
+  timer_time_ = {};
 }
 
 /// A Backup outlives a leader timeout, because the same view continues if the leader returns.
@@ -113,6 +195,7 @@ void Replica::update_role() {
   const ReplicaRole role = election_.get_role();
   if (leader_ && role != ReplicaRole::kLeader) {
     leader_.reset();
+    group_.metrics.clock_skew_seconds.set(0);
   }
   if (backup_ && (backup_->get_view() != get_view() || role == ReplicaRole::kStopped)) {
     backup_.reset();
@@ -123,101 +206,214 @@ void Replica::update_role() {
   if (!backup_ && role == ReplicaRole::kBackup) {
     backup_.emplace(group_, log_, applier_, get_view());
   }
+  update_serving();
 }
 
-void Replica::on_poll(ClockReading now) {
-  if (is_stopped()) {
+void Replica::update_serving() {
+  const bool is_current = leader_ ? applier_.get_cursor().context.view == get_view()
+                                  : backup_ && backup_->check_caught_up() && state_.is_voter() &&
+                                        election_.get_role() == ReplicaRole::kBackup;
+  is_serving_ = is_current && state_.is_synced() && !group_.failure;
+}
+
+void Replica::run_poll(ClockReading now) {
+  group_.advance_clock(now);
+  has_deferred_work_ = false;
+  if (has_ended_) [[unlikely]] {
+    needs_poll_ = false;
+    timer_time_ = MonotonicTime::max();
     return;
   }
-  advance_clock(now.monotonic);
-  is_open_ = is_open_ || group_.check_result(open_storage());
-  if (!group_.failure && group_.check_result(check_health())) {
-    run_protocol(now.wall);
+  // New entries go out before anything else is done, so that the peers work in parallel.
+  if (leader_ && !group_.failure) {
+    has_deferred_work_ = !leader_->send_entries();
+  }
+  if (now.monotonic >= timer_time_ || is_waiting_for_disk()) {
+    run_timers();
+  }
+  if (is_open_ && !is_stopped()) [[likely]] {
+    apply_entries();
+  }
+  if (group_.failure && !has_ended_) [[unlikely]] {
+    run_timers();
+  }
+  needs_poll_ = has_deferred_work_ || is_waiting_for_disk();
+}
+
+bool Replica::is_waiting_for_disk() const {
+  return is_open_ && !is_stopped() && (log_.is_sync_urgent() || !state_.is_synced());
+}
+
+void Replica::apply_entries() {
+  if (backup_) {
+    backup_->update_commit_index();
+  }
+  const bool has_new_proposals = std::exchange(has_new_proposals_, false);
+  if (!applier_.has_work()) {
+    return;
+  }
+  std::size_t max_bytes = kMaxAppliedBytesPerPoll;
+  if (is_leader() && !is_responder() && state_machine_.can_leader_defer_apply()) {
+    const std::size_t excess_bytes =
+        std::max(applier_.get_unapplied_bytes(), kMaxDeferredBytes) - kMaxDeferredBytes;
+    max_bytes = std::min(max_bytes, excess_bytes + (has_new_proposals ? 0 : kIdleAppliedBytes));
+  }
+  const bool can_continue = applier_.apply_entries(max_bytes);
+  has_deferred_work_ |= can_continue && applier_.has_work();
+  if (!is_serving_) [[unlikely]] {
+    update_serving();
+    if (is_serving_) {
+      publish_state();
+      timer_time_ = {};  // Reports the readiness, or selects a responder.
+    }
+  }
+}
+
+void Replica::run_timers() {
+  timer_time_ = group_.now.monotonic + kTimerInterval;
+  if (!is_open_) {
+    open_storage();
+  }
+  if (!group_.failure) {
+    check_health();
+  }
+  if (!group_.failure && is_open_) {
+    state_.poll();
+    log_.poll();
+  }
+  if (!group_.failure) {
+    suspend_while_disk_fails();
+  }
+  if (!group_.failure && !is_suspended_) {
+    run_protocol();
   }
   if (group_.failure) {
-    spdlog::error("{}: leaving the group until restarted: {}", group_.name,
-                  group_.failure->message);
-    group_.metrics.failures.add();
-    leave_group();
+    on_failure();
   }
   publish_state();
 }
 
-/// Datagrams go out before commands are applied, so that the peers work in parallel.
-void Replica::run_protocol(WallTime time) {
-  state_.poll();
+void Replica::run_protocol() {
   if (leader_ && leader_->is_disk_stalled()) {
-    election_.resign_view("the journal accepts no appends");
+    election_.resign_view("the log accepts no appends");
   }
   election_.poll();
   update_role();
   if (leader_) {
-    leader_->poll(time);
-  }
-  log_.poll();
-  if (leader_) {
+    leader_->poll();
     leader_->update_commit_index();
+    has_deferred_work_ |= !leader_->send_entries();
   } else if (backup_) {
-    backup_->poll(is_serving() && !state_machine_.is_backfilling() &&
-                  applier_.get_applied_index() == log_.get_commit_index());
+    backup_->update_commit_index();
+    backup_->poll(assess_readiness());
   }
-  applier_.poll(choose_last_applied_index());
-  if (backup_) {
-    backup_->on_entries_applied();
-  }
-  applier_.trim_log(leader_ ? leader_->get_needed_index() : UINT64_MAX);
+  applier_.poll();
+  applier_.trim_log(leader_ ? leader_->get_demand() : LogDemand{});
   digests_.poll();
 }
 
-/// Paced acks commit many entries at once. A leader for which a backup responds spreads them over
-/// its next polls, so that new commands do not wait.
-std::uint64_t Replica::choose_last_applied_index() const {
-  const PacingConfig& pacing = group_.node.config.pacing;
-  if (!is_leader() || !pacing.respond_from_backup || pacing.replication_interval == Duration{}) {
-    return log_.get_commit_index();
+Readiness Replica::assess_readiness() const {
+  const bool can_respond =
+      is_serving_ && (applier_.is_command_unfinished() ||
+                      applier_.get_unapplied_bytes() < kMaxResponderBacklogBytes);
+  return {can_respond, can_respond && !state_machine_.is_backfilling()};
+}
+
+MonotonicTime Replica::get_next_deadline() const {
+  const MonotonicTime now = group_.now.monotonic;
+  if (has_ended_) {
+    return MonotonicTime::max();
   }
-  const std::uint64_t unapplied_count = log_.get_commit_index() - applier_.get_applied_index();
-  return applier_.get_applied_index() + (unapplied_count + kApplyPollCount - 1) / kApplyPollCount;
+  if (!is_open_ || timer_time_ == MonotonicTime{}) {
+    return timer_time_;
+  }
+  if (is_waiting_for_disk() || (backup_ && backup_->has_pending_ack())) {
+    return now + kUrgentDiskInterval;
+  }
+  const bool is_busy = applier_.has_work() || applier_.is_checkpoint_in_progress() ||
+                       (!election_.is_steady() && !is_suspended_ && !election_.is_blocked());
+  Duration delay = is_busy ? kBusyWakeInterval : group_.get_max_poll_interval();
+  if (leader_) {
+    delay = std::min(delay, leader_->get_deadline() - group_.active_time);
+  }
+  return std::max(now + delay, timer_time_);
+}
+
+/// A refusal ends the replica, but the writes are repeated until the disk accepts them.
+void Replica::open_storage() {
+  const auto read_storage = [this] { return applier_.read_storage(); };
+  if (!startup_error_ && !group_.check_result(state_.load_file().and_then(read_storage))) {
+    return;
+  }
+  if (const Result<> result = log_.finish_recovery(); !result) {
+    startup_error_ = result.error();
+    timer_time_ = group_.now.monotonic + kStartupRetryInterval;
+    return;
+  }
+  startup_error_.reset();
+  is_open_ = group_.check_result(applier_.start());
+  spdlog::info("{}: storage is {}: view {}, checkpoint index {}, last index {}", group_.name,
+               describe_integrity(state_.get_integrity()), get_view(), log_.get_base_index(),
+               log_.get_last_index());
+}
+
+void Replica::check_health() {
+  group_.failure = disk_.get_error();
+  if (const auto index = digests_.get_diverged_index()) {
+    group_.record_divergence(fmt::format("the state at index {} differs from both peers'", *index));
+  }
+}
+
+/// The marker holds what the disk refused, so the replica is still intact when the disk recovers.
+void Replica::suspend_while_disk_fails() {
+  const auto& log_error = log_.get_store().get_write_error();
+  const auto& error =
+      !is_open_ ? startup_error_ : (log_error ? log_error : state_.get_write_error());
+  if (std::exchange(is_suspended_, error.has_value()) == error.has_value()) {
+    return;
+  }
+  if (error) {
+    spdlog::error("{}: leaving the group until the disk accepts writes: {}", group_.name,
+                  error->message);
+    group_.metrics.failures.add();
+    leave_group();
+  } else {
+    spdlog::info("{}: the disk accepts writes again", group_.name);
+    election_.rejoin_group();
+  }
+}
+
+void Replica::on_failure() {
+  spdlog::error("{}: leaving the group until restarted: {}", group_.name, group_.failure->message);
+  group_.metrics.failures.add();
+  has_ended_ = true;
+  leave_group();
+  if (group_.has_diverged && is_open_) {
+    if (const Result<> result = state_.record_divergence(); !result) {
+      spdlog::error("{}: cannot record the divergence: {}", group_.name, result.error().message);
+    }
+  }
 }
 
 void Replica::on_stop() {
-  if (!is_open_ || is_stopped()) {
+  if (startup_error_) {
+    disk_.set_error(*startup_error_);
+  }
+  if (!is_open_) {
     return;
   }
+  has_ended_ = true;
   leave_group();
-  if (group_.failure || !group_.check_result(check_health()) ||
-      !group_.check_result(log_.close())) {
-    spdlog::error("{}: no clean stop was recorded: {}", group_.name, group_.failure->message);
+  Result<> result = log_.sync_and_wait();
+  if (result && !group_.failure) {
+    result = state_.record_clean_stop(log_.get_last_position());
   }
+  if (!result) {
+    spdlog::error("{}: no clean stop was recorded: {}", group_.name, result.error().message);
+    disk_.set_error(result.error());  // The marker must be kept.
+  }
+  is_suspended_ = !result;
   publish_state();
-}
-
-Result<> Replica::open_storage() {
-  const auto checkpoint = applier_.load_checkpoint();
-  KESTREL_RETURN_IF_ERROR(checkpoint);
-  KESTREL_RETURN_IF_ERROR(log_.open(disk_, *checkpoint));
-  spdlog::info("{}: storage is {}: view {}, checkpoint index {}, last index {}", group_.name,
-               describe_integrity(state_.get_integrity()), get_view(), checkpoint->index,
-               log_.get_last_index());
-  return {};
-}
-
-Result<> Replica::check_health() {
-  if (auto error = disk_.get_error()) {
-    return tl::unexpected{std::move(*error)};
-  }
-  if (const auto index = digests_.get_diverged_index()) {
-    KESTREL_RETURN_IF_ERROR(state_.record_divergence());
-    return make_error("the state at index {} differs from both peers'", *index);
-  }
-  return {};
-}
-
-void Replica::advance_clock(MonotonicTime now) {
-  if (now > last_clock_reading_) {
-    group_.active_time += std::min(now - last_clock_reading_, group_.config.heartbeat_interval);
-    last_clock_reading_ = now;
-  }
 }
 
 void Replica::leave_group() {
@@ -226,20 +422,21 @@ void Replica::leave_group() {
 }
 
 void Replica::publish_state() {
-  const bool is_backfilling = state_machine_.is_backfilling();
+  const bool is_backfilling = is_open_ && state_machine_.is_backfilling();
   const char* state = "electing";
-  if (is_serving()) {
+  if (is_serving_) {
     state = leader_ ? "leader" : (is_backfilling ? "recovering" : "backup");
   } else if (is_stopped()) {
-    state = group_.failure ? "failed" : "stopped";
+    state = group_.failure || is_suspended_ ? "failed" : "stopped";
   } else if (election_.is_blocked()) {
     state = "blocked";
   } else if (!state_.is_voter() || election_.get_role() == ReplicaRole::kBackup) {
     state = "recovering";
   }
-  group_.node.metrics.set_state(state, is_serving() && !is_backfilling);
+  group_.node.metrics.set_state(state, is_serving_ && !is_backfilling);
   group_.metrics.view.set(get_view());
   group_.metrics.commit_index.set(log_.get_commit_index());
+  group_.metrics.unapplied_entries.set(log_.get_commit_index() - get_applied_index());
 }
 
 }  // namespace kestrel

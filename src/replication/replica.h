@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 #include "core/node_context.h"
 #include "replication/backup.h"
@@ -11,6 +12,12 @@
 #include "replication/state_machine.h"
 
 namespace kestrel {
+
+enum class HistoryCheck : std::uint8_t {
+  kContained,  // This replica has applied the entry.
+  kUnknown,    // It is ahead of this replica. Inside a logged command, that too means foreign.
+  kForeign,    // The log can never contain it.
+};
 
 /// One member of a group of three that applies the same commands in the same order. A command that
 /// any member has applied is committed. docs/replication.md describes the protocol.
@@ -23,62 +30,121 @@ class Replica {
 
   /// Takes the datagrams of kind kReplication. Never calls the state machine.
   void on_datagram(const Datagram& datagram, ClockReading now);
-  /// Sends the proposals, or one ack, for all input since the last call. Then applies commands.
-  void on_poll(ClockReading now);
+  /// Sends the proposals, and then applies committed commands.
+  void on_poll(ClockReading now) {
+    if (needs_poll_ || now.monotonic >= timer_time_) {
+      run_poll(now);
+    }
+  }
+  /// Sends a backup's ack. Call it after sending the responses, which are more urgent.
+  void on_flush(ClockReading now) {
+    if (backup_ && backup_->has_pending_ack()) {
+      backup_->flush_ack(now);
+    }
+  }
   /// Hands over leadership, syncs the log and records a clean stop. Blocks.
   void on_stop();
+  /// The process of `node_id` with `nonce` has ended. Only a hint: it replaces a timeout.
+  void on_peer_crashed(NodeId node_id, std::uint64_t nonce);
+  [[nodiscard]] bool has_deferred_work() const { return has_deferred_work_; }
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
 
-  /// Proposes `header` followed by `body` as one command. Returns false if this replica is not the
-  /// leader or its window is full. Never applies a command. A leader change may drop the proposal.
-  [[nodiscard]] bool propose(Bytes header, Bytes body, ClockReading now);
-
-  [[nodiscard]] static std::size_t get_max_command_size(const ClusterConfig& config);
-  /// True once this replica leads the view and has applied every command of earlier views.
-  [[nodiscard]] bool is_leader() const {
-    return leader_ && state_.is_synced() && applier_.get_applied_view() == get_view();
+  /// Appends `header` followed by `body` as one command. Returns false if this replica is not the
+  /// leader or its window is full. Never applies a command. Only the view's end can drop it.
+  [[nodiscard]] bool propose(CommandTag tag, Bytes header, Bytes body, ClockReading now);
+  [[nodiscard]] bool propose(CommandTag tag, Bytes body, ClockReading now) {
+    return propose(tag, {}, body, now);
   }
+  [[nodiscard]] static std::size_t get_max_command_size(const ClusterConfig& config);
+
+  /// True once this replica leads the view and has applied every command of earlier views.
+  [[nodiscard]] bool is_leader() const { return leader_ && is_serving_; }
+  /// True for a leader that a backup still followed four `leader_timeout`s ago. Unlike the time
+  /// until it resigns, this includes its own pauses and no backoff.
+  [[nodiscard]] bool is_leadership_confirmed(ClockReading now) const;
   /// True for the leader, and for a voting backup that has caught up with it in this view.
-  [[nodiscard]] bool is_serving() const;
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+  /// True for the one replica that sends the group's output, as of the last applied entry.
+  [[nodiscard]] bool is_responder() const {
+    return is_serving_ && applier_.get_cursor().context.responder_index == group_.replica_index;
+  }
   [[nodiscard]] bool has_unapplied_entries() const {
-    return is_leader() && applier_.get_applied_index() < log_.get_commit_index();
+    return get_applied_index() < log_.get_last_index();
   }
   /// Returns the replica that leads the current view, if any does.
   [[nodiscard]] std::uint8_t get_leader_index() const {
     return replication::get_view_owner(get_view());
   }
-  /// Returns the backup that gets each entry first. Requires is_leader().
-  [[nodiscard]] std::uint8_t get_first_backup_index() const {
-    return group_.peer_indexes[leader_->get_first_sender_index()];
-  }
   [[nodiscard]] std::uint64_t get_view() const { return state_.get_view(); }
-  /// For inspection by the simulator.
+  /// Requires is_serving(). It can jump by an hour when the whole group restarts.
+  [[nodiscard]] LogTime get_log_time(ClockReading now) const {
+    return group_.clock.get_time(now.monotonic);
+  }
+
+  /// During a call of the state machine, these two refer to the entry that is being applied.
+  [[nodiscard]] std::uint64_t get_applied_index() const { return applier_.get_cursor().index; }
+  [[nodiscard]] HistoryPosition get_history_position() const {
+    return {applier_.get_cursor().context.history_id, get_applied_index()};
+  }
+  /// Depends only on the applied entries, so a state machine may use it.
+  [[nodiscard]] HistoryCheck check_history(HistoryPosition position) const;
+  /// Leaves the group, applies nothing more, and refuses this data directory at every later start.
+  /// A state machine may call it.
+  void stop_on_divergence(std::string_view reason);
+  /// Likewise, but only until the process restarts.
+  void stop_on_failure(Error error);
+
+  /// Makes the group sync every applied entry at once. Returns the applied index, which
+  /// get_synced_index then reaches. Commits do not wait for it.
+  [[nodiscard]] std::uint64_t request_sync();
+  /// Two replicas have synced the log through this index.
+  [[nodiscard]] std::uint64_t get_synced_index() const { return log_.get_group_synced_index(); }
+
+  /// For inspection by the simulator, once the storage is open.
+  [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] const replication::ReplicatedLog& get_log() const { return log_; }
 
  private:
   [[nodiscard]] bool is_stopped() const;
-  [[nodiscard]] Result<> open_storage();
-  [[nodiscard]] Result<> check_health();
-  void advance_clock(MonotonicTime now);
+  [[nodiscard]] bool is_peer(NodeId node_id) const;
+  [[nodiscard]] bool is_waiting_for_disk() const;
   [[nodiscard]] bool dispatch_message(std::uint8_t peer_index, Bytes message);
+  void on_election_input(std::uint8_t peer_index, bool has_peer_stopped);
   [[nodiscard]] bool accept_leader_message(std::uint8_t peer_index, std::uint64_t view);
   void update_role();
-  void run_protocol(WallTime time);
-  [[nodiscard]] std::uint64_t choose_last_applied_index() const;
+  void update_serving();
+  void run_poll(ClockReading now);
+  void run_timers();
+  void run_protocol();
+  void apply_entries();
+  void open_storage();
+  void check_health();
+  void on_failure();
+  void suspend_while_disk_fails();
+  [[nodiscard]] replication::Readiness assess_readiness() const;
   void leave_group();
   void publish_state();
 
   replication::GroupContext group_;
   Disk& disk_;
   const StateMachine& state_machine_;
-  replication::DurableState state_{group_, disk_};
-  replication::ReplicatedLog log_{group_, state_};
+  replication::Marker marker_{disk_};
+  replication::DurableState state_{group_, disk_, marker_};
+  replication::ReplicatedLog log_{group_, disk_, marker_, state_};
   replication::DigestChecker digests_{group_};
   replication::Applier applier_;
   replication::Election election_{group_, state_, log_};
   std::optional<replication::Leader> leader_;
   std::optional<replication::Backup> backup_;
-  MonotonicTime last_clock_reading_;
+  std::optional<Error> startup_error_;  // Of a write, which is repeated.
+  MonotonicTime timer_time_;            // When run_timers is due.
+  bool needs_poll_ = false;
+  bool has_deferred_work_ = false;
+  bool has_new_proposals_ = false;
+  bool is_serving_ = false;
   bool is_open_ = false;
+  bool is_suspended_ = false;  // Stopped until the disk accepts writes again.
+  bool has_ended_ = false;     // Stopped until the process restarts.
 };
 
 }  // namespace kestrel

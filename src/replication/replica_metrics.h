@@ -10,8 +10,13 @@ struct ReplicaMetrics {
   Metric& view = registry.add_gauge("replication_view", "Current view");
   Metric& commit_index =
       registry.add_gauge("replication_commit_index", "Highest log index known to be committed");
-  Metric& unsynced_bytes = registry.add_gauge(
-      "replication_unsynced_bytes", "Journal bytes appended since the last completed sync");
+  Metric& unsynced_bytes = registry.add_gauge("replication_unsynced_bytes",
+                                              "Log bytes appended since the last completed sync");
+  Metric& unapplied_entries =
+      registry.add_gauge("replication_unapplied_entries", "Committed entries not applied yet");
+  Metric& clock_skew_seconds = registry.add_gauge(
+      "replication_clock_skew_seconds",
+      "On a leader, the largest difference between its wall clock and a backup's or the log's");
   Metric& leader_timeout_microseconds = registry.add_gauge(
       "replication_leader_timeout_microseconds", "Leader timeout, including backoff");
 
@@ -23,6 +28,8 @@ struct ReplicaMetrics {
                                               "Times this replica resigned as leader or candidate");
   Metric& handovers = registry.add_counter("replication_handovers_total",
                                            "Times a leader offered this replica the leadership");
+  Metric& responder_changes = registry.add_counter("replication_responder_changes_total",
+                                                   "Times this leader named another responder");
   Metric& group_restarts = registry.add_counter("replication_group_restarts_total",
                                                 "Elections won without two intact replicas");
   Metric& recoveries = registry.add_counter("replication_recoveries_total",
@@ -41,14 +48,15 @@ struct ReplicaMetrics {
                                                      "Datagrams that could not be decoded");
   Metric& truncations =
       registry.add_counter("replication_truncations_total", "Uncommitted log suffixes removed");
-  Metric& corruptions =
-      registry.add_counter("replication_corruptions_total",
-                           "Corrupt journal records, checkpoints and state files found");
+  Metric& corruptions = registry.add_counter(
+      "replication_corruptions_total", "Corrupt log entries, checkpoints and state files found");
   Metric& checkpoints =
       registry.add_counter("replication_checkpoints_total", "Checkpoints taken and stored");
   Metric& skipped_checkpoints = registry.add_counter(
       "replication_skipped_checkpoints_total",
       "Checkpoints skipped because the previous one or the buffer was not ready");
+  Metric& checkpoint_failures = registry.add_counter(
+      "replication_checkpoint_failures_total", "Checkpoint writes that failed and are repeated");
   Metric& checkpoint_transfers = registry.add_counter("replication_checkpoint_transfers_total",
                                                       "Checkpoint transfers started as leader");
   Metric& installed_checkpoints = registry.add_counter("replication_installed_checkpoints_total",

@@ -2,172 +2,176 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+#include <iterator>
+
 namespace kestrel::replication {
 namespace {
 
-constexpr Duration kBackgroundSyncInterval = 50ms;
-constexpr std::uint64_t kMaxUnsyncedBytes = 256 << 20;
+/// The ring must outlast the disk's longest sync at the peak rate.
+std::size_t compute_ring_capacity(const ReplicationConfig& config) {
+  return std::clamp<std::size_t>(std::bit_floor(config.segment_bytes / 2), 4 * kMaxEntrySize,
+                                 256 << 20);
+}
 
 }  // namespace
 
-Result<> ReplicatedLog::open(Disk& disk, LogPosition checkpoint) {
-  auto journal = Journal::open(disk, {.name = kLogJournalName,
-                                      .segment_bytes = group_.config.segment_bytes,
-                                      .initial_index = checkpoint.index + 1,
-                                      .cached_bytes = group_.config.segment_bytes / 4});
-  KESTREL_RETURN_IF_ERROR(journal);
-  journal_ = std::move(*journal);
-  set_base(checkpoint);
+Result<> ReplicatedLog::scan(const CheckpointImage* checkpoint, std::uint64_t fallback_index) {
+  const LogCursor base = checkpoint != nullptr ? checkpoint->get_cursor() : LogCursor{};
+  if (checkpoint != nullptr) {
+    set_base(*checkpoint);
+  }
+  KESTREL_RETURN_IF_ERROR(marker_.open(compute_ring_capacity(group_.config)));
+  const auto v1_corruption = import_v1_log(base, fallback_index);
+  KESTREL_RETURN_IF_ERROR(v1_corruption);
+  const auto recovery = store_.scan(base, [this](const LogCursor& cursor) { on_context(cursor); });
+  KESTREL_RETURN_IF_ERROR(recovery);
+  KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(get_tail()));
 
-  const Result<bool> is_continuous = scan_journal(checkpoint);
-  const bool is_corrupt = !is_continuous.has_value();
-  if (is_corrupt) {
+  const auto& corruption = recovery->corruption ? recovery->corruption : *v1_corruption;
+  if (corruption) {
     group_.metrics.corruptions.add();
-    spdlog::error("{}: discarding the log after index {}: {}", group_.name, last_index_,
-                  is_continuous.error().message);
+    spdlog::error("{}: discarding the log after index {}: {}", group_.name, get_last_index(),
+                  corruption->message);
   }
-  KESTREL_RETURN_IF_ERROR(state_.open(get_last_position(), is_corrupt));
-  if (is_continuous.value_or(false)) {
-    return {};
-  }
-  // The journal may be unable to locate a corrupt record, so the cut is at the last valid one.
-  return last_index_ == checkpoint.index ? reset_to_checkpoint(checkpoint)
-                                         : truncate_suffix(last_index_ - 1);
+  state_.assess_log(get_last_position(), recovery->marked_position, corruption.has_value());
+  return {};
 }
 
-/// Indexes the entries after `checkpoint`. Returns false if the journal ends before it or conflicts
-/// with it, as after a crash during a checkpoint installation, and an error if entries are lost.
-Result<bool> ReplicatedLog::scan_journal(LogPosition checkpoint) {
-  if (journal_->get_last_index() < checkpoint.index) {
-    return false;
+Result<> ReplicatedLog::finish_recovery() {
+  // A loss is recorded before its evidence is removed, and a whole log only after it is synced.
+  if (!state_.is_voter()) {
+    KESTREL_RETURN_IF_ERROR(state_.replace_file());
   }
-  if (journal_->get_first_index() <= checkpoint.index) {
-    const auto entry = read_entry(checkpoint.index);
-    KESTREL_RETURN_IF_ERROR(entry);
-    if (entry->header.view != checkpoint.view) {
-      return false;
-    }
+  KESTREL_RETURN_IF_ERROR(store_.finish_recovery());
+  if (state_.is_voter()) {
+    KESTREL_RETURN_IF_ERROR(state_.replace_file());
   }
-  while (last_index_ < journal_->get_last_index()) {
-    const auto entry = read_entry(last_index_ + 1);
-    KESTREL_RETURN_IF_ERROR(entry);
-    index_entry(entry->header);
-  }
-  return true;
+  return remove_v1_log();
 }
 
-void ReplicatedLog::poll() {
-  journal_->poll();
-  if (journal_->get_synced_index() >= std::min(unsynced_watermark_.index, last_index_)) {
-    unsynced_watermark_ = {last_index_, appended_bytes_};
+/// Returns the corruption at which that log ended, if any. Until the state file is upgraded, which
+/// precedes any new entry, each start repeats this from the unchanged files of format 1.
+Result<std::optional<Error>> ReplicatedLog::import_v1_log(const LogCursor& checkpoint,
+                                                          std::uint64_t fallback_index) {
+  if (state_.is_upgraded()) {
+    return std::nullopt;
   }
-  const bool has_appended = appended_bytes_ != sync_requested_bytes_;
-  const bool is_fsync = group_.config.durability == Durability::kFsync;
-  if (!(is_fsync && has_appended) && group_.active_time < next_sync_time_) {
-    return;
+  auto reader = V1LogReader::open(disk_, fallback_index);
+  KESTREL_RETURN_IF_ERROR(reader);
+  if (!*reader) {
+    return std::nullopt;
   }
-  if (has_appended && !is_fsync) {
-    journal_->request_background_sync();
-  } else if (!journal_->is_synced()) {
-    journal_->request_sync();
+  SegmentWrite request{.segment = (*reader)->get_cursor(), .is_rewind = true, .should_sync = true};
+  if (request.segment.index == checkpoint.index) {
+    request.segment = checkpoint;  // Supplies the view.
   }
-  sync_requested_bytes_ = appended_bytes_;
-  next_sync_time_ = group_.active_time + kBackgroundSyncInterval;
-  group_.metrics.unsynced_bytes.set(appended_bytes_ - unsynced_watermark_.appended_bytes);
+  KESTREL_RETURN_IF_ERROR(remove_segments_from(disk_, 0));
+  SegmentWriter writer{disk_, false};
+  for (bool has_entries = true; has_entries; request.is_rewind = false) {
+    const auto entries = (*reader)->read_segment();
+    KESTREL_RETURN_IF_ERROR(entries);
+    request.parts[0] = *entries;
+    KESTREL_RETURN_IF_ERROR(writer.write(request));
+    request.offset += entries->size();
+    has_entries = !entries->empty();
+  }
+  spdlog::info("{}: imported the log of format 1 through index {}", group_.name,
+               (*reader)->get_cursor().index);
+  return (*reader)->get_corruption();
 }
 
-Result<> ReplicatedLog::close() {
-  KESTREL_RETURN_IF_ERROR(journal_->sync_and_wait());
-  return state_.record_clean_stop(get_last_position());
+Result<> ReplicatedLog::remove_v1_log() {
+  const auto numbers = kV1SegmentNames.list_numbers(disk_);
+  KESTREL_RETURN_IF_ERROR(numbers);
+  for (const std::uint64_t number : *numbers) {
+    KESTREL_RETURN_IF_ERROR(disk_.unlink_file(kV1SegmentNames.format_name(number)));
+  }
+  return {};
 }
 
 LogPosition ReplicatedLog::get_position(std::uint64_t index) const {
-  KESTREL_ASSERT(index >= get_base_index() && index <= last_index_, "index {} is outside [{}, {}]",
-                 index, get_base_index(), last_index_);
-  const auto start = std::find_if(view_starts_.rbegin(), view_starts_.rend(),
-                                  [index](LogPosition first) { return first.index <= index; });
-  return {start->view, index};
+  KESTREL_ASSERT(index <= get_last_index(), "index {} > last index {}", index, get_last_index());
+  const auto start =
+      std::find_if(view_starts_.rbegin(), view_starts_.rend(),
+                   [index](const LogPosition& first) { return first.index <= index; });
+  return {start->view, index, start->history_id};
 }
 
-bool ReplicatedLog::has_position(LogPosition position) const {
-  return position.index <= commit_index_ ||
-         (position.index <= last_index_ && get_position(position.index) == position);
-}
-
-std::uint64_t ReplicatedLog::get_durable_index() const {
-  const bool is_fsync = group_.config.durability == Durability::kFsync;
-  return is_fsync ? std::max(journal_->get_synced_index(), get_base_index()) : last_index_;
-}
-
-std::uint64_t ReplicatedLog::get_quorum_index() const {
-  return state_.is_voter() && state_.is_synced() && !group_.failure ? get_durable_index() : 0;
-}
-
-void ReplicatedLog::on_quorum(std::uint64_t index) {
-  if (index > commit_index_ && get_position(index).view == state_.get_view()) {
-    commit_index_ = index;
-  }
-}
-
-Result<LogEntry> ReplicatedLog::read_entry(std::uint64_t index) const {
-  return journal_->read(index).and_then(decode_entry);
-}
-
-bool ReplicatedLog::append_entry(const LogEntry& entry) {
-  if (appended_bytes_ - unsynced_watermark_.appended_bytes > kMaxUnsyncedBytes ||
-      !journal_->append(entry.bytes)) {
+bool ReplicatedLog::append_new_entry(CommandTag tag, Bytes header, Bytes body,
+                                     Duration time_offset) {
+  const MutableBytes entry =
+      store_.reserve_entry(sizeof(EntryHeader) + header.size() + body.size());
+  if (entry.empty()) [[unlikely]] {
     group_.metrics.append_stalls.add();
     return false;
   }
-  appended_bytes_ += entry.bytes.size();
-  index_entry(entry.header);
-  state_.mark_position({entry.header.view, last_index_});
+  std::ranges::copy(body, std::ranges::copy(header, entry.data() + sizeof(EntryHeader)).out);
+  commit_entry(
+      seal_entry(entry, get_last_position(), tag, static_cast<std::uint32_t>(time_offset.count())));
   return true;
+}
+
+bool ReplicatedLog::append_entry(const StoredEntry& entry) {
+  const MutableBytes room = store_.reserve_entry(entry.bytes.size());
+  if (room.empty()) [[unlikely]] {
+    group_.metrics.append_stalls.add();
+    return false;
+  }
+  std::memcpy(room.data(), entry.bytes.data(), room.size());
+  commit_entry(entry);
+  return true;
+}
+
+void ReplicatedLog::commit_entry(const StoredEntry& entry) {
+  store_.commit_entry(entry);
+  if (!entry.is_command()) [[unlikely]] {
+    on_context(get_tail());
+  }
+}
+
+void ReplicatedLog::on_context(const LogCursor& cursor) {
+  if (cursor.context.view != view_starts_.back().view) {
+    view_starts_.push_back(cursor.get_position());
+  }
+  advance_commit_index(std::min(cursor.context.commit_index, cursor.index));
 }
 
 Result<> ReplicatedLog::truncate_suffix(std::uint64_t last_kept_index) {
   KESTREL_ASSERT(last_kept_index >= commit_index_, "last_kept_index {} < commit index {}",
                  last_kept_index, commit_index_);
   group_.metrics.truncations.add();
-  state_.mark_position(get_position(last_kept_index));
-  last_index_ = last_kept_index;
+  LogIterator end{store_};
+  KESTREL_RETURN_IF_ERROR(end.seek_and_wait(last_kept_index));
+  store_.truncate_suffix(end.get_cursor());
   while (view_starts_.back().index > last_kept_index) {
     view_starts_.pop_back();
   }
-  return journal_->truncate_suffix(last_kept_index);
+  return {};
 }
 
-Result<> ReplicatedLog::reset_to_checkpoint(LogPosition checkpoint) {
+void ReplicatedLog::reset_to_checkpoint(const CheckpointImage& checkpoint) {
   set_base(checkpoint);
-  state_.mark_position(checkpoint);
-  return journal_->reset(checkpoint.index + 1);
+  store_.reset(checkpoint.get_cursor());
 }
 
 void ReplicatedLog::trim_prefix(std::uint64_t index) {
-  if (index <= trimmed_index_) {
-    return;
-  }
-  trimmed_index_ = index;
-  journal_->drop_prefix(index + 1);
-  if (index > get_base_index()) {
-    const LogPosition base = get_position(index);
-    std::erase_if(view_starts_, [index](LogPosition first) { return first.index <= index; });
-    view_starts_.push_front(base);
+  if (index > trimmed_index_) {
+    trimmed_index_ = index;
+    base_index_ = std::max(base_index_, index);
+    store_.trim_prefix(index);
   }
 }
 
-void ReplicatedLog::set_base(LogPosition checkpoint) {
-  view_starts_ = {checkpoint};
-  last_index_ = checkpoint.index;
-  commit_index_ = checkpoint.index;
-}
-
-void ReplicatedLog::index_entry(const EntryHeader& header) {
-  ++last_index_;
-  if (header.view != view_starts_.back().view) {
-    view_starts_.push_back({header.view, last_index_});
+void ReplicatedLog::set_base(const CheckpointImage& checkpoint) {
+  const LogPosition position = checkpoint.get_position();
+  view_starts_ = checkpoint.get_view_starts();
+  if (view_starts_.empty()) {
+    view_starts_.push_back(position);
   }
-  advance_commit_index(header.commit_index);
+  view_starts_.insert(view_starts_.begin(), LogPosition{});
+  base_index_ = position.index;
+  commit_index_ = position.index;
 }
 
 }  // namespace kestrel::replication

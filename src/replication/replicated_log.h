@@ -1,11 +1,14 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
-#include <memory>
+#include <cstring>
+#include <span>
+#include <vector>
 
+#include "replication/checkpoint_image.h"
 #include "replication/durable_state.h"
-#include "storage/journal.h"
+#include "replication/log_iterator.h"
+#include "replication/log_store.h"
 
 namespace kestrel::replication {
 
@@ -13,70 +16,110 @@ namespace kestrel::replication {
 /// A checkpoint covers everything through the base index.
 class ReplicatedLog {
  public:
-  ReplicatedLog(GroupContext& group, DurableState& state) : group_{group}, state_{state} {}
+  ReplicatedLog(GroupContext& group, Disk& disk, Marker& marker, DurableState& state)
+      : group_{group}, disk_{disk}, marker_{marker}, state_{state}, store_{group, disk, marker} {}
 
-  /// Verifies the entries after `checkpoint`, opens the DurableState with the result, and only
-  /// then removes invalid entries. Blocks.
-  [[nodiscard]] Result<> open(Disk& disk, LogPosition checkpoint);
-  /// Starts and collects syncs.
-  void poll();
-  /// Syncs the log and records a clean stop. Blocks.
-  [[nodiscard]] Result<> close();
+  /// Imports a log of format 1 from `fallback_index` on, and verifies the entries after
+  /// `checkpoint`, which may be null. Blocks.
+  [[nodiscard]] Result<> scan(const CheckpointImage* checkpoint, std::uint64_t fallback_index);
+  /// Records the result, and only then removes invalid entries. Blocks. May be repeated.
+  [[nodiscard]] Result<> finish_recovery();
+  /// Starts and collects writes.
+  void poll() { store_.poll(get_urgent_sync_index()); }
+  /// Returns whether a commit or a reply waits for this replica's disk.
+  [[nodiscard]] bool is_sync_urgent() const {
+    return get_synced_index() < std::min(get_urgent_sync_index(), get_last_index());
+  }
+  [[nodiscard]] Result<> sync_and_wait() { return store_.sync_and_wait(); }
 
-  [[nodiscard]] std::uint64_t get_base_index() const { return view_starts_.front().index; }
-  [[nodiscard]] std::uint64_t get_last_index() const { return last_index_; }
-  [[nodiscard]] LogPosition get_last_position() const { return get_position(last_index_); }
-  /// `index` is in [base index, last index].
+  [[nodiscard]] const LogStore& get_store() const { return store_; }
+  [[nodiscard]] const LogCursor& get_tail() const { return store_.get_tail(); }
+  [[nodiscard]] std::uint64_t get_base_index() const { return base_index_; }
+  [[nodiscard]] std::uint64_t get_last_index() const { return get_tail().index; }
+  [[nodiscard]] LogPosition get_last_position() const { return get_tail().get_position(); }
+  /// `index` is at most the last index. The view of a trimmed entry of format 1 may be too low.
   [[nodiscard]] LogPosition get_position(std::uint64_t index) const;
-  /// Returns whether this log and a leader's log that holds `position` are equal through it.
-  [[nodiscard]] bool has_position(LogPosition position) const;
+  /// The first entry of each view, also of those that are trimmed.
+  [[nodiscard]] std::span<const LogPosition> get_view_starts() const { return view_starts_; }
+  /// Returns whether this log and a leader's log that holds `position` are equal through it, unless
+  /// the two contradict each other.
+  [[nodiscard]] bool has_position(const LogPosition& position) const {
+    return position == get_last_position() || position.index <= commit_index_ ||
+           (position.index < get_last_index() && get_position(position.index) == position);
+  }
+  /// Returns whether a committed entry differs from `position`. A leader's or a committed position
+  /// then belongs to another history.
+  [[nodiscard]] bool contradicts(const LogPosition& position) const {
+    return position.index <= commit_index_ &&
+           get_position(position.index).history_id != position.history_id;
+  }
 
+  [[nodiscard]] std::uint64_t get_synced_index() const {
+    return std::max(store_.get_synced_cursor().index, base_index_);
+  }
   /// Returns the last index that is stored as the durability mode requires.
-  [[nodiscard]] std::uint64_t get_durable_index() const;
+  [[nodiscard]] std::uint64_t get_durable_index() const {
+    return group_.is_fsync() ? get_synced_index() : get_last_index();
+  }
   /// Returns the durable index if this replica counts toward a commit, and otherwise 0.
-  [[nodiscard]] std::uint64_t get_quorum_index() const;
+  [[nodiscard]] std::uint64_t get_quorum_index() const {
+    return state_.is_voter() && state_.is_synced() && !group_.failure ? get_durable_index() : 0;
+  }
   [[nodiscard]] std::uint64_t get_commit_index() const { return commit_index_; }
   void advance_commit_index(std::uint64_t index) { commit_index_ = std::max(commit_index_, index); }
   /// Two replicas hold the log through `index`. That commits it only if the entry is of the current
   /// view: an older one can still be replaced by a leader with a more recent log.
-  void on_quorum(std::uint64_t index);
-
-  /// The entry is valid until the next call that changes the log.
-  [[nodiscard]] Result<LogEntry> read_entry(std::uint64_t index) const;
-  /// See Journal::prefetch_record.
-  [[nodiscard]] bool prefetch_entry(std::uint64_t index) {
-    return journal_->prefetch_record(index);
+  void on_quorum(std::uint64_t index) {
+    if (view_starts_.back().view == state_.get_view() && index >= view_starts_.back().index) {
+      advance_commit_index(index);
+    }
   }
-  /// Returns false, and appends nothing, while the disk is behind.
-  [[nodiscard]] bool append_entry(const LogEntry& entry);
+
+  void request_sync(std::uint64_t index) {
+    requested_sync_index_ = std::max(requested_sync_index_, index);
+  }
+  [[nodiscard]] std::uint64_t get_requested_sync_index() const { return requested_sync_index_; }
+  /// Two replicas have synced the committed entries through `index`.
+  void on_group_synced(std::uint64_t index) {
+    group_synced_index_ = std::max(group_synced_index_, index);
+  }
+  [[nodiscard]] std::uint64_t get_group_synced_index() const {
+    return group_.is_fsync() ? commit_index_ : group_synced_index_;
+  }
+
+  /// These return false, and append nothing, while the disk is behind.
+  [[nodiscard]] bool append_new_entry(CommandTag tag, Bytes header, Bytes body,
+                                      Duration time_offset);
+  /// `entry` is verified.
+  [[nodiscard]] bool append_entry(const StoredEntry& entry);
   [[nodiscard]] Result<> truncate_suffix(std::uint64_t last_kept_index);
-  /// Removes every entry and continues after `checkpoint`.
-  [[nodiscard]] Result<> reset_to_checkpoint(LogPosition checkpoint);
+  /// Removes every entry and continues after `checkpoint`. Blocks.
+  void reset_to_checkpoint(const CheckpointImage& checkpoint);
   /// Releases the entries through `index`, which a stored checkpoint covers.
   void trim_prefix(std::uint64_t index);
 
  private:
-  /// A sample of the log's end, for measuring how far the sync lags.
-  struct Watermark {
-    std::uint64_t index = 0;
-    std::uint64_t appended_bytes = 0;
-  };
-
-  [[nodiscard]] Result<bool> scan_journal(LogPosition checkpoint);
-  void set_base(LogPosition checkpoint);
-  void index_entry(const EntryHeader& header);
+  [[nodiscard]] std::uint64_t get_urgent_sync_index() const {
+    return group_.is_fsync() ? UINT64_MAX : requested_sync_index_;
+  }
+  [[nodiscard]] Result<std::optional<Error>> import_v1_log(const LogCursor& checkpoint,
+                                                           std::uint64_t fallback_index);
+  [[nodiscard]] Result<> remove_v1_log();
+  void set_base(const CheckpointImage& checkpoint);
+  void commit_entry(const StoredEntry& entry);
+  void on_context(const LogCursor& cursor);
 
   GroupContext& group_;
+  Disk& disk_;
+  Marker& marker_;
   DurableState& state_;
-  std::unique_ptr<Journal> journal_;
-  std::deque<LogPosition> view_starts_{LogPosition{}};  // The base, then each view's first entry.
-  std::uint64_t last_index_ = 0;
+  LogStore store_;
+  std::vector<LogPosition> view_starts_{LogPosition{}};
+  std::uint64_t base_index_ = 0;
   std::uint64_t commit_index_ = 0;
   std::uint64_t trimmed_index_ = 0;
-  std::uint64_t appended_bytes_ = 0;
-  std::uint64_t sync_requested_bytes_ = 0;
-  Watermark unsynced_watermark_;
-  Duration next_sync_time_{};
+  std::uint64_t requested_sync_index_ = 0;
+  std::uint64_t group_synced_index_ = 0;
 };
 
 }  // namespace kestrel::replication

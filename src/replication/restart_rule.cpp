@@ -6,10 +6,11 @@ namespace kestrel::replication {
 namespace {
 
 /// Returns whether `owner` provably has every entry that it wrote in `view`. No replica leads a
-/// view again after a restart, so even an old copy of a cleanly stopped leader's disk does.
+/// view again after a restart, so even an old copy of a cleanly stopped leader's disk does. After a
+/// power loss it may not, even in fsync mode: two backups commit without the leader's sync.
 bool has_whole_view(const Status& owner, std::uint64_t view) {
   return owner.integrity == Integrity::kIntact ||
-         (owner.integrity == Integrity::kSynced && owner.last_position.view == view);
+         (owner.integrity == Integrity::kClosed && owner.last_position.view == view);
 }
 
 /// Returns the lowest view of which the most recent log may lack committed entries.
@@ -59,8 +60,12 @@ Result<> check_group_restart(const GroupStatus& statuses) {
 }
 
 const char* describe_integrity(Integrity integrity) {
-  constexpr std::array kDescriptions{"intact", "synced", "possibly missing its unsynced tail",
-                                     "missing acknowledged entries", "empty"};
+  constexpr std::array kDescriptions{"intact",
+                                     "synced",
+                                     "possibly missing its unsynced tail",
+                                     "missing acknowledged entries",
+                                     "empty",
+                                     "cleanly stopped"};
   return kDescriptions.at(to_underlying(integrity));
 }
 

@@ -9,38 +9,50 @@ namespace {
 
 FileNamePattern make_pattern(const std::string& name) { return {name, "checkpoint"}; }
 
+/// A file with a higher index must go too, because load_newest would prefer it.
+Result<> remove_other_checkpoints(Disk& disk, const std::string& name, std::uint64_t index,
+                                  std::uint64_t fallback_index) {
+  const auto indexes = make_pattern(name).list_numbers(disk);
+  KESTREL_RETURN_IF_ERROR(indexes);
+  for (const std::uint64_t file_index : *indexes) {
+    if (file_index != index && file_index != fallback_index) {
+      KESTREL_RETURN_IF_ERROR(disk.unlink_file(make_pattern(name).format_name(file_index)));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::optional<Checkpoint>> read_newest_checkpoint(DiskReader& disk, const std::string& name,
-                                                         std::uint32_t version) {
+                                                         VersionRange versions) {
   const auto indexes = make_pattern(name).list_numbers(disk);
   KESTREL_RETURN_IF_ERROR(indexes);
   for (auto index = indexes->rbegin(); index != indexes->rend(); ++index) {
     const std::string file_name = make_pattern(name).format_name(*index);
-    auto file = read_checksummed_file(disk, file_name, version);
+    auto file = read_checksummed_file(disk, file_name, versions);
     KESTREL_RETURN_IF_ERROR(file);
     if (file->status == FileStatus::kValid) {
-      return Checkpoint{*index, std::move(file->payload)};
+      return Checkpoint{*index, std::move(file->payload), file->version};
     }
     spdlog::warn("skipping corrupt checkpoint {}", file_name);
   }
   return std::nullopt;
 }
 
-CheckpointStore::CheckpointStore(Disk& disk, std::string name, std::uint32_t version)
-    : disk_{&disk}, name_{std::move(name)}, version_{version} {}
+CheckpointStore::CheckpointStore(Disk& disk, std::string name, VersionRange versions)
+    : disk_{&disk}, name_{std::move(name)}, versions_{versions} {}
 
 Result<std::optional<Checkpoint>> CheckpointStore::load_newest() {
   KESTREL_RETURN_IF_ERROR(disk_->wait_for_all());
   const auto indexes = make_pattern(name_).list_numbers(*disk_);
   KESTREL_RETURN_IF_ERROR(indexes);
-  auto checkpoint = read_newest_checkpoint(*disk_, name_, version_);
+  auto checkpoint = read_newest_checkpoint(*disk_, name_, versions_);
   KESTREL_RETURN_IF_ERROR(checkpoint);
 
-  file_indexes_ = {indexes->begin(), indexes->end()};
   indexes_ = {.newest = checkpoint->has_value() ? (*checkpoint)->index : 0};
   corrupt_count_ = 0;
-  for (const std::uint64_t index : file_indexes_) {
+  for (const std::uint64_t index : *indexes) {
     if (!checkpoint->has_value() || index > indexes_.newest) {
       ++corrupt_count_;
     } else if (index < indexes_.newest) {
@@ -58,23 +70,20 @@ bool CheckpointStore::save(std::uint64_t index, PayloadProducer producer) {
   if (is_saving()) {
     return false;
   }
+  indexes_ = get_durable_indexes();
   indexes_before_save_ = indexes_;
   if (index != indexes_.newest) {
     indexes_ = {index, index > indexes_.newest ? indexes_.newest : 0};
   }
-  const FileNamePattern pattern = make_pattern(name_);
-  save_operation_ = write_checksummed_file(*disk_, pattern.format_name(index), version_,
-                                           std::move(producer), DiskQueue::kBulk);
-  for (const std::uint64_t file_index : std::exchange(file_indexes_, {index})) {
-    if (file_index == index || file_index == indexes_.fallback) {
-      file_indexes_.insert(file_index);
-      continue;
-    }
-    const DiskOperation removal = disk_->remove_file(pattern.format_name(file_index), {});
-    if (file_index > index) {
-      save_operation_ = removal;  // Until it is removed, load_newest would prefer it.
-    }
-  }
+  const auto write_file = [disk = disk_, name = name_, version = versions_.newest,
+                           indexes = indexes_, producer = std::move(producer),
+                           result = save_result_] {
+    const std::string file_name = make_pattern(name).format_name(indexes.newest);
+    *result = replace_checksummed_file(*disk, file_name, version, *producer()).and_then([&] {
+      return remove_other_checkpoints(*disk, name, indexes.newest, indexes.fallback);
+    });
+  };
+  save_operation_ = disk_->run_task(write_file, DiskQueue::kBulk);
   return true;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "storage/checksummed_file.h"
@@ -12,18 +12,18 @@ namespace kestrel {
 struct Checkpoint {
   std::uint64_t index = 0;  // The last log index or stream sequence that `payload` reflects.
   ByteBuffer payload;
+  std::uint32_t version = 0;
 };
 
 /// Returns the intact checkpoint of store `name` with the highest index, if any. Blocks.
 [[nodiscard]] Result<std::optional<Checkpoint>> read_newest_checkpoint(DiskReader& disk,
                                                                        const std::string& name,
-                                                                       std::uint32_t version);
+                                                                       VersionRange versions);
 
 /// Keeps the two most recently saved checkpoints, as files "<name>-<index>.checkpoint".
 class CheckpointStore {
  public:
-  /// `version` is the caller's payload format.
-  CheckpointStore(Disk& disk, std::string name, std::uint32_t version);
+  CheckpointStore(Disk& disk, std::string name, VersionRange versions);
 
   /// Returns the newest intact checkpoint, skipping corrupt ones. Blocks, also for pending
   /// disk operations. Call it before the first save, which then also removes the obsolete files.
@@ -35,6 +35,11 @@ class CheckpointStore {
   bool save(std::uint64_t index, PayloadProducer producer);
 
   [[nodiscard]] bool is_saving() const { return !disk_->is_complete(save_operation_); }
+  /// Returns the failure of the last save, once that has ended. It leaves the stored checkpoints
+  /// as they were, and a later save may succeed.
+  [[nodiscard]] std::optional<Error> get_error() const {
+    return is_saving() || *save_result_ ? std::nullopt : std::optional{save_result_->error()};
+  }
 
   /// Returns the index of the newest durable checkpoint, or 0.
   [[nodiscard]] std::uint64_t get_newest_index() const { return get_durable_indexes().newest; }
@@ -51,16 +56,16 @@ class CheckpointStore {
   };
 
   [[nodiscard]] Indexes get_durable_indexes() const {
-    return is_saving() ? indexes_before_save_ : indexes_;
+    return is_saving() || !*save_result_ ? indexes_before_save_ : indexes_;
   }
 
   Disk* disk_;
   std::string name_;
-  std::uint32_t version_;
-  std::set<std::uint64_t> file_indexes_;
+  VersionRange versions_;
   Indexes indexes_;
   Indexes indexes_before_save_;
   DiskOperation save_operation_;
+  std::shared_ptr<Result<>> save_result_ = std::make_shared<Result<>>();
   std::size_t corrupt_count_ = 0;
 };
 

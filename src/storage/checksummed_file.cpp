@@ -8,6 +8,9 @@
 namespace kestrel {
 namespace {
 
+/// Bounds the page cache that a large file occupies, and the burst that delays the log's syncs.
+constexpr std::size_t kWriteBatchSize = 4 << 20;
+
 struct FileHeader {
   std::uint32_t checksum = 0;  // Of the rest of the file.
   std::uint32_t version = 0;
@@ -23,6 +26,21 @@ FileHeader make_file_header(std::uint32_t version, Bytes payload) {
   const Bytes fields = to_bytes(header).subspan(sizeof(header.checksum));
   header.checksum = compute_crc32c(payload, compute_crc32c(fields));
   return header;
+}
+
+Result<> write_content(File& file, std::uint32_t version, Bytes payload) {
+  KESTREL_RETURN_IF_ERROR(file.resize(0));
+  KESTREL_RETURN_IF_ERROR(file.write(0, to_bytes(make_file_header(version, payload))));
+  std::uint64_t offset = sizeof(FileHeader);
+  do {
+    const Bytes batch = payload.first(std::min(payload.size(), kWriteBatchSize));
+    KESTREL_RETURN_IF_ERROR(file.write(offset, batch));
+    KESTREL_RETURN_IF_ERROR(file.sync());
+    offset += batch.size();
+    payload = payload.subspan(batch.size());
+    file.evict_cache(offset);
+  } while (!payload.empty());
+  return {};
 }
 
 }  // namespace
@@ -48,25 +66,51 @@ DiskOperation write_checksummed_file(Disk& disk, const std::string& name, std::u
                                 queue);
 }
 
+ByteBuffer encode_checksummed_file(std::uint32_t version, Bytes payload) {
+  ByteBuffer content;
+  append_value(content, make_file_header(version, payload));
+  append_bytes(content, payload);
+  return content;
+}
+
+Result<> replace_checksummed_file(Disk& disk, const std::string& name, std::uint32_t version,
+                                  Bytes payload) {
+  const std::string temporary_name = name + kTemporarySuffix;
+  Result<> result =
+      disk.open_writable_file(temporary_name)
+          .and_then([&](const FilePointer& file) { return write_content(*file, version, payload); })
+          .and_then([&] { return disk.rename_file(temporary_name, name); });
+  if (!result) {
+    std::ignore = disk.unlink_file(temporary_name);  // The next start removes it otherwise.
+  }
+  return result;
+}
+
 Result<ChecksummedFile> read_checksummed_file(DiskReader& disk, const std::string& name,
-                                              std::uint32_t version) {
+                                              VersionRange versions) {
   const auto names = disk.list_files();
   KESTREL_RETURN_IF_ERROR(names);
   if (!std::ranges::binary_search(*names, name)) {
     return ChecksummedFile{FileStatus::kMissing};
   }
-  auto content = disk.read_file(name);
-  KESTREL_RETURN_IF_ERROR(content);
-  Bytes payload = *content;
-  const auto header = consume_value<FileHeader>(payload);
-  if (!header || *header != make_file_header(header->version, payload)) {
+  const auto file = disk.open_file(name);
+  KESTREL_RETURN_IF_ERROR(file);
+  const auto size = (*file)->get_size();
+  KESTREL_RETURN_IF_ERROR(size);
+  FileHeader header;
+  ByteBuffer payload(std::max(*size, sizeof(header)) - sizeof(header));
+  const bool is_intact =
+      (*file)->read(0, std::as_writable_bytes(std::span{&header, 1})) == sizeof(header) &&
+      (*file)->read(sizeof(header), payload) == payload.size() &&
+      header == make_file_header(header.version, payload);
+  if (!is_intact) {
     return ChecksummedFile{FileStatus::kCorrupt};
   }
-  if (header->version != version) {
-    return make_error("{} has format version {}, expected {}", name, header->version, version);
+  if (header.version < versions.oldest || header.version > versions.newest) {
+    return make_error("{} has format version {}, expected {}", name, header.version,
+                      versions.newest);
   }
-  content->erase(content->begin(), content->begin() + sizeof(FileHeader));
-  return ChecksummedFile{FileStatus::kValid, std::move(*content)};
+  return ChecksummedFile{FileStatus::kValid, std::move(payload), header.version};
 }
 
 }  // namespace kestrel

@@ -36,7 +36,6 @@ enum class SyncMode : std::uint8_t {
 
 using SharedBuffer = std::shared_ptr<const ByteBuffer>;
 
-inline constexpr std::size_t kMaxMarkerSize = 120;
 inline constexpr std::size_t kHugePageSize = 2 << 20;
 
 /// A shared mapping of a whole file. Stores survive a process crash at once, and power loss after
@@ -57,6 +56,23 @@ class MappedFile {
   [[nodiscard]] virtual bool is_in_huge_page(std::size_t /*offset*/) const { return false; }
 };
 using MappedFilePointer = std::shared_ptr<MappedFile>;
+
+/// Marks a file that is being written. Opening a disk removes such files.
+inline constexpr const char* kTemporarySuffix = ".partial";
+inline constexpr std::size_t kMarkerHeaderSize = 4096;
+
+/// Shared memory that survives a process crash, and no power loss.
+class MarkerMapping {
+ public:
+  virtual ~MarkerMapping() = default;
+
+  /// The first kMarkerHeaderSize bytes are zero at first, except those from 8 to 63, which are
+  /// reserved. No access takes a page fault.
+  [[nodiscard]] virtual MutableBytes get_bytes() = 0;
+  /// Returns whether the file was removed, so that the next process would not find it. Blocks.
+  [[nodiscard]] virtual bool is_unlinked() = 0;
+};
+using MarkerPointer = std::shared_ptr<MarkerMapping>;
 
 /// An open file. Every method blocks, and any thread may call it. A failure is only returned: it
 /// does not set Disk::get_error. The file stays usable after a rename or removal.
@@ -130,6 +146,8 @@ class Disk : public DiskReader {
   /// Runs `task`, which must own its inputs, on the thread of `queue`. On kRead and kJournal it
   /// starts at once. It may call the DiskReader methods and the next three.
   virtual DiskOperation run_task(std::function<void()> task, DiskQueue queue) = 0;
+  /// Starts the tasks of `queue` at once, which costs the caller a system call.
+  virtual void wake_queue(DiskQueue queue) = 0;
 
   // These block, and any thread may call them. A failure does not set get_error.
   /// Opens a file for reading and writing, and creates it if necessary.
@@ -160,11 +178,11 @@ class Disk : public DiskReader {
   [[nodiscard]] virtual Result<> zero_file_suffix(const MappedFilePointer& file,
                                                   std::size_t offset) = 0;
 
-  /// Atomically replaces the marker with at most kMaxMarkerSize bytes, without a system call. The
-  /// marker survives a process crash. Power loss or a failed sync erases it.
-  virtual void write_marker(Bytes marker) = 0;
-  /// Returns an empty buffer if there is no marker.
-  [[nodiscard]] virtual ByteBuffer read_marker() const = 0;
+  /// Maps the node's marker, which is created or extended to at least `min_size` bytes. Blocks, and
+  /// any thread may call it.
+  [[nodiscard]] virtual Result<MarkerPointer> map_marker(std::size_t min_size) = 0;
+  /// Fails the disk, so that the process ends with `error`.
+  virtual void set_error(const Error& error) = 0;
 };
 
 }  // namespace kestrel

@@ -2,72 +2,77 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <fstream>
+
+#include "core/file_descriptor.h"
+#include "storage/posix_open_file.h"
 
 namespace kestrel {
 namespace {
 
-constexpr std::uint32_t kMarkerVersion = 1;
 constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
+constexpr std::size_t kBootIdOffset = 8;
 
-using BootId = std::array<char, 36>;
+class MarkerFile final : public MarkerMapping {
+ public:
+  MarkerFile(FileDescriptor lock, MutableBytes bytes) : lock_{std::move(lock)}, bytes_{bytes} {}
+  MarkerFile(const MarkerFile&) = delete;
+  MarkerFile& operator=(const MarkerFile&) = delete;
+  ~MarkerFile() override { ::munmap(bytes_.data(), bytes_.size()); }
+
+  MutableBytes get_bytes() override { return bytes_; }
+
+  bool is_unlinked() override {
+    struct stat attributes{};
+    return ::fstat(lock_.get(), &attributes) == 0 && attributes.st_nlink == 0;
+  }
+
+ private:
+  /// Not the descriptor that was mapped: a mapping holds its open file, and so the lock, until the
+  /// kernel frees a killed process's address space, which can happen after waitpid returns.
+  FileDescriptor lock_;
+  MutableBytes bytes_;
+};
+
+/// Allocates and pre-faults every page, so that no store raises SIGBUS or takes a page fault.
+Result<MutableBytes> map_whole_file(const std::filesystem::path& path, std::size_t min_size) {
+  const FileDescriptor file{::open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC)};
+  struct stat attributes{};
+  if (!file.is_open() || TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, 0, min_size)) != 0 ||
+      ::fstat(file.get(), &attributes) != 0) {
+    return make_errno_error("cannot allocate {} bytes for the marker {}", min_size, path.native());
+  }
+  const std::size_t size = attributes.st_size;
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (address == MAP_FAILED) {
+    return make_errno_error("cannot map {}", path.native());
+  }
+  ::madvise(address, size, MADV_POPULATE_WRITE);  // A failure only costs page faults.
+  return MutableBytes{static_cast<std::byte*>(address), size};
+}
 
 }  // namespace
 
-struct MarkerFile::Layout {
-  struct Slot {
-    std::uint64_t size;
-    std::array<std::byte, kMaxMarkerSize> bytes;
-  };
-
-  std::atomic<std::uint32_t> version;      // 0 while the file holds no valid marker.
-  std::atomic<std::uint32_t> write_count;  // Its parity selects the current slot.
-  BootId boot_id;
-  alignas(64) std::array<Slot, 2> slots;
-};
-
-Result<> MarkerFile::open() {
-  BootId boot_id{};
+Result<MarkerPointer> map_marker_file(const std::filesystem::path& path, std::size_t min_size) {
+  std::array<char, 36> boot_id{};
   if (!std::ifstream{kBootIdPath}.read(boot_id.data(), boot_id.size())) {
     return make_errno_error("cannot read {}", kBootIdPath);
   }
-  KESTREL_RETURN_IF_ERROR(file_.open(O_RDWR | O_CREAT | O_NOFOLLOW));
-  KESTREL_RETURN_IF_ERROR(lock_file_.open(O_RDONLY));
-  KESTREL_RETURN_IF_ERROR(lock_file_.lock());
-  KESTREL_RETURN_IF_ERROR(file_.allocate(sizeof(Layout)));
-  KESTREL_RETURN_IF_ERROR(file_.map(PROT_READ | PROT_WRITE));
-  layout_ = reinterpret_cast<Layout*>(file_.get_bytes().data());
-  if (layout_->version != kMarkerVersion || layout_->boot_id != boot_id) {
-    invalidate();
-    write({});
-    layout_->boot_id = boot_id;
-    layout_->version = kMarkerVersion;
+  auto lock = lock_path(path, O_RDONLY | O_CREAT | O_NOFOLLOW);
+  KESTREL_RETURN_IF_ERROR(lock);
+  const auto bytes = map_whole_file(path, min_size);
+  KESTREL_RETURN_IF_ERROR(bytes);
+  std::byte* const stored_boot_id = bytes->data() + kBootIdOffset;
+  if (std::memcmp(stored_boot_id, boot_id.data(), boot_id.size()) != 0) {
+    std::ranges::fill(bytes->first(kMarkerHeaderSize), std::byte{0});
+    std::memcpy(stored_boot_id, boot_id.data(), boot_id.size());
   }
-  return {};
+  return std::make_shared<MarkerFile>(std::move(*lock), *bytes);
 }
-
-void MarkerFile::write(Bytes marker) {
-  KESTREL_ASSERT(marker.size() <= kMaxMarkerSize, "marker has {} bytes", marker.size());
-  const std::uint32_t write_count = layout_->write_count.load(std::memory_order_relaxed) + 1;
-  Layout::Slot& slot = layout_->slots[write_count % 2];
-  slot.size = marker.size();
-  std::copy_n(marker.data(), marker.size(), slot.bytes.data());
-  layout_->write_count.store(write_count, std::memory_order_release);
-  // Keeps the compiler from moving the next call's stores into the slot that is still selected.
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-}
-
-ByteBuffer MarkerFile::read() const {
-  const Layout::Slot& slot = layout_->slots[layout_->write_count % 2];
-  if (layout_->version != kMarkerVersion || slot.size > kMaxMarkerSize) {
-    return {};
-  }
-  return {slot.bytes.begin(), slot.bytes.begin() + slot.size};
-}
-
-void MarkerFile::invalidate() { layout_->version = 0; }
 
 }  // namespace kestrel

@@ -21,7 +21,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration kTickInterval = 10ms;
 constexpr std::size_t kWriteBatchSize = 4 << 20;
-constexpr std::string_view kTemporarySuffix = ".partial";
 
 /// Each DiskQueue has a thread. One more thread unmaps files, and one ticks: it pre-faults, and
 /// wakes the other threads so that the event loop does not have to.
@@ -31,7 +30,7 @@ class PosixDisk final : public PosixReader<Disk> {
             const PosixDiskOptions& options)
       : PosixReader{data_directory},
         directory_{data_directory},
-        marker_{marker_path},
+        marker_path_{marker_path},
         prefaulter_{options} {
     ::pthread_setname_np(tick_thread_.native_handle(), "disk-prefault");
   }
@@ -46,7 +45,6 @@ class PosixDisk final : public PosixReader<Disk> {
   Result<> open() {
     KESTREL_RETURN_IF_ERROR(directory_.open(O_RDONLY | O_DIRECTORY));
     KESTREL_RETURN_IF_ERROR(directory_.lock());
-    KESTREL_RETURN_IF_ERROR(marker_.open());
     const auto names = list_files();
     KESTREL_RETURN_IF_ERROR(names);
     for (const std::string& name : *names) {
@@ -55,7 +53,7 @@ class PosixDisk final : public PosixReader<Disk> {
       }
     }
     // The previous process may have been killed between a rename and its directory sync.
-    return check_sync(directory_.sync());
+    return directory_.sync();
   }
 
   DiskOperation replace_file(const std::string& name, ContentProducer producer,
@@ -83,8 +81,8 @@ class PosixDisk final : public PosixReader<Disk> {
     return submit_task(DiskQueue::kSync, mode, [this, file, begin, end]() -> Result<> {
       auto& posix_file = static_cast<PosixFile&>(*file);
       const bool is_name_durable = posix_file.has_synced_range();
-      KESTREL_RETURN_IF_ERROR(check_sync(posix_file.sync_range(begin, end)));
-      return is_name_durable ? Result<>{} : check_sync(directory_.sync());
+      KESTREL_RETURN_IF_ERROR(posix_file.sync_range(begin, end));
+      return is_name_durable ? Result<>{} : directory_.sync();
     });
   }
 
@@ -160,9 +158,13 @@ class PosixDisk final : public PosixReader<Disk> {
     return static_cast<PosixFile&>(*file).zero_suffix(offset);
   }
 
-  void write_marker(Bytes marker) override { marker_.write(marker); }
+  void wake_queue(DiskQueue queue) override { queues_[to_underlying(queue)].tasks.wake(); }
 
-  ByteBuffer read_marker() const override { return marker_.read(); }
+  Result<MarkerPointer> map_marker(std::size_t min_size) override {
+    return map_marker_file(marker_path_, min_size);
+  }
+
+  void set_error(const Error& error) override { record_result(tl::unexpected{error}); }
 
  private:
   struct Queue {
@@ -200,14 +202,6 @@ class PosixDisk final : public PosixReader<Disk> {
     return false;
   }
 
-  /// After a failed sync the files may lack data that the marker records as stored.
-  Result<> check_sync(Result<> sync_result) {
-    if (!sync_result) {
-      marker_.invalidate();
-    }
-    return sync_result;
-  }
-
   /// Unmapping and closing a removed segment takes milliseconds, so it happens in the background.
   std::shared_ptr<PosixFile> make_file(const std::string& name) {
     const auto release_file = [this](PosixFile* file) {
@@ -233,18 +227,18 @@ class PosixDisk final : public PosixReader<Disk> {
     for (const SharedBuffer& part : parts) {
       KESTREL_RETURN_IF_ERROR(write_in_batches(file, *part));
     }
-    KESTREL_RETURN_IF_ERROR(check_sync(file.sync()));
+    KESTREL_RETURN_IF_ERROR(file.sync());
     if (::rename(temporary_path.c_str(), get_path(name).c_str()) != 0) {
       return make_errno_error("cannot rename {}", temporary_path.native());
     }
-    return check_sync(directory_.sync());
+    return directory_.sync();
   }
 
   /// Bounds the page cache that a large file occupies, and the burst that delays journal syncs.
   Result<> write_in_batches(PosixFile& file, Bytes bytes) {
     for (; bytes.size() > kWriteBatchSize; bytes = bytes.subspan(kWriteBatchSize)) {
       KESTREL_RETURN_IF_ERROR(file.write_all(bytes.first(kWriteBatchSize)));
-      KESTREL_RETURN_IF_ERROR(check_sync(file.sync()));
+      KESTREL_RETURN_IF_ERROR(file.sync());
       KESTREL_RETURN_IF_ERROR(file.evict_unmapped_pages());
     }
     return file.write_all(bytes);
@@ -262,7 +256,7 @@ class PosixDisk final : public PosixReader<Disk> {
   }
 
   PosixFile directory_;
-  MarkerFile marker_;
+  fs::path marker_path_;
   std::mutex mutex_;
   std::condition_variable completion_;
   Error error_;  // Immutable once `has_failed_` is set.

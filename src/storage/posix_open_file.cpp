@@ -1,6 +1,7 @@
 #include "storage/posix_open_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -85,6 +86,15 @@ Result<FilePointer> open_posix_file(const std::filesystem::path& path, int flags
     return make_errno_error("cannot open {}", path.native());
   }
   return std::make_shared<PosixOpenFile>(path, std::move(descriptor));
+}
+
+Result<FileDescriptor> lock_path(const std::filesystem::path& path, int flags) {
+  FileDescriptor descriptor{::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)};
+  if (descriptor.is_open() && ::flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) {
+    return descriptor;
+  }
+  return errno == EWOULDBLOCK ? make_error("{} is locked by another process", path.native())
+                              : make_errno_error("cannot lock {}", path.native());
 }
 
 }  // namespace kestrel

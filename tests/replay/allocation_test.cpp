@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kStep = 100us;
 
 std::uint64_t count_syncs_and_new_segments(const MemoryDisk& disk) {
-  return disk.get_sync_count() + disk.get_last_operation(DiskQueue::kAllocation).number;
+  return disk.get_sync_count() + disk.get_last_operation(DiskQueue::kSync).number +
+         disk.get_last_operation(DiskQueue::kAllocation).number;
 }
 
 /// Omits the few steps that start a journal's background sync or its next segment. Both allocate.

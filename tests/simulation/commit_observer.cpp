@@ -22,13 +22,21 @@ void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLo
   LogPosition& highest_position = group.highest_positions[node_id.replica_index];
   highest_position = std::max(highest_position, log.get_last_position());
 
-  cursor.index = std::max(cursor.index, log.get_base_index());
-  while (cursor.index < log.get_commit_index()) {
-    const auto entry = log.read_entry(cursor.index + 1);
+  if (!cursor.entries) {
+    cursor.entries.emplace(log.get_store(), replication::ReadMode::kBlocking);
+  }
+  replication::LogIterator& entries = *cursor.entries;
+  while (std::max(entries.get_index(), log.get_base_index()) < log.get_commit_index()) {
+    if (entries.get_index() <= log.get_base_index()) {
+      entries.seek_to(log.get_base_index());
+    }
+    Bytes bytes = entries.read_entries();
+    const auto entry = consume_entry(bytes);
     if (!entry) {
       return;  // The replica cannot apply the entry either.
     }
-    const std::uint64_t index = ++cursor.index;
+    entries.advance(*entry);
+    const std::uint64_t index = entries.get_index();
     const std::uint64_t hash = XXH3_64bits(entry->bytes.data(), entry->bytes.size());
     if (index <= group.entry_hashes.size()) {
       checks_.require(hash == group.entry_hashes[index - 1], Check::kDurableAck,
@@ -39,9 +47,11 @@ void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLo
     group.entry_hashes.push_back(hash);
     KESTREL_ASSERT(index == group.entry_hashes.size(), "entries before {} were not observed",
                    index);
-    check_quorum(node_id, group, {entry->header.view, index});
-    if (is_engine) {
-      apply_engine_entry(static_cast<EngineId>(node_id.index), *entry);
+    check_quorum(node_id, group, entries.get_cursor().get_position());
+    if (is_engine && entry->is_command()) {
+      apply_engine_command(static_cast<EngineId>(node_id.index),
+                           {entry->header.tag, entry->get_body()},
+                           entries.get_cursor().get_time().log);
     }
   }
 }
@@ -71,17 +81,9 @@ void CommitObserver::check_quorum(NodeId node_id, const Group& group, LogPositio
       get_role_name(node_id.role), node_id.index, position.index, position.view, copy_count);
 }
 
-void CommitObserver::apply_engine_entry(EngineId engine_id, const LogEntry& entry) {
-  Bytes commands = entry.get_commands();
-  while (const auto bytes = consume_command(commands)) {
-    if (const auto command = decode_command(*bytes)) {
-      apply_engine_command(engine_id, *command);
-    }
-  }
-}
-
-void CommitObserver::apply_engine_command(EngineId engine_id, Command command) {
+void CommitObserver::apply_engine_command(EngineId engine_id, Command command, LogTime time) {
   ModelEngine& engine = engines_[to_underlying(engine_id)];
+  engine.set_log_time(time);
   std::set<NodeId>& open_peers = groups_[to_underlying(engine_id)].open_peers;
   const NodeId peer = get_command_peer(command.tag);
   const CommandType type = get_command_type(command.tag);
@@ -93,7 +95,7 @@ void CommitObserver::apply_engine_command(EngineId engine_id, Command command) {
   } else if (type == CommandType::kPeerSilent) {
     engine.on_peer_silent(peer);
   } else if (type == CommandType::kMessages) {
-    history_.get_router().on_engine_messages(engine_id, peer, command.body, {});
+    history_.get_router().on_engine_messages(engine_id, peer, command.body, time);
     while (!command.body.empty()) {
       engine.on_message(peer, consume_message(command.body));
     }

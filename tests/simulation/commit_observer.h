@@ -20,7 +20,7 @@ class CommitObserver {
  public:
   /// How far one replica process has been read.
   struct Cursor {
-    std::uint64_t index = 0;
+    std::optional<replication::LogIterator> entries;
     Sequence sequence{};
   };
 
@@ -37,8 +37,7 @@ class CommitObserver {
   };
 
   void check_quorum(NodeId node_id, const Group& group, LogPosition position) const;
-  void apply_engine_entry(EngineId engine_id, const LogEntry& entry);
-  void apply_engine_command(EngineId engine_id, Command command);
+  void apply_engine_command(EngineId engine_id, Command command, LogTime time);
   void observe_event(const StreamEvent& event);
 
   GroundTruth& truth_;

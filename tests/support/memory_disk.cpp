@@ -164,9 +164,7 @@ class MemoryDisk::OpenFile final : public File {
   }
   Result<> sync() override {
     ++disk_.sync_count_;
-    if (disk_.should_fail_sync_) {
-      return make_error("cannot sync {}: Input/output error", name_);
-    }
+    KESTREL_RETURN_IF_ERROR(disk_.check_sync(name_));
     file_->sync();
     return {};
   }
@@ -175,12 +173,28 @@ class MemoryDisk::OpenFile final : public File {
 
  private:
   Result<> check_size(std::uint64_t size) {
+    KESTREL_RETURN_IF_ERROR(disk_.count_operation());
     return size > file_->get_bytes().size() ? disk_.check_space(name_) : Result<>{};
   }
 
   MemoryDisk& disk_;
   std::shared_ptr<StoredFile> file_;
   std::string name_;
+};
+
+class MemoryDisk::Marker final : public MarkerMapping {
+ public:
+  explicit Marker(std::size_t size)
+      : memory_{static_cast<std::byte*>(std::calloc(size, 1)), &std::free}, size_{size} {}
+
+  MutableBytes get_bytes() override { return {memory_.get(), size_}; }
+  bool is_unlinked() override { return is_unlinked_; }
+  void unlink() { is_unlinked_ = true; }
+
+ private:
+  std::unique_ptr<std::byte, void (*)(void*)> memory_;
+  std::size_t size_;
+  bool is_unlinked_ = false;
 };
 
 void MemoryDisk::set_manual_completion(bool is_manual) {
@@ -243,7 +257,7 @@ std::size_t MemoryDisk::get_pending_count() const {
 void MemoryDisk::crash_process() {
   queues_ = {};
   error_.reset();
-  has_failed_sync_ = false;
+  remaining_operation_count_ = SIZE_MAX;
 }
 
 void MemoryDisk::lose_power(PowerLossMode mode) {
@@ -322,12 +336,18 @@ Result<> MemoryDisk::check_space(const std::string& name) const {
   return {};
 }
 
-Result<> MemoryDisk::check_sync() {
-  if (should_fail_sync_) {
-    has_failed_sync_ = true;
-    erase_marker();
-    return make_error("cannot sync: Input/output error");
+Result<> MemoryDisk::check_sync(const std::string& name) {
+  if (failing_name_part_ && name.find(*failing_name_part_) != std::string::npos) {
+    return make_error("cannot sync {}: Input/output error", name);
   }
+  return count_operation();
+}
+
+Result<> MemoryDisk::count_operation() {
+  if (remaining_operation_count_ == 0) {
+    return make_error("Input/output error");
+  }
+  --remaining_operation_count_;
   return {};
 }
 
@@ -364,6 +384,7 @@ Result<FilePointer> MemoryDisk::open_writable_file(const std::string& name) {
 }
 
 Result<> MemoryDisk::rename_file(const std::string& name, const std::string& new_name) {
+  KESTREL_RETURN_IF_ERROR(count_operation());
   const auto entry = files_.extract(name);
   if (!entry) {
     return make_error("cannot rename {}: No such file or directory", name);
@@ -374,6 +395,7 @@ Result<> MemoryDisk::rename_file(const std::string& name, const std::string& new
 }
 
 Result<> MemoryDisk::unlink_file(const std::string& name) {
+  KESTREL_RETURN_IF_ERROR(count_operation());
   files_.erase(name);
   return {};
 }
@@ -468,10 +490,19 @@ Result<> MemoryDisk::zero_file_suffix(const MappedFilePointer& file, std::size_t
   return {};
 }
 
-void MemoryDisk::write_marker(Bytes marker) {
-  KESTREL_ASSERT(marker.size() <= kMaxMarkerSize, "marker has {} bytes", marker.size());
-  if (!has_failed_sync_) {
-    marker_.assign(marker.begin(), marker.end());
+Result<MarkerPointer> MemoryDisk::map_marker(std::size_t min_size) {
+  const Bytes content = marker_ ? marker_->get_bytes() : Bytes{};
+  if (content.size() < min_size) {
+    auto marker = std::make_shared<Marker>(min_size);
+    std::ranges::copy(content, marker->get_bytes().begin());
+    marker_ = std::move(marker);
+  }
+  return marker_;
+}
+
+void MemoryDisk::erase_marker() {
+  if (marker_) {
+    std::exchange(marker_, nullptr)->unlink();
   }
 }
 

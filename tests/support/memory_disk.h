@@ -46,7 +46,8 @@ class MemoryDisk final : public Disk {
   /// As crash_process, and replaces all files. Keeps the marker, which is not on the disk.
   void restore_image(const Image& image);
   void erase_files() { restore_image({}); }
-  void erase_marker() { marker_.clear(); }
+  /// A process that has it mapped finds it unlinked.
+  void erase_marker();
 
   /// Flips one bit of the byte at `offset`.
   void corrupt_file(const std::string& name, std::size_t offset);
@@ -57,9 +58,14 @@ class MemoryDisk final : public Disk {
   void add_bad_sector(const std::string& name, std::size_t offset);
   /// While set, create_file, replace_file and whatever extends a File fail.
   void set_full(bool is_full) { is_full_ = is_full; }
-  /// While set, sync_file and replace_file fail, which also erases the marker, and so does
-  /// File::sync, which does not.
-  void set_sync_failure(bool should_fail) { should_fail_sync_ = should_fail; }
+  /// While set, every sync fails.
+  void set_sync_failure(bool should_fail) {
+    failing_name_part_ = should_fail ? std::optional<std::string>{""} : std::nullopt;
+  }
+  /// Fails only the syncs of files whose name contains `name_part`.
+  void set_sync_failure_for(const std::string& name_part) { failing_name_part_ = name_part; }
+  /// Lets `count` more changes and syncs of files succeed, until the next crash_process.
+  void fail_after_operations(std::size_t count) { remaining_operation_count_ = count; }
   [[nodiscard]] std::size_t get_used_bytes() const;
 
   Result<std::vector<std::string>> list_files() override;
@@ -86,8 +92,9 @@ class MemoryDisk final : public Disk {
   Result<> wait_for(DiskOperation operation) override;
   Result<MappedFilePointer> map_writable_file(const std::string& name) override;
   Result<> zero_file_suffix(const MappedFilePointer& file, std::size_t offset) override;
-  void write_marker(Bytes marker) override;
-  [[nodiscard]] ByteBuffer read_marker() const override { return marker_; }
+  void wake_queue(DiskQueue /*queue*/) override {}
+  Result<MarkerPointer> map_marker(std::size_t min_size) override;
+  void set_error(const Error& error) override { error_ = error_.value_or(error); }
 
   /// Counts the calls of sync_file and File::sync.
   [[nodiscard]] std::size_t get_sync_count() const { return sync_count_; }
@@ -95,6 +102,7 @@ class MemoryDisk final : public Disk {
  private:
   class StoredFile;
   class OpenFile;
+  class Marker;
   using Task = std::function<Result<>()>;
   struct Queue {
     std::deque<Task> tasks;
@@ -105,17 +113,18 @@ class MemoryDisk final : public Disk {
   DiskOperation submit_task(DiskQueue queue, Task task);
   void store_file(const std::string& name, Bytes content);
   [[nodiscard]] Result<> check_space(const std::string& name) const;
-  Result<> check_sync();
+  Result<> check_sync(const std::string& name = "");
+  Result<> count_operation();
 
   std::mt19937_64 random_;
   std::map<std::string, std::shared_ptr<StoredFile>> files_;
   std::array<Queue, kDiskQueueCount> queues_;
   std::optional<Error> error_;
-  ByteBuffer marker_;
+  std::shared_ptr<Marker> marker_;
   bool is_manual_ = false;
   bool is_full_ = false;
-  bool should_fail_sync_ = false;
-  bool has_failed_sync_ = false;
+  std::optional<std::string> failing_name_part_;
+  std::size_t remaining_operation_count_ = SIZE_MAX;
   std::size_t sync_count_ = 0;
 };
 

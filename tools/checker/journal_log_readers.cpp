@@ -82,13 +82,11 @@ class EngineLogReader final : public LogReader {
     if (!*entry) {
       return false;
     }
-    Bytes commands = (*entry)->get_commands();
-    while (const auto bytes = consume_command(commands)) {
-      const auto command = decode_command(*bytes);
-      if (router != nullptr && command &&
-          get_command_type(command->tag) == CommandType::kMessages) {
-        router->on_engine_messages(engine_id_, get_command_peer(command->tag), command->body, {});
-      }
+    const Command& command = (*entry)->command;
+    if (router != nullptr && (*entry)->kind == EntryKind::kCommand &&
+        get_command_type(command.tag) == CommandType::kMessages) {
+      router->on_engine_messages(engine_id_, get_command_peer(command.tag), command.body,
+                                 (*entry)->time.log);
     }
     ++next_index_;
     return true;

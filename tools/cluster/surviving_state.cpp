@@ -3,7 +3,7 @@
 #include <xxhash.h>
 
 #include "channel/service_machine.h"
-#include "replication/applier.h"
+#include "replication/log_replay.h"
 #include "sequencer/sequencer.h"
 #include "storage/posix_disk.h"
 #include "stream/trade_journal_reader.h"
@@ -21,14 +21,8 @@ class DiscardingTransport final : public Transport {
 struct Source {
   SourceSummary summary;
   std::unique_ptr<DiskReader> disk;
-  std::optional<Checkpoint> checkpoint;
-  std::unique_ptr<JournalReader> log;
   std::optional<TradeJournalReader> trades;
   EventSpan unread_events;  // The rest of the record that `trades` read last.
-
-  [[nodiscard]] std::uint64_t get_checkpoint_index() const {
-    return checkpoint ? checkpoint->index : 0;
-  }
 
   /// Returns std::nullopt if the event is trimmed, corrupt or past the journal's end.
   std::optional<StreamEvent> read_event(Sequence sequence) {
@@ -56,34 +50,18 @@ Result<> check_generation(DiskReader& disk, std::uint8_t generation) {
   return {};
 }
 
-/// Returns the end of the entries that are readable without a hole after the checkpoint.
-LogPosition find_log_position(Source& source) {
-  LogPosition position;
-  if (source.checkpoint) {
-    position = load_value<replication::CheckpointHeader>(source.checkpoint->payload).position;
-  }
-  while (const auto entry = source.log->read(position.index + 1).and_then(decode_entry)) {
-    position = {entry->header.view, position.index + 1};
-  }
-  return position;
-}
-
 Result<Source> open_source(const std::filesystem::path& directory, std::uint8_t generation) {
   auto disk = open_posix_disk_reader(directory);
   KESTREL_RETURN_IF_ERROR(disk);
   KESTREL_RETURN_IF_ERROR(check_generation(**disk, generation));
-  auto checkpoint = read_newest_checkpoint(**disk, kStateCheckpointName, kReplicationFormatVersion);
-  KESTREL_RETURN_IF_ERROR(checkpoint);
-  auto log = JournalReader::open(**disk, kLogJournalName);
-  KESTREL_RETURN_IF_ERROR(log);
+  const auto log_position = find_last_stored_position(**disk);
+  KESTREL_RETURN_IF_ERROR(log_position);
   auto trades = TradeJournalReader::open(**disk, generation);
   KESTREL_RETURN_IF_ERROR(trades);
   Source source{{.directory = directory, .journal_sequence = trades->get_last_sequence()},
                 std::move(*disk),
-                std::move(*checkpoint),
-                std::move(*log),
                 std::move(*trades)};
-  source.summary.log_position = find_log_position(source);
+  source.summary.log_position = *log_position;
   return source;
 }
 
@@ -95,29 +73,6 @@ std::optional<StreamEvent> find_journaled_event(std::span<Source> sources, Seque
     }
   }
   return std::nullopt;
-}
-
-Result<> replay_log(Source& source, ServiceMachine& machine) {
-  if (source.checkpoint) {
-    Bytes state = Bytes{source.checkpoint->payload}.subspan(sizeof(replication::CheckpointHeader));
-    LogReplica::skip_state(state);
-    machine.load_state(state);
-  }
-  const std::uint64_t last_index = source.summary.log_position.index;
-  for (std::uint64_t index = source.get_checkpoint_index() + 1; index <= last_index; ++index) {
-    const auto entry = source.log->read(index).and_then(decode_entry);
-    KESTREL_RETURN_IF_ERROR(entry);
-    Bytes commands = entry->get_commands();
-    while (const auto bytes = consume_command(commands)) {
-      if (const auto command = decode_command(*bytes)) {
-        machine.apply_command(*command, {entry->header.time});
-      }
-      while (machine.has_unfinished_command()) {
-        machine.resume_command();
-      }
-    }
-  }
-  return {};
 }
 
 /// Of the requests whose log entries are lost, only a transfer would change the state if repeated.
@@ -182,7 +137,7 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   Source& newest = *std::ranges::max_element(
       sources, {}, [](const Source& source) { return source.summary.log_position; });
   ServiceMachine machine{context, channels, sequencer, /*is_service_partial=*/true};
-  KESTREL_RETURN_IF_ERROR(replay_log(newest, machine));
+  KESTREL_RETURN_IF_ERROR(replay_stored_log(*newest.disk, machine));
 
   ExchangeState state = sequencer.get_state();
   RequestLog requests = sequencer.get_request_log();

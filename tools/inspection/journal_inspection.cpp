@@ -12,6 +12,8 @@
 namespace kestrel {
 namespace {
 
+constexpr const char* kLogJournalName = replication::kSegmentNames.prefix.data();
+
 /// Returns the replicated log's name, then the trade journals' from oldest to newest.
 Result<std::vector<std::string>> list_journals(DiskReader& disk) {
   const auto file_names = disk.list_files();
@@ -123,14 +125,14 @@ struct EntryVisitor {
 };
 
 /// Returns the first and last selected index. A running replica's later appends are excluded.
-Result<std::pair<std::uint64_t, std::uint64_t>> resolve_range(const JournalReader& journal,
+Result<std::pair<std::uint64_t, std::uint64_t>> resolve_range(std::uint64_t first_index,
+                                                              std::uint64_t last_index,
                                                               const JournalSelection& selection) {
-  const std::uint64_t first = selection.first.value_or(journal.get_first_index());
-  if (first < journal.get_first_index()) {
-    return make_error("the journal starts at {}, after the requested {}", journal.get_first_index(),
-                      first);
+  const std::uint64_t first = selection.first.value_or(first_index);
+  if (first < first_index) {
+    return make_error("the journal starts at {}, after the requested {}", first_index, first);
   }
-  return std::pair{first, std::min(selection.last, journal.get_last_index())};
+  return std::pair{first, std::min(selection.last, last_index)};
 }
 
 }  // namespace
@@ -139,7 +141,19 @@ Result<Json> summarize_journals(DiskReader& disk, bool should_verify) {
   const auto names = list_journals(disk);
   KESTREL_RETURN_IF_ERROR(names);
   Json journals = Json::array();
+  const auto log = summarize_log(disk, should_verify);
+  KESTREL_RETURN_IF_ERROR(log);
+  if (*log) {
+    journals.push_back({{"name", kLogJournalName},
+                        {"first", (*log)->first_index},
+                        {"last", (*log)->last_index},
+                        {"size_bytes", (*log)->size_bytes},
+                        {"verified", should_verify}});
+  }
   for (const std::string& name : *names) {
+    if (name == kLogJournalName) {
+      continue;
+    }
     const auto journal = JournalReader::open(disk, name);
     KESTREL_RETURN_IF_ERROR(journal);
     if (should_verify) {
@@ -157,26 +171,33 @@ Result<Json> summarize_journals(DiskReader& disk, bool should_verify) {
 Result<> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
                             const RowVisitor& visit_row) {
   KESTREL_RETURN_IF_ERROR(list_journals(disk));
-  const auto range = JournalReader::open(disk, kLogJournalName).and_then([&](const auto& journal) {
-    return resolve_range(*journal, selection);
+  const auto range = summarize_log(disk, false).and_then([&](const auto& log) {
+    const LogSummary summary = log.value_or(LogSummary{});
+    return resolve_range(summary.first_index, summary.last_index, selection);
   });
   KESTREL_RETURN_IF_ERROR(range);
   auto log = CommittedLogReader::open(disk);
   KESTREL_RETURN_IF_ERROR(log);
-  log->seek_to_index(range->first);
-  for (std::uint64_t index = log->get_next_index(); index <= range->second; ++index) {
-    const auto entry = log->read_next_entry();
-    KESTREL_RETURN_IF_ERROR(entry);
-    if (!*entry) {
+  // Entries of format 1 before the selection determine which later segments are duplicates.
+  log->seek_to_index(log->get_first_index());
+  V1CommandReader v1_reader{log->get_first_index()};
+  while (log->get_next_index() <= range->second) {
+    const auto result = log->read_next_entry();
+    KESTREL_RETURN_IF_ERROR(result);
+    if (!*result) {
       break;
     }
-    Bytes commands = (*entry)->get_commands();
-    const EntryVisitor visitor{index, (*entry)->header.view, (*entry)->header.time,
-                               selection.account_id, visit_row};
-    while (const auto bytes = consume_command(commands)) {
-      if (const auto command = decode_command(*bytes)) {
-        KESTREL_RETURN_IF_ERROR(visitor.visit_command(*command));
-      }
+    const LogEntry& entry = **result;
+    const EntryVisitor visitor{entry.index, entry.view, entry.time.wall, selection.account_id,
+                               visit_row};
+    const bool is_selected = entry.index >= range->first;
+    if (entry.kind == EntryKind::kCommand && is_selected) {
+      KESTREL_RETURN_IF_ERROR(visitor.visit_command(entry.command));
+    }
+    Bytes commands = entry.kind == EntryKind::kV1Commands ? entry.command.body : Bytes{};
+    while (const auto command = consume_v1_command(commands)) {
+      const auto delivery = v1_reader.read_command(*command);
+      KESTREL_RETURN_IF_ERROR(is_selected ? visitor.visit_v1_delivery(delivery) : Result<>{});
     }
   }
   return {};
@@ -191,7 +212,8 @@ Result<> visit_stream_events(DiskReader& disk, const JournalSelection& selection
   }
   auto journal = JournalReader::open(disk, names->back());
   KESTREL_RETURN_IF_ERROR(journal);
-  const auto range = resolve_range(**journal, selection);
+  const auto range =
+      resolve_range((*journal)->get_first_index(), (*journal)->get_last_index(), selection);
   KESTREL_RETURN_IF_ERROR(range);
   TradeJournalReader reader{disk, names->back(), std::move(*journal)};
   for (auto [index, last] = *range; index <= last;) {

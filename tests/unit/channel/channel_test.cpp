@@ -281,7 +281,7 @@ TEST_P(ChannelScenarioTest, FloodingGatewayGetsOnlyItsShareOfASlowLog) {
   EXPECT_TRUE(wait_for_replies(flooder, 80'000, 1s));
 }
 
-TEST_P(ChannelScenarioTest, DISABLED_AdminReplyWaitsForASyncAndOtherRepliesDoNot) {
+TEST_P(ChannelScenarioTest, AdminReplyWaitsForASyncAndOtherRepliesDoNot) {
   TestClient& gateway = start_cluster();
   TestClient& admin = connect_client({Role::kAdmin});
   for (auto& [node_id, disk] : network_.disks) {

@@ -121,14 +121,14 @@ TestNetwork::Filter TestNetwork::make_lossy_filter() {
 }
 
 NodeId TestNetwork::find_leader(NodeId group) const {
-  return find_replica(group, &LogReplica::is_leader);
+  return find_replica(group, &Replica::is_leader);
 }
 
 NodeId TestNetwork::find_responder(NodeId group) const {
-  return find_replica(group, &LogReplica::is_responder);
+  return find_replica(group, &Replica::is_responder);
 }
 
-NodeId TestNetwork::find_replica(NodeId group, bool (LogReplica::*has_role)() const) const {
+NodeId TestNetwork::find_replica(NodeId group, bool (Replica::*has_role)() const) const {
   for (const auto& [node_id, replica] : replicas) {
     if (get_replica(node_id, 0) == group && (replica->host->get_replica().*has_role)()) {
       return node_id;

@@ -98,7 +98,7 @@ class TestNetwork {
   std::map<NodeId, std::unique_ptr<TestClient>> clients;
 
  private:
-  [[nodiscard]] NodeId find_replica(NodeId group, bool (LogReplica::*has_role)() const) const;
+  [[nodiscard]] NodeId find_replica(NodeId group, bool (Replica::*has_role)() const) const;
   void collect_datagrams(ServiceHarness& harness);
   void deliver_datagram(NodeId source, const RecordedDatagram& recorded);
 

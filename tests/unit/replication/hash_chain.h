@@ -19,16 +19,24 @@ class HashChain final : public StateMachine {
  public:
   explicit HashChain(CommitHistory& history) : history_{history} {}
 
-  void apply_command(Bytes command, EntryTime time) override {
-    hash_ = compute_crc32c(command, compute_crc32c(to_bytes(time.wall), hash_));
-    last_time_ = time.wall;
-    if (++command_count_ > history_.size()) {
+  static constexpr CommandTag kLongCommandTag = 7;
+
+  void apply_command(Command command, EntryTime time) override {
+    EXPECT_FALSE(has_unfinished_command());
+    EXPECT_GE(time.wall, last_time_.wall);
+    EXPECT_GE(time.log, last_time_.log);
+    hash_ = compute_crc32c(to_bytes(command.tag), compute_crc32c(to_bytes(time), hash_));
+    hash_ = compute_crc32c(command.body, hash_);
+    last_time_ = time;
+    remaining_step_count = command.tag == kLongCommandTag ? long_command_step_count : 0;
+    if (++command_count_ > history_.size() && is_checked) {
       history_.push_back(hash_);
     }
     check_hash();
   }
 
   void save_state(CheckpointWriter& checkpoint) const override {
+    EXPECT_FALSE(has_unfinished_command());
     ++save_count;
     save_field(checkpoint, command_count_);
     for (std::uint32_t index = 0; index < kCheckpointWordCount; ++index) {
@@ -37,11 +45,25 @@ class HashChain final : public StateMachine {
     save_field(checkpoint, std::uint8_t{has_diverged});
   }
 
+  bool has_unfinished_command() const override { return remaining_step_count > 0; }
+  void resume_command() override { --remaining_step_count; }
+  void on_history_started(HistoryId history_id) override { history_ids.push_back(history_id); }
+  bool can_leader_defer_apply() const override { return can_defer_apply; }
+
+  void load_v1_state(Bytes checkpoint) override { load_state(checkpoint); }
+  void apply_v1_command(Bytes command, WallTime time) override {
+    EXPECT_EQ(upgrade_count, 0);
+    apply_command({.body = command}, {time});
+  }
+  void upgrade_state() override { ++upgrade_count; }
+
   std::size_t estimate_state_size() const override { return estimated_size; }
   bool is_checkpoint_releasable() override { return is_releasable; }
+  bool is_checkpoint_installable(Bytes /*checkpoint*/) override { return is_installable; }
   bool is_backfilling() const override { return has_pending_backfill; }
 
   void load_state(Bytes checkpoint) override {
+    EXPECT_FALSE(has_unfinished_command());
     command_count_ = *consume_value<std::uint64_t>(checkpoint);
     hash_ = load_value<std::uint32_t>(checkpoint);
     for (std::uint32_t index = 0; index < kCheckpointWordCount; ++index) {
@@ -51,10 +73,17 @@ class HashChain final : public StateMachine {
   }
 
   [[nodiscard]] std::uint64_t get_command_count() const { return command_count_; }
-  [[nodiscard]] WallTime get_last_time() const { return last_time_; }
+  [[nodiscard]] EntryTime get_last_time() const { return last_time_; }
 
   std::size_t estimated_size = 0;
   mutable std::size_t save_count = 0;
+  std::size_t long_command_step_count = 3;
+  std::size_t remaining_step_count = 0;
+  std::size_t upgrade_count = 0;
+  std::vector<HistoryId> history_ids;
+  bool can_defer_apply = false;
+  bool is_checked = true;
+  bool is_installable = true;
   bool is_releasable = true;
   bool has_pending_backfill = false;
   bool has_diverged = false;
@@ -63,7 +92,7 @@ class HashChain final : public StateMachine {
   static constexpr std::uint32_t kCheckpointWordCount = 2'000;  // Several chunks.
 
   void check_hash() const {
-    if (history_.at(command_count_ - 1) != hash_ && !testing::Test::HasFailure()) {
+    if (is_checked && history_.at(command_count_ - 1) != hash_ && !testing::Test::HasFailure()) {
       ADD_FAILURE() << "command " << command_count_ << " differs from the committed one";
     }
   }
@@ -71,7 +100,7 @@ class HashChain final : public StateMachine {
   CommitHistory& history_;
   std::uint64_t command_count_ = 0;
   std::uint32_t hash_ = 0;
-  WallTime last_time_;
+  EntryTime last_time_;
 };
 
 }  // namespace kestrel

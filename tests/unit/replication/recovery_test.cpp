@@ -162,14 +162,16 @@ TEST_F(RecoveryTest, CorruptNewestCheckpointFallsBackToThePreviousOne) {
   EXPECT_EQ(get_total("corruptions"), kReplicaCount);
 }
 
-TEST_F(RecoveryTest, CorruptJournalIsRepairedWhicheverByteOfARecordIsWrong) {
+TEST_F(RecoveryTest, CorruptLogIsRepairedWhicheverByteOfAnEntryIsWrong) {
   config.replication.checkpoint_interval_bytes = UINT64_MAX;
   run_for(1s);
   for (std::size_t offset = 1'000; offset < 1'300; ++offset) {
     kill_replica(2);
     auto names = *hosts[2].disk.list_files();
-    std::erase_if(names, [](const std::string& name) { return !name.ends_with(".segment"); });
-    hosts[2].disk.corrupt_file(names[names.size() - 4], offset);
+    std::erase_if(names, [&](const std::string& name) {
+      return !name.ends_with(".entries") || hosts[2].disk.read_file(name)->size() <= offset;
+    });
+    hosts[2].disk.corrupt_file(names[std::max<std::size_t>(names.size(), 3) - 3], offset);
     expect_restart();
   }
   EXPECT_GT(get_total("corruptions"), 0);

@@ -15,7 +15,7 @@ class ReplicationTest : public RunningGroupTest {
 
   /// Proposes one command and runs the step that sends it.
   void send_command() {
-    ASSERT_TRUE(get_replica(0).propose(to_bytes(draw_below(UINT64_MAX)), {}, {}));
+    ASSERT_TRUE(get_replica(0).propose(0, to_bytes(draw_below(UINT64_MAX)), read_clocks(0)));
     run_step();
   }
 
@@ -40,7 +40,9 @@ TEST_F(ReplicationTest, EachBatchCostsTwoPreparesAndTwoAcks) {
   for (int batch = 0; batch < 100; ++batch) {
     send_command();
   }
-  EXPECT_EQ(datagram_count - initial_count, 400);
+  // Each backup also gets a heartbeat and a context entry in each interval.
+  const auto interval_count = 100 * kStep / config.replication.heartbeat_interval;
+  EXPECT_EQ(datagram_count - initial_count, 400 + 4 * interval_count);
 }
 
 TEST_F(ReplicationTest, GapIsRepairedInOneRoundTrip) {
@@ -63,9 +65,9 @@ TEST_F(ReplicationTest, LeaderWithoutAcksRefusesProposalsAndAppliesNone) {
   const std::uint64_t initial_count = history.size();
   const ByteBuffer command(Replica::get_max_command_size(config));
   std::size_t accepted_bytes = 0;
-  while (get_replica(0).propose({}, command, {})) {
+  while (get_replica(0).propose(0, command, read_clocks(0))) {
     accepted_bytes += command.size();
-    ASSERT_LT(accepted_bytes, replication::get_max_uncommitted_bytes(config));
+    ASSERT_LT(accepted_bytes, replication::get_max_unapplied_bytes(config));
   }
   run_for(1s);
   EXPECT_EQ(history.size(), initial_count);
@@ -147,14 +149,14 @@ TEST(CommittedLogReaderTest, ReturnsExactlyTheCommittedCommandsAcrossATruncation
   group.config.replication.checkpoint_interval_bytes = UINT64_MAX;
   auto reader = CommittedLogReader::open(group.hosts[0].disk);
   HashChain chain{group.history};
+  chain.long_command_step_count = 0;
   const auto tail_log = [&] {
     for (int step = 0; step < 400; ++step) {
       group.run_step();
       while (const auto entry = reader->read_next_entry().value()) {
-        Bytes commands = entry->get_commands();
-        while (const auto command = consume_command(commands)) {
+        if (entry->kind == EntryKind::kCommand) {
           ASSERT_LT(chain.get_command_count(), group.history.size());
-          chain.apply_command(*command, {entry->header.time});
+          chain.apply_command(entry->command, entry->time);
         }
       }
     }
@@ -171,11 +173,11 @@ TEST(CommittedLogReaderTest, ReturnsExactlyTheCommittedCommandsAcrossATruncation
   EXPECT_EQ(chain.get_command_count(), group.history.size());
 }
 
-TEST(FsyncReplicationTest, FirstBackupChangesOnlyAfterALongSync) {
+TEST(FsyncReplicationTest, ResponderChangesOnlyAfterALongSync) {
   SimulatedGroup group{Durability::kFsync};
   group.start_missing_replicas();
   group.run_for(1s);
-  const auto has_changed = [&] { return group.get_replica(0).get_first_backup_index() != 1; };
+  const auto has_changed = [&] { return group.get_replica(2).is_responder(); };
   ASSERT_FALSE(has_changed());
   group.hosts[1].is_disk_stalled = true;
   EXPECT_FALSE(group.run_until(has_changed, 15ms));

@@ -8,9 +8,10 @@
 namespace kestrel {
 
 SimulatedGroup::Process::Process(SimulatedGroup& group, std::uint8_t replica_index)
-    : state_machine{group.history},
-      replica{{make_sequencer_node(replica_index), group.random_() | 1, group.config, group.genesis,
-               transport, metrics},
+    : nonce{group.random_() | 1},
+      state_machine{group.history},
+      replica{{make_sequencer_node(replica_index), nonce, group.config, group.genesis, transport,
+               metrics},
               group.hosts[replica_index].disk,
               state_machine} {}
 
@@ -51,6 +52,16 @@ void SimulatedGroup::kill_replica(std::uint8_t index) {
   host.process.reset();
   host.is_paused = false;
   host.disk.crash_process();
+}
+
+void SimulatedGroup::kill_with_hint(std::uint8_t index) {
+  const std::uint64_t nonce = hosts[index].process ? hosts[index].process->nonce : 0;
+  kill_replica(index);
+  for (const Host& host : hosts) {
+    if (host.process) {
+      host.process->replica.on_peer_crashed(make_sequencer_node(index), nonce);
+    }
+  }
 }
 
 void SimulatedGroup::stop_replica(std::uint8_t index) {
@@ -98,7 +109,7 @@ void SimulatedGroup::run_step() {
 }
 
 void SimulatedGroup::run_process(std::uint8_t index) {
-  const ClockReading now{MonotonicTime{time_}, WallTime{time_}};
+  const ClockReading now = read_clocks(index);
   Replica& replica = get_replica(index);
   auto& inbox = hosts[index].inbox;
   while (!inbox.empty() && inbox.begin()->first <= time_) {
@@ -109,6 +120,7 @@ void SimulatedGroup::run_process(std::uint8_t index) {
   }
   propose_commands(replica, now);
   replica.on_poll(now);
+  replica.on_flush(now);
   route_datagrams(index);
 }
 
@@ -117,7 +129,8 @@ void SimulatedGroup::propose_commands(Replica& replica, ClockReading now) {
   bool is_accepted = replica.is_leader();
   while (is_accepted && draw_chance(proposal_probability)) {
     const ByteBuffer body(draw_chance(0.05) ? max_body_size : draw_below(100));
-    is_accepted = replica.propose(to_bytes(++proposal_count_), body, now);
+    const CommandTag tag = ++proposal_count_ % 500 == 0 ? HashChain::kLongCommandTag : 0;
+    is_accepted = replica.propose(tag, to_bytes(proposal_count_), body, now);
   }
 }
 
@@ -168,9 +181,9 @@ bool SimulatedGroup::run_until_healthy(Duration timeout) {
 }
 
 bool SimulatedGroup::run_until_applied_by(std::ptrdiff_t replica_count, Duration timeout) {
-  const auto has_applied = [start_time = WallTime{time_}](const Host& host) {
+  const auto has_applied = [start_time = get_wall_time()](const Host& host) {
     return host.process && host.process->replica.is_serving() &&
-           host.process->state_machine.get_last_time() > start_time;
+           host.process->state_machine.get_last_time().wall > start_time;
   };
   return run_until([&] { return std::ranges::count_if(hosts, has_applied) >= replica_count; },
                    timeout);

@@ -22,6 +22,7 @@ class SimulatedGroup {
   struct Process {
     Process(SimulatedGroup& group, std::uint8_t replica_index);
 
+    std::uint64_t nonce;
     Metrics metrics;
     RecordingTransport transport;
     HashChain state_machine;
@@ -33,6 +34,7 @@ class SimulatedGroup {
     std::unique_ptr<Process> process;
     bool is_paused = false;
     bool is_disk_stalled = false;
+    Duration wall_clock_offset{};
     std::array<bool, kReplicaCount> is_link_cut{};          // By destination.
     std::array<Duration, kReplicaCount> link_idle_times{};  // By destination.
     std::multimap<Duration, std::pair<std::uint8_t, ByteBuffer>> inbox;
@@ -43,6 +45,8 @@ class SimulatedGroup {
   void start_replica(std::uint8_t index);
   void start_missing_replicas();
   void kill_replica(std::uint8_t index);
+  /// Also gives the peers the crash hint.
+  void kill_with_hint(std::uint8_t index);
   /// A clean stop, after which the host reboots.
   void stop_replica(std::uint8_t index);
   void cut_power(std::uint8_t index, PowerLossMode mode = PowerLossMode::kDiscard);
@@ -62,6 +66,14 @@ class SimulatedGroup {
   [[nodiscard]] bool draw_chance(double probability);
   [[nodiscard]] std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
   [[nodiscard]] Replica& get_replica(std::uint8_t index) { return hosts[index].process->replica; }
+  [[nodiscard]] HashChain& get_chain(std::uint8_t index) {
+    return hosts[index].process->state_machine;
+  }
+  /// Each host's monotonic clock has another origin.
+  [[nodiscard]] ClockReading read_clocks(std::uint8_t index) const {
+    return {MonotonicTime{time_ + index * 100h}, get_wall_time() + hosts[index].wall_clock_offset};
+  }
+  [[nodiscard]] WallTime get_wall_time() const { return WallTime{time_ + 1000h}; }
   [[nodiscard]] std::string get_state(std::uint8_t index) const;
   /// Returns the sum of counter "replication_<name>_total" over all processes so far.
   [[nodiscard]] std::uint64_t get_total(const std::string& name) const;

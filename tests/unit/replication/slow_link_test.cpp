@@ -10,7 +10,6 @@ class SlowLinkTest : public RunningGroupTest {
     config.mtu = 32'768;
     config.replication.segment_bytes = 4 << 20;
     config.replication.checkpoint_interval_bytes = 128 << 20;
-    config.pacing.replication_interval = 2ms;
     delay = 2ms;
   }
 
@@ -23,7 +22,7 @@ class SlowLinkTest : public RunningGroupTest {
   }
 };
 
-TEST_F(SlowLinkTest, BackupCatchesUpDespitePacingAndWithoutFillingTheLink) {
+TEST_F(SlowLinkTest, BackupCatchesUpWithoutFillingTheLink) {
   link_time_per_byte = 20ns;
   restart_lagging_backup();
   EXPECT_TRUE(run_until_healthy(1'700ms));

@@ -44,25 +44,6 @@ class PosixDiskTest : public testing::TestWithParam<PosixDiskOptions> {
     return open_posix_disk(get_data_directory(), directory_ + "/marker", GetParam());
   }
 
-  /// Appends records, each followed by a marker that repeats its index, until SIGKILL interrupts.
-  void append_until_killed() {
-    const auto disk = get_value(open_disk());
-    const auto journal = get_value(Journal::open(*disk, options_));
-    const std::uint64_t kill_index = journal->get_last_index() + 3'000;
-    std::atomic<std::uint64_t> index{journal->get_next_index()};
-    const std::jthread kill_thread{[&] {
-      while (index < kill_index) {
-        std::this_thread::yield();
-      }
-      std::raise(SIGKILL);
-    }};
-    for (std::array<std::uint64_t, 15> marker{};; ++index) {
-      append_through(*journal, index);
-      marker.fill(index);
-      disk->write_marker(to_bytes(marker));
-    }
-  }
-
   /// Prints the error of an allocation that exceeds the file size limit.
   void exit_after_failed_allocation() {
     const auto disk = get_value(open_disk());
@@ -190,19 +171,6 @@ TEST_P(PosixDiskTest, EvictedRecordsCanBeReadTruncatedAndRecovered) {
   append_through(*journal, 1'601, kPayloadSize);
   journal = nullptr;
   expect_records(*get_value(Journal::open(*disk, options_)), 1, 1'601, kPayloadSize);
-}
-
-TEST_P(PosixDiskTest, JournalReachesAnIntactMarkerAfterSigkill) {
-  EXPECT_TRUE(get_value(open_disk())->read_marker().empty());
-  for (int round = 0; round < 3; ++round) {
-    ASSERT_EXIT(append_until_killed(), testing::KilledBySignal(SIGKILL), "");
-    const auto disk = get_value(open_disk());
-    const auto journal = get_value(Journal::open(*disk, options_));
-    const auto marker = load_value<std::array<std::uint64_t, 15>>(disk->read_marker());
-    EXPECT_THAT(marker, testing::Each(marker[0]));
-    EXPECT_THAT(journal->get_last_index(), testing::AnyOf(marker[0], marker[0] + 1));
-    expect_records(*journal, 1, journal->get_last_index());
-  }
 }
 
 TEST_P(PosixDiskTest, TruncationAndResetSurviveReopening) {

@@ -1,0 +1,67 @@
+#include "replication/checkpoint_image.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/serialization.h"
+
+namespace kestrel::replication {
+namespace {
+
+struct V1CheckpointHeader {
+  std::uint64_t view = 0;
+  std::uint64_t index = 0;
+  std::uint64_t interval_bytes = 0;
+};
+
+}  // namespace
+
+void CheckpointImage::write_header(CheckpointWriter& writer, LogCursor cursor,
+                                   std::span<const LogPosition> view_starts) {
+  cursor.offset = 0;
+  // Replicas differ in how many of the views of format 1 they know.
+  const auto first = std::ranges::find_if(
+      view_starts, [](const LogPosition& start) { return start.history_id != HistoryId{}; });
+  const auto last = std::find_if(first, view_starts.end(), [&](const LogPosition& start) {
+    return start.index > cursor.index;
+  });
+  save_field(writer, cursor);
+  save_array(writer, std::span{first, last});
+}
+
+CheckpointImage CheckpointImage::from_file(Checkpoint checkpoint) {
+  if (checkpoint.version == kReplicationFormatVersion) {
+    return {std::move(checkpoint.payload)};
+  }
+  Bytes state = checkpoint.payload;
+  V1CheckpointHeader header;
+  load_field(state, header);
+  CheckpointWriter writer;
+  write_header(writer, {.index = header.index, .context = {.view = header.view}}, {});
+  writer.write_bytes(state);
+  return {writer.take_bytes()};
+}
+
+std::vector<LogPosition> CheckpointImage::get_view_starts() const {
+  Bytes remainder = Bytes{bytes}.subspan(sizeof(LogCursor));
+  std::vector<LogPosition> view_starts;
+  load_field(remainder, view_starts);
+  return view_starts;
+}
+
+Bytes CheckpointImage::get_state() const {
+  Bytes remainder = Bytes{bytes}.subspan(sizeof(LogCursor));
+  std::uint64_t view_count = 0;
+  load_field(remainder, view_count);
+  return remainder.subspan(view_count * sizeof(LogPosition));
+}
+
+void CheckpointImage::load_into(StateMachine& state_machine) const {
+  if (get_cursor().is_v1()) {
+    state_machine.load_v1_state(get_state());
+  } else {
+    state_machine.load_state(get_state());
+  }
+}
+
+}  // namespace kestrel::replication

@@ -1,0 +1,125 @@
+#include "replication/log_entry.h"
+
+#include <nmmintrin.h>
+
+#include <cstring>
+
+#include "core/ids.h"
+#include "storage/crc32c.h"
+
+namespace kestrel {
+namespace {
+
+/// Above this size, the library's parallel streams repay the cost of its call.
+constexpr std::size_t kMaxInlineChecksumSize = 256;
+
+/// Covers `previous` and `entry` after its checksum field.
+[[gnu::target("sse4.2")]] std::uint32_t compute_entry_checksum(const LogPosition& previous,
+                                                               Bytes entry) {
+  Bytes bytes = entry.subspan(sizeof(EntryHeader::checksum));
+  std::uint64_t state = _mm_crc32_u64(UINT32_MAX, to_underlying(previous.history_id));
+  state = _mm_crc32_u64(state, previous.index);
+  if (bytes.size() > kMaxInlineChecksumSize) {
+    return compute_crc32c(bytes, ~static_cast<std::uint32_t>(state));
+  }
+  while (const auto word = consume_value<std::uint64_t>(bytes)) {
+    state = _mm_crc32_u64(state, *word);
+  }
+  auto checksum = static_cast<std::uint32_t>(state);
+  for (const std::byte value : bytes) {
+    checksum = _mm_crc32_u8(checksum, std::to_integer<std::uint8_t>(value));
+  }
+  return ~checksum;
+}
+
+}  // namespace
+
+StoredEntry seal_entry(MutableBytes entry, const LogPosition& previous, CommandTag tag,
+                       std::uint32_t time_offset_ns) {
+  EntryHeader header{0, static_cast<std::uint16_t>(entry.size() - sizeof(EntryHeader)), tag,
+                     time_offset_ns};
+  std::memcpy(entry.data(), &header, sizeof(header));
+  header.checksum = compute_entry_checksum(previous, entry);
+  std::memcpy(entry.data(), &header.checksum, sizeof(header.checksum));
+  return {header, entry};
+}
+
+std::optional<LogPosition> verify_entry(const LogPosition& previous, const StoredEntry& entry) {
+  LogPosition position{previous.view, previous.index + 1, previous.history_id};
+  if (!entry.is_command()) [[unlikely]] {
+    const Bytes body = entry.get_body();
+    if (entry.header.tag == kContextTag && body.size() == sizeof(LogContext)) {
+      const auto context = load_value<LogContext>(body);
+      position.view = context.view;
+      position.history_id = context.history_id;
+    } else if (entry.header.tag == kV1Tag && body.size() >= sizeof(V1Prefix)) {
+      position.view = load_value<V1Prefix>(body).view;
+    } else {
+      return std::nullopt;
+    }
+  }
+  const bool is_intact = entry.bytes.size() <= kMaxEntrySize &&
+                         entry.header.checksum == compute_entry_checksum(previous, entry.bytes);
+  return is_intact ? std::optional{position} : std::nullopt;
+}
+
+void LogCursor::load_context(const StoredEntry& entry) {
+  if (entry.header.tag == kContextTag) {
+    context = load_value<LogContext>(entry.get_body());
+    return;
+  }
+  const auto prefix = load_value<V1Prefix>(entry.get_body());
+  context = {.view = prefix.view, .base_time = {prefix.time}, .commit_index = prefix.commit_index};
+}
+
+Bytes take_intact_entries(Bytes bytes, LogCursor& cursor) {
+  const std::uint64_t start_offset = cursor.offset;
+  Bytes remainder = bytes;
+  for (auto entry = consume_entry(remainder); entry && verify_entry(cursor.get_position(), *entry);
+       entry = consume_entry(remainder)) {
+    cursor.advance(*entry);
+  }
+  return bytes.first(cursor.offset - start_offset);
+}
+
+LogEntry decode_entry(const LogCursor& cursor, const StoredEntry& entry) {
+  LogEntry decoded{cursor.index, cursor.context.view, cursor.context.history_id, cursor.get_time()};
+  if (entry.is_command()) {
+    decoded.command = {entry.header.tag, entry.get_body()};
+  } else if (entry.header.tag == kV1Tag) {
+    decoded.kind = EntryKind::kV1Commands;
+    decoded.command.body = entry.get_body().subspan(sizeof(V1Prefix));
+  } else {
+    decoded.kind = EntryKind::kContext;
+  }
+  return decoded;
+}
+
+void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
+                         const LogCursor& cursor, const StoredEntry& entry) {
+  if (entry.header.tag == kV1Tag) {
+    Bytes commands = decode_entry(cursor, entry).command.body;
+    while (const auto command = consume_v1_command(commands)) {
+      state_machine.apply_v1_command(*command, cursor.get_time().wall);
+    }
+    return;
+  }
+  if (previous.is_v1()) {
+    state_machine.upgrade_state();
+  }
+  if (cursor.context.history_id != previous.context.history_id) {
+    state_machine.on_history_started(cursor.context.history_id);
+  }
+}
+
+std::optional<Bytes> consume_v1_command(Bytes& commands) {
+  const auto size = consume_value<std::uint32_t>(commands);
+  if (!size || *size > commands.size()) {
+    return std::nullopt;
+  }
+  const Bytes command = commands.first(*size);
+  commands = commands.subspan(*size);
+  return command;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,86 @@
+#include "replication/log_iterator.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace kestrel::replication {
+
+void LogIterator::seek_to(std::uint64_t index) {
+  const auto& cursors = store_->index_;
+  KESTREL_ASSERT(index >= cursors.front().index && index <= store_->tail_.index,
+                 "index {} is outside [{}, {}]", index, cursors.front().index, store_->tail_.index);
+  target_index_ = index;
+  cursor_ = index == store_->tail_.index
+                ? store_->tail_
+                : *std::prev(std::partition_point(
+                      cursors.begin(), cursors.end(),
+                      [index](const LogCursor& cursor) { return cursor.index <= index; }));
+}
+
+Result<> LogIterator::seek_and_wait(std::uint64_t index) {
+  LogIterator iterator{*store_, ReadMode::kBlocking};
+  iterator.seek_to(index);
+  std::ignore = iterator.finish_seek();
+  if (iterator.cursor_.index < index) {
+    return tl::unexpected{*iterator.take_error()};
+  }
+  cursor_ = iterator.cursor_;
+  target_index_ = index;
+  return {};
+}
+
+Bytes LogIterator::finish_seek() {
+  while (cursor_.index < target_index_) {
+    Bytes entries = read_at_cursor();
+    if (entries.empty()) {
+      return {};
+    }
+    for (auto entry = consume_entry(entries); entry && cursor_.index < target_index_;
+         entry = consume_entry(entries)) {
+      cursor_.advance(*entry);
+    }
+  }
+  return read_at_cursor();
+}
+
+Bytes LogIterator::read_from_file() {
+  if (!store_->disk_.is_complete(operation_)) {
+    return {};
+  }
+  if (block_ && block_->truncation_count == store_->truncation_count_ &&
+      block_->offset <= cursor_.offset) {
+    const std::uint64_t skipped_size = cursor_.offset - block_->offset;
+    if (block_->entries && skipped_size < block_->entries->size()) {
+      return Bytes{*block_->entries}.subspan(skipped_size);
+    }
+    if (!block_->entries && skipped_size == 0) {
+      error_ = std::exchange(block_, nullptr)->entries.error();
+      return {};
+    }
+  }
+  load_block();
+  return read_from_file();
+}
+
+void LogIterator::load_block() {
+  const auto& segments = store_->segments_;
+  const auto next = std::ranges::upper_bound(segments, cursor_.offset, {}, &LogCursor::offset);
+  block_ = std::make_shared<Block>(Block{cursor_.offset, store_->truncation_count_});
+  if (next == segments.begin()) {
+    block_->entries = make_error("log entry {} was trimmed", cursor_.index + 1);
+    return;
+  }
+  const auto read_block = [&disk = store_->disk_, block = block_, segment = *std::prev(next),
+                           cursor = cursor_,
+                           end = next == segments.end() ? store_->synced_.offset : next->offset] {
+    block->entries = read_segment_block(disk, segment, cursor, end);
+  };
+  if (mode_ == ReadMode::kBlocking) {
+    read_block();
+  } else {
+    operation_ = store_->disk_.run_task(read_block, DiskQueue::kRead);
+  }
+}
+
+}  // namespace kestrel::replication

@@ -1,0 +1,83 @@
+#include "replication/log_replay.h"
+
+#include <utility>
+
+#include "replication/checkpoint_image.h"
+#include "replication/log_segment.h"
+
+namespace kestrel {
+
+using namespace replication;
+
+namespace {
+
+void apply_entry(StateMachine& state_machine, const LogCursor& previous, const LogCursor& cursor,
+                 const StoredEntry& entry) {
+  if (entry.is_command()) {
+    state_machine.apply_command({entry.header.tag, entry.get_body()}, cursor.get_time());
+  } else {
+    apply_control_entry(state_machine, previous, cursor, entry);
+  }
+  while (state_machine.has_unfinished_command()) {
+    state_machine.resume_command();
+  }
+}
+
+/// Returns the end of the entries after `checkpoint`, and applies them if there is a state machine.
+Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
+                             StateMachine* state_machine) {
+  auto scanner = LogScanner::open(disk, checkpoint.index);
+  KESTREL_RETURN_IF_ERROR(scanner);
+  LogCursor end = checkpoint;
+  while (*scanner) {
+    LogCursor cursor = (*scanner)->get_cursor();
+    auto entries = (*scanner)->read_block();
+    KESTREL_RETURN_IF_ERROR(entries);
+    if (entries->empty() || cursor.index > end.index) {
+      break;
+    }
+    while (const auto entry = consume_entry(*entries)) {
+      cursor.advance(*entry);
+      if (cursor.index == checkpoint.index && cursor.get_position() != checkpoint.get_position()) {
+        return checkpoint;
+      }
+      if (cursor.index <= checkpoint.index) {
+        continue;
+      }
+      if (state_machine != nullptr) {
+        apply_entry(*state_machine, end, cursor, *entry);
+      }
+      end = cursor;
+    }
+  }
+  return end;
+}
+
+Result<LogCursor> follow_stored_state(DiskReader& disk, StateMachine* state_machine) {
+  auto checkpoint = read_newest_checkpoint(disk, kStateCheckpointName, kCheckpointVersions);
+  KESTREL_RETURN_IF_ERROR(checkpoint);
+  if (!*checkpoint) {
+    return follow_log(disk, {}, state_machine);
+  }
+  const auto image = CheckpointImage::from_file(std::move(**checkpoint));
+  if (state_machine != nullptr) {
+    image.load_into(*state_machine);
+  }
+  return follow_log(disk, image.get_cursor(), state_machine);
+}
+
+}  // namespace
+
+Result<LogPosition> find_last_stored_position(DiskReader& disk) {
+  return follow_stored_state(disk, nullptr).map(&LogCursor::get_position);
+}
+
+Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine) {
+  return follow_stored_state(disk, &state_machine).map([&](const LogCursor& end) {
+    if (end.is_v1()) {
+      state_machine.upgrade_state();
+    }
+  });
+}
+
+}  // namespace kestrel

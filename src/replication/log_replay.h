@@ -1,0 +1,16 @@
+#pragma once
+
+#include "replication/log_entry.h"
+#include "storage/disk.h"
+
+// For tools that rebuild the state of a stopped replica. They use its newest intact checkpoint and
+// every entry that follows it without a hole, committed or not.
+
+namespace kestrel {
+
+[[nodiscard]] Result<LogPosition> find_last_stored_position(DiskReader& disk);
+
+/// Leaves `state_machine` in the current format, with no unfinished command.
+[[nodiscard]] Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine);
+
+}  // namespace kestrel

@@ -1,0 +1,294 @@
+#include "replication/log_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::replication {
+namespace {
+
+constexpr Duration kWriteInterval = 5ms;
+constexpr Duration kSyncInterval = 50ms;
+constexpr Duration kRetryInterval = 100ms;
+constexpr std::size_t kMaxInitialIndexSize = 32'768;
+
+}  // namespace
+
+LogStore::LogStore(GroupContext& group, Disk& disk, Marker& marker)
+    : group_{group},
+      disk_{disk},
+      marker_{marker},
+      index_{std::min(group.config.checkpoint_interval_bytes / kIndexStride * 5 + 16,
+                      kMaxInitialIndexSize)},
+      task_{std::make_shared<WriteTask>(WriteTask{{disk, group.is_fsync()}})} {}
+
+Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint,
+                                          const ContextVisitor& visit) {
+  Recovery recovery;
+  const auto range = marker_.read_unsynced_range();
+  const ByteBuffer marked_entries = range ? read_marked_entries(*range, recovery) : ByteBuffer{};
+  const LogCursor* const stop = range ? &range->start : nullptr;
+  auto scanner =
+      LogScanner::open(disk_, std::min(checkpoint.index, stop ? stop->index : UINT64_MAX));
+  KESTREL_RETURN_IF_ERROR(scanner);
+  if (*scanner) {
+    tail_ = (*scanner)->get_cursor();
+    KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(tail_));
+    if (tail_.index > checkpoint.index) {
+      recovery.corruption = {fmt::format("the log starts after index {}", tail_.index)};
+    }
+    // The files may hold truncated entries after `stop`, so the ring continues from there.
+    bool can_continue = tail_.index <= checkpoint.index && match_checkpoint(checkpoint);
+    while (can_continue && !(stop && tail_.is_at(*stop))) {
+      const auto entries = (*scanner)->read_block();
+      KESTREL_RETURN_IF_ERROR(entries);
+      can_continue = !entries->empty() && follow_entries(*entries, stop, checkpoint, visit);
+    }
+    if (!can_continue && (*scanner)->get_corruption()) {
+      recovery.corruption = (*scanner)->get_corruption();
+    }
+    segments_.assign((*scanner)->get_segments().begin(), (*scanner)->get_segments().end());
+    synced_ = tail_;
+    if (can_continue) {
+      std::ignore = follow_entries(marked_entries, nullptr, checkpoint, visit);
+    }
+  }
+  // As after a crash during a checkpoint's installation, the log may end before it or conflict.
+  if (index_.empty()) {
+    tail_ = checkpoint;
+  }
+  return recovery;
+}
+
+ByteBuffer LogStore::read_marked_entries(const Marker::UnsyncedRange& range,
+                                         Recovery& recovery) const {
+  ByteBuffer entries;
+  for (const Bytes part : marker_.get_parts(range.start.offset, range.end_offset)) {
+    append_bytes(entries, part);
+  }
+  LogCursor end = range.start;
+  entries.resize(take_intact_entries(entries, end).size());
+  recovery.marked_position = end.get_position();
+  if (end.offset != range.end_offset) {
+    recovery.corruption = {fmt::format("the marker is corrupt at index {}", end.index + 1)};
+  }
+  return entries;
+}
+
+/// Advances the tail, at most to `stop`. Returns false if the entries conflict with `checkpoint`.
+bool LogStore::follow_entries(Bytes entries, const LogCursor* stop, const LogCursor& checkpoint,
+                              const ContextVisitor& visit) {
+  while (!entries.empty() && !(stop && tail_.is_at(*stop))) {
+    const StoredEntry entry = *consume_entry(entries);
+    advance_tail(entry);
+    if (!index_.empty() && !entry.is_command()) {
+      visit(tail_);
+    }
+    if (!match_checkpoint(checkpoint)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+/// Starts the index when the tail reaches `checkpoint`. Returns false if they differ there.
+bool LogStore::match_checkpoint(const LogCursor& checkpoint) {
+  if (tail_.index != checkpoint.index) {
+    return true;
+  }
+  if (tail_.get_position() != checkpoint.get_position()) {
+    return false;
+  }
+  index_tail();
+  return true;
+}
+
+Result<> LogStore::finish_recovery() {
+  if (index_.empty()) {
+    reset(LogCursor{tail_});
+  }
+  written_ = synced_;
+  needs_rewind_ = true;
+  KESTREL_RETURN_IF_ERROR(sync_and_wait());
+  marker_.restart_ring(tail_);
+  ring_start_offset_ = tail_.offset;
+  return {};
+}
+
+void LogStore::index_tail() {
+  if (index_.full()) {
+    index_.set_capacity(2 * index_.capacity());
+  }
+  index_.push_back(tail_);
+  next_indexed_offset_ = tail_.offset + kIndexStride;
+}
+
+void LogStore::truncate_suffix(const LogCursor& end) {
+  const std::uint64_t lap_offset = tail_.offset - std::min(tail_.offset, marker_.get_capacity());
+  ring_start_offset_ = std::min(std::max(ring_start_offset_, lap_offset), end.offset);
+  tail_ = end;
+  ++truncation_count_;
+  marker_.set_end_offset(end.offset);
+  for (LogCursor* const cursor : {&synced_, &written_, &task_end_}) {
+    if (cursor->offset > end.offset) {
+      *cursor = end;
+      needs_rewind_ = true;
+    }
+  }
+  marker_.set_synced_cursor(synced_);
+  while (index_.back().offset > end.offset) {
+    index_.pop_back();
+  }
+  next_indexed_offset_ = index_.back().offset + kIndexStride;
+  while (segments_.back().offset > end.offset) {
+    segments_.pop_back();
+  }
+}
+
+void LogStore::reset(const LogCursor& checkpoint) {
+  std::ignore = wait_for_write();  // Its entries are removed anyway.
+  tail_ = checkpoint;
+  synced_ = checkpoint;
+  written_ = checkpoint;
+  ring_start_offset_ = checkpoint.offset;
+  ++truncation_count_;
+  segments_ = {checkpoint};
+  index_.clear();
+  index_tail();
+  const Result<> result = remove_segments_from(disk_, 0).and_then([&] {
+    return task_->writer.write(
+        {.segment = checkpoint, .offset = checkpoint.offset, .is_rewind = true});
+  });
+  if (!result) {
+    write_error_ = result.error();
+    needs_rewind_ = true;
+  }
+  marker_.restart_ring(checkpoint);
+}
+
+void LogStore::trim_prefix(std::uint64_t index) {
+  while (index_.size() > 1 && index_[1].index <= index) {
+    index_.pop_front();
+  }
+  // A segment is removed only once the header of its successor is synced.
+  const std::uint64_t last_index =
+      std::min(index_.front().index, std::max<std::uint64_t>(synced_.index, 1) - 1);
+  while (segments_.size() > 1 && segments_[1].index <= last_index) {
+    segments_.pop_front();
+  }
+  disk_.run_task(
+      [&disk = disk_, last_index] {
+        if (const Result<> result = remove_segments_through(disk, last_index); !result) {
+          spdlog::warn("cannot trim the log: {}", result.error().message);
+        }
+      },
+      DiskQueue::kBulk);
+}
+
+void LogStore::poll(std::uint64_t urgent_index) {
+  if (operation_) {
+    if (!disk_.is_complete(*operation_)) {
+      return;
+    }
+    finish_write();
+  }
+  const Duration now = group_.active_time;
+  const bool is_dirty = synced_.offset != tail_.offset || needs_rewind_;
+  const bool is_filling =
+      tail_.offset - synced_.offset >= std::min(marker_.get_capacity(), max_unsynced_bytes_) / 4;
+  if (is_dirty && (synced_.index < urgent_index || is_filling) && !write_error_) {
+    start_write(true, SyncMode::kImmediate);
+    return;
+  }
+  if (now < next_write_time_) {
+    return;
+  }
+  const bool is_sync_due = now >= next_sync_time_ || needs_rewind_ ||
+                           tail_.offset - segments_.back().offset >= group_.config.segment_bytes;
+  const bool should_sync = is_dirty && is_sync_due;
+  if (should_sync || written_.offset != tail_.offset || now >= next_marker_check_time_) {
+    start_write(should_sync, SyncMode::kBackground);
+  }
+}
+
+void LogStore::start_write(bool should_sync, SyncMode mode) {
+  const Duration now = group_.active_time;
+  if (written_.offset == synced_.offset && written_.offset != tail_.offset && !needs_rewind_ &&
+      written_.offset - segments_.back().offset >= group_.config.segment_bytes) {
+    segments_.push_back(written_);
+  }
+  task_->request = {segments_.back(), written_.offset,
+                    marker_.get_parts(written_.offset, tail_.offset),
+                    std::exchange(needs_rewind_, false), should_sync};
+  task_->marker = marker_.get_mapping();
+  task_->should_check_marker = now >= next_marker_check_time_ && marker_.read_unsynced_range();
+  task_end_ = tail_;
+  next_write_time_ = now + kWriteInterval;
+  if (should_sync) {
+    next_sync_time_ = now + kSyncInterval;
+  }
+  if (task_->should_check_marker) {
+    next_marker_check_time_ = now + kMarkerCheckInterval;
+  }
+  const auto run_write = [&disk = disk_, task = task_] {
+    task->result = task->writer.write(task->request);
+    if (task->result && task->should_check_marker && task->marker->is_unlinked()) {
+      task->result = disk.map_marker(task->marker->get_bytes().size()).map([&](auto mapping) {
+        task->new_marker = std::move(mapping);
+      });
+    }
+  };
+  operation_ = disk_.run_task(run_write, DiskQueue::kSync);
+  if (mode == SyncMode::kImmediate) {
+    disk_.wake_queue(DiskQueue::kSync);
+  }
+}
+
+void LogStore::finish_write() {
+  operation_.reset();
+  if (!task_->result) {
+    write_error_ = task_->result.error();
+    written_ = synced_;
+    needs_rewind_ = true;
+    next_write_time_ = group_.active_time + kRetryInterval;
+    if (task_->should_check_marker) {
+      next_marker_check_time_ = {};
+    }
+    return;
+  }
+  written_ = task_end_;
+  if (task_->request.should_sync) {
+    write_error_.reset();
+    synced_ = written_;
+    marker_.set_synced_cursor(synced_);
+  }
+  if (task_->new_marker) {
+    spdlog::warn("{}: recreated the marker, whose file was removed", group_.name);
+    task_->marker = nullptr;
+    // Unmapping takes milliseconds, so another thread does it.
+    disk_.run_task([mapping = marker_.move_to(std::move(task_->new_marker))] {}, DiskQueue::kBulk);
+    ring_start_offset_ = synced_.offset;
+  }
+  group_.metrics.unsynced_bytes.set(tail_.offset - synced_.offset);
+}
+
+Result<> LogStore::wait_for_write() {
+  if (!operation_) {
+    return {};
+  }
+  KESTREL_RETURN_IF_ERROR(disk_.wait_for(*operation_));
+  finish_write();
+  return task_->result;
+}
+
+Result<> LogStore::sync_and_wait() {
+  std::ignore = wait_for_write();  // The next write repeats a failed one.
+  if (operation_) {
+    return tl::unexpected{*disk_.get_error()};
+  }
+  start_write(true, SyncMode::kImmediate);
+  return wait_for_write();
+}
+
+}  // namespace kestrel::replication

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "replication/group_context.h"
+#include "replication/log_segment.h"
+#include "replication/marker.h"
+
+namespace kestrel::replication {
+
+/// The bytes of a replica's log. Appends go to the marker's ring, and a disk thread copies them to
+/// segment files. The ring keeps an entry until it is synced, so a failed write or sync loses
+/// nothing and is repeated.
+class LogStore {
+ public:
+  struct Recovery {
+    std::optional<LogPosition> marked_position;  // The log's end according to the marker.
+    std::optional<Error> corruption;
+  };
+  using ContextVisitor = std::function<void(const LogCursor&)>;
+
+  LogStore(GroupContext& group, Disk& disk, Marker& marker);
+
+  /// Finds the entries that follow `checkpoint`, and visits those that are not commands. Blocks,
+  /// and writes nothing.
+  [[nodiscard]] Result<Recovery> scan(const LogCursor& checkpoint, const ContextVisitor& visit);
+  /// Makes the files equal to what scan found, and syncs them. Blocks. May be repeated.
+  [[nodiscard]] Result<> finish_recovery();
+
+  /// Returns room for the next entry, or no bytes while the disk is a ring or two segments behind.
+  [[nodiscard]] MutableBytes reserve_entry(std::size_t size) const {
+    const std::uint64_t unsynced_bytes = tail_.offset - synced_.offset;
+    const bool has_room =
+        unsynced_bytes + size <= marker_.get_capacity() && unsynced_bytes < max_unsynced_bytes_;
+    return has_room ? marker_.get_ring(tail_.offset).first(size) : MutableBytes{};
+  }
+  /// Appends `entry`, which was written to the reserved room. It survives a process crash at once.
+  void commit_entry(const StoredEntry& entry) {
+    __builtin_prefetch(marker_.get_ring(tail_.offset + kPrefetchDistance).data(), 1);
+    marker_.mirror_write(tail_.offset, entry.bytes.size());
+    advance_tail(entry);
+    marker_.set_end_offset(tail_.offset);
+  }
+  void truncate_suffix(const LogCursor& end);
+  /// Removes every entry and continues after `checkpoint`. Blocks.
+  void reset(const LogCursor& checkpoint);
+  void trim_prefix(std::uint64_t index);
+
+  /// Collects and starts writes. Entries through `urgent_index` are synced without delay.
+  void poll(std::uint64_t urgent_index);
+  [[nodiscard]] Result<> sync_and_wait();
+
+  [[nodiscard]] const LogCursor& get_tail() const { return tail_; }
+  [[nodiscard]] const LogCursor& get_synced_cursor() const { return synced_; }
+  /// The failure of the last write, until one succeeds.
+  [[nodiscard]] const std::optional<Error>& get_write_error() const { return write_error_; }
+
+ private:
+  friend class LogIterator;
+
+  static constexpr std::size_t kPrefetchDistance = 512;
+  static constexpr std::size_t kIndexStride = 32 << 10;
+  static constexpr Duration kMarkerCheckInterval = 500ms;
+
+  /// Shared with the disk thread, which uses it only while a write is in progress.
+  struct WriteTask {
+    SegmentWriter writer;
+    SegmentWrite request;
+    MarkerPointer marker;
+    bool should_check_marker = false;
+    MarkerPointer new_marker;  // Replaces `marker`, whose file was removed.
+    Result<> result;
+  };
+
+  void advance_tail(const StoredEntry& entry) {
+    tail_.advance(entry);
+    if (tail_.offset >= next_indexed_offset_) [[unlikely]] {
+      index_tail();
+    }
+  }
+  void index_tail();
+  [[nodiscard]] bool follow_entries(Bytes entries, const LogCursor* stop,
+                                    const LogCursor& checkpoint, const ContextVisitor& visit);
+  [[nodiscard]] bool match_checkpoint(const LogCursor& checkpoint);
+  [[nodiscard]] ByteBuffer read_marked_entries(const Marker::UnsyncedRange& range,
+                                               Recovery& recovery) const;
+  void start_write(bool should_sync, SyncMode mode);
+  void finish_write();
+  [[nodiscard]] Result<> wait_for_write();
+
+  GroupContext& group_;
+  Disk& disk_;
+  Marker& marker_;
+  std::uint64_t max_unsynced_bytes_ = 2 * group_.config.segment_bytes;
+  LogCursor tail_;
+  std::uint64_t next_indexed_offset_ = UINT64_MAX;
+  std::uint64_t ring_start_offset_ = 0;  // The ring never held the bytes before it.
+  std::uint64_t truncation_count_ = 0;
+  LogCursor synced_;
+  LogCursor written_;
+  boost::circular_buffer<LogCursor> index_;  // One for each kIndexStride bytes, from the base on.
+  std::deque<LogCursor> segments_;           // Their starts. Only the last has unsynced bytes.
+  bool needs_rewind_ = false;
+
+  std::shared_ptr<WriteTask> task_;
+  std::optional<DiskOperation> operation_;
+  LogCursor task_end_;
+  std::optional<Error> write_error_;
+  Duration next_write_time_{};
+  Duration next_sync_time_{};
+  Duration next_marker_check_time_ = kMarkerCheckInterval;
+};
+
+}  // namespace kestrel::replication

@@ -1,0 +1,90 @@
+#include "replication/marker.h"
+
+#include <bit>
+#include <utility>
+
+namespace kestrel::replication {
+
+Result<> Marker::open(std::size_t capacity) {
+  static_assert(sizeof(Header) <= kMarkerHeaderSize && offsetof(Header, v1_records) == 64);
+  auto mapping = disk_.map_marker(kMarkerHeaderSize + capacity + kMaxEntrySize);
+  KESTREL_RETURN_IF_ERROR(mapping);
+  attach_mapping(std::move(*mapping));
+  configured_capacity_ = capacity;
+  capacity_ = capacity;
+  if (header_->version != kReplicationFormatVersion) {
+    return {};
+  }
+  const std::size_t max_capacity = mapping_->get_bytes().size() - kMarkerHeaderSize - kMaxEntrySize;
+  if (std::has_single_bit(header_->capacity) && header_->capacity <= max_capacity) {
+    capacity_ = header_->capacity;
+  } else {
+    header_->version = 0;
+  }
+  return {};
+}
+
+void Marker::attach_mapping(MarkerPointer mapping) {
+  mapping_ = std::move(mapping);
+  header_ = reinterpret_cast<Header*>(mapping_->get_bytes().data());
+  ring_ = mapping_->get_bytes().data() + kMarkerHeaderSize;
+}
+
+void Marker::restart_ring(const LogCursor& start) {
+  set_end_offset(0);  // An end before the start is an empty range.
+  set_synced_cursor(start);
+  set_end_offset(start.offset);
+  capacity_ = configured_capacity_;
+  header_->capacity = capacity_;
+  header_->version = kReplicationFormatVersion;
+}
+
+MarkerPointer Marker::move_to(MarkerPointer mapping) {
+  const UnsyncedRange range = *read_unsynced_range();
+  const auto parts = get_parts(range.start.offset, range.end_offset);
+  const Bytes record = read_record();
+  MarkerPointer previous_mapping = mapping_;
+  attach_mapping(std::move(mapping));
+  header_->version = 0;
+  std::ranges::copy(parts[0], get_ring(range.start.offset).begin());
+  std::ranges::copy(parts[1], ring_);
+  mirror_write(0, kMaxEntrySize);
+  write_record(record);
+  set_synced_cursor(range.start);
+  set_end_offset(range.end_offset);
+  header_->capacity = capacity_;
+  header_->version = kReplicationFormatVersion;
+  return previous_mapping;
+}
+
+Bytes Marker::read_record() const {
+  const bool is_v1 = header_->version == 1;
+  const RecordSlot& slot =
+      is_v1 ? header_->v1_records[header_->v1_write_count % 2] : header_->record.read();
+  const bool is_valid = is_v1 || header_->version == kReplicationFormatVersion;
+  return is_valid && slot.size <= kMaxRecordSize ? Bytes{slot.bytes}.first(slot.size) : Bytes{};
+}
+
+void Marker::write_record(Bytes record) {
+  KESTREL_ASSERT(record.size() <= kMaxRecordSize, "record has {} bytes", record.size());
+  RecordSlot slot{.size = record.size()};
+  std::ranges::copy(record, slot.bytes.begin());
+  header_->record.write(slot);
+}
+
+std::optional<Marker::UnsyncedRange> Marker::read_unsynced_range() const {
+  if (header_->version != kReplicationFormatVersion) {
+    return std::nullopt;
+  }
+  const LogCursor& start = header_->synced_cursor.read();
+  const std::uint64_t end_offset = std::max(header_->end_offset.load(), start.offset);
+  return UnsyncedRange{start, start.offset + std::min(end_offset - start.offset, capacity_)};
+}
+
+std::array<Bytes, 2> Marker::get_parts(std::uint64_t offset, std::uint64_t end_offset) const {
+  const Bytes ring = get_ring(offset);
+  const std::size_t first_size = std::min(end_offset - offset, ring.size() - kMaxEntrySize);
+  return {ring.first(first_size), Bytes{ring_, end_offset - offset - first_size}};
+}
+
+}  // namespace kestrel::replication

@@ -1,0 +1,79 @@
+#include "running_group_test.h"
+
+namespace kestrel {
+namespace {
+
+class ClockTest : public RunningGroupTest {
+ protected:
+  LogTime get_log_time(std::uint8_t index) {
+    return get_replica(index).get_log_time(read_clocks(index));
+  }
+
+  void expect_true_timestamps() {
+    run_for(200ms);
+    EXPECT_LT(abs(get_chain(2).get_last_time().wall - get_wall_time()), 100ms);
+  }
+
+  std::uint64_t get_skew_seconds(std::uint8_t index) {
+    return hosts[index].process->metrics.get_value("replication_clock_skew_seconds");
+  }
+};
+
+TEST_F(ClockTest, LogTimeFollowsElapsedTimeAcrossALeaderChangeAndAPause) {
+  const LogTime start_time = get_log_time(0);
+  kill_replica(0);
+  hosts[1].is_paused = true;
+  hosts[2].is_paused = true;
+  run_for(2s);
+  hosts[1].is_paused = false;
+  hosts[2].is_paused = false;
+  run_for(1s);
+  EXPECT_LT(abs(get_chain(2).get_last_time().log - (start_time + 3s)), 20ms);
+}
+
+TEST_F(ClockTest, RestartedGroupIsPastEveryEarlierReading) {
+  proposal_probability = 0;
+  run_for(3s);
+  const LogTime idle_time = get_log_time(0);
+  for (const std::uint8_t index : {0, 1, 2}) {
+    kill_replica(index);
+  }
+  start_missing_replicas();
+  proposal_probability = 0.5;
+  ASSERT_TRUE(run_until_healthy());
+  EXPECT_GT(get_chain(0).get_last_time().log, idle_time + 1min);
+}
+
+TEST_F(ClockTest, LeaderWhoseClockStepsIsOutvoted) {
+  for (const Duration offset : {-30h, 30h}) {
+    hosts[0].wall_clock_offset = offset;
+    expect_true_timestamps();
+    EXPECT_NEAR(get_skew_seconds(0), 30 * 3600, 1);
+  }
+  hosts[0].wall_clock_offset = {};
+  expect_true_timestamps();
+  EXPECT_EQ(get_skew_seconds(0), 0);
+}
+
+TEST_F(ClockTest, NewLeaderWithAWrongClockAndOneBackupFollowsTheLog) {
+  hosts[1].wall_clock_offset = 30h;
+  kill_replica(0);
+  expect_true_timestamps();
+  EXPECT_EQ(get_state(1), "leader");
+}
+
+TEST_F(ClockTest, TimestampsStandStillAndAreReportedWhenEveryClockStepsBack) {
+  for (Host& host : hosts) {
+    host.wall_clock_offset = -3s;
+  }
+  run_for(100ms);
+  const WallTime frozen_time = get_chain(2).get_last_time().wall;
+  EXPECT_GT(get_skew_seconds(0), 1);
+  run_for(2s);
+  EXPECT_EQ(get_chain(2).get_last_time().wall, frozen_time);
+  run_for(2s);
+  EXPECT_LT(abs(get_chain(2).get_last_time().wall - read_clocks(0).wall), 100ms);
+}
+
+}  // namespace
+}  // namespace kestrel

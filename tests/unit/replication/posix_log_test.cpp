@@ -1,0 +1,142 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "replication/committed_log_reader.h"
+#include "replication/replicated_log.h"
+#include "storage/posix_disk.h"
+#include "support/recording_transport.h"
+
+namespace kestrel::replication {
+namespace {
+
+/// A log on real files, without the rest of a replica. Each entry's body repeats its index.
+class PosixLog {
+ public:
+  PosixLog(const std::filesystem::path& directory, const ClusterConfig& config)
+      : group_{{make_sequencer_node(), 1, config, genesis_, transport_, metrics_}},
+        disk_{open_posix_disk(directory / "data", directory / "marker").value()} {
+    EXPECT_TRUE(state_.load_file() && log.scan(nullptr, 0) && log.finish_recovery());
+  }
+
+  void append_entry() {
+    const std::uint64_t index = log.get_last_index() + 1;
+    const LogContext context{.view = 1, .history_id = HistoryId{1}, .commit_index = index - 1};
+    const std::vector<std::uint64_t> body(index % 50, index);
+    while (!(index % 100 == 1 ? log.append_new_entry(kContextTag, {}, to_bytes(context), {})
+                              : log.append_new_entry(0, {}, std::as_bytes(std::span{body}), {}))) {
+      EXPECT_TRUE(log.sync_and_wait());
+    }
+    group_.active_time += 100us;
+    log.poll();
+  }
+
+ private:
+  Genesis genesis_;
+  RecordingTransport transport_;
+  Metrics metrics_;
+  GroupContext group_;
+  std::unique_ptr<Disk> disk_;
+  Marker marker_{*disk_};
+  DurableState state_{group_, *disk_, marker_};
+
+ public:
+  ReplicatedLog log{group_, *disk_, marker_, state_};
+};
+
+class PosixLogTest : public testing::TestWithParam<Durability> {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(::mkdtemp(directory_.data()), nullptr);
+    config_.replication.durability = GetParam();
+    config_.replication.segment_bytes = 256 << 10;
+  }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  /// Records the last completed append in a file, and is killed while more are in progress.
+  void append_until_killed() {
+    PosixLog posix_log{directory_, config_};
+    std::atomic<std::uint64_t> last_index{posix_log.log.get_last_index()};
+    const std::jthread kill_thread{[&, kill_index = last_index + 3'000] {
+      while (last_index < kill_index) {
+        std::this_thread::yield();
+      }
+      std::ofstream{directory_ + "/appended"} << last_index;
+      std::raise(SIGKILL);
+    }};
+    for (;; ++last_index) {
+      posix_log.append_entry();
+    }
+  }
+
+  void read_through(std::uint64_t last_index) {
+    const auto disk = open_posix_disk_reader(directory_ + "/data").value();
+    auto reader = CommittedLogReader::open(*disk).value();
+    while (reader.get_next_index() <= last_index) {
+      const auto entry = reader.read_next_entry();
+      ASSERT_TRUE(entry) << entry.error().message;
+      if (*entry && (*entry)->kind == EntryKind::kCommand) {
+        const std::vector<std::uint64_t> body((*entry)->index % 50, (*entry)->index);
+        ASSERT_TRUE(std::ranges::equal((*entry)->command.body, std::as_bytes(std::span{body})));
+      }
+    }
+  }
+
+  std::string directory_ = testing::TempDir() + "kestrel-log-XXXXXX";
+  ClusterConfig config_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, PosixLogTest,
+                         testing::Values(Durability::kReplicated, Durability::kFsync));
+
+TEST_P(PosixLogTest, EveryCompletedAppendSurvivesSigkill) {
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_EXIT(append_until_killed(), testing::KilledBySignal(SIGKILL), "");
+    std::uint64_t appended_index = 0;
+    ASSERT_TRUE(std::ifstream{directory_ + "/appended"} >> appended_index);
+    const PosixLog posix_log{directory_, config_};
+    ASSERT_GE(posix_log.log.get_last_index(), appended_index);
+    read_through(posix_log.log.get_commit_index());
+  }
+}
+
+TEST_P(PosixLogTest, ReaderTailsAConcurrentWriter) {
+  PosixLog posix_log{directory_, config_};
+  const std::jthread writer{[&] {
+    while (posix_log.log.get_last_index() <= 10'000) {
+      posix_log.append_entry();
+    }
+    EXPECT_TRUE(posix_log.log.sync_and_wait());
+  }};
+  read_through(10'000);
+}
+
+TEST_P(PosixLogTest, VerificationFindsAFlippedBitInAnySegment) {
+  PosixLog posix_log{directory_, config_};
+  while (posix_log.log.get_last_index() < 4'000) {
+    posix_log.append_entry();
+  }
+  ASSERT_TRUE(posix_log.log.sync_and_wait());
+  const auto disk = open_posix_disk_reader(directory_ + "/data").value();
+  EXPECT_EQ(summarize_log(*disk, true).value().value().last_index, 4'000);
+  const auto first_indexes = kSegmentNames.list_numbers(*disk).value();
+  ASSERT_GT(first_indexes.size(), 1);
+  for (const std::uint64_t first_index : {first_indexes.front(), first_indexes.back()}) {
+    for (const int offset : {20, 120}) {
+      const auto flip_bit = [&] {
+        std::fstream file{directory_ + "/data/" + kSegmentNames.format_name(first_index)};
+        const auto value = static_cast<char>(file.seekg(offset).get() ^ 1);
+        file.seekp(offset).put(value);
+      };
+      flip_bit();
+      EXPECT_FALSE(summarize_log(*disk, true)) << first_index << " " << offset;
+      flip_bit();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::replication
