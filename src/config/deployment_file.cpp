@@ -78,6 +78,7 @@ Result<> read_secrets(Deployment& deployment) {
 
 void fill_derived_values(Deployment& deployment) {
   deployment.cluster.engine_count = deployment.count_nodes(Role::kEngine) / kReplicaCount;
+  deployment.cluster.gateway_count = deployment.count_nodes(Role::kGateway);
   deployment.cluster.account_service_count = deployment.count_nodes(Role::kAccountService);
   for (NodeConfig& node : deployment.nodes) {
     const std::string name = format_node_name(node.id);

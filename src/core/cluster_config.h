@@ -92,6 +92,7 @@ struct ClusterConfig {
   static constexpr std::size_t kPacketOverhead = 20 + 8 + kPacketTrailerSize;
 
   std::size_t engine_count = 2;
+  std::size_t gateway_count = 2;
   std::size_t account_service_count = 2;
   std::size_t mtu = 32'768;  // At least 1,280.
   SecretKey password_key{};

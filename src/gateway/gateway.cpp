@@ -41,7 +41,7 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
       queries_{context_, stream_},
       withdrawals_{context_, accounts_, sequencer_, ownership_},
       sessions_{node, now_, stream_.get_reference_data(), connection_transport, *this},
-      isolation_{node.config},
+      health_{node_, sequencer_, engines_},
       risk_check_timer_{node.metrics, OrderStage::kRiskCheck},
       channel_reset_count_{node.metrics.add_counter("gateway_channel_resets_total",
                                                     "Channels that a replica group closed")},
@@ -53,14 +53,17 @@ void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
   accounts_.flush_requests();
   set_time(now);
   if (datagram.kind == MessageKind::kChannel) {
-    isolation_.on_group_datagram();
+    health_.on_group_datagram();
     if (datagram.source.role == Role::kEngine && datagram.source.index < engines_.size()) {
       on_engine_datagram(static_cast<EngineId>(datagram.source.index), datagram);
     } else if (datagram.source.role == Role::kSequencer) {
       on_sequencer_datagram(datagram);
     }
   } else if (datagram.kind == MessageKind::kExposureRequest) [[unlikely]] {
-    gateway::answer_exposure_request(datagram, accounts_, gaps_, node_.transport);
+    gateway::answer_exposure_request(datagram, accounts_, gaps_,
+                                     health_.find_unavailable_state() == nullptr, node_.transport);
+  } else if (datagram.kind == MessageKind::kExposureReply) [[unlikely]] {
+    health_.on_peer_reply(datagram, now.monotonic);
   } else {
     stream_.on_datagram(datagram, now.monotonic);
     update_stream_status();
@@ -97,8 +100,12 @@ void Gateway::on_flush(ClockReading /*now*/) {
 }
 
 bool Gateway::has_deferred_work() const {
+  const auto has_deferred_sends = [](const EngineLink& engine) {
+    return engine.get_channel().has_deferred_work();
+  };
   return sessions_.has_dirty_sessions() || accounts_.has_changed_accounts() ||
-         sessions_.get_next_deadline() <= now_.monotonic;
+         sessions_.get_next_deadline() <= now_.monotonic || sequencer_.has_deferred_work() ||
+         std::ranges::any_of(engines_, has_deferred_sends);
 }
 
 void Gateway::on_connect(ConnectionId connection_id, ClockReading now) {
@@ -128,6 +135,7 @@ void Gateway::set_draining(bool is_draining) {
 gateway::Account& Gateway::open_account(AccountId account_id, gateway::ClientAddress client,
                                         bool cancel_on_disconnect) {
   accounts_.flush_requests();
+  renew_stamps();  // Its restated orders can be canceled before its ledger is loaded.
   return ownership_.acquire_account(account_id, client, cancel_on_disconnect);
 }
 
@@ -210,7 +218,9 @@ void Gateway::on_sequencer_datagram(const Datagram& datagram) {
 
 void Gateway::on_events(EventSpan events) {
   if (events.front().type != EventType::kTradeReport) [[unlikely]] {
-    return on_control_event(events.front());
+    on_control_event(events.front());
+    renew_stamps();
+    return;
   }
   for (const StreamEvent& event : events) {
     if (const Account* const account = accounts_.find_current(event.account_id)) {
@@ -262,6 +272,7 @@ void Gateway::on_ledger_loaded(const AccountLedger& ledger) {
     reconciler_.compare_ledger(*account, ledger);
   } else {
     ownership_.on_ledger_loaded(*account, ledger);
+    renew_stamps();
   }
 }
 
@@ -292,6 +303,13 @@ void Gateway::update_stream_status() {
   }
 }
 
+// Engines refuse an order whose stamp precedes its account's newest control or the market open.
+void Gateway::renew_stamps() {
+  for (EngineLink& engine : engines_) {
+    engine.set_stamp_sequence(stream_.get_applied_sequence());
+  }
+}
+
 void Gateway::flush_engines() {
   for (EngineLink& engine : engines_) {
     engine.flush(now_);
@@ -300,8 +318,8 @@ void Gateway::flush_engines() {
 
 void Gateway::run_periodic_tasks() {
   periodic_task_time_ = now_.monotonic + kPeriodicTaskInterval;
-  isolation_.advance_time(now_.monotonic);
-  sessions_.set_isolated(isolation_.is_isolated());
+  health_.run_timers(now_.monotonic);
+  sessions_.set_isolated(health_.is_isolated());
   ownership_.run_timers();
   withdrawals_.decide_requests();
   reconciler_.start_comparisons(kPeriodicTaskInterval);
@@ -314,11 +332,14 @@ void Gateway::publish_status() {
   account_count_.set(accounts_.get_current_count());
   gap_flag_.set(gap_start_time ? 1 : 0);
   Metrics& metrics = node_.metrics;
-  if (isolation_.is_isolated()) {
+  has_started_ = has_started_ || (stream_.is_ready() && sequencer_.is_open() &&
+                                  std::ranges::all_of(engines_, is_open));
+  if (health_.is_isolated()) {
     metrics.set_state("isolated", false);
-  } else if (!stream_.is_ready() || !sequencer_.is_open() ||
-             !std::ranges::all_of(engines_, is_open)) {
+  } else if (!has_started_) {
     metrics.set_state("starting", false);
+  } else if (const char* const state = health_.find_unavailable_state()) {
+    metrics.set_state(state, false);
   } else if (gap_start_time && now_.monotonic >= *gap_start_time + context_.config.gap_timeout) {
     metrics.set_state("stream-gap", false);
   } else if (sessions_.is_draining()) {

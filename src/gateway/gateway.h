@@ -9,7 +9,7 @@
 #include "core/order_stages.h"
 #include "gateway/account/account_table.h"
 #include "gateway/account_port.h"
-#include "gateway/isolation_detector.h"
+#include "gateway/health_monitor.h"
 #include "gateway/recovery/account_queries.h"
 #include "gateway/recovery/ownership.h"
 #include "gateway/recovery/reconciler.h"
@@ -76,6 +76,7 @@ class Gateway final : public Node,
 
   void set_time(ClockReading now);
   void update_stream_status();
+  void renew_stamps();
   void flush_engines();
   void run_periodic_tasks();
   void publish_status();
@@ -93,9 +94,10 @@ class Gateway final : public Node,
   gateway::AccountQueries queries_;
   gateway::Withdrawals withdrawals_;
   gateway::SessionServer sessions_;
-  gateway::IsolationDetector isolation_;
+  gateway::HealthMonitor health_;
   MonotonicTime hold_timer_deadline_;
   MonotonicTime periodic_task_time_;
+  bool has_started_ = false;  // It has joined the stream and opened every channel once.
   StageTimer risk_check_timer_;
   Metric& channel_reset_count_;
   Metric& account_count_;

@@ -7,7 +7,8 @@
 #include "core/money.h"
 #include "core/time.h"
 
-// Datagrams with which an admin node reads accounts as a gateway sees them.
+// Datagrams with which an admin node reads accounts as a gateway sees them, and a gateway reads
+// another's status.
 
 namespace kestrel {
 
@@ -25,7 +26,8 @@ struct ExposureReply {
   std::uint64_t tag = 0;
   Sequence sequence{};
   Flag has_stream_gap = false;
-  std::array<std::uint8_t, 7> padding{};
+  Flag has_all_groups = false;  // The sequencer and every engine answer the gateway.
+  std::array<std::uint8_t, 6> padding{};
 };
 
 struct AccountExposure {

@@ -126,6 +126,7 @@ Scenario draw_scenario(Random& random, bool is_large) {
     enlarge_scenario(scenario);
   }
   draw_genesis(random, scenario);
+  scenario.config.gateway_count = scenario.gateway_count;
   scenario.genesis.engine_count = static_cast<std::uint8_t>(scenario.config.engine_count);
   return scenario;
 }

@@ -16,6 +16,8 @@ bool is_valid_order_id(OrderId order_id, OrderId highest_order_id) {
 
 Order make_replacement(const Order& original, const ClientRequest& request) {
   const Quantity executed_quantity = std::min(original.executed_quantity, request.quantity);
+  const bool is_more_aggressive =
+      is_buy(original.side) ? request.price > original.price : request.price < original.price;
   return {.id = request.order_id,
           .instrument_id = original.instrument_id,
           .engine_id = original.engine_id,
@@ -26,7 +28,8 @@ Order make_replacement(const Order& original, const ClientRequest& request) {
           .attributes = {request.attributes.client_order_id, request.attributes.display,
                          original.attributes.capacity},
           .time_in_force = request.time_in_force,
-          .is_unanswered = true};
+          .may_take_liquidity = original.may_take_liquidity || is_more_aggressive ||
+                                request.time_in_force != TimeInForce::kDay};
 }
 
 }  // namespace
@@ -61,14 +64,13 @@ inline Account::HoldReason Account::decide_request(const ClientRequest& request,
   if (request.type == RequestType::kMassCancel) [[unlikely]] {
     return decide_mass_cancel(request);
   }
-  if (state_ != AccountState::kActive) [[unlikely]] {
-    return decide_while_inactive(request, arrival_time);
-  }
-  if (context_.stream.must_wait_for_stream(arrival_time)) [[unlikely]] {
-    return HoldReason::kStreamGap;
-  }
-  if (orders_.has_previous_day_orders()) [[unlikely]] {
-    return HoldReason::kReleases;  // Their last reports precede any reuse of their ids.
+  if (const HoldReason reason = check_readiness(arrival_time); reason != HoldReason::kNone)
+      [[unlikely]] {
+    if (state_ == AccountState::kMoved) {
+      return reject_request(request, RejectReason::kStaleEpoch);
+    }
+    return was_killed_at(arrival_time) ? reject_request(request, RejectReason::kAccountKilled)
+                                       : reason;
   }
   if (!is_valid_order_id(request.order_id, highest_order_id_)) [[unlikely]] {
     return reject_request(request, RejectReason::kInvalidOrderId);
@@ -77,15 +79,16 @@ inline Account::HoldReason Account::decide_request(const ClientRequest& request,
                                              : decide_replace(request, arrival_time);
 }
 
-Account::HoldReason Account::decide_while_inactive(const ClientRequest& request,
-                                                   MonotonicTime arrival_time) {
-  if (state_ == AccountState::kMoved) {
-    return reject_request(request, RejectReason::kStaleEpoch);
+// P2 and P5: nothing is approved before the takeover is complete, or while events may be missing.
+inline Account::HoldReason Account::check_readiness(MonotonicTime arrival_time) const {
+  if (state_ != AccountState::kActive) [[unlikely]] {
+    return state_ == AccountState::kKilled ? HoldReason::kKillCheck : HoldReason::kLogin;
   }
-  if (was_killed_at(arrival_time)) {
-    return reject_request(request, RejectReason::kAccountKilled);
+  if (context_.stream.must_wait_for_stream(arrival_time)) [[unlikely]] {
+    return HoldReason::kStreamGap;
   }
-  return state_ == AccountState::kKilled ? HoldReason::kKillCheck : HoldReason::kLogin;
+  // The last reports of yesterday's orders precede any reuse of their ids.
+  return orders_.has_previous_day_orders() ? HoldReason::kReleases : HoldReason::kNone;
 }
 
 // Returns RejectReason{} instead of an empty optional, which GCC would pass through the stack.
@@ -148,7 +151,7 @@ Account::HoldReason Account::decide_enter(const ClientRequest& request,
                       .attributes = request.attributes,
                       .arrival_time_us = to_wrapping_microseconds(arrival_time),
                       .time_in_force = request.time_in_force,
-                      .is_unanswered = true};
+                      .may_take_liquidity = true};
     orders_.send_enter(order, *reservation, limits.self_trade_prevention);
   }
   return HoldReason::kNone;
@@ -176,10 +179,12 @@ Account::HoldReason Account::decide_replace(const ClientRequest& request,
   const OrderTerms old_terms{order.side, original->price, original->get_uncanceled_quantity()};
   const auto reservation = compute_replace_reservation(
       old_terms, {order.side, order.price, order.open_quantity},
-      compute_max_sell_price(instrument, request.quantity, ledger_.limits),
+      order.may_take_liquidity
+          ? compute_max_sell_price(instrument, request.quantity, ledger_.limits)
+          : order.price,
       exposure_.get_available(ledger_));
   if (!reservation) {
-    if (original->is_unanswered) {
+    if (original->may_take_liquidity) {
       return HoldReason::kReleases;  // Its executions decide what the replace requires.
     }
     // A later reduction of the original is in `required`, so it must not count twice.
@@ -189,7 +194,7 @@ Account::HoldReason Account::decide_replace(const ClientRequest& request,
   }
   if (approve_spend(request, *reservation, arrival_time)) {
     orders_.send_replace(order, *original, request.quantity, *reservation,
-                         ledger_.limits.self_trade_prevention);
+                         ledger_.limits.self_trade_prevention, orders_.get_oldest_position());
   }
   return HoldReason::kNone;
 }
@@ -220,7 +225,8 @@ Account::HoldReason Account::decide_mass_cancel(const ClientRequest& request) {
   if (state_ == AccountState::kMoved) {
     return reject_request(request, RejectReason::kStaleEpoch);
   }
-  if (unrestated_engines_.any() && state_ != AccountState::kKilled) {
+  if ((unrestated_engines_.any() || orders_.is_ahead_of_stream()) &&
+      state_ != AccountState::kKilled) {
     return HoldReason::kLogin;  // It may yet prove to be a resend.
   }
   const auto filter = resolve_filter(request);
@@ -257,7 +263,7 @@ Account::HoldReason Account::reject_request(const ClientRequest& request, Reject
     reason = RejectReason::kInvalidOrderId;
   } else if (request.order_id <= highest_order_id_) {
     return HoldReason::kNone;
-  } else if (day_number_ == context_.reference_data.get_market_state().day_number) {
+  } else if (!orders_.is_ahead_of_stream()) {
     highest_order_id_ = request.order_id;
   }
   context_.metrics.rejected_count.add();
@@ -291,10 +297,11 @@ inline void Account::submit_reduction(const ClientRequest& request) {
 
 void Account::hold_request(const ClientRequest& request) {
   apply_held_mass_cancel(request, orders_.get_arrival_position());
-  holds_.push_request({request, context_.now.monotonic});
+  holds_.push_request({request, context_.now.monotonic, orders_.get_arrival_position()});
   orders_.on_request_held();
   has_held_requests_ = true;
   context_.metrics.hold_count.add();
+  send_reducing_replaces(request.original_order_id);
   if (holds_.is_full()) {
     retry_requests();
   }
@@ -310,10 +317,54 @@ void Account::apply_held_mass_cancel(const ClientRequest& request, RequestPositi
   }
 }
 
+// Like a cancel, a replace that only reduces an order does not wait for held requests. Otherwise
+// each one would fund the next order only after a round trip of its own.
+void Account::send_reducing_replaces(OrderId order_id) {
+  for (HeldRequest* held = holds_.find_replace(order_id);
+       held != nullptr && !held->is_sent && try_overtake(*held);
+       held = holds_.find_replace(held->request.order_id)) {
+    held->is_sent = true;
+    apply_deferred_reductions(held->request.order_id);
+  }
+}
+
+bool Account::try_overtake(const HeldRequest& held) {
+  const ClientRequest& request = held.request;
+  const Order* const original = orders_.find_order(request.original_order_id);
+  if (original == nullptr || request.invalid_reason != RejectReason{} ||
+      request.order_id <= highest_order_id_ || request.order_id > kMaxSparseOrderId ||
+      check_readiness(held.arrival_time) != HoldReason::kNone) {
+    return false;
+  }
+  const Order order = make_replacement(*original, request);
+  const Quantity old_quantity = original->get_uncanceled_quantity();
+  const bool is_reducing = !order.may_take_liquidity && old_quantity > 0 &&
+                           order.open_quantity <= old_quantity &&
+                           compute_notional(order.price, order.open_quantity) <=
+                               compute_notional(original->price, old_quantity);
+  if (!is_reducing ||
+      check_rules({order.side, order.price, request.quantity},
+                  *context_.reference_data.find_instrument(order.instrument_id)) !=
+          RejectReason{} ||
+      !rate_limiter_.try_acquire(ledger_.limits.max_messages_per_second, held.arrival_time)) {
+    return false;
+  }
+  context_.metrics.approved_count.add();
+  orders_.send_replace(order, *original, request.quantity, {order.price},
+                       ledger_.limits.self_trade_prevention, held.position);
+  return true;
+}
+
+void Account::apply_deferred_reductions(OrderId order_id) {
+  holds_.take_reductions(order_id,
+                         [this](const Reduction& reduction) { orders_.reduce_order(reduction); });
+}
+
 void Account::retry_requests() {
   while (has_held_requests_) {
-    const auto& [request, arrival_time] = holds_.get_requests().front();
-    const HoldReason hold_reason = decide_request(request, arrival_time);
+    const auto& [request, arrival_time, position, is_sent] = holds_.get_requests().front();
+    const HoldReason hold_reason =
+        is_sent ? HoldReason::kNone : decide_request(request, arrival_time);
     if (hold_reason != HoldReason::kNone) {
       const auto reject_reason = check_expiry(hold_reason);
       if (!reject_reason) {
@@ -322,13 +373,17 @@ void Account::retry_requests() {
       context_.metrics.expiry_count.add();
       reject_request(request, *reject_reason);
     }
+    const OrderId order_id = request.order_id;
     pop_held_request();
+    send_reducing_replaces(order_id);
   }
 }
 
 void Account::reject_held_requests(RejectReason reason) {
   while (has_held_requests_) {
-    reject_request(holds_.get_requests().front().request, reason);
+    if (const HeldRequest& held = holds_.get_requests().front(); !held.is_sent) {
+      reject_request(held.request, reason);
+    }
     pop_held_request();
   }
   holds_.clear_reductions();
@@ -336,10 +391,12 @@ void Account::reject_held_requests(RejectReason reason) {
 
 void Account::pop_held_request() {
   const OrderId order_id = holds_.get_requests().front().request.order_id;
-  // An ignored replace leaves its id, and so the reduction, to a later request.
+  if (holds_.get_requests().front().is_sent) {
+    highest_order_id_ = std::max(highest_order_id_, order_id);
+  }
+  // An ignored replace leaves its id, and so the reductions, to a later request.
   if (order_id <= highest_order_id_ && unrestated_engines_.none()) {
-    holds_.take_reductions(order_id,
-                           [this](const Reduction& reduction) { orders_.reduce_order(reduction); });
+    apply_deferred_reductions(order_id);
   }
   holds_.pop_request();
   orders_.on_held_request_decided();
@@ -384,8 +441,21 @@ void Account::on_response(EngineId engine_id, Epoch epoch, const EngineResponse&
       exposure_.release(message.released);
     }
   }
-  if (orders_.on_response(response) && message.order_id == highest_order_id_) [[unlikely]] {
-    highest_order_id_ = OrderId{to_underlying(message.order_id) - 1};
+  if (orders_.on_response(response)) [[unlikely]] {
+    free_order_id(message.order_id, response.request->position);
+  }
+  if (has_held_requests_ && response.request) [[unlikely]] {
+    send_reducing_replaces(message.order_id);
+  }
+}
+
+// OUCH leaves the id of a replace free if the original order was gone.
+void Account::free_order_id(OrderId order_id, RequestPosition position) {
+  HeldRequest* const held = holds_.find_request(position);
+  if (held != nullptr && held->is_sent && held->request.order_id == order_id) {
+    held->request.order_id = {};
+  } else if (order_id == highest_order_id_) {
+    highest_order_id_ = OrderId{to_underlying(order_id) - 1};
   }
 }
 
@@ -414,7 +484,7 @@ void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply) {
 
 void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) {
   start_day(reply.day_number);
-  if (reply.day_number == day_number_ || reply.day_number == 0) {
+  if (reply.day_number == day_number_) {
     highest_order_id_ = std::max(highest_order_id_, reply.highest_order_id);
   } else {
     orders_.mark_previous_day_orders(EngineSet{}.set(to_underlying(engine_id)));
@@ -457,11 +527,13 @@ void Account::activate_if_complete() {
 }
 
 void Account::start_day(std::uint32_t day_number) {
-  if (day_number <= day_number_) {
-    return;
+  if (day_number > day_number_) {
+    reject_held_requests(RejectReason::kMarketClosed);  // No request crosses a day roll.
+    day_number_ = day_number;
+    highest_order_id_ = {};
+    orders_.mark_previous_day_orders(~unrestated_engines_);
   }
-  reject_held_requests(RejectReason::kMarketClosed);  // No request crosses a day roll.
-  day_number_ = day_number;
+  orders_.set_ahead_of_stream(day_number_ > context_.reference_data.get_market_state().day_number);
 }
 
 void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
@@ -474,11 +546,14 @@ void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
   exposure_ = {};
   withdrawals_.clear();
   unfenced_engines_ = context_.get_all_engines();
-  for (EngineLink& engine : context_.engines) {
-    engine.send_fence({.cancel_on_disconnect = cancel_on_disconnect,
-                       .is_sessionless = get_client().sink == nullptr,
-                       .account_id = get_id(),
-                       .epoch = epoch});
+  const FenceRequest request{.cancel_on_disconnect = cancel_on_disconnect,
+                             .is_sessionless = get_client().sink == nullptr,
+                             .account_id = get_id(),
+                             .epoch = epoch};
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    // The cancels of known orders must follow the fence.
+    const bool may_wait = unrestated_engines_[index] && first_epoch_ == epoch;
+    context_.engines[index].send_fence(request, may_wait);
   }
 }
 

@@ -144,12 +144,12 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
 
   // A request that has to wait reserves nothing and gets no answer.
   HoldReason decide_request(const ClientRequest& request, MonotonicTime arrival_time);
-  HoldReason decide_while_inactive(const ClientRequest& request, MonotonicTime arrival_time);
   HoldReason decide_enter(const ClientRequest& request, MonotonicTime arrival_time);
   HoldReason decide_replace(const ClientRequest& request, MonotonicTime arrival_time);
   HoldReason decide_mass_cancel(const ClientRequest& request);
   HoldReason hold_or_reject(const ClientRequest& request, Usage required, bool is_in_order);
   HoldReason reject_request(const ClientRequest& request, RejectReason reason);
+  [[nodiscard]] HoldReason check_readiness(MonotonicTime arrival_time) const;
   [[nodiscard]] RejectReason check_rules(const OrderTerms& terms,
                                          const Instrument& instrument) const;
   [[nodiscard]] bool approve_spend(const ClientRequest& request, const Reservation& reservation,
@@ -160,7 +160,11 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   void submit_reduction(const ClientRequest& request);
   void hold_request(const ClientRequest& request);
   void apply_held_mass_cancel(const ClientRequest& request, RequestPosition position);
+  void send_reducing_replaces(OrderId order_id);
+  [[nodiscard]] bool try_overtake(const HeldRequest& held);
+  void apply_deferred_reductions(OrderId order_id);
   void pop_held_request();
+  void free_order_id(OrderId order_id, RequestPosition position);
   /// Returns the reason with which to reject the oldest held request now, if any.
   [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason) const;
 

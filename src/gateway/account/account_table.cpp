@@ -138,6 +138,7 @@ void AccountTable::on_fence_message(EngineId engine_id, Bytes message, WallTime 
     }
   } else if (get_message_type(message) == MessageType::kFenceReply) {
     const auto reply = load_value<FenceReply>(message);
+    context_.get_engine(engine_id).on_fence_answered(reply.account_id);
     if (Account* const account = find_by_epoch(reply.account_id, reply.epoch)) {
       account->on_fence_reply(engine_id, reply);
       mark_changed(*account);

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <boost/circular_buffer.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
 #include "channel/channel_client.h"
@@ -27,16 +28,51 @@ class EngineLink {
       : channel_{context, make_engine_node(engine_id)} {}
 
   void send_request(const auto& request, const PendingRequest& pending) {
+    if (!is_stamp_queued_) [[unlikely]] {
+      is_stamp_queued_ = true;
+      channel_.send_message(stamp_);
+    }
     channel_.send_message(request);
     push_and_grow(pending_requests_, pending);
   }
 
-  void send_fence(const FenceRequest& request) { channel_.send_message(request); }
+  /// An engine restates the account's whole book for each fence. So if it `may_wait`, a fence waits
+  /// for the answer to the account's previous one, and a later fence replaces it meanwhile.
+  void send_fence(const FenceRequest& request, bool may_wait) {
+    Fences& fences = fences_[request.account_id];
+    fences.waiting = request;
+    if (!may_wait || fences.unanswered_count == 0) {
+      send_waiting_fence(request.account_id);
+    }
+  }
+
+  void send_waiting_fence(AccountId account_id) {
+    const auto entry = fences_.find(account_id);
+    if (entry != fences_.end() && entry->second.waiting) {
+      channel_.send_message(*entry->second.waiting);
+      entry->second = {entry->second.unanswered_count + 1};
+    }
+  }
+
+  void on_fence_answered(AccountId account_id) {
+    const auto entry = fences_.find(account_id);
+    if (entry == fences_.end() || --entry->second.unanswered_count > 0) {
+      return;
+    }
+    if (entry->second.waiting) {
+      send_waiting_fence(account_id);
+    } else {
+      fences_.erase(entry);
+    }
+  }
 
   /// Returns the request that `response` completes, if any.
   [[nodiscard]] std::optional<PendingRequest> take_pending_request(const OrderResponse& response) {
-    if (response.completed_request == MessageType{} ||
-        response.completed_request == MessageType::kFenceRequest || pending_requests_.empty()) {
+    if (response.completed_request == MessageType::kFenceRequest) [[unlikely]] {
+      on_fence_answered(response.account_id);
+      return std::nullopt;
+    }
+    if (response.completed_request == MessageType{} || pending_requests_.empty()) {
       return std::nullopt;
     }
     const PendingRequest pending = pending_requests_.front();
@@ -44,10 +80,23 @@ class EngineLink {
     return pending;
   }
 
+  /// The checks of all later requests reflect the stream through `sequence`.
+  void set_stamp_sequence(Sequence sequence) {
+    is_stamp_queued_ &= sequence == stamp_.sequence;
+    stamp_.sequence = sequence;
+  }
+
   [[nodiscard]] ChannelClient::Delivery on_datagram(const Datagram& datagram, MonotonicTime now) {
     const ChannelClient::Delivery delivery = channel_.on_datagram(datagram, now);
     if (delivery.is_reset) [[unlikely]] {
       pending_requests_.clear();
+      fences_.clear();
+      is_stamp_queued_ = false;
+    }
+    const LogTime log_time = channel_.get_log_time();
+    if (log_time < stamp_.log_time || log_time >= stamp_.log_time + kStampResolution) [[unlikely]] {
+      stamp_.log_time = log_time - log_time.time_since_epoch() % kStampResolution;
+      is_stamp_queued_ = false;
     }
     return delivery;
   }
@@ -63,8 +112,16 @@ class EngineLink {
  private:
   static constexpr std::size_t kMaxBacklogBytes = 3 << 20;
 
+  struct Fences {
+    std::uint32_t unanswered_count = 0;
+    std::optional<FenceRequest> waiting;
+  };
+
+  bool is_stamp_queued_ = false;
+  Stamp stamp_;
   boost::circular_buffer<PendingRequest> pending_requests_{256};
   ChannelClient channel_;
+  boost::unordered_flat_map<AccountId, Fences> fences_;
 };
 
 }  // namespace kestrel::gateway

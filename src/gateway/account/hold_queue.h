@@ -24,6 +24,8 @@ struct HoldTotals {
 struct HeldRequest {
   ClientRequest request;
   MonotonicTime arrival_time;
+  RequestPosition position = 0;
+  bool is_sent = false;  // It has overtaken the others, and only its id is left to use up.
 };
 
 /// One account's undecided requests in arrival order, and the cancels and modifies whose order is
@@ -40,11 +42,18 @@ class HoldQueue {
 
   void push_request(const HeldRequest& held) {
     push_and_grow(requests_, held);
+    if (held.request.type == RequestType::kReplace && held.request.order_id > highest_order_id_) {
+      replace_positions_.try_emplace(held.request.original_order_id, held.position);
+    }
     highest_order_id_ = std::max(highest_order_id_, held.request.order_id);
     ++totals_.request_count;
   }
 
   void pop_request() {
+    const HeldRequest& oldest = requests_.front();
+    if (find_replace(oldest.request.original_order_id) == &oldest) {
+      replace_positions_.erase(oldest.request.original_order_id);
+    }
     requests_.pop_front();
     --totals_.request_count;
     if (requests_.empty()) {
@@ -52,12 +61,23 @@ class HoldQueue {
       if (requests_.capacity() > kMaxIdleCapacity) {
         requests_.set_capacity(kMaxIdleCapacity);
         reductions_.rehash(0);
+        replace_positions_.rehash(0);
       }
     }
   }
 
   [[nodiscard]] const boost::circular_buffer<HeldRequest>& get_requests() const {
     return requests_;
+  }
+  /// Returns null if the request has been popped.
+  [[nodiscard]] HeldRequest* find_request(RequestPosition position) {
+    const std::size_t index = requests_.empty() ? 0 : position - requests_.front().position;
+    return index < requests_.size() ? &requests_[index] : nullptr;
+  }
+  /// Returns the oldest Replace of `original_order_id` whose id is above all before it, or null.
+  [[nodiscard]] HeldRequest* find_replace(OrderId original_order_id) {
+    const auto entry = replace_positions_.find(original_order_id);
+    return entry == replace_positions_.end() ? nullptr : find_request(entry->second);
   }
   [[nodiscard]] bool is_full() const {
     return totals_.request_count >= kMaxHeldRequests ||
@@ -123,6 +143,7 @@ class HoldQueue {
   HoldTotals& totals_;
   boost::circular_buffer<HeldRequest> requests_;
   OrderId highest_order_id_{};
+  boost::unordered_flat_map<OrderId, RequestPosition> replace_positions_;  // By original order.
   boost::unordered_flat_map<OrderId, boost::container::small_vector<Deferred, 1>> reductions_;
   std::size_t reduction_count_ = 0;
 };

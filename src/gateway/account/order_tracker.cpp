@@ -66,8 +66,15 @@ void OrderTracker::send_enter(const Order& order, const Reservation& reservation
 }
 
 void OrderTracker::send_replace(const Order& order, const Order& original, Quantity chain_quantity,
-                                const Reservation& reservation, SelfTradePrevention mode) {
-  const Money reused_amount = compute_notional(original.price, original.get_uncanceled_quantity());
+                                const Reservation& reservation, SelfTradePrevention mode,
+                                RequestPosition position) {
+  Usage max_release{compute_notional(original.price, original.get_uncanceled_quantity()), 2};
+  if (!order.may_take_liquidity) {  // Either the original or the replacement rests afterwards.
+    max_release.amount -=
+        std::min(max_release.amount, compute_notional(order.price, order.open_quantity));
+    max_release.order_count = order.open_quantity > 0 ? 1 : 2;
+  }
+  max_release.amount += reservation.amount;
   send_request(order.engine_id,
                ReplaceRequest{.is_immediate_or_cancel = order.time_in_force != TimeInForce::kDay,
                               .order_id = order.id,
@@ -78,7 +85,8 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
                               .self_trade_prevention = mode,
                               .additional_reserved = reservation.amount,
                               .attributes = order.attributes},
-               get_oldest_position(), {reservation.amount + reused_amount, 2});
+               position, max_release);
+  bound_.on_replacement_added(position);
   insert_order(order);
 }
 
@@ -109,12 +117,16 @@ void OrderTracker::reduce_order(Order& order, const Reduction& reduction) {
   if (reduction.quantity > 0 && order.has_pending_reduction &&
       (order.has_unsent_reduction || context_.get_engine(order.engine_id).is_overloaded()))
       [[unlikely]] {
-    unbounded_count_ += std::exchange(order.has_unsent_reduction, true) ? 0 : 1;
+    postpone_reduction(order);
   } else if (order.has_unsent_reduction) [[unlikely]] {
     send_merged_reduction(order);
   } else {
     send_reduction(order, reduction, old_quantity - order.cancel_quantity);
   }
+}
+
+void OrderTracker::postpone_reduction(Order& order) {
+  unbounded_count_ += std::exchange(order.has_unsent_reduction, true) ? 0 : 1;
 }
 
 void OrderTracker::send_merged_reduction(Order& order) {
@@ -188,6 +200,9 @@ void OrderTracker::cancel_known_orders(OrderFilter filter, OrderId end_order_id,
 }
 
 void OrderTracker::cancel_all_orders() {
+  for (EngineLink& engine : context_.engines) {
+    engine.send_waiting_fence(account_id_);
+  }
   bound_.clear_overtaken();
   send_mass_cancel({.reason = CancelReason::kSystem}, context_.get_all_engines());
 }
@@ -230,6 +245,7 @@ void OrderTracker::on_mass_cancel_answered(const OrderResponse& response) {
     return;
   }
   if (response.outcome == Outcome::kRejected) {
+    has_side_masks_ = false;  // They omit the orders that it would have canceled.
     client_.send_report({.type = ReportType::kRejected,
                          .code = response.code,
                          .time = context_.now.wall,
@@ -261,7 +277,7 @@ bool OrderTracker::on_response(const EngineResponse& response) {
       on_mass_cancel_answered(message);
     }
   } else if (Order* const order = orders_.find(message.order_id)) {
-    is_id_free = completed_type == MessageType::kReplaceRequest &&
+    is_id_free = response.request && completed_type == MessageType::kReplaceRequest &&
                  message.outcome == Outcome::kIgnored && !order->is_of_previous_day;
     update_order(*order, response);
     if (order->open_quantity == 0) {
@@ -270,6 +286,7 @@ bool OrderTracker::on_response(const EngineResponse& response) {
     }
     if (message.outcome == Outcome::kReplaced) {
       if (const Order* const original = orders_.find(message.original_order_id)) {
+        ++released.order_count;
         erase_order(*original);
       }
     }
@@ -340,10 +357,14 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
   if (has_report) {
     client_.send_report(std::move(report));
   }
-  order.is_unanswered &= message.completed_request == MessageType{};
+  order.may_take_liquidity &= message.completed_request == MessageType{};
   if (is_reduction_answer) {
     order.has_pending_reduction = false;
-    if (order.has_unsent_reduction) [[unlikely]] {
+    if (message.outcome == Outcome::kRejected &&
+        message.code == to_underlying(RejectReason::kStaleControl)) [[unlikely]] {
+      postpone_reduction(order);
+    }
+    if (order.has_unsent_reduction && !is_ahead_of_stream_) [[unlikely]] {
       send_merged_reduction(order);
     }
   }
@@ -373,6 +394,16 @@ void OrderTracker::mark_previous_day_orders(EngineSet engines) {
       ++previous_day_count_;
     }
   });
+}
+
+void OrderTracker::set_ahead_of_stream(bool is_ahead) {
+  if (std::exchange(is_ahead_of_stream_, is_ahead) && !is_ahead) {
+    orders_.visit_entries([this](Order& order) {
+      if (order.has_unsent_reduction) {
+        send_merged_reduction(order);
+      }
+    });
+  }
 }
 
 std::optional<Usage> OrderTracker::get_releasable(bool is_in_order) const {

@@ -27,8 +27,8 @@ struct alignas(64) Order {
   OrderAttributes attributes;
   std::uint32_t arrival_time_us = 0;  // Monotonic, modulo 2^32; only for the latency metric.
   TimeInForce time_in_force = TimeInForce::kDay;
-  Side modified_side{};  // Of the newest Modify; Side{} for none.
-  bool is_unanswered = false;
+  Side modified_side{};             // Of the newest Modify; Side{} for none.
+  bool may_take_liquidity = false;  // It is unanswered, and may execute on arrival.
   bool is_of_previous_day = false;
   bool has_pending_reduction = false;
   bool has_unsent_reduction = false;  // To be sent when the pending one is answered.
@@ -81,7 +81,8 @@ class OrderTracker {
   void send_enter(const Order& order, const Reservation& reservation, SelfTradePrevention mode);
   /// `chain_quantity` includes the executions of `original`.
   void send_replace(const Order& order, const Order& original, Quantity chain_quantity,
-                    const Reservation& reservation, SelfTradePrevention mode);
+                    const Reservation& reservation, SelfTradePrevention mode,
+                    RequestPosition position);
   /// Returns false if the order is unknown.
   bool reduce_order(const Reduction& reduction);
 
@@ -99,6 +100,11 @@ class OrderTracker {
 
   /// Marks the orders at `engines`, whose last responses are in flight, as yesterday's.
   void mark_previous_day_orders(EngineSet engines);
+
+  /// An engine that has started a day refuses every request until the gateway's stream has too. The
+  /// reductions that it refused are sent again then.
+  void set_ahead_of_stream(bool is_ahead);
+  [[nodiscard]] bool is_ahead_of_stream() const { return is_ahead_of_stream_; }
 
   /// Returns null unless the order is today's.
   [[nodiscard]] const Order* find_order(OrderId order_id) const {
@@ -135,6 +141,7 @@ class OrderTracker {
   void erase_order(const Order& order);
   void reduce_order(Order& order, const Reduction& reduction);
   void send_reduction(Order& order, const Reduction& reduction, Quantity max_removed_quantity);
+  void postpone_reduction(Order& order);
   void send_merged_reduction(Order& order);
 
   void send_mass_cancel(const MassCancelRequest& request, EngineSet engines);
@@ -156,6 +163,7 @@ class OrderTracker {
   std::uint32_t previous_day_count_ = 0;
   bool has_side_masks_ = false;
   bool are_reductions_stopped_ = false;
+  bool is_ahead_of_stream_ = false;
   ReleaseBound bound_;
   std::uint32_t unbounded_count_ = 0;  // Unanswered mass cancels and unsent reductions.
   /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that

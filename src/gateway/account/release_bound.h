@@ -71,9 +71,9 @@ class ReleaseBound {
     add_overtaken(position, max_release);
   }
 
-  void on_request_answered(RequestPosition position, Usage max_release, Usage /*released*/) {
+  void on_request_answered(RequestPosition position, Usage max_release, Usage released) {
     releasable_ -= max_release;
-    add_overtaken(position, Usage{} - max_release);
+    add_overtaken(position, released - max_release);
   }
 
   /// Treats every request so far as earlier. A mass cancel needs it, because it would have released
@@ -89,6 +89,9 @@ class ReleaseBound {
   [[nodiscard]] Usage get_releasable() const { return releasable_; }
   /// Returns the bound. It is negative if later requests have released more than earlier ones can.
   [[nodiscard]] Usage get_releasable_in_order() const { return releasable_ - overtaken_; }
+
+  /// Counts a replacement, which is an order of its own until its Replace is answered.
+  void on_replacement_added(RequestPosition position) { add_overtaken(position, {{}, -1}); }
 
  private:
   void add_overtaken(RequestPosition position, Usage usage) {

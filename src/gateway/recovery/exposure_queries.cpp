@@ -7,7 +7,7 @@
 namespace kestrel::gateway {
 
 void answer_exposure_request(const Datagram& datagram, const AccountTable& accounts,
-                             const GapTracker& stream, Transport& transport) {
+                             const GapTracker& stream, bool has_all_groups, Transport& transport) {
   Bytes payload = datagram.payload;
   const auto request = consume_value<ExposureRequest>(payload);
   if (!request || payload.size() > kMaxExposureCount * sizeof(AccountId)) {
@@ -26,7 +26,7 @@ void answer_exposure_request(const Datagram& datagram, const AccountTable& accou
     }
   }
   const ExposureReply reply{request->tag, stream.get_applied_sequence(),
-                            stream.get_gap_start_time().has_value()};
+                            stream.get_gap_start_time().has_value(), has_all_groups};
   transport.send(datagram.source, MessageKind::kExposureReply, to_bytes(reply),
                  std::as_bytes(std::span{exposures.data(), exposures.size()}));
 }

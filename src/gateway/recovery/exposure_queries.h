@@ -4,8 +4,8 @@
 
 namespace kestrel::gateway {
 
-/// Answers an admin node's kExposureRequest. Ignores a malformed one.
+/// Answers a kExposureRequest. Ignores a malformed one.
 void answer_exposure_request(const Datagram& datagram, const AccountTable& accounts,
-                             const GapTracker& stream, Transport& transport);
+                             const GapTracker& stream, bool has_all_groups, Transport& transport);
 
 }  // namespace kestrel::gateway

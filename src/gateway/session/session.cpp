@@ -149,6 +149,16 @@ void Session::on_login_disabled() {
   request_close(SessionState::kEnding);
 }
 
+void Session::on_market_changed(MarketPhase phase) {
+  if (phase == MarketPhase::kOpen) {
+    day_start_sequence_number_ = reports.get_next_sequence_number();
+    if (!connection_id) {
+      request_close(SessionState::kAborted);  // A resume at the next report would skip the event.
+    }
+  }
+  report_market_phase(phase);
+}
+
 void Session::report_market_phase(MarketPhase phase) {
   if (phase != MarketPhase::kClosing) {
     send_report(ouch::SystemEvent{

@@ -44,7 +44,11 @@ class Session final : public Client, public ListHook<DirtyTag> {
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
   void on_disconnect();
   void on_login_disabled();
-  void report_market_phase(MarketPhase phase);
+  /// A client resends its unanswered requests after a resume, so it must have seen the day start.
+  [[nodiscard]] bool can_resume_at(std::uint64_t sequence_number) const {
+    return state == SessionState::kOpen && sequence_number > day_start_sequence_number_;
+  }
+  void on_market_changed(MarketPhase phase);
   /// Must precede the destruction.
   void close_accounts();
 
@@ -74,6 +78,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void reject_request(const auto& request, RejectReason reason);
   /// Takes the accounts of the login that this session does not have yet.
   void open_accounts();
+  void report_market_phase(MarketPhase phase);
   void on_account_moved(std::size_t account_index);
   void send_report(const auto& report);
 
@@ -81,6 +86,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   std::vector<Account*> accounts_;  // Indexed by UserRefIdx.
   std::vector<bool> is_moved_;      // Likewise.
   bool cancel_on_disconnect_;
+  std::uint64_t day_start_sequence_number_ = 0;  // Of the newest day roll's System Event.
 };
 
 }  // namespace kestrel::gateway

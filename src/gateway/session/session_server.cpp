@@ -91,7 +91,7 @@ void SessionServer::start_accepting_logins() {
 
 void SessionServer::set_isolated(bool is_isolated) {
   if (!std::exchange(is_isolated_, is_isolated) && is_isolated) {
-    spdlog::warn("the sequencer and all engines are silent: closing {} sessions", sessions_.size());
+    spdlog::warn("this gateway is isolated: closing {} sessions", sessions_.size());
     abort_sessions();
   }
 }
@@ -112,7 +112,7 @@ void SessionServer::on_reference_event(const StreamEvent& event) {
     }
   } else if (event.type == EventType::kMarketChanged) {
     for (auto& [name, session] : sessions_) {
-      session.report_market_phase(event.get_body<MarketState>().phase);
+      session.on_market_changed(event.get_body<MarketState>().phase);
     }
   }
 }
@@ -191,15 +191,14 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
 bool SessionServer::resume_session(Connection& connection, const soup::LoginRequest& request,
                                    const Login& login) {
   const auto entry = sessions_.find(request.session_name);
-  if (entry == sessions_.end() || entry->second.username != login.credential.username ||
-      entry->second.state != SessionState::kOpen) {
+  if (entry == sessions_.end() || entry->second.username != login.credential.username) {
     return reject_login(connection, soup::LoginRejectReason::kSessionUnavailable);
   }
   Session& session = entry->second;
   const std::uint64_t sequence_number = request.sequence_number != 0
                                             ? request.sequence_number
                                             : session.reports.get_next_sequence_number();
-  if (!session.reports.seek_to(sequence_number)) {
+  if (!session.can_resume_at(sequence_number) || !session.reports.seek_to(sequence_number)) {
     return reject_login(connection, soup::LoginRejectReason::kSessionUnavailable);
   }
   if (Connection* const previous = find_connection(session.connection_id)) {

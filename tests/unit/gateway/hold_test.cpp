@@ -65,6 +65,44 @@ TEST_F(HoldTest, QueuedOrderWaitsForTheCancelThatPrecedesIt) {
   EXPECT_THAT(client.receive_packets(100ms), ElementsAre("canceled 1 1 U", "accepted 4 1"));
 }
 
+TEST_F(HoldTest, OrderWaitsForAReplaceThatReleasesItsWholeOriginal) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 10));
+  start_session("LARGE").execute_requests(make_sell(1, 4));
+  EXPECT_THAT(client.execute_requests(make_replace(1, 2, 3), make_buy(3, 6, 100, kEngine1Symbol)),
+              ElementsAre("executed 1 4@100", "replaced 1>2 0", "accepted 3 6"));
+}
+
+TEST_F(HoldTest, OrderThatCannotFitIsRejectedWithoutWaitingForAPassiveReplace) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 10));
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
+  EXPECT_THAT(client.execute_requests(make_replace(1, 2, 9), make_buy(3, 2)),
+              ElementsAre("rejected 3 insufficient_balance"));
+}
+
+TEST_F(HoldTest, OnlyAReplaceThatReducesItsOrderOvertakesAHeldOrder) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 4), make_buy(2, 3, 100, kEngine1Symbol),
+                          make_buy(3, 3, 100, kEngine1Symbol));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  EXPECT_THAT(client.execute_requests(make_cancel(1), make_buy(4, 4, 100, kEngine1Symbol),
+                                      make_replace(2, 5, 1, 102), make_replace(3, 6, 2, 98),
+                                      make_replace(3, 6, 1)),
+              ElementsAre("replaced 3>6 2"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{}),
+              ElementsAre("next 7", "canceled 1 4 U", "accepted 4 4", "replaced 2>5 1"));
+}
+
+TEST_F(HoldTest, MassCancelFundsALaterOrderAlthoughACancelOvertookIt) {
+  TestClient client = connect_client(make_login("TRADER"));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 10), ouch::MassCancel{OrderId{2}},
+                                      make_buy(3, 10, 100, kEngine1Symbol), make_cancel(1)),
+              ElementsAre("login 1", "event S", "accepted 1 10", "canceled 1 10 U",
+                          "mass canceled 2", "accepted 3 10"));
+}
+
 TEST_F(HoldTest, OrderWaitsForACancelThatWasMergedWithAnother) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 10));

@@ -180,6 +180,51 @@ TEST_F(OrderTest, MassCancelFiltersBySymbolAndSide) {
               ElementsAre("canceled 1 1 U", "mass canceled 7"));
 }
 
+TEST_F(OrderTest, MassCancelThatMatchesNothingReachesNoEngine) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  EXPECT_THAT(
+      client.execute_requests(ouch::MassCancel{.order_id = OrderId{2}, .side_filter = Side::kSell},
+                              ouch::MassCancel{OrderId{3}}, ouch::MassCancel{OrderId{4}},
+                              make_buy(5, 1), ouch::MassCancel{OrderId{6}}),
+      ElementsAre("mass canceled 2", "mass canceled 4"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(),
+              ElementsAre("canceled 1 1 U", "mass canceled 3", "accepted 5 1", "canceled 5 1 U",
+                          "mass canceled 6"));
+}
+
+TEST_F(OrderTest, ModifyReducesAnOrderAndKeepsItsPriority) {
+  TestClient client = start_session();
+  client.execute_requests(make_sell(1, 5), make_sell(2, 5));
+  EXPECT_THAT(client.execute_requests(ouch::ModifyOrder{OrderId{1}, Side::kSellShort, 2},
+                                      make_buy(3, 3, 100, kEngine1Symbol)),
+              ElementsAre("modified 1 T 2", "accepted 3 3"));
+  start_session("LARGE").execute_requests(make_buy(1, 1));
+  EXPECT_THAT(client.execute_requests(
+                  ouch::MassCancel{.order_id = OrderId{4}, .side_filter = Side::kSellShort}),
+              ElementsAre("executed 1 1@100", "canceled 1 1 U", "mass canceled 4"));
+}
+
+TEST_F(OrderTest, ModifyWithoutEffectGetsNoReply) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 5));
+  EXPECT_THAT(client.execute_requests(ouch::ModifyOrder{OrderId{1}, Side::kBuy, UINT32_MAX},
+                                      ouch::ModifyOrder{OrderId{1}, Side::kSell, 1},
+                                      ouch::ModifyOrder{OrderId{1}, Side{}, 1},
+                                      ouch::ModifyOrder{OrderId{2}, Side::kBuy, 1}, kBalanceQuery),
+              ElementsAre("balance 1000 reserved 500 filled 0"));
+}
+
+TEST_F(OrderTest, ModifyAndCancelReachAHeldOrder) {
+  TestClient client = connect_client(make_login("TRADER"));
+  EXPECT_THAT(
+      client.execute_requests(make_sell(1, 5), ouch::ModifyOrder{OrderId{1}, Side::kBuy, 1},
+                              ouch::ModifyOrder{OrderId{1}, Side::kSellShort, 4}, make_cancel(1)),
+      ElementsAre("login 1", "event S", "accepted 1 5", "modified 1 T 4", "canceled 1 4 U"));
+}
+
 TEST_F(OrderTest, TradingContinuesWithoutAccountServices) {
   config.gateway.reconcile_interval = 50ms;
   TestClient client = start_session();

@@ -22,10 +22,13 @@ class RandomRequestsTest : public GatewayTest, public testing::WithParamInterfac
     const ouch::Request requests[] = {
         make_buy(order_id_, quantity, price - 4, symbol),
         make_sell(order_id_, quantity, price, symbol),
-        make_replace(earlier_id, order_id_, quantity, price), make_cancel(earlier_id, quantity / 8),
+        make_replace(earlier_id, order_id_, quantity, price),
+        make_cancel(earlier_id, quantity / 8),
+        ouch::ModifyOrder{OrderId{earlier_id}, draw_below(2) == 0 ? Side::kBuy : Side::kSellShort,
+                          quantity / 2},
         ouch::MassCancel{.order_id = OrderId{order_id_}, .symbol = symbol}};
     std::visit([&](const auto& request) { client.send_requests(request); },
-               requests[draw_below(81) / 20]);
+               requests[draw_below(101) / 20]);
   }
 
  private:

@@ -45,6 +45,7 @@ TEST_F(TakeoverTest, StaleEpochRejectEndsTheSessionWithoutTheStream) {
 }
 
 TEST_F(TakeoverTest, DelayedFenceBlocksOrdersButNotCancelsAtOtherEngines) {
+  config.gateway.login_timeout = 1s;  // Ends before the gateway counts as isolated.
   start_session().execute_requests(make_buy(1, 1), make_buy(2, 1),
                                    make_buy(3, 1, 100, kEngine1Symbol));
   get_cluster().set_drop_filter(select_engine_requests(kGateway1, 1));
@@ -58,6 +59,20 @@ TEST_F(TakeoverTest, DelayedFenceBlocksOrdersButNotCancelsAtOtherEngines) {
               ElementsAre("rejected 4 unavailable", "rejected 5 unavailable"));
   get_cluster().set_drop_filter({});
   EXPECT_THAT(client.receive_packets(100ms), ElementsAre("open 3 1", "next 6", "canceled 3 1 U"));
+}
+
+TEST_F(TakeoverTest, RepeatedLoginsHaveOneRestatementOutstanding) {
+  start_session().execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  for (int count = 0; count < 5; ++count) {
+    connect_client(make_login("TRADER")).receive_packets();
+  }
+  TestClient client = connect_client(make_login("TRADER"));
+  client.receive_packets();
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.execute_requests(make_buy(2, 9)), ElementsAre("open 1 1", "accepted 2 9"));
+  const Metrics& metrics = get_cluster().get_processes().at(make_engine_node(EngineId{0})).metrics;
+  EXPECT_EQ(metrics.get_value("engine_fences_total"), 3);
 }
 
 TEST_F(TakeoverTest, LaterOfTwoRacingLoginsWins) {

@@ -1,0 +1,83 @@
+#include "gateway/health_monitor.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <string>
+#include <utility>
+
+#include "wire/exposure_messages.h"
+
+namespace kestrel::gateway {
+namespace {
+
+/// Exceeds the time in which any gateway notices an outage, or the end of one.
+constexpr Duration kPeerServiceDuration = 1500ms;
+/// Exceeds one round of requests to 100 gateways.
+constexpr Duration kPeerReplyTimeout = 700ms;
+
+const char* get_unavailable_state(std::size_t engine_index) {
+  static const auto kStates = [] {
+    std::array<std::string, kMaxEngineCount> states;
+    for (std::size_t index = 0; index < states.size(); ++index) {
+      states[index] = fmt::format("engine-{}-unavailable", index);
+    }
+    return states;
+  }();
+  return kStates[engine_index].c_str();
+}
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(const NodeContext& node, const ChannelClient& sequencer,
+                             std::span<const EngineLink> engines)
+    : node_{node},
+      sequencer_{sequencer},
+      engines_{engines},
+      silence_timeout_{std::max(2 * node.config.stream.silence_timeout,
+                                5 * node.config.channel.heartbeat_interval)} {}
+
+void HealthMonitor::on_peer_reply(const Datagram& datagram, MonotonicTime now) {
+  Bytes payload = datagram.payload;
+  const auto reply = consume_value<ExposureReply>(payload);
+  if (reply && reply->has_all_groups && datagram.source.role == Role::kGateway) {
+    peer_service_start_time_ = peer_service_start_time_.value_or(now);
+    peer_service_end_time_ = now;
+  }
+}
+
+void HealthMonitor::run_timers(MonotonicTime now) {
+  const Duration elapsed = now - std::exchange(last_time_, now);
+  if (silence_) {  // A stall of this process counts as at most one heartbeat interval.
+    *silence_ += std::min(elapsed, node_.config.channel.heartbeat_interval);
+  }
+  const bool has_all_groups = find_unavailable_state() == nullptr;
+  if (has_all_groups || now - peer_service_end_time_ > kPeerReplyTimeout) {
+    peer_service_start_time_.reset();
+  }
+  if (!has_all_groups && node_.config.gateway_count > 1) {
+    do {
+      peer_index_ = (peer_index_ + 1) % node_.config.gateway_count;
+    } while (peer_index_ == node_.node_id.index);
+    node_.transport.send(make_gateway_node(static_cast<GatewayId>(peer_index_)),
+                         MessageKind::kExposureRequest, to_bytes(ExposureRequest{}), {});
+  }
+}
+
+const char* HealthMonitor::find_unavailable_state() const {
+  for (std::size_t index = 0; index < engines_.size(); ++index) {
+    if (!engines_[index].get_channel().is_answering()) {
+      return get_unavailable_state(index);
+    }
+  }
+  return sequencer_.is_answering() ? nullptr : "sequencer-unavailable";
+}
+
+bool HealthMonitor::is_isolated() const {
+  return silence_ >= silence_timeout_ ||
+         (peer_service_start_time_ &&
+          peer_service_end_time_ - *peer_service_start_time_ >= kPeerServiceDuration);
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "channel/channel_client.h"
+#include "core/node_context.h"
+#include "gateway/account/engine_link.h"
+
+namespace kestrel::gateway {
+
+/// Finds the replica groups that do not serve this gateway, and decides whether its clients should
+/// leave. The outage of a group is no reason: no login completes anywhere during it.
+class HealthMonitor {
+ public:
+  HealthMonitor(const NodeContext& node, const ChannelClient& sequencer,
+                std::span<const EngineLink> engines);
+
+  void on_group_datagram() { silence_ = Duration{}; }
+  /// Handles another gateway's kExposureReply.
+  void on_peer_reply(const Datagram& datagram, MonotonicTime now);
+  /// Asks one other gateway for its status if a group is silent. Call it every few milliseconds.
+  void run_timers(MonotonicTime now);
+
+  /// Returns the state that names the first group that does not answer, or null if all do.
+  [[nodiscard]] const char* find_unavailable_state() const;
+  /// Returns whether no group reaches this gateway, or another gateway has a group that it lacks.
+  [[nodiscard]] bool is_isolated() const;
+
+ private:
+  const NodeContext& node_;
+  const ChannelClient& sequencer_;
+  std::span<const EngineLink> engines_;
+  Duration silence_timeout_;
+  std::optional<Duration> silence_;  // Of all groups. Absent until the first datagram.
+  MonotonicTime last_time_;
+  std::size_t peer_index_ = 0;  // Of the last request.
+  /// The start of the period in which this gateway has lacked a group, and others have had all.
+  std::optional<MonotonicTime> peer_service_start_time_;
+  MonotonicTime peer_service_end_time_;
+};
+
+}  // namespace kestrel::gateway

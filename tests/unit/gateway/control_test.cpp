@@ -1,0 +1,148 @@
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using ControlTest = GatewayTest;
+
+TEST_F(ControlTest, GatewayThatMissedARestrictionCannotViolateIt) {
+  TestClient client = start_session();
+  get_cluster().set_delay_filter(select_stream(kGateway0));
+  change_account(EventType::kSymbolRestricted, SymbolRestriction{InstrumentId{0}});
+  EXPECT_THAT(client.execute_requests(make_buy(1, 10)), ElementsAre("rejected 1 stale_control"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1), make_buy(3, 10, 100, kEngine1Symbol)),
+              ElementsAre("rejected 2 restricted_symbol", "accepted 3 10"));
+}
+
+TEST_F(ControlTest, NewOwnerTradesAfterAControlThatPrecededItsLogin) {
+  start_session("LARGE");
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_order_quantity = 5});
+  EXPECT_THAT(start_session().execute_requests(make_buy(1, 5)), ElementsAre("accepted 1 5"));
+}
+
+TEST_F(ControlTest, HeldOrderOfADisabledLoginIsNeverApproved) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 10));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  client.get_socket().capacity = 0;  // The session outlasts the event.
+  client.send_requests(make_buy(2, 0), make_cancel(1), make_buy(3, 10, 100, kEngine1Symbol));
+  Credential credential = make_credential("TRADER");
+  credential.is_enabled = false;
+  change_reference_data(EventType::kCredentialChanged, credential);
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(20ms);
+  EXPECT_THAT(start_session("COD", 1).execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000 reserved 0 filled 0"));
+}
+
+TEST_F(ControlTest, SellDoesNotExecuteForMoreThanTheNotionalLimit) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_order_notional = Money{500}});
+  TestClient buyer = start_session("LARGE");
+  TestClient seller = start_session();
+  buyer.execute_requests(make_buy(1, 10, 102), make_buy(2, 5, 100, kEngine1Symbol));
+  EXPECT_THAT(seller.execute_requests(make_sell(1, 5, 90)),
+              ElementsAre("accepted 1 5", "canceled 1 5 K"));
+  EXPECT_THAT(seller.execute_requests(make_sell(2, 4, 110), make_replace(2, 3, 5, 90)),
+              ElementsAre("accepted 2 4", "replaced 2>3 5", "canceled 3 5 K"));
+  EXPECT_THAT(seller.execute_requests(make_sell(4, 5, 90, kEngine1Symbol)),
+              ElementsAre("accepted 4 5", "executed 4 5@100"));
+}
+
+TEST_F(ControlTest, MoveToAnotherGatewayDoesNotRefillTheMessageRateBucket) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 3});
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1, 100, kEngine1Symbol),
+                                   make_cancel(1), make_cancel(2));
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(make_buy(3, 1), make_buy(4, 1)),
+              ElementsAre("rejected 4 message_rate_limit", "accepted 3 1"));
+}
+
+TEST_F(ControlTest, StreamSequenceDoesNotDecreaseWhenAnEngineReportsAKill) {
+  TestClient client = start_session();
+  start_session("LARGE").execute_requests(make_buy(1, 1), make_sell(2, 1));
+  client.execute_requests(kBalanceQuery);
+  const auto sequence = client.get_last_report<ouch::AccountQueryResponse>().stream_sequence;
+  get_cluster().set_delay_filter(select_stream(kGateway0));
+  change_account(EventType::kAccountKilled, EpochChange{});
+  client.execute_requests(make_buy(1, 1));
+  ASSERT_THAT(client.execute_requests(kBalanceQuery), ElementsAre(StartsWith("balance")));
+  EXPECT_EQ(client.get_last_report<ouch::AccountQueryResponse>().stream_sequence, sequence);
+}
+
+class DayRollTest : public GatewayTest {
+ protected:
+  void roll_day() {
+    change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+    change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  }
+};
+
+TEST_F(DayRollTest, OrderIdsStartAgainInOldAndNewSessions) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(7, 1));
+  roll_day();
+  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{}, make_buy(1, 1)),
+              ElementsAre("canceled 7 1 T", "event E", "event S", "next 1", "accepted 1 1"));
+  roll_day();
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(make_buy(1, 1)),
+              ElementsAre("accepted 1 1"));
+}
+
+TEST_F(DayRollTest, NoRequestCrossesTheRoll) {
+  TestClient client = start_session();
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  client.send_requests(make_buy(1, 10), make_buy(2, 10, 100, kEngine1Symbol));
+  roll_day();
+  EXPECT_THAT(client.execute_requests(make_buy(1, 4, 100, kEngine1Symbol), make_cancel(1, 3)),
+              ElementsAre("rejected 2 market_closed", "event E", "event S"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(),
+              ElementsAre("rejected 1 stale_control", "accepted 1 4", "canceled 1 1 U"));
+}
+
+TEST_F(DayRollTest, GatewayThatLagsBehindTheRollCancelsRestatedOrdersOnceItHasCaughtUp) {
+  start_session("LARGE", 1);
+  get_cluster().set_delay_filter(select_stream(kGateway1));
+  roll_day();
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1));
+  TestClient client = connect_client(make_login("TRADER"), 1);
+  client.receive_packets();
+  EXPECT_THAT(client.execute_requests(make_cancel(1)), IsEmpty());
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("event E", "event S", "canceled 1 1 U"));
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1), make_buy(3, 1)), ElementsAre("accepted 3 1"));
+}
+
+TEST_F(DayRollTest, SessionCannotResumeFromBeforeTheRoll) {
+  TestClient connected = start_session();
+  TestClient disconnected = start_session("LARGE");
+  disconnected.disconnect();
+  roll_day();
+  soup::LoginRequest resume = make_login("LARGE");
+  resume.session_name = disconnected.get_session_name();
+  resume.sequence_number = 0;
+  EXPECT_THAT(connect_client(resume).receive_packets(), ElementsAre("JS", "closed"));
+
+  resume = make_login("TRADER");
+  resume.session_name = connected.get_session_name();
+  resume.sequence_number = 3;  // The start of the new day.
+  EXPECT_THAT(connect_client(resume).receive_packets(), ElementsAre("JS", "closed"));
+  resume.sequence_number = 4;
+  EXPECT_THAT(connect_client(resume).receive_packets(), ElementsAre("login 4"));
+}
+
+TEST_F(DayRollTest, NoOrderIdExhaustsTheSeries) {
+  TestClient client = start_session();
+  EXPECT_THAT(
+      client.execute_requests(make_buy(UINT32_MAX, 1), make_buy(UINT32_MAX, 0),
+                              ouch::MassCancel{OrderId{UINT32_MAX}}, make_buy(1, 1)),
+      ElementsAre("rejected 4294967295 invalid_order_id", "rejected 4294967295 invalid_order_id",
+                  "rejected 4294967295 invalid_order_id", "accepted 1 1"));
+  EXPECT_THAT(client.execute_requests(make_buy(4'000'000'001, 1), make_buy(4'000'000'003, 1),
+                                      make_buy(4'000'000'002, 1)),
+              ElementsAre("rejected 4000000003 invalid_order_id", "accepted 4000000001 1",
+                          "accepted 4000000002 1"));
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
