@@ -55,6 +55,7 @@ class alignas(64) AccountChecker {
   void on_report(std::uint32_t session_index, const ouch::Accepted& report);
   void on_report(std::uint32_t session_index, const ouch::Replaced& report);
   void on_report(std::uint32_t session_index, const ouch::Canceled& report);
+  void on_report(std::uint32_t session_index, const ouch::Modified& report);
   void on_report(std::uint32_t session_index, const ouch::Executed& report);
   void on_report(std::uint32_t session_index, const ouch::Rejected& report);
   void on_report(std::uint32_t session_index, const BalanceAnswer& answer);

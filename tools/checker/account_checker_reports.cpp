@@ -21,7 +21,11 @@ Order* AccountChecker::acknowledge_order(std::uint32_t session_index, const auto
     return nullptr;
   }
   const auto price = static_cast<Price>(report.price);
-  if (!order->is_ambiguous && (price != order->price || report.side != order->side)) {
+  // A Modify may change a sell's side while a replace of it is in flight.
+  const bool has_other_side = order->original_id == OrderId{}
+                                  ? report.side != order->side
+                                  : is_buy(report.side) != is_buy(order->side);
+  if (!order->is_ambiguous && (price != order->price || has_other_side)) {
     state_.add_violation(Promise::kProtocol, order->id,
                          "acked as a {} at {}, but sent as a {} at {}",
                          is_buy(report.side) ? "buy" : "sell", format_price(price),
@@ -82,7 +86,14 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Replaced
     if (!is_buy(order->side)) {
       exposure_check_.on_sell_replaced(order->id);
     }
-    refusal_check_.on_exposure_change(order->request_index, set_open_quantity(*original, 0));
+    // A replace that reduces its order can overtake held requests, as a cancel does.
+    const Money removed = set_open_quantity(*original, 0);
+    const Money reduction =
+        std::min(Money{}, removed + compute_notional(order->price, report.quantity));
+    refusal_check_.on_exposure_change(order->request_index, removed - reduction);
+    if (reduction != Money{}) {
+      refusal_check_.on_cancel(state_, order->request_index, reduction);
+    }
   } else {
     state_.add_violation(Promise::kProtocol, order->id, "replaces order {}, which is not open",
                          report.original_order_id);
@@ -107,6 +118,25 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled
              (report.reason == CancelReason::kReservePrice && order->is_immediate)) {
     // A day order may instead have been canceled by a new band, which no request caused.
     refusal_check_.on_exposure_change(order->request_index, change);
+  }
+}
+
+void AccountChecker::on_report(std::uint32_t session_index, const ouch::Modified& report) {
+  Order* order = state_.orders.find_order(report.order_id);
+  if (session_index != view_session_index_) {
+    return;
+  }
+  if (order == nullptr || order->state != OrderState::kOpen ||
+      report.quantity > order->open_quantity || is_buy(report.side) != is_buy(order->side)) {
+    state_.add_violation(Promise::kProtocol, report.order_id,
+                         "modified to side {} and quantity {}, which is no reduction",
+                         to_underlying(report.side), report.quantity);
+    return;
+  }
+  order->side = report.side;
+  if (report.quantity < order->open_quantity) {
+    on_report(session_index, ouch::Canceled{.order_id = report.order_id,
+                                            .quantity = order->open_quantity - report.quantity});
   }
 }
 

@@ -49,7 +49,9 @@ void AccountSession::buffer_report(const LiveReport& report) {
   } else {
     recovery_->live_reports.push_back(report);
     // Without an end marker, a decision on the balance shows that every engine has restated.
-    const bool is_decision = executed == nullptr && !std::holds_alternative<ouch::Canceled>(report);
+    const bool is_decision = executed == nullptr &&
+                             !std::holds_alternative<ouch::Canceled>(report) &&
+                             !std::holds_alternative<ouch::Modified>(report);
     if (is_decision && !recovery_->expects_end_marker) {
       recovery_->restatement.next_order_id = OrderId{UINT32_MAX};
       finish_recovery();

@@ -33,6 +33,9 @@ class AccountSession {
     }
   }
   void on_request(const ouch::MassCancel& /*request*/) { account_->on_mass_cancel(); }
+  void on_request(const ouch::ModifyOrder& request) {
+    on_request(ouch::CancelOrder{request.order_id, request.quantity});
+  }
   void on_request(const ouch::AccountQuery& request);
 
   void on_report(const auto& report) {
@@ -52,11 +55,10 @@ class AccountSession {
   }
   void on_report(const ouch::AccountQueryResponse& report);
   void on_report(const ouch::MassCancelResponse& /*report*/) {}
-  void on_report(const ouch::Modified& /*report*/) {}
 
  private:
-  using LiveReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
-                                  ouch::Rejected, BalanceAnswer>;
+  using LiveReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Modified,
+                                  ouch::Executed, ouch::Rejected, BalanceAnswer>;
 
   struct Recovery {
     Restatement restatement;

@@ -23,7 +23,7 @@ class RefusalCheck {
     }
   }
 
-  /// Like on_exposure_change, for a cancel, which may have overtaken a request that is held.
+  /// Like on_exposure_change, for a reduction, which may have overtaken a request that is held.
   void on_cancel(AccountState& account, RequestIndex cause_index, Money amount);
 
   /// The outcome of request `request_index` will never be known, so later rejects are not checked.

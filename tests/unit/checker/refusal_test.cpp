@@ -24,6 +24,26 @@ TEST_P(Scenario, EarlierCancelIsCreditedEvenIfAnsweredLater) {
   EXPECT_EQ(checker_->finish_checks().value().wrong_refusal_count, 50);
 }
 
+TEST_P(Scenario, ReducingReplaceIsCreditedOnlyToLaterOrders) {
+  log_in();
+  accept_order(1, {10, 100});
+  send_order(2, {4, 100});
+  accept_order(3, {.quantity = 6, .price = 100, .original_id = 1});
+  receive_reject(2, RejectReason::kInsufficientBalance, sequence_);
+  refuse_order(4, {4, 100});
+  expect_findings({{Promise::kNoWrongRefusal, "order 4"}});
+}
+
+TEST_P(Scenario, ModifyIsCreditedAndMayOnlyReduce) {
+  log_in();
+  accept_order(1, {10, 100});
+  feed_message(ouch::ModifyOrder{OrderId{1}, Side::kBuy, 6});
+  refuse_order(2, {4, 100});
+  feed_message(ouch::Modified{0, OrderId{1}, Side::kBuy, 6});
+  feed_message(ouch::Modified{0, OrderId{1}, Side::kBuy, 7});
+  expect_findings({{Promise::kProtocol, "no reduction"}, {Promise::kNoWrongRefusal, "order 2"}});
+}
+
 TEST_P(Scenario, CancelOfADisplacedSessionIsNotCredited) {
   log_in();
   accept_order(1, {10, 100});
