@@ -1,6 +1,7 @@
 #include "io/send_scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel {
 namespace {
