@@ -47,6 +47,7 @@ TEST(AllocationTest, NoRoleAllocatesOnTheOrderPathInSteadyState) {
   const MonotonicTime login_end_time = load.get_time();
   load.enter_and_cancel_orders(256);
   load.send_requests(100'000, 600);
+  load.send_requests(5'000, 100);  // An engine's leader applies the end of the warm-up late.
   const MonotonicTime warmup_end_time = load.get_time();
   load.send_requests(30'000, 100);
 
