@@ -8,7 +8,8 @@
 
 namespace kestrel {
 
-/// Each gateway's newest Stamp, and the rules by which a stamp makes a request too old.
+/// Each gateway's newest Stamp, and the rules by which a stamp makes a request too old. Until
+/// a session's first stamp, its time and sequence are 0.
 class StampTable {
  public:
   void set_stamp(GatewayId gateway_id, const Stamp& stamp) {
@@ -26,7 +27,7 @@ class StampTable {
   [[nodiscard]] bool is_expired(GatewayId gateway_id, LogTime entry_time) const {
     // Unsigned, so that no value of a stamp overflows.
     const std::uint64_t age = to_ticks(entry_time) - to_ticks(get_stamp(gateway_id).log_time);
-    return age + kOrderDeadline.count() > 2 * kOrderDeadline.count() && has_stamp(gateway_id);
+    return age + kOrderDeadline.count() > 2 * kOrderDeadline.count();
   }
 
   /// Returns whether the gateway checked its request without the account's newest control.
@@ -35,13 +36,12 @@ class StampTable {
     const Sequence sequence = get_stamp(gateway_id).sequence;
     // The first comparison usually saves a cache miss.
     return sequence < newest_control_sequence_ &&
-           sequence < accounts.read_control(account_index).control_sequence &&
-           has_stamp(gateway_id);
+           sequence < accounts.read_control(account_index).control_sequence;
   }
 
   /// Returns whether the gateway's request belongs to an earlier trading day.
   [[nodiscard]] bool precedes_market_open(GatewayId gateway_id) const {
-    return get_stamp(gateway_id).sequence < open_sequence_ && has_stamp(gateway_id);
+    return get_stamp(gateway_id).sequence < open_sequence_;
   }
 
   void save_state(CheckpointWriter& checkpoint) const {
@@ -62,10 +62,6 @@ class StampTable {
   }
   [[nodiscard]] const Entry& get_stamp(GatewayId gateway_id) const {
     return stamps_[to_underlying(gateway_id)];
-  }
-  [[nodiscard]] bool has_stamp(GatewayId gateway_id) const {
-    return get_stamp(gateway_id).log_time != LogTime{} ||
-           get_stamp(gateway_id).sequence != Sequence{};
   }
 
   Sequence newest_control_sequence_{};  // Of any account.

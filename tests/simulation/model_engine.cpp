@@ -29,8 +29,7 @@ void ModelEngine::admit_request(GatewayId gateway_id, Bytes message) {
   }
   const bool is_disconnect =
       std::same_as<Request, MassCancelRequest> && request.order_id == OrderId{};
-  if (stamps_.contains(gateway_id) && stamps_[gateway_id].sequence < open_sequence_ &&
-      !is_disconnect) {
+  if (stamps_[gateway_id].sequence < open_sequence_ && !is_disconnect) {
     ++truth_.environment.coverage["sim_requests_of_earlier_days"];
     return;
   }
@@ -93,22 +92,39 @@ void ModelEngine::on_peer_silent(NodeId peer) {
 
 bool ModelEngine::is_acceptable(const auto& request, InstrumentId instrument_id) {
   auto& coverage = truth_.environment.coverage;
-  if (const auto entry = stamps_.find(fences_[request.account_id].owner); entry != stamps_.end()) {
-    const Stamp& stamp = entry->second;
-    if (std::chrono::abs(log_time_ - stamp.log_time) > 1s) {
-      ++coverage["sim_expired_orders"];
-      return false;
-    }
-    if (stamp.sequence < control_sequences_[request.account_id]) {
-      ++coverage["sim_orders_behind_controls"];
-      return false;
-    }
+  const Stamp& stamp = stamps_[fences_[request.account_id].owner];
+  if (std::chrono::abs(log_time_ - stamp.log_time) > 1s) {
+    ++coverage["sim_expired_orders"];
+    return false;
+  }
+  if (stamp.sequence < control_sequences_[request.account_id]) {
+    ++coverage["sim_orders_behind_controls"];
+    return false;
   }
   const auto entry = instruments_.find(instrument_id);
   if (!is_market_open_ || entry == instruments_.end() || entry->second.is_halted) {
     return false;
   }
   return entry->second.lower_band <= request.price && request.price <= entry->second.upper_band;
+}
+
+/// Does not trust the stamp: the order must obey this engine's newest control, or a later one.
+void ModelEngine::check_controls(const TrueOrder& order, std::int64_t reserve_price) {
+  const auto permits_order = [&](const TrueLedger& ledger) {
+    const std::int64_t max_notional = ledger.limits.max_order_notional.units;
+    const Quantity max_quantity = ledger.limits.max_order_quantity;
+    return !ledger.restricted_instruments.contains(order.instrument_id) &&
+           (max_quantity == 0 || order.accepted_quantity <= max_quantity) &&
+           (max_notional == 0 || reserve_price * order.accepted_quantity <= max_notional);
+  };
+  const TrueAccount& account = truth_.accounts[order.account_id];
+  const Sequence sequence = control_sequences_[order.account_id];
+  truth_.environment.checks.require(
+      sequence > truth_.get_last_sequence() ||
+          std::any_of(&account.find_ledger_at(sequence), &account.get_ledger() + 1, permits_order),
+      Check::kAccountLimit,
+      "order {} of account {} was accepted despite the control at sequence {}", order.order_id,
+      order.account_id, sequence);
 }
 
 void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
@@ -135,6 +151,7 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
 
   TrueOrder& order = account.orders.emplace(terms.order_id, terms)->second;
   const std::int64_t reserve_price = to_underlying(request.reserve_price);
+  check_controls(order, reserve_price);
   set_open_quantity(order, order.accepted_quantity);
   truth_.check_exposure(order.account_id, (reserve_price - order.price) * order.open_quantity);
   const bool may_rest = match_order(order, reserve_price, request.self_trade_prevention);

@@ -40,6 +40,7 @@ class ModelEngine {
   void on_fence(GatewayId gateway_id, const FenceRequest& request);
   void raise_fence(AccountId account_id, const Fence& fence);
 
+  void check_controls(const TrueOrder& order, std::int64_t reserve_price);
   void accept_order(TrueOrder terms, const auto& request);
   /// Returns false if the remainder of `taker` must not rest.
   bool match_order(TrueOrder& taker, std::int64_t reserve_price, SelfTradePrevention prevention);

@@ -43,6 +43,14 @@ TEST_F(EngineTest, OrderExpiresIfItsStampIsFarAheadOfTheLog) {
   EXPECT_THAT(take_responses(), ElementsAre("rejected:10c 0/1 0 released 100"));
 }
 
+TEST_F(EngineTest, NewSessionDoesNotInheritAStamp) {
+  log_time_ = LogTime{1h};
+  send_stamp(0);
+  engine_->on_channel_closed(kGatewayA);
+  send_message(make_order(0, 1, Side::kBuy, 1, 100));
+  EXPECT_THAT(take_responses(), ElementsAre("rejected:10c 0/1 0 released 100"));
+}
+
 TEST_F(EngineTest, ControlRejectsOnlyItsAccountsOrdersWithOlderStamps) {
   send_stamp(6);
   send_stamp(9, kGatewayB);
