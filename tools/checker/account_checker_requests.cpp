@@ -68,6 +68,9 @@ void AccountChecker::add_request(std::uint32_t session_index, Order& order) {
   if (order.id <= state_.highest_accepted_id) {
     return;  // Every gateway must take it for a resend.
   }
+  if (order.original_id != OrderId{}) {
+    state_.highest_replace_id = std::max(state_.highest_replace_id, order.id);
+  }
   order.request_index = ++state_.request_count;
   order.session_index = session_index;
   order.send_sequence = state_.shard.stream_sequence;

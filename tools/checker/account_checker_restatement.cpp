@@ -45,6 +45,7 @@ void AccountChecker::restart_order_ids(const Restatement& restatement) {
     state_.highest_reused_id = std::max(state_.highest_reused_id, state_.highest_accepted_id);
     state_.highest_accepted_id = OrderId{to_underlying(restatement.next_order_id) - 1};
     first_order_id_ = std::min(first_order_id_, restatement.next_order_id);
+    state_.highest_replace_id = {};
     restart_day_number_ = restatement.day_number;
     exposure_check_.on_order_ids_restarted();
   }

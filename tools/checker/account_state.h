@@ -45,6 +45,7 @@ struct AccountState {
   Money open_value;      // Of the open orders, at their limit prices.
   Money executed_value;  // Received by a client, or traded before the first login.
   OrderId highest_accepted_id{};
+  OrderId highest_replace_id{};  // Of those sent.
   OrderId highest_reused_id{};  // Late evidence of an id up to it may be of an earlier day's order.
   RequestIndex mass_cancel_request_index = 0;  // Of the latest one; 0 for none.
   Epoch spent_epoch{};                         // The highest with a valid order in an engine's log.

@@ -50,7 +50,8 @@ class ExposureCheck {
     Money exposure;
     Sequence send_sequence{};
     OrderId order_id{};
-    OrderId last_approved_id{};                 // Of the orders that `exposure` includes.
+    OrderId last_approved_id{};  // Of the orders that `exposure` includes.
+    OrderId last_replace_id{};   // A replace up to it may have been approved before those orders.
     std::vector<OrderId> sell_replacement_ids;  // Approved before, but acked after.
   };
 
