@@ -14,7 +14,7 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kBatchSize = 300;  // One publish_interval at 1.2 million events a second.
+constexpr std::size_t kBatchSize = 300;  // 250 us at 1.2 million events a second.
 constexpr int kBatchCount = 20'000;
 
 class NullTransport final : public Transport {
@@ -27,7 +27,7 @@ class NullListener final : public StreamListener {
   void on_events(EventSpan) override {}
   void on_stream_reset() override {}
   void on_ledger_loaded(const AccountLedger&) override {}
-  void on_executions_loaded(std::uint64_t, AccountId, std::optional<EventSpan>) override {}
+  void on_execution_page(std::uint64_t, AccountId, EventSpan, ReplayStatus) override {}
 };
 
 /// Trade reports of Zipf-distributed accounts, 1,667 to a gateway.
@@ -121,12 +121,9 @@ void publish_at_sequencer(benchmark::State& state) {
   MemoryDisk disk;
   StreamServer server{workload.make_context(make_sequencer_node(), fanout), disk};
   MonotonicTime now;
-  const auto append_events = [&](EventSpan events) {
-    for (const StreamEvent& event : events) {
-      server.append_event(event);
-    }
-  };
-  workload.run_batches(state, append_events, [&](EventSpan) { server.on_poll(now, true); });
+  const auto append_events = [&](EventSpan events) { server.append_events(events); };
+  workload.run_batches(state, append_events,
+                       [&](EventSpan) { server.on_poll(now, StreamRole::kLeader); });
 }
 BENCHMARK(publish_at_sequencer)
     ->ArgName("partitioned")

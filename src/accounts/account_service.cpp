@@ -2,20 +2,24 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "stream/send_array.h"
 
 namespace kestrel {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 3;  // An array of AccountLedger.
+constexpr std::uint32_t kCheckpointVersion = 3;  // A StreamPosition and an array of AccountLedger.
 constexpr const char* kCheckpointName = "ledgers";
-constexpr Duration kReportInterval = 100ms;
+constexpr Duration kCheckpointRetryInterval = 1s;
 
 /// Returns the checkpoint in the current format.
 Result<std::optional<Checkpoint>> read_version_2_checkpoint(DiskReader& disk) {
   auto checkpoint = read_newest_checkpoint(disk, kCheckpointName, 2);
   if (checkpoint && *checkpoint) {
     const ByteBuffer stored_payload = std::exchange((*checkpoint)->payload, {});
+    append_value((*checkpoint)->payload,
+                 StreamPosition{.sequence = Sequence{(*checkpoint)->index}});
     Bytes stored_ledgers = stored_payload;
     while (const auto stored_ledger = consume_value<V1AccountLedger>(stored_ledgers)) {
       append_value((*checkpoint)->payload, convert_ledger(*stored_ledger));
@@ -28,6 +32,7 @@ Result<std::optional<Checkpoint>> read_version_2_checkpoint(DiskReader& disk) {
 
 AccountService::AccountService(const NodeContext& context, Disk& disk)
     : context_{context},
+      disk_{disk},
       table_{context.genesis},
       receiver_{context, [this](EventSpan events, Sequence) { table_.apply_events(events); }},
       checkpoints_{disk, kCheckpointName, kCheckpointVersion},
@@ -39,7 +44,7 @@ AccountService::AccountService(const NodeContext& context, Disk& disk)
       transfer_count_{context.metrics.add_counter(
           "ledger_transfers_total", "Times that the ledgers were copied from a peer")},
       malformed_count_{add_malformed_counter(context.metrics)} {
-  load_checkpoint(disk);
+  load_checkpoint();
 }
 
 void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
@@ -67,20 +72,26 @@ void AccountService::on_poll(ClockReading now) {
   update_state(now.monotonic);
   run_transfer(now.monotonic);
   if (get_applied_sequence() - saved_sequence_ >=
-      context_.config.stream.ledger_checkpoint_event_count) {
+          context_.config.stream.ledger_checkpoint_event_count ||
+      (has_disk_error_ && now.monotonic >= retry_time_)) {
+    retry_time_ = now.monotonic + kCheckpointRetryInterval;
     save_checkpoint();
   }
-  if (context_.config.stream.journal_retention_bytes > 0 && now.monotonic >= report_time_) {
-    report_checkpoint(now.monotonic);
-  }
+  // Releases the journal through the older checkpoint only, in case the newer one is corrupt.
+  receiver_.set_released_sequence(Sequence{checkpoints_.get_fallback_index()});
+}
+
+MonotonicTime AccountService::get_next_deadline(MonotonicTime now) const {
+  // The state must also notice silence and a failed checkpoint.
+  return std::clamp(transfer_ ? now : receiver_.get_next_poll_time(), now + 1ms, now + 100ms);
 }
 
 void AccountService::on_stop() { save_checkpoint(); }
 
 /// The ledgers can be recomputed, so an unusable checkpoint only costs time.
-void AccountService::load_checkpoint(DiskReader& disk) {
+void AccountService::load_checkpoint() {
   const auto checkpoint = checkpoints_.load_newest().or_else(
-      [&](const auto&) { return read_version_2_checkpoint(disk); });
+      [&](const auto&) { return read_version_2_checkpoint(disk_); });
   if (!checkpoint) {
     spdlog::error("ignoring the ledger checkpoints: {}", checkpoint.error().message);
     return;
@@ -90,8 +101,11 @@ void AccountService::load_checkpoint(DiskReader& disk) {
   }
   saved_sequence_ = Sequence{(*checkpoint)->index};
   LedgerCopy copy{saved_sequence_, saved_sequence_};
-  const bool is_whole = decode_array((*checkpoint)->payload, copy.ledgers);
+  Bytes payload = (*checkpoint)->payload;
+  const auto position = consume_value<StreamPosition>(payload);
+  const bool is_whole = position && decode_array(payload, copy.ledgers);
   KESTREL_ASSERT(is_whole, "checkpoint {} ends inside a ledger", saved_sequence_);
+  receiver_.resume_after(saved_sequence_, *position);
   install_ledgers(copy);
 }
 
@@ -105,37 +119,38 @@ void AccountService::install_ledgers(const LedgerCopy& copy) {
 
 void AccountService::save_checkpoint() {
   const Sequence sequence = get_applied_sequence();
-  if (sequence == saved_sequence_ || sequence < consistent_sequence_ || checkpoints_.is_saving()) {
+  if ((sequence == saved_sequence_ && !has_disk_error_) || sequence < consistent_sequence_ ||
+      checkpoints_.is_saving()) {
     return;
   }
-  const Bytes ledgers = std::as_bytes(table_.get_ledgers());
-  checkpoint_buffer_->assign(ledgers.begin(), ledgers.end());
+  checkpoint_buffer_->clear();
+  append_value(*checkpoint_buffer_, receiver_.get_position());
+  append_bytes(*checkpoint_buffer_, std::as_bytes(table_.get_ledgers()));
   checkpoints_.save(to_underlying(sequence), [buffer = checkpoint_buffer_] { return buffer; });
   saved_sequence_ = sequence;
   checkpoint_count_.add();
 }
 
-/// Releases the journal through the older checkpoint only, in case the newer one is corrupt.
-void AccountService::report_checkpoint(MonotonicTime now) {
-  const RetransmitRequest request{
-      .request_time = now, .checkpoint_sequence = Sequence{checkpoints_.get_fallback_index()}};
-  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-    context_.transport.send(make_sequencer_node(index), MessageKind::kRetransmitRequest,
-                            to_bytes(request), {});
-  }
-  report_time_ = now + kReportInterval;
-}
-
 void AccountService::update_state(MonotonicTime now) {
-  if (!ready_sequence_ && receiver_.has_received_from_leader()) {
+  if (!ready_sequence_ && receiver_.is_live(now)) {
     ready_sequence_ = receiver_.get_fetcher().get_last_sequence();
   }
-  is_ready_ =
-      ready_sequence_ && get_applied_sequence() >= std::max(*ready_sequence_, consistent_sequence_);
+  is_ready_ = ready_sequence_ && !receiver_.get_error() &&
+              get_applied_sequence() >= std::max(*ready_sequence_, consistent_sequence_);
   const bool is_lagging =
       receiver_.is_silent(now) ||
       receiver_.get_fetcher().get_lag() > context_.config.stream.retention_event_count;
-  if (!is_ready_) {
+  const std::optional<Error> disk_error =
+      disk_.get_error() ? disk_.get_error() : checkpoints_.get_error();
+  if (disk_error && !has_disk_error_) {
+    spdlog::error("cannot write a ledger checkpoint: {}", disk_error->message);
+  }
+  has_disk_error_ = disk_error || (has_disk_error_ && checkpoints_.is_saving());
+  if (receiver_.get_error()) {
+    context_.metrics.set_state("failed", false);
+  } else if (has_disk_error_) {
+    context_.metrics.set_state("degraded", false);  // It still serves snapshots.
+  } else if (!is_ready_) {
     context_.metrics.set_state("recovering", false);
   } else {
     context_.metrics.set_state(is_lagging ? "lagging" : "ready", !is_lagging);
@@ -147,7 +162,7 @@ void AccountService::update_state(MonotonicTime now) {
 void AccountService::run_transfer(MonotonicTime now) {
   const bool needs_transfer =
       (!is_ready_ && !has_initial_state_) || receiver_.get_fetcher().is_gap_unfillable();
-  if (!needs_transfer) {
+  if (!needs_transfer || receiver_.get_error()) {
     transfer_.reset();
     return;
   }

@@ -22,6 +22,7 @@ class AccountService final : public Node {
   void on_datagram(const Datagram& datagram, ClockReading now) override;
   void on_poll(ClockReading now) override;
   void on_stop() override;
+  [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const override;
 
   /// Returns whether the service has caught up since it started. Until then it answers no request.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
@@ -32,10 +33,9 @@ class AccountService final : public Node {
   [[nodiscard]] const LedgerTable& get_ledger_table() const { return table_; }
 
  private:
-  void load_checkpoint(DiskReader& disk);
+  void load_checkpoint();
   void install_ledgers(const LedgerCopy& copy);
   void save_checkpoint();
-  void report_checkpoint(MonotonicTime now);
   void update_state(MonotonicTime now);
   void run_transfer(MonotonicTime now);
   void on_transfer_reply(const Datagram& datagram, MonotonicTime now);
@@ -46,6 +46,7 @@ class AccountService final : public Node {
                     std::span<const AccountLedger> ledgers);
 
   NodeContext context_;
+  Disk& disk_;
   LedgerTable table_;
   StreamReceiver receiver_;
   CheckpointStore checkpoints_;
@@ -54,10 +55,11 @@ class AccountService final : public Node {
   std::optional<LedgerTransfer> transfer_;
   bool is_ready_ = false;
   bool has_initial_state_ = false;          // From a checkpoint or a transfer.
-  std::optional<Sequence> ready_sequence_;  // The stream's end at the first live datagram.
+  std::optional<Sequence> ready_sequence_;  // The stream's end when it was first live.
   Sequence consistent_sequence_{};          // Below this, some transferred ledgers are ahead.
   Sequence saved_sequence_;
-  MonotonicTime report_time_;
+  bool has_disk_error_ = false;
+  MonotonicTime retry_time_;  // Of a failed checkpoint.
   std::vector<AccountId> request_account_ids_;
   std::vector<AccountLedger> reply_ledgers_;
   Metric& snapshot_count_;

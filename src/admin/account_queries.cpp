@@ -35,11 +35,6 @@ Json fetch_owner_view(ClusterReader& reader, const AccountLedger& ledger) {
           {"state", result.unresponsive_gateways.empty() ? "inactive" : "unresponsive"}};
 }
 
-Money get_initial_filled(const Genesis& genesis, AccountId account_id) {
-  const auto account = std::ranges::find(genesis.accounts, account_id, &GenesisAccount::id);
-  return account == genesis.accounts.end() ? Money{} : account->filled;
-}
-
 /// Gives events of all types the same three fields.
 Json describe_history_row(const StreamEvent& event, const ReferenceData& data) {
   const Json fields = describe_event(event);
@@ -117,20 +112,22 @@ ApiResult<Json> show_balance(Call& call) {
                           "sequence: {} is outside the stream, which spans {} to {}", sequence,
                           get_base_sequence(genesis), snapshot->sequence);
   }
-  BalanceRollback rollback{ledger, get_initial_filled(genesis, ledger.account_id), sequence};
-  if (ledger.last_sequence > sequence) {
-    const auto visit_event = [&](const StreamEvent& event) { return rollback.visit_event(event); };
-    KESTREL_RETURN_IF_ERROR(call.get_reader().walk_chain(
-        ledger.account_id, {.last = ledger.last_sequence}, visit_event));
-  }
-  if (!rollback.did_account_exist()) {
+  const auto account = std::ranges::find(genesis.accounts, ledger.account_id, &GenesisAccount::id);
+  const bool is_in_genesis = account != genesis.accounts.end();
+  const auto amounts = roll_back_amounts(ledger, is_in_genesis ? account->filled : Money{},
+                                         sequence, [&](SequenceRange range) {
+                                           return call.get_reader().fetch_account_page(
+                                               {range, ledger.account_id, AccountQuery::kChange});
+                                         });
+  KESTREL_RETURN_IF_ERROR(amounts);
+  if (!is_in_genesis && !amounts->has_events) {
     return make_api_error(kUnknownAccount, "account {} was created after sequence {}",
                           ledger.account_id, sequence);
   }
   return Json{{"account_id", ledger.account_id},
               {"sequence", sequence},
-              {"balance", format_money(rollback.get_balance())},
-              {"filled", format_money(rollback.get_filled())}};
+              {"balance", format_money(amounts->balance)},
+              {"filled", format_money(amounts->filled)}};
 }
 
 ApiResult<Json> list_account_events(Call& call) {

@@ -137,7 +137,8 @@ HttpResponse make_response(TradePage page) {
   return {.body = std::move(page.rows),
           .headers = {{"Content-Type", page.content_type},
                       {kLastSequenceHeader, std::to_string(to_underlying(page.last_sequence))},
-                      {kEndSequenceHeader, std::to_string(to_underlying(page.end_sequence))}}};
+                      {kEndSequenceHeader, std::to_string(to_underlying(page.end_sequence))},
+                      {kPositionHeader, std::move(page.position)}}};
 }
 
 HttpResponse make_response(const ApiError& error) {

@@ -1,26 +1,41 @@
 #include "admin/balance_rollback.h"
 
-#include <tuple>
+#include "stream/account_change.h"
 
 namespace kestrel::admin {
+namespace {
 
-bool BalanceRollback::visit_event(const StreamEvent& event) {
-  // An empty ledger ends up with the event's effect on each amount.
-  AccountLedger change{.last_sequence = event.previous_sequence};
-  std::ignore = apply_event(change, event);
-  const bool is_reset = event.type == EventType::kFilledReset;
-  if (event.sequence > target_sequence_) {
-    balance_ -= change.balance;
-    filled_ -= is_recounting_ ? Money{} : change.filled;
-    is_recounting_ = is_recounting_ || is_reset;
-    did_account_exist_ = event.type != EventType::kAccountCreated;
-    return is_recounting_ || event.previous_sequence > target_sequence_;
+/// Sums the events from the end of `range`, and leaves the rest in it.
+ApiResult<AccountChange> sum_changes(SequenceRange& range, bool should_stop_at_reset,
+                                     const ChangeFetcher& fetch_change) {
+  AccountChange change;
+  while (!range.is_empty() && !(should_stop_at_reset && change.has_reset)) {
+    const auto page = fetch_change(range);
+    KESTREL_RETURN_IF_ERROR(page);
+    change = combine_changes(page->change, change);
+    range = page->unread_range;
   }
-  recounted_filled_ += change.filled;
-  if (is_reset) {
-    initial_filled_ = {};
+  return change;
+}
+
+}  // namespace
+
+ApiResult<PastAmounts> roll_back_amounts(const AccountLedger& ledger, Money initial_filled,
+                                         Sequence target_sequence,
+                                         const ChangeFetcher& fetch_change) {
+  SequenceRange range{target_sequence, ledger.last_sequence};
+  const auto later = sum_changes(range, /*should_stop_at_reset=*/false, fetch_change);
+  KESTREL_RETURN_IF_ERROR(later);
+  PastAmounts amounts{ledger.balance - later->balance, ledger.filled - later->filled,
+                      range.last != Sequence{}};
+  // Neither a day roll nor saturation can be undone, so the target's day is summed instead.
+  if (later->has_reset || ledger.filled == kMaxFilled) {
+    range.after = {};
+    const auto day = sum_changes(range, /*should_stop_at_reset=*/true, fetch_change);
+    KESTREL_RETURN_IF_ERROR(day);
+    amounts.filled = combine_changes({.filled = initial_filled}, *day).filled;
   }
-  return is_recounting_ && !is_reset;
+  return amounts;
 }
 
 }  // namespace kestrel::admin

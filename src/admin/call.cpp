@@ -68,6 +68,7 @@ ApiResult<Sequence> Call::begin_read() {
     auto reader = cluster_.acquire_reader();
     KESTREL_RETURN_IF_ERROR(reader);
     reader_ = std::move(*reader);
+    reader_->set_cancellation(request_.is_abandoned);
   }
   return reader_->fetch_last_sequence();
 }

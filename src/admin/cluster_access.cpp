@@ -39,6 +39,7 @@ ApiResult<std::shared_ptr<ClusterReader>> ClusterAccess::acquire_reader() {
   const auto deployment = load_current_deployment();
   const auto release_reader = [this, deployment](ClusterReader* pointer) {
     std::unique_ptr<ClusterReader> reader{pointer};
+    reader->set_cancellation({});
     const std::lock_guard lock{deployment_mutex_};
     if (deployment == deployment_) {
       idle_readers_.push_back(std::move(reader));

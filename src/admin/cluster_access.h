@@ -5,6 +5,7 @@
 #include "admin/admin_node.h"
 #include "admin/cluster_reader.h"
 #include "admin/late_reply.h"
+#include "admin/stream_end_cache.h"
 #include "stream/reference_data.h"
 
 namespace kestrel {
@@ -40,6 +41,7 @@ class ClusterAccess {
   [[nodiscard]] std::shared_ptr<const Deployment> load_current_deployment();
   [[nodiscard]] const Deployment& get_initial_deployment() const { return initial_deployment_; }
   [[nodiscard]] const Genesis& get_genesis() const { return genesis_; }
+  [[nodiscard]] StreamEndCache& get_stream_end_cache() { return stream_end_cache_; }
 
  private:
   const Deployment& initial_deployment_;
@@ -47,6 +49,7 @@ class ClusterAccess {
   const std::uint64_t fingerprint_;
   EventLoop& loop_;
   AdminNode& node_;
+  StreamEndCache stream_end_cache_;
 
   std::mutex deployment_mutex_;  // Guards the next three members.
   std::filesystem::file_time_type config_time_;

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kProgressTimeout = 3s;
 constexpr Duration kGatewayTimeout = 1s;
 constexpr Duration kRetryInterval = 5ms;
+constexpr Duration kCancellationCheckInterval = 20ms;
+/// The leader can trail a backup briefly, so only a lasting denial proves a mismatch.
+constexpr Duration kMismatchTimeout = 500ms;
 /// How long to wait for further replicas, indexed by the number that have answered.
 constexpr std::array<Duration, kReplicaCount + 1> kReplicaTimeouts{2 * kProgressTimeout, 250ms, 5ms,
                                                                    0ms};
@@ -54,12 +57,7 @@ ApiResult<Sequence> ClusterReader::fetch_last_sequence() {
   const MonotonicTime start_time = read_clocks().monotonic;
   std::bitset<kReplicaCount> responders;
   Sequence last_sequence{};
-  auto send_requests = make_retrying_poll([&](MonotonicTime now) {
-    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-      endpoint_->send(make_sequencer_node(index), MessageKind::kRetransmitRequest,
-                      to_bytes(RetransmitRequest{now}), {});
-    }
-  });
+  auto send_requests = make_retrying_poll([&](MonotonicTime now) { send_status_requests({now}); });
   const auto poll = [&](MonotonicTime now) {
     if (now - start_time >= kReplicaTimeouts.at(responders.count())) {
       progress_ = Progress::kComplete;
@@ -68,15 +66,45 @@ ApiResult<Sequence> ClusterReader::fetch_last_sequence() {
     }
   };
   const auto on_reply = [&](Datagram datagram, MonotonicTime) {
-    const auto header = consume_value<RangeHeader>(datagram.payload);
+    const auto header = consume_value<StatusReply>(datagram.payload);
     if (header && header->request_time >= start_time) {
       responders.set(datagram.source.replica_index);
       last_sequence = std::max(last_sequence, header->last_sequence);
     }
   };
-  KESTREL_RETURN_IF_ERROR(
-      run_exchange(kSequencerName, poll, MessageKind::kRetransmitReply, on_reply));
+  KESTREL_RETURN_IF_ERROR(run_exchange(kSequencerName, poll, MessageKind::kStatusReply, on_reply));
   return last_sequence;
+}
+
+ApiResult<StreamPosition> ClusterReader::confirm_position(StreamPosition earlier_position,
+                                                          Sequence sequence) {
+  const MonotonicTime start_time = read_clocks().monotonic;
+  std::optional<StreamPosition> position;
+  const auto poll = make_retrying_poll(
+      [&](MonotonicTime now) { send_status_requests({now, earlier_position, sequence}); });
+  const auto on_reply = [&](Datagram datagram, MonotonicTime) {
+    const auto reply = consume_value<StatusReply>(datagram.payload);
+    if (!reply || reply->request_time < start_time) {
+      return;
+    }
+    const bool is_contained = reply->check == PositionCheck::kContained;
+    if (is_contained && reply->position.sequence == sequence) {
+      position = reply->position;
+    }
+    if (position || (!is_contained && reply->is_leader &&
+                     reply->request_time >= start_time + kMismatchTimeout)) {
+      progress_ = Progress::kComplete;
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(run_exchange(kSequencerName, poll, MessageKind::kStatusReply, on_reply));
+  if (!position) {
+    return make_api_error(
+        kHistoryMismatch,
+        "position: the stream does not contain the event {} that was read earlier; "
+        "the cluster was restored from a backup, or is another cluster",
+        earlier_position.sequence);
+  }
+  return *position;
 }
 
 ApiResult<ReferenceSnapshot> ClusterReader::fetch_reference_events(Sequence after,
@@ -241,6 +269,32 @@ ApiResult<> ClusterReader::walk_chain(AccountId account_id, SequenceRange range,
   return {};
 }
 
+ApiResult<AccountPage> ClusterReader::fetch_account_page(const AccountRequest& request) {
+  AccountFetcher fetcher{context_, selector_};
+  AccountPage page;
+  fetcher.start_query(request, [&](const AccountPage& result) {
+    page = result;
+    progress_ = Progress::kComplete;
+  });
+  const auto poll = [&](MonotonicTime now) { fetcher.on_poll(now); };
+  const auto on_reply = [&](const Datagram& datagram, MonotonicTime now) {
+    fetcher.on_reply(datagram, now);
+  };
+  KESTREL_RETURN_IF_ERROR(run_exchange(kSequencerName, poll, MessageKind::kAccountReply, on_reply));
+  if (page.is_trimmed) {
+    return make_api_error(kNotRetained,
+                          "the trade journal no longer has the required events of account {}",
+                          request.account_id);
+  }
+  return page;
+}
+
+void ClusterReader::send_status_requests(const StatusRequest& request) {
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    endpoint_->send(make_sequencer_node(index), MessageKind::kStatusRequest, to_bytes(request), {});
+  }
+}
+
 ApiResult<> ClusterReader::run_exchange(
     const char* source_name, const std::function<void(MonotonicTime)>& poll, MessageKind reply_kind,
     const std::function<void(const Datagram&, MonotonicTime)>& on_datagram) {
@@ -253,6 +307,12 @@ ApiResult<> ClusterReader::run_exchange(
     } else if (now >= deadline) {
       return make_api_error(kUnavailable, "no {} supplied current data within {} s", source_name,
                             kProgressTimeout / 1s);
+    }
+    if (is_cancelled_ && now >= cancellation_check_time_) {
+      cancellation_check_time_ = now + kCancellationCheckInterval;
+      if (is_cancelled_()) {
+        return make_api_error(kUnavailable, "the client has closed its connection");
+      }
     }
     poll(now);
     endpoint_->receive(progress_ == Progress::kComplete ? 0ms : 1ms, [&](const Datagram& datagram) {

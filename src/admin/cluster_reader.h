@@ -5,6 +5,7 @@
 
 #include "admin/api_result.h"
 #include "io/tool_endpoint.h"
+#include "stream/client/account_fetcher.h"
 #include "stream/client/chain_walker.h"
 #include "stream/client/ledger_transfer.h"
 #include "stream/client/reference_loader.h"
@@ -35,8 +36,17 @@ class ClusterReader {
   ClusterReader(const ClusterConfig& config, const Genesis& genesis,
                 std::unique_ptr<ToolEndpoint> endpoint);
 
+  /// Reads fail soon after `is_cancelled` returns true. An empty function ends that.
+  void set_cancellation(std::function<bool()> is_cancelled) {
+    is_cancelled_ = std::move(is_cancelled);
+  }
+
   /// Returns the newest sequence that the responding sequencer replicas have.
   [[nodiscard]] ApiResult<Sequence> fetch_last_sequence();
+  /// Returns the position of the existing `sequence`, or an error unless the stream contains
+  /// `earlier_position`.
+  [[nodiscard]] ApiResult<StreamPosition> confirm_position(StreamPosition earlier_position,
+                                                           Sequence sequence);
   [[nodiscard]] ApiResult<ReferenceSnapshot> fetch_reference_events(Sequence after,
                                                                     Sequence min_sequence);
   [[nodiscard]] ApiResult<LedgerSnapshot> fetch_ledger(AccountId account_id, Sequence min_sequence);
@@ -53,10 +63,12 @@ class ClusterReader {
   /// Visits the account's events in `range`, newest first. `range.last` is one of them, or 0.
   [[nodiscard]] ApiResult<> walk_chain(AccountId account_id, SequenceRange range,
                                        const ChainWalker::EventVisitor& visit_event);
+  [[nodiscard]] ApiResult<AccountPage> fetch_account_page(const AccountRequest& request);
 
  private:
   enum class Progress : std::uint8_t { kNone, kPartial, kComplete };
 
+  void send_status_requests(const StatusRequest& request);
   /// Alternates between `poll` and `on_datagram` until one of them sets `progress_` to kComplete.
   ApiResult<> run_exchange(const char* source_name, const std::function<void(MonotonicTime)>& poll,
                            MessageKind reply_kind,
@@ -66,6 +78,8 @@ class ClusterReader {
   Metrics metrics_;
   NodeContext context_;
   ReplicaSelector selector_;
+  std::function<bool()> is_cancelled_;
+  MonotonicTime cancellation_check_time_;
   Progress progress_{};
   std::size_t service_index_ = 0;  // Of the account service that answered last.
   std::uint64_t last_tag_;

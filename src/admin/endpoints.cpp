@@ -160,6 +160,7 @@ Endpoint make_export_endpoint() {
            {"through", Sequence{}, "Only sequences up to this one"},
            {"account_id", AccountId{}, "Only this account's reports"},
            {"format", ChoiceIndex{}, "csv (default) or jsonl", !kRequired, kTradeFormatNames},
+           {"position", std::string{}, "Fail unless the stream contains this Kestrel-Position"},
            {"follow", false, "Wait for new trades"}}};
 }
 

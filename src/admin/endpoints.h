@@ -14,10 +14,12 @@ struct TradePage {
   const char* content_type = "";
   Sequence last_sequence{};  // The page is complete through this sequence.
   Sequence end_sequence{};   // The stream's newest event, or `through` if that is earlier.
+  std::string position;      // Identifies the stream through `last_sequence`.
 };
 inline constexpr std::uint64_t kPageSequenceCount = 16'384;
 inline constexpr const char* kLastSequenceHeader = "Kestrel-Last-Sequence";
 inline constexpr const char* kEndSequenceHeader = "Kestrel-End-Sequence";
+inline constexpr const char* kPositionHeader = "Kestrel-Position";
 
 inline constexpr std::size_t kMaxUploadBytes = 16 << 20;
 

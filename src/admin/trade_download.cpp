@@ -9,6 +9,7 @@
 #include "admin/trade_formatter.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel::admin {
 namespace {
@@ -37,10 +38,11 @@ class ExportOutput {
     return recover_file();
   }
 
-  /// Returns the sequence of the last row that the file had when it was opened.
+  // The last row that the file had when it was opened.
   [[nodiscard]] std::optional<std::uint64_t> get_resume_sequence() const {
     return resume_sequence_;
   }
+  [[nodiscard]] const std::string& get_resume_row() const { return resume_row_; }
 
   Result<> write_page(std::string_view page) {
     if (is_csv_ && std::exchange(has_header_, true) && page.starts_with(kTradeCsvHeader)) {
@@ -74,7 +76,9 @@ class ExportOutput {
     const std::size_t lines_size = tail->rfind('\n') + 1;
     const std::uint64_t valid_size = tail_offset + lines_size;
     const bool has_rows = valid_size > (is_csv_ ? kTradeCsvHeader.size() : 0);
-    resume_sequence_ = parse_last_sequence(std::string_view{*tail}.substr(0, lines_size));
+    const std::string lines = tail->substr(0, lines_size);
+    resume_row_ = lines.substr(lines.rfind('\n', lines.size() - 2) + 1);
+    resume_sequence_ = parse_row_sequence(resume_row_);
     if (!signature.starts_with(*head) || (has_rows && !resume_sequence_)) {
       return make_error("{} is not a trade export in the requested format", path_.native());
     }
@@ -83,8 +87,7 @@ class ExportOutput {
     return {};
   }
 
-  static std::optional<std::uint64_t> parse_last_sequence(std::string_view lines) {
-    std::string_view line = lines.substr(lines.rfind('\n', lines.size() - 2) + 1);
+  static std::optional<std::uint64_t> parse_row_sequence(std::string_view line) {
     line.remove_prefix(line.starts_with(kTradeJsonPrefix) ? kTradeJsonPrefix.size() : 0);
     return parse_unsigned(line.substr(0, line.find(',')));
   }
@@ -94,6 +97,7 @@ class ExportOutput {
   std::filesystem::path path_;
   FileStream stream_{stdout, &std::fflush};
   std::optional<std::uint64_t> resume_sequence_;
+  std::string resume_row_;
 };
 
 Result<TradePage> fetch_page(ApiClient& client, const Endpoint& endpoint, const Json& values) {
@@ -106,7 +110,33 @@ Result<TradePage> fetch_page(ApiClient& client, const Endpoint& endpoint, const 
   }
   return TradePage{.rows = std::move(response->body),
                    .last_sequence = Sequence{*last_sequence},
-                   .end_sequence = Sequence{*end_sequence}};
+                   .end_sequence = Sequence{*end_sequence},
+                   .position = response->get_header_value(kPositionHeader)};
+}
+
+/// Continues after the file's last row, if the journal has that row. Its time and match number tell
+/// it apart from the row of any other history, so the file needs no stored position.
+Result<> resume_export(ApiClient& client, const Endpoint& endpoint, const ExportOutput& output,
+                       Json& values) {
+  const auto sequence = output.get_resume_sequence();
+  if (!sequence) {
+    return {};
+  }
+  Json row_values = values;
+  row_values.erase("follow");
+  row_values.erase("account_id");
+  row_values.update({{"after", *sequence - 1}, {"through", *sequence}});
+  const auto page = fetch_page(client, endpoint, row_values);
+  KESTREL_RETURN_IF_ERROR(page);
+  if (!page->rows.ends_with(output.get_resume_row())) {
+    return make_error(
+        "the trade journal does not contain the file's last row, with sequence {}: the cluster was "
+        "restored from a backup or voided that trade, or the file is another cluster's; export to "
+        "a new file",
+        *sequence);
+  }
+  values.update({{"after", *sequence}, {"position", page->position}});
+  return {};
 }
 
 /// Fetches pages in order. While there is a backlog, it requests several ahead.
@@ -127,7 +157,9 @@ class PagePrefetcher {
   /// Requests the whole pages that are known to follow `page`.
   void prefetch_after(const TradePage& page, Json values) {
     for (Sequence after = page.last_sequence;
-         after + kPageSequenceCount <= page.end_sequence && pages_.size() < kMaxConcurrentPageCount;
+         after + kPageSequenceCount <= page.end_sequence &&
+         get_generation(after) == get_generation(page.end_sequence) &&
+         pages_.size() < kMaxConcurrentPageCount;
          after = after + kPageSequenceCount) {
       if (!pages_.contains(after)) {
         values["after"] = after;
@@ -158,9 +190,7 @@ Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json value
   if (!options.output_path.empty()) {
     KESTREL_RETURN_IF_ERROR(output.open_file(options));
   }
-  if (const auto sequence = output.get_resume_sequence()) {
-    values["after"] = *sequence;
-  }
+  KESTREL_RETURN_IF_ERROR(resume_export(client, endpoint, output, values));
   const bool should_follow = arguments->find_value<bool>("follow").value_or(false);
   std::optional<Sequence> through = arguments->find_value<Sequence>("through");
   PagePrefetcher prefetcher{client, endpoint};
@@ -176,7 +206,10 @@ Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json value
                           page->end_sequence);
       }
     }
-    prefetcher.prefetch_after(*page, values);
+    values["position"] = page->position;
+    if (!arguments->find_value<AccountId>("account_id")) {  // One account's pages vary in length.
+      prefetcher.prefetch_after(*page, values);
+    }
     KESTREL_RETURN_IF_ERROR(output.write_page(page->rows));
     if (through && page->last_sequence >= *through) {
       return output.sync_file();

@@ -25,6 +25,7 @@ class ServiceHost final : public Node, private ServiceMachine {
   void on_stop() override { replica_.on_stop(); }
 
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  [[nodiscard]] Replica& get_replica() { return replica_; }
 
  private:
   void apply_command(Command command, EntryTime time) override;

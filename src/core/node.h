@@ -23,9 +23,13 @@ enum class MessageKind : std::uint8_t {
   kReferenceReply,
   kSnapshotRequest,  // Account snapshots, from an account service.
   kSnapshotReply,
-  kLedgerTransfer,   // Between account services.
-  kJournalStatus,    // Between sequencer replicas.
-  kCrashHint,        // From a node on a replica's host to that replica's peers.
+  kLedgerTransfer,  // Between account services.
+  kJournalStatus,   // Between sequencer replicas.
+  kCrashHint,       // From a node on a replica's host to that replica's peers.
+  kStatusRequest,   // A subscription, and the stream's end, from a sequencer replica.
+  kStatusReply,
+  kAccountRequest,  // A query of the journal's account index, from a sequencer replica.
+  kAccountReply,
   kExposureRequest,  // Accounts as a gateway sees them.
   kExposureReply,
 };

@@ -105,7 +105,7 @@ bool Gateway::has_deferred_work() const {
   };
   return sessions_.has_dirty_sessions() || accounts_.has_changed_accounts() ||
          sessions_.get_next_deadline() <= now_.monotonic || sequencer_.has_deferred_work() ||
-         std::ranges::any_of(engines_, has_deferred_sends);
+         stream_.has_deferred_work() || std::ranges::any_of(engines_, has_deferred_sends);
 }
 
 void Gateway::on_connect(ConnectionId connection_id, ClockReading now) {
@@ -276,10 +276,10 @@ void Gateway::on_ledger_loaded(const AccountLedger& ledger) {
   }
 }
 
-void Gateway::on_executions_loaded(std::uint64_t tag, AccountId account_id,
-                                   std::optional<EventSpan> reports) {
+void Gateway::on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
+                                ReplayStatus status) {
   if (Account* const account = accounts_.find_current(account_id)) {
-    queries_.on_executions_loaded(*account, tag, reports);
+    queries_.on_execution_page(*account, tag, reports, status);
     accounts_.mark_changed(*account);
   }
 }
@@ -336,6 +336,8 @@ void Gateway::publish_status() {
                                   std::ranges::all_of(engines_, is_open));
   if (health_.is_isolated()) {
     metrics.set_state("isolated", false);
+  } else if (stream_.get_error()) {
+    metrics.set_state("failed", false);
   } else if (!has_started_) {
     metrics.set_state("starting", false);
   } else if (const char* const state = health_.find_unavailable_state()) {

@@ -69,8 +69,8 @@ class Gateway final : public Node,
   void on_events(EventSpan events) override;
   void on_stream_reset() override;
   void on_ledger_loaded(const AccountLedger& ledger) override;
-  void on_executions_loaded(std::uint64_t tag, AccountId account_id,
-                            std::optional<EventSpan> reports) override;
+  void on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
+                         ReplayStatus status) override;
   void apply_account_event(const StreamEvent& event);
   void on_control_event(const StreamEvent& event);
 

@@ -12,10 +12,11 @@ namespace {
 using nlohmann::json;
 
 constexpr auto kKindNames = std::to_array<std::string_view>(
-    {"replication", "channel", "stream", "retransmit_request", "retransmit_reply",
-     "history_request", "history_reply", "reference_request", "reference_reply", "snapshot_request",
-     "snapshot_reply", "ledger_transfer", "journal_status", "crash_hint", "exposure_request",
-     "exposure_reply"});
+    {"replication",      "channel",          "stream",           "retransmit_request",
+     "retransmit_reply", "history_request",  "history_reply",    "reference_request",
+     "reference_reply",  "snapshot_request", "snapshot_reply",   "ledger_transfer",
+     "journal_status",   "crash_hint",       "status_request",   "status_reply",
+     "account_request",  "account_reply",    "exposure_request", "exposure_reply"});
 static_assert(kKindNames.size() == to_underlying(MessageKind::kExposureReply) + 1U);
 
 struct NumericField {

@@ -30,6 +30,7 @@ class Backup {
   [[nodiscard]] std::uint64_t get_view() const { return view_; }
   /// Returns whether the state machine has ever reached the leader's commit index in this view.
   [[nodiscard]] bool check_caught_up();
+  [[nodiscard]] LogTime get_leader_send_time() const { return ack_.echoed_send_time; }
 
  private:
   struct Transfer {

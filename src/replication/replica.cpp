@@ -44,6 +44,11 @@ bool Replica::is_leadership_confirmed(ClockReading now) const {
                             kOwnerTimeoutFactor * group_.config.leader_timeout;
 }
 
+bool Replica::has_recent_leader_contact(ClockReading now) const {
+  return backup_ && is_serving() &&
+         get_log_time(now) - backup_->get_leader_send_time() < group_.config.leader_timeout;
+}
+
 bool Replica::propose(CommandTag tag, Bytes header, Bytes body, ClockReading now) {
   const std::size_t max_size = get_max_command_size(group_.node.config);
   KESTREL_ASSERT(header.size() + body.size() <= max_size && tag < kFirstReservedTag,

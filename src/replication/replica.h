@@ -62,6 +62,9 @@ class Replica {
   /// True for a leader that a backup still followed four `leader_timeout`s ago. Unlike the time
   /// until it resigns, this includes its own pauses and no backoff.
   [[nodiscard]] bool is_leadership_confirmed(ClockReading now) const;
+  /// True for a serving backup that has a message which its leader sent less than `leader_timeout`
+  /// ago. This process's own pauses count.
+  [[nodiscard]] bool has_recent_leader_contact(ClockReading now) const;
   /// True for the leader, and for a voting backup that has caught up with it in this view.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   /// True for the one replica that sends the group's output, as of the last applied entry.

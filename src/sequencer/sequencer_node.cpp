@@ -6,9 +6,8 @@ SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
     : stream_server_{context, disk},
       sequencer_{context, channels_,
                  [this](EventSpan events) {
-                   for (const StreamEvent& event : events) {
-                     stream_server_.append_event(event);
-                   }
+                   stream_server_.append_events(events);
+                   stop_on_error();
                  }},
       host_{context, disk, channels_, *this} {}
 
@@ -20,9 +19,27 @@ void SequencerNode::on_datagram(const Datagram& datagram, ClockReading now) {
   }
 }
 
-void SequencerNode::on_poll(ClockReading now) {
-  host_.on_poll(now);
-  stream_server_.on_poll(now.monotonic, get_replica().is_leader());
+void SequencerNode::on_flush(ClockReading now) {
+  host_.on_flush(now);
+  const Replica& replica = get_replica();
+  const StreamRole backup_role =
+      replica.has_recent_leader_contact(now) ? StreamRole::kCurrentBackup : StreamRole::kNone;
+  stream_server_.on_poll(now.monotonic,
+                         replica.is_leadership_confirmed(now) ? StreamRole::kLeader : backup_role);
+  stop_on_error();
+}
+
+void SequencerNode::stop_on_error() {
+  if (has_stopped_) {
+    return;
+  }
+  if (const auto& divergence = stream_server_.get_divergence()) {
+    has_stopped_ = true;
+    host_.get_replica().stop_on_divergence(divergence->message);
+  } else if (const auto& error = stream_server_.get_write_error()) {
+    has_stopped_ = true;
+    host_.get_replica().stop_on_failure(*error);
+  }
 }
 
 void SequencerNode::on_stop() {
@@ -32,9 +49,6 @@ void SequencerNode::on_stop() {
 
 void SequencerNode::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   sequencer_.on_messages(peer, messages, time);
-  while (sequencer_.has_unfinished_command()) {  // Until the replica resumes commands.
-    sequencer_.resume_command();
-  }
 }
 
 void SequencerNode::save_state(CheckpointWriter& checkpoint) const {
@@ -48,9 +62,21 @@ void SequencerNode::load_state(Bytes& checkpoint) {
   stream_server_.load_state(checkpoint);
 }
 
+void SequencerNode::on_v1_events(Bytes events) {
+  while (const auto event = consume_value<StreamEvent>(events)) {
+    stream_server_.append_events({&*event, 1});
+  }
+  stop_on_error();
+}
+
+void SequencerNode::load_v1_state(Bytes& checkpoint) {
+  sequencer_.load_v1_state(checkpoint);
+  stream_server_.load_v1_state(checkpoint);
+}
+
 // A checkpoint lets the log be trimmed, after which no replay can rebuild the events before it.
 bool SequencerNode::is_checkpoint_releasable() {
-  return stream_server_.sync_through(checkpoint_sequence_);
+  return stream_server_.release_checkpoint(checkpoint_sequence_);
 }
 
 }  // namespace kestrel

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "channel/service_host.h"
 #include "sequencer/sequencer.h"
 #include "stream/server/stream_server.h"
@@ -12,26 +14,37 @@ class SequencerNode final : public Node, private Service {
   SequencerNode(const NodeContext& context, Disk& disk);
 
   void on_datagram(const Datagram& datagram, ClockReading now) override;
-  void on_poll(ClockReading now) override;
-  void on_flush(ClockReading now) override { host_.on_flush(now); }
-  bool has_deferred_work() const override { return host_.has_deferred_work(); }
+  void on_poll(ClockReading now) override { host_.on_poll(now); }
+  void on_flush(ClockReading now) override;
+  MonotonicTime get_next_deadline(MonotonicTime now) const override {
+    return std::min(host_.get_next_deadline(now), stream_server_.get_next_deadline(now));
+  }
+  bool has_deferred_work() const override {
+    return host_.has_deferred_work() || stream_server_.has_deferred_work();
+  }
   void on_stop() override;
 
   [[nodiscard]] const auto& get_replica() const { return host_.get_replica(); }
   /// For inspection by the simulator.
-  StreamServer& get_stream_server() { return stream_server_; }
+  [[nodiscard]] const StreamServer& get_stream_server() const { return stream_server_; }
 
  private:
+  void stop_on_error();
+
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
   void resume_command() override { sequencer_.resume_command(); }
   void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
+  void on_history_started(HistoryId id) override { stream_server_.on_history_started(id); }
+  void on_v1_events(Bytes events) override;
+  void load_v1_state(Bytes& checkpoint) override;
   std::size_t estimate_state_size() const override { return sequencer_.estimate_state_size(); }
   bool is_checkpoint_releasable() override;
   bool is_checkpoint_installable(Bytes checkpoint) override {
-    return stream_server_.is_checkpoint_installable(checkpoint);
+    return stream_server_.is_checkpoint_installable(checkpoint,
+                                                    get_replica().has_unapplied_entries());
   }
   bool is_backfilling() const override { return stream_server_.is_backfilling(); }
 
@@ -39,6 +52,7 @@ class SequencerNode final : public Node, private Service {
   StreamServer stream_server_;
   Sequencer sequencer_;
   ServiceHost host_;
+  bool has_stopped_ = false;
   mutable Sequence checkpoint_sequence_{};  // Of the newest save_state.
 };
 

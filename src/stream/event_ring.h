@@ -36,6 +36,7 @@ class EventRing {
   /// Takes the page faults of an empty ring now, instead of during its first appends.
   void prefault_memory();
 
+  [[nodiscard]] std::size_t get_size() const { return events_.size(); }
   /// Returns the event `sequence` and those that follow it in memory, or an empty span. Takes
   /// constant time if the sequences are consecutive, and a binary search otherwise.
   [[nodiscard]] EventSpan find_events(Sequence sequence) const;

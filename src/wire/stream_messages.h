@@ -22,7 +22,22 @@ struct SequenceRange {
 
   [[nodiscard]] bool is_empty() const { return last <= after; }
   [[nodiscard]] std::uint64_t get_count() const { return last - after; }
+  [[nodiscard]] bool contains(Sequence sequence) const {
+    return sequence > after && sequence <= last;
+  }
 };
+
+inline constexpr Sequence kMaxSequence{UINT64_MAX};
+
+[[nodiscard]] constexpr std::uint8_t get_generation(Sequence sequence) {
+  return static_cast<std::uint8_t>(to_underlying(sequence) / get_generation_base(1));
+}
+
+/// Returns the sequences that `generation` may use.
+[[nodiscard]] constexpr SequenceRange get_generation_range(std::uint8_t generation) {
+  const Sequence base{get_generation_base(generation)};
+  return {base, base + (get_generation_base(1) - 1)};
+}
 
 enum class RangeStatus : std::uint8_t {
   kOk,
@@ -44,11 +59,10 @@ struct AccountFilter {
   }
 };
 
-/// MessageKind::kRetransmitRequest. An empty range asks only for RangeHeader::last_sequence.
+/// MessageKind::kRetransmitRequest.
 struct RetransmitRequest {
   MonotonicTime request_time;
-  SequenceRange range;             // At most kMaxRetransmitCount sequences.
-  Sequence checkpoint_sequence{};  // With an empty range: what an account service has released.
+  SequenceRange range;  // From 1 to kMaxRetransmitCount sequences.
   AccountFilter accounts;
 };
 
@@ -58,7 +72,7 @@ struct RangeHeader {
   RangeStatus status{};  // Never equals the first byte of a MoldUDP64 packet.
   std::array<std::uint8_t, 7> padding{};
   MonotonicTime request_time;
-  SequenceRange range;       // With kTrimmed, `last` is the newest trimmed sequence.
+  SequenceRange range;       // A refusal's `last` is the end of the hole, or of the trimming.
   Sequence last_sequence{};  // The sender's newest event.
 };
 
@@ -72,8 +86,78 @@ struct ReferenceRequest {
 
 /// MessageKind::kJournalStatus.
 struct JournalStatus {
-  Sequence synced_sequence{};    // The sender's trade journal is durable through this.
+  SequenceRange synced_range;    // The sender's trade journal holds this durably.
   Sequence required_sequence{};  // If not 0, asks for a sync through this, and for a reply.
+};
+
+/// Identifies an event and all before it, also against a restored backup that reuses sequences.
+struct StreamPosition {
+  HistoryId history_id{};  // Of the log entry that produced the event.
+  Sequence sequence{};
+
+  bool operator==(const StreamPosition&) const = default;
+};
+
+enum class PositionCheck : std::uint8_t {
+  kContained,
+  kAhead,    // This replica has not reached the sequence.
+  kForeign,  // The sequence is another event here.
+};
+
+/// MessageKind::kStatusRequest. From a gateway or an account service, it renews the subscription.
+struct StatusRequest {
+  MonotonicTime request_time;
+  StreamPosition position;       // The newest that a StatusReply has confirmed.
+  Sequence applied_sequence{};   // The reply has the position of this, or else of its last.
+  Sequence known_sequence{};     // The subscriber repairs its gaps before this by itself.
+  Sequence released_sequence{};  // An account service's checkpoints need no event through this.
+  Flag needs_push = false;       // This replica is to send an account service the whole stream.
+  std::array<std::uint8_t, 7> padding{};
+};
+
+/// MessageKind::kStatusReply.
+struct StatusReply {
+  MonotonicTime request_time;
+  Sequence last_sequence{};
+  StreamPosition position;
+  PositionCheck check{};  // Of StatusRequest::position.
+  Flag is_leader = false;
+  Flag is_current_backup = false;
+  Flag is_solicitation = false;  // A new leader asks for a StatusRequest. No other field is set.
+  std::array<std::uint8_t, 4> padding{};
+};
+
+/// What a run of an account's events does to its amounts.
+struct AccountChange {
+  Money balance;
+  Money filled;            // Added by the events after the last reset.
+  Flag has_reset = false;  // The run has a kFilledReset.
+  std::array<std::uint8_t, 7> padding{};
+};
+
+enum class AccountQuery : std::uint32_t {
+  kEvents,  // The account's events from the start of the range, oldest first.
+  kChange,  // Their sum from the end of the range, which is one of them, back to at most one reset.
+};
+
+/// MessageKind::kAccountRequest: a query of the journal's account index. The reply covers as much
+/// of `range` as a bounded amount of work allows.
+struct AccountRequest {
+  SequenceRange range;
+  AccountId account_id{};
+  AccountQuery query{};
+
+  bool operator==(const AccountRequest&) const = default;
+};
+
+/// MessageKind::kAccountReply. Followed, for kEvents, by the account's events in `range`.
+struct AccountReply {
+  AccountRequest request;
+  SequenceRange range;  // For kChange, `after` is the account's previous event.
+  AccountChange change;
+  RangeStatus status{};
+  Flag is_last_part = true;
+  std::array<std::uint8_t, 6> padding{};
 };
 
 inline constexpr std::size_t kMaxHistoryQueryCount = 32;

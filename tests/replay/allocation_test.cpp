@@ -8,22 +8,24 @@ namespace {
 
 constexpr Duration kStep = 100us;
 
-std::uint64_t count_syncs_and_new_segments(const MemoryDisk& disk) {
+std::uint64_t count_disk_jobs(const MemoryDisk& disk) {
   return disk.get_sync_count() + disk.get_last_operation(DiskQueue::kSync).number +
-         disk.get_last_operation(DiskQueue::kAllocation).number;
+         disk.get_last_operation(DiskQueue::kAllocation).number +
+         disk.get_last_operation(DiskQueue::kJournal).number;
 }
 
-/// Omits the few steps that start a journal's background sync or its next segment. Both allocate.
+/// Omits the few steps that start a journal's background sync or its next segment, or that hand
+/// the trade journal's thread a batch. These allocate.
 std::size_t count_allocations(NodeReplay& replay, MonotonicTime start_time,
                               MonotonicTime end_time) {
   replay.run_until(start_time);
   std::size_t allocation_count = 0;
   Duration omitted_duration{};
   for (MonotonicTime time = start_time + kStep; time <= end_time; time += kStep) {
-    const std::uint64_t initial_job_count = count_syncs_and_new_segments(replay.get_disk());
+    const std::uint64_t initial_job_count = count_disk_jobs(replay.get_disk());
     const std::size_t initial_allocation_count = get_allocation_count();
     replay.run_until(time);
-    if (count_syncs_and_new_segments(replay.get_disk()) == initial_job_count) {
+    if (count_disk_jobs(replay.get_disk()) == initial_job_count) {
       allocation_count += get_allocation_count() - initial_allocation_count;
     } else {
       omitted_duration += kStep;
@@ -60,7 +62,10 @@ TEST(AllocationTest, NoRoleAllocatesOnTheOrderPathInSteadyState) {
   for (const auto& [node_id, metric_name] : work_metrics) {
     SCOPED_TRACE(format_node_name(node_id));
     NodeReplay replay = load.start_replay(node_id);
-    EXPECT_GT(count_allocations(replay, login_end_time, warmup_end_time), 0);
+    replay.run_until(login_end_time);
+    const std::size_t login_allocation_count = get_allocation_count();
+    replay.run_until(warmup_end_time);
+    EXPECT_GT(get_allocation_count(), login_allocation_count);
     const std::uint64_t warmup_value = replay.get_metrics().get_value(metric_name);
     EXPECT_EQ(count_allocations(replay, warmup_end_time, load.get_time()), 0);
     EXPECT_GT(replay.get_metrics().get_value(metric_name), warmup_value + 1'000);

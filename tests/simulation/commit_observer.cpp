@@ -56,12 +56,19 @@ void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLo
   }
 }
 
-void CommitObserver::observe_stream(StreamServer& server, Cursor& cursor) {
+void CommitObserver::observe_stream(const StreamServer& server, DiskReader& disk, Cursor& cursor) {
   const Sequence last_sequence = server.get_last_sequence();
   truth_.committed_sequence = std::max(truth_.committed_sequence, last_sequence);
   cursor.sequence = std::max(cursor.sequence, truth_.base_sequence);
+  std::optional<TradeJournalReader> reader;
   while (cursor.sequence < last_sequence) {
-    const EventSpan events = server.read_events({cursor.sequence, last_sequence});
+    EventSpan events = server.find_recent_events(cursor.sequence + 1);
+    if (events.empty()) {
+      if (!reader) {
+        reader = TradeJournalReader::open(disk, get_generation(last_sequence)).value();
+      }
+      events = reader->find_events(cursor.sequence + 1, last_sequence - cursor.sequence);
+    }
     if (events.empty() && cursor.sequence >= truth_.get_last_sequence()) {
       return;  // The journal has failed or is backfilling, so these are not published either.
     }

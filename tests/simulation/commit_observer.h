@@ -27,7 +27,7 @@ class CommitObserver {
   CommitObserver(GroundTruth& truth, history::Checker& history);
 
   void observe_log(NodeId node_id, const replication::ReplicatedLog& log, Cursor& cursor);
-  void observe_stream(StreamServer& server, Cursor& cursor);
+  void observe_stream(const StreamServer& server, DiskReader& disk, Cursor& cursor);
 
  private:
   struct Group {

@@ -9,6 +9,11 @@ namespace kestrel::simulation {
 void GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
   using enum MessageKind;
   const MessageKind kind = datagram.kind;
+  Bytes payload = datagram.payload;
+  const auto status = kind == kStatusReply ? consume_value<StatusReply>(payload) : std::nullopt;
+  if (status) {
+    on_status_reply(*status, now);
+  }
   const bool has_range = kind == kStream || kind == kRetransmitReply || kind == kReferenceReply;
   const auto range = has_range ? decode_range(datagram.payload) : std::nullopt;
   if (!range) {
@@ -23,6 +28,21 @@ void GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
   }
   // A gateway that joins the stream replaces everything before that point with snapshots.
   add_range({kind == kReferenceReply ? Sequence{} : range->after, range->last});
+}
+
+/// A current backup stands in for a leader that no longer answers.
+void GapMonitor::on_status_reply(const StatusReply& reply, MonotonicTime now) {
+  if (reply.is_leader) {
+    leader_reply_time_ = now;
+  }
+  const MonotonicTime deadline = reply.request_time + silence_timeout_;
+  if (reply.is_current_backup && now - leader_reply_time_ >= silence_timeout_ / 2 &&
+      deadline > std::max(now, silence_deadline_)) {
+    if (is_silent(now)) {
+      resume_sequences_.push_back(known_sequence_);
+    }
+    silence_deadline_ = deadline;
+  }
 }
 
 GapMonitor::Arrival GapMonitor::make_arrival(MonotonicTime now) const {

@@ -33,10 +33,12 @@ class GapMonitor {
 
  private:
   std::optional<SequenceRange> decode_range(Bytes payload);
+  void on_status_reply(const StatusReply& reply, MonotonicTime now);
   void add_range(SequenceRange range);
 
   Duration silence_timeout_;
   MonotonicTime silence_deadline_;
+  MonotonicTime leader_reply_time_;
   Sequence known_sequence_{};               // The highest in any live packet.
   std::vector<Sequence> resume_sequences_;  // Of the packet that ended each silence.
   Sequence complete_sequence_{};

@@ -221,7 +221,8 @@ class HostFaults {
     return [this, &host, set_failure] {
       get_state(host).is_faulted = false;
       (host.get_disk().*set_failure)(false);
-      if (host.get_disk().get_error()) {
+      // A failed write of the trade journal also needs one.
+      if (host.get_disk().get_error() || host.get_node_id().role == Role::kSequencer) {
         host.kill_process();
         host.start_process();
       }

@@ -10,7 +10,7 @@ template <typename ReplicaNode>
 class ObservedReplica final : public Node {
  public:
   ObservedReplica(const NodeContext& context, Disk& disk, CommitObserver& observer)
-      : node_{context, disk}, node_id_{context.node_id}, observer_{observer} {
+      : node_{context, disk}, disk_{disk}, node_id_{context.node_id}, observer_{observer} {
     if constexpr (requires { node_.set_slice_size(1); }) {
       // Differs among the replicas and their restarts, which must still agree.
       node_.set_slice_size(1 << context.nonce % 6);
@@ -29,12 +29,13 @@ class ObservedReplica final : public Node {
       observer_.observe_log(node_id_, node_.get_replica().get_log(), cursor_);
     }
     if constexpr (requires { node_.get_stream_server(); }) {
-      observer_.observe_stream(node_.get_stream_server(), cursor_);
+      observer_.observe_stream(node_.get_stream_server(), disk_, cursor_);
     }
   }
 
  private:
   ReplicaNode node_;
+  Disk& disk_;
   NodeId node_id_;
   CommitObserver& observer_;
   CommitObserver::Cursor cursor_;

@@ -2,7 +2,7 @@
 #include "checker/log_reader.h"
 #include "checker/replica_cursor.h"
 #include "replication/committed_log_reader.h"
-#include "stream/trade_journal_reader.h"
+#include "stream/journal/trade_journal_reader.h"
 
 namespace kestrel::history {
 namespace {

@@ -86,12 +86,15 @@ class NetworkStreamReader final : public StreamReader {
   void exchange_datagrams(MonotonicTime now, Duration timeout) {
     if (now >= probe_deadline_) {
       probe_deadline_ = now + kProbeInterval;
-      fetcher_.request_last_sequence(make_sequencer_node(probe_count_++ % kReplicaCount), now);
+      endpoint_->send(make_sequencer_node(probe_count_++ % kReplicaCount),
+                      MessageKind::kStatusRequest, to_bytes(StatusRequest{now}), {});
     }
-    endpoint_->receive(timeout, [&](const Datagram& datagram) {
-      if (const auto header = fetcher_.on_datagram(datagram, now)) {
+    endpoint_->receive(timeout, [&](Datagram datagram) {
+      if (datagram.kind != MessageKind::kStatusReply) {
+        fetcher_.on_datagram(datagram, now);
+      } else if (const auto reply = consume_value<StatusReply>(datagram.payload)) {
         reply_deadlines_.at(datagram.source.replica_index) = now + kReplyTimeout;
-        fetcher_.extend_range(header->last_sequence);
+        fetcher_.extend_range(reply->last_sequence);
       }
     });
   }

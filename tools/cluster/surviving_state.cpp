@@ -5,8 +5,9 @@
 #include "channel/service_machine.h"
 #include "replication/log_replay.h"
 #include "sequencer/sequencer.h"
+#include "storage/journal_reader.h"
 #include "storage/posix_disk.h"
-#include "stream/trade_journal_reader.h"
+#include "stream/journal/trade_journal_reader.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
@@ -40,11 +41,9 @@ struct Source {
 };
 
 Result<> check_generation(DiskReader& disk, std::uint8_t generation) {
-  const auto file_names = disk.list_files();
-  KESTREL_RETURN_IF_ERROR(file_names);
-  const std::string prefix = get_trade_journal_name(generation) + "-";
-  if (std::ranges::none_of(*file_names,
-                           [&](const auto& name) { return name.starts_with(prefix); })) {
+  const auto generations = list_journal_generations(disk);
+  KESTREL_RETURN_IF_ERROR(generations);
+  if (!generations->contains(generation)) {
     return make_error("it has no trade journal of generation {}", generation);
   }
   return {};

@@ -2,11 +2,10 @@
 
 #include "channel/channel_command.h"
 #include "inspection/message_json.h"
+#include "inspection/trade_inspection.h"
 #include "legacy/v1/message_type.h"
 #include "legacy/v1_command_reader.h"
 #include "replication/committed_log_reader.h"
-#include "stream/trade_journal_patch.h"
-#include "stream/trade_journal_reader.h"
 #include "wire/message_type.h"
 
 namespace kestrel {
@@ -14,42 +13,9 @@ namespace {
 
 constexpr const char* kLogJournalName = replication::kSegmentNames.prefix.data();
 
-/// Returns the replicated log's name, then the trade journals' from oldest to newest.
-Result<std::vector<std::string>> list_journals(DiskReader& disk) {
-  const auto file_names = disk.list_files();
-  KESTREL_RETURN_IF_ERROR(file_names);
-  std::vector<std::string> names{kLogJournalName};
-  for (unsigned generation = 0; generation <= UINT8_MAX; ++generation) {
-    names.push_back(get_trade_journal_name(generation));
-  }
-  std::erase_if(names, [&](const std::string& name) {
-    return std::ranges::none_of(*file_names, [prefix = name + "-"](const std::string& file_name) {
-      return file_name.starts_with(prefix);
-    });
-  });
-  if (names.empty()) {
-    return make_error(
-        "no journal found; expected the data directory of an engine or sequencer replica");
-  }
-  return names;
-}
-
-Result<> verify_records(DiskReader& disk, JournalReader& journal, const std::string& name) {
-  if (const auto result = journal.verify_range(); !result) {
-    return make_error("journal {}: {}", name, result.error().message);
-  }
-  const std::uint64_t last_index = journal.get_last_index();
-  for (std::uint64_t index = journal.get_first_index(); index <= last_index;) {
-    const auto record = journal.read(index);
-    if (record) {
-      index = record->get_next_index();
-    } else if (const auto patch = read_patch(disk, name, Sequence{index}); !patch.empty()) {
-      index += patch.size();
-    } else {
-      return make_error("journal {}, index {}: {}", name, index, record.error().message);
-    }
-  }
-  return {};
+tl::unexpected<Error> make_missing_error() {
+  return make_error(
+      "no journal found; expected the data directory of an engine or sequencer replica");
 }
 
 bool references_account(const Json& row, AccountId account_id) {
@@ -138,8 +104,6 @@ Result<std::pair<std::uint64_t, std::uint64_t>> resolve_range(std::uint64_t firs
 }  // namespace
 
 Result<Json> summarize_journals(DiskReader& disk, bool should_verify) {
-  const auto names = list_journals(disk);
-  KESTREL_RETURN_IF_ERROR(names);
   Json journals = Json::array();
   const auto log = summarize_log(disk, should_verify);
   KESTREL_RETURN_IF_ERROR(log);
@@ -150,30 +114,19 @@ Result<Json> summarize_journals(DiskReader& disk, bool should_verify) {
                         {"size_bytes", (*log)->size_bytes},
                         {"verified", should_verify}});
   }
-  for (const std::string& name : *names) {
-    if (name == kLogJournalName) {
-      continue;
-    }
-    const auto journal = JournalReader::open(disk, name);
-    KESTREL_RETURN_IF_ERROR(journal);
-    if (should_verify) {
-      KESTREL_RETURN_IF_ERROR(verify_records(disk, **journal, name));
-    }
-    journals.push_back({{"name", name},
-                        {"first", (*journal)->get_first_index()},
-                        {"last", (*journal)->get_last_index()},
-                        {"size_bytes", (*journal)->get_size_bytes()},
-                        {"verified", should_verify}});
+  const auto trade_journals = summarize_trade_journals(disk, should_verify);
+  KESTREL_RETURN_IF_ERROR(trade_journals);
+  journals.insert(journals.end(), trade_journals->begin(), trade_journals->end());
+  if (journals.empty()) {
+    return make_missing_error();
   }
   return Json{{"journals", std::move(journals)}};
 }
 
 Result<> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
                             const RowVisitor& visit_row) {
-  KESTREL_RETURN_IF_ERROR(list_journals(disk));
   const auto range = summarize_log(disk, false).and_then([&](const auto& log) {
-    const LogSummary summary = log.value_or(LogSummary{});
-    return resolve_range(summary.first_index, summary.last_index, selection);
+    return log ? resolve_range(log->first_index, log->last_index, selection) : make_missing_error();
   });
   KESTREL_RETURN_IF_ERROR(range);
   auto log = CommittedLogReader::open(disk);
@@ -199,32 +152,6 @@ Result<> visit_log_messages(DiskReader& disk, const JournalSelection& selection,
       const auto delivery = v1_reader.read_command(*command);
       KESTREL_RETURN_IF_ERROR(is_selected ? visitor.visit_v1_delivery(delivery) : Result<>{});
     }
-  }
-  return {};
-}
-
-Result<> visit_stream_events(DiskReader& disk, const JournalSelection& selection,
-                             const RowVisitor& visit_row) {
-  const auto names = list_journals(disk);
-  KESTREL_RETURN_IF_ERROR(names);
-  if (names->back() == kLogJournalName) {
-    return make_error("no trade journal found; expected the data directory of a sequencer replica");
-  }
-  auto journal = JournalReader::open(disk, names->back());
-  KESTREL_RETURN_IF_ERROR(journal);
-  const auto range =
-      resolve_range((*journal)->get_first_index(), (*journal)->get_last_index(), selection);
-  KESTREL_RETURN_IF_ERROR(range);
-  TradeJournalReader reader{disk, names->back(), std::move(*journal)};
-  for (auto [index, last] = *range; index <= last;) {
-    const auto events = reader.read_known_events(Sequence{index}, last - index + 1);
-    KESTREL_RETURN_IF_ERROR(events);
-    for (const StreamEvent& event : *events) {
-      if (event.account_id == selection.account_id.value_or(event.account_id)) {
-        KESTREL_RETURN_IF_ERROR(visit_row(describe_event(event)));
-      }
-    }
-    index += events->size();
   }
   return {};
 }

@@ -11,10 +11,12 @@ namespace {
 constexpr std::size_t kMaxWaitingQueries = 1 << 14;
 constexpr std::size_t kGuaranteedQueriesPerAccount = 2;
 
-ouch::ExecutionCursor make_fence_cursor(const Account& account) {
+ouch::ExecutionCursor make_fence_cursor(const Account& account, std::uint8_t generation) {
   ouch::ExecutionCursor cursor{};
   std::ranges::transform(account.get_first_fence_replies(), cursor.begin(),
-                         &FenceReply::execution_count);
+                         [&](const FenceReply& reply) {
+                           return get_generation_base(generation) + reply.execution_count;
+                         });
   return cursor;
 }
 
@@ -98,23 +100,29 @@ bool AccountQueries::answer_queries(const Account& account) {
   return !queue.queries.empty();
 }
 
-void AccountQueries::on_executions_loaded(const Account& account, std::uint64_t tag,
-                                          std::optional<EventSpan> reports) {
+void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
+                                       ReplayStatus status) {
   const auto entry = queues_.find(&account);
   if (entry == queues_.end() || entry->second.load_tag != tag) {
     return;
   }
   Queue& queue = entry->second;
-  queue.load_tag = 0;
   if (account.get_state() != AccountState::kActive) {
+    cancel_execution_load(account, queue);
     return;  // The end marker would lack its cursor. A later activation repeats the load.
   }
-  for (const StreamEvent& event : reports.value_or(EventSpan{})) {
+  for (const StreamEvent& event : reports) {
     account.get_client().send_report(make_restated_execution(event.get_body<TradeReport>()));
     restated_count_.add();
   }
-  history_failure_count_.add(reports ? 0 : 1);
-  answer_oldest_query(account, queue, /*is_history_unavailable=*/!reports);
+  if (status == ReplayStatus::kMore) {
+    stream_.continue_execution_replay(tag, account.get_id());
+    return;
+  }
+  queue.load_tag = 0;
+  const bool is_unavailable = status == ReplayStatus::kUnavailable;
+  history_failure_count_.add(is_unavailable ? 1 : 0);
+  answer_oldest_query(account, queue, is_unavailable);
 }
 
 void AccountQueries::discard_queries(const Account& account) {
@@ -127,20 +135,16 @@ void AccountQueries::discard_queries(const Account& account) {
 
 bool AccountQueries::start_execution_load(const Account& account, Queue& queue,
                                           const ouch::ExecutionCursor& cursor) {
-  std::vector<ExecutionRange> ranges;
-  const auto replies = account.get_first_fence_replies();
-  for (std::size_t index = 0; index < replies.size(); ++index) {
-    const FenceReply& reply = replies[index];
-    if (reply.execution_count > cursor[index]) {
-      ranges.push_back({reply.last_match_number, reply.execution_count - cursor[index]});
-    }
+  std::vector<ExecutionPosition> positions;
+  for (const FenceReply& reply : account.get_first_fence_replies()) {
+    positions.push_back({reply.last_match_number, reply.execution_count});
   }
-  if (ranges.empty()) {
+  if (!has_missed_executions(positions, cursor, stream_.get_cursor_generation())) {
     return false;
   }
   queue.load_tag = ++load_count_;
-  stream_.load_executions(queue.load_tag, account.get_id(), account.get_ledger().last_sequence,
-                          ranges);
+  stream_.replay_missed_executions(queue.load_tag, account.get_id(),
+                                   account.get_ledger().last_sequence, positions, cursor);
   return true;
 }
 
@@ -159,7 +163,7 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
       .account_index = request.account_index,
       .is_history_unavailable = is_history_unavailable};
   if (request.is_restated && account.get_state() == AccountState::kActive) {
-    response.execution_cursor = make_fence_cursor(account);
+    response.execution_cursor = make_fence_cursor(account, stream_.get_cursor_generation());
     response.epoch = account.get_epoch();
   } else if (request.is_restated) {
     queue.is_cursor_missing = true;

@@ -19,8 +19,8 @@ class AccountQueries {
   void submit_query(const Account& account, Client& client, const ouch::AccountQuery& request);
   /// Call it after each change of the account's state. Returns whether a query is still waiting.
   bool answer_queries(const Account& account);
-  void on_executions_loaded(const Account& account, std::uint64_t tag,
-                            std::optional<EventSpan> reports);
+  void on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
+                         ReplayStatus status);
   void discard_queries(const Account& account);
 
  private:

@@ -44,6 +44,8 @@ class ChainWalker {
   /// Handles a kHistoryReply.
   void on_reply(const Datagram& datagram, MonotonicTime now);
   void on_poll(MonotonicTime now);
+  [[nodiscard]] bool is_idle() const { return walks_.empty(); }
+  [[nodiscard]] bool has_deferred_work() const { return !ready_walk_ids_.empty(); }
 
  private:
   struct Walk {
@@ -73,7 +75,7 @@ class ChainWalker {
   std::map<WalkId, Walk> walks_;  // Each is in `ready_walk_ids_` or in `requests_`.
   std::vector<WalkId> ready_walk_ids_;
   RequestWindow<WalkId> requests_{256};
-  PollBudget budget_{500ns};  // For each step of a walk, which can miss the cache.
+  PollBudget budget_{250ns};  // For each step of a walk, which can miss the cache.
   RetryTimer timer_{5ms};
   std::uint64_t walk_count_ = 0;
   std::vector<StreamEvent> reply_events_;

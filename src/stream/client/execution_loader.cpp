@@ -1,131 +1,304 @@
 #include "stream/client/execution_loader.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "stream/client/range_fetcher.h"
 
 namespace kestrel {
 namespace {
 
 constexpr Duration kRetryInterval = 1ms;
 
-}  // namespace
-
-ExecutionLoader::ExecutionLoader(const PartitionState& partition, ChainWalker& walker,
-                                 StreamListener& listener)
-    : partition_{partition}, walker_{walker}, listener_{listener} {}
-
-void ExecutionLoader::start_load(std::uint64_t tag, AccountId account_id, Sequence chain_head,
-                                 std::span<const ExecutionRange> ranges) {
-  cancel_load(tag, account_id);
-  Load& load = loads_[{tag, account_id}];
-  std::uint64_t report_count = 0;
-  for (const ExecutionRange& range : ranges) {
-    if (range.count > 0) {
-      load.engines.push_back({range});
-      report_count += std::min(range.count, kMaxReportCount + 1);
-    }
-  }
-  load.exceeds_limit = report_count > kMaxReportCount;
-  const bool has_work = report_count > 0 && !load.exceeds_limit;
-  chain_head = std::max(chain_head, partition_.get_chain_head(account_id));
-  start_walk({tag, account_id}, has_work ? chain_head : Sequence{});
+std::uint8_t find_generation(std::span<const std::uint64_t> cursor) {
+  return cursor.empty() ? 0 : get_generation(Sequence{std::ranges::max(cursor)});
 }
 
-void ExecutionLoader::cancel_load(std::uint64_t tag, AccountId account_id) {
-  if (const auto load = loads_.extract({tag, account_id})) {
-    walker_.cancel_walk(load.mapped().walk_id);
-    waiting_load_ids_.erase(load.key());
+/// An engine that the cursor omits, or has from an older generation, counts as 0.
+std::uint64_t get_seen_count(std::span<const std::uint64_t> cursor, std::size_t engine_index,
+                             std::uint8_t generation) {
+  const std::uint64_t base = get_generation_base(generation);
+  return engine_index < cursor.size() ? std::max(cursor[engine_index], base) - base : 0;
+}
+
+/// A maker's report directly precedes its taker's, which a self-trade puts on the same chain.
+bool has_last_match(const auto& engine, Sequence read_sequence) {
+  return engine.last_match_sequence != Sequence{} &&
+         (engine.has_taker_report || engine.last_match_sequence < read_sequence);
+}
+
+void note_last_match(auto& engine, const StreamEvent& event) {
+  const auto report = event.get_body<TradeReport>();
+  if (report.match_number == engine.last_match_number) {
+    engine.last_match_sequence = std::max(engine.last_match_sequence, event.sequence);
+    engine.has_taker_report = engine.has_taker_report || report.liquidity == Liquidity::kRemoved;
+  }
+}
+
+}  // namespace
+
+bool has_missed_executions(std::span<const ExecutionPosition> positions,
+                           std::span<const std::uint64_t> cursor, std::uint8_t generation) {
+  for (std::size_t index = 0; index < positions.size(); ++index) {
+    if (positions[index].execution_count > get_seen_count(cursor, index, generation)) {
+      return true;
+    }
+  }
+  return find_generation(cursor) < generation;
+}
+
+ExecutionLoader::ExecutionLoader(const Genesis& genesis, const PartitionState& partition,
+                                 const TradingDay& day, ChainWalker& walker,
+                                 AccountFetcher& fetcher, StreamListener& listener)
+    : genesis_{genesis},
+      partition_{partition},
+      day_{day},
+      walker_{walker},
+      fetcher_{fetcher},
+      listener_{listener} {}
+
+void ExecutionLoader::replay_day(std::uint64_t tag, AccountId account_id, Sequence chain_head,
+                                 std::uint32_t day_number,
+                                 std::span<const ExecutionPosition> positions) {
+  Replay& replay = add_replay({tag, account_id}, chain_head);
+  replay.day_number = day_number;
+  for (const auto& [last_match_number, execution_count, day_count] : positions) {
+    if (day_count > 0) {
+      replay.engines[get_engine_id(last_match_number)] = {last_match_number, day_count};
+    }
+  }
+}
+
+void ExecutionLoader::replay_missed(std::uint64_t tag, AccountId account_id, Sequence chain_head,
+                                    std::span<const ExecutionPosition> positions,
+                                    std::span<const std::uint64_t> cursor) {
+  Replay& replay = add_replay({tag, account_id}, chain_head);
+  for (std::size_t index = 0; index < positions.size(); ++index) {
+    const auto [last_match_number, execution_count, day_count] = positions[index];
+    const std::uint64_t seen_count = get_seen_count(cursor, index, get_cursor_generation());
+    if (execution_count > seen_count) {
+      replay.engines[get_engine_id(last_match_number)] = {last_match_number,
+                                                          execution_count - seen_count};
+    }
+  }
+  const std::uint8_t generation = find_generation(cursor);
+  replay.needs_walk = generation >= get_cursor_generation() && !replay.engines.empty();
+  if (generation < get_cursor_generation()) {
+    const Sequence last = genesis_.previous_last_sequences[generation];
+    add_earlier_ranges(replay, get_generation_range(get_generation(last)).after);
+    for (std::size_t index = 0; index < cursor.size(); ++index) {
+      replay.skip_counts[static_cast<EngineId>(index)] = get_seen_count(cursor, index, generation);
+    }
+  }
+}
+
+void ExecutionLoader::continue_replay(std::uint64_t tag, AccountId account_id) {
+  const auto entry = replays_.find({tag, account_id});
+  if (entry != replays_.end() && std::exchange(entry->second.is_paused, false)) {
+    ready_ids_.insert(entry->first);
+  }
+}
+
+void ExecutionLoader::cancel_replay(std::uint64_t tag, AccountId account_id) {
+  if (const auto replay = replays_.extract({tag, account_id})) {
+    walker_.cancel_walk(replay.mapped().walk_id);
+    fetcher_.cancel_query(replay.mapped().query_id);
+    ready_ids_.erase(replay.key());
+    waiting_ids_.erase(replay.key());
   }
 }
 
 void ExecutionLoader::on_poll(MonotonicTime now) {
-  if (waiting_load_ids_.empty() || now < retry_time_) {
-    return;
+  if (!waiting_ids_.empty() && ready_ids_.empty() && now >= retry_time_) {
+    retry_time_ = now + kRetryInterval;
+    ready_ids_.swap(waiting_ids_);
   }
-  retry_time_ = now + kRetryInterval;
-  while (!waiting_load_ids_.empty()) {
-    const LoadId load_id = waiting_load_ids_.extract(waiting_load_ids_.begin()).value();
-    const Load& load = loads_.at(load_id);
-    const Sequence chain_head = partition_.get_chain_head(load_id.second);
-    if (chain_head == Sequence{} && load.applied_sequence < partition_.join_sequence) {
-      finish_load(load_id, false);  // The match may have been in the gap that a rejoin skipped.
-    } else {
-      start_walk(load_id, std::max(chain_head, load.chain_head));
+  for (std::size_t count = budget_.start_poll(now); count > 0 && !ready_ids_.empty(); --count) {
+    advance_replay(ready_ids_.extract(ready_ids_.begin()).value());
+  }
+}
+
+ExecutionLoader::Replay& ExecutionLoader::add_replay(ReplayId replay_id, Sequence chain_head) {
+  cancel_replay(replay_id.first, replay_id.second);
+  ready_ids_.insert(replay_id);
+  return replays_[replay_id] = {.chain_head = chain_head,
+                                .after = get_base_sequence(genesis_),
+                                .walk_sequence = partition_.applied_sequence};
+}
+
+/// Adds a range, which can be empty, for each kept generation from that of `after`.
+void ExecutionLoader::add_earlier_ranges(Replay& replay, Sequence after) const {
+  for (const Sequence last : genesis_.previous_last_sequences) {
+    if (last >= after) {
+      const Sequence base = get_generation_range(get_generation(last)).after;
+      replay.earlier_ranges.push_back({std::max(after, base), last});
     }
   }
 }
 
-bool ExecutionLoader::collect_report(Load& load, const StreamEvent& event) {
+void ExecutionLoader::advance_replay(ReplayId replay_id) {
+  Replay& replay = replays_.at(replay_id);
+  if (replay.day_number && !select_day(replay)) {
+    waiting_ids_.insert(replay_id);
+    return;
+  }
+  for (; !replay.earlier_ranges.empty() && replay.earlier_ranges.front().is_empty();
+       replay.earlier_ranges.pop_front()) {
+    replay.skip_counts.clear();
+  }
+  const SequenceRange range = replay.earlier_ranges.empty()
+                                  ? SequenceRange{replay.after, partition_.applied_sequence}
+                                  : replay.earlier_ranges.front();
+  if (replay.earlier_ranges.empty() && replay.engines.empty()) {
+    deliver_page(replay_id, {}, ReplayStatus::kComplete);
+  } else if (replay.needs_walk) {
+    start_walk(replay_id, replay);
+  } else if (range.is_empty()) {
+    waiting_ids_.insert(replay_id);
+  } else {
+    replay.query_id = fetcher_.start_query(
+        {range, replay_id.second, AccountQuery::kEvents},
+        [this, replay_id](const AccountPage& page) { on_page(replay_id, page); });
+  }
+}
+
+/// Returns false while the stream has not reached the replay's day. A short day is walked, because
+/// its reports are usually in memory.
+bool ExecutionLoader::select_day(Replay& replay) const {
+  if (day_.day_number < replay.day_number) {
+    return false;
+  }
+  const bool is_current = day_.day_number == std::exchange(replay.day_number, std::nullopt);
+  if (is_current && day_.start_sequence) {
+    add_earlier_ranges(replay, *day_.start_sequence);
+    replay.after = std::max(replay.after, *day_.start_sequence);
+  }
+  std::uint64_t count = 0;
+  for (const auto& [engine_id, engine] : replay.engines) {
+    count += engine.count;
+  }
+  replay.needs_walk = count > 0 && replay.earlier_ranges.empty() &&
+                      (!is_current || !day_.start_sequence || count <= kMaxPageSize);
+  return true;
+}
+
+void ExecutionLoader::start_walk(ReplayId replay_id, Replay& replay) {
+  const Sequence chain_head = partition_.get_chain_head(replay_id.second);
+  if (chain_head == Sequence{} && replay.walk_sequence < partition_.join_sequence) {
+    // The last match may have been in the gap that a rejoin skipped.
+    deliver_page(replay_id, {}, ReplayStatus::kUnavailable);
+    return;
+  }
+  for (auto& [engine_id, engine] : replay.engines) {
+    engine = {engine.last_match_number, engine.count};
+  }
+  replay.reports.clear();
+  replay.chain_head = std::max(replay.chain_head, chain_head);
+  replay.walk_sequence = partition_.applied_sequence;
+  replay.walk_id = walker_.start_walk(
+      replay_id.second, {replay.after, replay.chain_head},
+      [&replay](const StreamEvent& event) { return count_report(replay, event); },
+      [this, replay_id](bool is_complete) { on_walk_completion(replay_id, is_complete); });
+}
+
+/// Returns false once every engine has its count, or one engine's last match has proved absent.
+bool ExecutionLoader::count_report(Replay& replay, const StreamEvent& event) {
   if (event.type != EventType::kTradeReport) {
     return true;
   }
   const MatchNumber match_number = event.get_body<TradeReport>().match_number;
-  bool needs_more = false;
-  for (auto& [range, reports, walk_reports] : load.engines) {
-    if (get_engine_id(match_number) == get_engine_id(range.last_match_number) &&
-        match_number <= range.last_match_number && walk_reports.size() < range.count) {
-      walk_reports.push_back(event);
-    }
-    needs_more = needs_more || walk_reports.size() < range.count;
+  const auto entry = replay.engines.find(get_engine_id(match_number));
+  if (entry == replay.engines.end() || match_number > entry->second.last_match_number ||
+      entry->second.walked_count == entry->second.count) {
+    return true;
   }
-  return needs_more;
+  EngineSelection& engine = entry->second;
+  note_last_match(engine, event);
+  engine.after = event.sequence - 1;
+  ++engine.walked_count;
+  if (replay.reports.size() <= kMaxPageSize) {
+    replay.reports.push_back(event);
+  }
+  return has_last_match(engine, replay.walk_sequence) &&
+         std::ranges::any_of(replay.engines, [](const auto& other) {
+           return other.second.walked_count < other.second.count;
+         });
 }
 
-/// A maker's report directly precedes its taker's, which a self-trade puts on the same chain.
-bool ExecutionLoader::has_last_match(const Load& load, const EngineReports& engine) {
-  if (engine.reports.empty()) {
+void ExecutionLoader::on_walk_completion(ReplayId replay_id, bool is_complete) {
+  Replay& replay = replays_.at(replay_id);
+  const auto engines = std::views::values(replay.engines);
+  if (is_complete && !std::ranges::all_of(engines, [&](const EngineSelection& engine) {
+        return has_last_match(engine, replay.walk_sequence);
+      })) {
+    waiting_ids_.insert(replay_id);
+  } else if (std::ranges::any_of(engines, [](const EngineSelection& engine) {
+               return engine.walked_count < engine.count;
+             })) {
+    deliver_page(replay_id, {}, ReplayStatus::kUnavailable);
+  } else if (replay.reports.size() <= kMaxPageSize) {
+    const std::vector<StreamEvent> reports{replay.reports.rbegin(), replay.reports.rend()};
+    deliver_page(replay_id, reports, ReplayStatus::kComplete);
+  } else {
+    replay.needs_walk = false;
+    replay.reports = {};
+    replay.after = std::ranges::min(engines, {}, &EngineSelection::after).after;
+    for (EngineSelection& engine : engines) {
+      engine = {engine.last_match_number, engine.count, engine.after};
+    }
+    ready_ids_.insert(replay_id);
+  }
+}
+
+void ExecutionLoader::on_page(ReplayId replay_id, const AccountPage& page) {
+  if (page.is_trimmed) {
+    deliver_page(replay_id, {}, ReplayStatus::kUnavailable);
+    return;
+  }
+  Replay& replay = replays_.at(replay_id);
+  std::vector<StreamEvent> reports;
+  std::ranges::copy_if(page.events, std::back_inserter(reports),
+                       [&](const StreamEvent& event) { return select_report(replay, event); });
+  if (!replay.earlier_ranges.empty()) {
+    replay.earlier_ranges.front() = page.unread_range;
+  } else {
+    replay.after = page.unread_range.after;
+    std::erase_if(replay.engines,
+                  [&](const auto& entry) { return has_last_match(entry.second, replay.after); });
+  }
+  if (replay.earlier_ranges.empty() && replay.engines.empty()) {
+    deliver_page(replay_id, reports, ReplayStatus::kComplete);
+  } else if (!reports.empty()) {
+    deliver_page(replay_id, reports, ReplayStatus::kMore);
+  } else {
+    (page.unread_range.is_empty() ? waiting_ids_ : ready_ids_).insert(replay_id);
+  }
+}
+
+bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
+  if (event.type != EventType::kTradeReport) {
     return false;
   }
-  const StreamEvent& event = engine.reports.front();
-  const auto report = event.get_body<TradeReport>();
-  return report.match_number == engine.range.last_match_number &&
-         (report.liquidity == Liquidity::kRemoved || event.sequence < load.applied_sequence);
+  const MatchNumber match_number = event.get_body<TradeReport>().match_number;
+  if (!replay.earlier_ranges.empty()) {
+    std::uint64_t& skip_count = replay.skip_counts[get_engine_id(match_number)];
+    return std::exchange(skip_count, std::max<std::uint64_t>(skip_count, 1) - 1) == 0;
+  }
+  const auto entry = replay.engines.find(get_engine_id(match_number));
+  if (entry == replay.engines.end()) {
+    return false;
+  }
+  note_last_match(entry->second, event);
+  return event.sequence > entry->second.after && match_number <= entry->second.last_match_number;
 }
 
-void ExecutionLoader::start_walk(LoadId load_id, Sequence chain_head) {
-  Load& load = loads_.at(load_id);
-  load.walk_id = walker_.start_walk(
-      load_id.second, {load.chain_head, chain_head},
-      [&load](const StreamEvent& event) { return collect_report(load, event); },
-      [this, load_id](bool is_complete) { on_walk_completion(load_id, is_complete); });
-  load.chain_head = chain_head;
-  load.applied_sequence = partition_.applied_sequence;
-}
-
-void ExecutionLoader::on_walk_completion(LoadId load_id, bool is_complete) {
-  Load& load = loads_.at(load_id);
-  if (!is_complete || load.exceeds_limit) {
-    finish_load(load_id, false);
-    return;
-  }
-  bool has_all_matches = true;
-  bool has_all_reports = true;
-  for (EngineReports& engine : load.engines) {
-    auto& [range, reports, walk_reports] = engine;
-    reports.insert(reports.begin(), walk_reports.begin(), walk_reports.end());
-    reports.resize(std::min<std::size_t>(reports.size(), range.count));
-    walk_reports.clear();
-    has_all_matches = has_all_matches && has_last_match(load, engine);
-    has_all_reports = has_all_reports && reports.size() == range.count;
-  }
-  if (has_all_matches) {
-    finish_load(load_id, has_all_reports);
+void ExecutionLoader::deliver_page(ReplayId replay_id, EventSpan reports, ReplayStatus status) {
+  if (status == ReplayStatus::kMore) {
+    replays_.at(replay_id).is_paused = true;
   } else {
-    waiting_load_ids_.insert(load_id);
+    replays_.erase(replay_id);
   }
-}
-
-void ExecutionLoader::finish_load(LoadId load_id, bool is_complete) {
-  const auto load = loads_.extract(load_id);
-  if (!is_complete) {
-    listener_.on_executions_loaded(load_id.first, load_id.second, std::nullopt);
-    return;
-  }
-  std::vector<StreamEvent> reports;
-  for (const EngineReports& engine : load.mapped().engines) {
-    reports.insert(reports.end(), engine.reports.begin(), engine.reports.end());
-  }
-  std::ranges::sort(reports, {}, &StreamEvent::sequence);
-  listener_.on_executions_loaded(load_id.first, load_id.second, reports);
+  listener_.on_execution_page(replay_id.first, replay_id.second, reports, status);
 }
 
 }  // namespace kestrel

@@ -1,63 +1,111 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <utility>
 #include <vector>
 
+#include "stream/client/account_fetcher.h"
 #include "stream/client/chain_walker.h"
 #include "stream/client/partition_state.h"
 #include "stream/client/stream_listener.h"
+#include "stream/trading_day.h"
 
 namespace kestrel {
 
-/// An account's newest `count` trade reports of one engine, through `last_match_number`.
-struct ExecutionRange {
-  MatchNumber last_match_number{};  // A match of this account; it identifies the engine.
-  std::uint64_t count = 0;
+/// An account's executions at one engine, in this generation, as of its fence.
+struct ExecutionPosition {
+  MatchNumber last_match_number{};
+  std::uint64_t execution_count = 0;
+  std::uint64_t day_execution_count = 0;
 };
 
-/// Collects the trade reports that a client missed from its account's chain.
+/// A client's cursor has, for each engine, get_generation_base plus the executions that it has seen
+/// in that generation, where the oldest kept generation counts as 0. Returns whether it needs a
+/// replay to reach `positions`.
+[[nodiscard]] bool has_missed_executions(std::span<const ExecutionPosition> positions,
+                                         std::span<const std::uint64_t> cursor,
+                                         std::uint8_t generation);
+
+/// Replays an account's trade reports, oldest first and in pages, so that memory does not grow with
+/// their number. A replay waits for matches that have yet to reach the stream.
+///
+/// The start of a day is a sequence, from which the journal's account index reads forward. A cursor
+/// is a count, so the account's chain is first walked back that far; one page needs no second pass.
 class ExecutionLoader {
  public:
-  /// A load of more reports than this fails at once.
-  static constexpr std::uint64_t kMaxReportCount = 1 << 20;
+  static constexpr std::size_t kMaxPageSize = 512;
 
-  ExecutionLoader(const PartitionState& partition, ChainWalker& walker, StreamListener& listener);
+  ExecutionLoader(const Genesis& genesis, const PartitionState& partition, const TradingDay& day,
+                  ChainWalker& walker, AccountFetcher& fetcher, StreamListener& listener);
 
-  void start_load(std::uint64_t tag, AccountId account_id, Sequence chain_head,
-                  std::span<const ExecutionRange> ranges);
-  void cancel_load(std::uint64_t tag, AccountId account_id);
+  // See StreamSubscriber.
+  void replay_day(std::uint64_t tag, AccountId account_id, Sequence chain_head,
+                  std::uint32_t day_number, std::span<const ExecutionPosition> positions);
+  void replay_missed(std::uint64_t tag, AccountId account_id, Sequence chain_head,
+                     std::span<const ExecutionPosition> positions,
+                     std::span<const std::uint64_t> cursor);
+  void continue_replay(std::uint64_t tag, AccountId account_id);
+  void cancel_replay(std::uint64_t tag, AccountId account_id);
+
+  [[nodiscard]] std::uint8_t get_cursor_generation() const {
+    return genesis_.previous_last_sequences.size();
+  }
   void on_poll(MonotonicTime now);
+  [[nodiscard]] bool is_idle() const { return ready_ids_.empty() && waiting_ids_.empty(); }
 
  private:
-  using LoadId = std::pair<std::uint64_t, AccountId>;
-  struct EngineReports {
-    ExecutionRange range;
-    std::vector<StreamEvent> reports;       // Of the completed walks, newest first.
-    std::vector<StreamEvent> walk_reports;  // Of the current walk, newest first.
+  using ReplayId = std::pair<std::uint64_t, AccountId>;
+
+  /// What is still to be replayed of one engine's reports in this generation.
+  struct EngineSelection {
+    MatchNumber last_match_number{};
+    std::uint64_t count = 0;  // The newest this many. 0 selects none.
+    Sequence after{};         // The reports follow this.
+    std::uint64_t walked_count = 0;
+    Sequence last_match_sequence{};  // Of the newest report of the last match that was seen.
+    bool has_taker_report = false;
   };
-  struct Load {
-    std::vector<EngineReports> engines;
-    bool exceeds_limit = false;
-    Sequence chain_head{};        // Where the latest walk started.
-    Sequence applied_sequence{};  // When the latest walk started.
+  struct Replay {
+    Sequence chain_head{};
+    std::optional<std::uint32_t> day_number;  // Set until the stream has reached that day.
+    bool needs_walk = false;
+    bool is_paused = false;
+    std::map<EngineId, EngineSelection> engines;
+    std::deque<SequenceRange> earlier_ranges;       // Of earlier generations.
+    std::map<EngineId, std::uint64_t> skip_counts;  // In the first of those.
+    Sequence after{};                               // This generation is replayed through this.
+    Sequence walk_sequence{};                       // The applied sequence at the walk's start.
+    std::vector<StreamEvent> reports;               // Of the walk, newest first, up to a page.
     ChainWalker::WalkId walk_id;
+    AccountFetcher::QueryId query_id;
   };
 
-  static bool collect_report(Load& load, const StreamEvent& event);
-  static bool has_last_match(const Load& load, const EngineReports& engine);
-  void start_walk(LoadId load_id, Sequence chain_head);
-  void on_walk_completion(LoadId load_id, bool is_complete);
-  void finish_load(LoadId load_id, bool is_complete);
+  Replay& add_replay(ReplayId replay_id, Sequence chain_head);
+  void add_earlier_ranges(Replay& replay, Sequence after) const;
+  void advance_replay(ReplayId replay_id);
+  bool select_day(Replay& replay) const;
+  void start_walk(ReplayId replay_id, Replay& replay);
+  static bool count_report(Replay& replay, const StreamEvent& event);
+  void on_walk_completion(ReplayId replay_id, bool is_complete);
+  void on_page(ReplayId replay_id, const AccountPage& page);
+  static bool select_report(Replay& replay, const StreamEvent& event);
+  void deliver_page(ReplayId replay_id, EventSpan reports, ReplayStatus status);
 
+  const Genesis& genesis_;
   const PartitionState& partition_;
+  const TradingDay& day_;
   ChainWalker& walker_;
+  AccountFetcher& fetcher_;
   StreamListener& listener_;
-  std::map<LoadId, Load> loads_;
-  std::set<LoadId> waiting_load_ids_;  // The stream has yet to deliver a last match.
+  std::map<ReplayId, Replay> replays_;
+  std::set<ReplayId> ready_ids_;
+  std::set<ReplayId> waiting_ids_;  // For the stream.
+  PollBudget budget_{5us};          // For each step of a replay.
   MonotonicTime retry_time_;
 };
 

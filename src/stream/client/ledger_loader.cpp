@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kNewerSnapshotDelay = 5ms;
 constexpr std::uint32_t kMaxHistoryAttemptCount = 4 * kReplicaCount;
+constexpr std::size_t kMaxReplayCountPerStep = 512;
 
 }  // namespace
 
@@ -117,8 +118,10 @@ void LedgerLoader::on_snapshot(const AccountLedger& ledger, Sequence snapshot_se
   }
   requests_.remove_request(account_id);
   Load& load = loads_.at(account_id);
-  load.ledger = ledger.epoch == Epoch{} ? make_ledger({account_id}, generation_) : ledger;
-  load.snapshot_sequence = snapshot_sequence;
+  if (ledger.last_sequence >= load.ledger.last_sequence) {
+    load.ledger = ledger.epoch == Epoch{} ? make_ledger({account_id}, generation_) : ledger;
+  }
+  load.snapshot_sequence = std::max(load.snapshot_sequence, snapshot_sequence);
   load.min_sequence = std::max(load.min_sequence, snapshot_sequence);
   waiting_loads_.emplace(load.min_sequence, account_id);
   ahead_count_.add(snapshot_sequence > partition_.applied_sequence ? 1 : 0);
@@ -126,17 +129,22 @@ void LedgerLoader::on_snapshot(const AccountLedger& ledger, Sequence snapshot_se
 
 void LedgerLoader::continue_replay(AccountId account_id) {
   Load& load = loads_.at(account_id);
+  if (!replay_events(load)) {
+    waiting_loads_.emplace(load.min_sequence, account_id);
+    return;
+  }
+  const Sequence last_sequence = load.ledger.last_sequence;
+  std::erase_if(load.chain_heads, [&](Sequence sequence) { return sequence <= last_sequence; });
   const Sequence chain_head = partition_.get_chain_head(account_id);
-  if (chain_head > load.ledger.last_sequence) {
-    load.events.clear();
-    load.walk_id = walker_.start_walk(
-        account_id, {load.ledger.last_sequence, chain_head},
-        [&load](const StreamEvent& event) {
-          load.events.push_back(event);
-          return load.events.size() < kMaxReplayCount;
-        },
-        [this, account_id](bool is_complete) { on_walk_completion(account_id, is_complete); },
-        load.is_optional ? 0 : kMaxHistoryAttemptCount);
+  if (!load.events.empty() && load.events.back().previous_sequence < last_sequence) {
+    load.events.clear();  // The snapshot is not on this chain.
+    request_newer_snapshot(account_id);
+  } else if (!load.events.empty()) {
+    start_walk(account_id, load.events.back().previous_sequence);
+  } else if (!load.chain_heads.empty()) {
+    start_walk(account_id, load.chain_heads.back());
+  } else if (chain_head > last_sequence) {
+    start_walk(account_id, chain_head);
   } else if (chain_head == Sequence{} && load.snapshot_sequence < partition_.join_sequence) {
     // Nothing shows whether the account had events between the snapshot and the join.
     request_newer_snapshot(account_id);
@@ -145,14 +153,42 @@ void LedgerLoader::continue_replay(AccountId account_id) {
   }
 }
 
-void LedgerLoader::on_walk_completion(AccountId account_id, bool is_complete) {
+/// Applies the buffered events that continue the ledger. Returns false if it needs another step.
+bool LedgerLoader::replay_events(Load& load) {
+  for (std::size_t count = 0; count < kMaxReplayCountPerStep; ++count) {
+    if (load.events.empty()) {
+      return true;
+    }
+    if (load.events.back().sequence > load.ledger.last_sequence) {
+      if (!apply_event(load.ledger, load.events.back())) {
+        return true;
+      }
+      replayed_count_.add();
+    }
+    load.events.pop_back();
+  }
+  return false;
+}
+
+void LedgerLoader::start_walk(AccountId account_id, Sequence chain_head) {
   Load& load = loads_.at(account_id);
-  const auto replay_event = [&](const StreamEvent& event) {
-    return apply_event(load.ledger, event);
+  const auto add_event = [&load](const StreamEvent& event) {
+    if (load.events.size() == kMaxBufferedCount) {
+      load.chain_heads.push_back(load.events.front().sequence);
+      load.events.clear();
+    }
+    load.events.push_back(event);
+    return true;
   };
-  if (is_complete && std::all_of(load.events.rbegin(), load.events.rend(), replay_event)) {
-    replayed_count_.add(load.events.size());
-    continue_replay(account_id);  // The chain may have grown during the walk.
+  load.walk_id = walker_.start_walk(
+      account_id, {load.ledger.last_sequence, chain_head}, add_event,
+      [this, account_id](bool is_complete) { on_walk_completion(account_id, is_complete); },
+      load.is_optional ? 0 : kMaxHistoryAttemptCount);
+}
+
+void LedgerLoader::on_walk_completion(AccountId account_id, bool is_complete) {
+  if (is_complete) {
+    continue_replay(account_id);
   } else {
     request_newer_snapshot(account_id);
   }

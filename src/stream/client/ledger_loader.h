@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <set>
 #include <unordered_map>
 #include <utility>
@@ -16,8 +17,8 @@ namespace kestrel {
 /// Rebuilds ledgers from an account service's snapshot and the account's later events.
 class LedgerLoader {
  public:
-  /// A snapshot that is behind by more of the account's events is replaced by a newer one.
-  static constexpr std::size_t kMaxReplayCount = 1 << 19;
+  /// A load holds at most this many events. It walks the newer ones a second time.
+  static constexpr std::size_t kMaxBufferedCount = 1 << 19;
 
   LedgerLoader(const NodeContext& context, const PartitionState& partition, ChainWalker& walker,
                StreamListener& listener);
@@ -31,6 +32,7 @@ class LedgerLoader {
   /// Handles a kSnapshotReply.
   void on_reply(const Datagram& datagram, MonotonicTime now);
   void on_poll(MonotonicTime now);
+  [[nodiscard]] bool is_idle() const { return loads_.empty(); }
 
  private:
   /// A load is in `queued_account_ids_`, then in `requests_`, then in `waiting_loads_`, then has a
@@ -42,7 +44,9 @@ class LedgerLoader {
     Sequence snapshot_sequence{};
     AccountLedger ledger;
     ChainWalker::WalkId walk_id;
-    std::vector<StreamEvent> events;           // Of the current walk, newest first.
+    /// Consecutive in the chain, newest first. They survive a failed walk and a newer snapshot.
+    std::deque<StreamEvent> events;
+    std::vector<Sequence> chain_heads;         // Of the runs that were dropped from `events`.
     std::optional<std::size_t> service_index;  // Of the last attempt.
   };
 
@@ -50,6 +54,8 @@ class LedgerLoader {
   void send_requests(MonotonicTime now, std::size_t max_count);
   void on_snapshot(const AccountLedger& ledger, Sequence snapshot_sequence);
   void continue_replay(AccountId account_id);
+  bool replay_events(Load& load);
+  void start_walk(AccountId account_id, Sequence chain_head);
   void on_walk_completion(AccountId account_id, bool is_complete);
   void request_newer_snapshot(AccountId account_id);
 

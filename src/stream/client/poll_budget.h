@@ -18,7 +18,8 @@ class PollBudget {
   /// Returns how many items this poll may process.
   [[nodiscard]] std::size_t start_poll(MonotonicTime now) {
     const Duration elapsed = now - std::exchange(poll_time_, now);
-    return std::clamp<Duration>(elapsed, 50us, 1ms) / time_per_item_;
+    return std::clamp<Duration>(elapsed, std::max<Duration>(time_per_item_, 8us), 1ms) /
+           time_per_item_;
   }
 
  private:

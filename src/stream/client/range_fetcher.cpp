@@ -118,10 +118,6 @@ void RangeFetcher::add_events(SequenceRange range, EventSpan events) {
   }
 }
 
-void RangeFetcher::request_last_sequence(NodeId replica, MonotonicTime now) {
-  transport_.send(replica, MessageKind::kRetransmitRequest, to_bytes(RetransmitRequest{now}), {});
-}
-
 std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, MonotonicTime now) {
   if (datagram.kind != MessageKind::kRetransmitReply || datagram.source.role != Role::kSequencer ||
       datagram.source.replica_index >= kReplicaCount) {

@@ -38,8 +38,6 @@ class RangeFetcher {
   void skip_through(Sequence sequence);
   /// Adds a live packet.
   void add_events(SequenceRange range, EventSpan events);
-  /// Asks `replica` once for its newest sequence, which arrives in the result of on_datagram.
-  void request_last_sequence(NodeId replica, MonotonicTime now);
 
   /// Returns the header of a valid kRetransmitReply. Ignores every other datagram.
   std::optional<RangeHeader> on_datagram(const Datagram& datagram, MonotonicTime now);

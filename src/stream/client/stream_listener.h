@@ -1,12 +1,17 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "stream/account_ledger.h"
 #include "stream/event_ring.h"
 
 namespace kestrel {
+
+enum class ReplayStatus : std::uint8_t {
+  kMore,         // StreamSubscriber::continue_execution_replay asks for the next page.
+  kComplete,     // This is the last page.
+  kUnavailable,  // No journal has the remaining reports.
+};
 
 /// Receives the results of a StreamSubscriber, during its on_datagram and on_poll only. A callback
 /// may start and cancel loads.
@@ -28,9 +33,9 @@ class StreamListener {
   /// `ledger` is exact only at its `last_sequence`.
   virtual void on_ledger_loaded(const AccountLedger& ledger) = 0;
 
-  /// The requested trade reports, oldest first, or std::nullopt if no journal has all of them.
-  virtual void on_executions_loaded(std::uint64_t tag, AccountId account_id,
-                                    std::optional<EventSpan> reports) = 0;
+  /// The next trade reports of a replay, oldest first. Only a page with kMore is never empty.
+  virtual void on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
+                                 ReplayStatus status) = 0;
 };
 
 }  // namespace kestrel

@@ -1,5 +1,11 @@
 #include "stream/client/stream_receiver.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "stream/send_array.h"
 #include "wire/mold.h"
 
 namespace kestrel {
@@ -7,17 +13,29 @@ namespace {
 
 constexpr Duration kProbeInterval = 2ms;
 constexpr Duration kSubscriptionInterval = 50ms;
+constexpr Duration kMaxSubscriptionInterval = 1s;
+/// A backup's push may trail the leader's announcement by this much.
+constexpr Duration kPushTimeout = 10ms;
+/// A backup can apply an event before the leader, but not by this long.
+constexpr Duration kAheadTimeout = 500ms;
+/// A step applies one more event for each such time since the last, so any poll rate keeps up.
+constexpr Duration kTimePerStepEvent = 50ns;
+constexpr std::size_t kMaxStepBacklog = 4096;
+
+/// A late report only overstates exposure, but any other event must bind the next order.
+bool is_trade_report(const StreamEvent& event) { return event.type == EventType::kTradeReport; }
 
 }  // namespace
 
 StreamReceiver::StreamReceiver(const NodeContext& context, RangeFetcher::EventHandler handler)
-    : fetcher_{context, get_base_sequence(context.genesis), std::move(handler)},
+    : is_probing_{context.node_id.role != Role::kGateway},
+      fetcher_{context, get_base_sequence(context.genesis), std::move(handler)},
+      transport_{context.transport},
       config_{context.config.stream},
       is_gateway_{context.node_id.role == Role::kGateway},
-      generation_range_{get_base_sequence(context.genesis),
-                        get_base_sequence(context.genesis) + (get_generation_base(1) - 1)},
-      subscription_time_{is_partitioned(context.config, context.node_id) ? MonotonicTime::min()
-                                                                         : MonotonicTime::max()},
+      is_pushed_{!is_gateway_ && config_.fanout == StreamFanout::kPartitioned},
+      generation_range_{get_generation_range(context.genesis.generation)},
+      push_source_{make_sequencer_node(1 + context.node_id.index % 2)},
       gap_count_{context.metrics.add_counter("stream_gaps_total", "Gaps in the live stream")},
       silence_count_{context.metrics.add_counter(
           "stream_silences_total", "Times that the stream resumed after silence_timeout")},
@@ -28,24 +46,64 @@ StreamReceiver::StreamReceiver(const NodeContext& context, RangeFetcher::EventHa
                                            "Events that are known to exist but not applied")} {}
 
 void StreamReceiver::on_datagram(const Datagram& datagram, MonotonicTime now) {
-  if (datagram.kind == MessageKind::kStream && datagram.source.role == Role::kSequencer) {
+  if (datagram.source.role != Role::kSequencer) {
+    return;
+  }
+  if (datagram.kind == MessageKind::kStream) {
     on_live_packet(datagram, now);
-  } else {
-    on_reply(datagram, now);
+  } else if (datagram.kind == MessageKind::kStatusReply) {
+    on_status_reply(datagram, now);
+  } else if (!error_) {
+    apply_step(SIZE_MAX);
+    fetcher_.on_datagram(datagram, now);
   }
 }
 
+void StreamReceiver::resume_after(Sequence sequence, StreamPosition position) {
+  fetcher_.skip_through(sequence);
+  position_ = position;
+  live_sequence_ = sequence;
+}
+
 void StreamReceiver::on_poll(MonotonicTime now) {
-  fetcher_.on_poll(now);
-  if (is_probing_ && now >= probe_deadline_) [[unlikely]] {
-    fetcher_.request_last_sequence(fetcher_.get_selector().get_leader(), now);
-    probe_deadline_ = now + kProbeInterval;
+  const Duration elapsed = now - std::exchange(step_time_, now);
+  apply_step(std::max<std::size_t>(kStepEventCount, elapsed / kTimePerStepEvent));
+  if (is_live(now)) {
+    live_sequence_ = fetcher_.get_delivered_sequence();
   }
-  if (now >= subscription_time_) [[unlikely]] {
-    renew_subscription(now);
+  if (!error_) {
+    fetcher_.on_poll(now);
   }
+  renew_subscription(now);
   sequence_gauge_.set(to_underlying(fetcher_.get_delivered_sequence()));
   lag_gauge_.set(fetcher_.get_lag());
+}
+
+/// Any replica can become the publisher, so each needs to know its subscribers.
+void StreamReceiver::renew_subscription(MonotonicTime now) {
+  leader_contact_time_ = leader_contact_time_.value_or(now);
+  if ((is_probing_ || relay_source_) && now >= probe_deadline_ && !is_silent(now)) [[unlikely]] {
+    send_status_request(relay_source_.value_or(fetcher_.get_selector().get_leader()), now);
+    probe_deadline_ = now + (error_ ? kMaxSubscriptionInterval : kProbeInterval);
+  }
+  if (now >= subscription_time_) [[unlikely]] {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      send_status_request(make_sequencer_node(index), now);
+    }
+    const bool is_idle = is_live(now) && position_.sequence == fetcher_.get_last_sequence();
+    const Duration idle_interval =
+        std::clamp(config_.silence_timeout / 3, kSubscriptionInterval, kMaxSubscriptionInterval);
+    subscription_time_ = now + (is_idle ? idle_interval : kSubscriptionInterval);
+  }
+}
+
+MonotonicTime StreamReceiver::get_next_poll_time() const {
+  if (has_deferred_work() || (fetcher_.has_gap() && !error_)) {
+    return MonotonicTime::min();
+  }
+  const bool will_probe = (is_probing_ || relay_source_) && probe_deadline_ < silence_deadline_ &&
+                          step_time_ < silence_deadline_;
+  return will_probe ? std::min(probe_deadline_, subscription_time_) : subscription_time_;
 }
 
 void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now) {
@@ -54,44 +112,156 @@ void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now)
     malformed_count_.add();
     return;
   }
-  // A delayed packet, or a deposed leader's heartbeat, does not show that the stream is alive.
-  if (range->last >= fetcher_.get_last_sequence()) {
-    if (now >= silence_deadline_ && has_received_from_leader()) [[unlikely]] {
-      silence_count_.add();
-      is_probing_ = is_gateway_;
-      probe_start_time_ = now;
-    }
-    silence_deadline_ = now + config_.silence_timeout;
-    fetcher_.get_selector().set_leader(datagram.source);
-  }
-  const bool is_announcement = !is_gateway_ && config_.fanout == StreamFanout::kPartitioned;
-  if (range->after > fetcher_.get_last_sequence() && !is_announcement) [[unlikely]] {
-    gap_count_.add();
-  }
-  const bool is_heartbeat = events_.size() <= 1 && range->last == fetcher_.get_delivered_sequence();
-  if (!is_heartbeat) {
-    fetcher_.add_events(*range, events_);
-  }
-}
-
-void StreamReceiver::on_reply(const Datagram& datagram, MonotonicTime now) {
-  const auto header = fetcher_.on_datagram(datagram, now);
-  if (!is_probing_ || !header || datagram.source != fetcher_.get_selector().get_leader()) {
+  if (is_pushed_ && is_mold_packet(datagram.payload)) {
+    on_sign_of_life(datagram.source, now);
+    on_announcement(range->last, now);
     return;
   }
-  if (header->request_time >= std::max(probe_start_time_, now - config_.silence_timeout)) {
-    fetcher_.extend_range(header->last_sequence);
+  // A delayed packet does not show that the stream is alive.
+  if (!is_pushed_ && range->last >= get_received_sequence()) {
+    on_sign_of_life(datagram.source, now);
+  }
+  // A gateway refuses orders until the probe ends, but an account service would serve the result.
+  if (error_ || (is_probing_ && !is_gateway_)) [[unlikely]] {
+    return;
+  }
+  add_live_events(*range);
+}
+
+void StreamReceiver::on_sign_of_life(NodeId leader, MonotonicTime now) {
+  if (is_silent(now) && has_received_from_leader()) [[unlikely]] {
+    silence_count_.add();
+    is_probing_ = true;
+    probe_start_time_ = now;
+  }
+  silence_deadline_ = now + config_.silence_timeout;
+  leader_contact_time_ = now;
+  relay_source_.reset();
+  fetcher_.get_selector().set_leader(leader);
+}
+
+/// Fetches what the push has not delivered in time, and then selects the other backup.
+void StreamReceiver::on_announcement(Sequence last_sequence, MonotonicTime now) {
+  if (now < announcement_deadline_ || is_probing_) {
+    return;
+  }
+  const ReplicaSelector& selector = fetcher_.get_selector();
+  if (announced_sequence_ > fetcher_.get_last_sequence() || push_source_ == selector.get_leader()) {
+    push_source_ = selector.select_replica(selector.select_replica(0) == push_source_ ? 1 : 0);
+    subscription_time_ = now;
+  }
+  fetcher_.extend_range(std::exchange(announced_sequence_, last_sequence));
+  announcement_deadline_ = now + kPushTimeout;
+}
+
+void StreamReceiver::on_status_reply(const Datagram& datagram, MonotonicTime now) {
+  Bytes payload = datagram.payload;
+  const auto reply = consume_value<StatusReply>(payload);
+  if (!reply || !payload.empty() || reply->last_sequence > generation_range_.last) {
+    malformed_count_.add();
+    return;
+  }
+  if (reply->is_solicitation) {
+    send_status_request(datagram.source, now);
+    return;
+  }
+  if (reply->is_leader) {
+    leader_contact_time_ = now;
+    relay_source_.reset();
+  }
+  const bool is_recent =
+      reply->request_time >= std::max(probe_start_time_, now - config_.silence_timeout);
+  if (!is_recent) {
+    return;
+  }
+  const bool is_interrupted = is_probing_ || is_silent(now);
+  if (reply->check != PositionCheck::kContained ||
+      (is_interrupted && reply->last_sequence < live_sequence_)) {
+    on_unconfirmed_position(*reply, is_interrupted);
+    return;
+  }
+  ahead_time_.reset();
+  position_ = reply->position.sequence > position_.sequence ? reply->position : position_;
+  const bool is_relayed = reply->is_current_backup &&
+                          now - leader_contact_time_.value_or(now) >= config_.silence_timeout / 2;
+  if (is_relayed) {
+    relay_source_ = datagram.source;
+    silence_deadline_ = std::max(silence_deadline_, reply->request_time + config_.silence_timeout);
+  }
+  if (is_relayed || (is_probing_ && reply->is_leader)) {
+    apply_step(SIZE_MAX);
+    fetcher_.extend_range(reply->last_sequence);
     is_probing_ = false;
+    error_.reset();
   }
 }
 
-/// A partitioned publisher sends to the gateways that have sent it a request, and any replica can
-/// become the publisher.
-void StreamReceiver::renew_subscription(MonotonicTime now) {
-  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-    fetcher_.request_last_sequence(make_sequencer_node(index), now);
+/// Only the leader's answer counts: a backup may be behind, or have a foreign directory itself.
+void StreamReceiver::on_unconfirmed_position(const StatusReply& reply, bool is_interrupted) {
+  const bool is_foreign = reply.check == PositionCheck::kForeign;
+  if (!reply.is_leader || error_ || (!is_foreign && !is_interrupted)) {
+    return;
   }
-  subscription_time_ = now + kSubscriptionInterval;
+  ahead_time_ = ahead_time_.value_or(reply.request_time);
+  if (!is_foreign && reply.request_time - *ahead_time_ < kAheadTimeout) {
+    return;
+  }
+  is_probing_ = true;
+  probe_start_time_ = reply.request_time;
+  error_ = Error{fmt::format(
+      "this node has applied the stream through sequence {}, which the sequencer's history (last "
+      "sequence {}) does not contain: one of them was restored from a backup or has another "
+      "cluster's data",
+      fetcher_.get_delivered_sequence(), reply.last_sequence)};
+  spdlog::error("{}", error_->message);
+}
+
+void StreamReceiver::add_live_events(SequenceRange range) {
+  if (events_.size() <= 1 && range.last == get_received_sequence() && !fetcher_.has_gap()) {
+    return;  // A heartbeat.
+  }
+  const bool is_next = range.after == get_received_sequence() && !fetcher_.has_gap();
+  if (is_gateway_ && is_next && (has_deferred_work() || events_.size() > kStepEventCount) &&
+      step_events_.size() < kMaxStepBacklog && std::ranges::all_of(events_, is_trade_report)) {
+    if (has_deferred_work()) {
+      step_events_.insert(step_events_.end(), events_.begin(), events_.end());
+    } else {
+      step_events_.swap(events_);
+      step_range_.after = range.after;
+    }
+    step_range_.last = range.last;
+    return;
+  }
+  apply_step(SIZE_MAX);
+  if (range.after > fetcher_.get_last_sequence()) [[unlikely]] {
+    gap_count_.add();
+  }
+  fetcher_.add_events(range, events_);
+}
+
+void StreamReceiver::apply_step(std::size_t max_count) {
+  if (!has_deferred_work()) {
+    return;
+  }
+  EventSpan remaining = EventSpan{step_events_}.subspan(step_index_);
+  const EventSpan events = consume_prefix(remaining, max_count);
+  const Sequence last = remaining.empty() ? step_range_.last : events.back().sequence;
+  fetcher_.add_events({std::exchange(step_range_.after, last), last}, events);
+  step_index_ += events.size();
+  if (remaining.empty()) {
+    step_events_.clear();
+    step_index_ = 0;
+  }
+}
+
+void StreamReceiver::send_status_request(NodeId replica, MonotonicTime now) {
+  const StatusRequest request{.request_time = now,
+                              .position = position_,
+                              .applied_sequence = fetcher_.get_delivered_sequence(),
+                              .known_sequence = get_received_sequence(),
+                              .released_sequence = released_sequence_,
+                              .needs_push = is_pushed_ && replica == push_source_};
+  transport_.send(replica, MessageKind::kStatusRequest, to_bytes(request), {});
 }
 
 std::optional<SequenceRange> StreamReceiver::decode_live_packet(Bytes payload) {
@@ -99,7 +269,9 @@ std::optional<SequenceRange> StreamReceiver::decode_live_packet(Bytes payload) {
     return decode_mold_packet(payload, events_);
   }
   const auto header = decode_range_packet(payload, events_);
-  if (!header || header->status != RangeStatus::kOk || !is_gateway_) {
+  // Only a partition omits sequences.
+  if (!header || header->status != RangeStatus::kOk ||
+      (!is_gateway_ && header->range.get_count() != events_.size())) {
     return std::nullopt;
   }
   return header->range;

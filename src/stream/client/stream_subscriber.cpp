@@ -3,27 +3,40 @@
 #include <spdlog/spdlog.h>
 
 namespace kestrel {
+namespace {
+
+/// The replicas' memory holds about this many times the stalled lag.
+constexpr std::uint64_t kMaxLagMultiple = 5;
+
+}  // namespace
 
 StreamSubscriber::StreamSubscriber(const NodeContext& context, StreamListener& listener)
     : listener_{listener},
       gateway_id_{context.node_id.index},
-      max_repair_count_{get_max_repair_count(context.config.stream)},
+      max_stalled_lag_{get_max_stalled_lag(context.config.stream)},
       receiver_{context,
                 [this](EventSpan events, Sequence last) { dispatch_events(events, last); }},
       partition_{get_base_sequence(context.genesis), get_base_sequence(context.genesis)},
       reference_data_{context.genesis},
+      trading_day_{context.genesis},
       retention_{context.config.stream.retention_event_count},
       reference_loader_{context, receiver_.get_fetcher().get_selector()},
       walker_{context, retention_, receiver_.get_fetcher().get_selector()},
+      account_fetcher_{context, receiver_.get_fetcher().get_selector()},
       ledger_loader_{context, partition_, walker_, listener},
-      execution_loader_{partition_, walker_, listener},
+      execution_loader_{context.genesis, partition_,       trading_day_,
+                        walker_,         account_fetcher_, listener},
       reset_count_{context.metrics.add_counter(
           "stream_resets_total", "Gaps that were skipped by rejoining the live stream")} {
   retention_.prefault_memory();
 }
 
 void StreamSubscriber::on_datagram(const Datagram& datagram, MonotonicTime now) {
+  request_poll();
   switch (datagram.kind) {
+    case MessageKind::kAccountReply:
+      account_fetcher_.on_reply(datagram, now);
+      break;
     case MessageKind::kSnapshotReply:
       ledger_loader_.on_reply(datagram, now);
       break;
@@ -40,14 +53,15 @@ void StreamSubscriber::on_datagram(const Datagram& datagram, MonotonicTime now) 
   }
 }
 
-void StreamSubscriber::on_poll(MonotonicTime now) {
-  if (needs_join()) [[unlikely]] {
+void StreamSubscriber::run_poll(MonotonicTime now) {
+  if (needs_join(now)) [[unlikely]] {
     is_joined_ = false;
     reference_loader_.start_load(partition_.applied_sequence,
                                  receiver_.get_fetcher().get_last_sequence());
   }
   if (reference_loader_.is_loading()) [[unlikely]] {
     reference_loader_.on_poll(now);  // Repair waits, because the join will skip the gap.
+    receiver_.renew_subscription(now);
   } else {
     receiver_.on_poll(now);
   }
@@ -55,7 +69,19 @@ void StreamSubscriber::on_poll(MonotonicTime now) {
     ledger_loader_.on_poll(now);
     execution_loader_.on_poll(now);
     walker_.on_poll(now);
+    account_fetcher_.on_poll(now);
   }
+  poll_time_ = is_idle() ? receiver_.get_next_poll_time() : MonotonicTime::min();
+}
+
+bool StreamSubscriber::is_idle() const {
+  return !reference_loader_.is_loading() && ledger_loader_.is_idle() && walker_.is_idle() &&
+         !walker_.has_deferred_work() && execution_loader_.is_idle() && account_fetcher_.is_idle();
+}
+
+void StreamSubscriber::apply_reference_event(const StreamEvent& event) {
+  reference_data_.apply_event(event);
+  trading_day_.apply_event(event);
 }
 
 void StreamSubscriber::dispatch_events(EventSpan events, Sequence last) {
@@ -85,7 +111,7 @@ void StreamSubscriber::flush_reports() {
 void StreamSubscriber::deliver_events(EventSpan events) {
   for (const StreamEvent& event : events) {
     if (is_reference_event(event)) [[unlikely]] {
-      reference_data_.apply_event(event);
+      apply_reference_event(event);
     } else {
       partition_.chain_heads[event.account_id] = event.sequence;
     }
@@ -94,13 +120,27 @@ void StreamSubscriber::deliver_events(EventSpan events) {
   listener_.on_events(events);
 }
 
-bool StreamSubscriber::needs_join() const {
+/// A rejoin reloads every ledger, which costs more than almost any repair. It is for a gap that
+/// repair cannot close, or that has left the replicas' memory.
+bool StreamSubscriber::needs_join(MonotonicTime now) {
   if (!is_joined_) {
+    sampled_lag_ = 0;
     return receiver_.has_received_from_leader() && !reference_loader_.is_loading();
   }
   const RangeFetcher& fetcher = receiver_.get_fetcher();
-  return fetcher.has_gap() &&
-         (fetcher.get_lag() > max_repair_count_ || fetcher.is_gap_unfillable());
+  const std::uint64_t lag = fetcher.get_lag();
+  if (lag <= max_stalled_lag_) [[likely]] {
+    sampled_lag_ = 0;
+    return lag > 0 && fetcher.is_gap_unfillable();
+  }
+  repair_timer_.advance(now);
+  bool is_stalled = false;
+  if (sampled_lag_ == 0 || repair_timer_.get_elapsed() >= kRepairProgressTimeout) {
+    is_stalled = sampled_lag_ != 0 && lag >= sampled_lag_;
+    sampled_lag_ = lag;
+    repair_timer_.reset();
+  }
+  return is_stalled || lag > kMaxLagMultiple * max_stalled_lag_ || fetcher.is_gap_unfillable();
 }
 
 void StreamSubscriber::complete_join(const ReferenceSnapshot& snapshot) {
@@ -108,7 +148,7 @@ void StreamSubscriber::complete_join(const ReferenceSnapshot& snapshot) {
   const Sequence old_sequence = partition_.applied_sequence;
   const EventSpan skipped_events = get_events_after(snapshot.events, old_sequence);
   for (const StreamEvent& event : skipped_events) {
-    reference_data_.apply_event(event);
+    apply_reference_event(event);
   }
   if (snapshot.sequence > old_sequence) {
     receiver_.get_fetcher().skip_through(snapshot.sequence);

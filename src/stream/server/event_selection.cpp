@@ -48,23 +48,23 @@ Sequence find_newest_sequence(const std::vector<HistoryQuery>& queries) {
 
 void RangeSelection::read_journal(TradeJournalReader& reader) {
   while (!unread_range.is_empty()) {
-    const auto part = reader.read_known_events(unread_range.after + 1, unread_range.get_count());
-    has_read_error = !part;
-    if (!part || part->empty()) {
+    const EventSpan part = reader.find_events(unread_range.after + 1, unread_range.get_count());
+    if (part.empty()) {
+      hole_end = reader.find_hole_end(unread_range.after + 1);
       return;
     }
-    select_events(*part, filter, events);
-    unread_range.after = unread_range.after + part->size();
+    select_events(part, filter, events);
+    unread_range.after = unread_range.after + part.size();
   }
 }
 
 void ChainSelection::read_journal(TradeJournalReader& reader, std::size_t max_count) {
   const auto find_event = [&](Sequence sequence) {
-    const auto part = reader.read_known_events(sequence, 1);
-    if (!part) {
+    const EventSpan part = reader.find_events(sequence, 1);
+    if (part.empty()) {
       unreadable_sequence = sequence;
     }
-    return part.value_or(EventSpan{});
+    return part;
   };
   failed_queries = walk_chains(queries, find_event, max_count, events);
 }

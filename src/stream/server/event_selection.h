@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "stream/trade_journal_reader.h"
+#include "stream/journal/trade_journal_reader.h"
 #include "wire/stream_messages.h"
 
 // Selects the events of a reply. Nothing here uses a replica's state, so any thread can run it.
@@ -38,9 +38,9 @@ struct RangeSelection {
   SequenceRange unread_range;
   EventFilter filter;
   std::vector<StreamEvent> events;
-  bool has_read_error = false;
+  Sequence hole_end{};  // Set if the next event is unreadable.
 
-  /// Stops at the journal's end or at an unreadable event.
+  /// Stops at an unreadable event.
   void read_journal(TradeJournalReader& reader);
 };
 

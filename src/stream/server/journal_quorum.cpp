@@ -19,12 +19,14 @@ JournalQuorum::JournalQuorum(const NodeContext& context, TradeStore& store)
 
 bool JournalQuorum::is_durable_through(Sequence sequence) {
   if (std::exchange(required_sequence_, sequence) != sequence) {
-    synced_sequences_ = {};  // A peer may have lost its disk since it reported.
+    synced_ranges_ = {};  // A peer may have lost its disk since it reported.
     store_.backfill_through(sequence);
   }
-  synced_sequences_[node_id_.replica_index] = store_.sync_through(sequence) ? sequence : Sequence{};
-  const auto has_copy = [&](Sequence synced_sequence) { return synced_sequence >= sequence; };
-  is_waiting_ = std::ranges::count_if(synced_sequences_, has_copy) < kRequiredCopyCount;
+  const auto has_copy = [&](SequenceRange range) {
+    return range.after <= store_.get_checkpoint_sequence() && range.last >= sequence;
+  };
+  const int own_count = store_.sync_through(sequence) ? 1 : 0;
+  is_waiting_ = own_count + std::ranges::count_if(synced_ranges_, has_copy) < kRequiredCopyCount;
   return !is_waiting_;
 }
 
@@ -37,7 +39,7 @@ void JournalQuorum::on_status(const Datagram& datagram) {
     malformed_count_.add();
     return;
   }
-  synced_sequences_[peer.replica_index] = status->synced_sequence;
+  synced_ranges_[peer.replica_index] = status->synced_range;
   if (status->required_sequence != Sequence{}) {
     std::ignore = store_.sync_through(status->required_sequence);
     send_status(peer, {});
@@ -57,7 +59,7 @@ void JournalQuorum::on_poll(MonotonicTime now) {
 }
 
 void JournalQuorum::send_status(NodeId peer, Sequence required_sequence) {
-  const JournalStatus status{store_.get_synced_sequence(), required_sequence};
+  const JournalStatus status{store_.get_synced_range(), required_sequence};
   transport_.send(peer, MessageKind::kJournalStatus, to_bytes(status), {});
 }
 

@@ -7,7 +7,8 @@
 
 namespace kestrel {
 
-/// Finds out whether two replicas' trade journals are durable through a sequence.
+/// Finds out whether two replicas' trade journals durably hold the events from this replica's last
+/// checkpoint through a sequence.
 class JournalQuorum {
  public:
   JournalQuorum(const NodeContext& context, TradeStore& store);
@@ -29,7 +30,7 @@ class JournalQuorum {
   Sequence required_sequence_{};
   bool is_waiting_ = false;
   MonotonicTime request_time_;
-  std::array<Sequence, kReplicaCount> synced_sequences_{};  // Since `required_sequence_` was set.
+  std::array<SequenceRange, kReplicaCount> synced_ranges_{};  // Since `required_sequence_` was set.
   Metric& malformed_count_;
 };
 

@@ -6,14 +6,12 @@ namespace {
 constexpr std::size_t kMaxActiveCount = 16;
 // A completion sends a reply, which delays the event loop's other work.
 constexpr std::size_t kMaxCompletionsPerPoll = 4;
-// A reader's mappings keep pages cached, and trimmed segments allocated.
-constexpr Duration kReaderLifetime = 1s;
 
 }  // namespace
 
-JournalReadQueue::JournalReadQueue(Metrics& metrics, Disk& disk, const TradeStore& store)
+JournalReadQueue::JournalReadQueue(Metrics& metrics, Disk& disk, const JournalCatalog& catalog)
     : disk_{disk},
-      store_{store},
+      catalog_{catalog},
       read_count_{metrics.add_counter("trade_journal_reads_total",
                                       "Background reads of events that have left memory")},
       dropped_count_{metrics.add_counter("trade_journal_reads_dropped_total",
@@ -29,8 +27,10 @@ void JournalReadQueue::add_read(NodeId requester, Read read) {
 }
 
 void JournalReadQueue::on_poll(MonotonicTime now) {
-  if (reader_ && now >= reader_deadline_) {
-    release_reader();
+  // An open file keeps its replaced content visible, and its trimmed content allocated.
+  const std::uint64_t revision = catalog_.get_revision();
+  if (std::exchange(reader_revision_, revision) != revision && std::exchange(has_reader_, false)) {
+    disk_.run_task([reader = reader_] { reader->reset(); }, DiskQueue::kRead);
   }
   for (std::size_t count = 0; count < kMaxCompletionsPerPoll && !active_reads_.empty() &&
                               disk_.is_complete(active_reads_.front().operation);
@@ -62,23 +62,14 @@ void JournalReadQueue::start_read(Read read, MonotonicTime now) {
     dropped_count_.add();
     return;
   }
-  if (!reader_ || read.last > reader_sequence_) {
-    release_reader();
-    reader_ = std::make_shared<TradeJournalReader>(store_.make_snapshot_reader());
-    reader_sequence_ = store_.get_journaled_sequence();
-    reader_deadline_ = now + kReaderLifetime;
-  }
-  auto task = [reader = reader_, run = std::move(read.run)] { run(*reader); };
+  has_reader_ = true;
+  auto task = [reader = reader_, make_reader = catalog_.make_reader_factory(),
+               run = std::move(read.run)] {
+    run(*reader ? **reader : reader->emplace(make_reader()));
+  };
   active_reads_.push_back(
       {disk_.run_task(std::move(task), DiskQueue::kRead), std::move(read.on_completion)});
   read_count_.add();
-}
-
-/// Unmapping segments takes milliseconds, so the disk thread destroys the reader.
-void JournalReadQueue::release_reader() {
-  if (reader_) {
-    disk_.run_task([reader = std::move(reader_)] {}, DiskQueue::kRead);
-  }
 }
 
 }  // namespace kestrel

@@ -4,8 +4,9 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
-#include "stream/server/trade_store.h"
+#include "stream/server/journal_catalog.h"
 
 namespace kestrel {
 
@@ -16,18 +17,18 @@ class JournalReadQueue {
   static constexpr std::size_t kMaxQueuedCount = 64;  // For each requester.
 
   struct Read {
-    Sequence last{};                               // The newest journaled event that it needs.
     std::function<void(TradeJournalReader&)> run;  // On the disk thread; must own its inputs.
     std::function<void()> on_completion;           // In a later on_poll.
     /// It is dropped if it has not started by then.
     MonotonicTime deadline = MonotonicTime::max();
   };
 
-  JournalReadQueue(Metrics& metrics, Disk& disk, const TradeStore& store);
+  JournalReadQueue(Metrics& metrics, Disk& disk, const JournalCatalog& catalog);
 
   /// Drops `read` if `requester` has kMaxQueuedCount waiting.
   void add_read(NodeId requester, Read read);
   void on_poll(MonotonicTime now);
+  [[nodiscard]] bool is_idle() const { return queued_reads_.empty() && active_reads_.empty(); }
 
  private:
   struct ActiveRead {
@@ -37,16 +38,17 @@ class JournalReadQueue {
 
   Read take_next_read();
   void start_read(Read read, MonotonicTime now);
-  void release_reader();
 
   Disk& disk_;
-  const TradeStore& store_;
+  const JournalCatalog& catalog_;
   std::map<NodeId, std::deque<Read>> queued_reads_;  // No queue is empty.
   NodeId last_requester_;
   std::deque<ActiveRead> active_reads_;
-  std::shared_ptr<TradeJournalReader> reader_;  // Only the disk thread calls it.
-  Sequence reader_sequence_{};                  // Its last event.
-  MonotonicTime reader_deadline_;
+  /// Only the disk thread uses it.
+  std::shared_ptr<std::optional<TradeJournalReader>> reader_ =
+      std::make_shared<std::optional<TradeJournalReader>>();
+  bool has_reader_ = false;
+  std::uint64_t reader_revision_ = 0;
   Metric& read_count_;
   Metric& dropped_count_;
 };

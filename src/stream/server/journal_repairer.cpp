@@ -2,143 +2,175 @@
 
 #include <spdlog/spdlog.h>
 
-#include "stream/trade_journal_patch.h"
+#include <algorithm>
 
 namespace kestrel {
 namespace {
 
-// The scrub reads about 9 MB a second.
-constexpr std::uint64_t kScrubEventCount = 16'384;
+// The scrub reads 1.3 million events a second: a trading day in six hours.
+constexpr std::size_t kScrubBlockCount = 256;
 constexpr Duration kScrubInterval = 50ms;
-constexpr Duration kRepairTimeout = 1s;
-
-/// Returns the suffix of `range` from its first unreadable event.
-SequenceRange skip_readable_events(TradeJournalReader& reader, SequenceRange range) {
-  while (!range.is_empty()) {
-    const std::size_t count = reader.count_intact_events(range.after + 1);
-    if (count == 0) {
-      break;
-    }
-    range.after = range.after + count;
-  }
-  return range;
-}
+/// A repair that stalls this long lets the other files go first.
+constexpr Duration kRepairTimeout = 2 * JournalBuilder::kPeerTimeout;
 
 }  // namespace
 
-JournalRepairer::JournalRepairer(const NodeContext& context, Disk& disk, const TradeStore& store,
-                                 JournalReadQueue& reads)
-    : context_{context},
-      disk_{disk},
+JournalRepairer::JournalRepairer(const NodeContext& context, Disk& disk, TradeStore& store)
+    : disk_{disk},
       store_{store},
-      reads_{reads},
-      journal_name_{get_trade_journal_name(context.genesis.generation)},
-      patch_numbers_{get_patch_pattern(journal_name_)
-                         .list_numbers(disk)
-                         .value_or(std::vector<std::uint64_t>{})},
+      catalog_{store.get_catalog()},
+      builder_{context, disk, DiskQueue::kBulk, catalog_},
       read_error_count_{context.metrics.add_counter("trade_journal_read_errors_total",
-                                                    "Reads of a corrupt or unreadable record")},
+                                                    "Reads of a damaged or lost journal file")},
       repair_count_{context.metrics.add_counter("trade_journal_repairs_total",
-                                                "Patches copied from the other replicas")},
+                                                "Journal files that were rebuilt or backfilled")},
       scrub_count_{context.metrics.add_counter("trade_journal_scrubs_total",
                                                "Completed passes over the trade journal")} {}
 
 void JournalRepairer::on_read_error(Sequence sequence) {
-  if (!store_.is_journaled(sequence)) {
+  const SequenceRange range = catalog_.get_valid_range(sequence);
+  const bool is_live = sequence > store_.get_live_range().after;
+  const bool is_expected = is_live ? store_.is_filling() || sequence > store_.get_written_sequence()
+                                   : catalog_.get_missing_end(sequence) >= sequence ||
+                                         range.last > store_.get_written_sequence();
+  if (is_expected || sequence <= catalog_.get_trimmed_sequence() || !range.contains(sequence)) {
     return;
   }
   read_error_count_.add();
-  if (fetcher_ || !disk_.is_complete(patch_write_)) {
+  if (!repaired_files_.insert(range.after).second) {
     return;
   }
-  spdlog::warn("event {} is unreadable in the trade journal: copying it from a peer", sequence);
-  const Sequence first{get_patch_number(sequence) * kPatchEventCount};
-  repair_range_ = {std::max(first, store_.get_released_sequence() + 1) - 1,
-                   std::min(first + (kPatchEventCount - 1), store_.get_journaled_sequence())};
-  repair_events_.clear();
-  repair_deadline_ = poll_time_ + kRepairTimeout;
-  fetcher_.emplace(context_, repair_range_.after,
-                   [this](EventSpan events, Sequence) { add_events(events); });
-  fetcher_->extend_range(repair_range_.last);
-}
-
-bool JournalRepairer::on_reply(const Datagram& datagram, MonotonicTime now) {
-  Bytes payload = datagram.payload;
-  const auto header = consume_value<RangeHeader>(payload);
-  if (!fetcher_ || !header || header->range.after >= repair_range_.last) {
-    return false;
+  spdlog::warn("the trade journal's file of event {} is damaged: rebuilding it", sequence);
+  if (is_live) {
+    store_.repair_live_file();
+    repair_count_.add();
+  } else {
+    catalog_.add_missing_files(range);
   }
-  fetcher_->on_datagram(datagram, now);
-  return true;
 }
 
 void JournalRepairer::on_poll(MonotonicTime now) {
-  poll_time_ = now;
-  if (fetcher_) [[unlikely]] {
-    run_repair();
-  } else if (!scrub_time_) {
-    scrub_time_ = now + kScrubDelay;
-  } else if (now >= *scrub_time_ && disk_.is_complete(patch_write_)) {
-    scrub_next_range();
-  }
-}
-
-void JournalRepairer::add_events(EventSpan events) {
-  const std::size_t excess_count = get_events_after(events, repair_range_.last).size();
-  repair_events_.insert(repair_events_.end(), events.begin(), events.end() - excess_count);
-}
-
-void JournalRepairer::run_repair() {
-  if (repair_events_.size() == repair_range_.get_count()) {
-    patch_write_ = write_patch(disk_, journal_name_, repair_events_);
-    patch_numbers_.push_back(get_patch_number(repair_range_.last));
-    repair_count_.add();
-    fetcher_.reset();
-  } else if (poll_time_ >= repair_deadline_) {
-    spdlog::error("no peer supplied event {}: its repair waits for the next read or scrub",
-                  fetcher_->get_delivered_sequence() + 1);
-    fetcher_.reset();
+  if (repair_range_) {
+    run_repair(now);
   } else {
-    fetcher_->on_poll(poll_time_);
+    start_repair();
+  }
+  if (!scrub_time_) {
+    scrub_time_ = now + kScrubDelay;
+  } else if (now >= *scrub_time_ && disk_.is_complete(scrub_operation_)) {
+    run_scrub(now);
   }
 }
 
-void JournalRepairer::scrub_next_range() {
-  if (scrubbed_sequence_ == Sequence{}) {
-    scrub_end_sequence_ = store_.get_journaled_sequence();
-  }
-  const Sequence after = std::max(scrubbed_sequence_, store_.get_released_sequence());
-  const Sequence last = std::min(after + kScrubEventCount, store_.get_journaled_sequence());
-  const auto range = std::make_shared<SequenceRange>(after, last);
-  scrub_time_ = MonotonicTime::max();
-  reads_.add_read(
-      context_.node_id,
-      {last, [range](TradeJournalReader& reader) { *range = skip_readable_events(reader, *range); },
-       [this, range] { on_range_scrubbed(*range); }});
+MonotonicTime JournalRepairer::get_next_deadline(MonotonicTime now) const {
+  const bool is_repairing = repair_range_ || catalog_.get_missing_end() != Sequence{};
+  return is_repairing ? now + 1ms : std::max(scrub_time_.value_or(now), now + 1ms);
 }
 
-void JournalRepairer::on_range_scrubbed(SequenceRange unreadable_range) {
-  scrub_time_ = poll_time_ + kScrubInterval;
-  scrubbed_sequence_ = unreadable_range.after;
-  if (unreadable_range.is_empty() && scrubbed_sequence_ >= scrub_end_sequence_) {
-    scrubbed_sequence_ = {};
-    scrub_time_ = poll_time_ + kScrubDelay;
+/// The live file's builder must have left a file before this builder enters it.
+void JournalRepairer::start_repair() {
+  if (catalog_.get_missing_end() == Sequence{} || store_.is_changing_file()) {
+    return;
+  }
+  repair_range_ = catalog_.find_missing_file(repair_cursor_);
+  repair_cursor_ = repair_range_ ? repair_range_->after : kMaxSequence;
+  if (repair_range_) {
+    is_closing_ = false;
+    builder_.start_file(repair_range_->last);
+    builder_.set_fill_target(repair_range_->last);
+  }
+}
+
+void JournalRepairer::run_repair(MonotonicTime now) {
+  builder_.on_poll(now);
+  if (builder_.get_stall_duration() >= kRepairTimeout) {
+    spdlog::warn("no peer supplied event {} of the trade journal: trying again later",
+                 builder_.get_submitted_sequence() + 1);
+    builder_.stop_fetching();
+    repair_range_.reset();
+  } else if (!builder_.is_idle() || builder_.get_error()) {
+    return;
+  } else if (!std::exchange(is_closing_, true)) {
+    builder_.close_file();
+  } else {
+    catalog_.remove_missing_files(catalog_.get_layout().get_file_range(repair_range_->last));
+    repair_range_.reset();
+    repair_count_.add();
+  }
+}
+
+void JournalRepairer::run_scrub(MonotonicTime now) {
+  scrub_time_ = now + kScrubInterval;
+  if (!scrub_) {
+    start_scrub();
+  } else if (scrub_->is_damaged || scrub_->unread_range.is_empty()) {
+    complete_scrub(now);
+    return;
+  }
+  const auto run_step = [scrub = scrub_, &disk = disk_, layout = catalog_.get_layout()] {
+    scrub->run_step(disk, layout);
+  };
+  scrub_operation_ = disk_.run_task(run_step, DiskQueue::kRead);
+}
+
+/// Files that it has never read come first, then the rest of the pass, and last the live file.
+void JournalRepairer::start_scrub() {
+  const auto [trimmed_sequence, verified_sequence, scrubbed_sequence] = catalog_.get_progress();
+  const SequenceRange live_range = store_.get_live_range();
+  const auto find_file = [&](Sequence after) {
+    const auto file = catalog_.find_next_closed_file(after);
+    return file && file->last <= live_range.after ? file : std::nullopt;
+  };
+  auto file = find_file(verified_sequence);
+  file = file ? file : find_file(scrubbed_sequence);
+  scrub_ = std::make_shared<Scrub>(file.value_or(live_range));
+  scrub_->kind = file ? JournalFileKind::kClosed : JournalFileKind::kOpen;
+  // The live file's incomplete block is in the tail file.
+  const Sequence written_sequence = store_.get_written_sequence();
+  const Sequence last = file
+                            ? catalog_.get_valid_range(file->after + 1).last
+                            : written_sequence - to_underlying(written_sequence) % kBlockEventCount;
+  scrub_->unread_range = {std::max(scrub_->file_range.after, trimmed_sequence),
+                          std::min(last, scrub_->file_range.last)};
+}
+
+void JournalRepairer::complete_scrub(MonotonicTime now) {
+  const std::shared_ptr<Scrub> scrub = std::move(scrub_);
+  auto [trimmed_sequence, verified_sequence, scrubbed_sequence] = catalog_.get_progress();
+  const SequenceRange range = scrub->file_range;
+  const bool is_closed = scrub->kind == JournalFileKind::kClosed;
+  if (scrub->is_damaged && (is_closed || range == store_.get_live_range())) {
+    on_read_error(std::min(scrub->unread_range.after + 1, scrub->unread_range.last));
+  }
+  if (!is_closed) {
+    scrubbed_sequence = {};
+    scrub_time_ = now + kScrubDelay;
+    repaired_files_.clear();
     scrub_count_.add();
-    remove_trimmed_patches();
-  } else if (!unreadable_range.is_empty() && !fetcher_) {
-    on_read_error(unreadable_range.after + 1);
-    scrubbed_sequence_ = fetcher_ ? repair_range_.last : scrubbed_sequence_;
+  } else if (range.last <= verified_sequence || scrubbed_sequence == verified_sequence) {
+    scrubbed_sequence = range.last;
   }
+  catalog_.set_scrub_progress(
+      is_closed ? std::max(verified_sequence, range.last) : verified_sequence, scrubbed_sequence);
 }
 
-void JournalRepairer::remove_trimmed_patches() {
-  std::erase_if(patch_numbers_, [&](std::uint64_t number) {
-    const bool is_trimmed = number < get_patch_number(store_.get_released_sequence());
-    if (is_trimmed) {
-      disk_.remove_file(get_patch_pattern(journal_name_).format_name(number), {});
+void JournalRepairer::Scrub::run_step(DiskReader& disk, JournalLayout layout) {
+  if (!file && !unread_range.is_empty()) {
+    if (const auto handle = disk.open_file(layout.format_name(file_range.last, kind))) {
+      file.emplace(*handle, file_range);
     }
-    return is_trimmed;
-  });
+    is_damaged = !file || !file->has_intact_header() ||
+                 (kind == JournalFileKind::kClosed && !file->has_intact_trailer());
+  }
+  std::vector<StreamEvent> events;
+  for (std::size_t count = 0; count < kScrubBlockCount && !is_damaged && !unread_range.is_empty();
+       ++count) {
+    is_damaged = !file->read_events(unread_range.after + 1, unread_range.get_count(), events);
+    unread_range.after = unread_range.after + (is_damaged ? 0 : events.size());
+  }
+  if (is_damaged || unread_range.is_empty()) {
+    file.reset();
+  }
 }
 
 }  // namespace kestrel

@@ -1,51 +1,58 @@
 #pragma once
 
+#include <memory>
 #include <optional>
-#include <string>
-#include <vector>
+#include <set>
 
-#include "stream/server/journal_read_queue.h"
+#include "stream/server/trade_store.h"
 
 namespace kestrel {
 
-/// Scrubs the trade journal, and replaces the events that are unreadable with a patch from the
-/// other replicas. It repairs one patch at a time.
+/// Scrubs the trade journal, and builds its missing and damaged files, the newest first.
 class JournalRepairer {
  public:
   /// Precedes each pass over the journal.
   static constexpr Duration kScrubDelay = 60s;
 
-  JournalRepairer(const NodeContext& context, Disk& disk, const TradeStore& store,
-                  JournalReadQueue& reads);
+  JournalRepairer(const NodeContext& context, Disk& disk, TradeStore& store);
 
-  /// Starts a repair, unless one is in progress or the event is not in the journal.
+  /// Rebuilds the file of the unreadable `sequence`, at most once in a pass of the scrub.
   void on_read_error(Sequence sequence);
-  /// Takes a kRetransmitReply. Returns false if it is not for the repair in progress.
-  [[nodiscard]] bool on_reply(const Datagram& datagram, MonotonicTime now);
+  void on_reply(const Datagram& datagram, MonotonicTime now) { builder_.on_reply(datagram, now); }
   void on_poll(MonotonicTime now);
 
- private:
-  void add_events(EventSpan events);
-  void run_repair();
-  void scrub_next_range();
-  void on_range_scrubbed(SequenceRange unreadable_range);
-  void remove_trimmed_patches();
+  [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
+  [[nodiscard]] const std::optional<Error>& get_write_error() const { return builder_.get_error(); }
 
-  NodeContext context_;
+ private:
+  /// The verification of one file, which a disk thread advances in steps.
+  struct Scrub {
+    SequenceRange file_range;
+    SequenceRange unread_range;
+    JournalFileKind kind{};
+    std::optional<JournalFile> file;
+    bool is_damaged = false;
+
+    void run_step(DiskReader& disk, JournalLayout layout);
+  };
+
+  void start_repair();
+  void run_repair(MonotonicTime now);
+  void run_scrub(MonotonicTime now);
+  void start_scrub();
+  void complete_scrub(MonotonicTime now);
+
   Disk& disk_;
-  const TradeStore& store_;
-  JournalReadQueue& reads_;
-  std::string journal_name_;
-  MonotonicTime poll_time_;
-  std::vector<std::uint64_t> patch_numbers_;
-  std::optional<RangeFetcher> fetcher_;  // Set during a repair.
-  SequenceRange repair_range_;
-  std::vector<StreamEvent> repair_events_;
-  MonotonicTime repair_deadline_;
-  DiskOperation patch_write_;
+  TradeStore& store_;
+  JournalCatalog& catalog_;
+  JournalBuilder builder_;
+  std::optional<SequenceRange> repair_range_;
+  bool is_closing_ = false;
+  Sequence repair_cursor_ = kMaxSequence;  // The next repair is before this.
+  std::set<Sequence> repaired_files_;      // In this pass, by the sequence before their first.
+  std::shared_ptr<Scrub> scrub_;
+  DiskOperation scrub_operation_;
   std::optional<MonotonicTime> scrub_time_;  // Unset before the first poll.
-  Sequence scrubbed_sequence_{};             // 0 between passes.
-  Sequence scrub_end_sequence_{};
   Metric& read_error_count_;
   Metric& repair_count_;
   Metric& scrub_count_;

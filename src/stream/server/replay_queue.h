@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
@@ -45,6 +46,9 @@ class ReplayQueue {
   /// Drops the request if its source has kMaxQueuedCount waiting.
   void add_request(ReplayPriority priority, Request request);
   void serve_requests(Sequence last_sequence, MonotonicTime now);
+  [[nodiscard]] bool is_empty() const {
+    return std::ranges::all_of(queues_, [](const Queue& queue) { return queue.requests.empty(); });
+  }
 
  private:
   struct Requester {

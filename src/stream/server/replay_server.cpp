@@ -18,12 +18,13 @@ constexpr std::size_t kMaxChainEventsPerStep = 512;
 }  // namespace
 
 ReplayServer::ReplayServer(const NodeContext& context, TradeStore& store, JournalReadQueue& reads,
-                           JournalRepairer& repairer, const ReferenceLog& reference_log)
+                           JournalRepairer& repairer, const StreamState& state)
     : context_{context},
       store_{store},
+      catalog_{store.get_catalog()},
       reads_{reads},
       repairer_{repairer},
-      reference_log_{reference_log},
+      state_{state},
       queue_{context.metrics},
       retransmitted_count_{context.metrics.add_counter("replay_retransmitted_events_total",
                                                        "Events sent in retransmit replies")},
@@ -38,7 +39,8 @@ void ReplayServer::on_request(const Datagram& datagram, MonotonicTime now) {
   const bool is_valid =
       (kind == MessageKind::kRetransmitRequest && queue_retransmit(source, payload, now)) ||
       (kind == MessageKind::kHistoryRequest && queue_history(source, payload, now)) ||
-      (kind == MessageKind::kReferenceRequest && queue_reference(source, payload, now));
+      (kind == MessageKind::kReferenceRequest && queue_reference(source, payload, now)) ||
+      (kind == MessageKind::kAccountRequest && read_account(source, payload, now));
   if (!is_valid) {
     malformed_count_.add();
   }
@@ -46,12 +48,9 @@ void ReplayServer::on_request(const Datagram& datagram, MonotonicTime now) {
 
 bool ReplayServer::queue_retransmit(NodeId source, Bytes payload, MonotonicTime now) {
   const auto request = consume_value<RetransmitRequest>(payload);
-  if (!request || !payload.empty() || request->range.last < request->range.after ||
+  if (!request || !payload.empty() || request->range.is_empty() ||
       request->range.get_count() > kMaxRetransmitCount || request->accounts.modulus == 0) {
     return false;
-  }
-  if (source.role == Role::kAccountService && request->range.is_empty()) {
-    store_.set_checkpoint_sequence(source.index, request->checkpoint_sequence);
   }
   const RangeHeader header{.request_time = request->request_time, .range = request->range};
   const EventFilter filter{get_partition(source), request->accounts};
@@ -98,7 +97,7 @@ bool ReplayServer::queue_reference(NodeId source, Bytes payload, MonotonicTime n
 std::size_t ReplayServer::send_retransmit(NodeId destination, RangeHeader header,
                                           EventFilter filter) {
   const SequenceRange range = header.range;
-  if (!range.is_empty() && store_.find_recent_events(range.after + 1).empty()) {
+  if (store_.find_recent_events(range.after + 1).empty()) {
     read_journaled_range(destination, header, filter);
     return range.get_count() / kScannedEventsPerCostUnit;
   }
@@ -122,10 +121,14 @@ std::size_t ReplayServer::send_retransmit(NodeId destination, RangeHeader header
 
 void ReplayServer::read_journaled_range(NodeId destination, RangeHeader header,
                                         EventFilter filter) {
-  if (!store_.is_journaled(header.range.after + 1)) {
+  const Sequence first = header.range.after + 1;
+  if (!is_retained(first)) {
     return refuse_range(destination, header);
   }
-  const auto selection = std::make_shared<RangeSelection>(header.range, filter);
+  const Sequence journal_end =
+      std::min(store_.get_recent_range().after, catalog_.get_generation_end(first));
+  const auto selection = std::make_shared<RangeSelection>(
+      SequenceRange{header.range.after, std::min(header.range.last, journal_end)}, filter);
   const auto send_reply = [=, this] {
     RangeHeader part = header;
     part.range.last = selection->unread_range.after;
@@ -133,8 +136,9 @@ void ReplayServer::read_journaled_range(NodeId destination, RangeHeader header,
       send_range(destination, MessageKind::kRetransmitReply, part, selection->events);
       retransmitted_count_.add(selection->events.size());
     }
-    part.range = selection->unread_range;
-    if (selection->has_read_error) {
+    part.range = {part.range.last, header.range.last};
+    if (selection->hole_end != Sequence{}) {
+      part.range.last = std::min(selection->hole_end, journal_end);
       repairer_.on_read_error(part.range.after + 1);
       refuse_range(destination, part);
     } else if (!part.range.is_empty()) {
@@ -142,15 +146,78 @@ void ReplayServer::read_journaled_range(NodeId destination, RangeHeader header,
     }
   };
   reads_.add_read(destination,
-                  {std::min(header.range.last, store_.get_journaled_sequence()),
-                   [selection](TradeJournalReader& reader) { selection->read_journal(reader); },
+                  {[selection](TradeJournalReader& reader) { selection->read_journal(reader); },
                    send_reply, poll_time_ + ReplayQueue::kRequestTimeout});
 }
 
+/// The newest events are not written yet. The reply then covers less, and the requester asks again.
+bool ReplayServer::read_account(NodeId source, Bytes payload, MonotonicTime now) {
+  const auto request = consume_value<AccountRequest>(payload);
+  if (!request || !payload.empty() || request->range.is_empty() ||
+      request->query > AccountQuery::kChange || request->account_id == kNoAccount) {
+    return false;
+  }
+  const auto lookup = std::make_shared<AccountLookup>(request->account_id, request->range);
+  const bool is_forward = request->query == AccountQuery::kEvents;
+  const Sequence first = is_forward ? request->range.after + 1 : request->range.last;
+  const Sequence end = std::min({store_.get_written_sequence(), store_.get_last_sequence(),
+                                 catalog_.get_generation_end(first)});
+  lookup->has_read_error = !is_retained(first);
+  if (lookup->has_read_error || first > end) {
+    send_account_reply(source, *request, *lookup);
+    return true;
+  }
+  lookup->unread_range.last = std::min(request->range.last, end);
+  const auto run_lookup = [lookup, is_forward](TradeJournalReader& reader) {
+    return is_forward ? lookup->read_events(reader) : lookup->read_change(reader);
+  };
+  reads_.add_read(source, {run_lookup, [=, this] { send_account_reply(source, *request, *lookup); },
+                           now + ReplayQueue::kRequestTimeout});
+  return true;
+}
+
+void ReplayServer::send_account_reply(NodeId destination, const AccountRequest& request,
+                                      const AccountLookup& lookup) {
+  const bool is_forward = request.query == AccountQuery::kEvents;
+  const SequenceRange unread_range = lookup.unread_range;
+  const SequenceRange range = is_forward ? SequenceRange{request.range.after, unread_range.after}
+                                         : SequenceRange{unread_range.last, request.range.last};
+  AccountReply reply{request, range, lookup.change};
+  if (lookup.has_read_error && range.is_empty()) {
+    const Sequence unreadable_sequence = is_forward ? range.last + 1 : range.last;
+    repairer_.on_read_error(unreadable_sequence);
+    reply.status = get_refusal_status(unreadable_sequence);
+    refusal_count_.add();
+  }
+  EventSpan events{lookup.events};
+  do {
+    const EventSpan part =
+        consume_prefix(events, get_array_capacity<AccountReply, StreamEvent>(context_.config));
+    reply.is_last_part = events.empty();
+    reply.range.last = events.empty() ? range.last : part.back().sequence;
+    context_.transport.send(destination, MessageKind::kAccountReply, to_bytes(reply),
+                            std::as_bytes(part));
+    reply.range.after = reply.range.last;
+  } while (!events.empty());
+  history_count_.add(lookup.events.size());
+}
+
+RangeStatus ReplayServer::get_refusal_status(Sequence sequence) const {
+  return sequence <= catalog_.get_trimmed_sequence() ? RangeStatus::kTrimmed
+                                                     : RangeStatus::kUnavailable;
+}
+
+/// An earlier generation's files can have events after its end, which are void.
+bool ReplayServer::is_retained(Sequence sequence) const {
+  return SequenceRange{catalog_.get_trimmed_sequence(), catalog_.get_generation_end(sequence)}
+      .contains(sequence);
+}
+
 void ReplayServer::refuse_range(NodeId destination, RangeHeader header) {
-  const bool is_trimmed = header.range.after < store_.get_trimmed_sequence();
-  header.status = is_trimmed ? RangeStatus::kTrimmed : RangeStatus::kUnavailable;
-  header.range.last = is_trimmed ? store_.get_trimmed_sequence() : header.range.last;
+  header.status = get_refusal_status(header.range.after + 1);
+  if (header.status == RangeStatus::kTrimmed) {
+    header.range.last = catalog_.get_trimmed_sequence();
+  }
   send_range(destination, MessageKind::kRetransmitReply, header, {});
   refusal_count_.add();
 }
@@ -172,9 +239,7 @@ std::size_t ReplayServer::send_history(HistoryTask task) {
 
 void ReplayServer::read_journaled_chains(HistoryTask task) {
   HistoryTask refused_task = task;
-  const auto is_missing = [&](const HistoryQuery& query) {
-    return !store_.is_journaled(query.range.last);
-  };
+  const auto is_missing = [&](const HistoryQuery& query) { return !is_retained(query.range.last); };
   std::erase_if(refused_task.queries, std::not_fn(is_missing));
   refuse_queries(refused_task);
   std::erase_if(task.queries, is_missing);
@@ -194,8 +259,7 @@ void ReplayServer::read_journaled_chains(HistoryTask task) {
       read_journaled_chains(std::move(task));
     }
   };
-  reads_.add_read(task.source, {find_newest_sequence(task.queries),
-                                [selection](TradeJournalReader& reader) {
+  reads_.add_read(task.source, {[selection](TradeJournalReader& reader) {
                                   selection->read_journal(reader, kMaxChainEventsPerStep);
                                 },
                                 send_reply, poll_time_ + ReplayQueue::kRequestTimeout});
@@ -212,8 +276,7 @@ void ReplayServer::send_history_events(const HistoryTask& task,
 void ReplayServer::refuse_queries(const HistoryTask& task) {
   std::map<RangeStatus, std::vector<HistoryQuery>> refusals;
   for (const HistoryQuery& query : task.queries) {
-    const bool is_trimmed = query.range.last <= store_.get_trimmed_sequence();
-    refusals[is_trimmed ? RangeStatus::kTrimmed : RangeStatus::kUnavailable].push_back(query);
+    refusals[get_refusal_status(query.range.last)].push_back(query);
   }
   for (const auto& [status, queries] : refusals) {
     send_array(context_.transport, task.source, MessageKind::kHistoryReply,
@@ -225,7 +288,7 @@ void ReplayServer::refuse_queries(const HistoryTask& task) {
 
 std::size_t ReplayServer::send_reference(NodeId destination, const ReferenceRequest& request) {
   const std::size_t capacity = get_array_capacity<RangeHeader, StreamEvent>(context_.config);
-  const std::vector<StreamEvent> events = reference_log_.read_events(request.after, capacity);
+  const std::vector<StreamEvent> events = state_.read_reference_events(request.after, capacity);
   const Sequence last =
       events.size() == capacity ? events.back().sequence : store_.get_last_sequence();
   send_range(destination, MessageKind::kReferenceReply,

@@ -2,26 +2,29 @@
 
 #include <vector>
 
+#include "stream/journal/account_lookup.h"
 #include "stream/server/event_selection.h"
+#include "stream/server/journal_read_queue.h"
 #include "stream/server/journal_repairer.h"
-#include "stream/server/reference_log.h"
 #include "stream/server/replay_queue.h"
+#include "stream/server/stream_state.h"
 #include "stream/server/trade_store.h"
 
 namespace kestrel {
 
-/// Answers retransmit, history and reference requests from any node. The event loop serves what is
-/// in memory, in bounded steps, and leaves older events to the JournalReadQueue.
+/// Answers retransmit, history, reference and account requests from any node. The event loop serves
+/// what is in memory, in bounded steps, and leaves older events to the JournalReadQueue.
 class ReplayServer {
  public:
   ReplayServer(const NodeContext& context, TradeStore& store, JournalReadQueue& reads,
-               JournalRepairer& repairer, const ReferenceLog& reference_log);
+               JournalRepairer& repairer, const StreamState& state);
 
   void on_request(const Datagram& datagram, MonotonicTime now);
   void on_poll(MonotonicTime now) {
     poll_time_ = now;
     queue_.serve_requests(store_.get_last_sequence(), now);
   }
+  [[nodiscard]] bool is_idle() const { return queue_.is_empty(); }
 
  private:
   /// The part of a history request that is still to be answered.
@@ -36,6 +39,7 @@ class ReplayServer {
   bool queue_retransmit(NodeId source, Bytes payload, MonotonicTime now);
   bool queue_history(NodeId source, Bytes payload, MonotonicTime now);
   bool queue_reference(NodeId source, Bytes payload, MonotonicTime now);
+  bool read_account(NodeId source, Bytes payload, MonotonicTime now);
   // These return their cost.
   std::size_t send_retransmit(NodeId destination, RangeHeader header, EventFilter filter);
   std::size_t send_history(HistoryTask task);
@@ -44,6 +48,10 @@ class ReplayServer {
   void queue_history_task(const HistoryTask& task);
   void read_journaled_range(NodeId destination, RangeHeader header, EventFilter filter);
   void read_journaled_chains(HistoryTask task);
+  void send_account_reply(NodeId destination, const AccountRequest& request,
+                          const AccountLookup& lookup);
+  [[nodiscard]] RangeStatus get_refusal_status(Sequence sequence) const;
+  [[nodiscard]] bool is_retained(Sequence sequence) const;
   void refuse_range(NodeId destination, RangeHeader header);
   void refuse_queries(const HistoryTask& task);
   void send_history_events(const HistoryTask& task, const std::vector<StreamEvent>& events);
@@ -51,10 +59,11 @@ class ReplayServer {
   void send_range(NodeId destination, MessageKind kind, RangeHeader header, EventSpan events);
 
   NodeContext context_;
-  TradeStore& store_;
+  const TradeStore& store_;
+  const JournalCatalog& catalog_;
   JournalReadQueue& reads_;
   JournalRepairer& repairer_;
-  const ReferenceLog& reference_log_;
+  const StreamState& state_;
   ReplayQueue queue_;
   MonotonicTime poll_time_;
   std::vector<StreamEvent> events_;  // Of the reply in progress.

@@ -1,57 +1,74 @@
 #pragma once
 
+#include <optional>
+#include <set>
 #include <vector>
 
+#include "stream/server/subscriber_table.h"
 #include "stream/server/trade_store.h"
 
 namespace kestrel {
 
-/// Sends the live trade stream while this replica leads. A full datagram leaves at once, a partly
-/// filled one at most once per publish_interval, and a heartbeat after heartbeat_interval.
+/// Sends the live trade stream. A full datagram leaves at once, a partly filled one when the link
+/// is ready, and a heartbeat after heartbeat_interval.
+///
+/// A new leader first asks the subscribers what they have, and publishes from the lowest answer:
+/// one copy of what its predecessor did not send costs less than a repair for each gateway.
 class StreamPublisher {
  public:
-  StreamPublisher(const NodeContext& context, TradeStore& store);
+  /// How long a new leader waits for the subscribers' answers.
+  static constexpr Duration kAnswerTimeout = 2ms;
 
-  /// Includes a gateway in the partitioned fan-out. Owning an account that has an event does too.
-  void add_gateway(GatewayId gateway_id);
+  StreamPublisher(const NodeContext& context, const TradeStore& store,
+                  const SubscriberTable& subscribers);
+
+  void on_status_request(NodeId source, const StatusRequest& request);
   void on_poll(MonotonicTime now, bool is_leader);
-  /// Continues after the store's last event. Subscribers repair what they have missed.
-  void restart_stream();
+
+  [[nodiscard]] bool has_deferred_work() const { return has_deferred_work_; }
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
 
  private:
   struct Partition {
     bool is_active = false;
     Sequence sent_sequence{};
-    MonotonicTime heartbeat_time;
     std::vector<StreamEvent> events;  // Not sent yet.
   };
 
-  EventSpan read_unsent_events(SequenceRange range);
-  void publish_whole_stream(MonotonicTime now);
-  void announce_last_sequence(MonotonicTime now);
+  void ask_subscribers(MonotonicTime now);
+  void restart_stream(Sequence after);
+  [[nodiscard]] EventSpan find_events(SequenceRange range) const;
+  void publish_whole_stream(Sequence last, MonotonicTime now);
+  void push_to_services(std::size_t max_count);
   void send_heartbeat(MonotonicTime now);
-  void send_mold_packet(EventSpan events, MonotonicTime now);
-  void route_events(MonotonicTime now);
-  void route_event(const StreamEvent& event, MonotonicTime now);
-  void route_reference_event(const StreamEvent& event, MonotonicTime now);
-  void queue_event(GatewayId gateway_id, const StreamEvent& event, MonotonicTime now);
+  void send_mold_packet(Sequence after, EventSpan events, MonotonicTime now);
+  void add_gateway(GatewayId gateway_id);
+  void route_events(Sequence last);
+  void route_event(const StreamEvent& event);
+  void route_reference_event(const StreamEvent& event);
+  void queue_event(GatewayId gateway_id, const StreamEvent& event);
   void flush_partitions(MonotonicTime now);
-  void send_partition(GatewayId gateway_id, Sequence last, MonotonicTime now);
+  void send_partition(GatewayId gateway_id, Sequence last);
 
   NodeContext context_;
-  TradeStore& store_;
+  const TradeStore& store_;
+  const SubscriberTable& subscribers_;
+  bool is_partitioned_;
   std::size_t mold_capacity_;
   std::size_t partition_capacity_;
   bool is_leader_ = false;
-  Sequence sent_sequence_{};
-  MonotonicTime flush_time_;
+  bool has_deferred_work_ = false;
+  std::set<NodeId> awaited_subscribers_;
+  std::optional<MonotonicTime> answer_deadline_;  // Set until a new leader starts publishing.
+  Sequence polled_sequence_{};
+  Sequence sent_sequence_{};  // With partitions, sent or queued.
   MonotonicTime heartbeat_time_;
   ByteBuffer packet_;
-  Sequence routed_sequence_{};
-  MonotonicTime partition_flush_time_;
   std::vector<Partition> partitions_;  // By gateway.
   std::vector<GatewayId> active_gateway_ids_;
+  std::vector<Sequence> pushed_sequences_;  // By account service; kMaxSequence without a push.
   Metric& packet_count_;
+  Metric& lag_gauge_;
 };
 
 }  // namespace kestrel

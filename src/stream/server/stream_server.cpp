@@ -1,36 +1,57 @@
 #include "stream/server/stream_server.h"
 
-#include "core/serialization.h"
+#include <algorithm>
 
 namespace kestrel {
 
 StreamServer::StreamServer(const NodeContext& context, Disk& disk)
-    : store_{context, disk},
+    : transport_{context.transport},
+      max_poll_interval_{context.config.replication.leader_timeout},
+      state_{context.genesis},
+      store_{context, disk},
       quorum_{context, store_},
-      reads_{context.metrics, disk, store_},
-      repairer_{context, disk, store_, reads_},
-      publisher_{context, store_},
-      replay_server_{context, store_, reads_, repairer_, reference_log_} {}
+      reads_{context.metrics, disk, store_.get_catalog()},
+      repairer_{context, disk, store_},
+      subscribers_{context.config},
+      publisher_{context, store_, subscribers_},
+      replay_server_{context, store_, reads_, repairer_, state_},
+      malformed_count_{add_malformed_counter(context.metrics)} {}
 
-void StreamServer::on_datagram(const Datagram& datagram, MonotonicTime now) {
-  if (datagram.kind == MessageKind::kRetransmitReply) {
-    if (!repairer_.on_reply(datagram, now)) {
-      store_.on_backfill_reply(datagram, now);
-    }
-    return;
+void StreamServer::append_events(EventSpan events) {
+  for (const StreamEvent& event : events) {
+    store_.append_event(event);
+    state_.append_event(event);
   }
-  if (datagram.kind == MessageKind::kJournalStatus) {
-    quorum_.on_status(datagram);
-    return;
-  }
-  if (datagram.source.role == Role::kGateway) {
-    publisher_.add_gateway(GatewayId{datagram.source.index});
-  }
-  replay_server_.on_request(datagram, now);
 }
 
-void StreamServer::on_poll(MonotonicTime now, bool is_leader) {
-  publisher_.on_poll(now, is_leader);
+void StreamServer::on_datagram(const Datagram& datagram, MonotonicTime now) {
+  if (get_divergence()) {
+    return;
+  }
+  switch (datagram.kind) {
+    case MessageKind::kRetransmitReply:
+      store_.on_reply(datagram, now);
+      repairer_.on_reply(datagram, now);
+      break;
+    case MessageKind::kJournalStatus:
+      quorum_.on_status(datagram);
+      break;
+    case MessageKind::kStatusRequest:
+      on_status_request(datagram, now);
+      break;
+    default:
+      replay_server_.on_request(datagram, now);
+  }
+}
+
+void StreamServer::on_poll(MonotonicTime now, StreamRole role) {
+  if (get_divergence()) {
+    return;
+  }
+  role_ = role;
+  poll_time_ = now;
+  subscribers_.on_poll(now);
+  publisher_.on_poll(now, role == StreamRole::kLeader);
   replay_server_.on_poll(now);
   store_.on_poll(now);
   quorum_.on_poll(now);
@@ -38,25 +59,61 @@ void StreamServer::on_poll(MonotonicTime now, bool is_leader) {
   reads_.on_poll(now);
 }
 
-void StreamServer::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, reference_log_.read_events(Sequence{}, SIZE_MAX),
-              store_.get_last_sequence());
+MonotonicTime StreamServer::get_next_deadline(MonotonicTime now) const {
+  if (get_divergence()) {
+    return MonotonicTime::max();
+  }
+  const bool has_requests = !replay_server_.is_idle() || !reads_.is_idle();
+  return std::min({has_requests ? now + 100us : MonotonicTime::max(),
+                   publisher_.get_next_deadline(), store_.get_next_deadline(now),
+                   repairer_.get_next_deadline(now)});
 }
 
 void StreamServer::load_state(Bytes& checkpoint) {
-  std::vector<StreamEvent> events;
-  Sequence last_sequence{};
-  load_fields(checkpoint, events, last_sequence);
-  reference_log_ = {};
-  for (const StreamEvent& event : events) {
-    reference_log_.append_event(event);
-  }
-  store_.set_last_sequence(last_sequence);
-  publisher_.restart_stream();
+  state_.load_state(checkpoint);
+  store_.load_checkpoint(state_.get_last_event());
 }
 
-bool StreamServer::is_checkpoint_installable(Bytes checkpoint) {
-  return quorum_.is_durable_through(load_value<Sequence>(checkpoint.last(sizeof(Sequence))));
+void StreamServer::load_v1_state(Bytes& checkpoint) {
+  state_.load_v1_state(checkpoint);
+  if (state_.get_last_sequence() != store_.get_last_sequence()) {
+    store_.load_checkpoint(state_.get_last_event());
+  }
+}
+
+bool StreamServer::is_checkpoint_installable(Bytes checkpoint, bool has_unapplied_entries) {
+  return has_unapplied_entries
+             ? quorum_.is_durable_through(StreamState::read_last_sequence(checkpoint))
+             : store_.sync_through(get_last_sequence());
+}
+
+/// Answered at once, because a new leader and a gateway after silence wait for it.
+void StreamServer::on_status_request(const Datagram& datagram, MonotonicTime now) {
+  Bytes payload = datagram.payload;
+  const auto request = consume_value<StatusRequest>(payload);
+  if (!request || !payload.empty()) {
+    malformed_count_.add();
+    return;
+  }
+  const NodeId source = datagram.source;
+  if (source.role == Role::kGateway || source.role == Role::kAccountService) {
+    subscribers_.add_request(source, *request);
+    publisher_.on_status_request(source, *request);
+  }
+  if (source.role == Role::kAccountService) {
+    const Sequence day_start = state_.get_trading_day().start_sequence.value_or(Sequence{});
+    store_.set_trim_limit(std::min(subscribers_.get_released_sequence(), day_start));
+  }
+  // After a pause of this process, its role may have ended.
+  const bool is_role_recent = now - poll_time_ <= max_poll_interval_;
+  const StatusReply reply{
+      .request_time = request->request_time,
+      .last_sequence = get_last_sequence(),
+      .position = state_.get_position(std::min(request->applied_sequence, get_last_sequence())),
+      .check = state_.check_position(request->position),
+      .is_leader = is_role_recent && role_ == StreamRole::kLeader,
+      .is_current_backup = is_role_recent && role_ == StreamRole::kCurrentBackup};
+  transport_.send(source, MessageKind::kStatusReply, to_bytes(reply), {});
 }
 
 }  // namespace kestrel

@@ -1,58 +1,85 @@
 #pragma once
 
+#include <optional>
+
 #include "core/checkpoint_writer.h"
 #include "core/node_context.h"
 #include "stream/server/journal_quorum.h"
-#include "stream/server/reference_log.h"
 #include "stream/server/replay_server.h"
 #include "stream/server/stream_publisher.h"
+#include "stream/server/stream_state.h"
 #include "stream/server/trade_store.h"
 
 namespace kestrel {
+
+/// A replica vouches for the stream's end only while no other leader can have been elected.
+enum class StreamRole : std::uint8_t {
+  kNone,
+  kCurrentBackup,  // It has caught up, and has just heard from its leader.
+  kLeader,         // A backup has just confirmed it.
+};
 
 /// A sequencer replica's end of the trade stream: it journals, publishes and replays events.
 class StreamServer {
  public:
   StreamServer(const NodeContext& context, Disk& disk);
 
-  /// Takes each committed event, on every replica. Sequences are consecutive from the generation's
+  /// Takes the committed events, on every replica. Sequences are consecutive from the generation's
   /// base + 1, or from the last sequence of load_state + 1.
-  void append_event(const StreamEvent& event) {
-    store_.append_event(event);
-    if (is_reference_event(event)) [[unlikely]] {
-      reference_log_.append_event(event);
-    }
-  }
+  void append_events(EventSpan events);
+  void on_history_started(HistoryId history_id) { state_.start_history(history_id); }
 
   /// Takes every datagram other than kReplication and kChannel.
   void on_datagram(const Datagram& datagram, MonotonicTime now);
-  void on_poll(MonotonicTime now, bool is_leader);
+  void on_poll(MonotonicTime now, StreamRole role);
   /// Writes and syncs the journal before a clean stop.
   void on_stop() { store_.on_stop(); }
+  [[nodiscard]] bool has_deferred_work() const { return publisher_.has_deferred_work(); }
+  [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
 
-  /// Appends the compacted reference events and the last sequence; equal on every replica.
-  void save_state(CheckpointWriter& checkpoint) const;
+  void save_state(CheckpointWriter& checkpoint) const { state_.save_state(checkpoint); }
   /// Removes the result of save_state from the start of `checkpoint`.
   void load_state(Bytes& checkpoint);
-  /// Polled with bytes that end with a peer's result of save_state. Returns true once two replicas'
-  /// journals hold every event through that state durably.
-  [[nodiscard]] bool is_checkpoint_installable(Bytes checkpoint);
-  /// Requests a sync. Returns true once the journal holds every event through `sequence` durably.
-  [[nodiscard]] bool sync_through(Sequence sequence) { return store_.sync_through(sequence); }
+  void load_v1_state(Bytes& checkpoint);
+  /// Polled with bytes that end with a peer's result of save_state. Returns true once discarding
+  /// this replica's log leaves every event as many durable copies as it had, or two.
+  [[nodiscard]] bool is_checkpoint_installable(Bytes checkpoint, bool has_unapplied_entries);
+  /// Requests a sync. Returns true once the journal durably holds what the log before a checkpoint
+  /// at `sequence` could rebuild.
+  [[nodiscard]] bool release_checkpoint(Sequence sequence) {
+    return store_.release_checkpoint(sequence);
+  }
 
   [[nodiscard]] Sequence get_last_sequence() const { return store_.get_last_sequence(); }
   [[nodiscard]] bool is_backfilling() const { return store_.is_backfilling(); }
-  /// See TradeStore::read_events.
-  EventSpan read_events(SequenceRange range) { return store_.read_events(range); }
+  /// After either error the replica must stop. A divergence is permanent.
+  [[nodiscard]] const std::optional<Error>& get_divergence() const {
+    return store_.get_divergence();
+  }
+  [[nodiscard]] const std::optional<Error>& get_write_error() const {
+    return store_.get_write_error() ? store_.get_write_error() : repairer_.get_write_error();
+  }
+  /// See TradeStore::find_recent_events.
+  [[nodiscard]] EventSpan find_recent_events(Sequence first) const {
+    return store_.find_recent_events(first);
+  }
 
  private:
+  void on_status_request(const Datagram& datagram, MonotonicTime now);
+
+  Transport& transport_;
+  Duration max_poll_interval_;
+  StreamState state_;
   TradeStore store_;
   JournalQuorum quorum_;
   JournalReadQueue reads_;
   JournalRepairer repairer_;
-  ReferenceLog reference_log_;
+  SubscriberTable subscribers_;
   StreamPublisher publisher_;
   ReplayServer replay_server_;
+  StreamRole role_ = StreamRole::kNone;
+  MonotonicTime poll_time_;
+  Metric& malformed_count_;
 };
 
 }  // namespace kestrel

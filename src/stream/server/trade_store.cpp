@@ -3,105 +3,112 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "stream/send_array.h"
 
 namespace kestrel {
 namespace {
 
-// Memory holds several times a gateway's retention, so logins with stale snapshots read no file.
-constexpr std::size_t kRetentionMultiple = 4;
+constexpr std::size_t kMaxBatchSize = 2048;
+constexpr std::size_t kMaxPendingBatchCount = 32;
 // The replicated log can rebuild unwritten events, so these intervals cost no durability.
-constexpr Duration kWriteInterval = 1ms;
+constexpr Duration kWriteInterval = 4ms;
 constexpr Duration kMaintenanceInterval = 100ms;
+constexpr Duration kIdleMaintenanceInterval = 1s;
 
-std::unique_ptr<Journal> open_journal(const NodeContext& context, Disk& disk) {
-  auto journal =
-      Journal::open(disk, {.name = get_trade_journal_name(context.genesis.generation),
-                           .segment_bytes = context.config.replication.segment_bytes,
-                           .initial_index = to_underlying(get_base_sequence(context.genesis) + 1),
-                           .cached_bytes = context.config.replication.segment_bytes / 2});
-  KESTREL_ASSERT(journal, "cannot open the trade journal: {}", journal.error().message);
-  return std::move(*journal);
+TradeJournalReader open_reader(Disk& disk, std::uint8_t generation) {
+  auto reader = TradeJournalReader::open(disk, generation);
+  KESTREL_ASSERT(reader, "cannot open the trade journal: {}", reader.error().message);
+  return std::move(*reader);
 }
 
 }  // namespace
 
 TradeStore::TradeStore(const NodeContext& context, Disk& disk)
-    : disk_{disk},
-      journal_name_{get_trade_journal_name(context.genesis.generation)},
-      retention_bytes_{context.config.stream.journal_retention_bytes},
-      base_sequence_{get_base_sequence(context.genesis)},
-      last_sequence_{base_sequence_},
-      recent_events_{std::max<std::size_t>(
-          kRetentionMultiple * context.config.stream.retention_event_count, kMaxRecordEventCount)},
-      journal_{open_journal(context, disk)},
-      backfill_{context, last_sequence_,
-                [this](EventSpan events, Sequence) { write_backfilled_events(events); }},
-      checkpoint_sequences_(context.config.account_service_count),
-      backfilled_count_{context.metrics.add_counter("trade_journal_backfilled_events_total",
-                                                    "Events copied from another replica")},
+    : retention_bytes_{context.config.stream.journal_retention_bytes},
+      last_sequence_{get_base_sequence(context.genesis)},
+      checkpoint_sequence_{last_sequence_},
+      capacity_{std::max<std::size_t>(
+          kRetentionMultiple * context.config.stream.retention_event_count, kBlockEventCount)},
+      batch_size_{std::min(kMaxBatchSize, std::bit_floor(capacity_ / 4))},
+      recent_events_{capacity_},
+      replay_reader_{open_reader(disk, context.genesis.generation)},
+      replay_end_{replay_reader_->get_last_sequence()},
+      catalog_{context, disk, replay_end_ + 1},
+      builder_{context, disk, DiskQueue::kJournal, catalog_},
+      backfill_sequence_{replay_end_},
       stall_count_{context.metrics.add_counter("trade_journal_stalls_total",
-                                               "Writes that waited for a segment allocation")},
+                                               "Times that the replica waited for the journal")},
       sequence_gauge_{
           context.metrics.add_gauge("stream_last_sequence", "The newest committed event")},
       lag_gauge_{context.metrics.add_gauge("trade_journal_lag_events",
                                            "Committed events that the journal has not synced")},
-      size_gauge_{context.metrics.add_gauge("trade_journal_bytes", "Size of the trade journal")} {}
-
-void TradeStore::set_last_sequence(Sequence last_sequence) {
-  write_recent_events();
-  recent_events_.clear();
-  last_sequence_ = last_sequence;
-  loaded_sequence_ = last_sequence;
+      size_gauge_{context.metrics.add_gauge("trade_journal_bytes", "Size of the trade journal")} {
+  builder_.start_file(std::max(replay_end_, catalog_.get_trimmed_sequence()) + 1);
+  builder_.set_fill_target(replay_end_);
+  while (builder_.wait_for_task()) {
+    builder_.copy_local_events();
+  }
 }
 
-void TradeStore::set_checkpoint_sequence(std::size_t service_index, Sequence sequence) {
-  if (service_index < checkpoint_sequences_.size()) {
-    checkpoint_sequences_[service_index] = sequence;
+void TradeStore::load_checkpoint(const StreamEvent& last_event) {
+  const Sequence last_sequence = last_event.sequence;
+  write_recent_events(SIZE_MAX);
+  recent_events_.clear();
+  if (last_event.type != EventType{}) {
+    recent_events_.append_event(last_event);
   }
+  last_sequence_ = last_sequence;
+  checkpoint_sequence_ = last_sequence;
+  replay_events_ = {};
+  start_live_file(last_sequence + 1);
+}
+
+bool TradeStore::release_checkpoint(Sequence sequence) {
+  if (!sync_through(sequence)) {
+    return false;
+  }
+  checkpoint_sequence_ = std::max(checkpoint_sequence_, sequence);
+  return true;
+}
+
+void TradeStore::backfill_through(Sequence sequence) {
+  backfill_sequence_ = std::max(backfill_sequence_, sequence);
+  start_live_file(sequence);
 }
 
 bool TradeStore::sync_through(Sequence sequence) {
-  if (sync_sequence_ < sequence) {
-    write_recent_events();
-    if (get_journaled_sequence() < sequence) {
-      return false;
+  if (builder_.get_synced_sequence() < sequence && sync_sequence_ < sequence) {
+    write_recent_events(kMaxPendingBatchCount);
+    if (!builder_.is_copying() && builder_.get_submitted_sequence() >= sequence) {
+      sync_sequence_ = builder_.get_submitted_sequence();
+      builder_.request_sync();
     }
-    sync_sequence_ = get_journaled_sequence();
-    journal_->request_sync();
   }
-  journal_->poll();
-  return journal_->get_synced_index() >= to_underlying(sequence);
+  builder_.complete_tasks();
+  return builder_.get_synced_sequence() >= sequence && !divergence_ &&
+         catalog_.get_missing_end(std::min(sequence, backfill_sequence_)) <= checkpoint_sequence_;
 }
 
-void TradeStore::on_backfill_reply(const Datagram& datagram, MonotonicTime now) {
-  const auto header = backfill_.on_datagram(datagram, now);
-  if (!header || datagram.source.replica_index >= kReplicaCount) {
-    return;
-  }
-  if (header->status == RangeStatus::kOk ||
-      std::ranges::max(peer_trimmed_sequences_) <= get_journaled_sequence()) {
-    second_peer_deadline_ = now + kPeerTimeout;
-  }
-  if (header->status == RangeStatus::kTrimmed) {
-    peer_trimmed_sequences_[datagram.source.replica_index] = header->range.last;
-  }
+void TradeStore::repair_live_file() {
+  builder_.start_file(get_live_range().last);
+  catalog_.invalidate_readers();
+  sync_sequence_ = {};
 }
 
 void TradeStore::on_poll(MonotonicTime now) {
-  if (now >= write_time_) {
-    write_time_ = now + kWriteInterval;
-    write_recent_events();
-    journal_->poll();
-    sequence_gauge_.set(to_underlying(last_sequence_));
-    if (get_journaled_sequence() < last_sequence_) {
-      backfill_.extend_range(last_sequence_);
-    }
+  if (now < write_time_ && !is_filling_) {
+    return;
   }
-  if (backfill_.has_gap()) [[unlikely]] {
-    run_backfill(now);
-  }
+  write_time_ = now + kWriteInterval;
+  builder_.complete_tasks();
+  write_recent_events(kMaxPendingBatchCount);
+  const Sequence fill_target = get_fill_target();
+  is_filling_ = builder_.get_submitted_sequence() < fill_target;
+  builder_.set_fill_target(fill_target);
+  builder_.on_poll(now);
+  sequence_gauge_.set(to_underlying(last_sequence_));
   if (now >= maintenance_time_) {
     maintenance_time_ = now + kMaintenanceInterval;
     maintain_journal();
@@ -109,97 +116,109 @@ void TradeStore::on_poll(MonotonicTime now) {
 }
 
 void TradeStore::on_stop() {
-  write_recent_events();
-  if (const Result<> result = journal_->sync_and_wait(); !result) {
-    spdlog::error("cannot sync the trade journal: {}", result.error().message);
+  while (builder_.wait_for_task()) {
+  }
+  write_recent_events(SIZE_MAX);
+  builder_.request_sync();
+  while (builder_.wait_for_task()) {
+  }
+  if (const auto& error = builder_.get_error()) {
+    spdlog::error("cannot sync the trade journal: {}", error->message);
   }
 }
 
-EventSpan TradeStore::read_events(SequenceRange range) {
-  const Sequence first = range.after + 1;
-  EventSpan events = recent_events_.find_events(first);
-  if (events.empty() && first > get_trimmed_sequence() && first <= get_journaled_sequence()) {
-    events = read_journal(first, range.get_count());
+MonotonicTime TradeStore::get_next_deadline(MonotonicTime now) const {
+  if (builder_.get_error()) {
+    return MonotonicTime::max();
   }
-  return consume_prefix(events, range.get_count());
+  if (!builder_.is_idle() || builder_.get_submitted_sequence() < last_sequence_) {
+    return now + (is_filling_ ? 1ms : kWriteInterval);
+  }
+  const bool has_work = builder_.get_synced_sequence() < builder_.get_written_sequence() ||
+                        lag_gauge_.get_value() > 0 || catalog_.has_v1_files();
+  return now + (has_work ? kMaintenanceInterval : kIdleMaintenanceInterval);
 }
 
-EventSpan TradeStore::read_journal(Sequence first, std::size_t max_count) {
-  const auto events = journal_->read(to_underlying(first)).and_then([&](JournalRecord record) {
-    return codec_.decode_events(record, first, max_count);
-  });
-  return events.value_or(EventSpan{});
+/// The journal holds committed events only, so a difference proves that the replay, the software
+/// or the data directory is not the one that wrote it.
+void TradeStore::compare_event(const StreamEvent& event) {
+  if (replay_events_.empty()) {
+    replay_events_ = replay_reader_->find_events(event.sequence);
+  }
+  const EventSpan stored = consume_prefix(replay_events_, 1);
+  if (!stored.empty() && stored.front() != event && !divergence_) {
+    divergence_ = Error{fmt::format(
+        "the log replays event {} (type {}, account {}) differently from the trade journal (type "
+        "{}, account {})",
+        event.sequence, event.type, event.account_id, stored.front().type,
+        stored.front().account_id)};
+  }
 }
 
-TradeJournalReader TradeStore::make_snapshot_reader() const {
-  return {disk_, journal_name_, journal_->make_snapshot_reader()};
+/// An event stays in memory until it is written. A slow disk therefore blocks the replica, which is
+/// back-pressure.
+void TradeStore::write_batch() {
+  builder_.complete_tasks();
+  write_recent_events(kMaxPendingBatchCount);
+  const auto is_full = [&] {
+    return last_sequence_ + batch_size_ > builder_.get_written_sequence() + capacity_ &&
+           builder_.get_submitted_sequence() >= get_recent_range().after;
+  };
+  while (is_full() && builder_.wait_for_task()) {
+    stall_count_.add();
+    write_recent_events(kMaxPendingBatchCount);
+  }
 }
 
-void TradeStore::write_recent_events() {
-  while (get_journaled_sequence() < last_sequence_) {
-    const EventSpan events = recent_events_.find_events(get_journaled_sequence() + 1);
-    if (events.empty() || !write_events(events)) {
+void TradeStore::write_recent_events(std::size_t max_task_count) {
+  while (!builder_.is_copying() && builder_.get_task_count() < max_task_count && !divergence_) {
+    EventSpan events = recent_events_.find_events(builder_.get_submitted_sequence() + 1);
+    if (events.empty()) {
       return;
     }
+    builder_.append_events(consume_prefix(events, batch_size_));
   }
 }
 
-void TradeStore::write_backfilled_events(EventSpan events) {
-  events = get_events_after(events, get_journaled_sequence());
-  if (!events.empty() && events.front().sequence == get_journaled_sequence() + 1 &&
-      write_events(events)) {
-    backfilled_count_.add(events.size());
+/// Returns 0 while memory has the next event.
+Sequence TradeStore::get_fill_target() const {
+  const SequenceRange recent_range = get_recent_range();
+  const Sequence submitted_sequence = builder_.get_submitted_sequence();
+  if (submitted_sequence < recent_range.after) {
+    return recent_range.after;
   }
+  return submitted_sequence < recent_range.last ? Sequence{} : backfill_sequence_;
 }
 
-/// A slow disk blocks the replica, which is back-pressure. Returns false if the disk has failed;
-/// Disk::get_error then stops the node.
-bool TradeStore::write_events(EventSpan events) {
-  while (!events.empty()) {
-    const EventSpan record = consume_prefix(events, kMaxRecordEventCount);
-    const Bytes payload = codec_.encode_events(record);
-    while (!journal_->append(payload, record.size())) {
-      stall_count_.add();
-      if (!journal_->wait_for_space(payload.size())) {
-        return false;
-      }
-    }
-  }
-  return true;
-}
-
-void TradeStore::run_backfill(MonotonicTime now) {
-  // A peer also reports a corrupt first segment as trimmed, so the other peer may have the events.
-  // With a retention limit one report suffices in the end, because the other peer may be down.
-  const bool is_one_report_sufficient = retention_bytes_ > 0 && now >= second_peer_deadline_;
-  auto trimmed_sequences = peer_trimmed_sequences_;
-  std::ranges::sort(trimmed_sequences, std::greater{});
-  const Sequence trimmed_sequence = trimmed_sequences[is_one_report_sufficient ? 0 : 1];
-  if (trimmed_sequence > get_journaled_sequence() &&
-      !journal_->reset(to_underlying(trimmed_sequence + 1))) {
+/// The files that it skips are left to the JournalRepairer.
+void TradeStore::start_live_file(Sequence sequence) {
+  const SequenceRange skipped_range{get_live_range().after,
+                                    catalog_.get_layout().get_file_range(sequence).after};
+  if (skipped_range.is_empty() || builder_.get_submitted_sequence() >= skipped_range.last) {
     return;
   }
-  backfill_.skip_through(get_journaled_sequence());
-  backfill_.on_poll(now);
+  builder_.start_file(sequence);
+  catalog_.add_missing_files(skipped_range);
 }
 
 void TradeStore::maintain_journal() {
-  const Sequence journaled_sequence = get_journaled_sequence();
-  if (std::exchange(maintained_sequence_, journaled_sequence) != journaled_sequence) {
-    journal_->request_background_sync();
-  } else if (!journal_->is_synced()) {
-    journal_->request_sync();
+  const Sequence synced_sequence = builder_.get_synced_sequence();
+  if (synced_sequence < builder_.get_submitted_sequence() && synced_sequence >= sync_sequence_ &&
+      !builder_.is_copying()) {
+    sync_sequence_ = builder_.get_submitted_sequence();
+    builder_.request_sync();
   }
-  const Sequence synced_sequence = get_synced_sequence();
   if (retention_bytes_ > 0) {
-    // Keeps the segment of `synced_sequence`. A later segment may have no durable header, so power
-    // loss would leave an empty journal that backfills events which every replica has trimmed.
-    const Sequence first_kept_sequence =
-        std::min(std::ranges::min(checkpoint_sequences_) + 1, synced_sequence);
-    journal_->drop_prefix(to_underlying(first_kept_sequence), retention_bytes_);
+    catalog_.trim_files(trim_limit_, retention_bytes_);
+  }
+  if (synced_sequence >= replay_end_) {
+    catalog_.remove_migrated_files();
+  }
+  if (last_sequence_ >= replay_end_) {
+    replay_reader_.reset();
   }
   lag_gauge_.set(last_sequence_ - std::min(last_sequence_, synced_sequence));
-  size_gauge_.set(journal_->get_size_bytes());
+  size_gauge_.set(catalog_.get_closed_size() + builder_.get_open_size());
 }
 
 }  // namespace kestrel

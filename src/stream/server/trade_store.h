@@ -1,27 +1,24 @@
 #pragma once
 
-#include <array>
-#include <memory>
 #include <optional>
 #include <vector>
 
-#include "storage/journal.h"
-#include "stream/client/range_fetcher.h"
-#include "stream/trade_journal_reader.h"
+#include "stream/server/journal_builder.h"
 
 namespace kestrel {
 
 /// One replica's copy of the trade stream: the newest events in memory, and all in the journal.
 ///
-/// The journal is always a contiguous run of committed events. After a restart, or before a
-/// checkpoint install, it can be ahead of the last sequence. After a checkpoint install it is
-/// behind the events in memory, and is filled from the other replicas until it reaches them.
+/// The journal's live file can be ahead of the last sequence after a restart, or before a
+/// checkpoint install. After an install it is behind the events in memory, and is filled from the
+/// other replicas until it reaches them. The files before it are the JournalRepairer's.
 class TradeStore {
  public:
-  /// How long a backfill waits for the second peer to supply events that the first has trimmed.
-  static constexpr Duration kPeerTimeout = 2s;
+  /// Memory holds this many times a gateway's retention: 3.2 s at the opening rate by default. A
+  /// login with a stale snapshot, or a subscriber after a pause, then reads no file.
+  static constexpr std::size_t kRetentionMultiple = 16;
 
-  /// Opens the journal, and aborts if the disk fails.
+  /// Opens the journal. Blocks for the time that reading one file takes.
   TradeStore(const NodeContext& context, Disk& disk);
   TradeStore(const TradeStore&) = delete;
   TradeStore& operator=(const TradeStore&) = delete;
@@ -29,89 +26,94 @@ class TradeStore {
   void append_event(const StreamEvent& event) {
     KESTREL_ASSERT(event.sequence == last_sequence_ + 1, "sequence {} follows {}", event.sequence,
                    last_sequence_);
+    if (event.sequence <= replay_end_) [[unlikely]] {
+      compare_event(event);
+    }
     last_sequence_ = event.sequence;
     recent_events_.append_event(event);
-    if (to_underlying(last_sequence_) % kMaxRecordEventCount == 0) [[unlikely]] {
-      write_recent_events();
+    if ((to_underlying(last_sequence_) & (batch_size_ - 1)) == 0) [[unlikely]] {
+      write_batch();
     }
   }
-  /// Continues after `last_sequence`, which a checkpoint reflects.
-  void set_last_sequence(Sequence last_sequence);
+  /// Continues after StreamState::get_last_event of a checkpoint.
+  void load_checkpoint(const StreamEvent& last_event);
+  /// Returns true once the log before a checkpoint at `sequence` is no longer needed.
+  [[nodiscard]] bool release_checkpoint(Sequence sequence);
   /// Copies the events through `sequence`, which are committed, from the other replicas.
-  void backfill_through(Sequence sequence) { backfill_.extend_range(sequence); }
-  /// Records that an account service needs no event through `sequence`.
-  void set_checkpoint_sequence(std::size_t service_index, Sequence sequence);
-  /// Requests a sync. Returns true once the events through `sequence` survive power loss.
+  void backfill_through(Sequence sequence);
+  /// Requests a sync. Returns true once the events since the last checkpoint, through `sequence`,
+  /// survive power loss.
   [[nodiscard]] bool sync_through(Sequence sequence);
+  /// Rebuilds the live file around damage.
+  void repair_live_file();
+  /// The retention limit may remove the events through `sequence`.
+  void set_trim_limit(Sequence sequence) { trim_limit_ = sequence; }
 
-  void on_backfill_reply(const Datagram& datagram, MonotonicTime now);
+  void on_reply(const Datagram& datagram, MonotonicTime now) { builder_.on_reply(datagram, now); }
   void on_poll(MonotonicTime now);
   void on_stop();
 
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
-  /// Returns true until the journal durably reaches the last loaded checkpoint. The replicated log
-  /// cannot rebuild the events before that, so until then only the other replicas have them.
+  [[nodiscard]] Sequence get_checkpoint_sequence() const { return checkpoint_sequence_; }
+  [[nodiscard]] Sequence get_written_sequence() const { return builder_.get_written_sequence(); }
+  /// Returns the newest run of files and events that is complete and durable.
+  [[nodiscard]] SequenceRange get_synced_range() const {
+    return {catalog_.get_missing_end(), builder_.get_synced_sequence()};
+  }
+  [[nodiscard]] SequenceRange get_live_range() const {
+    return catalog_.get_layout().get_file_range(builder_.get_submitted_sequence() + 1);
+  }
+  /// Returns true while the other replicas have events that neither journal nor log has here.
   [[nodiscard]] bool is_backfilling() const {
-    return journal_->get_synced_index() < to_underlying(loaded_sequence_);
+    return builder_.get_synced_sequence() < checkpoint_sequence_ ||
+           catalog_.get_missing_end() != Sequence{};
   }
-
-  /// Returns the sequence before the journal's first.
-  [[nodiscard]] Sequence get_trimmed_sequence() const {
-    return Sequence{journal_->get_first_index() - 1};
+  /// Returns true while the live file's builder may still have an earlier file open.
+  [[nodiscard]] bool is_changing_file() const {
+    return builder_.get_written_sequence() < get_live_range().after;
   }
-  /// Returns the sequence before the first that the journal or its patches should have. Without a
-  /// retention limit, only corruption removes a segment.
-  [[nodiscard]] Sequence get_released_sequence() const {
-    return retention_bytes_ == 0 ? base_sequence_ : get_trimmed_sequence();
-  }
-  [[nodiscard]] Sequence get_journaled_sequence() const {
-    return Sequence{journal_->get_last_index()};
-  }
-  [[nodiscard]] Sequence get_synced_sequence() const {
-    return Sequence{journal_->get_synced_index()};
-  }
-  [[nodiscard]] bool is_journaled(Sequence sequence) const {
-    return sequence > get_released_sequence() && sequence <= get_journaled_sequence();
-  }
+  [[nodiscard]] bool is_filling() const { return builder_.is_copying() || is_filling_; }
+  [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
+  [[nodiscard]] const std::optional<Error>& get_write_error() const { return builder_.get_error(); }
+  /// Describes the first replayed event that differs from the journal's.
+  [[nodiscard]] const std::optional<Error>& get_divergence() const { return divergence_; }
+  [[nodiscard]] JournalCatalog& get_catalog() { return catalog_; }
 
   /// Returns the events in memory from `first`, valid until the next append. It can be a prefix.
   [[nodiscard]] EventSpan find_recent_events(Sequence first) const {
     return recent_events_.find_events(first);
   }
-  /// Returns a prefix of `range`, valid until the next call. It is empty if the first event is
-  /// trimmed, corrupt or not backfilled yet. Can block, so no request of another node may cause it.
-  [[nodiscard]] EventSpan read_events(SequenceRange range);
-  /// Returns a reader of the events journaled so far, for use on another thread.
-  [[nodiscard]] TradeJournalReader make_snapshot_reader() const;
+  /// Returns the sequences in memory.
+  [[nodiscard]] SequenceRange get_recent_range() const {
+    return {last_sequence_ - recent_events_.get_size(), last_sequence_};
+  }
 
  private:
-  static constexpr std::size_t kMaxRecordEventCount = 256;
-
-  EventSpan read_journal(Sequence first, std::size_t max_count);
-  void write_recent_events();
-  void write_backfilled_events(EventSpan events);
-  bool write_events(EventSpan events);
-  void run_backfill(MonotonicTime now);
+  void compare_event(const StreamEvent& event);
+  void write_batch();
+  void write_recent_events(std::size_t max_task_count);
+  [[nodiscard]] Sequence get_fill_target() const;
+  void start_live_file(Sequence sequence);
   void maintain_journal();
 
-  Disk& disk_;
-  std::string journal_name_;
   std::uint64_t retention_bytes_;
-  Sequence base_sequence_;
   Sequence last_sequence_;
-  Sequence loaded_sequence_{};  // The argument of the last set_last_sequence.
+  Sequence checkpoint_sequence_;  // The log can rebuild the events after this.
+  std::size_t capacity_;
+  std::size_t batch_size_;  // A power of two.
   EventRing recent_events_;
-  std::unique_ptr<Journal> journal_;
-  TradeJournalCodec codec_;
-  RangeFetcher backfill_;
-  std::array<Sequence, kReplicaCount> peer_trimmed_sequences_{};
-  MonotonicTime second_peer_deadline_;
-  std::vector<Sequence> checkpoint_sequences_;  // By account service.
+  std::optional<TradeJournalReader> replay_reader_;
+  Sequence replay_end_;  // The journal's end at the start.
+  EventSpan replay_events_;
+  std::optional<Error> divergence_;
+  JournalCatalog catalog_;
+  JournalBuilder builder_;
+  Sequence backfill_sequence_;  // Files through this may be missing although the log has them.
+  Sequence sync_sequence_{};    // A requested sync covers the events through this.
+  Sequence trim_limit_{};
+  bool is_filling_ = false;
   MonotonicTime write_time_;
   MonotonicTime maintenance_time_;
-  Sequence maintained_sequence_{};
-  Sequence sync_sequence_{};  // A requested sync covers the events through this.
-  Metric& backfilled_count_;
   Metric& stall_count_;
   Metric& sequence_gauge_;
   Metric& lag_gauge_;

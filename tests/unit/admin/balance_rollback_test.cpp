@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "stream/account_change.h"
+
 namespace kestrel::admin {
 namespace {
 
@@ -34,13 +36,17 @@ TEST(BalanceRollbackTest, EqualsForwardReplayAtEverySequence) {
       ledgers.insert(ledgers.end(), 2, ledger);
     }
     for (std::size_t sequence = 0; sequence < ledgers.size(); ++sequence) {
-      BalanceRollback rollback{ledgers.back(), kInitialFilled, Sequence{sequence}};
-      auto event = events.rbegin();
-      while (event != events.rend() && rollback.visit_event(*event)) {
-        ++event;
-      }
-      ASSERT_EQ(rollback.get_balance(), ledgers[sequence].balance) << seed << " " << sequence;
-      ASSERT_EQ(rollback.get_filled(), ledgers[sequence].filled) << seed << " " << sequence;
+      const auto fetch_change = [&](SequenceRange range) {
+        const StreamEvent& event = events.at(to_underlying(range.last) / 2 - 1);
+        return AccountPage{.unread_range = {range.after, event.previous_sequence},
+                           .change = compute_change(event)};
+      };
+      const PastAmounts amounts =
+          roll_back_amounts(ledgers.back(), kInitialFilled, Sequence{sequence}, fetch_change)
+              .value();
+      ASSERT_EQ(amounts.balance, ledgers[sequence].balance) << seed << " " << sequence;
+      ASSERT_EQ(amounts.filled, ledgers[sequence].filled) << seed << " " << sequence;
+      ASSERT_EQ(amounts.has_events, sequence >= 2);
     }
   }
 }

@@ -1,4 +1,4 @@
-#include "stream/trade_journal_reader.h"
+#include "stream/journal/trade_journal_reader.h"
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -53,14 +53,16 @@ TEST_F(CheckpointInstallTest, BackupInstallsBeforeItsBackfillIfBothPeersHaveTheE
   EXPECT_EQ(read_last_journaled_sequence(), Sequence{});
 }
 
-TEST_F(CheckpointInstallTest, BackupWaitsForItsBackfillIfOnlyTheLeaderHasTheEvents) {
+TEST_F(CheckpointInstallTest, BackupWithNothingToDiscardVotesAndIsUnhealthyUntilItsBackfill) {
   run_without_backfill(kCurrentBackup);
-  EXPECT_EQ(get_install_count(), 0);
+  EXPECT_GT(get_install_count(), 0);
+  const Metrics& metrics = get_cluster().get_processes().at(kLaggingBackup).metrics;
+  EXPECT_FALSE(metrics.is_healthy());
   get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
     return source == kCurrentBackup || destination == kCurrentBackup;
   });
   get_cluster().run_for(500ms);
-  EXPECT_GT(get_install_count(), 0);
+  EXPECT_TRUE(metrics.is_healthy());
   EXPECT_EQ(read_last_journaled_sequence(), Sequence{kDepositCount});
 }
 

@@ -22,7 +22,8 @@ class AccountServiceTest : public StreamFixture {
   }
   void commit_batches() {
     for (int batch_index = 0; batch_index < 9; ++batch_index) {
-      commit_random_trades(1000);
+      commit_random_trades(999);
+      commit_market_open(++day_number_);
       run_for(200ms);
     }
   }
@@ -33,6 +34,8 @@ class AccountServiceTest : public StreamFixture {
     EXPECT_EQ(get_metric(kServiceNode, "ledger_transfers_total"), expected_transfer_count);
   }
   MemoryDisk& get_disk() { return endpoints_[kServiceNode].disk; }
+
+  std::uint32_t day_number_ = 1;
 };
 
 TEST_F(AccountServiceTest, RestartsFromItsCheckpointWithoutItsPeer) {

@@ -17,9 +17,26 @@ class ExecutionLoaderTest : public StreamFixture {
                            Liquidity liquidity = Liquidity::kRemoved) {
     return get_event(commit_report(kAccount, make_match_number(engine_index, number), liquidity));
   }
-  void start_load(const std::vector<ExecutionRange>& ranges) {
-    const Sequence chain_head = gateways_[0]->ledgers.at(kAccount).last_sequence;
-    gateways_[0]->subscriber.load_executions(kTag, kAccount, chain_head, ranges);
+  /// Replays the newest `execution_count` of each position.
+  void start_load(const std::vector<ExecutionPosition>& positions,
+                  const std::vector<std::uint64_t>& cursor = {}) {
+    gateways_[0]->subscriber.replay_missed_executions(kTag, kAccount, get_chain_head(), positions,
+                                                      cursor);
+  }
+  void start_day_replay(std::uint32_t day_number, const std::vector<ExecutionPosition>& positions) {
+    gateways_[0]->subscriber.replay_day_executions(kTag, kAccount, get_chain_head(), day_number,
+                                                   positions);
+  }
+  Sequence get_chain_head() { return gateways_[0]->ledgers.at(kAccount).last_sequence; }
+  /// Commits matches `first` to `last` at engines 0 and 1, among another account's.
+  std::vector<StreamEvent> commit_matches(std::uint64_t first, std::uint64_t last) {
+    std::vector<StreamEvent> reports;
+    for (std::uint64_t number = first; number <= last; ++number) {
+      reports.push_back(commit_match(0, number));
+      commit_trades(kOtherAccount, 1);
+      reports.push_back(commit_match(1, number));
+    }
+    return reports;
   }
   bool run_until_loaded() {
     return run_until([&] { return gateways_[0]->executions.contains(kTag); }, 200ms);
@@ -88,7 +105,7 @@ TEST_F(ExecutionLoaderTest, SurvivesRefusalsOfABackfillingReplica) {
   EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
 }
 
-TEST_F(ExecutionLoaderTest, FailsIfCountExceedsTheChainOrTheLimit) {
+TEST_F(ExecutionLoaderTest, FailsIfCountExceedsTheChain) {
   commit_match(0, 1);
   log_in(kAccount);
   for (const std::uint64_t count : {std::uint64_t{2}, UINT64_MAX}) {
@@ -97,6 +114,55 @@ TEST_F(ExecutionLoaderTest, FailsIfCountExceedsTheChainOrTheLimit) {
     ASSERT_TRUE(run_until_loaded());
     EXPECT_EQ(gateways_[0]->executions[kTag], std::nullopt);
   }
+}
+
+TEST_F(ExecutionLoaderTest, LongReplayAfterACursorArrivesInPagesOnDemandDespiteLoss) {
+  commit_matches(1, 100);
+  const std::vector expected_reports = commit_matches(101, 3000);
+  commit_matches(3001, 3010);
+  log_in(kAccount);
+  gateways_[0]->should_continue_replays = false;
+  start_load({{make_match_number(0, 3000), 3000}, {make_match_number(1, 3000), 3000}}, {100, 100});
+  EXPECT_FALSE(run_until_loaded());
+  EXPECT_LE(gateways_[0]->paged_reports.at(kTag).size(), ExecutionLoader::kMaxPageSize);
+  loss_rate_ = 0.02;
+  gateways_[0]->should_continue_replays = true;
+  gateways_[0]->subscriber.continue_execution_replay(kTag, kAccount);
+  ASSERT_TRUE(run_until([&] { return gateways_[0]->executions.contains(kTag); }, 5s));
+  EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+}
+
+TEST_F(ExecutionLoaderTest, DayReplayWaitsForItsDayAndItsLastSelfTrade) {
+  commit_matches(1, 100);
+  log_in(kAccount);
+  start_day_replay(
+      2, {{make_match_number(0, 1001), 1002, 902}, {make_match_number(1, 1000), 1000, 900}});
+  run_for(5ms);
+  commit_market_open(2);
+  std::vector expected_reports = commit_matches(101, 1000);
+  expected_reports.push_back(commit_match(0, 1001, Liquidity::kAdded));
+  EXPECT_FALSE(run_until_loaded());
+  expected_reports.push_back(commit_match(0, 1001));
+  commit_matches(1002, 1010);
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+}
+
+TEST_F(ExecutionLoaderTest, ReplaysContinueFromAnEarlierGeneration) {
+  std::vector day_reports = commit_matches(1, 10);
+  std::vector missed_reports = commit_matches(11, 400);
+  start_next_generation();
+  missed_reports.push_back(commit_match(1, get_generation_base(1) + 1));
+  day_reports.insert(day_reports.end(), missed_reports.begin(), missed_reports.end());
+  log_in(kAccount);
+  const std::vector<ExecutionPosition> positions{
+      {}, {make_match_number(1, get_generation_base(1) + 1), 1, 1}};
+  start_load(positions, {10, 10});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), missed_reports);
+  start_day_replay(1, positions);
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), day_reports);
 }
 
 TEST_F(ExecutionLoaderTest, CancelledLoadHasNoResult) {

@@ -17,7 +17,7 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
     const auto previous_rule = should_drop_;
     drop_packets(MessageKind::kStream, kGatewayNode);
     commit_trades(kAccount, count);
-    run_for(2 * config_.stream.publish_interval);
+    run_for(500us);
     should_drop_ = previous_rule;
   }
 
@@ -52,9 +52,9 @@ class GapRepairTest : public StreamFixture, public testing::WithParamInterface<S
   }
 
   /// A MoldUDP64 heartbeat carries the last of `lost_count` events itself. With partitioned fan-out
-  /// a gateway gets no such packet, and each account service fetches all other events too.
+  /// a gateway gets no such packet.
   [[nodiscard]] std::uint64_t get_fetched_count(std::uint64_t lost_count) const {
-    return is_partitioned() ? lost_count + (lost_count - 1) * services_.size() : lost_count - 1;
+    return is_partitioned() ? lost_count : lost_count - 1;
   }
 
   static bool is_partitioned() { return GetParam() == StreamFanout::kPartitioned; }
@@ -95,7 +95,9 @@ TEST_P(GapRepairTest, LeaderRepairsWhenNoBackupAnswers) {
   servers_[2].reset();
   measure_repair();
   run_for(RetryTimer::kMaxTimeout);
-  EXPECT_EQ(get_retransmitted_count(leader_index_), get_fetched_count(100));
+  // No backup pushes to the account services either.
+  const std::size_t service_count = is_partitioned() ? services_.size() : 0;
+  EXPECT_EQ(get_retransmitted_count(leader_index_), get_fetched_count(100) + 100 * service_count);
 }
 
 TEST_P(GapRepairTest, PartlyFilledGapStaysOpenThroughOutageAndThenCloses) {
@@ -136,7 +138,7 @@ TEST_P(GapRepairTest, ResumesWhenEverySourceRestartsInMidReply) {
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     start_server(index);
     for (const StreamEvent& event : events_) {  // A restarted replica applies its log again.
-      servers_[index]->append_event(event);
+      servers_[index]->append_events({&event, 1});
     }
   }
   EXPECT_TRUE(run_until_current());
@@ -164,9 +166,10 @@ TEST_P(GapRepairTest, BacklogAfterPauseIsNotCurrentUntilItIsDrained) {
   EXPECT_EQ(gateways_[0]->subscriber.get_applied_sequence(), get_last_sequence());
 }
 
-TEST_P(GapRepairTest, NewLeaderPublishesNoHistoryAndSubscribersRepairTheTail) {
-  servers_[0].reset();
+TEST_P(GapRepairTest, NewLeaderPublishesNothingThatEverySubscriberHas) {
   commit_trades(kAccount, 50);
+  ASSERT_TRUE(run_until_current());
+  servers_[0].reset();
   leader_index_ = 1;
   should_drop_ = [&](const Packet& packet) {
     std::vector<StreamEvent> events;
@@ -179,7 +182,8 @@ TEST_P(GapRepairTest, NewLeaderPublishesNoHistoryAndSubscribersRepairTheTail) {
     }
     return false;
   };
-  EXPECT_TRUE(run_until_current(20ms));
+  run_for(2 * config_.stream.silence_timeout);
+  EXPECT_TRUE(is_current());
   EXPECT_EQ(gateways_[0]->events, events_);
 }
 

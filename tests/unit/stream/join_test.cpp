@@ -57,6 +57,7 @@ TEST_F(JoinTest, GatewayRejoinsAfterTrimmedGapAndReloadsLedgers) {
   const Sequence halt_sequence = commit_instrument(0, true);
   for (int batch_index = 0; batch_index < 10; ++batch_index) {
     commit_trades(kAccount, 1000);
+    commit_market_open(2 + batch_index);
     run_for(100ms);
   }
   should_drop_ = {};
@@ -64,20 +65,22 @@ TEST_F(JoinTest, GatewayRejoinsAfterTrimmedGapAndReloadsLedgers) {
   ASSERT_TRUE(run_until([&] { return gateways_[0]->ledgers.contains(kAccount); }));
   expect_exact_ledgers();
   EXPECT_EQ(get_metric(kGatewayNode, "stream_resets_total"), 1);
-  EXPECT_EQ(gateways_[0]->events.back(), get_event(halt_sequence));
+  EXPECT_EQ(std::ranges::count(gateways_[0]->events, get_event(halt_sequence)), 1);
 }
 
-TEST_F(JoinTest, GatewaySkipsGapThatExceedsTheRepairLimit) {
+TEST_F(JoinTest, GatewaySkipsLongGapOnlyOnceRepairMakesNoProgress) {
   config_.stream.fanout = StreamFanout::kPartitioned;
   start_nodes();
   drop_packets(MessageKind::kRetransmitReply, kGatewayNode);
-  const Sequence last_sequence{StreamSubscriber::get_max_repair_count(config_.stream) + 1};
+  const Sequence last_sequence{StreamSubscriber::get_max_stalled_lag(config_.stream) + 1};
   const std::array<std::uint64_t, 2> saved_state{0, to_underlying(last_sequence)};
   for (auto& server : servers_) {
     Bytes checkpoint = to_bytes(saved_state);
-    server->load_state(checkpoint);
+    server->load_v1_state(checkpoint);
   }
-  run_for(20ms);
+  run_for(StreamSubscriber::kRepairProgressTimeout - 20ms);
+  EXPECT_EQ(get_metric(kGatewayNode, "stream_resets_total"), 0);
+  run_for(40ms);
   EXPECT_TRUE(is_current());
   EXPECT_EQ(gateways_[0]->subscriber.get_applied_sequence(), last_sequence);
   EXPECT_EQ(get_metric(kGatewayNode, "stream_resets_total"), 1);

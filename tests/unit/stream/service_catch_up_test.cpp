@@ -120,11 +120,12 @@ TEST_F(ServiceFetcherTest, AvoidsSilentBackupForHalfASecond) {
 class ServiceCatchUpTest : public StreamFixture {
  protected:
   static constexpr std::size_t kEventsPerTick = 65;  // 1.3 million a second.
+  static constexpr std::size_t kMaxLag = 20'000;
 
   void SetUp() override {
     config_.mtu = 32'768;
     config_.stream.fanout = StreamFanout::kPartitioned;
-    config_.stream.retention_event_count = 20'000;
+    config_.stream.retention_event_count = kMaxLag / 4;
     config_.replication.segment_bytes = 1 << 20;
     latency_ = 3ms;
     start_nodes();
@@ -168,10 +169,8 @@ TEST_F(ServiceCatchUpTest, RestartedServiceCatchesUpFromTheJournalUnderLoad) {
   };
   ASSERT_TRUE(run_load_until([&] { return events_.size() > 300'000; }));
   start_service(0);
-  EXPECT_TRUE(run_load_until([&] {
-    return get_last_sequence() - services_[0]->get_applied_sequence() <
-           config_.stream.retention_event_count;
-  }));
+  EXPECT_TRUE(run_load_until(
+      [&] { return get_last_sequence() - services_[0]->get_applied_sequence() < kMaxLag; }));
   EXPECT_GT(get_metric(make_sequencer_node(1), "trade_journal_reads_total") +
                 get_metric(make_sequencer_node(2), "trade_journal_reads_total"),
             100);

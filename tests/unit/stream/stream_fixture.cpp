@@ -29,18 +29,24 @@ void RecordingGateway::on_ledger_loaded(const AccountLedger& ledger) {
   }
 }
 
-void RecordingGateway::on_executions_loaded(std::uint64_t tag, AccountId /*account_id*/,
-                                            std::optional<EventSpan> reports) {
-  EXPECT_TRUE(executions.try_emplace(tag).second) << tag;
-  if (reports) {
-    executions[tag].emplace(reports->begin(), reports->end());
+void RecordingGateway::on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
+                                         ReplayStatus status) {
+  EXPECT_LE(reports.size(), ExecutionLoader::kMaxPageSize);
+  paged_reports[tag].insert(paged_reports[tag].end(), reports.begin(), reports.end());
+  if (status != ReplayStatus::kMore) {
+    const auto all_reports = paged_reports.extract(tag).mapped();
+    const bool is_complete = status == ReplayStatus::kComplete;
+    EXPECT_TRUE(
+        executions.emplace(tag, is_complete ? std::optional{all_reports} : std::nullopt).second);
+  } else if (should_continue_replays) {
+    subscriber.continue_execution_replay(tag, account_id);
   }
 }
 
 StreamFixture::StreamFixture() {
   spdlog::set_level(spdlog::level::off);
   config_.mtu = 1500;
-  config_.replication.segment_bytes = 8 << 10;  // About 1,000 of these events, encoded.
+  config_.replication.segment_bytes = 8 << 10;  // 512 events in a file.
   config_.stream.retention_event_count = 100;
 }
 
@@ -61,6 +67,25 @@ void StreamFixture::start_nodes(std::uint32_t account_count) {
 void StreamFixture::start_server(std::uint8_t index) {
   const NodeId node_id = make_sequencer_node(index);
   servers_.at(index).emplace(make_context(node_id), endpoints_[node_id].disk);
+}
+
+void StreamFixture::erase_server(std::uint8_t index) {
+  servers_.at(index).reset();
+  endpoints_[make_sequencer_node(index)].disk.erase_files();
+  start_server(index);
+}
+
+void StreamFixture::start_next_generation() {
+  for (auto& server : servers_) {
+    server->on_stop();
+  }
+  genesis_.previous_last_sequences.push_back(get_last_sequence());
+  ++genesis_.generation;
+  genesis_.accounts.clear();
+  events_.clear();
+  account_sequences_.clear();
+  packets_.clear();
+  start_nodes();
 }
 
 void StreamFixture::start_service(std::size_t index) {
@@ -93,7 +118,7 @@ Sequence StreamFixture::commit_event(StreamEvent event) {
   events_.push_back(event);
   for (auto& server : servers_) {
     if (server && server->get_last_sequence() + 1 == event.sequence) {
-      server->append_event(event);
+      server->append_events({&event, 1});
     }
   }
   return event.sequence;
@@ -126,6 +151,10 @@ Sequence StreamFixture::commit_instrument(std::uint16_t id, bool is_halted) {
                               .id = InstrumentId{id},
                               .is_halted = is_halted};
   return commit_event(make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
+}
+
+Sequence StreamFixture::commit_market_open(std::uint32_t day_number) {
+  return commit_event(make_event(EventType::kMarketChanged, kNoAccount, MarketState{day_number}));
 }
 
 void StreamFixture::log_in(AccountId account_id) {
@@ -251,7 +280,7 @@ void StreamFixture::deliver_packet(const Packet& packet) {
 void StreamFixture::poll_nodes() {
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     if (servers_[index]) {
-      servers_[index]->on_poll(now_, index == leader_index_);
+      servers_[index]->on_poll(now_, index == leader_index_ ? StreamRole::kLeader : backup_role_);
     }
   }
   for (const int index : {0, 1}) {

@@ -26,8 +26,8 @@ class RecordingGateway final : public StreamListener {
   void on_events(EventSpan new_events) override;
   void on_stream_reset() override;
   void on_ledger_loaded(const AccountLedger& ledger) override;
-  void on_executions_loaded(std::uint64_t tag, AccountId account_id,
-                            std::optional<EventSpan> reports) override;
+  void on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
+                         ReplayStatus status) override;
 
   GatewayId gateway_id;
   StreamSubscriber subscriber;
@@ -35,6 +35,8 @@ class RecordingGateway final : public StreamListener {
   std::map<AccountId, AccountLedger> ledgers;  // Of the accounts that this gateway owns.
   std::vector<AccountLedger> loaded_ledgers;
   std::map<std::uint64_t, std::optional<std::vector<StreamEvent>>> executions;  // By tag.
+  std::map<std::uint64_t, std::vector<StreamEvent>> paged_reports;  // Of unfinished replays.
+  bool should_continue_replays = true;
 };
 
 /// Three stream servers, two account services and two gateways on a seeded, faulty network. The
@@ -64,6 +66,8 @@ class StreamFixture : public testing::Test {
   /// Starts every node and waits until the gateways are current.
   void start_nodes(std::uint32_t account_count = 8);
   void start_server(std::uint8_t index);
+  /// Restarts the replica with an empty disk.
+  void erase_server(std::uint8_t index);
   void start_service(std::size_t index);
   void start_gateway(std::uint16_t index);
   NodeContext make_context(NodeId node_id);
@@ -73,6 +77,9 @@ class StreamFixture : public testing::Test {
   Sequence commit_report(AccountId account_id, MatchNumber match_number, Liquidity liquidity);
   void commit_trades(AccountId account_id, std::size_t count);
   Sequence commit_instrument(std::uint16_t id, bool is_halted);
+  Sequence commit_market_open(std::uint32_t day_number);
+  /// Stops every node, and continues with the next generation and the sequencers' files.
+  void start_next_generation();
   /// Grants the account to gateway 0, loads its ledger and checks the result.
   void log_in(AccountId account_id);
 
@@ -96,6 +103,7 @@ class StreamFixture : public testing::Test {
   std::seed_seq seed_{1};
   std::mt19937_64 random_{seed_};
   std::uint8_t leader_index_ = 0;
+  StreamRole backup_role_ = StreamRole::kNone;
   Duration latency_ = kTickDuration;
   Duration jitter_{};
   double loss_rate_ = 0;

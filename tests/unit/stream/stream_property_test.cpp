@@ -72,6 +72,10 @@ TEST_F(MalformedDatagramTest, InvalidRequestsAreCountedAndNotAnswered) {
   expect_malformed(server, kRetransmitRequest, RetransmitRequest{.range = {Sequence{1}}});
   expect_malformed(server, kRetransmitRequest,
                    RetransmitRequest{.range = {.last = Sequence{kMaxRetransmitCount + 1}}});
+  expect_malformed(server, kStatusRequest, std::uint8_t{});
+  expect_malformed(server, kAccountRequest, AccountRequest{});
+  expect_malformed(server, kAccountRequest,
+                   AccountRequest{{.last = Sequence{1}}, kAccount, AccountQuery{2}});
   expect_malformed(server, kReferenceRequest, ReferenceRequest{.after = Sequence{1}});
   expect_malformed(server, kHistoryRequest, HistoryHeader{}, ByteBuffer(1));
   expect_malformed(server, kHistoryRequest, HistoryHeader{},

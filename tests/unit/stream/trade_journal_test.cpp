@@ -1,5 +1,6 @@
-#include "storage/segment_format.h"
-#include "stream/trade_journal_reader.h"
+#include "storage/crc32c.h"
+#include "stream/journal/trade_journal_reader.h"
+#include "stream/send_array.h"
 #include "stream_fixture.h"
 
 namespace kestrel {
@@ -21,16 +22,10 @@ class TradeJournalTest : public StreamFixture {
     EXPECT_EQ(copy, checkpoint);
   }
 
-  /// Restarts the replica with an empty disk.
-  void erase_replica(std::uint8_t index) {
-    servers_.at(index).reset();
-    endpoints_[make_sequencer_node(index)].disk.erase_files();
-    start_server(index);
-  }
-
   /// Installs `checkpoint` as soon as the replica permits it. Returns false if it never does.
   bool try_install(std::uint8_t index, Bytes checkpoint) {
-    if (!run_until([&] { return servers_[index]->is_checkpoint_installable(checkpoint); }, 200ms)) {
+    if (!run_until([&] { return servers_[index]->is_checkpoint_installable(checkpoint, true); },
+                   200ms)) {
       return false;
     }
     servers_[index]->load_state(checkpoint);
@@ -67,29 +62,78 @@ class TradeJournalTest : public StreamFixture {
   }
 
   bool run_until_synced() {
-    return run_until([&] { return servers_[kReplicaIndex]->sync_through(get_last_sequence()); });
+    auto& server = servers_[kReplicaIndex];
+    return run_until([&] {
+      return server->release_checkpoint(get_last_sequence()) && !server->is_backfilling();
+    });
   }
 
-  /// Recovery scans only the segments after these, so it does not remove a corrupt one.
   void commit_old_segments() {
-    for (const std::size_t count : {20'000, 3000}) {
-      commit_trades(kAccount, count);
-      ASSERT_TRUE(run_until_synced());
+    commit_trades(kAccount, 10'000);
+    ASSERT_TRUE(run_until_synced());
+  }
+
+  void commit_days(int day_count) {
+    for (int count = 0; count < day_count; ++count) {
+      commit_market_open(++day_number_);
+      commit_trades(kAccount, 999);
+      run_for(200ms);
     }
   }
 
-  /// Replica 2 reports its corrupt first segment as trimmed.
+  std::vector<std::string> list_closed_files(std::uint8_t index = kReplicaIndex) {
+    auto names = endpoints_[make_sequencer_node(index)].disk.list_files().value();
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(".segment"); });
+    return names;
+  }
+
+  void expect_equal_closed_files() {
+    ASSERT_EQ(list_closed_files(), list_closed_files(0));
+    for (const std::string& name : list_closed_files()) {
+      EXPECT_EQ(get_disk().read_file(name).value(),
+                endpoints_[make_sequencer_node(0)].disk.read_file(name).value())
+          << name;
+    }
+  }
+
+  void run_scrub_pass() {
+    const std::uint64_t pass_count = get_metric(kReplicaNode, "trade_journal_scrubs_total");
+    run_tick();
+    now_ += JournalRepairer::kScrubDelay;
+    ASSERT_TRUE(run_until(
+        [&] { return get_metric(kReplicaNode, "trade_journal_scrubs_total") > pass_count; }, 5s));
+  }
+
+  /// Stores `events` as a version 1 segment, in records of 100.
+  static ByteBuffer encode_v1_segment(EventSpan events) {
+    ByteBuffer segment(56);
+    while (!events.empty()) {
+      const EventSpan part = consume_prefix(events, 100);
+      ByteBuffer payload;
+      encode_events(part, payload);
+      ByteBuffer record(4);
+      append_value(record, part.front().sequence);
+      append_value(record, std::array{static_cast<std::uint32_t>(part.size()),
+                                      static_cast<std::uint32_t>(payload.size())});
+      append_bytes(record, payload);
+      append_value(segment, compute_crc32c(record));
+      append_bytes(segment, record);
+      segment.resize((segment.size() + 7) / 8 * 8);
+    }
+    return segment;
+  }
+
   void expect_complete_backfill_beside_corrupt_peer() {
     start_nodes();
     commit_trades(kAccount, 20'000);
     run_for(300ms);
     servers_[2].reset();
     MemoryDisk& peer_disk = endpoints_[make_sequencer_node(2)].disk;
-    peer_disk.corrupt_file(peer_disk.list_files().value().front(), 20);
+    ASSERT_TRUE(peer_disk.unlink_file(list_closed_files(2).front()));
     start_server(2);
     const ByteBuffer checkpoint = serialize_state(*servers_[0]);
     ASSERT_TRUE(try_install(2, checkpoint));
-    erase_replica(kReplicaIndex);
+    erase_server(kReplicaIndex);
     install_leader_checkpoint();
     ASSERT_TRUE(run_until_synced());
     EXPECT_EQ(read_journal(), events_);
@@ -107,6 +151,7 @@ class TradeJournalTest : public StreamFixture {
     }
   }
 
+  std::uint32_t day_number_ = 1;
   std::optional<RangeFetcher> fetcher_;
   std::vector<StreamEvent> fetched_events_;
 };
@@ -144,9 +189,7 @@ TEST_F(TradeJournalTest, SyncedEventsSurvivePowerLossAndReplayDoublesNone) {
   start_server(kReplicaIndex);
   EXPECT_GE(read_journal().size(), 3000);
 
-  for (const StreamEvent& event : events_) {
-    servers_[kReplicaIndex]->append_event(event);
-  }
+  servers_[kReplicaIndex]->append_events(events_);
   servers_[kReplicaIndex]->on_stop();
   EXPECT_EQ(read_journal(), events_);
 }
@@ -161,33 +204,28 @@ TEST_F(TradeJournalTest, BackfillsHoleAfterCheckpointInstallWhileEventsContinue)
   start_server(kReplicaIndex);
   install_leader_checkpoint();
   const Sequence checkpoint_sequence = get_last_sequence();
-  EXPECT_FALSE(servers_[kReplicaIndex]->sync_through(checkpoint_sequence));
+  EXPECT_FALSE(servers_[kReplicaIndex]->release_checkpoint(checkpoint_sequence));
   EXPECT_TRUE(servers_[kReplicaIndex]->is_backfilling());
   loss_rate_ = 0.05;
   ASSERT_TRUE(run_until([&] {
     commit_trades(kOtherAccount, 20);
-    return servers_[kReplicaIndex]->sync_through(checkpoint_sequence + 5000);
+    return servers_[kReplicaIndex]->release_checkpoint(checkpoint_sequence + 5000);
   }));
-  EXPECT_FALSE(servers_[kReplicaIndex]->is_backfilling());
+  EXPECT_TRUE(servers_[kReplicaIndex]->is_backfilling()) << "closed files delay no checkpoint";
   ASSERT_TRUE(run_until_synced());
   EXPECT_EQ(read_journal(), events_);
+  expect_equal_closed_files();
 }
 
 TEST_F(TradeJournalTest, TrimsOnlyWhatBothServicesCheckpointedAndBackfillsTheRest) {
   config_.stream.journal_retention_bytes = 2 * config_.replication.segment_bytes;
   config_.stream.ledger_checkpoint_event_count = 1000;
   start_nodes();
-  const auto commit_batches = [&] {
-    for (int batch_index = 0; batch_index < 10; ++batch_index) {
-      commit_trades(kAccount, 1000);
-      run_for(200ms);
-    }
-  };
   services_[1].reset();
-  commit_batches();
+  commit_days(10);
   EXPECT_EQ(read_journal(), events_);
   start_service(1);
-  commit_batches();
+  commit_days(10);
   EXPECT_LT(read_journal().size(), 4000);
 
   servers_[kReplicaIndex].reset();
@@ -202,35 +240,38 @@ TEST_F(TradeJournalTest, TrimsOnlyWhatBothServicesCheckpointedAndBackfillsTheRes
 
 TEST_F(TradeJournalTest, SyncedPositionSurvivesTrimmingAndPowerLoss) {
   config_.stream.journal_retention_bytes = 1;
-  const auto& context = make_context(kReplicaNode);
-  MemoryDisk& disk = get_disk();
-  std::optional<TradeStore> store{std::in_place, context, disk};
-  const std::vector<std::string> initial_files = disk.list_files().value();
-  Sequence synced_sequence{};
-  // Ends after the first rollover, with only the new segment unsynced.
-  while (disk.list_files().value() == initial_files) {
-    disk.complete_all_operations();
-    disk.set_manual_completion(false);
-    synced_sequence = store->get_last_sequence();
-    ASSERT_TRUE(store->sync_through(synced_sequence));
-    for (std::size_t index = 0; index < config_.account_service_count; ++index) {
-      store->set_checkpoint_sequence(index, synced_sequence);
-    }
-    disk.set_manual_completion(true);
-    StreamEvent event{};
-    event.sequence = synced_sequence + 1;
-    event.type = EventType::kFilledReset;
-    store->append_event(event);
-    now_ += 1s;
-    store->on_poll(now_);
-    disk.complete_next_operation(DiskQueue::kAllocation);
-    disk.complete_next_operation(DiskQueue::kBulk);
+  config_.stream.ledger_checkpoint_event_count = 1;
+  start_nodes();
+  commit_trades(kAccount, 1023);
+  for (int count = 0; count < 3; ++count) {
+    commit_market_open(++day_number_);
+    run_for(300ms);
   }
-  store.reset();
-  disk.lose_power();
-  store.emplace(context, disk);
-  store->set_last_sequence(synced_sequence);
-  EXPECT_FALSE(store->is_backfilling());
+  ASSERT_TRUE(list_closed_files().empty());
+  servers_[kReplicaIndex].reset();
+  get_disk().lose_power();
+  start_server(kReplicaIndex);
+  install_leader_checkpoint();
+  drop_packets(MessageKind::kRetransmitReply, kReplicaNode);
+  EXPECT_TRUE(run_until_synced());
+}
+
+TEST_F(TradeJournalTest, RetainsTheCurrentDayAndIgnoresAServiceThatStaysDown) {
+  config_.stream.journal_retention_bytes = 1;
+  config_.stream.ledger_checkpoint_event_count = 100;
+  start_nodes();
+  services_[1].reset();
+  commit_days(3);
+  for (int count = 0; count < 10; ++count) {
+    commit_trades(kAccount, 300);
+    run_for(100ms);
+  }
+  EXPECT_EQ(read_journal(), events_);
+  for (const MonotonicTime end = now_ + SubscriberTable::kReleaseTimeout; now_ < end; now_ += 1s) {
+    run_tick();
+  }
+  run_for(300ms);
+  EXPECT_EQ(read_journal().front().sequence, Sequence{1537});  // The day opens at 2001.
 }
 
 TEST_F(TradeJournalTest, ReaderTailsRunningReplica) {
@@ -239,7 +280,7 @@ TEST_F(TradeJournalTest, ReaderTailsRunningReplica) {
   for (int index = 0; index < 3; ++index) {
     EXPECT_TRUE(reader.read_events(get_last_sequence() + 1).value().empty());
     commit_trades(kAccount, 1000);
-    run_for(2ms);
+    run_for(5ms);
     const EventSpan events = reader.read_events(get_last_sequence()).value();
     EXPECT_TRUE(std::ranges::equal(events, std::span{events_}.last(1)));
   }
@@ -255,7 +296,7 @@ TEST_F(TradeJournalTest, LeaderDiskLossAfterBothBackupsLaggedLosesNoEvent) {
     start_server(index);
     ASSERT_TRUE(try_install(index, checkpoint));
   }
-  erase_replica(0);
+  erase_server(0);
   ASSERT_TRUE(run_until_synced());
   EXPECT_EQ(read_journal(), events_);
 }
@@ -265,10 +306,10 @@ TEST_F(TradeJournalTest, InstallsBeforeBackfillOnlyIfBothPeersHaveTheEvents) {
   commit_trades(kAccount, 3000);
   const ByteBuffer checkpoint = serialize_state(*servers_[0]);
   drop_packets(MessageKind::kRetransmitReply, kReplicaNode);
-  erase_replica(kReplicaIndex);
+  erase_server(kReplicaIndex);
   EXPECT_TRUE(try_install(kReplicaIndex, checkpoint));
-  erase_replica(kReplicaIndex);
-  erase_replica(2);
+  erase_server(kReplicaIndex);
+  erase_server(2);
   EXPECT_FALSE(try_install(kReplicaIndex, checkpoint));
   should_drop_ = {};
   EXPECT_TRUE(try_install(kReplicaIndex, checkpoint));
@@ -288,14 +329,11 @@ TEST_F(TradeJournalTest, BackfillSkipsWhatOnePeerTrimmedIfTheOtherIsDown) {
   config_.stream.journal_retention_bytes = 2 * config_.replication.segment_bytes;
   config_.stream.ledger_checkpoint_event_count = 1000;
   start_nodes();
-  for (int batch_index = 0; batch_index < 10; ++batch_index) {
-    commit_trades(kAccount, 1000);
-    run_for(200ms);
-  }
+  commit_days(10);
   servers_[2].reset();
-  erase_replica(kReplicaIndex);
+  erase_server(kReplicaIndex);
   install_leader_checkpoint();
-  run_for(TradeStore::kPeerTimeout);
+  run_for(JournalBuilder::kPeerTimeout);
   ASSERT_TRUE(run_until_synced());
   EXPECT_LT(read_journal().size(), 4000);
 }
@@ -303,7 +341,7 @@ TEST_F(TradeJournalTest, BackfillSkipsWhatOnePeerTrimmedIfTheOtherIsDown) {
 TEST_F(TradeJournalTest, ToolFetchesRangeAroundCorruptRecordWhichIsThenRepaired) {
   start_nodes();
   commit_old_segments();
-  get_disk().corrupt_file(get_disk().list_files().value().front(), 5000);
+  get_disk().add_bad_sector(list_closed_files().front(), 1000);
   start_tool_fetch();
   ASSERT_TRUE(run_tool_fetch());
   EXPECT_EQ(fetched_events_, events_);
@@ -313,22 +351,120 @@ TEST_F(TradeJournalTest, ToolFetchesRangeAroundCorruptRecordWhichIsThenRepaired)
   expect_replica_serves_all_events_alone();
 }
 
-TEST_F(TradeJournalTest, ScrubRepairsSegmentHeaderRecordHeaderAndPayload) {
+TEST_F(TradeJournalTest, ScrubRestoresTheBytesOfEveryDamagedOrLostFile) {
   start_nodes();
   commit_old_segments();
-  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
-  const std::vector<std::string> names = get_disk().list_files().value();
+  const std::vector<std::string> names = list_closed_files();
+  const auto get_size = [&](std::size_t index) {
+    return get_disk().read_file(names[index]).value().size();
+  };
   get_disk().corrupt_file(names[0], 20);
-  get_disk().corrupt_file(names[5], sizeof(SegmentHeader) + offsetof(RecordHeader, first_index));
-  get_disk().corrupt_file(names[10], 3000);
+  get_disk().corrupt_file(names[2], sizeof(JournalFileHeader) + offsetof(BlockHeader, first));
+  get_disk().corrupt_file(names[4], 1000);
+  get_disk().corrupt_file(names[6], get_size(6) - 1);
+  get_disk().corrupt_file(names[8], get_size(8) - 100);
+  get_disk().add_bad_sector(names[10], 0);
+  ASSERT_TRUE(get_disk().unlink_file(names[12]));
+  get_disk().add_bad_sector(get_disk().corrupt_random_file(".open").value(), 600);
+  run_scrub_pass();
+  ASSERT_TRUE(run_until_synced());
+  run_for(10ms);
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_repairs_total"), 8);
+  expect_equal_closed_files();
+  EXPECT_EQ(read_journal(), events_);
+  expect_replica_serves_all_events_alone();
+}
+
+TEST_F(TradeJournalTest, ScrubReadsNewFilesFirstAfterARestart) {
+  start_nodes();
+  commit_old_segments();
+  run_scrub_pass();
+  commit_trades(kAccount, 1000);
+  ASSERT_TRUE(run_until_synced());
+  get_disk().corrupt_file(list_closed_files().back(), 1000);
   start_server(kReplicaIndex);
-  ASSERT_TRUE(try_install(kReplicaIndex, checkpoint));
+  install_leader_checkpoint();
   run_tick();
   now_ += JournalRepairer::kScrubDelay;
-  ASSERT_TRUE(
-      run_until([&] { return get_metric(kReplicaNode, "trade_journal_scrubs_total") == 1; }));
-  EXPECT_GE(get_metric(kReplicaNode, "trade_journal_repairs_total"), 3);
-  expect_replica_serves_all_events_alone();
+  run_for(300ms);
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_repairs_total"), 1);
+}
+
+TEST_F(TradeJournalTest, EveryEventWithOneIntactCopyIsRestoredAndTheRestIsAHole) {
+  config_.replication.segment_bytes = 16 << 10;
+  start_nodes();
+  commit_old_segments();
+  const std::string name = list_closed_files().front();
+  JournalFile file{get_disk().open_file(name).value(), {Sequence{}, Sequence{1024}}};
+  const std::vector<BlockLocation> blocks{file.list_blocks().begin(), file.list_blocks().end()};
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    for (std::size_t block_index = 0; block_index < blocks.size(); ++block_index) {
+      if (block_index != (index == 2 ? 3 : index)) {
+        endpoints_[make_sequencer_node(index)].disk.corrupt_file(name, blocks[block_index].offset);
+      }
+    }
+  }
+  run_scrub_pass();
+  auto reader = TradeJournalReader::open(get_disk(), 0).value();
+  for (const StreamEvent& event : events_) {
+    const bool is_lost = SequenceRange{Sequence{512}, Sequence{768}}.contains(event.sequence);
+    ASSERT_EQ(reader.find_events(event.sequence, 1).empty(), is_lost)
+        << to_underlying(event.sequence);
+  }
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_lost_events_total"), 256);
+  EXPECT_FALSE(servers_[kReplicaIndex]->is_backfilling());
+}
+
+TEST_F(TradeJournalTest, MigrationOfVersion1SurvivesPowerLossAtEveryStep) {
+  start_nodes();
+  commit_trades(kAccount, 2900);
+  MemoryDisk::Image image{{"trades.v1.g0-9.segment", ByteBuffer(4096)}};
+  for (std::size_t number = 0; number < 3; ++number) {
+    image[fmt::format("trades.v1.g0-{}.segment", number)] =
+        encode_v1_segment(EventSpan{events_}.subspan(1000 * number, number == 2 ? 900 : 1000));
+  }
+  servers_[kReplicaIndex].reset();
+  get_disk().restore_image(image);
+  get_disk().corrupt_file("trades.v1.g0-1.segment", 32);
+  get_disk().set_manual_completion(true);
+  drop_packets(MessageKind::kRetransmitReply, kReplicaNode);
+  const auto has_v1_files = [&] {
+    return std::ranges::any_of(get_disk().list_files().value(), [](const std::string& name) {
+      return parse_v1_generation(name).has_value();
+    });
+  };
+  for (int step_count = 1; has_v1_files(); ++step_count) {
+    ASSERT_LT(step_count, 100);
+    start_server(kReplicaIndex);
+    install_leader_checkpoint();
+    for (int count = 0; count < step_count; ++count) {
+      now_ += 100ms;
+      run_tick();
+      get_disk().complete_random_operation();
+    }
+    servers_[kReplicaIndex].reset();
+    get_disk().lose_power(PowerLossMode::kTear);
+    ASSERT_EQ(read_journal(), events_) << step_count;
+  }
+  expect_equal_closed_files();
+}
+
+TEST_F(TradeJournalTest, ReplicaWithNothingToDiscardInstallsAtOnce) {
+  start_nodes();
+  commit_trades(kAccount, 3000);
+  servers_[2].reset();
+  erase_server(kReplicaIndex);
+  EXPECT_TRUE(
+      servers_[kReplicaIndex]->is_checkpoint_installable(serialize_state(*servers_[0]), false));
+}
+
+TEST_F(TradeJournalTest, FailedWriteIsReported) {
+  start_nodes();
+  get_disk().set_full(true);
+  commit_trades(kAccount, 10);
+  run_for(5ms);
+  ASSERT_TRUE(servers_[kReplicaIndex]->get_write_error());
+  EXPECT_FALSE(servers_[kReplicaIndex]->release_checkpoint(get_last_sequence()));
 }
 
 TEST_F(TradeJournalTest, StalledJournalReadsDelayNeitherPublishingNorGapRepair) {

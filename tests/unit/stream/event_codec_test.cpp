@@ -1,4 +1,4 @@
-#include "stream/trade_journal_codec.h"
+#include "stream/journal/event_codec.h"
 
 #include <gmock/gmock.h>
 
@@ -29,39 +29,43 @@ std::vector<StreamEvent> make_random_events(std::mt19937_64& random, std::size_t
   return events;
 }
 
-TEST(TradeJournalCodecTest, DecodesAllEventsOrAnySingleOne) {
+TEST(EventCodecTest, DecodesAllEventsOrAnySingleOne) {
   std::mt19937_64 random{1};
-  TradeJournalCodec codec;
+  std::vector<StreamEvent> decoded_events;
   for (std::uint32_t event_count = 1; event_count <= 256; ++event_count) {
     for (const int max_bit_count : {0, 9, 32, 63}) {
       const auto events = make_random_events(random, event_count, max_bit_count);
-      const JournalRecord record{100, event_count, codec.encode_events(events)};
-      ASSERT_LE(record.payload.size(), event_count * sizeof(StreamEvent));
-      ASSERT_THAT(codec.decode_events(record, Sequence{100}).value(), ElementsAreArray(events));
+      ByteBuffer payload;
+      encode_events(events, payload);
+      ASSERT_LE(payload.size(), event_count * sizeof(StreamEvent));
+      ASSERT_TRUE(decode_events(payload, event_count, 0, SIZE_MAX, decoded_events));
+      ASSERT_THAT(decoded_events, ElementsAreArray(events));
       const std::size_t index = random() % event_count;
-      ASSERT_THAT(codec.decode_events(record, Sequence{100 + index}, 1).value(),
-                  ElementsAre(events[index]));
+      ASSERT_TRUE(decode_events(payload, event_count, index, 1, decoded_events));
+      ASSERT_THAT(decoded_events, ElementsAre(events[index]));
     }
   }
 }
 
-TEST(TradeJournalCodecTest, StoresOnlyTheBytesThatVary) {
+TEST(EventCodecTest, StoresOnlyTheBytesThatVary) {
   std::vector<StreamEvent> events(10, {.sequence = Sequence{1'000}, .account_id = AccountId{500}});
   events[3].sequence = Sequence{1'023};
   events[4].account_id = AccountId{756};
-  EXPECT_EQ(TradeJournalCodec{}.encode_events(events).size(), 80 + 10 * (1 + 2));
+  ByteBuffer payload;
+  encode_events(events, payload);
+  EXPECT_EQ(payload.size(), 80 + 10 * (1 + 2));
 }
 
-TEST(TradeJournalCodecTest, RejectsAnInvalidSizeOrWidth) {
-  TradeJournalCodec codec;
+TEST(EventCodecTest, RejectsAnInvalidSizeOrWidth) {
+  std::vector<StreamEvent> decoded_events;
   ByteBuffer payload(80 + 10 * 5);
   payload[64] = std::byte{5};
-  EXPECT_FALSE(codec.decode_events({1, 10, payload}, Sequence{1}));
+  EXPECT_FALSE(decode_events(payload, 10, 0, SIZE_MAX, decoded_events));
   payload[64] = std::byte{4};
   payload[65] = std::byte{1};
-  EXPECT_TRUE(codec.decode_events({1, 10, payload}, Sequence{1}));
-  EXPECT_FALSE(codec.decode_events({1, 11, payload}, Sequence{1}));
-  EXPECT_FALSE(codec.decode_events({1, 10, Bytes{payload}.first(79)}, Sequence{1}));
+  EXPECT_TRUE(decode_events(payload, 10, 0, SIZE_MAX, decoded_events));
+  EXPECT_FALSE(decode_events(payload, 11, 0, SIZE_MAX, decoded_events));
+  EXPECT_FALSE(decode_events(Bytes{payload}.first(79), 10, 0, SIZE_MAX, decoded_events));
 }
 
 }  // namespace

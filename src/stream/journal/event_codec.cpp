@@ -1,4 +1,4 @@
-#include "stream/trade_journal_codec.h"
+#include "stream/journal/event_codec.h"
 
 #include <tmmintrin.h>
 
@@ -131,34 +131,35 @@ std::optional<Frame> consume_frame(Bytes& payload, std::size_t event_count) {
 
 }  // namespace
 
-Bytes TradeJournalCodec::encode_events(EventSpan events) {
+void encode_events(EventSpan events, ByteBuffer& output) {
   const Frame frame = compute_frame(events);
-  const std::size_t size = sizeof(frame) + events.size() * frame.get_row_size();
-  if (size >= events.size_bytes()) {
-    return std::as_bytes(events);
+  const std::size_t rows_size = events.size() * frame.get_row_size();
+  if (sizeof(frame) + rows_size >= events.size_bytes()) {
+    append_bytes(output, std::as_bytes(events));
+    return;
   }
-  payload_.resize(std::max(payload_.size(), size + kVectorSize));
-  std::ranges::copy(to_bytes(frame), payload_.begin());
-  encode_rows(frame, events, &payload_[sizeof(frame)]);
-  return Bytes{payload_}.first(size);
+  append_value(output, frame);
+  const std::size_t offset = output.size();
+  output.resize(offset + rows_size + kVectorSize);
+  encode_rows(frame, events, &output[offset]);
+  output.resize(offset + rows_size);
 }
 
-Result<EventSpan> TradeJournalCodec::decode_events(const JournalRecord& record, Sequence first,
-                                                   std::size_t max_count) {
-  Bytes rows = record.payload;
-  const auto frame = consume_frame(rows, record.count);
+Result<> decode_events(Bytes payload, std::size_t event_count, std::size_t first_index,
+                       std::size_t max_count, std::vector<StreamEvent>& events) {
+  Bytes rows = payload;
+  const auto frame = consume_frame(rows, event_count);
   if (!frame) {
-    return make_error("trade journal record {} has {} bytes that do not encode {} events",
-                      record.first_index, record.payload.size(), record.count);
+    return make_error("a payload of {} bytes does not encode {} events", payload.size(),
+                      event_count);
   }
   const std::size_t row_size = frame->get_row_size();
-  const std::size_t first_row = to_underlying(first) - record.first_index;
-  events_.resize(std::min(record.count - first_row, max_count));
-  rows = rows.subspan(first_row * row_size, events_.size() * row_size);
-  padded_rows_.resize(std::max(padded_rows_.size(), rows.size() + kVectorSize));
-  std::ranges::copy(rows, padded_rows_.begin());
-  decode_rows(*frame, padded_rows_.data(), events_);
-  return EventSpan{events_};
+  events.resize(std::min(event_count - first_index, max_count));
+  ByteBuffer padded_rows(events.size() * row_size + kVectorSize);
+  std::ranges::copy(rows.subspan(first_index * row_size, events.size() * row_size),
+                    padded_rows.begin());
+  decode_rows(*frame, padded_rows.data(), events);
+  return {};
 }
 
 }  // namespace kestrel

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "stream/journal/trade_journal_reader.h"
+
+// Queries of one account whose work follows the answer's size, not the journal's. Each call does a
+// bounded amount of work, and the caller continues from the range that it covered.
+
+namespace kestrel {
+
+struct AccountLookup {
+  AccountId account_id{};
+  SequenceRange unread_range;
+  std::vector<StreamEvent> events;  // Oldest first.
+  AccountChange change;
+  bool has_read_error = false;  // The next event of `unread_range` is unreadable.
+
+  /// Collects the account's events from the start of `unread_range`.
+  void read_events(TradeJournalReader& reader);
+  /// Sums the account's events from the end of `unread_range`, which is one of them, backwards. It
+  /// stops once `change` has a reset.
+  void read_change(TradeJournalReader& reader);
+};
+
+}  // namespace kestrel

@@ -1,0 +1,85 @@
+#include "stream/journal/event_block.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "storage/crc32c.h"
+#include "stream/send_array.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kSectorSize = 512;
+
+/// Converts between a previous sequence and its distance from `sequence`. Both are 0 for none.
+Sequence reflect_sequence(Sequence sequence, Sequence value) {
+  return value == Sequence{} ? value : Sequence{sequence - value};
+}
+
+std::uint32_t compute_block_checksum(Bytes block) {
+  return compute_crc32c(block.subspan(sizeof(BlockHeader::checksum)));
+}
+
+}  // namespace
+
+void append_block(EventSpan events, ByteBuffer& output) {
+  std::array<StreamEvent, kBlockEventCount> rows;
+  std::ranges::transform(events, rows.begin(), [](StreamEvent event) {
+    event.previous_sequence = reflect_sequence(event.sequence, event.previous_sequence);
+    event.sequence = {};
+    return event;
+  });
+  const std::size_t offset = output.size();
+  output.resize(offset + sizeof(BlockHeader));
+  encode_events(EventSpan{rows}.first(events.size()), output);
+  const MutableBytes block = MutableBytes{output}.subspan(offset);
+  const BlockHeader header{0, static_cast<std::uint16_t>(events.size()),
+                           static_cast<std::uint16_t>(block.size() - sizeof(BlockHeader)),
+                           events.front().sequence};
+  std::ranges::copy(to_bytes(header), block.begin());
+  std::ranges::copy(to_bytes(compute_block_checksum(block)), block.begin());
+}
+
+std::optional<BlockHeader> parse_block(Bytes bytes, SequenceRange range) {
+  if (bytes.size() < sizeof(BlockHeader)) {
+    return std::nullopt;
+  }
+  const auto header = load_value<BlockHeader>(bytes);
+  const bool is_valid =
+      range.contains(header.first) && header.event_count > 0 &&
+      header.event_count <= std::min(kBlockEventCount, range.last - header.first + 1) &&
+      header.get_block_size() <= bytes.size() &&
+      header.checksum == compute_block_checksum(bytes.first(header.get_block_size()));
+  return is_valid ? std::optional{header} : std::nullopt;
+}
+
+Result<> decode_block(Bytes block, Sequence first, std::size_t max_count,
+                      std::vector<StreamEvent>& events) {
+  const auto header = load_value<BlockHeader>(block);
+  KESTREL_RETURN_IF_ERROR(decode_events(block.subspan(sizeof(header), header.payload_size),
+                                        header.event_count, first - header.first, max_count,
+                                        events));
+  for (StreamEvent& event : events) {
+    event.sequence = std::exchange(first, first + 1);
+    event.previous_sequence = reflect_sequence(event.sequence, event.previous_sequence);
+  }
+  return {};
+}
+
+ByteBuffer read_surviving_bytes(File& file, std::uint64_t offset) {
+  ByteBuffer bytes(std::max(file.get_size().value_or(0), offset) - offset);
+  if (file.read(offset, bytes)) {
+    return bytes;
+  }
+  for (MutableBytes unread{bytes}; !unread.empty();) {
+    const MutableBytes sector = consume_prefix(unread, kSectorSize - offset % kSectorSize);
+    if (!file.read(offset, sector)) {
+      std::ranges::fill(sector, std::byte{0});
+    }
+    offset += sector.size();
+  }
+  return bytes;
+}
+
+}  // namespace kestrel

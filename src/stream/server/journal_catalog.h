@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "core/node_context.h"
+#include "stream/journal/trade_journal_writer.h"
+
+namespace kestrel {
+
+/// A replica's record of its journal files: which are closed, which are missing or damaged, and
+/// which the retention limit has removed. After the constructor, no method blocks, and none takes
+/// time in proportion to the number of files.
+class JournalCatalog {
+ public:
+  /// Survives a restart. Losing it costs only repeated work.
+  struct Progress {
+    Sequence trimmed_sequence{};   // No event through this is kept.
+    Sequence verified_sequence{};  // The scrub has read every file through this once.
+    Sequence scrubbed_sequence{};  // The scrub's current pass is here.
+  };
+  /// Callable on any thread.
+  using ReaderFactory = std::function<TradeJournalReader()>;
+
+  /// Lists the files before the one that contains `live_sequence`, or the first that is kept.
+  JournalCatalog(const NodeContext& context, Disk& disk, Sequence live_sequence);
+
+  void add_closed_file(const ClosedFile& file);
+  /// `range` starts with a file.
+  void add_missing_files(SequenceRange range);
+  void remove_missing_files(SequenceRange range);
+  /// Removes some files through `sequence`, while the journal exceeds `max_size`.
+  void trim_files(Sequence sequence, std::uint64_t max_size);
+  /// Removes some files of format version 1 that no missing file needs. Requires that the live
+  /// file has synced the rest of their events.
+  void remove_migrated_files();
+  void raise_trimmed_sequence(Sequence sequence);
+  void invalidate_readers() { ++revision_; }
+  void set_scrub_progress(Sequence verified_sequence, Sequence scrubbed_sequence);
+
+  [[nodiscard]] JournalLayout get_layout() const { return layout_; }
+  [[nodiscard]] const Progress& get_progress() const { return progress_; }
+  [[nodiscard]] Sequence get_trimmed_sequence() const { return progress_.trimmed_sequence; }
+  [[nodiscard]] std::uint64_t get_closed_size() const { return closed_size_; }
+  [[nodiscard]] bool has_v1_files() const { return !v1_files_.empty(); }
+  /// Changes when a reader's cached files may be stale.
+  [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
+  [[nodiscard]] ReaderFactory make_reader_factory() const;
+
+  /// Returns the end of the events of `sequence`'s generation, if that is an earlier one.
+  [[nodiscard]] Sequence get_generation_end(Sequence sequence) const;
+  /// Returns the range of the file of `sequence`, without the sequences after its generation's end.
+  [[nodiscard]] SequenceRange get_valid_range(Sequence sequence) const;
+  [[nodiscard]] std::optional<SequenceRange> find_next_closed_file(Sequence after) const;
+  /// Returns the newest missing file that starts before `sequence`.
+  [[nodiscard]] std::optional<SequenceRange> find_missing_file(Sequence sequence) const;
+  /// Returns the last sequence of the newest missing file that starts before `sequence`, or 0.
+  [[nodiscard]] Sequence get_missing_end(Sequence sequence = kMaxSequence) const {
+    return find_missing_file(sequence).value_or(SequenceRange{}).last;
+  }
+
+ private:
+  void load_progress();
+  void save_progress();
+  void find_missing_files(SequenceRange range);
+
+  Disk& disk_;
+  const Genesis& genesis_;
+  JournalLayout layout_;
+  Progress progress_;
+  std::map<Sequence, std::uint64_t> closed_sizes_;  // By first sequence.
+  std::uint64_t closed_size_ = 0;
+  std::map<Sequence, Sequence> missing_ranges_;  // Disjoint; `last` by `after`.
+  std::shared_ptr<const V1JournalReader> v1_reader_;
+  std::multimap<Sequence, std::string> v1_files_;
+  std::uint64_t revision_ = 0;
+};
+
+}  // namespace kestrel

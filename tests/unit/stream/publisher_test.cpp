@@ -1,0 +1,102 @@
+#include "stream_fixture.h"
+
+namespace kestrel {
+namespace {
+
+class PublisherTest : public StreamFixture, public testing::WithParamInterface<StreamFanout> {
+ protected:
+  void SetUp() override {
+    config_.stream.fanout = GetParam();
+    config_.stream.retention_event_count = 10'000;
+    start_nodes();
+    log_in(kAccount);
+    run_for(100ms);
+  }
+
+  std::uint64_t count_repair_requests(NodeId node_id) {
+    return get_metric(node_id, "stream_repair_requests_total");
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, PublisherTest,
+                         testing::Values(StreamFanout::kMulticast, StreamFanout::kPartitioned));
+
+TEST_P(PublisherTest, NewLeaderPublishesWhatItsPredecessorDidNotInBoundedSteps) {
+  servers_[0].reset();
+  commit_trades(kAccount, 50'000);
+  run_for(1ms);
+  leader_index_ = 1;
+  Sequence applied_sequence = gateways_[0]->subscriber.get_applied_sequence();
+  ASSERT_TRUE(run_until([&] {
+    const Sequence sequence = gateways_[0]->subscriber.get_applied_sequence();
+    EXPECT_LE(sequence - std::exchange(applied_sequence, sequence), 10'000);
+    return sequence == get_last_sequence();
+  }));
+  EXPECT_EQ(count_repair_requests(kGatewayNode), 0);
+  expect_exact_ledgers();
+}
+
+TEST_P(PublisherTest, UnconfirmedLeaderLetsTheStreamFallSilent) {
+  leader_index_ = kReplicaCount;
+  run_for(config_.stream.silence_timeout + 1ms);
+  EXPECT_FALSE(is_current());
+}
+
+TEST_P(PublisherTest, SubscribersCutOffFromTheLeaderFollowOnlyACurrentBackup) {
+  should_drop_ = [](const Packet& packet) { return packet.source == make_sequencer_node(0); };
+  backup_role_ = StreamRole::kCurrentBackup;
+  for (int round = 0; round < 10; ++round) {
+    commit_trades(kAccount, 100);
+    ASSERT_TRUE(run_until_current(config_.stream.silence_timeout));
+    run_for(100ms);
+  }
+  expect_exact_ledgers();
+  backup_role_ = StreamRole::kNone;
+  run_for(config_.stream.silence_timeout);
+  EXPECT_FALSE(is_current());
+}
+
+TEST_P(PublisherTest, AccountServicesNeedNoRequestsAndSurviveTheLossOfABackup) {
+  const auto run_load = [&] {
+    for (int round = 0; round < 200; ++round) {
+      commit_trades(kAccount, 50);
+      run_for(500us);
+    }
+    ASSERT_TRUE(run_until_current());
+  };
+  const auto count_requests = [&] {
+    return count_repair_requests(make_account_service_node(0)) +
+           count_repair_requests(make_account_service_node(1));
+  };
+  std::uint64_t request_count = count_requests();
+  run_load();
+  EXPECT_EQ(count_requests(), request_count);
+  servers_[1].reset();
+  run_load();
+  request_count = count_requests();
+  run_load();
+  EXPECT_EQ(count_requests(), request_count);
+  expect_exact_ledgers();
+}
+
+TEST_P(PublisherTest, GatewayAppliesALargeBurstInStepsWithoutAGap) {
+  StreamSubscriber& subscriber = gateways_[0]->subscriber;
+  const Sequence after = get_last_sequence();
+  commit_trades(kAccount, 500);
+  ByteBuffer packet;
+  append_value(packet, RangeHeader{.range = {after, get_last_sequence()}});
+  append_bytes(packet, std::as_bytes(EventSpan{events_}.last(500)));
+  subscriber.on_datagram({make_sequencer_node(0), MessageKind::kStream, packet}, now_);
+  subscriber.on_poll(now_);
+  while (subscriber.has_deferred_work()) {
+    const Sequence sequence = subscriber.get_applied_sequence();
+    EXPECT_TRUE(is_current());
+    subscriber.on_poll(now_);
+    ASSERT_LE(subscriber.get_applied_sequence() - sequence, StreamReceiver::kStepEventCount);
+  }
+  EXPECT_EQ(subscriber.get_applied_sequence(), get_last_sequence());
+  expect_exact_ledgers();
+}
+
+}  // namespace
+}  // namespace kestrel
