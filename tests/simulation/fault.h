@@ -24,6 +24,9 @@ std::vector<Fault> list_host_faults(SimulatedCluster& cluster);
 /// Faults of clients and their connections.
 std::vector<Fault> list_client_faults(SimulatedCluster& cluster);
 
+/// Breaks one directed link, or the links of one host, for the rest of the run.
+void break_links_permanently(SimulatedCluster& cluster);
+
 /// Prefers leaders and gateways, whose failures matter most.
 Host& draw_host(SimulatedCluster& cluster);
 

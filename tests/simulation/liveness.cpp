@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "simulation/fault.h"
+
 namespace kestrel::simulation {
 namespace {
 
@@ -45,7 +47,54 @@ class LivenessCheck {
     return wait_until_converged("query the final balances");
   }
 
+  Result<> restore_group() {
+    Random& random = cluster_.environment.random;
+    const Host& member = cluster_.hosts.at(
+        random.draw_below(kReplicaCount * (cluster_.environment.scenario.config.engine_count + 1)));
+    const std::vector<Host*> group = cluster_.list_group(member);
+    std::vector<MemoryDisk::Image> images;
+    std::ranges::for_each(group, &Host::stop_process);
+    for (Host* host : group) {
+      images.push_back(host->get_disk().copy_image());
+      host->start_process();
+    }
+    // Every engine applies a change of limits.
+    cluster_.admin.submit_event(EventType::kLimitsChanged, cluster_.truth.accounts.begin()->first,
+                                AccountLimits{});
+    KESTREL_RETURN_IF_ERROR(wait_for_channels());
+    KESTREL_RETURN_IF_ERROR(wait_for_nodes());
+
+    // If every process restarts, only the evidence that the other groups have stored remains.
+    const bool is_whole_restart = random.draw_chance(0.5);
+    cluster_.restored_group = get_replica(member.get_node_id(), 0);
+    std::vector<Host*> stopped_hosts;
+    for (Host& host : cluster_.hosts) {
+      if (is_whole_restart || std::ranges::count(group, &host) > 0) {
+        host.stop_process();
+        stopped_hosts.push_back(&host);
+      }
+    }
+    for (std::size_t index = 0; index < group.size(); ++index) {
+      group[index]->get_disk().restore_image(images[index]);
+      group[index]->get_disk().erase_marker();
+    }
+    std::ranges::for_each(stopped_hosts, &Host::start_process);
+    return wait_until("stop the restored group", [&] { return check_only_group_failed(group); });
+  }
+
  private:
+  /// The third replica may not learn that the entry with the evidence was committed.
+  Result<> check_only_group_failed(const std::vector<Host*>& group) const {
+    int failed_count = 0;
+    for (const Host& host : cluster_.hosts) {
+      if (host.get_state() == "failed" && std::ranges::count(group, &host) == 0) {
+        return make_error("{} has failed", host.get_name());
+      }
+      failed_count += host.get_state() == "failed" ? 1 : 0;
+    }
+    return failed_count >= 2 ? Result<>{} : make_error("{} replicas have failed", failed_count);
+  }
+
   /// A delayed login, or a channel that a group has closed unnoticed, may still move an account.
   /// Both show within a heartbeat once the sequencer commits again.
   Result<> wait_for_channels() {
@@ -187,10 +236,14 @@ class LivenessCheck {
 
 }  // namespace
 
-bool check_liveness(SimulatedCluster& cluster, Administrator& administrator) {
+bool check_liveness(SimulatedCluster& cluster, Administrator& administrator,
+ bool has_permanent_fault) {
   LivenessCheck check{cluster, administrator};
   Result<> result = check.wait_for_nodes();
   if (result && !check.has_blocked_group()) {
+    if (has_permanent_fault) {
+      break_links_permanently(cluster);
+    }
     result = check.run_steps();
   }
   if (check.has_blocked_group()) {
@@ -200,6 +253,13 @@ bool check_liveness(SimulatedCluster& cluster, Administrator& administrator) {
   cluster.environment.checks.require(result.has_value(), Check::kLiveness, "{}",
                                      result ? "" : result.error().message);
   return true;
+}
+
+void check_restored_group(SimulatedCluster& cluster, Administrator& administrator) {
+  ++cluster.environment.coverage["fault_restored_group"];
+  const Result<> result = LivenessCheck{cluster, administrator}.restore_group();
+  cluster.environment.checks.require(result.has_value(), Check::kProtocol, "{}",
+                                     result ? "" : result.error().message);
 }
 
 }  // namespace kestrel::simulation

@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <algorithm>
 
 #include "simulation/fault.h"
 
@@ -125,6 +126,29 @@ Rules draw_stale_snapshots(SimulatedCluster& cluster, Random& random) {
            .delay = delay}};
 }
 
+Rules draw_directed_link(SimulatedCluster& cluster, Random& /*random*/) {
+  return {{.sources = draw_node(cluster), .destinations = draw_node(cluster), .drop_probability = 1}};
+}
+
+/// Cuts a host off in one direction or both: from every node, or from all but its own group.
+Rules draw_host_links(SimulatedCluster& cluster, Random& random) {
+  const Host& host = draw_host(cluster);
+  const std::vector<Host*> group = cluster.list_group(host);
+  if (group.size() == 1) {
+    return {};  // No other node could do its work.
+  }
+  NetworkRule output{.sources = {host.get_node_id()}, .drop_probability = 1};
+  const bool is_group_reachable = random.draw_chance(0.5);
+  for (const Host& other : cluster.hosts) {
+    if (!is_group_reachable || std::ranges::find(group, &other) == group.end()) {
+      output.destinations.insert(other.get_node_id());
+    }
+  }
+  const NetworkRule input{
+      .sources = output.destinations, .destinations = output.sources, .drop_probability = 1};
+  return random.draw_value({Rules{output}, Rules{input}, Rules{output, input}});
+}
+
 std::string format_nodes(const std::set<NodeId>& nodes) {
   std::string text = nodes.empty() ? " any" : "";
   for (const NodeId node_id : nodes) {
@@ -148,6 +172,24 @@ Repair apply_rules(Network& network, const Rules& rules) {
 }
 
 }  // namespace
+
+void break_links_permanently(SimulatedCluster& cluster) {
+  Random& random = cluster.environment.random;
+  const bool is_one_link = random.draw_chance(0.5);
+  const Rules rules = (is_one_link ? draw_directed_link : draw_host_links)(cluster, random);
+  apply_rules(cluster.network, rules);
+  cluster.environment.coverage[is_one_link ? "fault_permanent_link" : "fault_permanent_host"] +=
+      rules.empty() ? 0 : 1;
+  // A gateway that cannot reach the groups keeps its clients, and refuses their requests, until its
+  // channels have timed out.
+  const auto is_gateway_cut = [](const NetworkRule& rule) {
+    return (rule.sources.size() == 1 && rule.sources.begin()->role == Role::kGateway) ||
+           (rule.destinations.size() == 1 && rule.destinations.begin()->role == Role::kGateway);
+  };
+  if (!is_one_link && std::ranges::any_of(rules, is_gateway_cut)) {
+    cluster.environment.scheduler.run_for(cluster.environment.scenario.config.channel.timeout + 1s);
+  }
+}
 
 std::vector<Fault> list_network_faults(SimulatedCluster& cluster) {
   const auto make_fault = [&cluster](const char* name, auto draw_rules, Duration min_duration) {

@@ -49,7 +49,11 @@ std::vector<Host*> SimulatedCluster::list_group(const Host& host) {
 
 template <typename ReplicaNode>
 void SimulatedCluster::add_replica_group(NodeId group) {
-  const auto create_replica = [this](Host& host, const NodeContext& context) {
+  const auto create_replica = [this](Host& host,
+                                     const NodeContext& context) -> std::unique_ptr<Node> {
+    if (restored_group == get_replica(context.node_id, 0)) {
+      return std::make_unique<ReplicaNode>(context, host.get_disk());
+    }
     return std::make_unique<ObservedReplica<ReplicaNode>>(context, host.get_disk(), observer);
   };
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {

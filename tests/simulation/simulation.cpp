@@ -73,8 +73,12 @@ void run_cluster(Environment& environment, const std::filesystem::path& history_
   schedule_history_poll(cluster, environment.random.draw_value({1ms, 30ms, 1000ms}));
   environment.scheduler.run_for(schedule_faults(cluster));
 
-  const bool is_complete = check_liveness(cluster, administrator);
+  const bool has_permanent_fault = environment.random.draw_chance(0.3);
+  const bool is_complete = check_liveness(cluster, administrator, has_permanent_fault);
   finish_history_checks(cluster, is_complete);
+  if (is_complete && !has_permanent_fault && environment.random.draw_chance(0.1)) {
+    check_restored_group(cluster, administrator);
+  }
   for (Host& host : cluster.hosts) {
     host.kill_process();  // Collects its counters.
   }
