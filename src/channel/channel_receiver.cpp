@@ -26,6 +26,7 @@ void ChannelReceiver::restart_session() {
   accepted_count_ = state_.received_count;
   acked_count_ = state_.received_count;
   ack_deadline_ = MonotonicTime::max();
+  last_kept_count_ = 0;
   reorder_buffer_ = {};
 }
 

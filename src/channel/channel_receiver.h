@@ -49,10 +49,17 @@ class ChannelReceiver {
 
   /// Like on_data, for the next of the kept segments. Returns whether that was consumed.
   bool take_kept_segment(auto accept) {
+    if (!has_kept_segments_) [[likely]] {
+      return false;
+    }
     const auto bytes = reorder_buffer_.take_ready_message(accepted_count_);
+    has_kept_segments_ = bytes || accepted_count_ < last_kept_count_;
     const auto batch = bytes ? decode_batch(*bytes) : std::nullopt;
     return batch ? offer_batch(*batch, *bytes, accept) : bytes.has_value();
   }
+
+  /// May also be true just after the last one was taken.
+  [[nodiscard]] bool has_kept_segments() const { return has_kept_segments_; }
 
   /// Answers `probe`, which arrived on `path`, with all gaps. A group sets its own fields in `ack`.
   void answer_probe(const Path& path, const Probe& probe, Ack ack);
@@ -84,6 +91,8 @@ class ChannelReceiver {
       accepted_count_ = batch.last_count;
       return true;
     }
+    has_kept_segments_ = true;
+    last_kept_count_ = std::max(last_kept_count_, batch.last_count);
     reorder_buffer_.insert_message(accepted_count_, batch.previous_count, batch.last_count,
                                    segment);
     return false;
@@ -98,6 +107,8 @@ class ChannelReceiver {
   Path path_;
   std::uint64_t accepted_count_ = 0;
   std::uint64_t acked_count_ = 0;
+  std::uint64_t last_kept_count_ = 0;
+  bool has_kept_segments_ = false;
   MonotonicTime ack_deadline_ = MonotonicTime::max();
   replication::ReorderBuffer reorder_buffer_;
 };

@@ -58,11 +58,8 @@ bool ChannelSender::send_messages(std::uint64_t sendable_count, MonotonicTime no
   return sent_count_ == last_count;
 }
 
-void ChannelSender::run_timers(std::uint64_t opening_nonce, HistoryPosition own_position,
+void ChannelSender::send_probe(std::uint64_t opening_nonce, HistoryPosition own_position,
                                MonotonicTime now) {
-  if (now < get_deadline()) {
-    return;
-  }
   const Probe probe{.opening_nonce = opening_nonce,
                     .sent_count = sent_count_,
                     .confirmation = {.session = state_.session,

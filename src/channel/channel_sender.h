@@ -24,7 +24,11 @@ class ChannelSender {
   [[nodiscard]] bool send_messages(std::uint64_t sendable_count, MonotonicTime now);
 
   /// Sends the probe or the confirmation that is due. Call it after send_messages.
-  void run_timers(std::uint64_t opening_nonce, HistoryPosition own_position, MonotonicTime now);
+  void run_timers(std::uint64_t opening_nonce, HistoryPosition own_position, MonotonicTime now) {
+    if (now >= get_deadline()) {
+      send_probe(opening_nonce, own_position, now);
+    }
+  }
   [[nodiscard]] MonotonicTime get_deadline() const {
     return std::min(paths_.get_probe_deadline(), confirmation_deadline_);
   }
@@ -36,6 +40,7 @@ class ChannelSender {
 
  private:
   void restart_session();
+  void send_probe(std::uint64_t opening_nonce, HistoryPosition own_position, MonotonicTime now);
   void repair_gaps(Bytes gaps);
   [[nodiscard]] std::uint64_t get_window_end() const;
   /// Sends one segment of the messages in (`previous_count`, `last_count`]. Returns its last count.

@@ -39,8 +39,10 @@ void GroupInput::on_data(const Segment& segment, ClockReading now) {
   peer.silent_duration = {};
   peer.receiver.on_data(
       segment, [&](const MessageBatch& batch) { return propose_messages(peer, batch, now); });
-  propose_kept_messages(peer, now);
-  send_due_ack(peer, now.monotonic);
+  if (peer.receiver.has_kept_segments()) [[unlikely]] {
+    propose_kept_messages(peer, now);
+    send_due_ack(peer, now.monotonic);
+  }
 }
 
 void GroupInput::on_probe(const Segment& segment, ClockReading now) {
@@ -78,10 +80,6 @@ void GroupInput::flush_channel(const Channel& channel, MonotonicTime now) {
   }
 }
 
-GroupInput::Peer& GroupInput::get_peer(NodeId node_id) {
-  return peers_.get_value(node_id, host_, host_.channels.get_channel(node_id));
-}
-
 void GroupInput::restart_session(Peer& peer, MonotonicTime now) {
   peer.receiver.restart_session();
   peer.session = peer.channel.state.session;
@@ -90,10 +88,6 @@ void GroupInput::restart_session(Peer& peer, MonotonicTime now) {
   peer.silent_duration = {};
   peer.stalled_duration = {};
   announce_state(peer, now);
-}
-
-bool GroupInput::propose_command(CommandType type, const Peer& peer, Bytes body, ClockReading now) {
-  return host_.replica.propose(make_command_tag(type, peer.channel.peer), body, now);
 }
 
 bool GroupInput::propose_messages(Peer& peer, const MessageBatch& batch, ClockReading now) {

@@ -34,8 +34,8 @@ class GroupInput {
 
  private:
   struct Peer {
-    Peer(HostContext& host, const Channel& peer_channel)
-        : channel{peer_channel},
+    Peer(HostContext& host, NodeId node_id)
+        : channel{host.channels.get_channel(node_id)},
           receiver{host.node, host.router, channel.state},
           session{channel.state.session} {}
 
@@ -55,9 +55,11 @@ class GroupInput {
     Duration stalled_duration{};  // For which it has confirmed none of the queued messages.
   };
 
-  Peer& get_peer(NodeId node_id);
+  Peer& get_peer(NodeId node_id) { return peers_.get_value(node_id, host_, node_id); }
   void restart_session(Peer& peer, MonotonicTime now);
-  bool propose_command(CommandType type, const Peer& peer, Bytes body, ClockReading now);
+  bool propose_command(CommandType type, const Peer& peer, Bytes body, ClockReading now) {
+    return host_.replica.propose(make_command_tag(type, peer.channel.peer), body, now);
+  }
   bool propose_messages(Peer& peer, const MessageBatch& batch, ClockReading now);
   bool propose_confirmation(Peer& peer, const Confirmation& confirmation, ClockReading now);
   [[nodiscard]] bool is_admissible(const Peer& peer) const;

@@ -21,16 +21,6 @@ void MessageQueue::push_messages(Bytes messages) {
   }
 }
 
-void MessageQueue::stamp_messages(WallTime time) {
-  while (stamped_count_ < end_count_) {
-    Block& block = find_block(stamped_count_);
-    for (std::size_t index = stamped_count_ - block.previous_count; index < block.count; ++index) {
-      block.times[index] = time;
-    }
-    stamped_count_ = block.previous_count + block.count;
-  }
-}
-
 void MessageQueue::confirm_messages(std::uint64_t count) {
   KESTREL_ASSERT(count <= end_count_, "count {} > {}", count, end_count_);
   stamped_count_ = std::max(stamped_count_, count);
@@ -98,10 +88,7 @@ void MessageQueue::add_block() {
   tail_->count = 0;
 }
 
-MessageQueue::Block& MessageQueue::find_block(std::uint64_t previous_count) const {
-  if (previous_count >= tail_->previous_count) [[likely]] {
-    return *tail_;
-  }
+MessageQueue::Block& MessageQueue::search_blocks(std::uint64_t previous_count) const {
   return **std::prev(std::ranges::upper_bound(blocks_, previous_count, {}, &Block::previous_count));
 }
 

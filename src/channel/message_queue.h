@@ -47,7 +47,12 @@ class MessageQueue {
   void push_messages(Bytes messages);
 
   /// Gives `time` to the messages that were appended since the last call. It is not saved.
-  void stamp_messages(WallTime time);
+  void stamp_messages(WallTime time) {
+    for (; stamped_count_ < end_count_; ++stamped_count_) {
+      Block& block = find_block(stamped_count_);
+      block.times[stamped_count_ - block.previous_count] = time;
+    }
+  }
 
   /// Discards the first `count` messages ever appended. Requires `count` <= get_end_count().
   void confirm_messages(std::uint64_t count);
@@ -94,7 +99,10 @@ class MessageQueue {
 
   void add_block();
   /// Returns the block of the message after the first `previous_count`.
-  [[nodiscard]] Block& find_block(std::uint64_t previous_count) const;
+  [[nodiscard]] Block& find_block(std::uint64_t previous_count) const {
+    return previous_count >= tail_->previous_count ? *tail_ : search_blocks(previous_count);
+  }
+  [[nodiscard]] Block& search_blocks(std::uint64_t previous_count) const;
 
   Block* tail_ = nullptr;  // The last of blocks_, if any.
   std::uint64_t begin_count_ = 0;

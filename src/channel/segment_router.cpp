@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "channel/channel_command.h"
-
 namespace kestrel {
 namespace {
 
@@ -18,10 +16,6 @@ NodeId find_neighbor(const Path& path, NodeId node_id, bool is_reversed) {
   const auto* const neighbor = std::find_if(std::ranges::find(nodes, node_id), nodes.end(),
                                             [&](NodeId node) { return node != node_id; });
   return neighbor == nodes.end() ? node_id : *neighbor;
-}
-
-bool is_valid_node(NodeId node_id) {
-  return is_valid_peer(node_id) && node_id.replica_index < get_member_count(node_id);
 }
 
 bool is_valid_path(const Path& path) {
@@ -38,7 +32,7 @@ bool has_whole_header(Bytes segment) {
 
 }  // namespace
 
-std::optional<Segment> SegmentRouter::route_datagram(const Datagram& datagram,
+std::optional<Segment> SegmentRouter::route_any_datagram(const Datagram& datagram,
                                                      std::uint8_t leader_index) {
   Bytes bytes = datagram.payload;
   auto path = consume_path(datagram.source, bytes);
@@ -55,22 +49,12 @@ std::optional<Segment> SegmentRouter::route_datagram(const Datagram& datagram,
   return Segment{*path, load_value<SegmentType>(bytes), bytes};
 }
 
-void SegmentRouter::send_segment(const Path& path, Bytes header, Bytes body) {
-  if (path.get_relay_count() == 0) [[likely]] {
-    transport_.send(path.is_reversed ? path.sender : path.entry, MessageKind::kChannel, header,
-                    body);
-    return;
-  }
+void SegmentRouter::send_relayed_segment(const Path& path, Bytes header, Bytes body) {
   header_buffer_.clear();
   append_value(header_buffer_, path);
   append_bytes(header_buffer_, header);
   transport_.send(find_neighbor(path, node_id_, path.is_reversed), MessageKind::kChannel,
                   header_buffer_, body);
-}
-
-bool SegmentRouter::is_path_ready(const Path& path, Urgency urgency) {
-  const NodeId exit = path.get_exit();
-  return transport_.is_link_ready(exit == node_id_ ? path.entry : exit, urgency);
 }
 
 /// Only a relayed segment states its path, which must agree with the authenticated `source`.
