@@ -33,7 +33,7 @@ bool has_whole_header(Bytes segment) {
 }  // namespace
 
 std::optional<Segment> SegmentRouter::route_any_datagram(const Datagram& datagram,
-                                                     std::uint8_t leader_index) {
+                                                         std::uint8_t leader_index) {
   Bytes bytes = datagram.payload;
   auto path = consume_path(datagram.source, bytes);
   if (!path || !has_whole_header(bytes) || !is_valid_path(*path)) [[unlikely]] {

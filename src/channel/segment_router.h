@@ -37,7 +37,8 @@ class SegmentRouter {
   [[nodiscard]] std::optional<Segment> route_datagram(const Datagram& datagram,
                                                       std::uint8_t leader_index) {
     const auto [source, kind, bytes] = datagram;
-    if (bytes.size() >= sizeof(DataHeader) && load_value<SegmentType>(bytes) == SegmentType::kData &&
+    if (bytes.size() >= sizeof(DataHeader) &&
+        load_value<SegmentType>(bytes) == SegmentType::kData &&
         leader_index == node_id_.replica_index && is_valid_node(source) &&
         source.role != node_id_.role) [[likely]] {
       return Segment{make_direct_path(source, node_id_), SegmentType::kData, bytes};

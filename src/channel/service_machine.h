@@ -18,7 +18,8 @@ class ServiceMachine : public StateMachine {
   /// With `is_service_partial`, `service` reads only a prefix of its part of a checkpoint.
   ServiceMachine(const NodeContext& context, ChannelTable& channels, Service& service,
                  bool is_service_partial = false)
-      : context_{context},
+      : StateMachine{service},
+        context_{context},
         channels_{channels},
         service_{service},
         is_service_partial_{is_service_partial} {}
@@ -32,16 +33,6 @@ class ServiceMachine : public StateMachine {
   void load_v1_state(Bytes checkpoint) override;
   void apply_v1_command(Bytes command, WallTime time) override;
   void upgrade_state() override;
-
-  bool has_unfinished_command() const override { return service_.has_unfinished_command(); }
-  void resume_command() override { service_.resume_command(); }
-  bool can_leader_defer_apply() const override { return service_.can_leader_defer_apply(); }
-  std::size_t estimate_state_size() const override { return service_.estimate_state_size(); }
-  bool is_checkpoint_releasable() override { return service_.is_checkpoint_releasable(); }
-  bool is_checkpoint_installable(Bytes checkpoint) override {
-    return service_.is_checkpoint_installable(checkpoint);
-  }
-  bool is_backfilling() const override { return service_.is_backfilling(); }
 
   /// Returns the newest view, plus one, whose leader knew that this history is the peers'.
   [[nodiscard]] std::uint64_t get_verified_view() const { return verified_view_; }

@@ -59,7 +59,6 @@ std::optional<NodeId> parse_configured_name(const std::string& name) {
 Settings bind_cluster_settings(Deployment& deployment) {
   auto& replication = deployment.cluster.replication;
   auto& channel = deployment.cluster.channel;
-  auto& pacing = deployment.cluster.pacing;
   auto& stream = deployment.cluster.stream;
   auto& gateway = deployment.cluster.gateway;
   return {
@@ -89,11 +88,11 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_setting("channel.max_unconfirmed_bytes", channel.max_unconfirmed_bytes, 1 << 16,
                    kMaxBufferBytes),
 
-      bind_setting("pacing.respond_from_backup", pacing.respond_from_backup),
-      bind_setting("pacing.order_interval", pacing.order_interval, 0s),
-      bind_setting("pacing.replication_interval", pacing.replication_interval, 0s),
-      bind_setting("pacing.response_interval", pacing.response_interval, 0s),
-      bind_setting("pacing.report_delay", pacing.report_delay, 0s),
+      bind_removed_setting("pacing.respond_from_backup"),
+      bind_removed_setting("pacing.order_interval"),
+      bind_removed_setting("pacing.replication_interval"),
+      bind_removed_setting("pacing.response_interval"),
+      bind_removed_setting("pacing.report_delay"),
 
       bind_enum("stream.fanout", stream.fanout, {"multicast", "unicast", "partitioned"}),
       bind_setting("stream.publish_interval", stream.publish_interval, 0s),

@@ -45,20 +45,7 @@ struct ChannelConfig {
   Duration heartbeat_interval = 100ms;
   Duration timeout = 5s;                   // A group closes a channel that is silent this long.
   std::uint64_t window_bytes = 256 << 10;  // In flight; 24 fit a socket buffer.
-  std::uint64_t max_unconfirmed_bytes = 64 << 20;  // Per channel, at a replica group.
-};
-
-/// Trades round trip for system calls. Each interval is the minimum period between sends on one
-/// link, and zero sends at once. Sleeping nodes cannot keep such short timers, so only the polling
-/// profiles set the intervals. journal/pacing.md has what each gains.
-struct PacingConfig {
-  /// A backup knows that an entry is committed one hop before the leader does.
-  bool respond_from_backup = true;
-  Duration order_interval{};        // Gateway to engine. Unlike the others, it delays accepts.
-  Duration replication_interval{};  // Acks, and entries to the backup that does not respond.
-  Duration response_interval{};     // Replica group to each of its peers.
-  /// How long a gateway's reports wait for other engines' responses, to share one write.
-  Duration report_delay{};
+  std::uint64_t max_unconfirmed_bytes = 64 << 20;  // Of output; a client's input then waits.
 };
 
 struct StreamConfig {
@@ -98,7 +85,6 @@ struct ClusterConfig {
   SecretKey password_key{};
   ReplicationConfig replication;
   ChannelConfig channel;
-  PacingConfig pacing;
   StreamConfig stream;
   GatewayConfig gateway;
 

@@ -65,8 +65,8 @@ bool Applier::apply_entries(std::size_t max_bytes) {
   while (get_cursor().offset - start_offset + step_bytes < max_bytes && has_work() &&
          !group_.failure) {
     if (is_command_unfinished_) [[unlikely]] {
-      state_machine_.resume_command();
-      is_command_unfinished_ = state_machine_.has_unfinished_command();
+      state_machine_.get_application().resume_command();
+      is_command_unfinished_ = state_machine_.get_application().has_unfinished_command();
       // Without a backlog, each step's output is sent before the next step.
       step_bytes +=
           get_unapplied_bytes() > step_bytes + kStepCostBytes ? kStepCostBytes : max_bytes;
@@ -121,14 +121,14 @@ void Applier::apply_entry(const StoredEntry& entry) {
   }
   iterator_.advance(entry);
   state_machine_.apply_command({entry.header.tag, entry.get_body()}, get_cursor().get_time());
-  is_command_unfinished_ = state_machine_.has_unfinished_command();
+  is_command_unfinished_ = state_machine_.get_application().has_unfinished_command();
 }
 
 void Applier::apply_control(const StoredEntry& entry) {
   const LogCursor previous = get_cursor();
   iterator_.advance(entry);
   apply_control_entry(state_machine_, previous, get_cursor(), entry);
-  is_command_unfinished_ = state_machine_.has_unfinished_command();
+  is_command_unfinished_ = state_machine_.get_application().has_unfinished_command();
   if (!get_cursor().context.is_checkpoint) {
     return;
   }
@@ -159,7 +159,8 @@ std::uint64_t Applier::get_checkpoint_interval() const {
 }
 
 std::size_t Applier::estimate_checkpoint_size() const {
-  return std::max(state_machine_.estimate_state_size(), image_ ? image_->bytes.size() : 0);
+  return std::max(state_machine_.get_application().estimate_state_size(),
+                  image_ ? image_->bytes.size() : 0);
 }
 
 /// Without a prepared buffer, the event loop would allocate and page in the whole checkpoint.
@@ -207,7 +208,7 @@ void Applier::copy_state() {
 /// A checkpoint of format 1 is sent only until the next, and the log after it holds the upgrade.
 bool Applier::can_install_checkpoint(const CheckpointImage& image) {
   return (image.get_cursor().is_v1() ||
-          state_machine_.is_checkpoint_installable(image.get_state())) &&
+          state_machine_.get_application().is_checkpoint_installable(image.get_state())) &&
          !is_checkpoint_in_progress();
 }
 
@@ -228,7 +229,7 @@ void Applier::store_image(const std::shared_ptr<CheckpointImage>& image, Phase p
 
 void Applier::advance_checkpoint() {
   if (phase_ == Phase::kAwaitingRelease) {
-    if (state_machine_.is_checkpoint_releasable()) {
+    if (state_machine_.get_application().is_checkpoint_releasable()) {
       store_image(image_, Phase::kStoring);
     }
     return;

@@ -18,8 +18,8 @@ void apply_entry(StateMachine& state_machine, const LogCursor& previous, const L
   } else {
     apply_control_entry(state_machine, previous, cursor, entry);
   }
-  while (state_machine.has_unfinished_command()) {
-    state_machine.resume_command();
+  while (state_machine.get_application().has_unfinished_command()) {
+    state_machine.get_application().resume_command();
   }
 }
 

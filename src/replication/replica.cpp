@@ -258,7 +258,7 @@ void Replica::apply_entries() {
     return;
   }
   std::size_t max_bytes = kMaxAppliedBytesPerPoll;
-  if (is_leader() && !is_responder() && state_machine_.can_leader_defer_apply()) {
+  if (is_leader() && !is_responder() && state_machine_.get_application().can_leader_defer_apply()) {
     const std::size_t excess_bytes =
         std::max(applier_.get_unapplied_bytes(), kMaxDeferredBytes) - kMaxDeferredBytes;
     max_bytes = std::min(max_bytes, excess_bytes + (has_new_proposals ? 0 : kIdleAppliedBytes));
@@ -321,7 +321,7 @@ Readiness Replica::assess_readiness() const {
   const bool can_respond =
       is_serving_ && (applier_.is_command_unfinished() ||
                       applier_.get_unapplied_bytes() < kMaxResponderBacklogBytes);
-  return {can_respond, can_respond && !state_machine_.is_backfilling()};
+  return {can_respond, can_respond && !state_machine_.get_application().is_backfilling()};
 }
 
 MonotonicTime Replica::get_next_deadline() const {
@@ -427,7 +427,7 @@ void Replica::leave_group() {
 }
 
 void Replica::publish_state() {
-  const bool is_backfilling = is_open_ && state_machine_.is_backfilling();
+  const bool is_backfilling = is_open_ && state_machine_.get_application().is_backfilling();
   const char* state = "electing";
   if (is_serving_) {
     state = leader_ ? "leader" : (is_backfilling ? "recovering" : "backup");

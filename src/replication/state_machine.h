@@ -19,35 +19,19 @@ struct Command {
   Bytes body;  // Unaligned; valid only during the call that receives it.
 };
 
-/// The deterministic state that a replica group keeps.
-class StateMachine {
+/// How a replica schedules its work around the logic that a StateMachine's commands drive.
+class Application {
  public:
-  virtual ~StateMachine() = default;
-
-  /// Applies a committed command. Every replica applies the same commands, in the same order, with
-  /// the same `time`, whose two clocks never decrease.
-  virtual void apply_command(Command command, EntryTime time) = 0;
-  /// In a backlog, announces the next commands so that their cache misses overlap.
-  virtual void prefetch_commands(std::span<const Command> /*commands*/) {}
+  virtual ~Application() = default;
 
   /// While this is true, the last command is unfinished: no other command or checkpoint starts.
   [[nodiscard]] virtual bool has_unfinished_command() const { return false; }
   /// Runs one bounded step of the unfinished command: one in each poll, or more in a backlog.
   virtual void resume_command() {}
 
-  /// The following commands belong to a new leader's history.
-  virtual void on_history_started(HistoryId /*history_id*/) {}
-
   /// Returns whether only the responder's output matters. A leader that does not respond then
   /// applies commands when it is idle, and otherwise as soon as they are committed.
   [[nodiscard]] virtual bool can_leader_defer_apply() const { return false; }
-
-  /// Appends the whole state to `checkpoint`. Replicas that have applied the same commands produce
-  /// the same bytes, so a hash of them is the state digest. Large tables belong in a
-  /// SnapshotVector, which is copied while later commands are applied.
-  virtual void save_state(CheckpointWriter& checkpoint) const = 0;
-  /// Replaces the whole state with a checksum-verified result of save_state.
-  virtual void load_state(Bytes checkpoint) = 0;
 
   /// Returns roughly the size of save_state's output, so that its buffer is paged in beforehand.
   /// Called every 10 ms.
@@ -64,12 +48,40 @@ class StateMachine {
   /// Returns whether data outside the checkpoint is still being copied from the peers. The replica
   /// votes meanwhile, but does not report itself healthy.
   virtual bool is_backfilling() const { return false; }
+};
+
+/// The deterministic state that a replica group keeps.
+class StateMachine {
+ public:
+  explicit StateMachine(Application& application) : application_{application} {}
+  virtual ~StateMachine() = default;
+
+  [[nodiscard]] Application& get_application() const { return application_; }
+
+  /// Applies a committed command. Every replica applies the same commands, in the same order, with
+  /// the same `time`, whose two clocks never decrease.
+  virtual void apply_command(Command command, EntryTime time) = 0;
+  /// In a backlog, announces the next commands so that their cache misses overlap.
+  virtual void prefetch_commands(std::span<const Command> /*commands*/) {}
+
+  /// The following commands belong to a new leader's history.
+  virtual void on_history_started(HistoryId /*history_id*/) {}
+
+  /// Appends the whole state to `checkpoint`. Replicas that have applied the same commands produce
+  /// the same bytes, so a hash of them is the state digest. Large tables belong in a
+  /// SnapshotVector, which is copied while later commands are applied.
+  virtual void save_state(CheckpointWriter& checkpoint) const = 0;
+  /// Replaces the whole state with a checksum-verified result of save_state.
+  virtual void load_state(Bytes checkpoint) = 0;
 
   /// Log format 1 has rules of its own. These replace load_state and apply_command for its data.
   virtual void load_v1_state(Bytes checkpoint) = 0;
   virtual void apply_v1_command(Bytes command, WallTime time) = 0;
   /// Converts the result of those two calls, before the first command of the current format.
   virtual void upgrade_state() = 0;
+
+ private:
+  Application& application_;
 };
 
 }  // namespace kestrel

@@ -73,6 +73,14 @@ void Host::send(NodeId destination, MessageKind kind, Bytes header, Bytes body) 
   network_.send_packet(destination, std::make_shared<const Packet>(std::move(packet)));
 }
 
+bool Host::is_link_ready(NodeId /*destination*/, Urgency /*urgency*/) {
+  const bool is_busy = environment_.random.draw_chance(environment_.scenario.busy_link_probability);
+  if (is_busy) {
+    poller_.request_step();
+  }
+  return !is_busy;
+}
+
 void Host::on_packet(PacketPointer packet) {
   if (node_ && socket_buffer_.size() < kSocketBufferPacketCount) {
     socket_buffer_.push_back(std::move(packet));

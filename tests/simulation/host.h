@@ -39,6 +39,7 @@ class Host final : private Transport {
 
  private:
   void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
+  bool is_link_ready(NodeId destination, Urgency urgency) override;
   void on_packet(PacketPointer packet);
   void run_step();
   void schedule_disk_completion();

@@ -237,7 +237,7 @@ class LivenessCheck {
 }  // namespace
 
 bool check_liveness(SimulatedCluster& cluster, Administrator& administrator,
- bool has_permanent_fault) {
+                    bool has_permanent_fault) {
   LivenessCheck check{cluster, administrator};
   Result<> result = check.wait_for_nodes();
   if (result && !check.has_blocked_group()) {

@@ -127,7 +127,8 @@ Rules draw_stale_snapshots(SimulatedCluster& cluster, Random& random) {
 }
 
 Rules draw_directed_link(SimulatedCluster& cluster, Random& /*random*/) {
-  return {{.sources = draw_node(cluster), .destinations = draw_node(cluster), .drop_probability = 1}};
+  return {
+      {.sources = draw_node(cluster), .destinations = draw_node(cluster), .drop_probability = 1}};
 }
 
 /// Cuts a host off in one direction or both: from every node, or from all but its own group.
@@ -176,7 +177,16 @@ Repair apply_rules(Network& network, const Rules& rules) {
 void break_links_permanently(SimulatedCluster& cluster) {
   Random& random = cluster.environment.random;
   const bool is_one_link = random.draw_chance(0.5);
-  const Rules rules = (is_one_link ? draw_directed_link : draw_host_links)(cluster, random);
+  Rules rules = (is_one_link ? draw_directed_link : draw_host_links)(cluster, random);
+  // A subscriber takes the trade stream only from the sequencer's leader, so that stays unbroken.
+  const auto is_one_sequencer = [](const std::set<NodeId>& nodes) {
+    return nodes.size() == 1 && nodes.begin()->role == Role::kSequencer;
+  };
+  for (NetworkRule& rule : rules) {
+    if (is_one_sequencer(rule.sources) || is_one_sequencer(rule.destinations)) {
+      rule.kinds = {kReplication, kChannel};
+    }
+  }
   apply_rules(cluster.network, rules);
   cluster.environment.coverage[is_one_link ? "fault_permanent_link" : "fault_permanent_host"] +=
       rules.empty() ? 0 : 1;

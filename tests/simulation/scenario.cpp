@@ -20,14 +20,6 @@ void draw_replication_config(Random& random, ClusterConfig& config) {
   config.channel.max_unconfirmed_bytes = random.draw_value({16 << 10, 64 << 20});
 }
 
-void draw_pacing_config(Random& random, PacingConfig& pacing) {
-  pacing.respond_from_backup = random.draw_value({true, true, false});
-  for (Duration* interval : {&pacing.order_interval, &pacing.replication_interval,
-                             &pacing.response_interval, &pacing.report_delay}) {
-    *interval = random.draw_value({0us, 400us});
-  }
-}
-
 void draw_stream_config(Random& random, StreamConfig& stream) {
   using enum StreamFanout;
   stream.fanout = random.draw_value({kMulticast, kUnicast, kPartitioned});
@@ -51,6 +43,7 @@ void draw_gateway_config(Random& random, GatewayConfig& gateway) {
 void draw_timing(Random& random, Scenario& scenario) {
   scenario.network_delay = random.draw_value({20us, 100us, 1000us});
   scenario.network_jitter = random.draw_value({0, 0, 1}) * scenario.network_delay;
+  scenario.busy_link_probability = random.draw_value({0.0, 0.0, 0.8});
   scenario.disk_delay = random.draw_value({100us, 500us, 2000us});
   scenario.tcp_window_bytes = random.draw_value({200, 2 << 10, 64 << 10});
   scenario.fault_phase_duration = random.draw_value({300ms, 1000ms, 2500ms});
@@ -118,7 +111,6 @@ Scenario draw_scenario(Random& random, bool is_large) {
   scenario.typical_balance = random.draw_value({1, 3, 10}) * kMaxOrderQuantity * kMidPrice;
   scenario.may_exceed_failure_model = random.draw_chance(0.08);
   draw_replication_config(random, scenario.config);
-  draw_pacing_config(random, scenario.config.pacing);
   draw_stream_config(random, scenario.config.stream);
   draw_gateway_config(random, scenario.config.gateway);
   draw_timing(random, scenario);

@@ -24,6 +24,7 @@ struct Scenario {
 
   Duration network_delay{};  // One way, without faults.
   Duration network_jitter{};
+  double busy_link_probability = 0;  // That a send is deferred, as the driver does to batch.
   Duration disk_delay{};
   std::size_t tcp_window_bytes = 0;
 

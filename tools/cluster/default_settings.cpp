@@ -26,20 +26,13 @@ void tune_for_network(ClusterConfig& config) {
 }
 
 /// journal/pacing.md has the measurements behind these values.
-void enable_pacing(Deployment& deployment) {
+void tune_for_polling(Deployment& deployment) {
   const bool has_shared_cpus =
       deployment.find_node(make_gateway_node({}))->idle_mode == IdleMode::kYield;
   ClusterConfig& config = deployment.cluster;
-  const bool has_rings = deployment.transport == TransportKind::kSharedMemory;
-  config.pacing = {
-      .replication_interval = 200us, .response_interval = 500us, .report_delay = 150us};
   if (has_shared_cpus) {
-    config.pacing.replication_interval = 1ms;
     config.stream.fanout = StreamFanout::kPartitioned;
     config.replication.prefer_first_replica = true;  // The CPU placement assumes that it leads.
-  } else if (has_rings) {
-    config.pacing.replication_interval = 50us;
-    config.pacing.response_interval = 300us;
   }
   config.stream.publish_interval = 500us;
 }
@@ -49,7 +42,7 @@ void enable_pacing(Deployment& deployment) {
 void choose_default_settings(Deployment& deployment, bool is_polling) {
   deployment.cluster.replication.durability = deployment.get_default_durability();
   if (is_polling) {
-    enable_pacing(deployment);
+    tune_for_polling(deployment);
   } else {
     extend_timeouts(deployment.cluster);
   }

@@ -179,7 +179,7 @@ TEST_P(ChannelScenarioTest, IdleChannelsLogNothingAndSendOnlyHeartbeats) {
   network_.run_for(2s);
   EXPECT_EQ((std::array{get_log_index(kEngine), get_log_index(kSequencer)}), indexes);
   EXPECT_EQ(datagram_count, 2 * (2s / network_.config.channel.heartbeat_interval));
-  EXPECT_GE(client.channel->get_log_time(), log_time);
+  EXPECT_EQ(client.channel->get_log_time() - log_time, 2s);
 }
 
 TEST_P(ChannelScenarioTest, DelayedOpenCannotEndALaterSession) {

@@ -57,17 +57,16 @@ TEST(LayoutTest, SleepsWithLongerTimeoutsIfSmallOrShortOfCpus) {
   }
 }
 
-TEST(LayoutTest, DefaultsFollowTheTransportAndIdleModesUnlessOverridden) {
-  const auto plan_pacing = [](std::vector<std::string> settings) {
+TEST(LayoutTest, DefaultsFollowTheIdleModesUnlessOverridden) {
+  const auto plan_fanout = [](std::vector<std::string> settings) {
     return plan_for_cpus({.profile = "pinned", .settings = std::move(settings)}, 32)
         .value()
-        .cluster.pacing;
+        .cluster.stream.fanout;
   };
-  const Duration udp_interval = plan_pacing({}).replication_interval;
-  const PacingConfig ring_pacing = plan_pacing({"pacing.response_interval=7us", "transport=shm"});
-  EXPECT_LT(ring_pacing.replication_interval, udp_interval);
-  EXPECT_EQ(ring_pacing.response_interval, 7us);
-  EXPECT_GT(plan_pacing({"nodes.gateway.idle_mode=yield"}).replication_interval, udp_interval);
+  EXPECT_EQ(plan_fanout({}), StreamFanout::kMulticast);
+  EXPECT_EQ(plan_fanout({"nodes.gateway.idle_mode=yield"}), StreamFanout::kPartitioned);
+  EXPECT_EQ(plan_fanout({"stream.fanout=unicast", "nodes.gateway.idle_mode=yield"}),
+            StreamFanout::kUnicast);
 }
 
 TEST(LayoutTest, SeparatesReplicasOnThreeOrMoreHosts) {

@@ -15,9 +15,10 @@ using CommitHistory = std::vector<std::uint32_t>;
 
 /// Checks each command against the group's history. A lost commit shows as a different command at
 /// its index.
-class HashChain final : public StateMachine {
+class HashChain final : public Application, public StateMachine {
  public:
-  explicit HashChain(CommitHistory& history) : history_{history} {}
+  explicit HashChain(CommitHistory& history)
+      : StateMachine{static_cast<Application&>(*this)}, history_{history} {}
 
   static constexpr CommandTag kLongCommandTag = 7;
 
