@@ -4,11 +4,17 @@
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "core/bytes.h"
 #include "core/prefetch.h"
 
 namespace kestrel {
+
+/// Starts taking the line of `address` from other CPUs' caches.
+inline void prefetch_line_for_write(const std::byte* address) {
+  asm volatile("prefetchw %0" : : "m"(*address));
+}
 
 /// A single-producer, single-consumer queue of records in memory that two processes may share.
 ///
@@ -103,8 +109,9 @@ class RingProducer : public SharedRing {
       store_header(position_, {.sequence = get_sequence(position_), .is_wrap = 1});
     }
     position_ = end;
-    prefetch_line(get_line(end + 1));
-    prefetch_line(get_line(end + 2));
+    // Not the line at `end`, which the consumer's polling would take back.
+    prefetch_line_for_write(get_line(end + 1));
+    prefetch_line_for_write(get_line(end + 2));
     return true;
   }
 
@@ -139,6 +146,56 @@ class RingProducer : public SharedRing {
   std::uint64_t read_position_;  // Reloaded only when the ring appears full.
 };
 
+/// What tells whether a ring has a record, until the consumer's next `pop`.
+struct RingProbe {
+  static inline std::uint64_t empty_header = 0;
+
+  std::uint64_t* header = &empty_header;
+  std::uint32_t sequence = 1;
+};
+
+/// Polls many rings from one compact array.
+class RingScanner {
+ public:
+  void resize(std::size_t ring_count) {
+    probes_.assign(ring_count, {});
+    ready_indexes_.resize(ring_count);
+    ready_count_ = 0;
+  }
+  void set_probe(std::size_t index, RingProbe probe) { probes_[index] = probe; }
+
+  /// Reads every ring before it branches on any, so that their cache misses overlap. Returns
+  /// whether one has a record.
+  bool scan() {
+    std::size_t count = 0;
+    std::uint32_t difference = UINT32_MAX;
+    for (const RingProbe& probe : probes_) {
+      difference = std::min(difference, compare_sequence(probe));
+    }
+    for (std::uint32_t index = 0; difference == 0 && index < probes_.size(); ++index) {
+      ready_indexes_[count] = index;
+      count += compare_sequence(probes_[index]) == 0 ? 1 : 0;
+    }
+    ready_count_ = count;
+    return count > 0;
+  }
+  /// Returns the result of the last scan.
+  [[nodiscard]] std::span<const std::uint32_t> get_ready_indexes() const {
+    return {ready_indexes_.data(), ready_count_};
+  }
+
+ private:
+  static std::uint32_t compare_sequence(RingProbe probe) {
+    return static_cast<std::uint32_t>(
+               std::atomic_ref{*probe.header}.load(std::memory_order_relaxed)) ^
+           probe.sequence;
+  }
+
+  std::vector<RingProbe> probes_;
+  std::vector<std::uint32_t> ready_indexes_;
+  std::size_t ready_count_ = 0;
+};
+
 class RingConsumer : public SharedRing {
  public:
   struct Record {
@@ -150,6 +207,12 @@ class RingConsumer : public SharedRing {
   RingConsumer(MutableBytes memory, bool can_sleep);
 
   [[nodiscard]] bool has_record() const { return has_record_at(position_); }
+
+  [[nodiscard]] RingProbe get_probe() const {
+    return {reinterpret_cast<std::uint64_t*>(get_line(position_)), get_sequence(position_)};
+  }
+  /// Starts loading what may follow the first line of the oldest record.
+  void prefetch_record() const { prefetch_line(get_line(position_ + 1)); }
 
   /// Returns the oldest record, which is valid until `pop`, or std::nullopt if it extends past the
   /// ring. Requires has_record().
@@ -165,7 +228,6 @@ class RingConsumer : public SharedRing {
       return std::nullopt;
     }
     next_position_ = start + line_count;
-    prefetch_line(get_line(start + 1));
     prefetch_line(get_line(next_position_));
     return Record{header.tag, {get_line(start) + sizeof(RecordHeader), header.size}};
   }

@@ -52,8 +52,7 @@ void EventLoop::serve_clients(ClientServer& server, ConnectionHandler& handler) 
 
 void EventLoop::run(Node& node) {
   node_ = &node;
-  now_ = read_clocks();
-  update_wall_offset();
+  now_ = clock_.read();
   poll_time_.set(now_.monotonic.time_since_epoch() / 1s);
   while (!has_requests_.load(std::memory_order_relaxed) || handle_requests()) {
     const BatchStatus status = run_round();
@@ -105,25 +104,26 @@ BatchStatus EventLoop::read_clients() {
     return BatchStatus::kEmpty;
   }
   BatchStatus status = BatchStatus::kEmpty;
-  if (RingServer& rings = server_->get_ring_server(); rings.has_input()) {
+  if (RingServer& rings = server_->get_ring_server(); rings.scan_rings()) {
     update_time();
     status = finish_batch(rings.deliver_input(*connection_handler_, ring_batch_size_, now_),
                           client_metrics_);
   }
   if (TcpServer& sockets = server_->get_tcp_server(); sockets.has_connections()) {
     update_time();
-    status = std::max(status, finish_client_events(sockets.deliver_events(*connection_handler_)));
+    status = std::max(status,
+                      finish_client_events(sockets.deliver_events(*connection_handler_, clock_)));
   }
   return status;
 }
 
 BatchStatus EventLoop::read_node_rings() {
-  if (!transport_.has_ring_input()) {
+  if (!transport_.scan_rings()) {
     return BatchStatus::kEmpty;
   }
   update_time();
   const auto deliver = [this](const Datagram& datagram) { node_->on_datagram(datagram, now_); };
-  return finish_batch(transport_.receive_from_rings(deliver, ring_batch_size_), ring_metrics_);
+  return finish_batch(transport_.receive_scanned(deliver, ring_batch_size_), ring_metrics_);
 }
 
 BatchStatus EventLoop::read_node_sockets(BatchStatus client_status) {
@@ -147,7 +147,6 @@ BatchStatus EventLoop::read_node_sockets(BatchStatus client_status) {
   return round_status;
 }
 
-// The servers read the clock themselves, and the node's time must not go back.
 BatchStatus EventLoop::finish_client_events(BatchStatus status) {
   if (status != BatchStatus::kEmpty) {
     unfinished_busy_time_ = &client_metrics_.busy_time;
@@ -170,10 +169,9 @@ BatchStatus EventLoop::finish_batch(BatchStatus status, InputMetrics& metrics) {
   return status;
 }
 
-void EventLoop::update_time() {
-  const MonotonicTime time = std::chrono::steady_clock::now();
-  const Duration elapsed = time - now_.monotonic;
-  now_ = {time, WallTime{time.time_since_epoch() + wall_offset_}};
+inline void EventLoop::update_time() {
+  const MonotonicTime last_time = std::exchange(now_, clock_.read()).monotonic;
+  const Duration elapsed = now_.monotonic - last_time;
   Metric* const busy_time = std::exchange(unfinished_busy_time_, nullptr);
   if (busy_time != nullptr) {
     busy_time->add(elapsed.count());
@@ -208,27 +206,14 @@ void EventLoop::flush_node() {
 void EventLoop::run_timers() {
   timer_time_ = now_.monotonic;
   poll_time_.set(now_.monotonic.time_since_epoch() / 1s);
-  update_wall_offset();
   transport_.run_timers(now_.monotonic);
   read_client_events();
 }
 
-// Both clocks are slewed alike, so the offset changes only when the wall clock is set.
-void EventLoop::update_wall_offset() {
-  const MonotonicTime start_time = std::chrono::steady_clock::now();
-  const WallTime wall_time = std::chrono::system_clock::now();
-  const Duration duration = std::chrono::steady_clock::now() - start_time;
-  const Duration offset =
-      wall_time.time_since_epoch() - start_time.time_since_epoch() - duration / 2;
-  if (std::chrono::abs(offset - wall_offset_) > duration) {
-    wall_offset_ = offset;
-  }
-}
-
 void EventLoop::read_client_events() {
   if (server_ != nullptr) {
-    finish_client_events(server_->get_ring_server().deliver_events(*connection_handler_));
-    finish_client_events(server_->get_tcp_server().deliver_events(*connection_handler_));
+    finish_client_events(server_->get_ring_server().deliver_events(*connection_handler_, clock_));
+    finish_client_events(server_->get_tcp_server().deliver_events(*connection_handler_, clock_));
   }
 }
 

@@ -54,7 +54,6 @@ class EventLoop {
   void poll_node();
   void flush_node();
   void run_timers();
-  void update_wall_offset();
   /// Delivers the connects and disconnects, for which a round makes no system call.
   void read_client_events();
   void wait_after_round(BatchStatus status);
@@ -70,8 +69,8 @@ class EventLoop {
   ClientServer* server_ = nullptr;
   ConnectionHandler* connection_handler_ = nullptr;
   NetworkTransport::Handler socket_handler_;
+  LoopClock clock_;
   ClockReading now_;
-  Duration wall_offset_{};       // Renewed by run_timers, so that a reading takes one clock call.
   bool is_batch_timed_ = false;  // Whether a socket's batch has updated `now_`.
   std::size_t ring_batch_size_ = 1;
   MonotonicTime timer_time_;

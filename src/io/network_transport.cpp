@@ -182,6 +182,7 @@ bool NetworkTransport::is_link_ready(NodeId destination, Urgency urgency) {
 }
 
 void NetworkTransport::send_over_udp(const OutboundDatagram& datagram) {
+  needs_flush_ = true;
   if (!background_senders_.empty()) {
     const auto tool = tool_addresses_.find(datagram.destination);
     BackgroundSender& sender =
@@ -197,7 +198,7 @@ void NetworkTransport::send_over_udp(const OutboundDatagram& datagram) {
   udp_send_times_[datagram.destination] = scheduler_.get_time();
 }
 
-void NetworkTransport::flush() {
+void NetworkTransport::flush_senders() {
   released_link_.first = {Role::kTool};
   sender_.flush();
   for (BackgroundSender& sender : background_senders_) {

@@ -40,7 +40,11 @@ class NetworkTransport final : public Transport {
   void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
   bool is_link_ready(NodeId destination, Urgency urgency) override;
   /// Sends what UdpSender has held back. Call it after each batch of sends.
-  void flush();
+  void flush() {
+    if (std::exchange(needs_flush_, false)) {
+      flush_senders();
+    }
+  }
   /// Call it at least every UdpSender::kProbeInterval.
   void run_timers(MonotonicTime now);
 
@@ -49,11 +53,16 @@ class NetworkTransport final : public Transport {
 
   [[nodiscard]] SendScheduler& get_scheduler() { return scheduler_; }
 
-  [[nodiscard]] bool has_ring_input() const { return rings_.has_input(); }
+  /// See RingLinks.
+  bool scan_rings() { return rings_.scan_rings(); }
+  BatchStatus receive_scanned(const auto& handler, std::size_t max_count_per_ring) {
+    return rings_.receive_scanned(
+        max_count_per_ring, [&](const Datagram& datagram) { deliver_datagram(datagram, handler); });
+  }
+
   /// Each passes one bounded batch to `handler`, which may call `send`. None blocks.
-  BatchStatus receive_from_rings(const auto& handler, std::size_t max_count_per_ring = 16) {
-    return rings_.receive(max_count_per_ring,
-                          [&](const Datagram& datagram) { deliver_datagram(datagram, handler); });
+  BatchStatus receive_from_rings(const Handler& handler) {
+    return scan_rings() ? receive_scanned(handler, 16) : BatchStatus::kEmpty;
   }
   BatchStatus receive_unicast(const Handler& handler);
   BatchStatus receive_multicast(const Handler& handler);
@@ -75,6 +84,7 @@ class NetworkTransport final : public Transport {
                    FileDescriptor socket, Metrics& metrics);
 
   void start_threads(const Deployment& deployment, Metrics& metrics);
+  void flush_senders();
   void send_over_udp(const OutboundDatagram& datagram);
   void on_udp_datagram(const Datagram& datagram, const SocketAddress& source_address);
 
@@ -89,6 +99,7 @@ class NetworkTransport final : public Transport {
   PacketIdentity identity_;
   std::size_t max_payload_size_;
   Duration ring_background_interval_;
+  bool needs_flush_ = false;
   RingLinks rings_;
   SendScheduler scheduler_;
   FaultInjector faults_;

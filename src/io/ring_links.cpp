@@ -69,7 +69,11 @@ Result<> RingLinks::open_links(const Deployment& deployment, const NodeConfig& n
   }
   inbound_rings_ = std::move(inbound_rings);
   links_ = std::move(links);
-  std::ranges::for_each(inbound_rings_, &RingConsumer::discard_all);
+  scanner_.resize(links_.size());
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    inbound_rings_[index].discard_all();
+    scanner_.set_probe(index, inbound_rings_[index].get_probe());
+  }
   links_by_key_.clear();
   for (Link& link : links_) {
     links_by_key_.resize(std::max(links_by_key_.size(), get_key(link.peer) + 1));

@@ -42,22 +42,18 @@ class RingLinks {
     (is_sent ? send_count_ : drop_count_).add();
   }
 
-  /// Reads every ring before it branches on any, so that their cache misses overlap.
-  [[nodiscard]] bool has_input() const {
-    bool has_record = false;
-    for (const RingConsumer& ring : inbound_rings_) {
-      has_record |= ring.has_record();
-    }
-    return has_record;
-  }
+  /// Returns whether a ring has input.
+  bool scan_rings() { return scanner_.scan(); }
 
-  /// Passes at most `max_count` datagrams of each ring to `handler`, which may call `send`.
-  BatchStatus receive(std::size_t max_count, const auto& handler) {
+  /// Passes at most `max_count` datagrams of each ring that the last scan found to `handler`, which
+  /// may call `send`.
+  BatchStatus receive_scanned(std::size_t max_count, const auto& handler) {
+    for (const std::uint32_t index : scanner_.get_ready_indexes()) {
+      inbound_rings_[index].prefetch_record();
+    }
     BatchStatus status = BatchStatus::kEmpty;
-    for (std::size_t index = 0; index < inbound_rings_.size(); ++index) {
-      if (inbound_rings_[index].has_record()) {
-        status = std::max(status, receive_from_ring(index, max_count, handler));
-      }
+    for (const std::uint32_t index : scanner_.get_ready_indexes()) {
+      status = std::max(status, receive_from_ring(index, max_count, handler));
     }
     return status;
   }
@@ -79,7 +75,7 @@ class RingLinks {
     RingConsumer& ring = inbound_rings_[index];
     const NodeId peer = links_[index].peer;
     std::size_t count = 0;
-    do {
+    for (; count < max_count && ring.has_record(); ++count) {
       const auto record = ring.peek();
       KESTREL_ASSERT(record.has_value(), "the ring from {} is corrupt", format_node_name(peer));
       if (ring.get_producer_label() == label_ && record->payload.size() <= max_payload_size_)
@@ -89,14 +85,16 @@ class RingLinks {
         report_incompatible_peer(peer, ring.get_producer_label());
       }
       ring.pop();
-    } while (++count < max_count && ring.has_record());
+    }
+    scanner_.set_probe(index, ring.get_probe());
     receive_count_.add(count);
     return get_batch_status(count, std::max<std::size_t>(max_count, 2));
   }
 
   void report_incompatible_peer(NodeId peer, std::uint64_t peer_label);
 
-  std::vector<RingConsumer> inbound_rings_;  // Parallel to `links_`, and compact for the scan.
+  RingScanner scanner_;
+  std::vector<RingConsumer> inbound_rings_;  // Parallel to `links_`.
   std::vector<Link> links_;
   std::vector<Link*> links_by_key_;
   std::uint64_t label_;  // This node's SharedSettings.

@@ -46,28 +46,32 @@ std::size_t RingServer::write(ConnectionId connection_id, Bytes bytes) {
 }
 
 void RingServer::set_reading_paused(ConnectionId connection_id, bool is_paused) {
-  connections_[to_underlying(connection_id)].is_paused = is_paused;
-  update_polled_connections();
+  Connection& connection = connections_[to_underlying(connection_id)];
+  connection.is_paused = is_paused;
+  update_probe(connection);
 }
 
 // The client's mapping keeps what was written.
 void RingServer::close(ConnectionId connection_id) {
-  connections_[to_underlying(connection_id)] = {};
-  update_polled_connections();
+  Connection& connection = connections_[to_underlying(connection_id)];
+  connection = {};
+  update_probe(connection);
+  connection_count_.set(connection_count_.get_value() - 1);
 }
 
-// By index, because the handler may close or pause connections. One may then miss this round.
 BatchStatus RingServer::deliver_input(ConnectionHandler& handler, std::size_t max_count,
                                       ClockReading now) {
-  BatchStatus status = BatchStatus::kEmpty;
-  for (std::size_t index = 0; index < polled_connections_.size(); ++index) {
-    Connection& connection = *polled_connections_[index];
-    if (connection.rings->has_input()) {
+  for (const std::uint32_t index : scanner_.get_ready_indexes()) {
+    connections_[index].rings->get_inbound_ring().prefetch_record();
+  }
+  for (const std::uint32_t index : scanner_.get_ready_indexes()) {
+    // The handler may have closed or paused it since the scan.
+    if (Connection& connection = connections_[index]; connection.is_polled()) [[likely]] {
       read_connection(connection, handler, max_count, now);
-      status = BatchStatus::kPartial;
+      update_probe(connection);
     }
   }
-  return status;
+  return BatchStatus::kPartial;
 }
 
 bool RingServer::read_connection(Connection& connection, ConnectionHandler& handler,
@@ -81,7 +85,7 @@ bool RingServer::read_connection(Connection& connection, ConnectionHandler& hand
   return connection.rings.has_value();
 }
 
-BatchStatus RingServer::deliver_events(ConnectionHandler& handler) {
+BatchStatus RingServer::deliver_events(ConnectionHandler& handler, LoopClock& clock) {
   std::array<epoll_event, 16> buffer;
   bool is_listener_ready = false;
   std::size_t event_count = 0;
@@ -91,7 +95,7 @@ BatchStatus RingServer::deliver_events(ConnectionHandler& handler) {
       is_listener_ready = true;
     } else if (Connection& connection = connections_[event.data.u64];
                connection.rings && !connection.rings->poll_socket()) {
-      on_client_closed(connection, handler);
+      on_client_closed(connection, handler, clock.read());
     }
   }
   for (Connection& connection : std::span{connections_}.first(id_limit_)) {
@@ -103,14 +107,14 @@ BatchStatus RingServer::deliver_events(ConnectionHandler& handler) {
   }
   // Last, so that no event of this batch reaches a new connection that reuses an id.
   if (is_listener_ready) {
-    accept_connection(handler);
+    accept_connection(handler, clock.read());
   }
   return get_batch_status(event_count, buffer.size());
 }
 
 // As on a socket, what the client wrote precedes its close.
-void RingServer::on_client_closed(Connection& connection, ConnectionHandler& handler) {
-  const ClockReading now = read_clocks();
+void RingServer::on_client_closed(Connection& connection, ConnectionHandler& handler,
+                                  ClockReading now) {
   for (std::size_t count = 0;
        count < kMaxFinalReadCount && !connection.is_paused && connection.rings->has_input();
        ++count) {
@@ -126,13 +130,13 @@ void RingServer::disconnect(Connection& connection, ConnectionHandler& handler, 
   handler.on_disconnect(get_id(connection), now);
 }
 
-void RingServer::accept_connection(ConnectionHandler& handler) {
+void RingServer::accept_connection(ConnectionHandler& handler, ClockReading now) {
   FileDescriptor socket{::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
   if (!socket.is_open()) {
     return;
   }
   if (const auto connection_id = add_connection(std::move(socket))) {
-    handler.on_connect(*connection_id, read_clocks());
+    handler.on_connect(*connection_id, now);
   } else {
     error_count_.report("refused a ring client: {}", connection_id.error().message);
   }
@@ -150,37 +154,36 @@ Result<ConnectionId> RingServer::add_connection(FileDescriptor socket) {
   KESTREL_RETURN_IF_ERROR(epoll_.add(socket, EPOLLIN, to_underlying(connection_id)));
   *connection = {std::move(*rings), std::move(socket)};
   id_limit_ = std::max<std::size_t>(id_limit_, to_underlying(connection_id) + 1);
-  update_polled_connections();
+  scanner_.resize(id_limit_);
+  for (const Connection& entry : get_used_connections()) {
+    update_probe(entry);
+  }
+  connection_count_.add();
   return connection_id;
 }
 
-void RingServer::update_polled_connections() {
-  std::size_t open_count = 0;
-  polled_connections_.clear();
-  for (Connection& connection : std::span{connections_}.first(id_limit_)) {
-    open_count += connection.rings ? 1 : 0;
-    if (connection.rings && !connection.is_paused) {
-      polled_connections_.push_back(&connection);
-    }
-  }
-  connection_count_.set(open_count);
+void RingServer::update_probe(const Connection& connection) {
+  scanner_.set_probe(
+      to_underlying(get_id(connection)),
+      connection.is_polled() ? connection.rings->get_inbound_ring().get_probe() : RingProbe{});
 }
 
 bool RingServer::request_wakeups() const {
-  return std::ranges::all_of(polled_connections_, [](const Connection* connection) {
-    return connection->rings->request_wakeup();
+  return std::ranges::all_of(get_used_connections(), [](const Connection& connection) {
+    return !connection.is_polled() || connection.rings->request_wakeup();
   });
 }
 
 void RingServer::cancel_wakeups() const {
-  for (const Connection* connection : polled_connections_) {
-    connection->rings->cancel_wakeup();
+  for (const Connection& connection : get_used_connections()) {
+    if (connection.rings) {
+      connection.rings->cancel_wakeup();
+    }
   }
 }
 
 bool RingServer::has_blocked_writes() const {
-  return std::ranges::any_of(std::span{connections_}.first(id_limit_),
-                             &Connection::is_write_blocked);
+  return std::ranges::any_of(get_used_connections(), &Connection::is_write_blocked);
 }
 
 }  // namespace kestrel

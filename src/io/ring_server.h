@@ -9,6 +9,7 @@
 #include "core/ring_connection.h"
 #include "io/batch_status.h"
 #include "io/epoll.h"
+#include "io/loop_clock.h"
 #include "io/socket.h"
 #include "io/warning_counter.h"
 
@@ -29,19 +30,13 @@ class RingServer final : public ConnectionTransport {
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override;
   void close(ConnectionId connection_id) override;
 
-  /// Reads every ring before it branches on any, so that their cache misses overlap.
-  [[nodiscard]] bool has_input() const {
-    bool has_input = false;
-    for (const Connection* connection : polled_connections_) {
-      has_input |= connection->rings->has_input();
-    }
-    return has_input;
-  }
-
-  /// Delivers at most `max_count` records of each connection. Makes no system call.
+  /// Returns whether a connection has input.
+  bool scan_rings() { return scanner_.scan(); }
+  /// Delivers at most `max_count` records of each connection that the last scan found. Makes no
+  /// system call.
   BatchStatus deliver_input(ConnectionHandler& handler, std::size_t max_count, ClockReading now);
   /// Delivers connects, disconnects and on_writable.
-  BatchStatus deliver_events(ConnectionHandler& handler);
+  BatchStatus deliver_events(ConnectionHandler& handler, LoopClock& clock);
 
   /// Returns true if the caller may sleep until the descriptor is readable. cancel_wakeups follows.
   [[nodiscard]] bool request_wakeups() const;
@@ -56,23 +51,28 @@ class RingServer final : public ConnectionTransport {
     FileDescriptor socket;
     bool is_paused = false;
     bool is_write_blocked = false;
+
+    [[nodiscard]] bool is_polled() const { return rings && !is_paused; }
   };
 
   RingServer(FileDescriptor listener, Epoll epoll, bool can_sleep, Metrics& metrics);
 
-  void accept_connection(ConnectionHandler& handler);
+  void accept_connection(ConnectionHandler& handler, ClockReading now);
   Result<ConnectionId> add_connection(FileDescriptor socket);
   /// Returns false if the connection has ended.
   bool read_connection(Connection& connection, ConnectionHandler& handler, std::size_t max_count,
                        ClockReading now);
-  void on_client_closed(Connection& connection, ConnectionHandler& handler);
+  void on_client_closed(Connection& connection, ConnectionHandler& handler, ClockReading now);
   void disconnect(Connection& connection, ConnectionHandler& handler, ClockReading now);
-  void update_polled_connections();
+  void update_probe(const Connection& connection);
+  [[nodiscard]] std::span<const Connection> get_used_connections() const {
+    return std::span{connections_}.first(id_limit_);
+  }
   [[nodiscard]] ConnectionId get_id(const Connection& connection) const {
     return static_cast<ConnectionId>(&connection - connections_.data());
   }
 
-  std::vector<Connection*> polled_connections_;  // Those that are open and not paused.
+  RingScanner scanner_;  // By id, for the connections that are open and not paused.
   std::array<Connection, kMaxConnectionCount> connections_;
   std::size_t id_limit_ = 0;  // No connection has had this id or a higher one.
   std::array<std::byte, RingConnection::kMaxRecordSize> read_buffer_{};

@@ -111,7 +111,7 @@ void TcpServer::release_expired_connections() {
   }
 }
 
-BatchStatus TcpServer::deliver_events(ConnectionHandler& handler) {
+BatchStatus TcpServer::deliver_events(ConnectionHandler& handler, LoopClock& clock) {
   release_expired_connections();
   if (accept_retry_time_ && std::chrono::steady_clock::now() >= *accept_retry_time_) {
     accept_retry_time_.reset();
@@ -126,13 +126,13 @@ BatchStatus TcpServer::deliver_events(ConnectionHandler& handler) {
   for (const epoll_event& event : events) {
     if (event.data.u64 == kListenerToken) {
       is_listener_ready = true;
-    } else if (serve_connection(event, handler) == kMaxReadSize) {
+    } else if (serve_connection(event, handler, clock) == kMaxReadSize) {
       status = BatchStatus::kFull;
     }
   }
   // Last, so that no event of this batch reaches a new connection that reuses an id.
   if (is_listener_ready) {
-    accept_connections(handler, read_clocks());
+    accept_connections(handler, clock.read());
   }
   return status;
 }
@@ -183,7 +183,8 @@ Result<ConnectionId> TcpServer::add_connection(FileDescriptor socket) {
   return connection_id;
 }
 
-std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHandler& handler) {
+std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHandler& handler,
+                                        LoopClock& clock) {
   const auto connection_id = static_cast<ConnectionId>(event.data.u64);
   // Any call to `handler`, also for an earlier event, may have closed the connection.
   const Connection& connection = connections_[to_underlying(connection_id)];
@@ -209,7 +210,7 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
   if (lock != nullptr) {
     lock->unlock();
   }
-  const ClockReading now = read_clocks();
+  const ClockReading now = clock.read();
   const bool is_open = connection.is_open();
   if (!size) {
     release_connection(connection_id);

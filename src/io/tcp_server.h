@@ -10,6 +10,7 @@
 #include "core/order_stages.h"
 #include "io/batch_status.h"
 #include "io/epoll.h"
+#include "io/loop_clock.h"
 #include "io/socket.h"
 #include "io/tcp_egress.h"
 #include "io/warning_counter.h"
@@ -43,7 +44,7 @@ class TcpServer final : public ConnectionTransport {
 
   /// Delivers one bounded batch of events without blocking. Ready connections take turns, with one
   /// read each.
-  BatchStatus deliver_events(ConnectionHandler& handler);
+  BatchStatus deliver_events(ConnectionHandler& handler, LoopClock& clock);
 
   [[nodiscard]] bool has_connections() const { return connection_count_.get_value() > 0; }
   /// The descriptor is readable while there are events to deliver.
@@ -69,7 +70,8 @@ class TcpServer final : public ConnectionTransport {
   void accept_connections(ConnectionHandler& handler, ClockReading now);
   Result<ConnectionId> add_connection(FileDescriptor socket);
   /// Returns the number of bytes read.
-  std::size_t serve_connection(const epoll_event& event, ConnectionHandler& handler);
+  std::size_t serve_connection(const epoll_event& event, ConnectionHandler& handler,
+                               LoopClock& clock);
   void release_connection(ConnectionId connection_id);
   void release_expired_connections();
   Connection& get_open_connection(ConnectionId connection_id);

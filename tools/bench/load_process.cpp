@@ -17,6 +17,7 @@
 namespace kestrel::bench {
 namespace {
 
+constexpr int kBackgroundNiceValue = 19;
 constexpr std::size_t kProcessHeapReserveBytes = 256 << 20;
 constexpr std::size_t kThreadHeapReserveBytes = 40 << 20;
 
@@ -125,6 +126,9 @@ Result<LoadResult> run_threads(const LoadTask& task, history::Checker& checker) 
 Result<LoadResult> run_task(const LoadTask& task) {
   if (!task.deployment.load_generator_cpus.empty()) {
     reserve_heap(kProcessHeapReserveBytes);
+    // The load threads have their own CPUs. On the others, the nodes' threads precede the
+    // checker's, and Linux weighs sessions against each other before their threads.
+    std::ofstream{"/proc/self/autogroup"} << kBackgroundNiceValue;
   }
   auto config = history::make_checker_config(task.genesis, task.deployment.cluster.engine_count);
   assign_checker_shards(task.plans, config);

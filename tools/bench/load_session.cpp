@@ -89,7 +89,7 @@ void LoadSession::run_timers(MutableBytes buffer) {
 
 void LoadSession::read_input(MutableBytes buffer) {
   const Result<Bytes> bytes = socket_.read_bytes(buffer);
-  context_.now = std::chrono::steady_clock::now();
+  context_.now = context_.sockets.clock.read().monotonic;
   const std::size_t output_size = client_.get_output_size();
   if (!bytes) {
     client_.on_disconnect(context_.now, bytes.error().message);

@@ -27,6 +27,7 @@ LoadThread::LoadThread(ThreadPlan plan, SessionContext context, const LoadContro
       events_(kMaxBatchSize),
       input_buffer_(kInputBufferSize) {
   context_.statistics.gateways.resize(context_.sockets.gateway_addresses.size());
+  context_.sockets.rings.resize(plan.logins.size());
   context_.slow_orders.reserve(kMaxSlowOrderCount);
   for (const auto& [credential, gateway_index, has_stress_account] : plan.logins) {
     const auto session_index = static_cast<std::uint32_t>(sessions_.size());
@@ -40,7 +41,7 @@ LoadThread::LoadThread(ThreadPlan plan, SessionContext context, const LoadContro
 
 void LoadThread::run_loop() {
   while (phase_ != Phase::kStop) {
-    context_.now = std::chrono::steady_clock::now();
+    context_.now = context_.sockets.clock.read().monotonic;
     if (context_.now >= next_tick_time_) {
       on_tick();
     }
@@ -115,11 +116,9 @@ bool LoadThread::receive_reports() {
   // The sockets of rings carry only wakeups, connects and closes. A polling thread reads them on
   // ticks.
   bool has_input = context_.sockets.can_sleep && receive_socket_events();
-  for (const auto& session : sessions_) {
-    if (session->get_socket().has_ring_input()) {
-      session->on_socket_event(EPOLLIN, input_buffer_);
-      has_input = true;
-    }
+  has_input |= context_.sockets.rings.scan();
+  for (const std::uint32_t index : context_.sockets.rings.get_ready_indexes()) {
+    sessions_[index]->on_socket_event(EPOLLIN, input_buffer_);
   }
   return has_input;
 }
@@ -133,7 +132,7 @@ bool LoadThread::receive_socket_events() {
 }
 
 void LoadThread::sleep_until_event() {
-  context_.now = std::chrono::steady_clock::now();
+  context_.now = context_.sockets.clock.read().monotonic;
   Duration timeout = next_tick_time_ - context_.now;
   if (phase_ == Phase::kLoad && !is_phase_complete()) {
     timeout = std::min(timeout, source_->get_next_time() - context_.get_run_time());
@@ -169,7 +168,7 @@ void LoadThread::on_tick() {
       is_phase_complete()) {
     progress_.completed_phase = phase_;
   }
-  next_tick_time_ = std::chrono::steady_clock::now() + kTickInterval;
+  next_tick_time_ = context_.sockets.clock.read().monotonic + kTickInterval;
 }
 
 void LoadThread::enter_phase(Phase phase) {

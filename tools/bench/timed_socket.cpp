@@ -9,7 +9,7 @@ void TimedSocket::connect(std::size_t gateway_index) {
 
 std::size_t TimedSocket::write(Bytes bytes) {
   ++context_.send_call_count;
-  const WallTime send_time = std::chrono::system_clock::now();
+  const WallTime send_time = context_.clock.read().wall;
   const std::size_t size = socket_.write(bytes);
   written_size_ += size;
 
@@ -31,6 +31,7 @@ void TimedSocket::close() {
   // A child process between fork and exec shares the socket, so closing it may not unregister it.
   control_epoll(EPOLL_CTL_DEL);
   socket_.close();
+  context_.rings.set_probe(epoll_token_, {});
   is_blocked_ = false;
   unsent_requests_.clear();
 }

@@ -3,6 +3,7 @@
 #include "bench/send_time_log.h"
 #include "client/client_socket.h"
 #include "io/epoll.h"
+#include "io/loop_clock.h"
 
 namespace kestrel::bench {
 
@@ -11,6 +12,8 @@ struct SocketContext {
   std::vector<ClientSocket::Address> gateway_addresses;
   Epoll epoll;
   bool can_sleep = true;
+  RingScanner rings;  // Indexed by epoll token.
+  LoopClock clock;
   SendTimeLog send_times;
   std::uint64_t send_call_count = 0;
 
@@ -30,7 +33,11 @@ class TimedSocket final : public ClientTransport {
   void close() override;
 
   /// Returns the filled prefix of `buffer`, or why the connection ended.
-  [[nodiscard]] Result<Bytes> read_bytes(MutableBytes buffer) { return socket_.read(buffer); }
+  [[nodiscard]] Result<Bytes> read_bytes(MutableBytes buffer) {
+    Result<Bytes> bytes = socket_.read(buffer);
+    context_.rings.set_probe(epoll_token_, socket_.get_ring_probe());
+    return bytes;
+  }
   [[nodiscard]] const ClientSocket& get_socket() const { return socket_; }
 
   /// The request `serial_number` is sent by the write that completes the next `output_size` bytes.

@@ -50,8 +50,11 @@ class ClientSocket final : public ClientTransport {
 
   /// Returns the socket, or -1 between connections.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  /// Returns whether a ring holds input. It makes no system call.
-  [[nodiscard]] bool has_ring_input() const { return rings_ && rings_->has_input(); }
+  /// Returns what tells, without a system call, whether the ring has input, until the next `read`,
+  /// `connect` or `close`.
+  [[nodiscard]] RingProbe get_ring_probe() const {
+    return rings_ ? rings_->get_inbound_ring().get_probe() : RingProbe{};
+  }
 
  private:
   [[nodiscard]] Result<Bytes> read_rings(MutableBytes buffer);

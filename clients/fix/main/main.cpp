@@ -33,11 +33,12 @@ std::atomic<bool> is_stop_requested{false};
 
 Result<> serve_clients(AdapterContext& context, TcpServer& server) {
   Adapter adapter{context, server, [&](ConnectionId id) { return server.get_peer_address(id); }};
+  LoopClock clock;
   context.metrics.set_state("ready", true);
   spdlog::info("listening on {}", format_socket_address(server.get_address()));
   while (!is_stop_requested) {
     adapter.wait_for_event(server.get_descriptor());
-    server.deliver_events(adapter);
+    server.deliver_events(adapter, clock);
     KESTREL_RETURN_IF_ERROR(adapter.finish_round());
   }
   adapter.close_connections("the adapter is stopping");

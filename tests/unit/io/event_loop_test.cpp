@@ -78,7 +78,9 @@ TEST_P(EventLoopTest, NodeIsUnhealthyOnceItsLoopHasNotPolledForTheTimeout) {
 
 TEST_P(EventLoopTest, ForwardsOrderBeforeReadingEarlierStreamDatagram) {
   const FileDescriptor client = take_value(start_tcp_connection(tcp_server_.get_address()));
-  ASSERT_TRUE(wait_until([&] { return tcp_server_.deliver_events(node_) != BatchStatus::kEmpty; }));
+  LoopClock clock;
+  ASSERT_TRUE(
+      wait_until([&] { return tcp_server_.deliver_events(node_, clock) != BatchStatus::kEmpty; }));
   send_text(*engine_, kAllSubscribers, "stream", MessageKind::kStream);
   ASSERT_EQ(write_socket(client, to_payload("order")), 5);
   start_loop();

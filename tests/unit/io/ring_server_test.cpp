@@ -19,7 +19,8 @@ class RingServerTest : public testing::Test, public ConnectionHandler {
 
   /// Returns the events since the last call.
   std::string serve_clients() {
-    server_->deliver_events(*this);
+    server_->deliver_events(*this, clock_);
+    server_->scan_rings();
     server_->deliver_input(*this, SIZE_MAX, {});
     return std::exchange(events_, "");
   }
@@ -40,6 +41,7 @@ class RingServerTest : public testing::Test, public ConnectionHandler {
     return ::poll(&entry, 1, 0) > 0;
   }
 
+  LoopClock clock_;
   Metrics metrics_;
   SocketAddress address_ = *parse_socket_address(TestNetwork{}.deployment.hosts[0].address, 1);
   std::unique_ptr<RingServer> server_ = take_value(RingServer::open(address_, false, metrics_));
@@ -114,8 +116,7 @@ TEST_F(RingServerTest, MemoryCannotShrinkAndAnInvalidRecordEndsOnlyItsConnection
   const std::uint64_t oversized_header = std::uint64_t{UINT16_MAX} << 32 | 1;
   ASSERT_EQ(::pwrite(memory.get(), &oversized_header, 8, SharedRing::kControlSize), 8);
   client_.write(to_payload("order"));
-  EXPECT_EQ(serve_clients(), "[disconnect]");
-  EXPECT_EQ(serve_clients(), "order");
+  EXPECT_EQ(serve_clients(), "[disconnect]order");
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ class TcpServerTest : public testing::TestWithParam<bool>, public ConnectionHand
 
   bool serve_until(const auto& condition) {
     return wait_until([&] {
-      server_->deliver_events(*this);
+      server_->deliver_events(*this, clock_);
       return condition();
     });
   }
@@ -54,6 +54,7 @@ class TcpServerTest : public testing::TestWithParam<bool>, public ConnectionHand
     return total_size;
   }
 
+  LoopClock clock_;
   Metrics metrics_;
   std::unique_ptr<TcpServer> server_ =
       take_value(TcpServer::open(*parse_socket_address("127.0.0.1", 0), 2, metrics_));
@@ -83,7 +84,7 @@ TEST_P(TcpServerTest, ReportsWritableOnceAfterShortWrite) {
     unread_size -= read_socket(client, buffer_).value();
     return unread_size == 0 && writable_count_ > 0;
   }));
-  EXPECT_EQ(server_->deliver_events(*this), BatchStatus::kEmpty);
+  EXPECT_EQ(server_->deliver_events(*this, clock_), BatchStatus::kEmpty);
   EXPECT_EQ(writable_count_, 1);
 }
 
