@@ -21,6 +21,8 @@ better, but a sweep would then need a second, plain version for the order path.
   response may be sent between slices, so a sweep pauses only when another match is certain.
 - The rest of a paused command was first copied into its closure. The allocation test failed, because
   ordinary commands reach 128 requests. It now goes into one reused buffer.
+- Two mutants were dropped. Running the next message before the previous one's steps loops forever on a freed
+  slot. Ignoring a silent gateway survived 700 seeds. Unit tests cover both rules.
 
 `engine_benchmark` `measure_pauses` has 400,000 accounts and 2.3 million orders. Each slice counts with the
 shorter of its times on two engines, on a busy machine. There was one run of each.
@@ -47,7 +49,7 @@ whose cause I did not isolate. The longest command of 20 requests while the tabl
 Chosen: the first filtered mass cancel of an account records the oldest order reference for each side
 and instrument, and later ones add only newer orders. A mass cancel starts at its oldest possible
 match. With 172,575 orders, the first that matches nothing takes 95 ms in slices, and the next 1.1 us. The
-5,000 mass cancels above now delay another account by 12 ms at most.
+5,000 mass cancels above now delayed another account by at most 12 and 32 ms in two runs.
 
 ## The single request
 
