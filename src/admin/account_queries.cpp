@@ -1,3 +1,4 @@
+#include "admin/account_usage.h"
 #include "admin/balance_rollback.h"
 #include "admin/call.h"
 #include "admin/handlers.h"
@@ -23,12 +24,15 @@ Json describe_view(const GatewayView& view) {
           {"sequence", view.header.sequence}};
 }
 
-Json fetch_owner_view(ClusterReader& reader, const AccountLedger& ledger) {
+/// Also copies the view into `usage`.
+Json fetch_owner_view(ClusterReader& reader, AccountUsage& usage) {
+  const AccountLedger& ledger = *usage.ledger;
   GatewayViews result;
   if (ledger.owner != kNoGateway) {
     result = reader.fetch_views({{ledger.owner, {ledger.account_id}}}, ledger.last_sequence);
   }
   if (!result.views.empty()) {
+    usage.copy_view(result.views.front());
     return describe_view(result.views.front());
   }
   return {{"gateway", describe_gateway(ledger.owner)},
@@ -63,16 +67,23 @@ ApiResult<Json> show_account(Call& call) {
   };
   KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
       call.get_reader(), ledger.last_sequence, add_symbols));
+  AccountUsage usage{ledger};
+  Json owner = fetch_owner_view(call.get_reader(), usage);
+  add_engine_totals(call, {&usage, 1});
+  const auto& [ledger_pointer, balance, filled, view_sequence, reserved, open_order_count] = usage;
   return Json{{"account_id", ledger.account_id},
-              {"sequence", snapshot->sequence},
-              {"balance", format_money(ledger.balance)},
-              {"filled", format_money(ledger.filled)},
+              {"sequence", std::max(view_sequence, snapshot->sequence)},
+              {"balance", format_money(balance)},
+              {"filled", format_money(filled)},
+              {"reserved", reserved ? Json(format_money(*reserved)) : Json()},
+              {"available", reserved ? Json(format_money(balance - filled - *reserved)) : Json()},
+              {"open_order_count", open_order_count ? Json(*open_order_count) : Json()},
               {"killed", ledger.is_kill_confirmed()},
               {"kill_pending", bool{ledger.is_kill_pending}},
               {"epoch", ledger.epoch},
               {"restricted_symbols", std::move(symbols)},
               {"limits", describe_limits(ledger.limits)},
-              {"owner", fetch_owner_view(call.get_reader(), ledger)}};
+              {"owner", std::move(owner)}};
 }
 
 ApiResult<Json> show_exposure(Call& call) {

@@ -8,7 +8,7 @@ namespace kestrel::admin {
 namespace {
 
 constexpr Duration kProgressTimeout = 3s;
-constexpr Duration kGatewayTimeout = 1s;
+constexpr Duration kExposureTimeout = 1s;
 constexpr Duration kRetryInterval = 5ms;
 constexpr Duration kCancellationCheckInterval = 20ms;
 /// The leader can trail a backup briefly, so only a lasting denial proves a mismatch.
@@ -29,17 +29,29 @@ auto make_retrying_poll(auto send_request) {
   };
 }
 
-struct GatewayQuery {
+struct ExposureQuery {
   std::span<const AccountId> account_ids;  // Not answered yet.
   std::uint64_t tag = 0;
   MonotonicTime deadline;
   MonotonicTime send_time;
+  std::optional<NodeId> responder;  // Of the previous page; it gets the first attempt alone.
 
   [[nodiscard]] std::span<const AccountId> get_page() const {
     return account_ids.first(std::min(account_ids.size(), kMaxExposureCount));
   }
   [[nodiscard]] bool is_active(MonotonicTime now) const {
     return !account_ids.empty() && now < deadline;
+  }
+
+  void send_request(Transport& transport, NodeId peer, MonotonicTime now) {
+    send_time = now + kRetryInterval;
+    const std::optional<NodeId> only_destination = std::exchange(responder, std::nullopt);
+    for (std::uint8_t index = 0; index < (is_replicated(peer.role) ? kReplicaCount : 1); ++index) {
+      if (const NodeId node = get_replica(peer, index); only_destination.value_or(node) == node) {
+        transport.send(node, MessageKind::kExposureRequest, to_bytes(ExposureRequest{tag}),
+                       std::as_bytes(get_page()));
+      }
+    }
   }
 };
 
@@ -166,45 +178,84 @@ ApiResult<LedgerCopy> ClusterReader::fetch_all_ledgers(Sequence min_sequence) {
 
 GatewayViews ClusterReader::fetch_views(
     const std::map<GatewayId, std::vector<AccountId>>& account_ids, Sequence min_sequence) {
-  GatewayViews result;
-  std::map<GatewayId, GatewayQuery> queries;
+  std::map<NodeId, std::span<const AccountId>> ids_by_node;
   for (const auto& [gateway_id, ids] : account_ids) {
-    queries[gateway_id] = {ids, ++last_tag_, read_clocks().monotonic + kGatewayTimeout};
+    ids_by_node.emplace(make_gateway_node(gateway_id), ids);
+  }
+  GatewayViews result;
+  const auto add_views = [&](NodeId gateway, const ExposureReply& header, Bytes rows) {
+    if (header.sequence < min_sequence && !header.has_stream_gap) {
+      return false;
+    }
+    while (const auto exposure = consume_value<AccountExposure>(rows)) {
+      result.views.push_back({GatewayId{gateway.index}, header, *exposure});
+    }
+    return true;
+  };
+  for (const NodeId gateway : fetch_exposure_pages(ids_by_node, add_views)) {
+    result.unresponsive_gateways.push_back(GatewayId{gateway.index});
+  }
+  return result;
+}
+
+std::optional<std::map<AccountId, EngineTotals>> ClusterReader::fetch_engine_totals(
+    std::span<const AccountId> account_ids, std::size_t engine_count) {
+  std::map<NodeId, std::span<const AccountId>> ids_by_node;
+  for (std::size_t index = 0; index < engine_count; ++index) {
+    ids_by_node.emplace(make_engine_node(static_cast<EngineId>(index)), account_ids);
+  }
+  std::map<AccountId, EngineTotals> totals;
+  const auto add_rows = [&](NodeId, const ExposureReply&, Bytes rows) {
+    while (const auto row = consume_value<EngineExposure>(rows)) {
+      EngineTotals& total = totals[row->account_id];
+      total.net_reserved += row->net_reserved;
+      total.open_order_count += row->open_order_count;
+    }
+    return true;
+  };
+  if (!fetch_exposure_pages(ids_by_node, add_rows).empty()) {
+    return std::nullopt;
+  }
+  return totals;
+}
+
+std::vector<NodeId> ClusterReader::fetch_exposure_pages(
+    const std::map<NodeId, std::span<const AccountId>>& account_ids,
+    const ExposurePageHandler& on_page) {
+  std::map<NodeId, ExposureQuery> queries;
+  for (const auto& [peer, ids] : account_ids) {
+    queries[peer] = {ids, ++last_tag_, read_clocks().monotonic + kExposureTimeout};
   }
   const auto poll = [&](MonotonicTime now) {
     bool is_active = false;
-    for (auto& [gateway_id, query] : queries) {
+    for (auto& [peer, query] : queries) {
       is_active = is_active || query.is_active(now);
       if (query.is_active(now) && now >= query.send_time) {
-        query.send_time = now + kRetryInterval;
-        endpoint_->send(make_gateway_node(gateway_id), MessageKind::kExposureRequest,
-                        to_bytes(ExposureRequest{query.tag}), std::as_bytes(query.get_page()));
+        query.send_request(*endpoint_, peer, now);
       }
     }
     progress_ = is_active ? Progress::kPartial : Progress::kComplete;
   };
   const auto on_reply = [&](Datagram datagram, MonotonicTime now) {
     const auto header = consume_value<ExposureReply>(datagram.payload);
-    const GatewayId gateway_id{datagram.source.index};
-    GatewayQuery& query = queries[gateway_id];
-    if (!header || header->tag != query.tag ||
-        (header->sequence < min_sequence && !header->has_stream_gap)) {
-      return;
+    ExposureQuery& query = queries[get_replica(datagram.source, 0)];
+    if (header && header->tag == query.tag && on_page(datagram.source, *header, datagram.payload)) {
+      query = {query.account_ids.subspan(query.get_page().size()),
+               ++last_tag_,
+               now + kExposureTimeout,
+               {},
+               datagram.source};
     }
-    while (const auto exposure = consume_value<AccountExposure>(datagram.payload)) {
-      result.views.push_back({gateway_id, *header, *exposure});
-    }
-    query = {query.account_ids.subspan(query.get_page().size()), ++last_tag_,
-             now + kGatewayTimeout};
   };
   // It cannot fail: each query has its own deadline.
-  std::ignore = run_exchange("gateway", poll, MessageKind::kExposureReply, on_reply);
-  for (const auto& [gateway_id, query] : queries) {
+  std::ignore = run_exchange("node", poll, MessageKind::kExposureReply, on_reply);
+  std::vector<NodeId> unresponsive_peers;
+  for (const auto& [peer, query] : queries) {
     if (!query.account_ids.empty()) {
-      result.unresponsive_gateways.push_back(gateway_id);
+      unresponsive_peers.push_back(peer);
     }
   }
-  return result;
+  return unresponsive_peers;
 }
 
 ApiResult<> ClusterReader::visit_range(SequenceRange range,

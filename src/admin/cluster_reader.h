@@ -29,6 +29,12 @@ struct GatewayViews {
   std::vector<GatewayId> unresponsive_gateways;
 };
 
+/// An account's counters, summed over all engines.
+struct EngineTotals {
+  MoneyCounter net_reserved;
+  std::uint32_t open_order_count = 0;
+};
+
 /// Blocking reads of the cluster's state, for one thread at a time. It has its own socket, so a
 /// bulk read never delays a kill switch. A read fails once it makes no progress for 3 s.
 class ClusterReader {
@@ -57,6 +63,10 @@ class ClusterReader {
   [[nodiscard]] GatewayViews fetch_views(
       const std::map<GatewayId, std::vector<AccountId>>& account_ids, Sequence min_sequence);
 
+  /// Asks the first `engine_count` engines. Returns std::nullopt unless all of them answer.
+  [[nodiscard]] std::optional<std::map<AccountId, EngineTotals>> fetch_engine_totals(
+      std::span<const AccountId> account_ids, std::size_t engine_count);
+
   /// Visits the stream's events in `range`, oldest first.
   [[nodiscard]] ApiResult<> visit_range(SequenceRange range,
                                         const std::function<void(EventSpan)>& visit_events);
@@ -68,6 +78,13 @@ class ClusterReader {
  private:
   enum class Progress : std::uint8_t { kNone, kPartial, kComplete };
 
+  /// Returns false to have the page requested again.
+  using ExposurePageHandler = std::function<bool(NodeId source, const ExposureReply&, Bytes rows)>;
+
+  /// Requests each gateway's or engine's accounts by pages. Returns those that stopped answering.
+  std::vector<NodeId> fetch_exposure_pages(
+      const std::map<NodeId, std::span<const AccountId>>& account_ids,
+      const ExposurePageHandler& on_page);
   void send_status_requests(const StatusRequest& request);
   /// Alternates between `poll` and `on_datagram` until one of them sets `progress_` to kComplete.
   ApiResult<> run_exchange(const char* source_name, const std::function<void(MonotonicTime)>& poll,

@@ -46,7 +46,7 @@ class AccountIndexMap {
   AccountId first_id_{};
   std::uint32_t consecutive_count_ = 0;
   AccountIndex account_count_ = 0;
-  ShardedMap<AccountId, AccountIndex, 4> other_indexes_;
+  ShardedMap<AccountId, AccountIndex, 6> other_indexes_;
 };
 
 }  // namespace kestrel

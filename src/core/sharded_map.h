@@ -26,9 +26,13 @@ class ShardedMap {
  private:
   using Shard = boost::unordered_flat_map<Key, Value>;
 
-  /// The multiplier differs from those of the shards' own hash function.
+  /// The shards' shares of the keys span a factor of 2. Equal shards would all fill up together.
   [[nodiscard]] static std::size_t get_shard_index(const Key& key) {
-    return std::uint64_t{boost::hash<Key>{}(key)} * 0xD6E8'FEB8'6659'FD93 >> (64 - ShardBitCount);
+    // The multiplier differs from those of the shards' own hash function.
+    const std::uint64_t uniform =
+        std::uint64_t{boost::hash<Key>{}(key)} * 0xD6E8'FEB8'6659'FD93 >> 48;
+    // Maps u in [0, 1) to u (4 - u) / 3, in fixed point with 32 bits.
+    return uniform * ((4 << 16) - uniform) / 3 >> (32 - ShardBitCount);
   }
 
   std::array<Shard, std::size_t{1} << ShardBitCount> shards_;

@@ -2,6 +2,7 @@
 
 #include "channel/service_host.h"
 #include "engine/engine.h"
+#include "engine/exposure_queries.h"
 
 namespace kestrel {
 
@@ -9,10 +10,16 @@ namespace kestrel {
 class EngineNode final : public Node {
  public:
   EngineNode(const NodeContext& context, Disk& disk)
-      : engine_{context, channels_}, host_{context, disk, channels_, engine_} {}
+      : transport_{context.transport},
+        engine_{context, channels_},
+        host_{context, disk, channels_, engine_} {}
 
   void on_datagram(const Datagram& datagram, ClockReading now) override {
-    host_.on_datagram(datagram, now);
+    if (datagram.kind != MessageKind::kExposureRequest) [[likely]] {
+      host_.on_datagram(datagram, now);
+    } else if (host_.get_replica().is_responder()) {  // It has applied every acked order.
+      answer_exposure_request(engine_, datagram, transport_);
+    }
   }
   void on_poll(ClockReading now) override { host_.on_poll(now); }
   void on_flush(ClockReading now) override { host_.on_flush(now); }
@@ -23,6 +30,7 @@ class EngineNode final : public Node {
   void set_slice_size(std::int32_t slice_size) { engine_.set_slice_size(slice_size); }
 
  private:
+  Transport& transport_;
   ChannelTable channels_;
   Engine engine_;
   ServiceHost host_;

@@ -67,7 +67,7 @@ class RequestLog {
   Date newest_date_{};
   /// A Bloom filter of the transfers that the first release evicted. Nothing is added to it.
   SnapshotVector<std::uint64_t> filter_words_;
-  ShardedMap<Key, Location, 9> locations_;
+  ShardedMap<Key, Location, 11> locations_;
 };
 
 }  // namespace kestrel

@@ -3,7 +3,8 @@
 namespace kestrel {
 
 SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
-    : stream_server_{context, disk},
+    : config_{context.config},
+      stream_server_{context, disk},
       sequencer_{context, channels_,
                  [this](EventSpan events) {
                    stream_server_.append_events(events);
@@ -39,6 +40,12 @@ void SequencerNode::stop_on_error() {
   } else if (const auto& error = stream_server_.get_write_error()) {
     has_stopped_ = true;
     host_.get_replica().stop_on_failure(*error);
+  } else if (const std::size_t engine_count = sequencer_.get_state().get_market().engine_count;
+             engine_count > config_.engine_count) {
+    has_stopped_ = true;
+    host_.get_replica().stop_on_failure(
+        {fmt::format("the log has {} engines, but the config has {}; restore the removed engines",
+                     engine_count, config_.engine_count)});
   }
 }
 

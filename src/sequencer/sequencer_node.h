@@ -48,6 +48,7 @@ class SequencerNode final : public Node, private Service {
   }
   bool is_backfilling() const override { return stream_server_.is_backfilling(); }
 
+  const ClusterConfig& config_;
   ChannelTable channels_;
   StreamServer stream_server_;
   Sequencer sequencer_;

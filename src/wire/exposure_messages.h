@@ -7,8 +7,8 @@
 #include "core/money.h"
 #include "core/time.h"
 
-// Datagrams with which an admin node reads accounts as a gateway sees them, and a gateway reads
-// another's status.
+// Datagrams with which an admin node reads accounts as a gateway or an engine sees them, and a
+// gateway reads another's status.
 
 namespace kestrel {
 
@@ -37,6 +37,15 @@ struct AccountExposure {
   Money balance;
   Money reserved;
   Money filled;
+};
+
+/// An engine's responder follows ExposureReply, of which it sets only `tag`, with one of these for
+/// each requested account. Summed over the engines, `net_reserved` less the ledger's `consumed` is
+/// the reserved amount.
+struct EngineExposure {
+  AccountId account_id{};
+  std::uint32_t open_order_count = 0;
+  MoneyCounter net_reserved;
 };
 
 }  // namespace kestrel

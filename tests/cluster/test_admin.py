@@ -140,10 +140,12 @@ def test_top_accounts_are_ranked_by_filled_plus_reserved(cluster, desk):
     rows = desk.fetch_json("account top --limit 3")["accounts"]
     assert [(row["account_id"], row["used_percent"]) for row in rows] == [
         (3, "30.00"), (1, "20.00"), (2, "10.00")]
-    assert desk.run_command("account list --after 2 --limit 2").stdout.splitlines()[2:] == [
-        "account_id       balance     reserved  filled  used_percent  killed  gateway",
-        "         3  1000000.0000  300000.0000  0.0000         30.00  false   gateway-1",
-        "         4  1000000.0000            -  0.0000          0.00  false   -"]
+    assert desk.run_command("account list --after 2 --limit 2").stdout.splitlines()[3:] == [
+        "account_id       balance     reserved  filled  used_percent  killed  kill_pending  "
+        "gateway",
+        "         3  1000000.0000  300000.0000  0.0000         30.00  false   false         "
+        "gateway-1",
+        "         4  1000000.0000       0.0000  0.0000          0.00  false   false         -"]
 
 
 def test_import_accepts_a_spreadsheet_file_and_applies_once(desk, tmp_path):

@@ -66,7 +66,9 @@ def test_kill_switch_works_while_the_owner_is_paused(cluster, desk, transport):
 
     cluster.gateways[0].wait_for_metric("gateway_accounts_killed_total")
     session.expect_order_reject(RejectReason.ACCOUNT_KILLED)
-    desk.expect_refusal("account_killed", "account withdraw 1 1")
+    desk.run_command("account deposit 1 500")
+    desk.expect_refusal("insufficient_balance", "account withdraw 1 1000500.0001")
+    desk.run_command("account withdraw 1 500")
     desk.run_command("account reinstate 1")
     session.spend_remaining_balance(FULL_QUANTITY, symbol="SYM002")
 

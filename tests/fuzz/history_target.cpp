@@ -122,11 +122,12 @@ ByteBuffer record_simulation(std::uint64_t simulator_seed) {
   return seed;
 }
 
+/// Excludes runs that may block a group, whose history files have no end record.
 bool is_short_simulation(std::uint64_t simulator_seed) {
   simulation::Random random{simulator_seed};
   const simulation::Scenario scenario = simulation::draw_scenario(random, false);
   return scenario.fault_phase_duration <= 300ms && scenario.request_interval >= 20ms &&
-         scenario.genesis.accounts.size() <= 3;
+         scenario.genesis.accounts.size() <= 3 && !scenario.may_exceed_failure_model;
 }
 
 Seeds make_history_seeds() {

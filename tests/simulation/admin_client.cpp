@@ -114,6 +114,7 @@ void AdminClient::add_request(Request request) {
   const RequestId request_id{requests_.size() + 1};
   for (AdminRequest& part : request.batch) {
     part.request_id = request_id;
+    part.engine_count = static_cast<std::uint8_t>(truth_.environment.scenario.config.engine_count);
   }
   spdlog::debug("admin request {}: type {} account {}, {} parts", request_id,
                 request.batch.front().event.type, request.batch.front().event.account_id,
@@ -212,6 +213,7 @@ void AdminClient::check_success(const Request& request, Sequence sequence) const
                    request_id, part_sequence);
   }
   const StreamEvent& expected = request.batch.front().event;
+  truth_.controls.on_confirmation(expected, sequence);
   if (expected.type == kAccountKilled || expected.type == kMassCancelOrdered ||
       expected.type == kLimitsChanged || expected.type == kSymbolRestricted ||
       expected.type == kMarketChanged || has_type(sequence, kLoginDisabled)) {

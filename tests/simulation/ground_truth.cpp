@@ -43,7 +43,8 @@ GroundTruth::GroundTruth(Environment& run_environment)
       base_sequence{get_generation_base(environment.scenario.genesis.generation)},
       instruments{environment.scenario.genesis.instruments},
       unreported_executions(environment.scenario.config.engine_count),
-      command_sequences(environment.scenario.config.engine_count) {
+      command_sequences(environment.scenario.genesis.engine_count) {
+  command_sequences.resize(environment.scenario.config.engine_count, kNoCommandDue);
   for (const GenesisAccount& account : environment.scenario.genesis.accounts) {
     accounts[account.id].ledgers.back().balance = account.balance.units;
     accounts[account.id].ledgers.back().limits = account.limits;

@@ -7,6 +7,7 @@
 
 #include "core/node_id.h"
 #include "core/order.h"
+#include "simulation/control_checker.h"
 #include "simulation/environment.h"
 #include "wire/stream_event.h"
 
@@ -80,6 +81,7 @@ struct TrueAccount {
   // From the stream.
   std::vector<TrueLedger> ledgers{TrueLedger{}};
   std::map<Epoch, GatewayId> owners;
+  Sequence kill_sequence{};  // Of the event that last set `is_killed`.
 };
 
 /// The state of the exchange according to its committed logs. ModelEngine and StreamModel write
@@ -111,10 +113,13 @@ struct GroundTruth {
 
   /// By engine: executions that the stream has yet to report, oldest first.
   std::vector<std::deque<TrueExecution>> unreported_executions;
-  /// By engine: the newest sequencer command that it has committed.
+  /// By engine: the newest sequencer command that it has committed. kNoCommandDue until a market
+  /// open adds the engine.
   std::vector<Sequence> command_sequences;
+  static constexpr Sequence kNoCommandDue{UINT64_MAX};
   /// Orders that a client was told are not live. No engine may accept one afterwards.
   std::set<ClientOrderId> closed_orders;
+  ControlChecker controls{*this};
 };
 
 }  // namespace kestrel::simulation

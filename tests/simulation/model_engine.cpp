@@ -146,6 +146,7 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
   checks.require(!truth_.closed_orders.contains(terms.client_order_id), Check::kProtocol,
                  "order {} of account {} was accepted after it was reported as not live",
                  terms.order_id, terms.account_id);
+  truth_.controls.check_acceptance(terms);
   truth_.check_single_owner(terms.account_id, fences_[terms.account_id].epoch,
                             fences_[terms.account_id].owner);
 

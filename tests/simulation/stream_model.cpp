@@ -29,11 +29,13 @@ void StreamModel::on_reference_event(const StreamEvent& event) {
   } else if (event.type == EventType::kCredentialChanged) {
     const auto credential = event.get_body<Credential>();
     truth_.credentials[credential.username] = credential;
+    truth_.controls.on_credential_changed(credential.username, event.sequence);
   } else if (event.type == EventType::kAccountBound) {
     const auto binding = event.get_body<AccountBinding>();
     truth_.login_accounts[binding.username].push_back(binding.account_id);
   } else if (event.type == EventType::kMarketChanged) {
     truth_.market_phase = event.get_body<MarketState>().phase;
+    add_engines(event);
     check_day_boundary();
   }
 }
@@ -52,6 +54,9 @@ void StreamModel::on_account_event(const StreamEvent& event, TrueAccount& accoun
     case EventType::kEpochGranted:
     case EventType::kAccountKilled:
       on_epoch_change(event, account, ledger);
+      break;
+    case EventType::kKillConfirmed:
+      check_kill_is_applied(event);
       break;
     case EventType::kAccountReinstated:
       ledger.is_killed = false;
@@ -97,7 +102,12 @@ void StreamModel::on_transfer(const StreamEvent& event, TrueLedger& ledger) {
   checks_.require(transfer_ids_.insert(transfer.request_id).second, Check::kExactBalance,
                   "event {} applies request {} again", event.sequence, transfer.request_id);
   if (event.type == EventType::kWithdrawal) {
-    truth_.check_single_owner(event.account_id, ledger.epoch, event.owner);
+    if (ledger.is_killed) {
+      ++truth_.environment.coverage["sim_withdrawals_while_killed"];
+      check_kill_is_applied(event);
+    } else {
+      truth_.check_single_owner(event.account_id, ledger.epoch, event.owner);
+    }
     ledger.balance -= transfer.amount.units;
   } else {
     ledger.balance += transfer.amount.units;
@@ -112,9 +122,31 @@ void StreamModel::on_epoch_change(const StreamEvent& event, TrueAccount& account
                   "account {} got epoch {} after epoch {}", event.account_id, epoch, ledger.epoch);
   checks_.require(is_kill || !ledger.is_killed, Check::kProtocol,
                   "event {} grants the killed account {}", event.sequence, event.account_id);
+  if (is_kill && !ledger.is_killed) {
+    account.kill_sequence = event.sequence;
+  }
   ledger.epoch = epoch;
   ledger.is_killed = is_kill;
   account.owners[epoch] = event.owner;
+}
+
+void StreamModel::check_kill_is_applied(const StreamEvent& event) const {
+  const TrueAccount& account = truth_.accounts.at(event.account_id);
+  checks_.require(account.get_ledger().is_killed && account.open_value == 0 &&
+                      std::ranges::min(truth_.command_sequences) >= account.kill_sequence,
+                  Check::kSingleOwner,
+                  "event {} of account {} precedes an engine's commit of the kill {}",
+                  event.sequence, event.account_id, account.kill_sequence);
+}
+
+void StreamModel::add_engines(const StreamEvent& event) {
+  for (std::size_t index = 0; index < event.get_body<MarketState>().engine_count; ++index) {
+    if (Sequence& sequence = truth_.command_sequences.at(index);
+        sequence == GroundTruth::kNoCommandDue) {
+      ++truth_.environment.coverage["sim_engines_added"];
+      sequence = event.sequence - 1;
+    }
+  }
 }
 
 void StreamModel::check_day_boundary() {

@@ -20,6 +20,8 @@ class StreamModel {
   void on_trade_report(const StreamEvent& event, TrueLedger& ledger);
   void on_transfer(const StreamEvent& event, TrueLedger& ledger);
   void on_epoch_change(const StreamEvent& event, TrueAccount& account, TrueLedger& ledger);
+  void check_kill_is_applied(const StreamEvent& event) const;
+  void add_engines(const StreamEvent& event);
   void check_day_boundary();
 
   GroundTruth& truth_;

@@ -20,3 +20,6 @@ target_link_libraries(stream_test PRIVATE kestrel_accounts kestrel_sequencer)
 target_link_libraries(gateway_test PRIVATE kestrel_accounts kestrel_engine kestrel_sequencer)
 
 target_link_libraries(io_test PRIVATE kestrel_client)
+
+# The converter reads what the frozen sequencer has saved.
+target_link_libraries(sequencer_test PRIVATE kestrel_legacy)

@@ -79,22 +79,20 @@ function showAccountActions(names) {
 function renderAccount(account) {
   const {owner} = account;
   getElement("account").classList.remove("unknown");
-  // All amounts come from one source, so that they reflect one sequence.
-  const amounts = owner.balance === undefined ? account : owner;
   renderInto("account-state", makeKillBadge(account) ?? makeBadge(...OWNER_STATES[owner.state]));
   showAccountActions(Object.keys(ACCOUNT_ACTIONS).filter(
     (name) => name !== (account.killed ? "kill" : "reinstate")));
   renderInto("account-totals",
-    makeTile("Balance", formatAmount(amounts.balance), "credit limit for the day"),
-    makeTile("Filled", formatAmount(amounts.filled), "buys and sells today", "info"),
-    makeTile("Reserved", formatAmount(amounts.reserved),
-      amounts === owner ? "by open orders" : "known only at an active gateway", "warning"),
-    makeTile("Available", formatAmount(amounts.available), "for orders and withdrawals"));
-  renderInto("account-exposure", makeExposureBar(amounts), makeTable(["", ">"], [
+    makeTile("Balance", formatAmount(account.balance), "credit limit for the day"),
+    makeTile("Filled", formatAmount(account.filled), "buys and sells today", "info"),
+    makeTile("Reserved", formatAmount(account.reserved),
+      account.reserved === null ? "an engine is not answering" : "by open orders", "warning"),
+    makeTile("Available", formatAmount(account.available), "for orders and withdrawals"));
+  renderInto("account-exposure", makeExposureBar(account), makeTable(["", ">"], [
     ["Gateway", owner.gateway],
-    ["Open orders", formatCount(account.killed ? 0 : owner.open_order_count)],
-    ["Epoch", amounts.epoch],
-    ["As of sequence", amounts.sequence],
+    ["Open orders", formatCount(account.open_order_count)],
+    ["Epoch", account.epoch],
+    ["As of sequence", account.sequence],
   ]));
   renderLimits(account);
 }

@@ -20,6 +20,27 @@ TEST_F(WithdrawalTest, TakesOnlyTheUnreservedBalance) {
               ElementsAre("balance 600 reserved 600 filled 0"));
 }
 
+// A gateway's decision commits it, so its log entry does not come from the admin node.
+TEST_F(WithdrawalTest, IsConfirmedOnlyAfterTheSequencerHasSyncedIt) {
+  TestClient client = start_session();
+  const auto set_disks_stalled = [&](bool is_stalled) {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      MemoryDisk& disk = get_cluster().get_processes().at(make_sequencer_node(index)).disk;
+      disk.complete_all_operations();
+      disk.set_manual_completion(is_stalled);
+    }
+  };
+  set_disks_stalled(true);
+  const RequestId request_id = get_cluster().send_admin_request(make_withdrawal(400));
+  get_cluster().run_for(50ms);
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 600 reserved 0 filled 0"));
+  EXPECT_EQ(get_cluster().get_admin_status(request_id), std::nullopt);
+  set_disks_stalled(false);
+  get_cluster().run_for(50ms);
+  EXPECT_EQ(get_cluster().get_admin_status(request_id), RequestStatus::kOk);
+}
+
 TEST_F(WithdrawalTest, StaysReservedUntilItsStreamEventArrives) {
   TestClient client = start_session();
   get_cluster().set_delay_filter(select_stream(kGateway0));
