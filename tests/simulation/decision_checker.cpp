@@ -44,6 +44,7 @@ void DecisionChecker::check_order_approval(const auto& message,
   check_stream_complete(request.arrival, message.account_id);
   LimitChecker::Decision decision = make_decision(request);
   decision.instrument_id = instrument_id;
+  decision.price = to_underlying(message.reserve_price);  // A sell can execute above its limit.
   limits_.check_approval(decision, expand_epoch(truth_, message.epoch));
 }
 

@@ -1,0 +1,39 @@
+# The gateway's structure
+
+## Problem
+
+`Account` had 28 public fields, and ten classes changed it through a shared `GatewayContext`. A takeover passed through a
+dozen callbacks, and the rule for one promise was spread over three files. Prefetching worked only within one read or
+datagram, but on rings each holds a single message.
+
+## Choice
+
+- `Account` owns the state, and is the only class that approves. `OrderTracker` keeps its orders and makes no decision.
+  One class for both would have had about 900 lines.
+- Recovery keeps its own state (acquire tags, kill probes, queries) in its own tables, off the order path's cache lines.
+- Sessions and accounts exchange `ClientRequest` and `ClientReport`, with one virtual call each way. Reusing the OUCH structs
+  would have saved a conversion, but would have tied the risk logic to one protocol.
+- Requests and responses are collected until the poll, across reads and datagrams, and their accounts and orders are
+  prefetched in two passes. Every other call from a session flushes the requests first, which keeps their order.
+- Responses carry a 16-bit epoch tag. The queue of unanswered requests has the whole epoch, so an answer reaches the
+  right session's account whatever the tag.
+
+## Order ids and the day roll
+
+- Ids restart at the market open. Held requests are rejected then, and new ones wait until the last report of yesterday's
+  orders has arrived. Otherwise a reused id would meet its old order in the table.
+- A gateway can lag behind the open while its fence restates today's orders. Marking every known order as yesterday's when
+  the stream caught up lost cancels in the simulator. The account now takes its day from the first of the stream and a fence reply.
+- A client resends unanswered requests after a resume, so a session cannot resume from before the open.
+- Any cap on ids lets one request use the last one. Instead, ids above 4,000,000,000 must be consecutive.
+
+## Mass cancels
+
+An account that sends mass cancels keeps a mask of sides for each instrument. A mass cancel goes only to engines with a set
+bit, and clears it. Exact counts would cost every account a cache miss for each order, and a scan costs a large book milliseconds.
+
+## Leaving a gateway that lacks a group
+
+Closing sessions whenever a group is silent would be harmful: during the group's outage no login completes anywhere, so
+clients would also lose the other engines. A gateway that lacks a group therefore asks the other gateways in turn. It closes its
+sessions only after they have had every group for 1.5 s, which is longer than any gateway takes to notice an outage.
