@@ -18,6 +18,10 @@ datagram, but on rings each holds a single message.
 - Responses carry a 16-bit epoch tag. The queue of unanswered requests has the whole epoch, so an answer reaches the
   right session's account whatever the tag.
 
+Replaying one gateway's input of the standard workload takes about 3,100 instructions a request at two requests a poll,
+with its responses, its channels and the stream. At eight a poll and 5,000 accounts the best of eight timings was 392 ns, on a
+busy machine. Constructing messages, orders and batch entries in place removed 3% of the instructions and gave 397 ns, so it was dropped.
+
 ## Order ids and the day roll
 
 - Ids restart at the market open. Held requests are rejected then, and new ones wait until the last report of yesterday's

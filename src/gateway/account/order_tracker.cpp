@@ -69,9 +69,11 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
                                 const Reservation& reservation, SelfTradePrevention mode,
                                 RequestPosition position) {
   Usage max_release{compute_notional(original.price, original.get_uncanceled_quantity()), 2};
-  if (!order.may_take_liquidity) {  // Either the original or the replacement rests afterwards.
-    max_release.amount -=
-        std::min(max_release.amount, compute_notional(order.price, order.open_quantity));
+  if (!order.may_take_liquidity) {
+    // Each share of the replacement rests, or has executed at the original's price meanwhile.
+    const Money kept_amount =
+        compute_notional(std::min(order.price, original.price), order.open_quantity);
+    max_release.amount -= std::min(max_release.amount, kept_amount);
     max_release.order_count = order.open_quantity > 0 ? 1 : 2;
   }
   max_release.amount += reservation.amount;
