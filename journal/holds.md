@@ -51,7 +51,8 @@ a round trip of its own. The 200-quote rows stop growing only because the client
 
 - **Passive bound.** A day replace that is no more aggressive than a resting original cannot execute on arrival, so it
   releases at most the difference. I expected this to be the fix, and it gained about 10%. It stays, because such a sell
-  also needs no reservation above its price.
+  also needs no reservation above its price. The simulator found two holes in it, both with a fill that races the replace: the
+  filled shares cost the old price, and after a partial cancel they can end the replacement. Such a replace keeps the full bound.
 - **Overtaking.** A passive replace that raises neither quantity nor notional is sent at once, as a cancel is. It needs
   no reservation and can cause no trade on arrival. Its id is used up when the queue reaches it. This was chosen.
 - **Not built: a queue for each engine or instrument.** It keeps more of the order, but in a backlog nearly every

@@ -69,8 +69,9 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
                                 const Reservation& reservation, SelfTradePrevention mode,
                                 RequestPosition position) {
   Usage max_release{compute_notional(original.price, original.get_uncanceled_quantity()), 2};
-  if (!order.may_take_liquidity) {
-    // Each share of the replacement rests, or has executed at the original's price meanwhile.
+  // Each share of a passive replacement rests, or has executed at the original's price meanwhile.
+  // After a reduction that share may be one that the reduction's own bound counts.
+  if (!order.may_take_liquidity && original.cancel_quantity == kMaxQuantity) {
     const Money kept_amount =
         compute_notional(std::min(order.price, original.price), order.open_quantity);
     max_release.amount -= std::min(max_release.amount, kept_amount);
