@@ -33,6 +33,12 @@ record. A restore starts a new generation from it, so no number repeats. Open or
 be stale by then. The copy is taken file by file while the replica runs, then read back, and repeated unless it
 reaches the sequence that was confirmed when the command began.
 
+The first verification started at the copy's first readable event, and so passed a journal whose first block
+was corrupt. It now starts where the journal was trimmed.
+
+A new generation hard-links the closed journal files, and rewrites only each generation's last from all sources
+and the log. Rewriting every file would repair more, but trading is down while it runs.
+
 ## Voided executions
 
 An engine's match numbers are consecutive, so the voided ones are those between its last surviving trade report

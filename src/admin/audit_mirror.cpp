@@ -40,6 +40,22 @@ Result<AuditStore::FileSizes> fetch_file_sizes(const Deployment& deployment,
 
 }  // namespace
 
+Result<> copy_audit_files(const Deployment& deployment, const NodeConfig& peer, AuditStore& store) {
+  const auto peer_sizes = fetch_file_sizes(deployment, peer);
+  KESTREL_RETURN_IF_ERROR(peer_sizes);
+  AuditStore::FileSizes sizes = store.get_file_sizes();
+  for (const auto& [file_name, peer_size] : *peer_sizes) {
+    for (std::uint64_t offset = sizes[file_name]; offset < peer_size;) {
+      const auto lines = send_node_request(
+          deployment, peer, {"GET", format_lines_target(file_name, offset)}, kPeerTimeout);
+      KESTREL_RETURN_IF_ERROR(lines);
+      KESTREL_RETURN_IF_ERROR(store.copy_lines(file_name, offset, *lines));
+      offset += lines->size();
+    }
+  }
+  return {};
+}
+
 void AuditMirror::add_routes(HttpRouter& router) {
   const auto get_sizes = [this](const ReceivedRequest&) {
     return make_json_response(200, store_.get_file_sizes());
@@ -108,7 +124,7 @@ std::vector<std::string> AuditMirror::copy_from_peers() {
   const auto deployment = cluster_.load_current_deployment();
   std::vector<std::string> failed_names;
   for (const NodeConfig* peer : list_peers(*deployment)) {
-    if (!copy_from_peer(*deployment, *peer)) {
+    if (!copy_audit_files(*deployment, *peer, store_)) {
       failed_names.push_back(format_node_name(peer->id));
     }
   }
@@ -178,22 +194,6 @@ Result<> AuditMirror::copy_to_any_peer() {
     peer_index_ += result ? 0 : 1;
   }
   return result;
-}
-
-Result<> AuditMirror::copy_from_peer(const Deployment& deployment, const NodeConfig& peer) {
-  const auto peer_sizes = fetch_file_sizes(deployment, peer);
-  KESTREL_RETURN_IF_ERROR(peer_sizes);
-  AuditStore::FileSizes sizes = store_.get_file_sizes();
-  for (const auto& [file_name, peer_size] : *peer_sizes) {
-    for (std::uint64_t offset = sizes[file_name]; offset < peer_size;) {
-      const auto lines = send_node_request(
-          deployment, peer, {"GET", format_lines_target(file_name, offset)}, kPeerTimeout);
-      KESTREL_RETURN_IF_ERROR(lines);
-      KESTREL_RETURN_IF_ERROR(store_.copy_lines(file_name, offset, *lines));
-      offset += lines->size();
-    }
-  }
-  return {};
 }
 
 // The peer ignores lines whose offset a concurrent copy has passed, so only its size confirms them.

@@ -11,6 +11,10 @@
 
 namespace kestrel::admin {
 
+/// Appends to `store` what the running admin node `peer` has and it lacks.
+[[nodiscard]] Result<> copy_audit_files(const Deployment& deployment, const NodeConfig& peer,
+                                        AuditStore& store);
+
 /// Makes this node's audit records durable on its own disk and on a peer's, independently, and
 /// copies the other admin nodes' files. No caller waits for a disk without a timeout.
 class AuditMirror {
@@ -59,7 +63,6 @@ class AuditMirror {
   Result<> assess_local_disk();
   Result<> copy_to_any_peer();
   Result<> copy_to_peer(const Deployment& deployment, const NodeConfig& peer);
-  Result<> copy_from_peer(const Deployment& deployment, const NodeConfig& peer);
   [[nodiscard]] std::vector<const NodeConfig*> list_peers(const Deployment& deployment) const;
 
   AuditStore& store_;

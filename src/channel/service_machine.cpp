@@ -105,8 +105,7 @@ void ServiceMachine::load_state(Bytes checkpoint) {
   load_field(checkpoint, verified_view_);
   channels_.load_state(checkpoint);
   service_.load_state(checkpoint);
-  KESTREL_ASSERT(checkpoint.empty() || is_service_partial_, "{} checkpoint bytes are unread",
-                 checkpoint.size());
+  KESTREL_ASSERT(checkpoint.empty(), "{} checkpoint bytes are unread", checkpoint.size());
 }
 
 void ServiceMachine::load_v1_state(Bytes checkpoint) { get_v1_state().load_state(checkpoint); }
@@ -121,8 +120,7 @@ void ServiceMachine::upgrade_state() {
   Bytes checkpoint = v1_checkpoint;
   channels_.load_v1_state(checkpoint);
   service_.load_v1_state(checkpoint);
-  KESTREL_ASSERT(checkpoint.empty() || is_service_partial_, "{} checkpoint bytes are unread",
-                 checkpoint.size());
+  KESTREL_ASSERT(checkpoint.empty(), "{} checkpoint bytes are unread", checkpoint.size());
   for (auto& [peer, channel] : channels_.get_channels()) {
     if (!is_replicated(peer.role) && channel.state.is_open()) {
       change_session(channel, 0);

@@ -15,14 +15,8 @@ namespace kestrel {
 /// replay a stored log into it.
 class ServiceMachine : public StateMachine {
  public:
-  /// With `is_service_partial`, `service` reads only a prefix of its part of a checkpoint.
-  ServiceMachine(const NodeContext& context, ChannelTable& channels, Service& service,
-                 bool is_service_partial = false)
-      : StateMachine{service},
-        context_{context},
-        channels_{channels},
-        service_{service},
-        is_service_partial_{is_service_partial} {}
+  ServiceMachine(const NodeContext& context, ChannelTable& channels, Service& service)
+      : StateMachine{service}, context_{context}, channels_{channels}, service_{service} {}
 
   void apply_command(Command command, EntryTime time) override;
   void prefetch_commands(std::span<const Command> commands) override;
@@ -52,7 +46,6 @@ class ServiceMachine : public StateMachine {
   NodeContext context_;
   ChannelTable& channels_;
   Service& service_;
-  bool is_service_partial_;
   std::uint64_t verified_view_ = 0;
   std::unique_ptr<V1State> v1_state_;  // Until the upgrade.
 };

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "cli/operation_commands.h"
+#include "cli/recovery_commands.h"
 #include "cluster/applied_config.h"
 #include "cluster/init.h"
 #include "cluster/node_actions.h"
@@ -235,6 +236,7 @@ void add_cluster_command(CLI::App& app) {
   add_status_command(command);
   add_down_command(command);
   add_operation_commands(command);
+  add_recovery_commands(command);
   add_watchdog_command(command);
 }
 

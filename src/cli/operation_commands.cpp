@@ -2,10 +2,8 @@
 
 #include "cli/cluster_command.h"
 #include "cluster/layout_changes.h"
-#include "cluster/new_generation.h"
 #include "cluster/node_actions.h"
 #include "config/deployment_file.h"
-#include "config/genesis_file.h"
 #include "config/validation.h"
 
 namespace kestrel {
@@ -20,8 +18,6 @@ struct Options {
   bool is_undo = false;
   bool is_check_only = false;
   bool accepts_data_loss = false;
-  std::vector<std::filesystem::path> source_directories;
-  std::filesystem::path genesis_path;
 };
 
 Result<> save_layout(const Deployment& deployment) {
@@ -94,50 +90,6 @@ Result<> run_restart(const LocalCluster& cluster, const Options& options) {
   return {};
 }
 
-Result<Genesis> derive_genesis(const LocalCluster& cluster, const Options& options) {
-  auto state = plan_generation(cluster, options.source_directories);
-  KESTREL_RETURN_IF_ERROR(state);
-  for (const auto& [directory, position, sequence] : state->sources) {
-    fmt::print("{}: log through view {} index {}, trade journal through sequence {}\n",
-               directory.string(), position.view, position.index, sequence);
-  }
-  fmt::print(
-      "The stream survives through sequence {}. Later events and all open orders are lost.\n",
-      state->last_sequence);
-  return std::move(state->next_genesis);
-}
-
-Result<> run_new_generation(const LocalCluster& cluster, const Options& options) {
-  const auto genesis =
-      options.genesis_path.empty()
-          ? derive_genesis(cluster, options)
-          : load_genesis(options.genesis_path, cluster.get_deployment().cluster.engine_count);
-  KESTREL_RETURN_IF_ERROR(genesis);
-  if (!options.accepts_data_loss) {
-    return make_error("nothing was changed; --accept-data-loss starts generation {}",
-                      genesis->generation);
-  }
-  KESTREL_RETURN_IF_ERROR(install_generation(cluster, *genesis));
-  fmt::print(
-      "Generation {} is installed on this host. Other hosts need --genesis with a copy of {}.\n",
-      genesis->generation,
-      get_archive_path(cluster.get_deployment().genesis_path, genesis->generation).string());
-  return {};
-}
-
-void add_generation_options(CLI::App& command, Options& options) {
-  command.add_flag("--accept-data-loss", options.accepts_data_loss,
-                   "Without it, only report what survives");
-  auto* sources =
-      command
-          .add_option("--source", options.source_directories,
-                      "A sequencer's data directory, or a copy; repeatable. Default: all three")
-          ->allow_extra_args(false);
-  command
-      .add_option("--genesis", options.genesis_path, "Install the genesis that another host made")
-      ->excludes(sources);
-}
-
 }  // namespace
 
 void add_operation_commands(CLI::App& parent) {
@@ -177,10 +129,6 @@ void add_operation_commands(CLI::App& parent) {
         ->check(CLI::Range(0, 86'400))
         ->capture_default_str();
   }
-  add_generation_options(
-      *add_command("new-generation", "Continue a stopped cluster that has lost data",
-                   run_new_generation),
-      *options);
 }
 
 }  // namespace kestrel

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "core/directory.h"
+#include "core/file_descriptor.h"
 
 namespace kestrel {
 namespace {
@@ -72,6 +73,13 @@ Result<> replace_file_suffix(const std::filesystem::path& path, std::uint64_t of
     return make_errno_error("cannot write {}", path.native());
   }
   return {};
+}
+
+Result<> sync_file_system(const std::filesystem::path& directory) {
+  const FileDescriptor descriptor{::open(directory.c_str(), O_RDONLY | O_CLOEXEC)};
+  return descriptor.is_open() && ::syncfs(descriptor.get()) == 0
+             ? Result<>{}
+             : make_errno_error("cannot sync {}", directory.string());
 }
 
 Result<> replace_whole_file(const std::filesystem::path& path, std::string_view contents,

@@ -30,6 +30,9 @@ using FileStream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 [[nodiscard]] Result<> replace_file_suffix(const std::filesystem::path& path, std::uint64_t offset,
                                            std::string_view contents);
 
+/// Makes every file durable that is on the file system of `directory`.
+[[nodiscard]] Result<> sync_file_system(const std::filesystem::path& directory);
+
 /// Writes `contents` durably. After a crash, the file has either the old or the new contents.
 [[nodiscard]] Result<> replace_whole_file(const std::filesystem::path& path,
                                           std::string_view contents, std::filesystem::perms mode);

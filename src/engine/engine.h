@@ -37,6 +37,9 @@ class Engine final : public Service {
   }
 
   [[nodiscard]] AccountTotals get_account_totals(AccountId account_id) const;
+  [[nodiscard]] MatchNumber get_last_match_number() const {
+    return matcher_.get_last_match_number();
+  }
   /// Affects no result. See StepQueue.
   void set_slice_size(std::int32_t slice_size) { steps_.set_slice_size(slice_size); }
 

@@ -48,6 +48,10 @@ class Matcher {
     orders_.reduce_order(order, index, remaining_quantity);
   }
 
+  [[nodiscard]] MatchNumber get_last_match_number() const {
+    return MatchNumber{last_match_number_};
+  }
+
   void save_state(CheckpointWriter& checkpoint) const {
     save_field(checkpoint, last_match_number_);
   }

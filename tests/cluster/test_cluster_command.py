@@ -1,6 +1,7 @@
 """Tests `kestrel cluster` with real nodes."""
 
 import json
+import re
 import resource
 import secrets
 
@@ -9,6 +10,7 @@ import pytest
 from support.cluster import KESTREL, kill_nodes, run_kestrel, run_program
 from support.risk_desk import RiskDesk
 from support.session import open_session
+from support.waiting import wait_for_value
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -95,3 +97,23 @@ def test_edited_config_blocks_neither_status_nor_down(start_cluster, edit):
     cluster.config_path.write_text(text)
     assert not cluster.fetch_running_nodes()
     assert not cluster.list_shared_memory_files()
+
+
+@pytest.mark.parametrize("bound_index", [0, 1], ids=["minimum", "maximum"])
+def test_cluster_trades_with_every_size_at_its_bound(init_cluster, start_exchange, tmp_path,
+                                                     bound_index):
+    def find_bound(key):
+        error = run_kestrel("cluster", "init", tmp_path / "invalid", f"--set={key}=-1",
+                            expected_exit_code=1).stderr
+        return re.search(r"from (\d+) to (\d+)", error).groups()[bound_index]
+
+    config = init_cluster().config
+    keys = ["mtu"] + [f"{section}.{name}" for section, table in config.items()
+                      if isinstance(table, dict)
+                      for name, value in table.items() if type(value) is int]
+    if bound_index == 1:
+        keys.remove("stream.retention_event_count")  # It would take 100 GB of memory.
+    cluster = start_exchange(*(f"{key}={find_bound(key)}" for key in keys), options=["--engines=1"])
+    open_session(cluster).generate_trade_reports(20)
+    wait_for_value(lambda: len(RiskDesk(cluster).export_trades()), 20)
+    cluster.run_command("down")

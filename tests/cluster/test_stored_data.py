@@ -1,5 +1,6 @@
 """Data that a release has stored opens, whole, in this build. See tests/fixtures."""
 
+import csv
 import json
 import lzma
 import random
@@ -29,15 +30,19 @@ def assign_unique_addresses(config_path):
 
 
 @pytest.fixture
-def stored_cluster(tmp_path, watch_directory):
+def stopped_cluster(tmp_path, watch_directory):
     directory = tmp_path / "cluster"
     with tarfile.open(FIXTURE_DIRECTORY / "cluster.tar.xz") as archive:
         archive.extractall(directory)
     assign_unique_addresses(directory / "cluster.toml")
     watch_directory(directory)
-    cluster = Cluster(directory)
-    cluster.start_nodes()
-    return cluster
+    return Cluster(directory)
+
+
+@pytest.fixture
+def stored_cluster(stopped_cluster):
+    stopped_cluster.start_nodes()
+    return stopped_cluster
 
 
 def check_stored_state(cluster):
@@ -52,6 +57,15 @@ def test_stored_state_is_whole_also_after_a_crash_and_a_clean_restart(stored_clu
     stored_cluster.run_command("down")
     stored_cluster.start_nodes()
     check_stored_state(stored_cluster)
+
+
+def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_cluster):
+    stopped_cluster.run_command("new-generation", "--accept-data-loss")
+    stopped_cluster.start_nodes()
+    trades = EXPECTED_STATE["trades"]  # The last two reports are still queued at their engine.
+    assert RiskDesk(stopped_cluster).export_trades() == trades[:-2]
+    with open(stopped_cluster.directory / "voided-executions.generation-0.csv", newline="") as file:
+        assert list(csv.DictReader(file)) == [trade | {"sequence": "0"} for trade in trades[-2:]]
 
 
 def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_cluster):

@@ -1,5 +1,6 @@
 #include "cluster/new_generation.h"
 
+#include "cluster/journal_carryover.h"
 #include "config/genesis_file.h"
 #include "core/directory.h"
 
@@ -46,9 +47,53 @@ std::vector<fs::path> list_paths_to_archive(const LocalCluster& cluster) {
   return paths;
 }
 
+/// Returns where the next generation's version of `path` waits for its installation.
+fs::path get_staging_path(const fs::path& path, unsigned generation) {
+  return get_archive_path(path, generation) += ".new";
+}
+
+std::vector<fs::path> list_sequencer_directories(const LocalCluster& cluster) {
+  std::vector<fs::path> directories;
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    if (node_id.role == Role::kSequencer) {
+      directories.push_back(cluster.get_deployment().find_node(node_id)->data_directory);
+    }
+  }
+  return directories;
+}
+
+Result<> rename_durably(const fs::path& source, const fs::path& destination) {
+  std::error_code error;
+  fs::rename(source, destination, error);
+  if (error) {
+    return make_error("cannot rename {} to {}: {}", source.string(), destination.string(),
+                      error.message());
+  }
+  return sync_parent_directory((destination / "").parent_path());
+}
+
+/// The staged genesis marks the end of the archiving, so a repetition archives nothing new.
+Result<> replace_directories(const LocalCluster& cluster, const Genesis& next_genesis) {
+  const unsigned generation = next_genesis.generation;
+  const fs::path& genesis_path = cluster.get_deployment().genesis_path;
+  if (!fs::exists(get_staging_path(genesis_path, generation))) {
+    for (const fs::path& path : list_paths_to_archive(cluster)) {
+      KESTREL_RETURN_IF_ERROR(rename_durably(path, get_archive_path(path, generation - 1)));
+    }
+    KESTREL_RETURN_IF_ERROR(
+        write_genesis(get_staging_path(genesis_path, generation), next_genesis));
+  }
+  for (const fs::path& directory : list_sequencer_directories(cluster)) {
+    if (fs::exists(get_staging_path(directory, generation))) {
+      KESTREL_RETURN_IF_ERROR(rename_durably(get_staging_path(directory, generation), directory));
+    }
+  }
+  return rename_durably(get_staging_path(genesis_path, generation), genesis_path);
+}
+
 }  // namespace
 
-Result<SurvivingState> plan_generation(const LocalCluster& cluster,
+Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesis& genesis,
                                        std::vector<fs::path> source_directories) {
   KESTREL_RETURN_IF_ERROR(check_cluster_is_stopped(cluster));
   const Deployment& deployment = cluster.get_deployment();
@@ -58,9 +103,24 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster,
           deployment.find_node(make_sequencer_node(index))->data_directory);
     }
   }
-  return load_genesis(deployment).and_then([&](const Genesis& genesis) {
-    return recover_surviving_state(deployment.cluster, genesis, source_directories);
-  });
+  return recover_surviving_state(deployment.cluster, genesis, source_directories);
+}
+
+Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state) {
+  const Deployment& deployment = cluster.get_deployment();
+  const unsigned generation = state.next_genesis.generation;
+  const std::vector<fs::path> directories = list_sequencer_directories(cluster);
+  if (directories.empty()) {
+    return make_error("this host has no sequencer replica that could keep the trade journal");
+  }
+  for (std::size_t index = 0; index < directories.size(); ++index) {
+    const fs::path staging_path = get_staging_path(directories[index], generation);
+    fs::remove_all(staging_path);  // Only an interrupted call leaves one.
+    KESTREL_RETURN_IF_ERROR(carry_over_journals(deployment.cluster, state, index, staging_path));
+  }
+  KESTREL_RETURN_IF_ERROR(
+      write_genesis(get_archive_path(deployment.genesis_path, generation), state.next_genesis));
+  return install_generation(cluster, state.next_genesis);
 }
 
 Result<> install_generation(const LocalCluster& cluster, const Genesis& next_genesis) {
@@ -74,17 +134,11 @@ Result<> install_generation(const LocalCluster& cluster, const Genesis& next_gen
     }
   }
   KESTREL_RETURN_IF_ERROR(write_genesis(get_archive_path(genesis_path, generation), next_genesis));
-  for (const fs::path& path : list_paths_to_archive(cluster)) {
-    std::error_code error;
-    fs::rename(path, get_archive_path(path, generation - 1), error);
-    if (error) {
-      return make_error("cannot archive {}: {}; correct that, then repeat with --genesis {}",
-                        path.string(), error.message(),
-                        get_archive_path(genesis_path, generation).string());
-    }
-    KESTREL_RETURN_IF_ERROR(sync_parent_directory(get_archive_path(path, generation - 1)));
+  if (const auto result = replace_directories(cluster, next_genesis); !result) {
+    return make_error("{}; correct that, then repeat with --genesis {}", result.error().message,
+                      get_archive_path(genesis_path, generation).string());
   }
-  return write_genesis(genesis_path, next_genesis);
+  return {};
 }
 
 fs::path get_archive_path(const fs::path& path, unsigned generation) {

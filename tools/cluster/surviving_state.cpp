@@ -5,17 +5,62 @@
 #include "channel/service_machine.h"
 #include "replication/log_replay.h"
 #include "sequencer/sequencer.h"
-#include "storage/journal_reader.h"
 #include "storage/posix_disk.h"
 #include "stream/journal/trade_journal_reader.h"
+#include "stream/server/stream_state.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
 namespace {
 
-class DiscardingTransport final : public Transport {
-  void send(NodeId /*destination*/, MessageKind /*kind*/, Bytes /*header*/,
-            Bytes /*body*/) override {}
+/// The replicated state of a SequencerNode, without its disk and its subscribers.
+class ReplayedSequencer final : public Service {
+ public:
+  ReplayedSequencer(const NodeContext& context, ChannelTable& channels, EventSink sink)
+      : sink_{std::move(sink)},
+        stream_state_{context.genesis},
+        sequencer_{context, channels, [this](EventSpan events) { append_events(events); }} {}
+
+  void on_messages(NodeId peer, Bytes messages, EntryTime time) override {
+    sequencer_.on_messages(peer, messages, time);
+  }
+  bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
+  void resume_command() override { sequencer_.resume_command(); }
+  void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
+  void save_state(CheckpointWriter& checkpoint) const override {
+    sequencer_.save_state(checkpoint);
+    stream_state_.save_state(checkpoint);
+  }
+  void load_state(Bytes& checkpoint) override {
+    sequencer_.load_state(checkpoint);
+    stream_state_.load_state(checkpoint);
+  }
+  void load_v1_state(Bytes& checkpoint) override {
+    sequencer_.load_v1_state(checkpoint);
+    stream_state_.load_v1_state(checkpoint);
+  }
+  void on_v1_events(Bytes events) override {
+    while (const auto event = consume_value<StreamEvent>(events)) {
+      append_events({&*event, 1});
+    }
+  }
+
+  [[nodiscard]] const Sequencer& get_sequencer() const { return sequencer_; }
+  [[nodiscard]] const TradingDay& get_trading_day() const {
+    return stream_state_.get_trading_day();
+  }
+
+ private:
+  void append_events(EventSpan events) {
+    for (const StreamEvent& event : events) {
+      stream_state_.append_event(event);
+    }
+    sink_(events);
+  }
+
+  EventSink sink_;
+  StreamState stream_state_;
+  Sequencer sequencer_;
 };
 
 /// One replica's data directory.
@@ -122,41 +167,61 @@ Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
 }
 
 Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Source> sources) {
+  SurvivingState result;
+  std::optional<Sequence> first_sequence;
   std::optional<Sequence> conflict_sequence;
-  const auto compare_events = [&](EventSpan events) {
+  const auto check_events = [&](EventSpan events) {
+    record_match_numbers(events, result.last_match_numbers);
     for (const StreamEvent& event : events) {
-      if (!conflict_sequence &&
-          find_journaled_event(sources, event.sequence).value_or(event) != event) {
+      first_sequence = first_sequence.value_or(event.sequence);
+      const auto journaled_event = find_journaled_event(sources, event.sequence);
+      if (!journaled_event) {
+        result.unjournaled_events.push_back(event);
+      } else if (*journaled_event != event && !conflict_sequence) {
         conflict_sequence = event.sequence;
       }
     }
   };
   ChannelTable channels;
-  Sequencer sequencer{context, channels, compare_events};
+  ReplayedSequencer service{context, channels, check_events};
+  ServiceMachine machine{context, channels, service};
   Source& newest = *std::ranges::max_element(
       sources, {}, [](const Source& source) { return source.summary.log_position; });
-  ServiceMachine machine{context, channels, sequencer, /*is_service_partial=*/true};
   KESTREL_RETURN_IF_ERROR(replay_stored_log(*newest.disk, machine));
+  if (conflict_sequence) {
+    return make_error("the log in {} contradicts the committed event {}; choose sources without it",
+                      newest.summary.directory.string(), *conflict_sequence);
+  }
 
-  ExchangeState state = sequencer.get_state();
-  RequestLog requests = sequencer.get_request_log();
-  while (!conflict_sequence) {
-    const auto event = find_journaled_event(sources, state.get_last_sequence() + 1);
-    if (!event) {
-      SurvivingState result{make_genesis(state, context.config.engine_count),
-                            state.get_last_sequence()};
-      requests.copy_to_genesis(result.next_genesis);
-      std::ranges::transform(sources, std::back_inserter(result.sources), &Source::summary);
-      return result;
-    }
-    state.publish_event(*event);
+  ExchangeState state = service.get_sequencer().get_state();
+  RequestLog requests = service.get_sequencer().get_request_log();
+  while (const auto event = find_journaled_event(sources, state.get_last_sequence() + 1)) {
+    state.publish_event(*event);  // Also passes it to `service`.
     record_transfer(*event, requests);
   }
-  return make_error("the log in {} contradicts the committed event {}; choose sources without it",
-                    newest.summary.directory.string(), *conflict_sequence);
+  result.last_sequence = state.get_last_sequence();
+  result.checkpoint_sequence = first_sequence ? *first_sequence - 1 : result.last_sequence;
+  std::ranges::transform(sources, std::back_inserter(result.sources), &Source::summary);
+
+  Genesis& genesis = result.next_genesis = make_genesis(state, context.config.engine_count);
+  requests.copy_to_genesis(genesis);
+  genesis.previous_last_sequences = context.genesis.previous_last_sequences;
+  genesis.previous_last_sequences.push_back(result.last_sequence);
+  genesis.day_start_sequence = service.get_trading_day().start_sequence.value_or(Sequence{});
+  return result;
 }
 
 }  // namespace
+
+void record_match_numbers(std::span<const StreamEvent> events, MatchNumbers& match_numbers) {
+  for (const StreamEvent& event : events) {
+    if (event.type == EventType::kTradeReport) {
+      const MatchNumber match_number = event.get_body<TradeReport>().match_number;
+      MatchNumber& highest = match_numbers[get_engine_id(match_number)];
+      highest = std::max(highest, match_number);
+    }
+  }
+}
 
 Result<SurvivingState> recover_surviving_state(const ClusterConfig& config, const Genesis& genesis,
                                                std::span<const std::filesystem::path> directories) {

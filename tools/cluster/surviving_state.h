@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "core/reference_data.h"
 #include "core/result.h"
 #include "replication/log_entry.h"
+#include "wire/stream_event.h"
 
 namespace kestrel {
 
@@ -18,11 +20,25 @@ struct SourceSummary {
   Sequence journal_sequence{};  // Of its trade journal's last event; 0 for none.
 };
 
+using MatchNumbers = std::map<EngineId, MatchNumber>;
+
 struct SurvivingState {
   Genesis next_genesis;
   Sequence last_sequence{};  // `next_genesis` reflects exactly the events through it.
   std::vector<SourceSummary> sources;
+  std::vector<StreamEvent> unjournaled_events;  // Those that only the log had, ascending.
+  Sequence checkpoint_sequence{};               // At which the replay started.
+  MatchNumbers last_match_numbers;              // Of the events after `checkpoint_sequence`.
 };
+
+/// For a state machine that is only replayed.
+class DiscardingTransport final : public Transport {
+  void send(NodeId /*destination*/, MessageKind /*kind*/, Bytes /*header*/,
+            Bytes /*body*/) override {}
+};
+
+/// Raises each engine's entry to its highest match number among `events`.
+void record_match_numbers(std::span<const StreamEvent> events, MatchNumbers& match_numbers);
 
 /// Rebuilds the stream's newest state from the data directories of stopped sequencer replicas, and
 /// writes nothing. It replays the most recent log onto that replica's checkpoint, as an election

@@ -11,6 +11,7 @@
 namespace kestrel {
 
 inline constexpr std::uint32_t kTradeJournalVersion = 2;
+inline constexpr const char* kJournalProgressName = "trades.progress";
 inline constexpr std::uint64_t kBlockEventCount = 256;
 
 enum class JournalFileKind : std::uint8_t {

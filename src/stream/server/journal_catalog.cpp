@@ -9,7 +9,6 @@
 namespace kestrel {
 namespace {
 
-constexpr const char* kProgressName = "trades.progress";
 constexpr std::uint32_t kProgressVersion = 1;
 constexpr std::size_t kMaxRemovalCount = 16;  // In one call.
 
@@ -21,7 +20,7 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
       layout_{JournalLayout::from_segment_size(context.config.replication.segment_bytes)} {
   const auto names = disk.list_files().value_or(std::vector<std::string>{});
   layout_ = JournalLayout::from_names(names).value_or(layout_);
-  load_progress();
+  progress_ = load_progress(disk);
   v1_reader_ = std::make_shared<V1JournalReader>(disk, names);
   v1_files_ = v1_reader_->get_files();
   const auto oldest_v1_file = v1_files_.upper_bound(Sequence{});
@@ -162,19 +161,21 @@ std::optional<SequenceRange> JournalCatalog::find_missing_file(Sequence sequence
   return get_valid_range(std::min(std::prev(next)->second, sequence));
 }
 
-void JournalCatalog::load_progress() {
-  const auto file = read_checksummed_file(disk_, kProgressName, kProgressVersion);
+JournalCatalog::Progress JournalCatalog::load_progress(DiskReader& disk) {
+  const auto file = read_checksummed_file(disk, kJournalProgressName, kProgressVersion);
   if (file && file->payload.size() == sizeof(Progress)) {
-    progress_ = load_value<Progress>(file->payload);
-  } else if (!file || file->status != FileStatus::kMissing) {
-    spdlog::warn("{} is unreadable: the scrub starts again", kProgressName);
+    return load_value<Progress>(file->payload);
   }
+  if (!file || file->status != FileStatus::kMissing) {
+    spdlog::warn("{} is unreadable: the scrub starts again", kJournalProgressName);
+  }
+  return {};
 }
 
 void JournalCatalog::save_progress() {
   ByteBuffer payload;
   append_value(payload, progress_);
-  write_checksummed_file(disk_, kProgressName, kProgressVersion, std::move(payload),
+  write_checksummed_file(disk_, kJournalProgressName, kProgressVersion, std::move(payload),
                          DiskQueue::kBulk);
 }
 

@@ -26,6 +26,9 @@ class JournalCatalog {
   using ReaderFactory = std::function<TradeJournalReader()>;
 
   /// Lists the files before the one that contains `live_sequence`, or the first that is kept.
+  /// Returns the stored progress, or none if its file is absent or unreadable.
+  [[nodiscard]] static Progress load_progress(DiskReader& disk);
+
   JournalCatalog(const NodeContext& context, Disk& disk, Sequence live_sequence);
 
   void add_closed_file(const ClosedFile& file);
@@ -63,7 +66,6 @@ class JournalCatalog {
   }
 
  private:
-  void load_progress();
   void save_progress();
   void find_missing_files(SequenceRange range);
 

@@ -1,0 +1,168 @@
+#include "cli/recovery_commands.h"
+
+#include "cli/cluster_command.h"
+#include "cluster/backup.h"
+#include "cluster/new_generation.h"
+#include "cluster/voided_executions.h"
+#include "config/genesis_file.h"
+#include "config/settings.h"
+#include "config/whole_file.h"
+
+namespace kestrel {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct GenerationOptions {
+  bool accepts_data_loss = false;
+  std::vector<fs::path> source_directories;
+  fs::path genesis_path;
+};
+
+struct Sources {
+  std::vector<fs::path> sequencer_directories;
+  EngineDirectories engine_directories;
+};
+
+/// A directory that is named after an engine replica is an engine's. This host's are always read.
+Sources classify_sources(const LocalCluster& cluster, std::span<const fs::path> directories) {
+  Sources sources;
+  for (const fs::path& directory : directories) {
+    const auto node_id = parse_configured_name((directory / "").parent_path().stem());
+    if (node_id && node_id->role == Role::kEngine) {
+      sources.engine_directories.emplace(static_cast<EngineId>(node_id->index), directory);
+    } else {
+      sources.sequencer_directories.push_back(directory);
+    }
+  }
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    if (node_id.role == Role::kEngine) {
+      sources.engine_directories.emplace(
+          static_cast<EngineId>(node_id.index),
+          cluster.get_deployment().find_node(node_id)->data_directory);
+    }
+  }
+  return sources;
+}
+
+void print_losses(const SurvivingState& state, const VoidedExecutions& voided) {
+  for (const auto& [directory, position, sequence] : state.sources) {
+    fmt::print("{}: log through view {} index {}, trade journal through sequence {}\n",
+               directory.string(), position.view, position.index, sequence);
+  }
+  fmt::print(
+      "The stream survives through sequence {}. Later events and all open orders are lost.\n",
+      state.last_sequence);
+  for (const std::string& summary : voided.summaries) {
+    fmt::print("{}\n", summary);
+  }
+}
+
+Result<> check_consent(const GenerationOptions& options, const Genesis& next_genesis) {
+  if (!options.accepts_data_loss) {
+    return make_error("nothing was changed; --accept-data-loss starts generation {}",
+                      next_genesis.generation);
+  }
+  return {};
+}
+
+Result<> derive_generation(const LocalCluster& cluster, const GenerationOptions& options) {
+  const Deployment& deployment = cluster.get_deployment();
+  const auto genesis = load_genesis(deployment);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  const Sources sources = classify_sources(cluster, options.source_directories);
+  const auto state = plan_generation(cluster, *genesis, sources.sequencer_directories);
+  KESTREL_RETURN_IF_ERROR(state);
+  const VoidedExecutions voided =
+      find_voided_executions(deployment.cluster, *genesis, *state, sources.engine_directories);
+  print_losses(*state, voided);
+  KESTREL_RETURN_IF_ERROR(check_consent(options, state->next_genesis));
+
+  const fs::path voided_path =
+      deployment.get_directory() /
+      fmt::format("voided-executions.generation-{}.csv", genesis->generation);
+  KESTREL_RETURN_IF_ERROR(replace_whole_file(voided_path, voided.csv, kPrivateFileMode));
+  KESTREL_RETURN_IF_ERROR(start_generation(cluster, *state));
+  const unsigned generation = state->next_genesis.generation;
+  fmt::print("{} lists the voided executions.\n", voided_path.string());
+  fmt::print(
+      "Generation {} is installed on this host. Other hosts need --genesis with a copy of {}.\n",
+      generation, get_archive_path(deployment.genesis_path, generation).string());
+  return {};
+}
+
+Result<> adopt_generation(const LocalCluster& cluster, const GenerationOptions& options) {
+  const auto genesis =
+      load_genesis(options.genesis_path, cluster.get_deployment().cluster.engine_count);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  KESTREL_RETURN_IF_ERROR(check_consent(options, *genesis));
+  KESTREL_RETURN_IF_ERROR(install_generation(cluster, *genesis));
+  fmt::print("Generation {} is installed on this host.\n", genesis->generation);
+  return {};
+}
+
+void add_generation_command(CLI::App& parent) {
+  const auto options = std::make_shared<GenerationOptions>();
+  auto& command = add_control_command(
+      parent, "new-generation", "Continue a stopped cluster that has lost data",
+      [options](const LocalCluster& cluster) {
+        return (options->genesis_path.empty() ? derive_generation : adopt_generation)(cluster,
+                                                                                      *options);
+      });
+  command.add_flag("--accept-data-loss", options->accepts_data_loss,
+                   "Without it, only report what survives");
+  auto* sources =
+      command
+          .add_option("--source", options->source_directories,
+                      "A sequencer's or an engine's data directory, or a copy; repeatable")
+          ->allow_extra_args(false);
+  command
+      .add_option("--genesis", options->genesis_path, "Install the genesis that another host made")
+      ->excludes(sources);
+}
+
+void add_backup_command(CLI::App& parent) {
+  const auto directory = std::make_shared<fs::path>();
+  const auto run_backup = [directory](const LocalCluster& cluster) {
+    return create_backup(cluster, *directory).map([&](Sequence sequence) {
+      fmt::print("{} holds the stream through sequence {}.\n", directory->string(), sequence);
+    });
+  };
+  add_control_command(parent, "backup", "Copy the exchange's records, also while it runs",
+                      run_backup)
+      .add_option("BACKUP", *directory, "Directory to create")
+      ->required();
+}
+
+void add_restore_command(CLI::App& parent) {
+  struct RestoreOptions {
+    fs::path directory;
+    fs::path backup_directory;
+    LaunchOptions launch;
+  };
+  const auto options = std::make_shared<RestoreOptions>();
+  auto& command =
+      *parent.add_subcommand("restore", "Create a cluster that continues from a backup");
+  command.add_option("DIR", options->directory, "Cluster directory to create")->required();
+  command.add_option("BACKUP", options->backup_directory, "Written by `kestrel cluster backup`")
+      ->required();
+  command.add_option("--host", options->launch.host,
+                     "Host name; default: by this machine's addresses");
+  set_action(command, [options] {
+    return restore_backup(options->backup_directory, options->directory, options->launch)
+        .map([&](Sequence sequence) {
+          fmt::print("{} continues after sequence {}. Later events and all open orders are void.\n",
+                     options->directory.string(), sequence);
+        });
+  });
+}
+
+}  // namespace
+
+void add_recovery_commands(CLI::App& parent) {
+  add_generation_command(parent);
+  add_backup_command(parent);
+  add_restore_command(parent);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,129 @@
+"""Tests backups, and the records that a new generation keeps or voids."""
+
+import csv
+import shutil
+
+import pytest
+
+from support.cluster import kill_nodes, run_kestrel
+from support.hosts import Hosts
+from support.risk_desk import RiskDesk
+from support.session import BALANCE, FULL_QUANTITY, PRICE, open_session
+from support.trader import BackgroundLoad
+
+SMALL_JOURNALS = ["replication.segment_bytes=131072", "replication.checkpoint_interval_bytes=32768"]
+DEPOSIT = "account deposit 1 100 --request-id deposit-1"  # The amount equals PRICE.
+
+
+def trade_and_wait(cluster, report_count, total_count):
+    session = open_session(cluster)
+    session.generate_trade_reports(report_count)
+    session.wait_for_exposure(filled=total_count * PRICE)
+
+
+def test_backup_under_load_restores_everything_confirmed_before_it(start_exchange, tmp_path):
+    cluster = start_exchange(*SMALL_JOURNALS)
+    desk = RiskDesk(cluster)
+    backup = tmp_path / "backup"
+    trade_and_wait(cluster, 8000, 8000)
+    with BackgroundLoad(cluster) as load:
+        load.wait_for_trades()
+        desk.run_command("account kill 2")
+        deposit = desk.fetch_json(DEPOSIT)
+        sequence = int(cluster.run_command("backup", backup).split()[-1].rstrip("."))
+        load.wait_for_trades()
+    trades = desk.export_trades("--through", sequence)
+    desk.run_command("account deposit 1 5")
+    assert backup.stat().st_mode & 0o077 == 0
+    for arguments, message in [(["backup", cluster.directory, backup], "already exists"),
+                               (["restore", cluster.directory, backup], "already exists"),
+                               (["restore", tmp_path / "copy", backup], "is running")]:
+        assert message in run_kestrel("cluster", *arguments, expected_exit_code=1).stderr
+    assert not (tmp_path / "copy").exists()
+
+    kill_nodes(cluster.nodes.values())
+    shutil.rmtree(cluster.directory)
+    cluster.run_command("restore", backup)
+    cluster.start_nodes()
+    assert desk.export_trades() == trades
+    assert desk.fetch_json("account show 2")["killed"]
+    assert desk.fetch_audit_records()[-1]["sequence"] == deposit["sequence"]
+    assert desk.fetch_json(DEPOSIT) == deposit | {"duplicate": True}
+    session = open_session(cluster)
+    assert session.query_balance().balance == BALANCE + PRICE
+    session.spend_remaining_balance(FULL_QUANTITY - 8000 + 1)
+
+
+def test_backup_of_a_stopped_cluster_fails_on_a_corrupt_journal(start_exchange, tmp_path):
+    cluster = start_exchange(*SMALL_JOURNALS)
+    trade_and_wait(cluster, 8000, 8000)
+    RiskDesk(cluster).fetch_json(DEPOSIT)
+    cluster.run_command("down")
+    assert "sequence 8002" in cluster.run_command("backup", tmp_path / "intact")
+    for node in cluster.get_nodes("sequencer"):
+        with open(min(node.data_directory.glob("trades.v2*")), "r+b") as file:
+            file.seek(200)
+            file.write(b"corruption")
+    result = run_kestrel("cluster", "backup", cluster.directory, tmp_path / "corrupt",
+                         expected_exit_code=1)
+    assert "lacks sequence 1" in result.stderr
+    assert not list(tmp_path.glob("corrupt*"))
+
+
+@pytest.mark.parametrize("loss", ["never sequenced", "sequencer disks"])
+def test_new_generation_lists_exactly_the_executions_that_it_voids(start_exchange, tmp_path, loss):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    trade_and_wait(cluster, 4, 4)
+    surviving_trades = desk.export_trades()
+    seller, session = open_session(cluster, 3), open_session(cluster, 2)
+    seller.enter_order(7, side="S")
+    cluster.run_command("backup", tmp_path / "backup")
+    if loss == "never sequenced":
+        cluster.set_fault_rules("sequencer", {"sources": ["engine"], "drop": 1})
+    session.execute_order(7)
+    cluster.run_command("down")
+
+    options = [f"--source={tmp_path}/backup/sequencer"] if loss == "sequencer disks" else []
+    output = cluster.run_command("new-generation", "--accept-data-loss", *options)
+    assert "engine-0: match numbers 3 to 3 are void" in output
+    assert "engine-1: its log has no voided execution" in output
+    with open(cluster.directory / "voided-executions.generation-0.csv", newline="") as file:
+        rows = list(csv.DictReader(file))
+    assert [(row["match_number"], row["account_id"], row["side"], row["quantity"])
+            for row in rows] == [("3", "3", "sell", "7"), ("3", "2", "buy", "7")]
+    cluster.start_nodes()
+    assert desk.export_trades() == surviving_trades
+
+
+@pytest.mark.parametrize("lost_files", ["nothing", "trades*.tail"])
+def test_every_generations_trades_stay_exportable(start_exchange, lost_files):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    for generation in (1, 2):
+        trade_and_wait(cluster, 600, generation * 600)
+        trades = desk.export_trades()
+        assert len(trades) == generation * 600
+        cluster.run_command("down")
+        for path in list(cluster.directory.glob(f"data/sequencer-?/{lost_files}")):
+            path.unlink()
+        cluster.run_command("new-generation", "--accept-data-loss")
+        cluster.start_nodes()
+        assert desk.export_trades() == trades
+
+
+def test_other_hosts_copy_the_restored_journal(init_exchange, watch_directory, tmp_path):
+    hosts = Hosts(init_exchange, watch_directory, *SMALL_JOURNALS)
+    trade_and_wait(hosts.cluster, 8000, 8000)
+    trades = RiskDesk(hosts.cluster).export_trades()
+    hosts.run_command("a", "backup", tmp_path / "backup")
+    for name in "abc":
+        hosts.run_command(name, "down", "--force")
+    shutil.rmtree(hosts.directories["a"])
+    hosts.run_command("a", "restore", tmp_path / "backup")
+    for name in "bc":
+        shutil.rmtree(hosts.directories[name] / "data")
+        shutil.copy(hosts.directories["a"] / "genesis.bin", hosts.directories[name])
+    hosts.start_nodes("abc")
+    hosts.run_command("a", "down", "--force")
+    assert RiskDesk(hosts.cluster).export_trades() == trades

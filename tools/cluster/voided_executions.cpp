@@ -1,0 +1,227 @@
+#include "cluster/voided_executions.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "admin/trade_formatter.h"
+#include "channel/service_machine.h"
+#include "engine/engine.h"
+#include "replication/log_replay.h"
+#include "storage/posix_disk.h"
+#include "stream/journal/trade_journal_reader.h"
+
+namespace kestrel {
+namespace {
+
+/// Collects every trade that an engine has queued for the sequencer, in its checkpoint or later.
+class TradeRecorder final : public ServiceMachine {
+ public:
+  TradeRecorder(const NodeContext& context, ChannelTable& channels, Engine& engine)
+      : ServiceMachine{context, channels, engine},
+        channel_{channels.get_channel(make_sequencer_node())} {}
+
+  /// A confirmation discards messages, so they are collected before each command.
+  void apply_command(Command command, EntryTime time) override {
+    collect_trades();
+    ServiceMachine::apply_command(command, time);
+  }
+
+  [[nodiscard]] std::vector<Trade> take_trades() {
+    collect_trades();
+    return std::move(trades_);
+  }
+
+ private:
+  void collect_trades() {
+    const MessageQueue& queue = channel_.state.outbound;
+    // The upgrade from log format 1 renumbers the queue.
+    if (std::exchange(v1_offset_, channel_.state.v1_confirmed_offset) != v1_offset_) {
+      collected_count_ = 0;
+    }
+    const ByteBuffer bytes =
+        queue.copy_messages(std::max(collected_count_, queue.get_begin_count()));
+    collected_count_ = queue.get_end_count();
+    for (Bytes messages = bytes; !messages.empty();) {
+      const Bytes message = consume_message(messages);
+      if (get_message_type(message) != MessageType::kTrade) {
+        continue;
+      }
+      const auto trade = load_value<Trade>(message);
+      if (trades_.empty() || trade.match_number > trades_.back().match_number) {
+        trades_.push_back(trade);
+      }
+    }
+  }
+
+  const Channel& channel_;
+  std::uint64_t collected_count_ = 0;
+  std::uint64_t v1_offset_ = 0;
+  std::vector<Trade> trades_;
+};
+
+/// What one replica's log shows. An engine's match numbers are consecutive.
+struct EngineLog {
+  MatchNumber base_match_number{};  // Precedes the generation's first.
+  MatchNumber last_match_number{};
+  std::vector<Trade> trades;  // The newest ones.
+};
+
+Result<EngineLog> replay_engine(const NodeContext& context, DiskReader& disk) {
+  ChannelTable channels;
+  const auto engine = std::make_unique<Engine>(context, channels);
+  const MatchNumber base_match_number = engine->get_last_match_number();
+  TradeRecorder recorder{context, channels, *engine};
+  KESTREL_RETURN_IF_ERROR(replay_stored_log(disk, recorder));
+  return EngineLog{base_match_number, engine->get_last_match_number(), recorder.take_trades()};
+}
+
+Result<EngineLog> read_newest_log(const NodeContext& context,
+                                  const EngineDirectories& directories) {
+  Result<std::unique_ptr<DiskReader>> newest_disk = make_error("no data directory was given");
+  LogPosition newest_position;
+  auto [entry, end] = directories.equal_range(static_cast<EngineId>(context.node_id.index));
+  for (; entry != end; ++entry) {
+    auto disk = open_posix_disk_reader(entry->second);
+    const auto position =
+        disk.and_then([](const auto& reader) { return find_last_stored_position(*reader); });
+    if (position && newest_position < *position) {
+      newest_disk = std::move(disk);
+      newest_position = *position;
+    } else if (!newest_disk) {
+      newest_disk = make_error("{}: {}", entry->second.string(),
+                               position ? "the log is empty" : position.error().message);
+    }
+  }
+  KESTREL_RETURN_IF_ERROR(newest_disk);
+  return replay_engine(context, **newest_disk);
+}
+
+/// Searches the surviving trade journals backward, only as far as is needed.
+class SurvivorFinder {
+ public:
+  SurvivorFinder(const Genesis& genesis, const SurvivingState& state)
+      : base_sequence_{get_generation_range(genesis.generation).after},
+        unread_end_{state.checkpoint_sequence},
+        match_numbers_{state.last_match_numbers} {
+    for (const SourceSummary& source : state.sources) {
+      auto disk = open_posix_disk_reader(source.directory);
+      auto reader = disk.and_then([&](const auto& opened) {
+        return TradeJournalReader::open(*opened, genesis.generation);
+      });
+      if (reader) {
+        disks_.push_back(std::move(*disk));
+        readers_.push_back(std::move(*reader));
+      }
+    }
+  }
+
+  Result<MatchNumber> find_last_survivor(const EngineLog& log) {
+    constexpr std::uint64_t kChunkEventCount = 1 << 16;
+    const EngineId engine_id = get_engine_id(log.base_match_number);
+    while (!match_numbers_.contains(engine_id) && unread_end_ > base_sequence_) {
+      const Sequence after = unread_end_ - std::min(kChunkEventCount, unread_end_ - base_sequence_);
+      KESTREL_RETURN_IF_ERROR(read_chunk(after));
+      unread_end_ = after;
+    }
+    const auto entry = match_numbers_.find(engine_id);
+    return entry == match_numbers_.end() ? log.base_match_number : entry->second;
+  }
+
+ private:
+  /// Changes nothing unless every event is readable: the missing one could be an engine's last.
+  Result<> read_chunk(Sequence after) {
+    MatchNumbers match_numbers = match_numbers_;
+    while (after < unread_end_) {
+      EventSpan events;
+      for (auto reader = readers_.begin(); events.empty() && reader != readers_.end(); ++reader) {
+        events = reader->find_events(after + 1, unread_end_ - after);
+      }
+      if (events.empty()) {
+        return make_error("no trade journal has sequence {}", after + 1);
+      }
+      record_match_numbers(events, match_numbers);
+      after = events.back().sequence;
+    }
+    match_numbers_ = std::move(match_numbers);
+    return {};
+  }
+
+  Sequence base_sequence_;
+  Sequence unread_end_;
+  MatchNumbers match_numbers_;
+  std::vector<std::unique_ptr<DiskReader>> disks_;
+  std::vector<TradeJournalReader> readers_;
+};
+
+/// An instrument whose addition was lost is named by its id.
+std::vector<Instrument> list_instruments(const Genesis& genesis, std::span<const Trade> trades) {
+  std::vector<Instrument> instruments = genesis.instruments;
+  for (const Trade& trade : trades) {
+    while (instruments.size() <= to_underlying(trade.instrument_id)) {
+      instruments.push_back({*pad_text<Symbol>(fmt::format("#{}", instruments.size()))});
+    }
+  }
+  return instruments;
+}
+
+void append_rows(const Genesis& genesis, std::span<const Trade> trades, std::string& rows) {
+  admin::TradeFormatter formatter{admin::TradeFormat::kCsv, list_instruments(genesis, trades)};
+  for (const Trade& trade : trades) {
+    for (const bool is_maker : {true, false}) {
+      const TradeParty& party = is_maker ? trade.maker : trade.taker;
+      const TradeReport report{.match_number = trade.match_number,
+                               .time = trade.time,
+                               .order_id = party.order_id,
+                               .quantity = trade.quantity,
+                               .price = trade.price,
+                               .instrument_id = trade.instrument_id,
+                               .side = is_maker ? trade.maker_side : trade.taker_side,
+                               .liquidity = is_maker ? Liquidity::kAdded : Liquidity::kRemoved};
+      formatter.append_row(make_event(EventType::kTradeReport, party.account_id, report), rows);
+    }
+  }
+}
+
+/// Appends the engine's voided executions to `rows`, and returns their description.
+Result<std::string> list_engine_executions(const EngineLog& log, SurvivorFinder& finder,
+                                           const Genesis& next_genesis, std::string& rows) {
+  const auto survivor = log.last_match_number == log.base_match_number
+                            ? log.base_match_number
+                            : finder.find_last_survivor(log);
+  KESTREL_RETURN_IF_ERROR(survivor);
+  if (log.last_match_number <= *survivor) {
+    return "its log has no voided execution";
+  }
+  const std::span trades{std::ranges::upper_bound(log.trades, *survivor, {}, &Trade::match_number),
+                         log.trades.end()};
+  append_rows(next_genesis, trades, rows);
+  const std::uint64_t first = to_underlying(*survivor) + 1;
+  const std::uint64_t last = to_underlying(log.last_match_number);
+  return fmt::format("match numbers {} to {} are void; its log has the last {} of these {}", first,
+                     last, trades.size(), last - first + 1);
+}
+
+}  // namespace
+
+VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genesis& genesis,
+                                        const SurvivingState& state,
+                                        const EngineDirectories& directories) {
+  VoidedExecutions result{std::string{admin::kTradeCsvHeader}};
+  SurvivorFinder finder{genesis, state};
+  for (std::uint16_t index = 0; index < config.engine_count; ++index) {
+    DiscardingTransport transport;
+    Metrics metrics;
+    const NodeContext context{{Role::kEngine, 0, index}, 1, config, genesis, transport, metrics};
+    const auto summary = read_newest_log(context, directories).and_then([&](const EngineLog& log) {
+      return list_engine_executions(log, finder, state.next_genesis, result.csv);
+    });
+    result.summaries.push_back(
+        summary ? fmt::format("engine-{}: {}", index, *summary)
+                : fmt::format("engine-{}: cannot list its voided executions ({}); any that the "
+                              "trade export lacks is void",
+                              index, summary.error().message));
+  }
+  return result;
+}
+
+}  // namespace kestrel
