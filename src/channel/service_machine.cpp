@@ -108,7 +108,14 @@ void ServiceMachine::load_state(Bytes checkpoint) {
   KESTREL_ASSERT(checkpoint.empty(), "{} checkpoint bytes are unread", checkpoint.size());
 }
 
-void ServiceMachine::load_v1_state(Bytes checkpoint) { get_v1_state().load_state(checkpoint); }
+/// The sequencer loads it too, because on_v1_events continues from there.
+void ServiceMachine::load_v1_state(Bytes checkpoint) {
+  get_v1_state().load_state(checkpoint);
+  if (context_.node_id.role == Role::kSequencer) {
+    channels_.load_v1_state(checkpoint);
+    service_.load_v1_state(checkpoint);
+  }
+}
 
 void ServiceMachine::apply_v1_command(Bytes command, WallTime time) {
   get_v1_state().apply_command(command, time);

@@ -40,8 +40,8 @@ std::size_t Replica::get_max_command_size(const ClusterConfig& config) {
 bool Replica::is_stopped() const { return election_.get_role() == ReplicaRole::kStopped; }
 
 bool Replica::is_leadership_confirmed(ClockReading now) const {
-  return is_leader() && get_log_time(now) - leader_->get_confirmed_time() <
-                            kOwnerTimeoutFactor * group_.config.leader_timeout;
+  return is_leader() &&
+         get_log_time(now) - leader_->get_confirmed_time() < group_.config.leader_timeout;
 }
 
 bool Replica::has_recent_leader_contact(ClockReading now) const {

@@ -59,8 +59,8 @@ class Replica {
 
   /// True once this replica leads the view and has applied every command of earlier views.
   [[nodiscard]] bool is_leader() const { return leader_ && is_serving_; }
-  /// True for a leader that a backup still followed four `leader_timeout`s ago. Unlike the time
-  /// until it resigns, this includes its own pauses and no backoff.
+  /// True for a leader that a backup still followed one `leader_timeout` ago, so that no timeout
+  /// can have replaced it. This includes its own pauses.
   [[nodiscard]] bool is_leadership_confirmed(ClockReading now) const;
   /// True for a serving backup that has a message which its leader sent less than `leader_timeout`
   /// ago. This process's own pauses count.

@@ -120,10 +120,11 @@ def test_trimmed_history_is_refused_instead_of_omitted(start_exchange):
         "stream.ledger_checkpoint_event_count=1000", f"replication.segment_bytes={1 << 20}",
         f"replication.checkpoint_interval_bytes={1 << 20}")
     desk = RiskDesk(cluster)
-    session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
 
     def trade_and_export():
-        session.generate_trade_reports(50_000)
+        desk.apply_action("day end")
+        desk.apply_action("day start")
+        open_session(cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(50_000)
         return cluster.nodes["admin-0"].send_request("GET", "/api/v1/trades/export?through=9")[0]
 
     wait_for_value(trade_and_export, 410)
@@ -171,9 +172,9 @@ def test_journal_verification_finds_a_corrupt_record_in_the_newest_segment(clust
     wait_until(lambda: read_journal(*arguments)[0]["journals"][1]["last"] == 101)
     node.kill()
     assert read_journal(*arguments)[0]["journals"][1]["verified"]
-    with open(min(node.data_directory.glob("trades*.segment")), "r+b") as file:
-        file.seek(100)  # In the first record's payload.
+    with open(min(node.data_directory.glob("trades*.tail")), "r+b") as file:
+        file.seek(50)  # In the first slot's payload.
         file.write(b"corruption")
     result = run_kestrel("journal", *arguments, expected_exit_code=1)
     assert "journal trades" in result.stderr
-    assert "is corrupt at index 1" in result.stderr
+    assert ".tail is corrupt" in result.stderr
