@@ -23,10 +23,11 @@ def assign_unique_addresses(config_path):
     """Keep concurrent copies of the fixture apart."""
     suffix = ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(2))
     text = config_path.read_text()
-    for name, value in [("address", f"127.42.{suffix}"), ("multicast_group", f"239.192.{suffix}"),
-                        ("shared_memory_prefix", f"kestrel_fixture_{suffix.replace('.', '_')}")]:
+    for name, value in [("address", f"127.42.{suffix}"), ("multicast_group", f"239.192.{suffix}")]:
         text = re.sub(f"(?m)^{name} = .*", f'{name} = "{value}"', text)
-    config_path.write_text(text)
+    # The prefix is also part of each marker_path.
+    prefix = re.search('(?m)^shared_memory_prefix = "(.*)"', text)[1]
+    config_path.write_text(text.replace(prefix, f"kestrel_fixture_{suffix.replace('.', '_')}"))
 
 
 @pytest.fixture

@@ -50,6 +50,7 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
   const Sequence last = store_.get_last_sequence();
   const std::size_t max_count =
       last - std::min(std::exchange(polled_sequence_, last), last) + kMaxBacklogCountPerPoll;
+  poll_time_ = now;
   has_deferred_work_ = false;
   push_to_services(max_count);
   if (std::exchange(is_leader_, is_leader) != is_leader && is_leader) {
@@ -75,6 +76,12 @@ void StreamPublisher::on_poll(MonotonicTime now, bool is_leader) {
   }
   has_deferred_work_ = has_deferred_work_ || sent_sequence_ < last;
   lag_gauge_.set(last - sent_sequence_);
+}
+
+void StreamPublisher::send_backlog() {
+  if (store_.get_last_sequence() - polled_sequence_ >= store_.get_capacity() / 2) {
+    on_poll(poll_time_, is_leader_);
+  }
 }
 
 /// Partitions get their heartbeats with the account services', so that an idle leader wakes once.

@@ -24,6 +24,8 @@ class StreamPublisher {
 
   void on_status_request(NodeId source, const StatusRequest& request);
   void on_poll(MonotonicTime now, bool is_leader);
+  /// Repeats the last poll, if the unsent events fill half of the store's memory.
+  void send_backlog();
 
   [[nodiscard]] bool has_deferred_work() const { return has_deferred_work_; }
   [[nodiscard]] MonotonicTime get_next_deadline() const;
@@ -60,6 +62,7 @@ class StreamPublisher {
   bool has_deferred_work_ = false;
   std::set<NodeId> awaited_subscribers_;
   std::optional<MonotonicTime> answer_deadline_;  // Set until a new leader starts publishing.
+  MonotonicTime poll_time_;
   Sequence polled_sequence_{};
   Sequence sent_sequence_{};  // With partitions, sent or queued.
   MonotonicTime heartbeat_time_;

@@ -21,6 +21,10 @@ void StreamServer::append_events(EventSpan events) {
   for (const StreamEvent& event : events) {
     store_.append_event(event);
     state_.append_event(event);
+    // A long run of commands must not overwrite events in memory before they are sent.
+    if (store_.is_at_batch_end()) [[unlikely]] {
+      publisher_.send_backlog();
+    }
   }
 }
 

@@ -31,7 +31,7 @@ class TradeStore {
     }
     last_sequence_ = event.sequence;
     recent_events_.append_event(event);
-    if ((to_underlying(last_sequence_) & (batch_size_ - 1)) == 0) [[unlikely]] {
+    if (is_at_batch_end()) [[unlikely]] {
       write_batch();
     }
   }
@@ -54,6 +54,10 @@ class TradeStore {
   void on_stop();
 
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
+  /// A batch is at most a quarter of the memory.
+  [[nodiscard]] bool is_at_batch_end() const {
+    return (to_underlying(last_sequence_) & (batch_size_ - 1)) == 0;
+  }
   [[nodiscard]] Sequence get_checkpoint_sequence() const { return checkpoint_sequence_; }
   [[nodiscard]] Sequence get_written_sequence() const { return builder_.get_written_sequence(); }
   /// Returns the newest run of files and events that is complete and durable.
@@ -83,6 +87,7 @@ class TradeStore {
   [[nodiscard]] EventSpan find_recent_events(Sequence first) const {
     return recent_events_.find_events(first);
   }
+  [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   /// Returns the sequences in memory.
   [[nodiscard]] SequenceRange get_recent_range() const {
     return {last_sequence_ - recent_events_.get_size(), last_sequence_};
