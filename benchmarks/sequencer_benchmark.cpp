@@ -161,7 +161,6 @@ class Cluster {
     ClusterConfig& config = deployment_.cluster;
     config.mtu = mtu;
     config.stream.fanout = StreamFanout::kPartitioned;
-    config.stream.publish_interval = kStubInterval;
     config.stream.retention_event_count = 1'200'000;  // 100 ms at the design target.
     config.replication.leader_timeout = 1s;
     config.stream.silence_timeout = 2s;

@@ -35,3 +35,22 @@ entry's time would follow the log exactly, but it precedes the commit and would 
 Each replica now stamps a message once, after applying it, with a clock that never decreases, and resends
 keep the stamp. Stamps from one responder follow the log. Across a change of responder they never
 decrease on one channel, but between two gateways they can differ by the two replicas' lag and clock offset.
+
+## Measured
+
+All on one busy machine.
+
+| Check | Result |
+|---|---|
+| 100,000 orders/s, responses delayed by 5 ms, 20% of them reordered | Round-trip p99 of 18 ms, against 25 ms in the run without reordering; no refusal |
+| Instructions in this layer for one unbatched request, summed over the client, three replicas and an idle second group | 3,209 at first; 2,531 after the direct path skipped relay validation and an empty reorder buffer |
+| 2,500 simulator seeds | 733 kept a link or a host's links broken, and 160 restored a group. None failed for that |
+
+## What went wrong
+
+- Input that an output backlog had delayed was released all at once, and queued three large answers
+  together. It now enters one segment at a time.
+- With broken links left in place, the simulator showed that relaying channels is not enough: a gateway
+  that the sequencer's leader could not reach never got the trade stream. Subscribers now follow a backup.
+- The leader's and the responder's metrics were registered when a replica took the role, which aborted
+  tools that read them from every replica.

@@ -34,6 +34,10 @@ class AdminNode final : public Node {
 
   void on_datagram(const Datagram& datagram, ClockReading now) override;
   void on_poll(ClockReading now) override;
+  bool has_deferred_work() const override { return channel_.has_deferred_work(); }
+  MonotonicTime get_next_deadline(MonotonicTime /*now*/) const override {
+    return channel_.get_next_deadline();
+  }
   void on_stop() override { fail_pending_requests(); }
 
  private:

@@ -95,7 +95,7 @@ Settings bind_cluster_settings(Deployment& deployment) {
       bind_removed_setting("pacing.report_delay"),
 
       bind_enum("stream.fanout", stream.fanout, {"multicast", "unicast", "partitioned"}),
-      bind_setting("stream.publish_interval", stream.publish_interval, 0s),
+      bind_removed_setting("stream.publish_interval"),
       bind_setting("stream.heartbeat_interval", stream.heartbeat_interval),
       bind_setting("stream.silence_timeout", stream.silence_timeout),
       bind_setting("stream.retention_event_count", stream.retention_event_count, 1, 100'000'000),

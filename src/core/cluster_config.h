@@ -50,7 +50,6 @@ struct ChannelConfig {
 
 struct StreamConfig {
   StreamFanout fanout = StreamFanout::kMulticast;
-  Duration publish_interval = 250us;  // Minimum time between partly filled datagrams.
   Duration heartbeat_interval = 5ms;
   Duration silence_timeout = 150ms;  // A stream that is silent this long counts as a gap.
   std::uint64_t retention_event_count = 240'000;

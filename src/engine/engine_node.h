@@ -24,6 +24,9 @@ class EngineNode final : public Node {
   void on_poll(ClockReading now) override { host_.on_poll(now); }
   void on_flush(ClockReading now) override { host_.on_flush(now); }
   bool has_deferred_work() const override { return host_.has_deferred_work(); }
+  MonotonicTime get_next_deadline(MonotonicTime now) const override {
+    return host_.get_next_deadline(now);
+  }
   void on_stop() override { host_.on_stop(); }
 
   [[nodiscard]] const auto& get_replica() const { return host_.get_replica(); }

@@ -177,16 +177,7 @@ Repair apply_rules(Network& network, const Rules& rules) {
 void break_links_permanently(SimulatedCluster& cluster) {
   Random& random = cluster.environment.random;
   const bool is_one_link = random.draw_chance(0.5);
-  Rules rules = (is_one_link ? draw_directed_link : draw_host_links)(cluster, random);
-  // A subscriber takes the trade stream only from the sequencer's leader, so that stays unbroken.
-  const auto is_one_sequencer = [](const std::set<NodeId>& nodes) {
-    return nodes.size() == 1 && nodes.begin()->role == Role::kSequencer;
-  };
-  for (NetworkRule& rule : rules) {
-    if (is_one_sequencer(rule.sources) || is_one_sequencer(rule.destinations)) {
-      rule.kinds = {kReplication, kChannel};
-    }
-  }
+  const Rules rules = (is_one_link ? draw_directed_link : draw_host_links)(cluster, random);
   apply_rules(cluster.network, rules);
   cluster.environment.coverage[is_one_link ? "fault_permanent_link" : "fault_permanent_host"] +=
       rules.empty() ? 0 : 1;

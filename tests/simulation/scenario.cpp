@@ -23,7 +23,6 @@ void draw_replication_config(Random& random, ClusterConfig& config) {
 void draw_stream_config(Random& random, StreamConfig& stream) {
   using enum StreamFanout;
   stream.fanout = random.draw_value({kMulticast, kUnicast, kPartitioned});
-  stream.publish_interval = random.draw_value({0us, 250us, 2000us});
   stream.silence_timeout = random.draw_value({40ms, 150ms});
   stream.retention_event_count = random.draw_value({1, 16, 128, 4096});
   stream.journal_retention_bytes = random.draw_value({0, 0, 1});

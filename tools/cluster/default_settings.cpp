@@ -34,7 +34,6 @@ void tune_for_polling(Deployment& deployment) {
     config.stream.fanout = StreamFanout::kPartitioned;
     config.replication.prefer_first_replica = true;  // The CPU placement assumes that it leads.
   }
-  config.stream.publish_interval = 500us;
 }
 
 }  // namespace
