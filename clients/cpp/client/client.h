@@ -46,6 +46,7 @@ class Client : private ClientSession {
   using ClientSession::cancel_orders;
   using ClientSession::enter_order;
   using ClientSession::flush;
+  using ClientSession::modify_order;
   using ClientSession::query_balance;
   using ClientSession::replace_order;
 

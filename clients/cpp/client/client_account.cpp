@@ -26,6 +26,7 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::ReplaceOrder request) 
   return allocate_order_id(request.order_id).map([&] {
     ouch::EnterOrder terms = original->terms;
     terms.order_id = request.order_id;
+    terms.side = original->get_final_side();
     terms.quantity = request.quantity;
     terms.price = request.price;
     terms.time_in_force = request.time_in_force;
@@ -64,20 +65,37 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request) {
       continue;
     }
     order->cancel_quantity = 0;
-    if (state_ == State::kRecovering) {
-      send_cancel(order->terms.order_id, 0);
+    if (!is_ready() && is_addressable(*order)) {
+      send_pending_reduction(*order, *order);
     }
   }
   return request.order_id;
 }
 
 SubmitResult<> ClientAccount::submit_request(const ouch::CancelOrder& request) {
-  if (ClientOrder* order = orders_.find_order(request.order_id)) {
+  ClientOrder* const order = orders_.find_order(request.order_id);
+  if (order != nullptr) {
     order->cancel_quantity = std::min(order->cancel_quantity, request.quantity);
   } else if (!is_ready()) {
     return tl::unexpected{SubmitError::kNotReady};
   }
-  if (state_ != State::kDisconnected) {
+  if (is_ready() || is_addressable(*order)) {
+    writer_.append_request(request);
+  }
+  return {};
+}
+
+SubmitResult<> ClientAccount::submit_request(const ouch::ModifyOrder& request) {
+  ClientOrder* const order = orders_.find_order(request.order_id);
+  if (order == nullptr) {
+    return tl::unexpected{is_ready() ? SubmitError::kUnknownOrder : SubmitError::kNotReady};
+  }
+  if (is_buy(request.side) != is_buy(order->terms.side)) {
+    return tl::unexpected{SubmitError::kInvalidSide};
+  }
+  order->cancel_quantity = std::min(order->cancel_quantity, request.quantity);
+  order->modified_side = request.side;
+  if (is_ready() || is_addressable(*order)) {
     writer_.append_request(request);
   }
   return {};
@@ -95,22 +113,29 @@ SubmitResult<> ClientAccount::query_balance() {
 bool ClientAccount::matches_filter(const ClientOrder& order, const ouch::MassCancel& filter) {
   return order.state != ClientOrder::State::kPendingMassCancel &&
          (filter.symbol == ouch::kBlankSymbol || filter.symbol == order.terms.symbol) &&
-         (!filter.side_filter || filter.side_filter == order.terms.side);
+         (!filter.side_filter || filter.side_filter == order.get_final_side());
 }
 
 SubmitResult<> ClientAccount::allocate_order_id(OrderId& order_id) {
   if (order_id == OrderId{}) {
     order_id = next_order_id_;
   }
-  if (order_id < next_order_id_ || order_id == OrderId{UINT32_MAX}) {
+  if (order_id < min_order_id_ || order_id == OrderId{UINT32_MAX}) {
     return tl::unexpected{SubmitError::kInvalidOrderId};
   }
   next_order_id_ = OrderId{to_underlying(order_id) + 1};
+  min_order_id_ = next_order_id_;
   return {};
 }
 
-void ClientAccount::send_cancel(OrderId order_id, Quantity quantity) {
-  writer_.append_request(ouch::CancelOrder{order_id, quantity, account_index_});
+void ClientAccount::send_pending_reduction(const ClientOrder& order, const ClientOrder& current) {
+  const OrderId order_id = order.terms.order_id;
+  const Quantity quantity = std::min(order.cancel_quantity, kMaxQuantity);
+  if (order.modified_side != Side{} && order.modified_side != current.terms.side && quantity > 0) {
+    writer_.append_request(ouch::ModifyOrder{order_id, order.modified_side, quantity, account_index_});
+  } else if (order.cancel_quantity < current.open_quantity) {
+    writer_.append_request(ouch::CancelOrder{order_id, quantity, account_index_});
+  }
 }
 
 void ClientAccount::send_balance_query() {
@@ -145,6 +170,18 @@ void ClientAccount::apply_report(const ouch::Replaced& report) {
     orders_.erase_order(*original, failed_replaces_);
   }
   listener_.on_replaced(report);
+  resolve_failed_replaces();
+}
+
+void ClientAccount::apply_report(const ouch::Modified& report) {
+  if (is_unfenced()) {
+    return;  // As for Canceled.
+  }
+  if (ClientOrder* order = orders_.find_order(report.order_id)) {
+    order->terms.side = report.side;
+    reduce_order(*order, order->open_quantity - std::min(order->open_quantity, report.quantity));
+  }
+  listener_.on_modified(report);
   resolve_failed_replaces();
 }
 

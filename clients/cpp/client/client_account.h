@@ -25,14 +25,17 @@ class alignas(64) ClientAccount {
   SubmitResult<OrderId> submit_request(ouch::ReplaceOrder request);
   SubmitResult<OrderId> submit_request(ouch::MassCancel request);
   SubmitResult<> submit_request(const ouch::CancelOrder& request);
+  SubmitResult<> submit_request(const ouch::ModifyOrder& request);
   SubmitResult<> query_balance();
 
   void on_session_start();
   void on_session_resume();
   /// Discards an unfinished restatement, of which the application has seen nothing.
   void on_disconnect();
+  /// A trading day has started during the session.
+  void on_day_start();
 
-  /// Handles Accepted, Replaced, Canceled, Executed, Rejected and MassCancelResponse.
+  /// Handles Accepted, Replaced, Modified, Canceled, Executed, Rejected and MassCancelResponse.
   void on_report(const auto& report) {
     if (state_ == State::kRecovering) [[unlikely]] {
       buffer_report(report);
@@ -60,9 +63,10 @@ class alignas(64) ClientAccount {
   [[nodiscard]] bool is_ready() const { return is_recovered() || is_unfenced(); }
   [[nodiscard]] bool is_recovered() const { return state_ == State::kActive; }
   /// An unanswered query has no id, so it cannot be resent: a second answer would restate
-  /// executions twice, or be taken for the answer to a later balance query.
+  /// executions twice, or be taken for the answer to a later balance query. Nor may a request
+  /// be resent into a later trading day.
   [[nodiscard]] bool is_resumable() const {
-    return is_recovered() && pending_balance_query_count_ == 0;
+    return is_recovered() && pending_balance_query_count_ == 0 && !has_previous_day_requests_;
   }
   [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
   [[nodiscard]] OrderId get_next_order_id() const { return next_order_id_; }
@@ -74,7 +78,7 @@ class alignas(64) ClientAccount {
   enum class State : std::uint8_t { kDisconnected, kRecovering, kActive, kUnfenced };
 
   using OrderReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
-                                   ouch::Rejected, ouch::MassCancelResponse>;
+                                   ouch::Rejected, ouch::MassCancelResponse, ouch::Modified>;
 
   /// The reports of a new session that precede the account's end marker.
   struct Restatement {
@@ -85,13 +89,20 @@ class alignas(64) ClientAccount {
 
   /// Replaces a zero `order_id` with the next id, and marks the id as used.
   SubmitResult<> allocate_order_id(OrderId& order_id);
-  void send_cancel(OrderId order_id, Quantity quantity);
+  /// Sends the Cancel or Modify that has yet to change `order`, which is in the state `current`.
+  void send_pending_reduction(const ClientOrder& order, const ClientOrder& current);
+  /// Returns whether a request with the id of `order` would reach that order and no other.
+  [[nodiscard]] bool is_addressable(const ClientOrder& order) const;
+  [[nodiscard]] bool matches_deferred_cancel(const ClientOrder& order) const;
+  /// Lets explicit ids restart at `first_order_id`.
+  void restart_order_ids(OrderId first_order_id);
   void send_balance_query();
   void resend_request(const ClientOrder& order);
   void set_ready(RecoveryOutcome outcome);
 
   void apply_report(const ouch::Accepted& report);
   void apply_report(const ouch::Replaced& report);
+  void apply_report(const ouch::Modified& report);
   void apply_report(const ouch::Canceled& report);
   void apply_report(const ouch::Executed& report);
   void apply_report(const ouch::Rejected& report);
@@ -106,7 +117,7 @@ class alignas(64) ClientAccount {
   void buffer_report(const OrderReport& report);
   void buffer_open_order(const ouch::Accepted& report);
   void finish_recovery(const ouch::AccountQueryResponse& end_marker);
-  void deliver_missed_execution(const ouch::Executed& report);
+  void deliver_missed_execution(const ouch::Executed& report, bool is_new_day);
   std::vector<OrderResolution> resolve_orders(std::map<OrderId, ClientOrder>& open_orders);
 
   static bool matches_filter(const ClientOrder& order, const ouch::MassCancel& filter);
@@ -116,11 +127,14 @@ class alignas(64) ClientAccount {
   RequestWriter& writer_;
   ClientListener& listener_;
   OrderId next_order_id_{1};
+  OrderId min_order_id_{1};  // Lower than the next only before a day's first request.
   std::uint8_t account_index_;
   State state_ = State::kDisconnected;
   std::vector<ouch::EnterOrder> failed_replaces_;  // Empty between reports.
   std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
   std::size_t pending_balance_query_count_ = 0;
+  std::uint32_t trading_day_ = 0;  // Of the table's orders; 0 if unknown.
+  bool has_previous_day_requests_ = false;
   std::vector<ouch::MassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
   std::unique_ptr<Restatement> restatement_;
 };

@@ -20,10 +20,24 @@ ClientOrder make_restated_order(const ouch::Accepted& report) {
           .executed_quantity = report.executed_quantity};
 }
 
+/// Another day, or another client of the account, may have used the id of `known` for `restated`.
+bool is_same_order(const ClientOrder& known, const ClientOrder& restated) {
+  return known.state != ClientOrder::State::kPendingMassCancel &&
+         known.terms.client_order_id == restated.terms.client_order_id &&
+         known.terms.symbol == restated.terms.symbol && known.terms.price == restated.terms.price &&
+         is_buy(known.terms.side) == is_buy(restated.terms.side);
+}
+
+OrderResolution resolve_open_order(const ClientOrder& order, bool was_unanswered) {
+  return {order.terms, ResolvedState::kOpen, order.open_quantity, order.executed_quantity,
+          was_unanswered};
+}
+
 }  // namespace
 
 void ClientAccount::on_session_start() {
   state_ = State::kRecovering;
+  has_previous_day_requests_ = false;
   restatement_ = std::make_unique<Restatement>();
   writer_.append_request(ouch::AccountQuery{.account_index = account_index_,
                                             .is_restated = true,
@@ -34,9 +48,7 @@ void ClientAccount::on_session_resume() {
   // The gateway drops an order id that it has seen, and a cancel is idempotent.
   for (const ClientOrder* order : orders_.get_sorted_orders()) {
     resend_request(*order);
-    if (order->has_pending_cancel()) {
-      send_cancel(order->terms.order_id, order->cancel_quantity);
-    }
+    send_pending_reduction(*order, *order);
   }
   set_ready(RecoveryOutcome::kComplete);
 }
@@ -44,6 +56,39 @@ void ClientAccount::on_session_resume() {
 void ClientAccount::on_disconnect() {
   state_ = State::kDisconnected;
   restatement_.reset();
+}
+
+void ClientAccount::on_day_start() {
+  if (!is_recovered()) {
+    return;  // The next end marker has the day.
+  }
+  trading_day_ += trading_day_ != 0 ? 1 : 0;
+  // An unanswered request may have reached the gateway after the open, and used its id today.
+  has_previous_day_requests_ = orders_.get_order_count() > 0;
+  if (!has_previous_day_requests_) {
+    restart_order_ids(OrderId{1});
+  }
+}
+
+// Automatic ids keep rising, so that they stay unique for the application, until half are used.
+void ClientAccount::restart_order_ids(OrderId first_order_id) {
+  min_order_id_ = first_order_id;
+  if (next_order_id_ > OrderId{INT32_MAX}) {
+    next_order_id_ = first_order_id;
+  }
+}
+
+bool ClientAccount::is_addressable(const ClientOrder& order) const {
+  if (!restatement_) {
+    return false;
+  }
+  const auto entry = restatement_->open_orders.find(order.terms.order_id);
+  return entry != restatement_->open_orders.end() && is_same_order(order, entry->second);
+}
+
+bool ClientAccount::matches_deferred_cancel(const ClientOrder& order) const {
+  return std::ranges::any_of(deferred_mass_cancels_,
+                             [&](const auto& filter) { return matches_filter(order, filter); });
 }
 
 std::optional<ouch::ExecutionCursor> ClientAccount::get_execution_cursor() const {
@@ -113,25 +158,29 @@ void ClientAccount::buffer_open_order(const ouch::Accepted& report) {
   orders_.insert_order(restated_order);
 
   ClientOrder& order = *orders_.find_order(report.order_id);
-  if (std::ranges::any_of(deferred_mass_cancels_,
-                          [&](const auto& filter) { return matches_filter(order, filter); })) {
-    order.cancel_quantity = 0;
-  }
-  if (order.cancel_quantity < report.quantity) {
-    send_cancel(report.order_id, order.cancel_quantity);
+  if (is_same_order(order, restated_order)) {
+    order.cancel_quantity = matches_deferred_cancel(order) ? 0 : order.cancel_quantity;
+    send_pending_reduction(order, restated_order);
   }
 }
 
 void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker) {
   const std::unique_ptr<Restatement> restatement = std::move(restatement_);
+  const bool is_new_day =
+      end_marker.execution_cursor && trading_day_ != 0 && trading_day_ != end_marker.trading_day;
+  if (is_new_day) {
+    restart_order_ids(end_marker.next_order_id);
+  }
+  min_order_id_ = std::max(min_order_id_, end_marker.next_order_id);
   next_order_id_ = std::max(next_order_id_, end_marker.next_order_id);
   if (!end_marker.execution_cursor) {
     set_ready(RecoveryOutcome::kNotFenced);
     return;
   }
   for (const ouch::Executed& execution : restatement->missed_executions) {
-    deliver_missed_execution(execution);
+    deliver_missed_execution(execution, is_new_day);
   }
+  trading_day_ = end_marker.trading_day;
   set_execution_cursor(*end_marker.execution_cursor);
   for (const OrderResolution& resolution : resolve_orders(restatement->open_orders)) {
     listener_.on_order_resolved(resolution);
@@ -143,9 +192,12 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
                                               : RecoveryOutcome::kComplete);
 }
 
-void ClientAccount::deliver_missed_execution(const ouch::Executed& report) {
+void ClientAccount::deliver_missed_execution(const ouch::Executed& report, bool is_new_day) {
   count_execution(report);
-  if (ClientOrder* order = orders_.find_order(report.order_id)) {
+  ClientOrder* const order = orders_.find_order(report.order_id);
+  // An unanswered request may have arrived after the open, but an answered one preceded it.
+  if (order != nullptr &&
+      !(is_new_day && report.is_of_current_day && order->state == ClientOrder::State::kOpen)) {
     order->executed_quantity += report.quantity;
   }
   listener_.on_executed(report);
@@ -163,18 +215,23 @@ std::vector<OrderResolution> ClientAccount::resolve_orders(
       // The original has a lower id, so it already holds the total of its chain.
       order->executed_quantity += orders_.find_order(order->original_order_id)->executed_quantity;
     }
-    if (const auto entry = open_orders.find(order->terms.order_id); entry != open_orders.end()) {
-      ClientOrder& open_order = entry->second;
-      open_order.cancel_quantity = order->cancel_quantity;
-      resolution.order = open_order.terms;
-      resolution.state = ResolvedState::kOpen;
-      resolution.open_quantity = open_order.open_quantity;
-      resolution.executed_quantity = open_order.executed_quantity;
-    } else if (has_executed) {
+    if (has_executed) {
       resolution.state = ResolvedState::kExecuted;
       resolution.executed_quantity = order->executed_quantity;
     }
-    resolutions.push_back(resolution);
+    const auto entry = open_orders.find(order->terms.order_id);
+    if (entry == open_orders.end()) {
+      resolutions.push_back(resolution);
+    } else if (ClientOrder& open_order = entry->second; is_same_order(*order, open_order)) {
+      open_order.cancel_quantity = order->cancel_quantity;
+      open_order.modified_side = order->modified_side;
+      resolutions.push_back(resolve_open_order(open_order, resolution.was_unanswered));
+    } else {
+      resolutions.push_back(resolution);
+      resolutions.push_back(resolve_open_order(open_order, /*was_unanswered=*/false));
+      open_order.cancel_quantity = matches_deferred_cancel(open_order) ? 0 : UINT32_MAX;
+      send_pending_reduction(open_order, open_order);
+    }
   }
   orders_.clear();
   for (const auto& [order_id, open_order] : open_orders) {

@@ -48,7 +48,9 @@ class ClientListener {
   virtual void on_accepted(const ouch::Accepted& /*report*/) {}
   virtual void on_replaced(const ouch::Replaced& /*report*/) {}
   virtual void on_canceled(const ouch::Canceled& /*report*/) {}
-  /// `is_restated` marks an execution that the previous session missed.
+  virtual void on_modified(const ouch::Modified& /*report*/) {}
+  /// `is_restated` marks an execution that the previous session missed. Unless it
+  /// `is_of_current_day`, its order id is of an earlier trading day.
   virtual void on_executed(const ouch::Executed& /*report*/) {}
   virtual void on_rejected(const ouch::Rejected& /*report*/) {}
   virtual void on_mass_cancel_received(const ouch::MassCancelResponse& /*report*/) {}

@@ -72,7 +72,7 @@ std::size_t ClientOrderTable::count_unanswered_requests() const {
   entries_.visit_entries([&](const Entry& entry) {
     const ClientOrder& order = pool_.orders[entry.pool_index];
     count += order.state != ClientOrder::State::kOpen ? 1 : 0;
-    count += order.has_pending_cancel() ? 1 : 0;
+    count += order.has_pending_cancel() || order.get_final_side() != order.terms.side ? 1 : 0;
   });
   return count;
 }

@@ -13,6 +13,7 @@ struct ClientOrder {
 
   ouch::EnterOrder terms;  // A mass cancel uses symbol and side, with Side{} for both sides.
   State state = State::kOpen;
+  Side modified_side{};  // Of the newest Modify; Side{} for none.
   Quantity open_quantity = 0;
   Quantity executed_quantity = 0;         // Of the replace chain.
   Quantity cancel_quantity = UINT32_MAX;  // The lowest open quantity that a cancel has requested.
@@ -22,6 +23,9 @@ struct ClientOrder {
   OrderId next_replace_id{};
 
   [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
+  [[nodiscard]] Side get_final_side() const {
+    return modified_side == Side{} ? terms.side : modified_side;
+  }
 };
 
 /// Storage for the orders of all accounts of a session. The entry freed last is reused first,

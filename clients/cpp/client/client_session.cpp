@@ -58,6 +58,10 @@ SubmitResult<> ClientSession::cancel_order(const ouch::CancelOrder& request) {
   return submit_request(request);
 }
 
+SubmitResult<> ClientSession::modify_order(const ouch::ModifyOrder& request) {
+  return submit_request(request);
+}
+
 SubmitResult<OrderId> ClientSession::cancel_orders(const ouch::MassCancel& request) {
   return submit_request(request);
 }
@@ -93,10 +97,12 @@ void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
   if (state_ == State::kDisconnected) {
     return;
   }
-  Bytes unprefetched_bytes = reader_.skip_partial_packet(bytes);
+  // The misses of a single report have nothing to overlap with.
+  const bool has_many_reports = bytes.size() > ouch::kMaxPacketSize<ouch::Accepted>;
+  Bytes unprefetched_bytes = has_many_reports ? reader_.skip_partial_packet(bytes) : Bytes{};
   std::size_t packet_count = 0;
   const auto result = reader_.read_packets(bytes, [&](const soup::Packet& packet) {
-    if (packet_count++ % kPrefetchBatchSize == 0) {
+    if (has_many_reports && packet_count++ % kPrefetchBatchSize == 0) {
       unprefetched_bytes = prefetch_reports(unprefetched_bytes);
     }
     on_packet(packet, now);
@@ -106,6 +112,7 @@ void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
     on_protocol_error(soup::get_error_message(result.error()), now);
   } else if (state_ == State::kLoggedIn) {
     deadline_ = now + config_.silence_timeout;
+    is_deadline_extended_ = false;
   }
 }
 
@@ -181,6 +188,10 @@ void ClientSession::on_login_rejected(Bytes payload, MonotonicTime now) {
 }
 
 void ClientSession::on_report(const ouch::SystemEvent& report, MonotonicTime /*now*/) {
+  const bool is_first_report = position_.sequence_number == 2;
+  if (report.code == ouch::EventCode::kStartOfDay && !is_first_report) {
+    std::ranges::for_each(accounts_, &ClientAccount::on_day_start);
+  }
   listener_.on_system_event(report);
 }
 

@@ -46,6 +46,8 @@ class ClientSession {
   /// The cancel of a known order is accepted while the account is not ready, and is resent across
   /// reconnects until it has taken effect.
   [[nodiscard]] SubmitResult<> cancel_order(const ouch::CancelOrder& request);
+  /// As cancel_order. It can also change a sell among the sell sides, and keeps the priority.
+  [[nodiscard]] SubmitResult<> modify_order(const ouch::ModifyOrder& request);
   /// As cancel_order, for each matching order. While the account is not ready, it sends single
   /// cancels, uses no id and returns OrderId{0}.
   [[nodiscard]] SubmitResult<OrderId> cancel_orders(const ouch::MassCancel& request);
@@ -78,8 +80,7 @@ class ClientSession {
   void on_data(Bytes bytes, MonotonicTime now);
   /// The connection failed or the gateway closed it.
   void on_disconnect(MonotonicTime now, std::string_view cause = "connection closed");
-  /// Connects, runs timers and flushes. Deliver available input first, or the driver's own delay
-  /// counts as the gateway's silence.
+  /// Connects, runs timers and flushes. Deliver available input first.
   void on_poll(MonotonicTime now);
   /// Returns when on_poll next has a timer to run. Every other call may change it.
   [[nodiscard]] MonotonicTime get_poll_deadline() const;
@@ -126,12 +127,12 @@ class ClientSession {
   void on_login_rejected(Bytes payload, MonotonicTime now);
   void on_sequenced_data(Bytes payload, MonotonicTime now);
   void on_report(const ouch::SystemEvent& report, MonotonicTime now);
-  void on_report(const ouch::Modified& /*report*/, MonotonicTime /*now*/) {}  // It sends no Modify.
   template <typename Report>
   void on_report(const Report& report, MonotonicTime now);
 
   [[nodiscard]] bool is_connection_stable(MonotonicTime now) const;
 
+  void on_timeout(MonotonicTime now);
   void run_requested_transition(MonotonicTime now);
   void open_connection(MonotonicTime now);
   void close_connection(std::string_view cause);
@@ -154,6 +155,7 @@ class ClientSession {
   State state_ = State::kDisconnected;
   bool is_login_written_ = false;
   bool is_logout_requested_ = false;
+  bool is_deadline_extended_ = false;
   std::optional<ClientStopReason> stop_reason_;
   std::optional<std::size_t> requested_gateway_index_;
   std::size_t gateway_index_;

@@ -25,8 +25,7 @@ void ClientSession::on_poll(MonotonicTime now) {
     return;
   }
   if (state_ != State::kDisconnected && now >= deadline_) {
-    fail_over(state_ == State::kLoggedIn ? "silence_timeout expired" : "login_timeout expired",
-              now);
+    on_timeout(now);
   }
   if (state_ == State::kDisconnected && now >= deadline_) {
     open_connection(now);
@@ -38,6 +37,16 @@ void ClientSession::on_poll(MonotonicTime now) {
     }
   }
   flush();
+}
+
+// A late call means that this process was paused, perhaps together with its gateway or its network.
+// The gateway then gets one more silence_timeout.
+void ClientSession::on_timeout(MonotonicTime now) {
+  if (now - deadline_ > config_.silence_timeout / 4 && !std::exchange(is_deadline_extended_, true)) {
+    deadline_ = now + config_.silence_timeout;
+  } else {
+    fail_over(state_ == State::kLoggedIn ? "silence_timeout expired" : "login_timeout expired", now);
+  }
 }
 
 MonotonicTime ClientSession::get_poll_deadline() const {
@@ -92,6 +101,7 @@ void ClientSession::run_requested_transition(MonotonicTime now) {
 void ClientSession::open_connection(MonotonicTime now) {
   state_ = State::kLoggingIn;
   deadline_ = now + config_.login_timeout;
+  is_deadline_extended_ = false;
   reader_.reset();
   soup::LoginRequest request{config_.username, config_.password};
   if (resumable_gateway_index_ == gateway_index_) {

@@ -10,9 +10,10 @@ enum class SubmitError : std::uint8_t {
   kNotReady,        // Retry after ClientListener::on_account_ready.
   kBackPressure,    // Unwritten output has reached max_output_bytes.
   kUnknownAccount,  // account_index is not below account_count.
-  kUnknownOrder,    // The order to replace is neither open nor awaiting its reply.
+  kUnknownOrder,    // The order to replace or modify is neither open nor unanswered.
   kInvalidOrderId,  // order_id is below the account's next id, or the ids are exhausted.
   kStopped,
+  kInvalidSide,  // A Modify cannot turn a buy into a sell, or a sell into a buy.
 };
 
 template <typename Value = void>

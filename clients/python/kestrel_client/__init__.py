@@ -8,8 +8,8 @@ from .events import (
     Stopped, StopReason,
 )
 from .messages import (
-    Accepted, AccountQueryResponse, Canceled, Executed, MassCancelResponse, Rejected, Replaced,
-    SystemEvent,
+    Accepted, AccountQueryResponse, Canceled, Executed, MassCancelResponse, Modified, Rejected,
+    Replaced, SystemEvent,
 )
 from .session import SessionConfig
 from .values import RejectReason, Side, TimeInForce, format_price, parse_price
@@ -17,7 +17,7 @@ from .values import RejectReason, Side, TimeInForce, format_price, parse_price
 __all__ = [
     "Accepted", "AccountQueryResponse", "AccountReady", "BackPressureError", "Canceled", "Client",
     "ClientError", "ConnectionClosed", "DecodeError", "Event", "Executed", "MassCancelResponse",
-    "NotReadyError", "OrderResolution", "RecoveryOutcome", "RejectReason", "Rejected", "Replaced",
-    "ResolvedState", "SessionConfig", "Side", "StopReason", "Stopped", "StoppedError",
+    "Modified", "NotReadyError", "OrderResolution", "RecoveryOutcome", "RejectReason", "Rejected",
+    "Replaced", "ResolvedState", "SessionConfig", "Side", "StopReason", "Stopped", "StoppedError",
     "SystemEvent", "TimeInForce", "UnknownOrderError", "format_price", "parse_price",
 ]

@@ -8,11 +8,12 @@ from .errors import NotReadyError, UnknownOrderError
 from .events import AccountReady, Event, RecoveryOutcome
 from .messages import (
     Accepted, AccountQuery, AccountQueryResponse, Canceled, CancelOrder, EnterOrder, Executed,
-    ExecutionCursor, MassCancel, Rejected, ReplaceOrder, Report, Request,
+    ExecutionCursor, MassCancel, Modified, ModifyOrder, Rejected, ReplaceOrder, Report, Request,
 )
-from .order_table import OrderTable, make_restated_order
+from .order_table import Order, OrderTable, make_restated_order
 
 _ENGINE_ID_SHIFT = 56  # The top byte of a match number is the engine id.
+_MAX_QUANTITY = 999_999
 
 
 @dataclass
@@ -40,10 +41,14 @@ class Account:
         self._restatement: _Restatement | None = None
         self._deferred_mass_cancels: set[MassCancel] = set()
         self._pending_balance_query_count = 0
+        self._min_order_id = 1  # Lower than the next only before a day's first request.
+        self._trading_day = 0  # Of the table's orders; 0 if unknown.
+        self._has_previous_day_requests = False
 
     def is_resumable(self) -> bool:
-        """An unanswered query has no id, so a second answer to it could not be recognized."""
-        return self.is_ready and not self.is_unfenced and self._pending_balance_query_count == 0
+        """A resume resends requests. A query has no id, and no request may change its day."""
+        return (self.is_ready and not self.is_unfenced and self._pending_balance_query_count == 0
+                and not self._has_previous_day_requests)
 
     def submit_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> int:
         """Send a numbered request and return its id. An `order_id` of 0 selects the next one."""
@@ -52,20 +57,30 @@ class Account:
         if isinstance(request, ReplaceOrder) and request.original_order_id not in orders:
             raise UnknownOrderError(f"order {request.original_order_id} is not open")
         request = replace(request, order_id=request.order_id or self.next_order_id)
-        if request.order_id < self.next_order_id:
-            raise ValueError(f"order_id {request.order_id} is below {self.next_order_id}")
+        if request.order_id < self._min_order_id:
+            raise ValueError(f"order_id {request.order_id} is below {self._min_order_id}")
         self._send_request(request)
         self._table.insert_request(request)
-        self.next_order_id = request.order_id + 1
+        self.next_order_id = self._min_order_id = request.order_id + 1
         return request.order_id
 
-    def cancel_order(self, order_id: int, quantity: int) -> None:
-        order = self._table.orders.get(order_id)
+    def reduce_order(self, request: CancelOrder | ModifyOrder) -> None:
+        order = self._table.orders.get(request.order_id)
         if order is None:
             self._require_ready()
-        self._send_cancel(order_id, quantity)
+        if isinstance(request, ModifyOrder):
+            if order is None:
+                raise UnknownOrderError(f"order {request.order_id} is not open")
+            if (request.side == "B") != (order.side == "B"):
+                raise ValueError(f"side {request.side!r} is opposite to the order's {order.side!r}")
+        if self.is_ready or self._is_addressable(request.order_id):
+            self._send_request(request)
+        else:
+            ouch.encode_message(request)  # Validates the fields.
         if order is not None:
-            order.cancel_quantity = min(order.cancel_quantity, quantity)
+            order.cancel_quantity = min(order.cancel_quantity, request.quantity)
+            if isinstance(request, ModifyOrder):
+                order.modified_side = request.side
 
     def cancel_orders(self, request: MassCancel) -> int:
         if self.is_ready:
@@ -78,8 +93,8 @@ class Account:
         for order_id, order in self._table.orders.items():
             if order.matches_filter(request):
                 order.cancel_quantity = 0
-                if not self.is_ready:
-                    self._send_cancel(order_id, 0)
+                if not self.is_ready and self._is_addressable(order_id):
+                    self._send_pending_reduction(order_id, order, order)
         return request_id
 
     def query_balance(self) -> None:
@@ -89,6 +104,7 @@ class Account:
 
     def on_session_start(self) -> None:
         self._restatement = _Restatement()
+        self._has_previous_day_requests = False
         self._send_request(AccountQuery(
             is_restated=True, execution_cursor=self.execution_cursor, account_index=self._index))
 
@@ -97,8 +113,7 @@ class Account:
         for order_id, order in sorted(self._table.orders.items()):
             if order.pending_request is not None:
                 self._send_request(order.pending_request)
-            if order.cancel_quantity < order.open_quantity:
-                self._send_cancel(order_id, order.cancel_quantity)
+            self._send_pending_reduction(order_id, order, order)
         self._set_ready(RecoveryOutcome.COMPLETE)
 
     def on_disconnect(self) -> None:
@@ -107,6 +122,16 @@ class Account:
         self.is_unfenced = False
         self._restatement = None
 
+    def on_day_start(self) -> None:
+        """A trading day has started during the session."""
+        if not self.is_ready or self.is_unfenced:
+            return  # The next end marker has the day.
+        self._trading_day += 1 if self._trading_day else 0
+        # An unanswered request may have reached the gateway after the open, and used its id today.
+        self._has_previous_day_requests = bool(self._table.orders)
+        if not self._has_previous_day_requests:
+            self._restart_order_ids(1)
+
     def on_report(self, report: Report) -> None:
         if self._restatement is None:
             self._apply_report(report)
@@ -114,7 +139,7 @@ class Account:
             self._finish_recovery(self._restatement, report)
         elif isinstance(report, Accepted) and report.is_restated:
             self._restatement.open_orders[report.order_id] = report
-            self._send_pending_cancel(report)
+            self._on_restated_order(report)
         elif isinstance(report, Executed) and report.is_restated:
             self._restatement.missed_executions.append(report)
         else:
@@ -124,8 +149,25 @@ class Account:
         if not self.is_ready:
             raise NotReadyError(f"account_index {self._index} is not ready")
 
-    def _send_cancel(self, order_id: int, quantity: int) -> None:
-        self._send_request(CancelOrder(order_id, quantity, account_index=self._index))
+    def _restart_order_ids(self, first_order_id: int) -> None:
+        """Automatic ids keep rising, and so stay unique, until half of them are used."""
+        self._min_order_id = first_order_id
+        if self.next_order_id >= 2**31:
+            self.next_order_id = first_order_id
+
+    def _is_addressable(self, order_id: int) -> bool:
+        """Return whether a request with `order_id` would reach the table's order and no other."""
+        report = self._restatement.open_orders.get(order_id) if self._restatement else None
+        return report is not None and self._table.orders[order_id].matches_report(report)
+
+    def _send_pending_reduction(self, order_id: int, order: Order, current: Order) -> None:
+        """Send the Cancel or Modify that has yet to change `order`, whose state is `current`."""
+        quantity = min(order.cancel_quantity, _MAX_QUANTITY)
+        if order.modified_side not in ("", current.side) and quantity > 0:
+            self._send_request(
+                ModifyOrder(order_id, order.modified_side, quantity, account_index=self._index))
+        elif order.cancel_quantity < current.open_quantity:
+            self._send_request(CancelOrder(order_id, quantity, account_index=self._index))
 
     def _apply_report(self, report: Report) -> None:
         is_query_reject = isinstance(report, Rejected) and report.order_id == 0
@@ -138,7 +180,7 @@ class Account:
                 return  # Its offset from the cursor is unknown. The next session restates it.
             engine_id = report.match_number >> _ENGINE_ID_SHIFT
             self.execution_cursor[engine_id] = self.execution_cursor.get(engine_id, 0) + 1
-        elif isinstance(report, Canceled) and self.is_unfenced:
+        elif isinstance(report, (Canceled, Modified)) and self.is_unfenced:
             return  # The application has not seen the restatement. The next session resolves it.
         elif isinstance(report, Rejected) and self._is_resolved(report.order_id):
             return  # A replace whose original order closed first already has its outcome.
@@ -148,26 +190,40 @@ class Account:
     def _is_resolved(self, order_id: int) -> bool:
         return order_id < self.next_order_id and order_id not in self._table.orders
 
-    def _send_pending_cancel(self, report: Accepted) -> None:
+    def _on_restated_order(self, report: Accepted) -> None:
         """Cancel at once: the end marker waits for every engine, and one may be down."""
-        order = self._table.orders.setdefault(report.order_id, make_restated_order(report))
-        if any(map(order.matches_filter, self._deferred_mass_cancels)):
-            order.cancel_quantity = 0
-        if order.cancel_quantity < report.quantity:
-            self._send_cancel(report.order_id, order.cancel_quantity)
+        restated_order = make_restated_order(report)
+        order = self._table.orders.setdefault(report.order_id, restated_order)
+        if order.matches_report(report):
+            if any(map(order.matches_filter, self._deferred_mass_cancels)):
+                order.cancel_quantity = 0
+            self._send_pending_reduction(report.order_id, order, restated_order)
 
     def _finish_recovery(self, restatement: _Restatement, end_marker: AccountQueryResponse) -> None:
         self._restatement = None
+        is_new_day = (end_marker.execution_cursor is not None
+                      and self._trading_day not in (0, end_marker.trading_day))
+        if is_new_day:
+            self._restart_order_ids(end_marker.next_order_id)
+        self._min_order_id = max(self._min_order_id, end_marker.next_order_id)
         self.next_order_id = max(self.next_order_id, end_marker.next_order_id)
         if end_marker.execution_cursor is None:
             self._set_ready(RecoveryOutcome.NOT_FENCED)
             return
         for execution in restatement.missed_executions:
             self._emit_event(execution)
-            if order := self._table.orders.get(execution.order_id):
+            order = self._table.orders.get(execution.order_id)
+            # An unanswered request may have arrived after the open, but an answered one did not.
+            if order and (order.pending_request or not is_new_day
+                          or not execution.is_of_current_day):
                 order.executed_quantity += execution.quantity
         self.execution_cursor = dict(end_marker.execution_cursor)
+        self._trading_day = end_marker.trading_day
+        reused_ids = [order_id for order_id, report in restatement.open_orders.items()
+                      if not self._table.orders[order_id].matches_report(report)]
         self._table.resolve_orders(restatement.open_orders)
+        for order_id in reused_ids:
+            self._on_restated_order(restatement.open_orders[order_id])
         for report in restatement.live_reports:
             self._apply_report(report)
         self._set_ready(RecoveryOutcome.HISTORY_UNAVAILABLE if end_marker.is_history_unavailable

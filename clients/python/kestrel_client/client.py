@@ -1,14 +1,17 @@
 """The application's interface to one login."""
 
+import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar, cast
 
 from . import soup
 from .account import Account
 from .connection import resolve_address
 from .events import Event
-from .messages import EnterOrder, ExecutionCursor, MassCancel, ReplaceOrder
+from .messages import (
+    CancelOrder, EnterOrder, ExecutionCursor, MassCancel, ModifyOrder, ReplaceOrder,
+)
 from .session import Session, SessionConfig
 from .values import Side, TimeInForce
 
@@ -67,7 +70,14 @@ class Client:
 
     def cancel_order(self, order_id: int, quantity: int = 0, *, account_index: int = 0) -> None:
         """Reduce the open quantity to `quantity`. Resent across reconnects until it applies."""
-        self._get_writable_account(account_index).cancel_order(order_id, quantity)
+        self._get_writable_account(account_index).reduce_order(
+            CancelOrder(order_id, quantity, account_index=account_index))
+
+    def modify_order(self, order_id: int, side: Side, quantity: int, *,
+                     account_index: int = 0) -> None:
+        """As `cancel_order`. It can also change a sell among the sell sides, and keeps priority."""
+        self._get_writable_account(account_index).reduce_order(
+            ModifyOrder(order_id, side, quantity, account_index=account_index))
 
     def cancel_orders(self, symbol: str = "", side: Side | None = None, *,
                       account_index: int = 0) -> int:
@@ -78,6 +88,16 @@ class Client:
     def query_balance(self, account_index: int = 0) -> None:
         """Request an AccountQueryResponse event with the account's amounts."""
         self._get_writable_account(account_index).query_balance()
+
+    @contextlib.contextmanager
+    def batch_requests(self) -> Iterator[None]:
+        """Send the requests of the `with` block in one write when it ends, or at a poll in it."""
+        was_batching, self._session.is_batching = self._session.is_batching, True
+        try:
+            yield
+        finally:
+            self._session.is_batching = was_batching
+            self._session.flush_output()
 
     def poll_events(self, timeout: float = 0.0) -> list[Event]:
         """Return all undelivered events in order, waiting at most `timeout` for the first."""

@@ -18,7 +18,7 @@ class BackPressureError(ClientError):
 
 
 class UnknownOrderError(ClientError):
-    """The order to replace is neither open nor awaiting its reply."""
+    """The order to replace or modify is neither open nor awaiting its reply."""
 
 
 class StoppedError(ClientError):

@@ -208,6 +208,7 @@ class Executed(Report):
     liquidity: str = _make_text_field(1, "A")
     match_number: int = _make_integer_field(8)
     is_restated: bool = False
+    is_of_current_day: bool = False  # Only if `is_restated`. Another day may reuse `order_id`.
 
 
 @dataclass(frozen=True)
@@ -246,3 +247,4 @@ class AccountQueryResponse(Report):
     filled: int | None = None
     stream_sequence: int | None = None
     epoch: int | None = None
+    trading_day: int = 0

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 
 from .events import Event, OrderResolution, ResolvedState
 from .messages import (
-    Accepted, Canceled, EnterOrder, Executed, MassCancel, MassCancelResponse, Rejected,
+    Accepted, Canceled, EnterOrder, Executed, MassCancel, MassCancelResponse, Modified, Rejected,
     Replaced, ReplaceOrder, Report,
 )
 
@@ -18,6 +18,9 @@ class Order:
     side: str = ""
     open_quantity: int = 0
     executed_quantity: int = 0  # Of the replace chain.
+    price: int = 0
+    client_order_id: str = ""
+    modified_side: str = ""  # Of the newest Modify.
     cancel_quantity: int = NO_CANCEL  # The lowest open quantity that a cancel has requested.
     pending_request: EnterOrder | ReplaceOrder | MassCancel | None = None
     pending_replace_ids: list[int] = field(default_factory=list)
@@ -25,11 +28,18 @@ class Order:
     def matches_filter(self, request: MassCancel) -> bool:
         return (not isinstance(self.pending_request, MassCancel)
                 and request.symbol in ("", self.symbol)
-                and request.side_filter in (None, self.side))
+                and request.side_filter in (None, self.modified_side or self.side))
+
+    def matches_report(self, report: Accepted) -> bool:
+        """Another day, or another client of the account, may have used this order's id."""
+        return (self.symbol.rstrip(" "), self.price, self.client_order_id.rstrip(" "),
+                self.side == "B") == (report.symbol, report.price, report.client_order_id,
+                                      report.side == "B")
 
 
 def make_restated_order(report: Accepted) -> Order:
-    return Order(report.symbol, report.side, report.quantity, report.executed_quantity)
+    return Order(report.symbol, report.side, report.quantity, report.executed_quantity,
+                 report.price, report.client_order_id)
 
 
 class OrderTable:
@@ -42,11 +52,13 @@ class OrderTable:
 
     def insert_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> None:
         if isinstance(request, EnterOrder):
-            order = Order(request.symbol, request.side, request.quantity)
+            order = Order(request.symbol, request.side, request.quantity, 0, request.price,
+                          request.client_order_id)
         elif isinstance(request, ReplaceOrder):
             original = self.orders[request.original_order_id]
             original.pending_replace_ids.append(request.order_id)
-            order = Order(original.symbol, original.side, request.quantity)
+            order = Order(original.symbol, original.modified_side or original.side,
+                          request.quantity, 0, request.price, request.client_order_id)
         else:
             order = Order()
         order.pending_request = request
@@ -66,6 +78,8 @@ class OrderTable:
         elif isinstance(report, Executed):
             order.executed_quantity += report.quantity
             order.open_quantity -= report.quantity
+        elif isinstance(report, Modified):
+            order.side, order.open_quantity = report.side, report.quantity
         elif isinstance(report, Canceled):
             order.open_quantity -= report.quantity
         elif isinstance(report, (Rejected, MassCancelResponse)) and order.pending_request:
@@ -84,15 +98,20 @@ class OrderTable:
             if isinstance(request, ReplaceOrder):
                 # The original has a lower id, so it already holds the total of its chain.
                 order.executed_quantity += self.orders[request.original_order_id].executed_quantity
+            if has_executed:
+                resolution = replace(resolution, state=ResolvedState.EXECUTED,
+                                     executed_quantity=order.executed_quantity)
             if report := restated_orders.get(order_id):
                 open_orders[order_id] = make_restated_order(report)
-                open_orders[order_id].cancel_quantity = order.cancel_quantity
+                if order.matches_report(report):
+                    open_orders[order_id].cancel_quantity = order.cancel_quantity
+                    open_orders[order_id].modified_side = order.modified_side
+                else:
+                    self._emit_event(resolution)
+                    resolution = OrderResolution(self._account_index, order_id)
                 resolution = replace(
                     resolution, state=ResolvedState.OPEN, open_quantity=report.quantity,
                     executed_quantity=report.executed_quantity, restated_order=report)
-            elif has_executed:
-                resolution = replace(resolution, state=ResolvedState.EXECUTED,
-                                     executed_quantity=order.executed_quantity)
             self._emit_event(resolution)
         self.orders = open_orders
 

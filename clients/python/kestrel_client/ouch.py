@@ -30,6 +30,8 @@ _OPTIONS = {
     "filled": _Option(107, 8, int),
     "stream_sequence": _Option(108, 8, int),
     "epoch": _Option(109, 8, int),
+    "trading_day": _Option(110, 4, int),
+    "is_of_current_day": _Option(111, 0, bool),
 }
 _OPTION_NAMES = {option.tag: name for name, option in _OPTIONS.items()}
 _SIGNED_FIELDS = {"balance", "reserved", "filled"}

@@ -35,6 +35,7 @@ class Session:
         self.accounts = [Account(index, self._send_request, self.events.append)
                          for index in range(account_count)]
         self.gateway_index = 0
+        self.is_batching = False
         self.last_close_cause = "none"
         self._addresses = addresses
         self._credentials = credentials
@@ -48,6 +49,7 @@ class Session:
         self._failure_count = 0
         self._preferred_gateway_index = 0
         self._deadline = 0.0  # Of the next connect, the login or the silence, by state.
+        self._is_deadline_extended = False
         self._heartbeat_deadline = 0.0
         self._login_time = 0.0
         self._abandoned_login_count = 0
@@ -82,8 +84,11 @@ class Session:
         self._transfer_data(self._connection, min(timeout, self._deadline - now))
         # `now` precedes the read, so a pause of this process does not count as silence.
         if self._connection is not None and now >= self._deadline:
-            timeout_name = "silence_timeout" if self._is_logged_in else "login_timeout"
-            self._fail_over(f"{timeout_name} expired")
+            self._on_timeout(now)
+
+    def flush_output(self) -> None:
+        if self._connection is not None and not self.is_batching:
+            self._connection.flush()
 
     def move_to_gateway(self, gateway_index: int) -> None:
         if not 0 <= gateway_index < len(self._addresses):
@@ -96,6 +101,7 @@ class Session:
 
     def log_out(self) -> None:
         if self._stop_reason is None:
+            self.is_batching = False
             self._send_packet(soup.encode_packet(soup.LOGOUT_REQUEST))
             self._record_abandoned_login()
             self._stop_session(StopReason.LOGGED_OUT)
@@ -106,7 +112,17 @@ class Session:
     def _send_packet(self, packet: bytes) -> None:
         if self._connection is not None and self._is_logged_in:
             self._connection.output += packet
-            self._connection.flush()
+            self.flush_output()
+
+    def _on_timeout(self, now: float) -> None:
+        """A late call means that this process was paused, perhaps together with its gateway."""
+        silence_timeout = self._config.silence_timeout
+        if now - self._deadline > silence_timeout / 4 and not self._is_deadline_extended:
+            self._is_deadline_extended = True
+            self._deadline = now + silence_timeout
+        else:
+            timeout_name = "silence_timeout" if self._is_logged_in else "login_timeout"
+            self._fail_over(f"{timeout_name} expired")
 
     def _transfer_data(self, connection: Connection, timeout: float) -> None:
         try:
@@ -124,6 +140,7 @@ class Session:
         else:
             if data and self._is_logged_in:
                 self._deadline = time.monotonic() + self._config.silence_timeout
+                self._is_deadline_extended = False
 
     def _on_packet(self, packet_type: bytes, payload: bytes) -> None:
         if packet_type == soup.SEQUENCED_DATA and self._is_logged_in:
@@ -165,6 +182,10 @@ class Session:
 
     def _on_report(self, report: Report) -> None:
         if isinstance(report, SystemEvent):
+            is_first_report = self._position.sequence_number == 2
+            if report.code == "S" and not is_first_report:
+                for account in self.accounts:
+                    account.on_day_start()
             self.events.append(report)
             return
         if report.account_index >= len(self.accounts):
@@ -203,6 +224,7 @@ class Session:
         self._connection.output += soup.encode_login_request(*self._credentials, position)
         self._connection.flush()
         self._reader = soup.PacketReader()
+        self._is_deadline_extended = False
         self._deadline = time.monotonic() + self._config.login_timeout
 
     def _close_connection(self, cause: str) -> None:

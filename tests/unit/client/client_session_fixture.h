@@ -14,6 +14,7 @@ struct EventRecorder : ClientListener {
   void on_accepted(const ouch::Accepted& report) override { record_event("accepted", report); }
   void on_replaced(const ouch::Replaced& report) override { record_event("replaced", report); }
   void on_canceled(const ouch::Canceled& report) override { record_event("canceled", report); }
+  void on_modified(const ouch::Modified& report) override { record_event("modified", report); }
   void on_rejected(const ouch::Rejected& report) override { record_event("rejected", report); }
   void on_executed(const ouch::Executed& report) override {
     events.push_back(fmt::format("executed {} x{}", report.order_id, report.quantity));

@@ -64,6 +64,30 @@ TEST_F(RecoveryTest, SendsPendingCancelBeforeEndMarker) {
   EXPECT_EQ(take_requests(), Requests{ouch::CancelOrder{order_id}});
 }
 
+TEST_F(RecoveryTest, ResendsModifyUntilItHasTakenEffect) {
+  complete_login();
+  const OrderId order_id = session_.enter_order({.side = Side::kSell, .quantity = 100}).value();
+  EXPECT_EQ(session_.modify_order({order_id, Side::kBuy, 60}).error(), SubmitError::kInvalidSide);
+  const ouch::ModifyOrder modify{order_id, Side::kSellShort, 60};
+  ASSERT_TRUE(session_.modify_order(modify));
+  start_move(1);
+  take_requests();
+  restate_order(order_id, 100, Side::kSell);
+  EXPECT_EQ(take_requests(), Requests{modify});
+  receive_report(ouch::Modified{.order_id = order_id, .side = Side::kSellShort, .quantity = 60});
+  receive_end_marker();
+  EXPECT_EQ(take_events(), (Events{"resolved 1 open 100/0", "modified 1", "ready"}));
+  EXPECT_EQ(session_.get_orders(0).count_unanswered_requests(), 0);
+}
+
+TEST_F(RecoveryTest, OwnPauseIsNotTheSilenceOfTheGateway) {
+  complete_login();
+  advance_time(17s);
+  EXPECT_TRUE(session_.is_account_ready(0));
+  advance_time(17s);
+  EXPECT_FALSE(session_.is_account_ready(0));
+}
+
 TEST_F(RecoveryTest, MassCancelCoversOrdersRestatedBeforeAndAfterIt) {
   accept_login();
   take_requests();

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "core/time.h"
+
+namespace kestrel::gateway {
+
+/// The number of unanswered requests that each session may have at one engine. A session that
+/// floods thus queues in its own connection, and adds at most one window to the wait of others.
+///
+/// The window allows one request a microsecond over the round trip. Queueing behind this gateway's
+/// own requests is deducted at the same rate, so that a flood does not widen it.
+class RequestWindow {
+ public:
+  static constexpr std::uint32_t kMinSize = 128;
+  static constexpr std::uint32_t kMaxSize = 4096;
+  /// After this time without an answer, an engine delays no session's other requests any longer.
+  static constexpr Duration kStallTimeout = 20ms;
+
+  /// `pending_count` includes the request.
+  void on_request_sent(std::size_t pending_count, MonotonicTime now) {
+    if (sample_distance_ == 0) {
+      sample_distance_ = pending_count;
+      sample_start_time_ = now + static_cast<std::int64_t>(pending_count) * 1us;
+      progress_time_ = pending_count == 1 ? now : progress_time_;
+    }
+  }
+
+  void on_request_answered(MonotonicTime now) {
+    progress_time_ = now;
+    if (sample_distance_ > 0 && --sample_distance_ == 0) {
+      const auto sample = std::clamp<std::int64_t>((now - sample_start_time_) / 1us, 0, kMaxSize);
+      smoothed_size_ += (sample - smoothed_size_) / 8;
+    }
+  }
+
+  /// Returns whether a session with `pending_count` requests at the engine has to wait for answers.
+  [[nodiscard]] bool is_exceeded(std::uint32_t pending_count, MonotonicTime now) const {
+    return pending_count > std::max<std::int64_t>(smoothed_size_, kMinSize) &&
+           now - progress_time_ < kStallTimeout;
+  }
+
+ private:
+  std::size_t sample_distance_ = 0;  // The answers through that of the timed request.
+  MonotonicTime sample_start_time_;
+  MonotonicTime progress_time_;
+  std::int64_t smoothed_size_ = 0;
+};
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <boost/container/deque.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "gateway/client_messages.h"
+
+namespace kestrel::gateway {
+
+/// Brings one account of a plain OUCH client up to date in a new session. Such a client has no
+/// execution cursor, applies each report as it arrives, and resends its unanswered requests.
+///
+/// While the day's executions are replayed, it withholds the reports that would mislead the client
+/// if they came first. Afterwards it answers the requests whose ids an earlier session used.
+class PlainRecovery {
+ public:
+  /// Bounds the withheld live reports, the unanswered requests and the executed orders.
+  static constexpr std::size_t kMaxEntryCount = 1 << 16;
+
+  /// Takes a request that uses up its id. The account still decides it, and ignores a resend.
+  void on_request(const ClientRequest& request, WallTime now);
+  /// Takes each report of an order until finish_replay. Returns false if it is to be sent now.
+  [[nodiscard]] bool withhold_report(const ClientReport& report);
+
+  /// Earlier sessions have used today's ids through `highest_order_id`.
+  void on_fenced(OrderId highest_order_id);
+  /// Releases the withheld reports. Unless the replay `is_complete`, resends get no answer.
+  void finish_replay(bool is_complete, WallTime now);
+  /// Releases the withheld reports of a killed or moved account, which cannot replay.
+  void suspend_replay();
+  void on_day_start();
+
+  /// Removes the reports that are due.
+  [[nodiscard]] std::vector<ClientReport> take_reports() { return std::exchange(due_reports_, {}); }
+
+  /// Returns the highest id that on_request needs to see.
+  [[nodiscard]] OrderId get_max_resent_id() const {
+    return highest_order_id_.value_or(OrderId{UINT32_MAX});
+  }
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] bool has_replayed_executions() const { return has_replayed_executions_; }
+  [[nodiscard]] bool has_withheld_reports() const { return !withheld_reports_.empty(); }
+  [[nodiscard]] bool is_overflowing() const {
+    return withheld_reports_.size() > restated_count_ + kMaxEntryCount ||
+           requests_.size() > kMaxEntryCount;
+  }
+
+ private:
+  struct ExecutedOrder {
+    OrderId id{};
+    Quantity quantity = 0;
+  };
+
+  bool must_withhold(const ClientReport& report);
+  void add_execution(OrderId order_id, Quantity quantity);
+  [[nodiscard]] Quantity find_executed_quantity(OrderId order_id) const;
+  void answer_resend(const ClientRequest& request, WallTime now);
+
+  std::optional<OrderId> highest_order_id_;
+  OrderId forgotten_order_id_{};  // The executions of this and lower ids are unknown.
+  bool is_finished_ = false;
+  bool has_replayed_executions_ = false;
+  std::size_t restated_count_ = 0;             // Of `withheld_reports_`.
+  std::map<OrderId, ClientRequest> requests_;  // Possible resends that precede finish_replay.
+  boost::unordered_flat_set<OrderId> answered_ids_;
+  boost::unordered_flat_set<OrderId> withheld_ids_;
+  boost::container::deque<ExecutedOrder> executed_orders_;  // The highest ids, ascending.
+  std::vector<ClientReport> withheld_reports_;
+  std::vector<ClientReport> due_reports_;
+};
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,95 @@
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using FairnessTest = GatewayTest;
+
+void send_orders(TestClient& client, std::uint32_t first_order_id, std::uint32_t order_count) {
+  ByteBuffer bytes;
+  for (std::uint32_t index = 0; index < order_count; ++index) {
+    ouch::append_packet(bytes, make_buy(first_order_id + index, 1));
+  }
+  client.send_bytes(bytes);
+}
+
+TEST_F(FairnessTest, OnlyTheSessionThatExceedsItsWindowIsPaused) {
+  TestClient flooder = start_session("LARGE");
+  TestClient bystander = start_session();
+  send_orders(flooder, 1, 1000);
+  send_orders(bystander, 1, 5);
+  EXPECT_TRUE(flooder.get_socket().is_paused);
+  EXPECT_FALSE(bystander.get_socket().is_paused);
+  EXPECT_EQ(flooder.receive_packets(5ms).size(), 1000);
+  EXPECT_FALSE(flooder.get_socket().is_paused);
+}
+
+TEST_F(FairnessTest, StalledEngineDoesNotKeepASessionFromTheOthers) {
+  TestClient client = start_session("LARGE");
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 0));
+  send_orders(client, 1, 1000);
+  get_cluster().run_for(25ms);
+  EXPECT_THAT(client.execute_requests(make_buy(1001, 1, 100, kEngine1Symbol)),
+              ElementsAre("accepted 1001 1"));
+  EXPECT_FALSE(client.get_socket().is_paused);
+}
+
+TEST_F(FairnessTest, BacklogRefusesOnlyTheSessionThatCausedIt) {
+  TestClient flooder = start_session("LARGE");
+  TestClient bystander = start_session();
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  send_orders(flooder, 1, 10'000);
+  get_cluster().run_for(2 * config.gateway.overload_timeout);
+  EXPECT_THAT(flooder.execute_requests(make_buy(10'001, 1)), ElementsAre("rejected 10001 overloaded"));
+  EXPECT_THAT(bystander.execute_requests(make_buy(1, 1)), IsEmpty());
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(bystander.receive_packets(300ms), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(FairnessTest, CancelOfAWholeBookMayExceedTheResumeWindow) {
+  config.gateway.resume_window_bytes = 4096;
+  TestClient client = start_session("LARGE");
+  for (std::uint32_t order_id = 1; order_id <= 400; order_id += 40) {
+    send_orders(client, order_id, 40);
+    client.receive_packets(2ms);
+  }
+  client.get_socket().capacity = 0;
+  EXPECT_THAT(client.execute_requests(ouch::MassCancel{OrderId{401}}), IsEmpty());
+  client.get_socket().capacity = SIZE_MAX;
+  EXPECT_EQ(client.receive_packets().size(), 401);
+}
+
+TEST_F(FairnessTest, MemoryPressureEndsOnlyTheLargestBacklog) {
+  config.gateway.resume_window_bytes = 1 << 30;
+  TestClient large = start_session("LARGE");
+  TestClient small = start_session();
+  ByteBuffer invalid_requests;
+  for (int count = 0; count < 10'000; ++count) {
+    ouch::append_packet(invalid_requests, ouch::CancelOrder{.account_index = 9});
+  }
+  large.get_socket().capacity = small.get_socket().capacity = 0;
+  small.send_bytes(invalid_requests);
+  for (int count = 0; count < 300 && !large.get_socket().is_closed; ++count) {
+    large.send_bytes(invalid_requests);
+    get_cluster().run_for(100us);
+  }
+  EXPECT_TRUE(large.get_socket().is_closed);
+  EXPECT_THAT(small.receive_packets(), IsEmpty());
+}
+
+TEST_F(FairnessTest, FailedLoginsDelayTheChecksOfTheirAddress) {
+  soup::LoginRequest request = make_login("TRADER");
+  request.password = *pad_text<Password>("WRONG");
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_THAT(connect_client(request).receive_packets(1ms), ElementsAre("JA", "closed"));
+  }
+  TestClient wrong = connect_client(request);
+  TestClient right = connect_client(make_login("TRADER"));
+  EXPECT_THAT(wrong.receive_packets(200ms), IsEmpty());
+  EXPECT_THAT(right.receive_packets(), IsEmpty());
+  EXPECT_THAT(wrong.receive_packets(50ms), ElementsAre("JA", "closed"));
+  EXPECT_THAT(right.receive_packets(), ElementsAre("login 1", "event S"));
+}
+
+}  // namespace
+}  // namespace kestrel::gateway

@@ -1,0 +1,135 @@
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using PlainClientTest = GatewayTest;
+
+constexpr ouch::AccountQuery kCursorQuery{.is_restated = true,
+                                          .execution_cursor = ouch::ExecutionCursor{}};
+
+ouch::EnterOrder make_immediate_buy(std::uint32_t order_id, Quantity quantity) {
+  ouch::EnterOrder order = make_buy(order_id, quantity);
+  order.time_in_force = TimeInForce::kImmediateOrCancel;
+  return order;
+}
+
+TEST_F(PlainClientTest, ExecutionsPrecedeTheOpenQuantityThatReflectsThem) {
+  start_session().execute_requests(make_buy(1, 2, 102), make_buy(2, 3), make_buy(3, 1, 98));
+  start_session("LARGE").execute_requests(make_sell(1, 3));
+  TestClient client = connect_client(make_login("TRADER"), 1);
+  EXPECT_THAT(client.receive_packets(), ElementsAre("login 1", "event S", "open 3 1"));
+  EXPECT_THAT(client.execute_requests(make_cancel(2), ouch::AccountQuery{}),
+              ElementsAre("missed 1 2@102", "missed 2 1@100", "open 2 2", "next 4", "canceled 2 2 U"));
+}
+
+TEST_F(PlainClientTest, EachResendGetsItsOutcomeOnceAndIsNotRouted) {
+  TestClient seller = start_session("LARGE");
+  seller.execute_requests(make_sell(1, 3));
+  const auto send_orders = [](TestClient& client) {
+    return client.execute_requests(make_immediate_buy(1, 1), make_immediate_buy(2, 5),
+                                   make_immediate_buy(3, 1), make_buy(4, 1, 98));
+  };
+  TestClient first = start_session();
+  send_orders(first);
+  seller.execute_requests(make_sell(2, 9));
+
+  TestClient second = connect_client(make_login("TRADER"), 1);
+  EXPECT_THAT(send_orders(second),
+              ElementsAre("login 1", "event S", "open 4 1", "missed 1 1@100", "missed 2 2@100",
+                          "canceled 2 3 Z", "rejected 3 invalid_order_id"));
+  EXPECT_THAT(send_orders(second), IsEmpty());
+  EXPECT_THAT(second.execute_requests(make_buy(5, 1)), ElementsAre("accepted 5 1", "executed 5 1@100"));
+}
+
+TEST_F(PlainClientTest, TimeoutDoesNotRejectTheResendOfALiveOrder) {
+  config.gateway.login_timeout = 50ms;
+  start_session().execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
+  TestClient client = start_session("TRADER", 1);
+  client.send_requests(make_buy(1, 1), make_buy(2, 1));
+  EXPECT_THAT(client.receive_packets(100ms), IsEmpty());
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("open 1 1", "rejected 2 unavailable"));
+}
+
+TEST_F(PlainClientTest, LateCursorQueryGetsNoEndMarker) {
+  TestClient seller = start_session("LARGE");
+  seller.execute_requests(make_sell(1, 1));
+  start_session().execute_requests(make_buy(1, 1));
+  TestClient client = start_session("TRADER", 1);
+  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{}), ElementsAre("missed 1 1@100", "next 2"));
+  EXPECT_THAT(client.execute_requests(kCursorQuery), ElementsAre(StartsWith("+a query"), "closed"));
+}
+
+TEST_F(PlainClientTest, OnlyACursorReachesThePreviousDay) {
+  TestClient seller = start_session("LARGE");
+  TestClient buyer = start_session();
+  for (const Quantity quantity : {1, 2}) {
+    if (quantity == 2) {
+      change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosed});
+      change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+    }
+    seller.execute_requests(make_sell(1, quantity));
+    buyer.execute_requests(make_buy(1, quantity));
+  }
+  TestClient plain = start_session("TRADER", 1);
+  EXPECT_THAT(plain.execute_requests(ouch::AccountQuery{}), ElementsAre("missed 1 2@100", "next 2"));
+  EXPECT_THAT(start_session().execute_requests(kCursorQuery),
+              ElementsAre("missed earlier 1 1@100", "missed 1 2@100", "next 2"));
+}
+
+TEST_F(PlainClientTest, ReplayAdvancesOnlyAsTheClientReads) {
+  constexpr std::uint32_t kOrderCount = 3000;
+  TestClient first = start_session("LARGE");
+  for (std::uint32_t order_id = 1; order_id <= 2 * kOrderCount; order_id += 2) {
+    first.send_requests(make_buy(order_id, 1), make_sell(order_id + 1, 1));
+  }
+  first.receive_packets(100ms);
+  TestClient client = start_session("LARGE", 1);
+  client.get_socket().capacity = 0;
+  client.send_requests(ouch::AccountQuery{});
+  EXPECT_THAT(client.receive_packets(200ms), IsEmpty());
+  EXPECT_LT(get_cluster().get_gateway(1).metrics.get_value("gateway_restated_executions_total"),
+            kOrderCount);
+  client.get_socket().capacity = SIZE_MAX;
+  client.receive_packets(0ms);
+  const Packets packets = client.receive_packets(200ms);
+  EXPECT_THAT(packets, testing::Contains(StartsWith("missed")).Times(2 * kOrderCount));
+  EXPECT_EQ(packets.back(), "next 6001");
+}
+
+TEST_F(PlainClientTest, OrderOfAnAbandonedLoginStaysDead) {
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source == kGateway0 && destination.role == Role::kSequencer;
+  });
+  TestClient abandoned = start_session();
+  abandoned.send_requests(make_buy(1, 1));
+  abandoned.disconnect();
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kCursorQuery), ElementsAre("next 1"));
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(50ms);
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kCursorQuery), ElementsAre("next 1"));
+}
+
+TEST_F(PlainClientTest, StandardOptionsAreHarmlessWithDefaultOrUnchangedValues) {
+  using namespace std::string_view_literals;
+  TestClient client = start_session();
+  const auto execute_request = [&](const auto& request, std::string_view options) {
+    ByteBuffer bytes;
+    ouch::append_packet(bytes, request);
+    bytes[1] = static_cast<std::byte>(std::to_integer<std::size_t>(bytes[1]) + options.size());
+    bytes.back() = static_cast<std::byte>(options.size());
+    append_bytes(bytes, std::as_bytes(std::span{options}));
+    client.send_bytes(bytes);
+    return client.receive_packets();
+  };
+  EXPECT_THAT(execute_request(make_buy(1, 1), "\5\2FIRM\5\3\0\0\0\0\2\6L\2\14N\2\35*"sv),
+              ElementsAre("accepted 1 1"));
+  EXPECT_THAT(execute_request(make_buy(2, 1), "\2\14P"), ElementsAre("rejected 2 unsupported_option"));
+  EXPECT_THAT(execute_request(make_replace(1, 3, 2), "\2\33B"), ElementsAre("replaced 1>3 2"));
+  EXPECT_THAT(execute_request(make_replace(3, 4, 2), "\2\33S"), ElementsAre("canceled 3 2 Z"));
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
