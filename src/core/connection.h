@@ -26,6 +26,9 @@ class ConnectionTransport {
   /// While paused, the connection delivers no data, and its client's writes eventually block.
   virtual void set_reading_paused(ConnectionId /*connection_id*/, bool /*is_paused*/) {}
 
+  /// Returns the client's IPv4 address, or 0 if it has none.
+  [[nodiscard]] virtual std::uint32_t get_peer_address(ConnectionId /*connection_id*/) { return 0; }
+
   /// Closes the connection. No further event is delivered for it.
   virtual void close(ConnectionId connection_id) = 0;
 };

@@ -13,6 +13,9 @@ class Client : public ReportSink {
  public:
   /// Queues `answer`. It never calls back into an account.
   virtual void on_query_answer(const ouch::AccountQueryResponse& answer) = 0;
+  /// Returns whether the client has read enough for the next page of a replay. If not,
+  /// AccountPort::continue_replay follows once it has.
+  virtual bool request_output_capacity(std::uint8_t account_index) = 0;
 };
 
 /// The rest of the gateway, as a session sees it. Calls take effect in order.
@@ -27,6 +30,13 @@ class AccountPort {
 
   virtual void submit_request(Account& account, const ClientRequest& request) = 0;
   virtual void submit_query(Account& account, Client& client, const ouch::AccountQuery& query) = 0;
+  /// Restates the day's executions that precede the session.
+  virtual void replay_day(Account& account, Client& client) = 0;
+  virtual void continue_replay(Account& account) = 0;
+
+  [[nodiscard]] virtual bool is_active(const Account& account) const = 0;
+  /// Returns whether a session has to wait for answers before more of its input is read.
+  [[nodiscard]] virtual bool is_window_exceeded(const PendingCounts& counts) const = 0;
 
   /// Rejects the requests that have not been sent to an engine.
   virtual void reject_held_requests(Account& account) = 0;

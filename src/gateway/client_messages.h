@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "core/time.h"
@@ -23,7 +24,7 @@ enum class RequestType : std::uint8_t {
 /// A decoded request. Unless `invalid_reason` is set, each field of its type is in range.
 struct ClientRequest {
   RequestType type{};
-  Side side{};  // For kMassCancel, Side{} selects all.
+  Side side{};  // Side{} selects all for kMassCancel, and keeps the side for kReplace.
   TimeInForce time_in_force = TimeInForce::kDay;
   bool has_symbol = true;  // Otherwise a kMassCancel selects every instrument.
   RejectReason invalid_reason{};
@@ -45,14 +46,20 @@ enum class ReportType : std::uint8_t {
   kCanceled,      // quantity removed; code is the CancelReason.
   kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
   kMassCanceled,  // side, symbol and firm of the request.
+  // These are not sent to the client.
   kMoved,         // None. Another session has the account, and its last response has arrived.
   kAborted,       // None. Only a new session can give the client the account's state.
+  // The steps of AccountPort::replay_day.
+  kFenced,           // order_id is the highest that earlier sessions have used today.
+  kReplayed,         // code is 1 if some executions are no longer retained.
+  kReplaySuspended,  // None. The account is killed or has moved.
 };
 
 struct ClientReport {
   ReportType type{};
   std::uint8_t account_index = 0;
   bool is_restated = false;  // The order or execution precedes the session.
+  bool is_of_current_day = false;  // Of a restated execution.
   Side side{};
   TimeInForce time_in_force{};
   std::uint16_t code = 0;
@@ -68,12 +75,29 @@ struct ClientReport {
   OrderAttributes attributes;
 };
 
+/// A session's requests that engines have yet to answer.
+struct PendingCounts {
+  std::uint32_t total = 0;
+  std::array<std::uint32_t, kMaxEngineCount> by_engine{};
+
+  void add_request(EngineId engine_id) {
+    ++total;
+    ++by_engine[to_underlying(engine_id)];
+  }
+  void remove_request(EngineId engine_id) {
+    --total;
+    --by_engine[to_underlying(engine_id)];
+  }
+};
+
 class ReportSink {
  public:
   virtual ~ReportSink() = default;
 
   /// Queues `report`. It never calls back into an account.
   virtual void on_report(const ClientReport& report) = 0;
+
+  PendingCounts pending_counts;  // Its accounts maintain them.
 };
 
 /// Where an account's reports go.

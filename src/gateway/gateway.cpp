@@ -17,11 +17,11 @@ constexpr Duration kPeriodicTaskInterval = 5ms;
 constexpr Duration kHoldTimerInterval = 50us;
 constexpr std::size_t kHoldTimerAccountCount = 16;
 
-std::vector<EngineLink> make_engine_links(const NodeContext& node) {
+std::vector<EngineLink> make_engine_links(const NodeContext& node, const ClockReading& now) {
   std::vector<EngineLink> engines;
   engines.reserve(node.config.engine_count);
   for (std::size_t index = 0; index < node.config.engine_count; ++index) {
-    engines.emplace_back(node, static_cast<EngineId>(index));
+    engines.emplace_back(node, now, static_cast<EngineId>(index));
   }
   return engines;
 }
@@ -32,7 +32,7 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
     : node_{node},
       stream_{node, *this},
       sequencer_{node, make_sequencer_node()},
-      engines_{make_engine_links(node)},
+      engines_{make_engine_links(node, now_)},
       context_{node.config.gateway, stream_.get_reference_data(), gaps_, now_, engines_,
                {node.metrics}},
       accounts_{context_, node.genesis.accounts},
@@ -156,6 +156,19 @@ void Gateway::submit_query(Account& account, gateway::Client& client,
   accounts_.mark_changed(account);
 }
 
+void Gateway::replay_day(Account& account, gateway::Client& client) {
+  queries_.replay_day(account, client);
+}
+
+bool Gateway::is_window_exceeded(const gateway::PendingCounts& counts) const {
+  for (std::size_t index = 0; index < engines_.size(); ++index) {
+    if (engines_[index].get_window().is_exceeded(counts.by_engine[index], now_.monotonic)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void Gateway::reject_held_requests(Account& account) {
   accounts_.flush_requests();
   account.reject_held_requests(RejectReason::kUnavailable);
@@ -244,7 +257,10 @@ void Gateway::on_control_event(const StreamEvent& event) {
   if (event.account_id == kNoAccount) {
     if (event.type == EventType::kMarketChanged) {
       const std::uint32_t day_number = context_.reference_data.get_market_state().day_number;
-      accounts_.visit_current([&](Account& account) { account.start_day(day_number); });
+      accounts_.visit_current([&](Account& account) {
+account.start_day(day_number);
+accounts_.mark_changed(account);
+});
     }
     sessions_.on_reference_event(event);
     return;

@@ -59,6 +59,12 @@ class Gateway final : public Node,
   void submit_request(Account& account, const gateway::ClientRequest& request) override;
   void submit_query(Account& account, gateway::Client& client,
                     const ouch::AccountQuery& query) override;
+  void replay_day(Account& account, gateway::Client& client) override;
+  void continue_replay(Account& account) override { accounts_.mark_changed(account); }
+  bool is_active(const Account& account) const override {
+    return account.get_state() == gateway::AccountState::kActive;
+  }
+  bool is_window_exceeded(const gateway::PendingCounts& counts) const override;
   void reject_held_requests(Account& account) override;
   void cancel_all_orders(Account& account) override;
   void on_account_changed(Account& account);

@@ -40,6 +40,28 @@ class WorkList {
     elements_.splice(elements_.begin(), batch);
   }
 
+  /// As drain, for the elements that `is_ready` accepts. The others keep their positions, and the
+  /// call ends once `should_stop` returns true for their number.
+  void drain_ready(auto&& is_ready, auto&& handler, auto&& should_stop) {
+    List batch;
+    List skipped;
+    batch.swap(elements_);
+    for (std::size_t skipped_count = 0; !batch.empty();) {
+      Element& element = batch.front();
+      batch.pop_front();
+      if (is_ready(element)) {
+        handler(element);
+        continue;
+      }
+      skipped.push_back(element);
+      if (should_stop(++skipped_count)) {
+        break;
+      }
+    }
+    elements_.splice(elements_.begin(), batch);
+    elements_.splice(elements_.begin(), skipped);
+  }
+
  private:
   using List = boost::intrusive::list<Element, boost::intrusive::base_hook<ListHook<Tag>>,
                                       boost::intrusive::constant_time_size<false>>;

@@ -24,6 +24,9 @@ class ClientServer final : public ConnectionTransport {
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override {
     get_server(connection_id).set_reading_paused(connection_id, is_paused);
   }
+  std::uint32_t get_peer_address(ConnectionId connection_id) override {
+    return get_server(connection_id).get_peer_address(connection_id);
+  }
   void close(ConnectionId connection_id) override {
     get_server(connection_id).close(connection_id);
   }

@@ -51,7 +51,7 @@ class TcpServer final : public ConnectionTransport {
   [[nodiscard]] int get_descriptor() const { return epoll_.get_descriptor(); }
   [[nodiscard]] SocketAddress get_address() const { return get_local_address(listener_); }
   /// Returns the client's IPv4 address without its port, or 0 if the connection has been reset.
-  [[nodiscard]] std::uint32_t get_peer_address(ConnectionId connection_id);
+  [[nodiscard]] std::uint32_t get_peer_address(ConnectionId connection_id) override;
 
  private:
   struct Connection {

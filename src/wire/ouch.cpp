@@ -1,5 +1,7 @@
 #include "wire/ouch.h"
 
+#include <string_view>
+
 namespace kestrel::ouch {
 namespace {
 
@@ -14,6 +16,47 @@ DecodeResult<Variant> decode_variant(Bytes bytes) {
 }
 
 }  // namespace
+
+bool detail::is_neutral_option(OptionTag tag, Bytes value) {
+  using namespace std::string_view_literals;
+  using enum OptionTag;
+  const std::string_view text{reinterpret_cast<const char*>(value.data()), value.size()};
+  switch (tag) {
+    case kFirm:  // A label, which an order's terms do not include. So is kLocateBroker.
+    case kLocateBroker:
+      return text.size() == sizeof(Firm);
+    case kMinQuantity:
+      return text == "\0\0\0\0"sv || text == "\0\0\0\1"sv;
+    case kMaxFloor:
+    case kPegOffset:
+    case kDiscretionPegOffset:
+    case kRandomReserves:
+    case kExpireTime:
+      return text == "\0\0\0\0"sv;
+    case kDiscretionPrice:
+      return text == "\0\0\0\0\0\0\0\0"sv;
+    case kGroupId:
+    case kSelfMatchGroup:
+      return text == "\0\0"sv || (tag == kSelfMatchGroup && text == "  ");
+    case kRoute:
+      return text == "    ";
+    case kPriceType:
+    case kDiscretionPriceType:
+      return text == "L" || text == " ";
+    case kCustomerType:
+    case kPostOnly:
+    case kTradeNow:
+      return text == "N" || text == " ";
+    case kSharesLocated:
+      return text == "N" || text == "Y" || text == " ";
+    case kHandleInstructions:
+      return text == " ";
+    case kSelfMatchStrategy:
+      return text == "*" || text == " ";
+    default:
+      return false;
+  }
+}
 
 DecodeResult<Request> decode_request(Bytes bytes) { return decode_variant<Request>(bytes); }
 

@@ -31,6 +31,28 @@ enum class OrderState : char { kLive = 'L', kDead = 'D' };
 enum class EventCode : char { kStartOfDay = 'S', kEndOfDay = 'E' };
 
 enum class OptionTag : std::uint8_t {
+  // These are supported only with a value that changes nothing.
+  kFirm = 2,
+  kMinQuantity = 3,
+  kCustomerType = 4,
+  kMaxFloor = 5,
+  kPriceType = 6,
+  kPegOffset = 7,
+  kDiscretionPrice = 9,
+  kDiscretionPriceType = 10,
+  kDiscretionPegOffset = 11,
+  kPostOnly = 12,
+  kRandomReserves = 13,
+  kRoute = 14,
+  kExpireTime = 15,
+  kTradeNow = 16,
+  kHandleInstructions = 17,
+  kGroupId = 24,
+  kSharesLocated = 25,
+  kLocateBroker = 26,
+  kSelfMatchStrategy = 29,
+  kSelfMatchGroup = 30,
+  // Supported.
   kSide = 27,
   kUserRefIndex = 28,
   // Kestrel extensions.
@@ -84,6 +106,7 @@ struct ReplaceOrder {
   ClientOrderId client_order_id = kBlankClientOrderId;
   std::uint8_t account_index = 0;
   std::optional<OptionTag> unsupported_option;
+  std::optional<Side> unchanged_side;  // If present, it must be the original order's.
 
   bool operator==(const ReplaceOrder&) const = default;
 };

@@ -14,6 +14,9 @@ void visit_options(auto& message, auto&& visitor) {
   if constexpr (requires { message.side_filter; }) {
     visitor(OptionTag::kSide, message.side_filter);
   }
+  if constexpr (requires { message.unchanged_side; }) {
+    visitor(OptionTag::kSide, message.unchanged_side);
+  }
   if constexpr (requires { message.is_restated; }) {
     visitor(OptionTag::kRestated, message.is_restated);
   }
@@ -118,6 +121,9 @@ inline bool read_option(Bytes value, std::optional<ExecutionCursor>& cursor) {
   return read_option(value, (*cursor)[*engine_index]);
 }
 
+/// Returns whether a standard option has a value with which a request means the same as without it.
+[[nodiscard]] bool is_neutral_option(OptionTag tag, Bytes value);
+
 /// Stores one option in `message`. Returns false if `value` is invalid for a supported `tag`.
 [[gnu::flatten]] inline bool apply_option(auto& message, OptionTag tag, Bytes value) {
   bool is_supported = false;
@@ -129,7 +135,7 @@ inline bool read_option(Bytes value, std::optional<ExecutionCursor>& cursor) {
     }
   });
   if constexpr (requires { message.unsupported_option; }) {
-    if (!is_supported && !message.unsupported_option) {
+    if (!is_supported && !message.unsupported_option && !is_neutral_option(tag, value)) {
       message.unsupported_option = tag;
     }
   }

@@ -49,6 +49,11 @@ Repair start_competing_login(SimulatedCluster& cluster, Duration /*duration*/) {
   return [&client] { client.log_out(); };
 }
 
+Repair start_plain_login(SimulatedCluster& cluster, Duration /*duration*/) {
+  PlainClient& client = cluster.environment.random.draw_element(cluster.plain_clients);
+  return client.log_in() ? [&client] { client.log_out(); } : Repair{};
+}
+
 }  // namespace
 
 std::vector<Fault> list_client_faults(SimulatedCluster& cluster) {
@@ -57,7 +62,8 @@ std::vector<Fault> list_client_faults(SimulatedCluster& cluster) {
           {"connection_stall", bind_cluster(stall_connection)},
           {"client_pause", bind_cluster(pause_client)},
           {"client_move", bind_cluster(move_client)},
-          {"competing_login", bind_cluster(start_competing_login)}};
+          {"competing_login", bind_cluster(start_competing_login)},
+{"plain_login", bind_cluster(start_plain_login)}};
 }
 
 }  // namespace kestrel::simulation

@@ -22,6 +22,7 @@ SimulatedCluster::SimulatedCluster(Environment& run_environment)
     host.start_process();
   }
   for (const Login& login : environment.scenario.genesis.logins) {
+    plain_clients.emplace_back(truth, listeners, login);
     if (primary_clients.size() < environment.scenario.primary_login_count) {
       add_primary_client(login);
     } else {

@@ -11,6 +11,7 @@ void TcpListener::stop_listening() {
     connection->close_side(TcpSide::kServer);
   }
   poller_ = nullptr;
+  paused_ids_.clear();
   backlog_.clear();
   connections_.clear();
 }
@@ -45,7 +46,17 @@ std::size_t TcpListener::write(ConnectionId connection_id, Bytes bytes) {
   return connections_.at(to_underlying(connection_id))->write_bytes(TcpSide::kServer, bytes);
 }
 
+void TcpListener::set_reading_paused(ConnectionId connection_id, bool is_paused) {
+  if (is_paused) {
+    paused_ids_.insert(connection_id);
+  } else {
+    paused_ids_.erase(connection_id);
+    poller_->request_step();
+  }
+}
+
 void TcpListener::close(ConnectionId connection_id) {
+  paused_ids_.erase(connection_id);
   std::exchange(connections_.at(to_underlying(connection_id)), nullptr)
       ->close_side(TcpSide::kServer);
 }
@@ -63,6 +74,9 @@ void TcpListener::deliver_connection_events(ConnectionId connection_id, Connecti
   TcpConnection& connection = *connections_[to_underlying(connection_id)];
   if (connection.take_writable_event(TcpSide::kServer)) {
     handler.on_writable(connection_id);
+  }
+  if (paused_ids_.contains(connection_id)) {
+    return;
   }
   if (const ByteBuffer bytes = connection.read_bytes(TcpSide::kServer); !bytes.empty()) {
     handler.on_data(connection_id, bytes, now);

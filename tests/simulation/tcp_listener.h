@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "core/connection.h"
@@ -20,6 +21,7 @@ class TcpListener final : public ConnectionTransport {
   [[nodiscard]] std::vector<TcpConnectionPointer> list_connections() const;
 
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  void set_reading_paused(ConnectionId connection_id, bool is_paused) override;
   void close(ConnectionId connection_id) override;
 
  private:
@@ -28,6 +30,7 @@ class TcpListener final : public ConnectionTransport {
                                  ClockReading now);
 
   Poller* poller_ = nullptr;
+  std::set<ConnectionId> paused_ids_;
   std::vector<TcpConnectionPointer> backlog_;
   std::vector<TcpConnectionPointer> connections_;  // Indexed by ConnectionId; null if it is free.
 };

@@ -14,6 +14,11 @@ bool is_valid_order_id(OrderId order_id, OrderId highest_order_id) {
                                       to_underlying(std::max(kMaxSparseOrderId, highest_order_id));
 }
 
+bool is_valid_replace(const ClientRequest& request, const Order& original) {
+  return request.invalid_reason == RejectReason{} &&
+         (request.side == Side{} || request.side == original.get_final_side());
+}
+
 Order make_replacement(const Order& original, const ClientRequest& request) {
   const Quantity executed_quantity = std::min(original.executed_quantity, request.quantity);
   const bool is_more_aggressive =
@@ -103,7 +108,8 @@ inline RejectReason Account::check_rules(const OrderTerms& terms,
   if (const auto reason = check_account_limits(terms, instrument.id, ledger_)) {
     return *reason;
   }
-  return context_.get_engine(instrument.engine_id).is_overloaded() ? RejectReason::kOverloaded
+  const auto& pending_counts = get_client().sink->pending_counts.by_engine;
+  return context_.get_engine(instrument.engine_id).must_refuse_order(pending_counts[to_underlying(instrument.engine_id)]) ? RejectReason::kOverloaded
                                                                    : RejectReason{};
 }
 
@@ -163,7 +169,7 @@ Account::HoldReason Account::decide_replace(const ClientRequest& request,
   if (original == nullptr || original->get_uncanceled_quantity() == 0) {
     return HoldReason::kNone;  // OUCH ignores the replace of an order that is gone.
   }
-  if (request.invalid_reason != RejectReason{}) [[unlikely]] {
+  if (!is_valid_replace(request, *original)) [[unlikely]] {
     orders_.reduce_order({.order_id = original->id,
                           .position = orders_.get_oldest_position(),
                           .reason = CancelReason::kSystem});
@@ -331,7 +337,7 @@ void Account::send_reducing_replaces(OrderId order_id) {
 bool Account::try_overtake(const HeldRequest& held) {
   const ClientRequest& request = held.request;
   const Order* const original = orders_.find_order(request.original_order_id);
-  if (original == nullptr || request.invalid_reason != RejectReason{} ||
+  if (original == nullptr || !is_valid_replace(request, *original) ||
       request.order_id <= highest_order_id_ || request.order_id > kMaxSparseOrderId ||
       check_readiness(held.arrival_time) != HoldReason::kNone) {
     return false;
@@ -440,6 +446,9 @@ void Account::on_response(EngineId engine_id, Epoch epoch, const EngineResponse&
     if (state_ == AccountState::kActive || !unfenced_engines_[to_underlying(engine_id)]) {
       exposure_.release(message.released);
     }
+  }
+  if (response.request) {
+    get_client().sink->pending_counts.remove_request(engine_id);
   }
   if (orders_.on_response(response)) [[unlikely]] {
     free_order_id(message.order_id, response.request->position);

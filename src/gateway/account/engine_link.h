@@ -7,6 +7,7 @@
 
 #include "channel/channel_client.h"
 #include "gateway/account/release_bound.h"
+#include "gateway/account/request_window.h"
 #include "wire/order_messages.h"
 
 namespace kestrel::gateway {
@@ -24,8 +25,8 @@ struct PendingRequest {
 /// gives in order.
 class EngineLink {
  public:
-  EngineLink(const NodeContext& context, EngineId engine_id)
-      : channel_{context, make_engine_node(engine_id)} {}
+  EngineLink(const NodeContext& context, const ClockReading& now, EngineId engine_id)
+      : now_{now}, channel_{context, make_engine_node(engine_id)} {}
 
   void send_request(const auto& request, const PendingRequest& pending) {
     if (!is_stamp_queued_) [[unlikely]] {
@@ -34,6 +35,7 @@ class EngineLink {
     }
     channel_.send_message(request);
     push_and_grow(pending_requests_, pending);
+    window_.on_request_sent(pending_requests_.size(), now_.monotonic);
   }
 
   /// An engine restates the account's whole book for each fence. So if it `may_wait`, a fence waits
@@ -77,6 +79,7 @@ class EngineLink {
     }
     const PendingRequest pending = pending_requests_.front();
     pending_requests_.pop_front();
+    window_.on_request_answered(now_.monotonic);
     return pending;
   }
 
@@ -90,6 +93,7 @@ class EngineLink {
     const ChannelClient::Delivery delivery = channel_.on_datagram(datagram, now);
     if (delivery.is_reset) [[unlikely]] {
       pending_requests_.clear();
+      window_ = {};
       fences_.clear();
       is_stamp_queued_ = false;
     }
@@ -103,10 +107,16 @@ class EngineLink {
 
   void flush(ClockReading now) { channel_.on_poll(now); }
 
-  /// While it is true, new orders for this engine get kOverloaded.
+  /// Returns whether a new order gets kOverloaded, if its session has `pending_count` requests at
+  /// this engine. Sessions that did not cause the backlog are refused only at a far higher limit.
+  [[nodiscard]] bool must_refuse_order(std::uint32_t pending_count) const {
+    return is_overloaded() && (pending_count > RequestWindow::kMinSize ||
+                               channel_.get_unconfirmed_bytes() > 8 * kMaxBacklogBytes);
+  }
   [[nodiscard]] bool is_overloaded() const {
     return channel_.get_unconfirmed_bytes() > kMaxBacklogBytes || channel_.is_overloaded();
   }
+  [[nodiscard]] const RequestWindow& get_window() const { return window_; }
   [[nodiscard]] const ChannelClient& get_channel() const { return channel_; }
 
  private:
@@ -119,6 +129,8 @@ class EngineLink {
 
   bool is_stamp_queued_ = false;
   Stamp stamp_;
+  const ClockReading& now_;
+  RequestWindow window_;
   boost::circular_buffer<PendingRequest> pending_requests_{256};
   ChannelClient channel_;
   boost::unordered_flat_map<AccountId, Fences> fences_;

@@ -30,6 +30,7 @@ inline void OrderTracker::send_request(EngineId engine_id, auto request, Request
   request.account_id = account_id_;
   request.epoch = epoch_;
   ++pending_count_;
+  client_.sink->pending_counts.add_request(engine_id);
   bound_.on_request_sent(position, max_release);
   context_.get_engine(engine_id).send_request(request, {max_release, epoch_, position});
 }

@@ -1,8 +1,8 @@
 #include "gateway/recovery/account_queries.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
-#include <vector>
 
 namespace kestrel::gateway {
 namespace {
@@ -20,9 +20,35 @@ ouch::ExecutionCursor make_fence_cursor(const Account& account, std::uint8_t gen
   return cursor;
 }
 
-ClientReport make_restated_execution(const TradeReport& report) {
+/// Returns whether every engine has replied to a fence, and none was past `day_number`.
+bool is_fenced_by_day(const Account& account, std::uint32_t day_number) {
+  return std::ranges::all_of(account.get_first_fence_replies(), [&](const FenceReply& reply) {
+    return reply.epoch != Epoch{} && reply.day_number <= day_number;
+  });
+}
+
+OrderId find_highest_fenced_id(const Account& account, std::uint32_t day_number) {
+  OrderId order_id{};
+  for (const FenceReply& reply : account.get_first_fence_replies()) {
+    order_id = std::max(order_id, reply.day_number == day_number ? reply.highest_order_id : order_id);
+  }
+  return order_id;
+}
+
+std::vector<ExecutionPosition> get_positions(const Account& account, std::uint32_t day_number) {
+  std::vector<ExecutionPosition> positions;
+  for (const FenceReply& reply : account.get_first_fence_replies()) {
+    positions.push_back({reply.last_match_number, reply.execution_count,
+                         reply.day_number == day_number ? reply.day_execution_count : 0});
+  }
+  return positions;
+}
+
+ClientReport make_restated_execution(const StreamEvent& event, const TradingDay& day) {
+  const auto report = event.get_body<TradeReport>();
   return {.type = ReportType::kExecuted,
           .is_restated = true,
+          .is_of_current_day = event.sequence > day.start_sequence.value_or(Sequence{}),
           .code = static_cast<std::uint16_t>(report.liquidity),
           .time = report.time,
           .order_id = report.order_id,
@@ -57,6 +83,10 @@ void AccountQueries::submit_query(const Account& account, Client& client,
                                   const ouch::AccountQuery& request) {
   Queue& queue = queues_[&account];
   queue.client = &client;
+  if (request.is_restated && !request.unsupported_option &&
+      std::exchange(queue.day_replay, DayReplay::kNone) != DayReplay::kNone) {
+    cancel_load(account, queue);
+  }
   const bool is_full =
       waiting_count_ >= kMaxWaitingQueries && queue.queries.size() >= kGuaranteedQueriesPerAccount;
   if (is_full || request.unsupported_option) {
@@ -72,6 +102,11 @@ void AccountQueries::submit_query(const Account& account, Client& client,
   answer_queries(account);
 }
 
+void AccountQueries::replay_day(const Account& account, Client& client) {
+  queues_[&account] = {.client = &client, .day_replay = DayReplay::kWaitingForFence};
+  answer_queries(account);
+}
+
 bool AccountQueries::answer_queries(const Account& account) {
   const auto entry = queues_.find(&account);
   if (entry == queues_.end()) {
@@ -79,22 +114,28 @@ bool AccountQueries::answer_queries(const Account& account) {
   }
   Queue& queue = entry->second;
   const AccountState state = account.get_state();
-  if (state != AccountState::kActive) {
-    cancel_execution_load(account, queue);
+  if (validate_load(account, queue) && queue.load.is_paused &&
+      queue.client->request_output_capacity(account.get_client().account_index)) {
+    queue.load.is_paused = false;
+    stream_.continue_execution_replay(queue.load.tag, account.get_id());
   }
   if (queue.is_cursor_missing && state != AccountState::kKilled && state != AccountState::kMoved) {
     // Only a new session recovers the executions.
     account.get_client().send_report({.type = ReportType::kAborted});
   }
-  while (!queue.queries.empty() && queue.load_tag == 0) {
+  if (queue.day_replay != DayReplay::kNone && queue.load.tag == 0) {
+    advance_day_replay(account, queue);
+  }
+  // An answer's next order id and trading day must be of the same day.
+  const bool is_active = state == AccountState::kActive && is_fenced_by_day(account, get_day_number());
+  while (!queue.queries.empty() && queue.load.tag == 0) {
     const auto& [request, arrival_time] = queue.queries.front();
-    const bool is_active = state == AccountState::kActive;
     if (!is_active && state != AccountState::kMoved && !account.was_killed_at(arrival_time)) {
       break;
     }
     if (!is_active || !request.execution_cursor ||
-        !start_execution_load(account, queue, *request.execution_cursor)) {
-      answer_oldest_query(account, queue, /*is_history_unavailable=*/false);
+        !start_cursor_replay(account, queue, *request.execution_cursor)) {
+      answer_oldest_query(account, queue, queue.is_day_incomplete && !request.is_restated);
     }
   }
   return !queue.queries.empty();
@@ -103,55 +144,96 @@ bool AccountQueries::answer_queries(const Account& account) {
 void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
                                        ReplayStatus status) {
   const auto entry = queues_.find(&account);
-  if (entry == queues_.end() || entry->second.load_tag != tag) {
+  if (entry == queues_.end() || entry->second.load.tag != tag ||
+      !validate_load(account, entry->second)) {
     return;
   }
   Queue& queue = entry->second;
-  if (account.get_state() != AccountState::kActive) {
-    cancel_execution_load(account, queue);
-    return;  // The end marker would lack its cursor. A later activation repeats the load.
-  }
   for (const StreamEvent& event : reports) {
-    account.get_client().send_report(make_restated_execution(event.get_body<TradeReport>()));
-    restated_count_.add();
+    account.get_client().send_report(make_restated_execution(event, stream_.get_trading_day()));
   }
+  restated_count_.add(reports.size());
   if (status == ReplayStatus::kMore) {
-    stream_.continue_execution_replay(tag, account.get_id());
+    queue.load.has_sent_reports |= !reports.empty();
+    queue.load.is_paused = true;
     return;
   }
-  queue.load_tag = 0;
+  queue.load = {};
   const bool is_unavailable = status == ReplayStatus::kUnavailable;
   history_failure_count_.add(is_unavailable ? 1 : 0);
-  answer_oldest_query(account, queue, is_unavailable);
+  if (queue.day_replay != DayReplay::kNone) {
+    finish_day_replay(account, queue, is_unavailable);
+  } else {
+    answer_oldest_query(account, queue, is_unavailable);
+  }
 }
 
 void AccountQueries::discard_queries(const Account& account) {
   if (const auto entry = queues_.find(&account); entry != queues_.end()) {
-    cancel_execution_load(account, entry->second);
+    cancel_load(account, entry->second);
     waiting_count_ -= entry->second.queries.size();
     queues_.erase(entry);
   }
 }
 
-bool AccountQueries::start_execution_load(const Account& account, Queue& queue,
-                                          const ouch::ExecutionCursor& cursor) {
-  std::vector<ExecutionPosition> positions;
-  for (const FenceReply& reply : account.get_first_fence_replies()) {
-    positions.push_back({reply.last_match_number, reply.execution_count});
+bool AccountQueries::validate_load(const Account& account, Queue& queue) {
+  if (account.get_state() == AccountState::kActive && queue.load.day_number == get_day_number()) {
+    return true;
   }
-  if (!has_missed_executions(positions, cursor, stream_.get_cursor_generation())) {
+  if (queue.load.has_sent_reports && account.get_state() != AccountState::kMoved) {
+    // A repeated load would send them twice.
+    account.get_client().send_report({.type = ReportType::kAborted});
+  }
+  cancel_load(account, queue);
+  return false;
+}
+
+void AccountQueries::cancel_load(const Account& account, Queue& queue) {
+  if (const std::uint64_t tag = std::exchange(queue.load, {}).tag; tag != 0) {
+    stream_.cancel_execution_load(tag, account.get_id());
+  }
+}
+
+void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
+  const std::uint32_t day_number = get_day_number();
+  if (queue.day_replay == DayReplay::kWaitingForFence && is_fenced_by_day(account, day_number)) {
+    queue.day_replay = DayReplay::kFenced;
+    account.get_client().send_report(
+        {.type = ReportType::kFenced, .order_id = find_highest_fenced_id(account, day_number)});
+  }
+  const AccountState state = account.get_state();
+  if (state == AccountState::kKilled || state == AccountState::kMoved) {
+    account.get_client().send_report({.type = ReportType::kReplaySuspended});
+  } else if (state == AccountState::kActive && queue.day_replay == DayReplay::kFenced) {
+    const auto positions = get_positions(account, day_number);
+    // An earlier generation's executions of the day are in no engine's count.
+    if (stream_.get_generation() == 0 &&
+        std::ranges::none_of(positions, &ExecutionPosition::day_execution_count)) {
+      return finish_day_replay(account, queue, /*is_history_unavailable=*/false);
+    }
+    queue.load = {++load_count_, day_number};
+    stream_.replay_day_executions(queue.load.tag, account.get_id(),
+                                  account.get_ledger().last_sequence, day_number, positions);
+  }
+}
+
+bool AccountQueries::start_cursor_replay(const Account& account, Queue& queue,
+                                         const ouch::ExecutionCursor& cursor) {
+  const auto positions = get_positions(account, get_day_number());
+  if (!has_missed_executions(positions, cursor, stream_.get_generation())) {
     return false;
   }
-  queue.load_tag = ++load_count_;
-  stream_.replay_missed_executions(queue.load_tag, account.get_id(),
+  queue.load = {++load_count_, get_day_number()};
+  stream_.replay_missed_executions(queue.load.tag, account.get_id(),
                                    account.get_ledger().last_sequence, positions, cursor);
   return true;
 }
 
-void AccountQueries::cancel_execution_load(const Account& account, Queue& queue) {
-  if (queue.load_tag != 0) {
-    stream_.cancel_execution_load(std::exchange(queue.load_tag, 0), account.get_id());
-  }
+void AccountQueries::finish_day_replay(const Account& account, Queue& queue,
+                                       bool is_history_unavailable) {
+  queue.day_replay = DayReplay::kNone;
+  queue.is_day_incomplete = is_history_unavailable;
+  account.get_client().send_report({.type = ReportType::kReplayed, .code = is_history_unavailable});
 }
 
 void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
@@ -163,13 +245,13 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
       .account_index = request.account_index,
       .is_history_unavailable = is_history_unavailable};
   if (request.is_restated && account.get_state() == AccountState::kActive) {
-    response.execution_cursor = make_fence_cursor(account, stream_.get_cursor_generation());
+    response.execution_cursor = make_fence_cursor(account, stream_.get_generation());
     response.epoch = account.get_epoch();
   } else if (request.is_restated) {
     queue.is_cursor_missing = true;
   }
   if (request.is_restated || request.is_balance_query) {
-    response.trading_day = context_.reference_data.get_market_state().day_number;
+    response.trading_day = get_day_number();
   }
   if (request.is_balance_query) {
     add_balance(account, response);

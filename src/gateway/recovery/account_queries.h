@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
-#include <optional>
+#include <vector>
 
 #include "gateway/account/account.h"
 #include "gateway/account_port.h"
@@ -10,13 +10,17 @@
 
 namespace kestrel::gateway {
 
-/// Answers Account Query requests in order: the next order id, the balance, and the executions that
-/// a client missed before this session. A query waits for its account and never times out.
+/// Answers Account Query requests in order, and replays the executions that precede a session:
+/// those after a client's cursor, or the whole day's. A query waits for its account and for any
+/// replay, and never times out. A replay proceeds one page at a time, as the client reads.
 class AccountQueries {
  public:
   AccountQueries(const AccountContext& context, StreamSubscriber& stream);
 
+  /// A Restated query cancels the replay of the day.
   void submit_query(const Account& account, Client& client, const ouch::AccountQuery& request);
+  /// Leads to kFenced, the day's executions and kReplayed. It precedes the account's queries.
+  void replay_day(const Account& account, Client& client);
   /// Call it after each change of the account's state. Returns whether a query is still waiting.
   bool answer_queries(const Account& account);
   void on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
@@ -24,23 +28,42 @@ class AccountQueries {
   void discard_queries(const Account& account);
 
  private:
+  enum class DayReplay : std::uint8_t { kNone, kWaitingForFence, kFenced };
+
   struct Query {
     ouch::AccountQuery request;
     MonotonicTime arrival_time;
   };
 
-  /// Exists from an account's first query.
+  /// The replay in progress: of the day if one is due, else of the oldest query.
+  struct Load {
+    std::uint64_t tag = 0;  // 0 for none.
+    std::uint32_t day_number = 0;
+    bool has_sent_reports = false;
+    bool is_paused = false;
+  };
+
+  /// Exists from an account's first query or replay.
   struct Queue {
     Client* client = nullptr;
     std::list<Query> queries;
-    std::uint64_t load_tag = 0;      // Of the execution load for the oldest query; 0 for none.
+    Load load;
+    DayReplay day_replay = DayReplay::kNone;
+    bool is_day_incomplete = false;
     bool is_cursor_missing = false;  // The client asked for its cursor while it was killed.
   };
 
+  [[nodiscard]] std::uint32_t get_day_number() const {
+    return context_.reference_data.get_market_state().day_number;
+  }
+  /// Returns false if the load was canceled, because its account or day has changed.
+  bool validate_load(const Account& account, Queue& queue);
+  void cancel_load(const Account& account, Queue& queue);
+  void advance_day_replay(const Account& account, Queue& queue);
   /// Returns false if the client has missed nothing.
-  bool start_execution_load(const Account& account, Queue& queue,
-                            const ouch::ExecutionCursor& cursor);
-  void cancel_execution_load(const Account& account, Queue& queue);
+  bool start_cursor_replay(const Account& account, Queue& queue,
+                           const ouch::ExecutionCursor& cursor);
+  void finish_day_replay(const Account& account, Queue& queue, bool is_history_unavailable);
   void answer_oldest_query(const Account& account, Queue& queue, bool is_history_unavailable);
 
   const AccountContext& context_;

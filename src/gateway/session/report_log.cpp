@@ -1,13 +1,13 @@
 #include "gateway/session/report_log.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::gateway {
 namespace {
 
 constexpr std::size_t kMinBlockBytes = 512;
 constexpr std::size_t kMaxBlockBytes = 64 << 10;
-constexpr std::size_t kSmallBacklogBytes = 2 << 10;
 
 }  // namespace
 
@@ -18,20 +18,22 @@ ReportLog::ReportLog(std::size_t window_bytes, ReportMemory& memory)
   open_last_block();
 }
 
-ReportLog::~ReportLog() { memory_.allocated_bytes -= allocated_bytes_; }
+ReportLog::~ReportLog() {
+  end_restatement();
+  memory_.allocated_bytes -= allocated_bytes_;
+}
 
-Bytes ReportLog::peek_backlog() {
-  while (has_backlog() && send_offset_ == get_packets(*send_block_).size()) {
+Bytes ReportLog::peek_earlier_block() {
+  while (send_offset_ == get_packets(*send_block_).size()) {
     ++send_block_;
     send_offset_ = 0;
+    discard_sent_blocks();
   }
   return get_packets(*send_block_).subspan(send_offset_);
 }
 
-void ReportLog::mark_sent(std::size_t byte_count) {
-  send_offset_ += byte_count;
-  backlog_bytes_ -= byte_count;
-  exempt_bytes_ = std::min(exempt_bytes_, backlog_bytes_);
+void ReportLog::set_restated_bytes(std::size_t byte_count) {
+  memory_.restated_bytes += byte_count - std::exchange(restated_bytes_, byte_count);
 }
 
 bool ReportLog::seek_to(std::uint64_t sequence_number) {
@@ -50,26 +52,25 @@ bool ReportLog::seek_to(std::uint64_t sequence_number) {
   for (auto skipped = send_block_->first_sequence_number; skipped < sequence_number; ++skipped) {
     mark_sent(soup::get_packet_size(peek_backlog()));
   }
+  set_restated_bytes(std::min(restated_bytes_, backlog_bytes_));
   exempt_bytes_ = backlog_bytes_;
   return true;
 }
 
-bool ReportLog::is_overflowing() const {
-  const bool is_memory_exhausted = memory_.allocated_bytes > memory_.backlog_limit_bytes;
-  return backlog_bytes_ >
-         (is_memory_exhausted ? kSmallBacklogBytes : window_bytes_ + exempt_bytes_);
-}
-
-void ReportLog::start_block(std::size_t min_capacity) {
-  blocks_.back().size = get_packets(blocks_.back()).size();
-  const std::size_t capacity = std::max(min_capacity, choose_block_capacity());
-
+std::list<ReportLog::Block> ReportLog::discard_sent_blocks() {
   std::list<Block> discarded;
   while (should_discard_oldest_block()) {
     allocated_bytes_ -= blocks_.front().capacity;
     memory_.allocated_bytes -= blocks_.front().capacity;
     discarded.splice(discarded.begin(), blocks_, blocks_.begin());
   }
+  return discarded;
+}
+
+void ReportLog::start_block(std::size_t min_capacity) {
+  blocks_.back().size = get_last_block_size();
+  const std::size_t capacity = std::max(min_capacity, choose_block_capacity());
+  std::list<Block> discarded = discard_sent_blocks();
   if (!discarded.empty() && discarded.front().capacity == capacity) {
     blocks_.splice(blocks_.end(), discarded, discarded.begin());
   } else {
@@ -95,13 +96,14 @@ bool ReportLog::should_discard_oldest_block() const {
 
 Bytes ReportLog::get_packets(const Block& block) const {
   const bool is_last = &block == &blocks_.back();
-  return {block.data.get(), is_last ? block.capacity - free_space_.size() : block.size};
+  return {block.data.get(), is_last ? get_last_block_size() : block.size};
 }
 
 void ReportLog::open_last_block() {
   Block& block = blocks_.back();
   block.first_sequence_number = next_sequence_number_;
   free_space_ = {block.data.get(), block.capacity};
+  last_data_ = block.data.get();
   allocated_bytes_ += block.capacity;
   memory_.allocated_bytes += block.capacity;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <list>
@@ -13,8 +14,13 @@ namespace kestrel::gateway {
 /// The memory of all of a gateway's report logs.
 struct ReportMemory {
   std::size_t history_limit_bytes = 48 << 20;  // Above it, logs discard sent reports early.
-  std::size_t backlog_limit_bytes = 96 << 20;  // Above it, only a small backlog is tolerated.
+  std::size_t backlog_limit_bytes = 96 << 20;  // Above it, the largest backlog ends its session.
   std::size_t allocated_bytes = 0;
+  std::size_t restated_bytes = 0;  // Unsent. The books and one page an account bound them.
+
+  [[nodiscard]] bool is_exhausted() const {
+    return allocated_bytes > backlog_limit_bytes + restated_bytes;
+  }
 };
 
 /// The encoded sequenced packets of one session: first those already sent, which a client can
@@ -26,9 +32,9 @@ class ReportLog {
   ReportLog& operator=(const ReportLog&) = delete;
   ~ReportLog();
 
-  /// Never fails: the owner checks is_overflowing after it has tried to send.
+  /// Returns the packet's size. Never fails: the owner checks is_overflowing after a write.
   template <typename Report>
-  void append_report(const Report& report) {
+  std::size_t append_report(const Report& report) {
     if (free_space_.size() < ouch::kMaxPacketSize<Report>) [[unlikely]] {
       start_block(ouch::kMaxPacketSize<Report>);
     }
@@ -36,20 +42,38 @@ class ReportLog {
     free_space_ = free_space_.subspan(packet_size);
     backlog_bytes_ += packet_size;
     ++next_sequence_number_;
+    return packet_size;
   }
 
-  /// As append_report, but exempt from the session's backlog limit: a client cannot control the
-  /// size of a restatement, and a disconnect would only repeat it.
-  template <typename Report>
-  void append_restated_report(const Report& report) {
-    append_report(report);
-    exempt_bytes_ += ouch::kMaxPacketSize<Report>;
+  /// Raises the backlog limit until the backlog is smaller, for reports whose number the client
+  /// cannot control.
+  void exempt_bytes(std::size_t byte_count) { exempt_bytes_ += byte_count; }
+  /// Also raises the gateway's limit, because a disconnect would only repeat a restatement.
+  void exempt_restated_bytes(std::size_t byte_count) {
+    exempt_bytes(byte_count);
+    set_restated_bytes(restated_bytes_ + byte_count);
   }
+  /// Makes the whole backlog count against the gateway's limit.
+  void end_restatement() { set_restated_bytes(0); }
 
   /// Returns a contiguous prefix of the backlog, which is empty only if the backlog is.
-  [[nodiscard]] Bytes peek_backlog();
+  [[nodiscard]] Bytes peek_backlog() {
+    if (backlog_bytes_ <= get_last_block_size()) [[likely]] {
+      send_block_ = std::prev(blocks_.end());
+      send_offset_ = get_last_block_size() - backlog_bytes_;
+      return {free_space_.data() - backlog_bytes_, backlog_bytes_};
+    }
+    return peek_earlier_block();
+  }
   /// `byte_count` is at most the size of the last result of peek_backlog.
-  void mark_sent(std::size_t byte_count);
+  void mark_sent(std::size_t byte_count) {
+    send_offset_ += byte_count;
+    backlog_bytes_ -= byte_count;
+    exempt_bytes_ = std::min(exempt_bytes_, backlog_bytes_);
+    if (restated_bytes_ > backlog_bytes_) [[unlikely]] {
+      set_restated_bytes(backlog_bytes_);
+    }
+  }
 
   /// Starts the backlog at `sequence_number`. Returns false, and changes nothing, unless that
   /// packet is retained or is the next to be appended.
@@ -57,7 +81,10 @@ class ReportLog {
 
   [[nodiscard]] std::uint64_t get_next_sequence_number() const { return next_sequence_number_; }
   [[nodiscard]] bool has_backlog() const { return backlog_bytes_ > 0; }
-  [[nodiscard]] bool is_overflowing() const;
+  [[nodiscard]] std::size_t get_backlog_size() const { return backlog_bytes_; }
+  /// Returns the share of the backlog that counts against ReportMemory::backlog_limit_bytes.
+  [[nodiscard]] std::size_t get_charged_size() const { return backlog_bytes_ - restated_bytes_; }
+  [[nodiscard]] bool is_overflowing() const { return backlog_bytes_ > window_bytes_ + exempt_bytes_; }
 
  private:
   /// Holds whole packets only.
@@ -71,6 +98,11 @@ class ReportLog {
     std::uint64_t first_sequence_number = 0;
   };
 
+  [[nodiscard]] std::size_t get_last_block_size() const { return free_space_.data() - last_data_; }
+  [[nodiscard]] Bytes peek_earlier_block();
+  void set_restated_bytes(std::size_t byte_count);
+  /// Returns the blocks that neither the resume window nor the memory limit lets it keep.
+  std::list<Block> discard_sent_blocks();
   void start_block(std::size_t min_capacity);
   [[nodiscard]] std::size_t choose_block_capacity() const;
   [[nodiscard]] bool should_discard_oldest_block() const;
@@ -78,14 +110,16 @@ class ReportLog {
   void open_last_block();
 
   MutableBytes free_space_;  // Of the last block.
+  const std::byte* last_data_ = nullptr;
   std::size_t backlog_bytes_ = 0;
   std::uint64_t next_sequence_number_ = 1;
   std::list<Block> blocks_;
   std::list<Block>::iterator send_block_;
   std::size_t send_offset_ = 0;
   std::size_t exempt_bytes_ = 0;
-  std::size_t allocated_bytes_ = 0;
+  std::size_t restated_bytes_ = 0;
   std::size_t window_bytes_;
+  std::size_t allocated_bytes_ = 0;
   ReportMemory& memory_;
 };
 

@@ -70,6 +70,7 @@ template <typename Request>
 
 [[nodiscard]] inline ClientRequest convert_request(const ouch::ReplaceOrder& request) {
   return {.type = RequestType::kReplace,
+          .side = request.unchanged_side.value_or(Side{}),
           .time_in_force = request.time_in_force,
           .invalid_reason = validate_terms(request),
           .order_id = request.order_id,

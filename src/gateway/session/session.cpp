@@ -1,11 +1,15 @@
 #include "gateway/session/session.h"
 
 #include <concepts>
+#include <utility>
 
 #include "gateway/session/request_decoder.h"
 
 namespace kestrel::gateway {
 namespace {
+
+/// A replay continues while the backlog is smaller.
+constexpr std::size_t kMaxReplayBacklogBytes = 64 << 10;
 
 /// Fills the fields that Accepted and Replaced share.
 template <typename Message>
@@ -40,7 +44,8 @@ ouch::Executed make_executed(const ClientReport& report) {
           .liquidity = static_cast<Liquidity>(report.code),
           .match_number = MatchNumber{report.reference},
           .account_index = report.account_index,
-          .is_restated = report.is_restated};
+          .is_restated = report.is_restated,
+.is_of_current_day = report.is_of_current_day};
 }
 
 ouch::Canceled make_canceled(const ClientReport& report) {
@@ -74,17 +79,19 @@ Session::Session(const SessionContext& context, soup::SessionName session_name,
     : reports{context.window_bytes, context.report_memory},
       name{session_name},
       username{credential.username},
-      context_{context},
-      cancel_on_disconnect_{credential.cancel_on_disconnect} {}
+      cancel_on_disconnect_{credential.cancel_on_disconnect},
+      context_{context} {}
 
 inline void Session::send_report(const auto& report) {
   mark_dirty();
+  const std::size_t byte_count = reports.append_report(report);
   if constexpr (requires { report.is_restated; }) {
     if (report.is_restated) [[unlikely]] {
-      return reports.append_restated_report(report);
+      reports.exempt_restated_bytes(byte_count);
     }
+  } else if constexpr (std::same_as<decltype(report), const ouch::Canceled&>) {
+    reports.exempt_bytes(byte_count);  // One command can cancel a whole book.
   }
-  reports.append_report(report);
 }
 
 void Session::start() {
@@ -110,18 +117,43 @@ void Session::reject_request(const auto& request, RejectReason reason) {
 
 template <typename Request>
 void Session::dispatch_request(const Request& request) {
-  if (request.account_index >= accounts_.size()) [[unlikely]] {
+  constexpr bool kIsQuery = std::same_as<Request, ouch::AccountQuery>;
+  if (mode_ == RecoveryMode::kUndecided) [[unlikely]] {
+    if constexpr (kIsQuery) {
+      select_mode(request.is_restated ? RecoveryMode::kCursor : RecoveryMode::kPlain);
+    } else {
+      select_mode(RecoveryMode::kPlain);
+    }
+  }
+  if (request.account_index >= slots_.size()) [[unlikely]] {
     open_accounts();
-    if (request.account_index >= accounts_.size()) {
+    if (request.account_index >= slots_.size()) {
       return reject_request(request, RejectReason::kAccountNotAuthorized);
     }
   }
-  Account& account = *accounts_[request.account_index];
-  if constexpr (std::same_as<Request, ouch::AccountQuery>) {
-    context_.accounts.submit_query(account, *this, request);
+  Slot& slot = slots_[request.account_index];
+  if constexpr (kIsQuery) {
+    dispatch_query(slot, request);
   } else {
-    context_.accounts.submit_request(account, convert_request(request));
+    const ClientRequest converted = convert_request(request);
+    if (converted.type < RequestType::kCancel && converted.order_id <= slot.max_resent_id &&
+        converted.order_id != OrderId{}) [[unlikely]] {
+      slot.recovery->on_request(converted, context_.now.wall);
+      flush_recovery(slot);
+    }
+    context_.accounts.submit_request(*slot.account, converted);
   }
+}
+
+void Session::dispatch_query(Slot& slot, const ouch::AccountQuery& query) {
+  if (query.is_restated && !query.unsupported_option && slot.recovery) {
+    if (query.execution_cursor && slot.recovery->has_replayed_executions()) {
+      // The client would count them twice. It discards a restatement that has no end marker.
+      return abort("a query with an ExecutionCursor must be the first packet after the login");
+    }
+    discard_recovery(slot);
+  }
+  context_.accounts.submit_query(*slot.account, *this, query);
 }
 
 ouch::DecodeResult<> Session::on_request(Bytes message) {
@@ -131,20 +163,23 @@ ouch::DecodeResult<> Session::on_request(Bytes message) {
   return ouch::decode_request(message, [this](const auto& request) { dispatch_request(request); });
 }
 
+// The client may have logged in elsewhere, and been told there that its requests are dead. A
+// takeover that completes after that one must not revive them.
 void Session::on_disconnect() {
-  if (!cancel_on_disconnect_) {
-    return;
-  }
-  for (Account* const account : accounts_) {
-    context_.accounts.reject_held_requests(*account);
-    context_.accounts.cancel_all_orders(*account);
+  for (const Slot& slot : slots_) {
+    if (cancel_on_disconnect_ || !context_.accounts.is_active(*slot.account)) {
+      context_.accounts.reject_held_requests(*slot.account);
+    }
+    if (cancel_on_disconnect_) {
+      context_.accounts.cancel_all_orders(*slot.account);
+    }
   }
 }
 
 // The session may outlast this call, and a later approval would pass the engines' control check.
 void Session::on_login_disabled() {
-  for (Account* const account : accounts_) {
-    context_.accounts.reject_held_requests(*account);
+  for (const Slot& slot : slots_) {
+    context_.accounts.reject_held_requests(*slot.account);
   }
   request_close(SessionState::kEnding);
 }
@@ -154,6 +189,14 @@ void Session::on_market_changed(MarketPhase phase) {
     day_start_sequence_number_ = reports.get_next_sequence_number();
     if (!connection_id) {
       request_close(SessionState::kAborted);  // A resume at the next report would skip the event.
+    }
+    for (Slot& slot : slots_) {
+      if (slot.recovery && slot.recovery->has_withheld_reports()) {
+        abort("the trading day changed during the restatement");
+      } else if (slot.recovery) {
+        slot.recovery->on_day_start();
+        flush_recovery(slot);
+      }
     }
   }
   report_market_phase(phase);
@@ -168,12 +211,29 @@ void Session::report_market_phase(MarketPhase phase) {
 }
 
 void Session::close_accounts() {
-  for (Account* const account : accounts_) {
-    context_.accounts.close_account(*account);
+  for (const Slot& slot : slots_) {
+    context_.accounts.close_account(*slot.account);
   }
 }
 
+void Session::request_close(SessionState closing_state) {
+  state = std::max(state, closing_state);
+  reports.end_restatement();
+  mark_dirty();
+}
+
+void Session::abort(const char* cause) {
+  abort_cause_ = cause;
+  request_close(SessionState::kAborted);
+}
+
 void Session::on_report(const ClientReport& report) {
+  if (recovering_count_ == 0 || !withhold_report(report)) [[likely]] {
+    encode_report(report);
+  }
+}
+
+inline void Session::encode_report(const ClientReport& report) {
   switch (report.type) {
     case ReportType::kAccepted:
       return send_report(make_order_message<ouch::Accepted>(report));
@@ -194,6 +254,10 @@ void Session::on_report(const ClientReport& report) {
       return on_account_moved(report.account_index);
     case ReportType::kAborted:
       return request_close(SessionState::kAborted);
+    case ReportType::kFenced:
+    case ReportType::kReplayed:
+    case ReportType::kReplaySuspended:
+      return;
   }
 }
 
@@ -204,20 +268,105 @@ void Session::on_query_answer(const ouch::AccountQueryResponse& answer) {
   }
 }
 
+bool Session::request_output_capacity(std::uint8_t account_index) {
+  if (reports.get_backlog_size() < kMaxReplayBacklogBytes) {
+    return true;
+  }
+  if (std::ranges::find(waiting_indexes_, account_index) == waiting_indexes_.end()) {
+    waiting_indexes_.push_back(account_index);
+  }
+  return false;
+}
+
+void Session::continue_replays() {
+  if (reports.get_backlog_size() < kMaxReplayBacklogBytes) {
+    for (const std::uint8_t index : std::exchange(waiting_indexes_, {})) {
+      context_.accounts.continue_replay(*slots_[index].account);
+    }
+  }
+}
+
 void Session::open_accounts() {
   const Login& login = *context_.reference_data.find_login(username);
-  for (std::size_t index = accounts_.size(); index < login.account_ids.size(); ++index) {
-    is_moved_.push_back(false);
-    accounts_.push_back(&context_.accounts.open_account(
-        login.account_ids[index], {this, static_cast<std::uint8_t>(index)}, cancel_on_disconnect_));
+  for (std::size_t index = slots_.size(); index < login.account_ids.size(); ++index) {
+    Slot& slot = slots_.emplace_back();
+    if (mode_ != RecoveryMode::kCursor) {
+      slot.recovery = std::make_unique<PlainRecovery>();
+      slot.max_resent_id = slot.recovery->get_max_resent_id();
+      ++recovering_count_;
+    }
+    slot.account = &context_.accounts.open_account(
+        login.account_ids[index], {this, static_cast<std::uint8_t>(index)}, cancel_on_disconnect_);
+    if (mode_ == RecoveryMode::kPlain) {
+      context_.accounts.replay_day(*slot.account, *this);
+    }
   }
 }
 
 void Session::on_account_moved(std::size_t account_index) {
-  is_moved_[account_index] = true;
-  if (std::ranges::find(is_moved_, false) == is_moved_.end()) {
+  slots_[account_index].is_moved = true;
+  if (std::ranges::all_of(slots_, &Slot::is_moved)) {
     request_close(SessionState::kEnding);
   }
+}
+
+void Session::select_mode(RecoveryMode mode) {
+  if (mode_ != RecoveryMode::kUndecided) {
+    return;
+  }
+  mode_ = mode;
+  for (Slot& slot : slots_) {
+    if (mode == RecoveryMode::kPlain) {
+      context_.accounts.replay_day(*slot.account, *this);
+    } else {
+      discard_recovery(slot);
+    }
+  }
+}
+
+bool Session::withhold_report(const ClientReport& report) {
+  Slot& slot = slots_[report.account_index];
+  if (!slot.recovery || slot.recovery->is_finished()) {
+    return false;
+  }
+  if (report.type >= ReportType::kMoved) {
+    on_replay_report(slot, report);
+    return false;
+  }
+  const bool is_withheld = slot.recovery->withhold_report(report);
+  flush_recovery(slot);
+  return is_withheld;
+}
+
+void Session::on_replay_report(Slot& slot, const ClientReport& report) {
+  if (report.type == ReportType::kFenced) {
+    slot.recovery->on_fenced(report.order_id);
+  } else if (report.type == ReportType::kReplayed) {
+    slot.recovery->finish_replay(/*is_complete=*/report.code == 0, context_.now.wall);
+    --recovering_count_;
+  } else if (report.type != ReportType::kAborted) {
+    slot.recovery->suspend_replay();
+  }
+  flush_recovery(slot);
+}
+
+void Session::flush_recovery(Slot& slot) {
+  slot.max_resent_id = slot.recovery->get_max_resent_id();
+  for (ClientReport& report : slot.recovery->take_reports()) {
+    report.account_index = static_cast<std::uint8_t>(&slot - slots_.data());
+    encode_report(report);
+  }
+  if (slot.recovery->is_overflowing()) {
+    abort("more than 65536 requests or reports of one account wait for its restatement");
+  }
+}
+
+void Session::discard_recovery(Slot& slot) {
+  recovering_count_ -= slot.recovery->is_finished() ? 0 : 1;
+  slot.recovery->suspend_replay();
+  flush_recovery(slot);
+  slot.recovery.reset();
+  slot.max_resent_id = {};
 }
 
 }  // namespace kestrel::gateway

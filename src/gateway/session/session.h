@@ -1,11 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "core/connection.h"
 #include "gateway/account_port.h"
+#include "gateway/session/plain_recovery.h"
 #include "gateway/session/report_log.h"
 #include "gateway/work_list.h"
 #include "stream/reference_data.h"
@@ -17,6 +19,13 @@ enum class SessionState : std::uint8_t {
   kOpen,
   kEnding,   // Send the backlog and End of Session, then close.
   kAborted,  // Close without End of Session: the client must log in again for a restatement.
+};
+
+/// Every client sends the same login, so its next packet decides.
+enum class RecoveryMode : std::uint8_t {
+  kUndecided,
+  kCursor,  // The packet was a Restated query: the client asks for what it has missed.
+  kPlain,   // See PlainRecovery.
 };
 
 class Session;
@@ -42,6 +51,13 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void start();
   /// `message` is one OUCH request. An error closes the connection.
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
+  void on_heartbeat() { select_mode(RecoveryMode::kPlain); }
+  /// Continues the replays that wait for the client to read.
+  void on_output_written() {
+    if (!waiting_indexes_.empty()) [[unlikely]] {
+      continue_replays();
+    }
+  }
   void on_disconnect();
   void on_login_disabled();
   /// A client resends its unanswered requests after a resume, so it must have seen the day start.
@@ -54,14 +70,18 @@ class Session final : public Client, public ListHook<DirtyTag> {
 
   void on_report(const ClientReport& report) override;
   void on_query_answer(const ouch::AccountQueryResponse& answer) override;
+  bool request_output_capacity(std::uint8_t account_index) override;
 
   /// Requests that the next flush writes the backlog and applies `state`.
   void mark_dirty() { context_.dirty_sessions.add(*this); }
-  void request_close(SessionState closing_state) {
-    state = std::max(state, closing_state);
-    mark_dirty();
-  }
-  [[nodiscard]] std::ptrdiff_t get_account_count() const { return std::ssize(accounts_); }
+  void request_close(SessionState closing_state);
+  /// Closes the session without End of Session, and tells the client `cause`, a literal.
+  void abort(const char* cause);
+
+  [[nodiscard]] std::ptrdiff_t get_account_count() const { return std::ssize(slots_); }
+  [[nodiscard]] RecoveryMode get_mode() const { return mode_; }
+  /// Returns null unless abort was called.
+  [[nodiscard]] const char* get_abort_cause() const { return abort_cause_; }
 
   // SessionServer's share.
   ReportLog reports;
@@ -72,21 +92,43 @@ class Session final : public Client, public ListHook<DirtyTag> {
   MonotonicTime resume_deadline;  // Applies while there is no connection.
 
  private:
+  struct Slot {
+    Account* account = nullptr;
+    OrderId max_resent_id{};  // A copy of the recovery's, for the order path.
+    bool is_moved = false;
+    std::unique_ptr<PlainRecovery> recovery;  // Null for a client with a cursor.
+  };
+
   template <typename Request>
   void dispatch_request(const Request& request);
+  void dispatch_query(Slot& slot, const ouch::AccountQuery& query);
   /// Rejects a request that cannot use up an order id.
   void reject_request(const auto& request, RejectReason reason);
   /// Takes the accounts of the login that this session does not have yet.
   void open_accounts();
-  void report_market_phase(MarketPhase phase);
   void on_account_moved(std::size_t account_index);
+  void report_market_phase(MarketPhase phase);
+
+  /// Does nothing unless the mode is undecided.
+  void select_mode(RecoveryMode mode);
+  void on_replay_report(Slot& slot, const ClientReport& report);
+  [[nodiscard]] bool withhold_report(const ClientReport& report);
+  /// Sends the reports that the slot's recovery has released.
+  void flush_recovery(Slot& slot);
+  void discard_recovery(Slot& slot);
+  void continue_replays();
+
+  void encode_report(const ClientReport& report);
   void send_report(const auto& report);
 
-  SessionContext context_;
-  std::vector<Account*> accounts_;  // Indexed by UserRefIdx.
-  std::vector<bool> is_moved_;      // Likewise.
+  RecoveryMode mode_ = RecoveryMode::kUndecided;
   bool cancel_on_disconnect_;
+  std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
+  SessionContext context_;
+  std::vector<Slot> slots_;                    // Indexed by UserRefIdx.
+  std::vector<std::uint8_t> waiting_indexes_;  // Of the replays that wait for output capacity.
   std::uint64_t day_start_sequence_number_ = 0;  // Of the newest day roll's System Event.
+  const char* abort_cause_ = nullptr;
 };
 
 }  // namespace kestrel::gateway

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <cctype>
+#include <string>
 #include <utility>
 
 #include "core/password.h"
+#include "gateway/account/request_window.h"
 
 namespace kestrel::gateway {
 namespace {
@@ -17,6 +19,20 @@ constexpr std::size_t kMaxTimersPerPoll = 16;
 constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal digits.
 // Limits the logins that a drain causes elsewhere to 10,000 accounts a second.
 constexpr Duration kDrainIntervalPerAccount = 100us;
+// A timer that is later than this shows a pause of the process.
+constexpr Duration kMaxTimerDelay = 100ms;
+// A client without a cursor gets the heartbeats that SoupBinTCP requires, and more if they are cheap.
+constexpr Duration kMaxHeartbeatInterval = 900ms;
+constexpr Duration kHeartbeatIntervalPerSession = 500us;
+constexpr std::size_t kMaxSkippedSessionsPerFlush = 32;
+constexpr Duration kMemoryCheckInterval = 1ms;
+constexpr std::size_t kSmallBacklogBytes = 2 << 10;  // Ending its session would free nothing.
+
+std::string format_address(std::uint32_t address) {
+  return address == 0 ? "this host"
+                      : fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 0xFF,
+                                    address >> 8 & 0xFF, address & 0xFF);
+}
 
 }  // namespace
 
@@ -37,33 +53,61 @@ SessionServer::SessionServer(const NodeContext& node, const ClockReading& now,
       protocol_error_count_{node.metrics.add_counter(
           "gateway_protocol_errors_total", "Connections closed for malformed input or silence")},
       slow_reader_count_{node.metrics.add_counter(
-          "gateway_slow_readers_total", "Sessions ended because their backlog overflowed")} {}
+          "gateway_slow_readers_total", "Sessions ended because their backlog overflowed")},
+      pause_count_{node.metrics.add_counter(
+          "gateway_session_pauses_total", "Times that a session's input waited for its answers")} {}
 
 void SessionServer::on_connect(ConnectionId connection_id) {
   const std::size_t index = to_underlying(connection_id);
   connections_.resize(std::max(connections_.size(), index + 1));
-  connections_[index] =
-      std::make_unique<Connection>(Connection{.id = connection_id, .receive_time = now_.monotonic});
-  schedule_timer(*connections_[index], now_.monotonic + config_.gateway.heartbeat_interval);
+  connections_[index] = std::make_unique<Connection>();
+  Connection& connection = *connections_[index];
+  connection.id = connection_id;
+  connection.receive_time = now_.monotonic;
+  connection.peer_address = transport_.get_peer_address(connection_id);
+  schedule_timer(connection, now_.monotonic + config_.gateway.heartbeat_interval);
 }
 
 void SessionServer::on_data(ConnectionId connection_id, Bytes bytes) {
   Connection& connection = *find_connection(connection_id);
-  if (!is_accepting_logins_) [[unlikely]] {
+  if (connection.session != nullptr) [[likely]] {
+    connection.receive_time = now_.monotonic;
+  } else if (!can_check_login(connection)) {
     append_bytes(connection.early_input, bytes);
-    if (connection.early_input.size() > kMaxEarlyInputBytes) {
+    if (is_accepting_logins_ && connection.login_delay == LoginDelay::kNone) {
+      close_with_error(connection, "too many failed logins from this address");
+    } else if (connection.early_input.size() > kMaxEarlyInputBytes) {
       close_with_error(connection, "too much data before Login Accepted");
     }
     return;
   }
-  if (connection.session != nullptr) {
-    connection.receive_time = now_.monotonic;
-  }
+  bool is_open = true;
   const auto result = connection.reader.read_packets(
-      bytes, [&](const soup::Packet& packet) { return on_packet(connection, packet); });
+      bytes, [&](const soup::Packet& packet) { return is_open = on_packet(connection, packet); });
   if (!result) [[unlikely]] {
     close_with_error(connection, soup::get_error_message(result.error()));
+  } else if (is_open && connection.session != nullptr &&
+             connection.session->pending_counts.total > RequestWindow::kMinSize &&
+             accounts_.is_window_exceeded(connection.session->pending_counts)) [[unlikely]] {
+    pause_count_.add();
+    paused_connections_.add(connection);
+    transport_.set_reading_paused(connection_id, true);
   }
+}
+
+bool SessionServer::can_check_login(Connection& connection) {
+  if (!is_accepting_logins_ || connection.login_delay == LoginDelay::kWaiting) {
+    return false;
+  }
+  LoginThrottle::Entry& throttle = login_throttle_.get_entry(connection.peer_address);
+  if (connection.login_delay == LoginDelay::kElapsed || !throttle.is_throttled(now_.monotonic)) {
+    return true;
+  }
+  if (throttle.begin_wait()) {
+    connection.login_delay = LoginDelay::kWaiting;
+    schedule_timer(connection, now_.monotonic + LoginThrottle::kCheckDelay);
+  }
+  return false;
 }
 
 void SessionServer::on_writable(ConnectionId connection_id) {
@@ -96,6 +140,11 @@ void SessionServer::set_isolated(bool is_isolated) {
   }
 }
 
+void SessionServer::set_draining(bool is_draining) {
+  is_draining_ = is_draining;
+  next_deadline_ = std::min(next_deadline_, now_.monotonic);
+}
+
 void SessionServer::abort_sessions() {
   for (auto& [name, session] : sessions_) {
     session.request_close(SessionState::kAborted);
@@ -112,15 +161,24 @@ void SessionServer::on_reference_event(const StreamEvent& event) {
     }
   } else if (event.type == EventType::kMarketChanged) {
     for (auto& [name, session] : sessions_) {
-      session.on_market_changed(event.get_body<MarketState>().phase);
+      const MarketPhase phase = event.get_body<MarketState>().phase;
+      session.on_market_changed(phase);
+      const Connection* const connection = find_connection(session.connection_id);
+      if (phase == MarketPhase::kOpen && connection != nullptr && connection->is_paused()) {
+        session.abort("the trading day changed while requests were unread");
+      }
     }
   }
 }
 
-void SessionServer::run_timers() {
+void SessionServer::run_due_timers() {
+  const MonotonicTime now = now_.monotonic;
+  if (now - next_deadline_ > kMaxTimerDelay) {
+    skip_own_pause(now - next_deadline_);
+  }
   for (std::size_t count = 0; count < kMaxTimersPerPoll && !timers_.empty(); ++count) {
     const auto [deadline, connection_id] = timers_.top();
-    if (deadline > now_.monotonic) {
+    if (deadline > now) {
       break;
     }
     timers_.pop();
@@ -133,17 +191,79 @@ void SessionServer::run_timers() {
   if (is_draining_) [[unlikely]] {
     drain_next_session();
   }
-}
-
-MonotonicTime SessionServer::get_next_deadline() const {
+  // While a session exists, a near deadline lets the next call measure a pause.
   constexpr MonotonicTime kNever = MonotonicTime::max();
-  return std::min({timers_.empty() ? kNever : timers_.top().first,
-                   resume_deadlines_.empty() ? kNever : resume_deadlines_.front().first,
-                   is_draining_ && has_sessions() ? drain_time_ : kNever});
+  next_deadline_ = std::max(
+      now, std::min({timers_.empty() ? kNever : timers_.top().first,
+                     resume_deadlines_.empty() ? kNever : resume_deadlines_.front().first,
+                     has_sessions() ? now + kMaxHeartbeatInterval : kNever,
+                     is_draining_ && has_sessions() ? drain_time_ : kNever}));
 }
 
-void SessionServer::flush_sessions() {
-  dirty_sessions_.drain([this](Session& session) { flush_session(session); });
+// What a client sent meanwhile may still be unread, or the whole host may have been paused.
+void SessionServer::skip_own_pause(Duration duration) {
+  for (const auto& connection : connections_) {
+    if (connection) {
+      connection->receive_time = std::min(connection->receive_time + duration, now_.monotonic);
+    }
+  }
+  for (auto& [name, session] : sessions_) {
+    session.resume_deadline += duration;
+  }
+  for (auto& [deadline, name] : resume_deadlines_) {
+    deadline += duration;
+  }
+}
+
+// After one write to a socket, the transport refuses every other until the next flush. Reports
+// precede heartbeats, so that idle sessions delay no order by more than one write.
+void SessionServer::flush_connections() {
+  bool has_written = false;
+  const auto should_stop = [&](std::size_t skipped_count) {
+    return has_written || skipped_count == kMaxSkippedSessionsPerFlush;
+  };
+  dirty_sessions_.drain_ready(
+      [this](const Session& session) {
+        return !session.connection_id || session.state == SessionState::kAborted ||
+               transport_.is_connection_ready(*session.connection_id);
+      },
+      [&](Session& session) {
+        has_written = true;
+        flush_session(session);
+      },
+      should_stop);
+  if (!due_heartbeats_.is_empty()) [[unlikely]] {
+    due_heartbeats_.drain_ready(
+        [this](const Connection& connection) { return transport_.is_connection_ready(connection.id); },
+        [&](const Connection& connection) {
+          has_written = true;
+          flush_session(*connection.session);
+        },
+        should_stop);
+  }
+  paused_connections_.drain([this](Connection& connection) {
+    if (accounts_.is_window_exceeded(connection.session->pending_counts)) {
+      paused_connections_.add(connection);
+    } else {
+      transport_.set_reading_paused(connection.id, false);
+    }
+  });
+  if (report_memory_.is_exhausted()) [[unlikely]] {
+    end_largest_session();
+  }
+}
+
+void SessionServer::end_largest_session() {
+  if (now_.monotonic < memory_check_time_) {
+    return;
+  }
+  memory_check_time_ = now_.monotonic + kMemoryCheckInterval;
+  const auto get_size = [](const auto& entry) { return entry.second.reports.get_charged_size(); };
+  const auto largest = std::ranges::max_element(sessions_, {}, get_size);
+  if (get_size(*largest) > kSmallBacklogBytes) {
+    slow_reader_count_.add();
+    largest->second.abort("the gateway is out of report memory, and this backlog is the largest");
+  }
 }
 
 bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet) {
@@ -155,6 +275,9 @@ bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet
   }
   if (packet.type == kLoginRequest && !is_logged_in) {
     return on_login_request(connection, packet.payload);
+  }
+  if (packet.type == kClientHeartbeat && is_logged_in) {
+    connection.session->on_heartbeat();
   }
   if (packet.type == kClientHeartbeat || packet.type == kDebug) {
     return true;
@@ -177,7 +300,7 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
     close_connection(connection);  // Login Rejected would not make a client try another gateway.
     return false;
   }
-  const Login* const login = authenticate_client(*request);
+  const Login* const login = authenticate_client(connection, *request);
   if (login == nullptr) {
     return reject_login(connection, soup::LoginRejectReason::kNotAuthorized);
   }
@@ -217,15 +340,24 @@ bool SessionServer::reject_login(Connection& connection, soup::LoginRejectReason
   return false;
 }
 
-const Login* SessionServer::authenticate_client(const soup::LoginRequest& request) const {
+const Login* SessionServer::authenticate_client(const Connection& connection, const soup::LoginRequest& request) {
   Username username{};
   std::ranges::transform(request.username, username.begin(),
                          [](unsigned char character) { return std::toupper(character); });
   const Login* const login = reference_data_.find_login(username);
-  const bool is_authorized =
-      login != nullptr && login->credential.is_enabled &&
-      verify_password(config_.password_key, login->credential, request.password);
-  return is_authorized ? login : nullptr;
+  const bool is_authentic =
+      login != nullptr && verify_password(config_.password_key, login->credential, request.password);
+  if (is_authentic && login->credential.is_enabled) {
+    return login;
+  }
+  if (!is_authentic) {
+    login_throttle_.get_entry(connection.peer_address).record_failure(now_.monotonic);
+  }
+  // An unknown username may be a mistyped password.
+  spdlog::warn("login {} from {} failed: {}", login != nullptr ? trim_text(username) : "(unknown)",
+               format_address(connection.peer_address),
+               is_authentic ? "it is disabled" : "wrong username or password");
+  return nullptr;
 }
 
 void SessionServer::start_session(Connection& connection, const Login& login) {
@@ -250,34 +382,34 @@ void SessionServer::attach_session(Connection& connection, Session& session,
   soup::append_login_accepted(connection.control_output, {session.name, sequence_number});
   session.connection_id = connection.id;
   session.mark_dirty();
+  spdlog::info("login {} from {} has session {} at sequence number {}", trim_text(session.username),
+               format_address(connection.peer_address), trim_text(session.name), sequence_number);
 }
 
 bool SessionServer::close_with_error(Connection& connection, std::string_view message) {
   protocol_error_count_.add();
-  write_output(connection);  // Completes a partly written report.
-  soup::append_debug(connection.control_output, message);
+  append_last_packet(connection, message);
   close_connection(connection);
   return false;
 }
 
-void SessionServer::flush_session(Session& session) {
+inline void SessionServer::flush_session(Session& session) {
   Connection* const connection = find_connection(session.connection_id);
   if (connection != nullptr) {
-    if (session.state == SessionState::kOpen && !transport_.is_connection_ready(connection->id)) {
+    if (write_output(*connection)) [[unlikely]] {
       session.mark_dirty();
-      return;
     }
-    write_output(*connection);
+    session.on_output_written();
   }
   if (session.reports.is_overflowing()) [[unlikely]] {
     slow_reader_count_.add();
-    session.state = SessionState::kAborted;
+    session.abort("the unread reports exceed resume_window_bytes");
   }
   if (session.state == SessionState::kOpen) [[likely]] {
     return;
   }
   if (session.state == SessionState::kEnding && connection != nullptr) {
-    if (connection->is_blocked) {
+    if (connection->is_blocked || session.reports.has_backlog()) {
       return;
     }
     soup::append_packet(connection->control_output, soup::PacketType::kEndOfSession);
@@ -286,7 +418,16 @@ void SessionServer::flush_session(Session& session) {
 }
 
 void SessionServer::end_session(Session& session) {
+  const char* const cause = session.get_abort_cause();
+  if (cause != nullptr || session.state == SessionState::kEnding) {
+    spdlog::info("session {} of login {} ended: {}", trim_text(session.name),
+                 trim_text(session.username),
+                 cause != nullptr ? cause : "another session took its accounts, or it was disabled");
+  }
   if (Connection* const connection = find_connection(session.connection_id)) {
+    if (cause != nullptr) {
+      append_last_packet(*connection, cause);
+    }
     close_connection(*connection);
   }
   session.close_accounts();
@@ -294,30 +435,62 @@ void SessionServer::end_session(Session& session) {
   session_count_.set(sessions_.size());
 }
 
+bool SessionServer::end_login_delay(Connection& connection) {
+  if (connection.login_delay != LoginDelay::kWaiting) {
+    return false;
+  }
+  connection.login_delay = LoginDelay::kElapsed;
+  login_throttle_.get_entry(connection.peer_address).end_wait();
+  return true;
+}
+
 void SessionServer::on_timer(Connection& connection) {
   const MonotonicTime now = now_.monotonic;
-  const Duration interval = config_.gateway.heartbeat_interval;
+  const Duration interval = get_heartbeat_interval(connection);
+  if (connection.is_paused()) {
+    connection.receive_time = now;
+  }
   if (now - connection.receive_time >= config_.gateway.client_timeout) {
     close_with_error(connection, "client_timeout expired");
-    return;
-  }
-  if (connection.session == nullptr || connection.is_blocked) {
+  } else if (connection.session == nullptr || connection.is_blocked) {
     schedule_timer(connection, now + interval);
-    return;
-  }
-  if (now - connection.send_time >= interval) {
-    if (!connection.session->reports.has_backlog()) {
-      soup::append_packet(connection.control_output, soup::PacketType::kServerHeartbeat);
+    if (end_login_delay(connection)) {
+      on_data(connection.id, std::exchange(connection.early_input, {}));
     }
-    connection.session->mark_dirty();
-    connection.send_time = now;
+  } else {
+    if (now - connection.send_time >= interval) {
+      send_heartbeat(connection);
+    }
+    schedule_timer(connection, connection.send_time + interval);
   }
-  schedule_timer(connection, connection.send_time + interval);
+}
+
+void SessionServer::send_heartbeat(Connection& connection) {
+  connection.send_time = now_.monotonic;
+  if (connection.session->reports.has_backlog() || !connection.control_output.empty()) {
+    connection.session->mark_dirty();  // Also if other sessions' reports delayed the last one.
+  } else {
+    soup::append_packet(connection.control_output, soup::PacketType::kServerHeartbeat);
+    due_heartbeats_.add(connection);
+  }
+}
+
+// Kestrel's clients fail over after a short silence. Their first packet may still be on its way.
+Duration SessionServer::get_heartbeat_interval(const Connection& connection) const {
+  const Duration interval = config_.gateway.heartbeat_interval;
+  if (connection.session == nullptr || connection.session->get_mode() == RecoveryMode::kCursor ||
+      (connection.session->get_mode() == RecoveryMode::kUndecided &&
+       now_.monotonic - connection.receive_time < kMaxHeartbeatInterval)) {
+    return interval;
+  }
+  return std::max(
+      interval, std::min(kHeartbeatIntervalPerSession * std::ssize(sessions_), kMaxHeartbeatInterval));
 }
 
 void SessionServer::schedule_timer(Connection& connection, MonotonicTime deadline) {
   connection.timer_deadline = deadline;
   timers_.emplace(deadline, connection.id);
+  next_deadline_ = std::min(next_deadline_, deadline);
 }
 
 void SessionServer::expire_sessions() {
@@ -341,16 +514,20 @@ void SessionServer::drain_next_session() {
   session.request_close(SessionState::kAborted);
 }
 
-void SessionServer::write_output(Connection& connection) {
+bool SessionServer::write_output(Connection& connection) {
   ByteBuffer& control_output = connection.control_output;
   if (!control_output.empty() && !connection.is_blocked) [[unlikely]] {
     const std::size_t byte_count = write_bytes(connection, control_output);
     control_output.erase(control_output.begin(), control_output.begin() + byte_count);
   }
-  Session* const session = connection.session;
-  while (session != nullptr && session->reports.has_backlog() && !connection.is_blocked) {
-    session->reports.mark_sent(write_bytes(connection, session->reports.peek_backlog()));
+  if (connection.session == nullptr || connection.is_blocked) [[unlikely]] {
+    return false;
   }
+  ReportLog& reports = connection.session->reports;
+  if (reports.has_backlog()) [[likely]] {
+    reports.mark_sent(write_bytes(connection, reports.peek_backlog()));
+  }
+  return reports.has_backlog() && !connection.is_blocked;
 }
 
 std::size_t SessionServer::write_bytes(Connection& connection, Bytes bytes) {
@@ -360,14 +537,25 @@ std::size_t SessionServer::write_bytes(Connection& connection, Bytes bytes) {
   return byte_count;
 }
 
+// A packet inside a partly written report would corrupt the stream.
+void SessionServer::append_last_packet(Connection& connection, std::string_view message) {
+  while (write_output(connection)) {
+  }
+  if (connection.session == nullptr || !connection.session->reports.has_backlog()) {
+    soup::append_debug(connection.control_output, message);
+  }
+}
+
 void SessionServer::close_connection(Connection& connection) {
-  write_output(connection);
+  while (write_output(connection)) {
+  }
   transport_.close(connection.id);
   erase_connection(connection);
 }
 
 void SessionServer::erase_connection(Connection& connection) {
   Session* const session = connection.session;
+  end_login_delay(connection);
   connections_[to_underlying(connection.id)].reset();
   if (session == nullptr) {
     return;
@@ -375,6 +563,7 @@ void SessionServer::erase_connection(Connection& connection) {
   session->connection_id.reset();
   session->resume_deadline = now_.monotonic + config_.gateway.resume_timeout;
   resume_deadlines_.emplace_back(session->resume_deadline, session->name);
+  next_deadline_ = std::min(next_deadline_, session->resume_deadline);
   session->mark_dirty();
   session->on_disconnect();
 }

@@ -67,7 +67,7 @@ TEST_F(PlainClientTest, OnlyACursorReachesThePreviousDay) {
   TestClient buyer = start_session();
   for (const Quantity quantity : {1, 2}) {
     if (quantity == 2) {
-      change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosed});
+      change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
       change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
     }
     seller.execute_requests(make_sell(1, quantity));

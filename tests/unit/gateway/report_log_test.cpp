@@ -57,7 +57,13 @@ TEST(ReportLogTest, SharedLimitsBoundHistoryAndBacklog) {
     for (int count = 0; count < 1100; ++count) {
       log.append_report(ouch::Accepted{});
     }
-    EXPECT_TRUE(log.is_overflowing());
+    EXPECT_TRUE(memory.is_exhausted());
+    log.exempt_restated_bytes(log.get_backlog_size());
+    EXPECT_FALSE(memory.is_exhausted());
+    while (log.has_backlog()) {
+      log.mark_sent(log.peek_backlog().size());
+    }
+    EXPECT_EQ(memory.restated_bytes, 0);
   }
   EXPECT_EQ(memory.allocated_bytes, 0);
 }

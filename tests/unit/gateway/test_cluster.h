@@ -21,11 +21,15 @@ struct TestSocket {
   std::size_t capacity = SIZE_MAX;
   std::size_t write_count = 0;
   bool is_recording = true;  // Otherwise written bytes are discarded.
+  bool is_paused = false;
   bool is_closed = false;
 };
 
 struct TestSockets final : ConnectionTransport {
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  void set_reading_paused(ConnectionId connection_id, bool is_paused) override {
+    sockets.at(to_underlying(connection_id)).is_paused = is_paused;
+  }
   void close(ConnectionId connection_id) override;
 
   std::deque<TestSocket> sockets;  // Indexed by ConnectionId.
