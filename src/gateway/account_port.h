@@ -12,7 +12,7 @@ class Account;
 class Client : public ReportSink {
  public:
   /// Queues `answer`. It never calls back into an account.
-  virtual void on_query_answer(const ouch::AccountQueryResponse& answer) = 0;
+  virtual void on_query_answer(ouch::AccountQueryResponse answer) = 0;
   /// Returns whether the client has read enough for the next page of a replay. If not,
   /// AccountPort::continue_replay follows once it has.
   virtual bool request_output_capacity(std::uint8_t account_index) = 0;

@@ -68,6 +68,7 @@ enum class OptionTag : std::uint8_t {
   kEpoch = 109,
   kTradingDay = 110,
   kCurrentDay = 111,
+  kCancelOnDisconnect = 112,
 };
 
 [[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
@@ -285,6 +286,7 @@ struct AccountQueryResponse {
   std::optional<Sequence> stream_sequence;
   std::optional<Epoch> epoch;
   std::uint32_t trading_day = 0;  // From 1; only in the response to a Kestrel extension.
+  bool has_cancel_on_disconnect = false;  // Likewise.
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

@@ -48,6 +48,7 @@ void visit_options(auto& message, auto&& visitor) {
   }
   if constexpr (requires { message.trading_day; }) {
     visitor(OptionTag::kTradingDay, message.trading_day);
+    visitor(OptionTag::kCancelOnDisconnect, message.has_cancel_on_disconnect);
   }
 }
 

@@ -53,14 +53,21 @@ Result<std::unique_ptr<Client>> Client::create(const ClientOptions& options,
   KESTREL_RETURN_IF_ERROR(config);
   auto addresses = ClientSocket::resolve_addresses(options.gateway_addresses);
   KESTREL_RETURN_IF_ERROR(addresses);
+  std::unique_ptr<GatewayProbe> probe;
+  if (options.return_interval > 0s) {
+    probe = std::make_unique<GatewayProbe>(*addresses, config->username, config->password,
+                                           options.return_interval);
+  }
   return std::unique_ptr<Client>{
-      new Client{*config, std::make_unique<ClientSocket>(std::move(*addresses)), listener, tap}};
+      new Client{*config, std::make_unique<ClientSocket>(std::move(*addresses)), std::move(probe), listener, tap}};
 }
 
 Client::Client(const ClientSessionConfig& config, std::unique_ptr<ClientSocket> socket,
+std::unique_ptr<GatewayProbe> probe,
                ClientListener& listener, ClientTap* tap)
     : ClientSession{config, *socket, listener, tap},
       socket_{std::move(socket)},
+      probe_{std::move(probe)},
       gateway_count_{config.gateway_count},
       input_buffer_(kInputBufferSize) {}
 
@@ -85,9 +92,20 @@ bool Client::process_events() {
   } else if (!input->empty()) {
     on_data(*input, std::chrono::steady_clock::now());
   }
+  if (probe_) {
+    return_to_home_gateway(now);
+  }
   on_poll(now);
   is_processing_ = false;
   return !input || !input->empty();
+}
+
+void Client::return_to_home_gateway(MonotonicTime now) {
+  if (get_gateway_index() == home_gateway_index_ || get_stop_reason()) {
+    probe_->reset();
+  } else if (probe_->poll_gateway(home_gateway_index_, now) && can_move_without_loss()) {
+    ClientSession::move_to_gateway(home_gateway_index_);
+  }
 }
 
 Result<> Client::wait_until(const std::function<bool()>& condition, Duration timeout) {
@@ -115,6 +133,7 @@ Result<> Client::move_to_gateway(std::size_t gateway_index) {
   if (gateway_index >= gateway_count_) {
     return make_error("gateway_index {} is not below {}", gateway_index, gateway_count_);
   }
+  home_gateway_index_ = gateway_index;
   ClientSession::move_to_gateway(gateway_index);
   return {};
 }

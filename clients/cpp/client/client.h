@@ -7,6 +7,7 @@
 
 #include "client/client_session.h"
 #include "client/client_socket.h"
+#include "client/gateway_probe.h"
 #include "core/result.h"
 
 namespace kestrel {
@@ -18,6 +19,8 @@ struct ClientOptions {
   std::size_t account_count = 1;
   Duration silence_timeout = ClientSessionConfig{}.silence_timeout;
   Duration login_timeout = ClientSessionConfig{}.login_timeout;
+  /// After a failover, the least time between attempts to return to the first gateway; 0 for never.
+  Duration return_interval = 30s;
 };
 
 /// A ClientSession that owns its socket. It has no thread: all I/O and every callback happens
@@ -61,13 +64,17 @@ class Client : private ClientSession {
 
  private:
   Client(const ClientSessionConfig& config, std::unique_ptr<ClientSocket> socket,
+std::unique_ptr<GatewayProbe> probe,
          ClientListener& listener, ClientTap* tap);
 
   /// Reads once, then runs the session's timers. Returns whether the socket had an event.
   bool process_events();
+  void return_to_home_gateway(MonotonicTime now);
 
   std::unique_ptr<ClientSocket> socket_;
+  std::unique_ptr<GatewayProbe> probe_;  // Null if the client never returns.
   std::size_t gateway_count_;
+  std::size_t home_gateway_index_ = 0;  // The application's choice.
   ByteBuffer input_buffer_;
   std::string last_socket_error_ = "none";
   bool is_processing_ = false;

@@ -93,6 +93,13 @@ bool ClientSession::are_all_accounts_ready() const {
   return std::ranges::all_of(accounts_, &ClientAccount::is_ready);
 }
 
+bool ClientSession::can_move_without_loss() const {
+  return !has_cancel_on_disconnect_ && !is_logout_requested_ &&
+         std::ranges::all_of(accounts_, [](const ClientAccount& account) {
+           return account.is_recovered() && account.get_orders().count_unanswered_requests() == 0;
+         });
+}
+
 void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
   if (state_ == State::kDisconnected) {
     return;
@@ -217,6 +224,9 @@ void ClientSession::on_report(const Report& report, MonotonicTime now) {
                    "the login has fewer accounts than account_count");
       return;
     }
+  }
+  if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
+    has_cancel_on_disconnect_ = report.has_cancel_on_disconnect;
   }
   account.on_report(report);
   if constexpr (std::is_same_v<Report, ouch::Rejected>) {

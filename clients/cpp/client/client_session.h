@@ -89,6 +89,8 @@ class ClientSession {
     return accounts_.at(account_index).is_ready();
   }
   [[nodiscard]] bool are_all_accounts_ready() const;
+  /// Returns whether a move would neither cancel an order nor leave a request in doubt.
+  [[nodiscard]] bool can_move_without_loss() const;
   [[nodiscard]] std::optional<ClientStopReason> get_stop_reason() const { return stop_reason_; }
   [[nodiscard]] std::size_t get_gateway_index() const { return gateway_index_; }
   [[nodiscard]] std::size_t get_output_size() const { return writer_.get_size(); }
@@ -156,6 +158,7 @@ class ClientSession {
   bool is_login_written_ = false;
   bool is_logout_requested_ = false;
   bool is_deadline_extended_ = false;
+  bool has_cancel_on_disconnect_ = false;
   std::optional<ClientStopReason> stop_reason_;
   std::optional<std::size_t> requested_gateway_index_;
   std::size_t gateway_index_;

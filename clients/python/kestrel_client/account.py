@@ -42,6 +42,7 @@ class Account:
         self._deferred_mass_cancels: set[MassCancel] = set()
         self._pending_balance_query_count = 0
         self._min_order_id = 1  # Lower than the next only before a day's first request.
+        self._has_cancel_on_disconnect = False
         self._trading_day = 0  # Of the table's orders; 0 if unknown.
         self._has_previous_day_requests = False
 
@@ -49,6 +50,12 @@ class Account:
         """A resume resends requests. A query has no id, and no request may change its day."""
         return (self.is_ready and not self.is_unfenced and self._pending_balance_query_count == 0
                 and not self._has_previous_day_requests)
+
+    def can_move_without_loss(self) -> bool:
+        """Return whether a move would neither cancel an order nor leave a request in doubt."""
+        return (self.is_ready and not self.is_unfenced and not self._has_cancel_on_disconnect
+                and not any(order.pending_request or order.cancel_quantity < order.open_quantity
+                            for order in self._table.orders.values()))
 
     def submit_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> int:
         """Send a numbered request and return its id. An `order_id` of 0 selects the next one."""
@@ -219,6 +226,7 @@ class Account:
                 order.executed_quantity += execution.quantity
         self.execution_cursor = dict(end_marker.execution_cursor)
         self._trading_day = end_marker.trading_day
+        self._has_cancel_on_disconnect = end_marker.has_cancel_on_disconnect
         reused_ids = [order_id for order_id, report in restatement.open_orders.items()
                       if not self._table.orders[order_id].matches_report(report)]
         self._table.resolve_orders(restatement.open_orders)

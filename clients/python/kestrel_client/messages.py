@@ -248,3 +248,4 @@ class AccountQueryResponse(Report):
     stream_sequence: int | None = None
     epoch: int | None = None
     trading_day: int = 0
+    has_cancel_on_disconnect: bool = False

@@ -32,6 +32,7 @@ _OPTIONS = {
     "epoch": _Option(109, 8, int),
     "trading_day": _Option(110, 4, int),
     "is_of_current_day": _Option(111, 0, bool),
+    "has_cancel_on_disconnect": _Option(112, 0, bool),
 }
 _OPTION_NAMES = {option.tag: name for name, option in _OPTIONS.items()}
 _SIGNED_FIELDS = {"balance", "reserved", "filled"}

@@ -11,6 +11,7 @@ from .connection import Address, Connection
 from .errors import BackPressureError, DecodeError, StoppedError
 from .events import ConnectionClosed, Event, Stopped, StopReason
 from .messages import Accepted, Rejected, Report, Request, SystemEvent
+from .probe import GatewayProbe
 from .values import RejectReason
 
 
@@ -24,6 +25,7 @@ class SessionConfig:
     heartbeat_interval: float = 1.0
     abandoned_login_timeout: float = 30.0  # How long such a login may still take the accounts.
     max_output_bytes: int = 4 << 20
+    return_interval: float = 30.0  # Between attempts to return after a failover; 0 for never.
 
 
 class Session:
@@ -46,6 +48,8 @@ class Session:
         self._resumable_gateway_index: int | None = None
         self._stop_reason: StopReason | None = None
         self._is_logged_in = False
+        self._home_gateway_index = 0  # The application's choice.
+        self._probe = GatewayProbe(credentials, config.return_interval)
         self._failure_count = 0
         self._preferred_gateway_index = 0
         self._deadline = 0.0  # Of the next connect, the login or the silence, by state.
@@ -69,6 +73,7 @@ class Session:
     def process_events(self, timeout: float) -> None:
         """Wait at most `timeout` seconds for input or a timer, and handle it."""
         self.require_running()
+        self._return_to_home_gateway()
         now = time.monotonic()
         if self._connection is None:
             if now < self._deadline:
@@ -95,7 +100,7 @@ class Session:
             raise IndexError(f"gateway_index {gateway_index} is not below {len(self._addresses)}")
         self._record_abandoned_login()
         self._restart_session("the application requested a move")
-        self.gateway_index = gateway_index
+        self.gateway_index = self._home_gateway_index = gateway_index
         self._failure_count = 0
         self._stop_reason = None
 
@@ -105,6 +110,13 @@ class Session:
             self._send_packet(soup.encode_packet(soup.LOGOUT_REQUEST))
             self._record_abandoned_login()
             self._stop_session(StopReason.LOGGED_OUT)
+
+    def _return_to_home_gateway(self) -> None:
+        if self.gateway_index == self._home_gateway_index or not self._config.return_interval:
+            self._probe.reset()
+        elif (self._probe.poll_gateway(self._addresses[self._home_gateway_index])
+              and all(account.can_move_without_loss() for account in self.accounts)):
+            self.move_to_gateway(self._home_gateway_index)
 
     def _send_request(self, request: Request) -> None:
         self._send_packet(ouch.encode_packet(request))
@@ -276,6 +288,7 @@ class Session:
 
     def _stop_session(self, reason: StopReason) -> None:
         self._close_connection(reason.value)
+        self._probe.reset()
         self._stop_reason = reason
         self.events.append(Stopped(reason))
 

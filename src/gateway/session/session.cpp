@@ -261,7 +261,8 @@ inline void Session::encode_report(const ClientReport& report) {
   }
 }
 
-void Session::on_query_answer(const ouch::AccountQueryResponse& answer) {
+void Session::on_query_answer(ouch::AccountQueryResponse answer) {
+  answer.has_cancel_on_disconnect = cancel_on_disconnect_ && answer.trading_day != 0;
   // The restatement of an aborted session may be incomplete, so it must get no end marker.
   if (state != SessionState::kAborted) {
     send_report(answer);

@@ -69,7 +69,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void close_accounts();
 
   void on_report(const ClientReport& report) override;
-  void on_query_answer(const ouch::AccountQueryResponse& answer) override;
+  void on_query_answer(ouch::AccountQueryResponse answer) override;
   bool request_output_capacity(std::uint8_t account_index) override;
 
   /// Requests that the next flush writes the backlog and applies `state`.
