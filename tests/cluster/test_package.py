@@ -52,6 +52,9 @@ def test_find_package_builds_a_working_client(prefix, tmp_path, start_exchange):
                 "-B", build_directory, f"-DCMAKE_PREFIX_PATH={prefix}")
     assert f"{REPOSITORY_DIRECTORY}/" not in (build_directory / "build.ninja").read_text()
     run_program("cmake", "--build", build_directory)
+    documentation_directory = prefix / "share/doc/kestrel"
+    program = (documentation_directory / "examples/enter_order.cpp").read_text()
+    assert f"```cpp\n{program}```" in (documentation_directory / "docs/clients.md").read_text()
     cluster = start_exchange()
     result = run_program(build_directory / "enter_order", *get_credentials(cluster, 1), SYMBOLS[0],
                          PRICE, *cluster.gateway_addresses)

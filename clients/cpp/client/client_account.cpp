@@ -9,7 +9,7 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::EnterOrder request) {
     return tl::unexpected{SubmitError::kNotReady};
   }
   return allocate_order_id(request.order_id).map([&] {
-    orders_.insert_order({request, ClientOrder::State::kPendingEnter, request.quantity});
+    orders_.insert_order({.terms = request, .state = ClientOrder::State::kPendingEnter, .open_quantity = request.quantity});
     writer_.append_request(request);
     return request.order_id;
   });

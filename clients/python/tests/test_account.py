@@ -1,10 +1,11 @@
 import pytest
 
 from kestrel_client import (
-    AccountQueryResponse, AccountReady, Canceled, OrderResolution, Rejected, Side,
+    Accepted, AccountQueryResponse, AccountReady, Canceled, Executed, Modified, OrderResolution,
+    Rejected, ResolvedState, Side,
 )
 from kestrel_client.account import Account
-from kestrel_client.messages import EnterOrder, ReplaceOrder
+from kestrel_client.messages import CancelOrder, EnterOrder, ModifyOrder, ReplaceOrder
 
 
 @pytest.fixture
@@ -32,3 +33,61 @@ def test_unfenced_account_drops_cancels(account, event_types):
     account.on_report(AccountQueryResponse(timestamp=0, next_order_id=1))
     account.on_report(Canceled(timestamp=0, order_id=5, quantity=1, reason="U"))
     assert event_types == [AccountReady]
+
+
+class RecordedAccount:
+    """An account of day 1 whose sell order 1 is open."""
+
+    def __init__(self):
+        self.requests, self.events = [], []
+        self.account = Account(0, self.requests.append, self.events.append)
+        self.account.on_session_start()
+        self.send_marker(1, trading_day=1)
+        self.account.submit_request(EnterOrder(1, Side.SELL, 9, "A", 5))
+        self.account.on_report(Accepted(1, "S", 9, "A", 5))
+
+    def send_marker(self, next_order_id, trading_day):
+        self.account.on_report(AccountQueryResponse(next_order_id, {}, trading_day=trading_day))
+
+    def start_session(self):
+        self.account.on_disconnect()
+        self.account.on_session_start()
+        self.requests.clear()
+        self.events.clear()
+
+
+def test_modify_is_resent_until_it_has_taken_effect():
+    recorded = RecordedAccount()
+    with pytest.raises(ValueError, match="opposite"):
+        recorded.account.reduce_order(ModifyOrder(1, Side.BUY, 4))
+    recorded.account.reduce_order(ModifyOrder(1, Side.SELL_SHORT, 4))
+    recorded.start_session()
+    recorded.account.on_report(Accepted(1, "S", 9, "A", 5, is_restated=True))
+    recorded.send_marker(2, trading_day=1)
+    recorded.account.on_report(Modified(1, "T", 4))
+    recorded.account.on_session_resume()
+    assert recorded.requests == [ModifyOrder(1, "T", 4)]
+
+
+def test_ids_may_restart_only_if_no_request_crosses_the_open():
+    account = RecordedAccount().account
+    account.on_day_start()
+    assert not account.is_resumable()
+    account.on_report(Canceled(1, 9))
+    with pytest.raises(ValueError, match="below 2"):
+        account.submit_request(EnterOrder(1))
+    account.on_day_start()
+    assert account.next_order_id == 2
+    assert account.submit_request(EnterOrder(1)) == 1
+
+
+def test_reused_id_gets_neither_the_cancel_nor_the_outcome_of_the_old_order():
+    recorded = RecordedAccount()
+    recorded.start_session()
+    recorded.account.reduce_order(CancelOrder(1))
+    recorded.account.on_report(Accepted(1, "S", 7, "A", 6, is_restated=True))
+    recorded.account.on_report(Executed(1, 3, is_restated=True, is_of_current_day=True))
+    recorded.send_marker(2, trading_day=2)
+    assert recorded.requests == []
+    assert [event.state for event in recorded.events if isinstance(event, OrderResolution)] == [
+        ResolvedState.NOT_LIVE, ResolvedState.OPEN]

@@ -2,6 +2,7 @@ import os
 import socket
 import subprocess
 import sys
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -46,6 +47,23 @@ def open_order(client, account_index=0):
 def test_order_ids_rise_independently_for_each_account(addresses):
     with Client(addresses, "USER", PASSWORD, account_count=2, config=CONFIG) as client:
         assert [open_order(client, index) for index in (0, 0, 1)] == [1, 2, 1]
+
+
+def test_batch_is_sent_when_its_block_ends(client, exchange):
+    with client.batch_requests():
+        order_ids = [client.enter_order("AB", Side.BUY, 100, 5) for _ in range(3)]
+        time.sleep(0.1)
+        assert not exchange.orders
+    assert [client.wait_for_event(Accepted).order_id for _ in order_ids] == order_ids
+
+
+def test_own_pause_is_not_the_silence_of_the_gateway(client, exchange, monkeypatch):
+    exchange.drops_output = True
+    client.poll_events(0.1)
+    monkeypatch.setattr(time, "monotonic", lambda get_time=time.monotonic: get_time() + 100)
+    assert client.poll_events() == []
+    monkeypatch.setattr(time, "monotonic", lambda get_time=time.monotonic: get_time() + 100)
+    assert client.poll_events() == [ConnectionClosed(0, "silence_timeout expired")]
 
 
 def test_resume_replays_missed_reports_and_resends_lost_requests(client, exchange):

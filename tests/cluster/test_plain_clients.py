@@ -1,0 +1,43 @@
+"""Tests the recovery of clients that use no extension, and the return of those that do."""
+
+import collections
+
+from kestrel_client import AccountReady, Client, SessionConfig
+from kestrel_client.messages import Accepted, AccountQuery, AccountQueryResponse, Executed
+
+from support.session import LARGE_ACCOUNT_IDS, get_credentials, open_session, send_login
+
+
+def test_plain_client_gets_the_whole_day_after_a_failover(start_exchange):
+    cluster = start_exchange()
+    first = open_session(cluster, LARGE_ACCOUNT_IDS[0])
+    first.generate_trade_reports(20_000)
+    resting_order = first.make_order(5)
+    first.send_requests(resting_order)
+    first.expect_report(Accepted)
+    cluster.gateways[0].kill()
+    open_session(cluster, 2, 1).execute_order(2, side="S")
+
+    second = send_login(cluster, LARGE_ACCOUNT_IDS[0], 1)
+    second.expect_login()
+    second.send_requests(resting_order, AccountQuery())
+    executions = [second.expect_report(Executed) for _ in range(20_001)]
+    match_counts = collections.Counter(execution.match_number for execution in executions)
+    assert list(match_counts.values()) == [2] * 10_000 + [1]
+    second.expect_report(Accepted, order_id=resting_order.order_id, quantity=3)
+    second.expect_report(AccountQueryResponse, next_order_id=resting_order.order_id + 1)
+
+
+def test_client_returns_to_its_restarted_gateway(start_exchange):
+    cluster = start_exchange()
+    config = SessionConfig(return_interval=0.1, silence_timeout=10, login_timeout=10)
+    with Client(cluster.gateway_addresses, *get_credentials(cluster, 1), config=config) as client:
+        client.poll_events()
+        cluster.gateways[0].kill()
+        client.wait_for_event(AccountReady, timeout=30)
+        assert client.gateway_index == 1
+        client.poll_events()
+        assert client.poll_events(0.5) == []  # A failed probe leaves the session alone.
+        cluster.start_nodes()
+        client.wait_for_event(AccountReady, timeout=30)
+        assert client.gateway_index == 0
