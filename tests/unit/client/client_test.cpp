@@ -71,6 +71,43 @@ TEST(ClientTest, TradesThroughSecondGatewayWhenFirstRefusesConnection) {
   EXPECT_EQ(client->wait_until_ready(30s).error().message, "the client has logged out");
 }
 
+TEST(ClientTest, ReturnsToTheFirstGatewayOnceItAnswersAProbe) {
+  const LoopbackPort first_port;
+  const LoopbackPort second_port;
+  ASSERT_EQ(listen(second_port.descriptor.get(), 1), 0);
+  ExchangeModel exchange;
+  const std::jthread server{[&] { serve_connection(second_port, exchange); }};
+  ClientListener listener;
+  const auto client = Client::create({.gateway_addresses = {first_port.text, second_port.text},
+                                      .silence_timeout = 60s,
+                                      .login_timeout = 60s,
+                                      .return_interval = 100ms},
+                                     listener)
+                          .value();
+  EXPECT_TRUE(client->wait_until_ready(30s));
+  shutdown(second_port.descriptor.get(), SHUT_RDWR);
+  const auto has_returned = [&] {
+    client->poll(0s);
+    return client->get_gateway_index() == 0;
+  };
+  for (int count = 0; count < 300; ++count) {
+    std::this_thread::sleep_for(1ms);
+    EXPECT_FALSE(has_returned());
+  }
+
+  ASSERT_EQ(listen(first_port.descriptor.get(), 8), 0);
+  ByteBuffer reject;
+  soup::append_login_rejected(reject, soup::LoginRejectReason::kSessionUnavailable);
+  std::vector<FileDescriptor> probes;
+  for (int count = 0; count < 30'000 && !has_returned(); ++count) {
+    if (pollfd entry{first_port.descriptor.get(), POLLIN}; ::poll(&entry, 1, 1) == 1) {
+      probes.emplace_back(accept(first_port.descriptor.get(), nullptr, nullptr));
+      send(probes.back().get(), reject.data(), reject.size(), MSG_NOSIGNAL);
+    }
+  }
+  EXPECT_EQ(client->get_gateway_index(), 0);
+}
+
 TEST(ClientTest, CreateNamesInvalidOption) {
   const std::pair<ClientOptions, const char*> test_cases[] = {
       {{}, "gateway_addresses is empty"},
