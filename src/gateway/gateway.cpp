@@ -13,6 +13,8 @@ using gateway::AccountState;
 using gateway::EngineLink;
 
 constexpr Duration kPeriodicTaskInterval = 5ms;
+// While nothing waits for the periodic tasks, they wake a sleeping gateway this much later.
+constexpr Duration kIdleTaskDelay = 45ms;
 // Held requests are checked for timeouts at this interval, in slices of this many accounts.
 constexpr Duration kHoldTimerInterval = 50us;
 constexpr std::size_t kHoldTimerAccountCount = 16;
@@ -106,6 +108,19 @@ bool Gateway::has_deferred_work() const {
   return sessions_.has_dirty_sessions() || accounts_.has_changed_accounts() ||
          sessions_.get_next_deadline() <= now_.monotonic || sequencer_.has_deferred_work() ||
          stream_.has_deferred_work() || std::ranges::any_of(engines_, has_deferred_sends);
+}
+
+MonotonicTime Gateway::get_next_deadline(MonotonicTime now) const {
+  const bool has_timers = sessions_.has_paused_sessions() || ownership_.has_timers() ||
+                          withdrawals_.has_waiting_requests() || !has_started_;
+  MonotonicTime deadline =
+      std::min({periodic_task_time_ + (has_timers ? 0ms : kIdleTaskDelay),
+                sessions_.get_next_deadline(), stream_.get_next_deadline(now),
+                sequencer_.get_next_deadline()});
+  for (const EngineLink& engine : engines_) {
+    deadline = std::min(deadline, engine.get_channel().get_next_deadline());
+  }
+  return accounts_.has_holding_accounts() ? std::min(deadline, now + 1ms) : deadline;
 }
 
 void Gateway::on_connect(ConnectionId connection_id, ClockReading now) {
@@ -333,12 +348,13 @@ void Gateway::flush_engines() {
 }
 
 void Gateway::run_periodic_tasks() {
+  const Duration delay = std::min(now_.monotonic - periodic_task_time_, kIdleTaskDelay);
   periodic_task_time_ = now_.monotonic + kPeriodicTaskInterval;
   health_.run_timers(now_.monotonic);
   sessions_.set_isolated(health_.is_isolated());
   ownership_.run_timers();
   withdrawals_.decide_requests();
-  reconciler_.start_comparisons(kPeriodicTaskInterval);
+  reconciler_.start_comparisons(kPeriodicTaskInterval + delay);
   publish_status();
 }
 

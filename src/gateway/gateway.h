@@ -36,6 +36,7 @@ class Gateway final : public Node,
   void on_poll(ClockReading now) override;
   void on_flush(ClockReading now) override;
   bool has_deferred_work() const override;
+  MonotonicTime get_next_deadline(MonotonicTime now) const override;
 
   void on_connect(ConnectionId connection_id, ClockReading now) override;
   void on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) override;

@@ -207,7 +207,7 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
   } else if (state == AccountState::kActive && queue.day_replay == DayReplay::kFenced) {
     const auto positions = get_positions(account, day_number);
     // An earlier generation's executions of the day are in no engine's count.
-    if (stream_.get_generation() == 0 &&
+    if (stream_.get_cursor_generation() == 0 &&
         std::ranges::none_of(positions, &ExecutionPosition::day_execution_count)) {
       return finish_day_replay(account, queue, /*is_history_unavailable=*/false);
     }
@@ -220,7 +220,7 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
 bool AccountQueries::start_cursor_replay(const Account& account, Queue& queue,
                                          const ouch::ExecutionCursor& cursor) {
   const auto positions = get_positions(account, get_day_number());
-  if (!has_missed_executions(positions, cursor, stream_.get_generation())) {
+  if (!has_missed_executions(positions, cursor, stream_.get_cursor_generation())) {
     return false;
   }
   queue.load = {++load_count_, get_day_number()};
@@ -245,7 +245,7 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
       .account_index = request.account_index,
       .is_history_unavailable = is_history_unavailable};
   if (request.is_restated && account.get_state() == AccountState::kActive) {
-    response.execution_cursor = make_fence_cursor(account, stream_.get_generation());
+    response.execution_cursor = make_fence_cursor(account, stream_.get_cursor_generation());
     response.epoch = account.get_epoch();
   } else if (request.is_restated) {
     queue.is_cursor_missing = true;

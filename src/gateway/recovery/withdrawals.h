@@ -19,6 +19,7 @@ class Withdrawals {
   void on_request(const WithdrawalRequest& request);
   /// Decides the waiting requests, and releases the accounts that no longer serve any.
   void decide_requests();
+  [[nodiscard]] bool has_waiting_requests() const { return !waiting_requests_.empty(); }
   /// Handles the sequencer's answer to the oldest unanswered reservation.
   void on_reply(const AdminReply& reply);
 
