@@ -189,6 +189,8 @@ void Session::on_market_changed(MarketPhase phase) {
     day_start_sequence_number_ = reports.get_next_sequence_number();
     if (!connection_id) {
       request_close(SessionState::kAborted);  // A resume at the next report would skip the event.
+    } else if (may_have_unread_resends_) {
+      abort("the trading day changed directly after a resume");
     }
     for (Slot& slot : slots_) {
       if (slot.recovery && slot.recovery->has_withheld_reports()) {

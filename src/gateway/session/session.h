@@ -51,7 +51,11 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void start();
   /// `message` is one OUCH request. An error closes the connection.
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
-  void on_heartbeat() { select_mode(RecoveryMode::kPlain); }
+  void on_heartbeat() {
+    may_have_unread_resends_ = false;
+    select_mode(RecoveryMode::kPlain);
+  }
+  void on_resume() { may_have_unread_resends_ = true; }
   /// Continues the replays that wait for the client to read.
   void on_output_written() {
     if (!waiting_indexes_.empty()) [[unlikely]] {
@@ -123,6 +127,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
 
   RecoveryMode mode_ = RecoveryMode::kUndecided;
   bool cancel_on_disconnect_;
+  bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
   std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
   SessionContext context_;
   std::vector<Slot> slots_;                    // Indexed by UserRefIdx.

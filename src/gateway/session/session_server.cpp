@@ -329,6 +329,7 @@ bool SessionServer::resume_session(Connection& connection, const soup::LoginRequ
     close_connection(*previous);
   }
   resume_count_.add();
+  session.on_resume();
   attach_session(connection, session, sequence_number);
   return true;
 }

@@ -79,6 +79,15 @@ TEST_F(PlainClientTest, OnlyACursorReachesThePreviousDay) {
               ElementsAre("missed earlier 1 1@100", "missed 1 2@100", "next 2"));
 }
 
+TEST_F(PlainClientTest, ResendsOfAResumeCannotCrossTheOpen) {
+  soup::LoginRequest request = make_login("TRADER");
+  request.session_name = start_session().get_session_name();
+  TestClient client = connect_client(request);
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  EXPECT_EQ(client.receive_packets().back(), "closed");
+}
+
 TEST_F(PlainClientTest, ReplayAdvancesOnlyAsTheClientReads) {
   constexpr std::uint32_t kOrderCount = 3000;
   TestClient first = start_session("LARGE");

@@ -52,7 +52,7 @@ TEST_F(TakeoverTest, DelayedFenceBlocksOrdersButNotCancelsAtOtherEngines) {
   TestClient client = connect_client(make_login("TRADER"), 1);
   const ouch::MassCancel mass_cancel{.order_id = OrderId{4}, .symbol = kEngine0Symbol};
   EXPECT_THAT(client.execute_requests(make_cancel(1), make_cancel(3), mass_cancel, make_buy(5, 1),
-                                      ouch::AccountQuery{}),
+                                      ouch::AccountQuery{.is_restated = true}),
               UnorderedElementsAre("login 1", "event S", "open 1 1", "open 2 1", "canceled 1 1 U",
                                    "canceled 2 1 U"));
   EXPECT_THAT(client.receive_packets(config.gateway.login_timeout),
@@ -107,14 +107,20 @@ TEST_F(TakeoverTest, QueryRestatesTheExecutionsBetweenCursorAndFence) {
   seller.execute_requests(make_sell(3, 2));
 
   TestClient second = connect_client(make_login("TRADER"), 1);
-  EXPECT_THAT(second.receive_packets(), ElementsAre("login 1", "event S", "open 1 4"));
-  EXPECT_EQ(second.get_last_report<ouch::Accepted>().executed_quantity, 3);
+  EXPECT_THAT(second.receive_packets(), ElementsAre("login 1", "event S"));
   seller.execute_requests(make_sell(4, 4));
   const ouch::AccountQuery query{.is_restated = true, .execution_cursor = ouch::ExecutionCursor{1}};
   EXPECT_THAT(second.execute_requests(query),
-              ElementsAre("executed 1 4@100", "missed 2 3@100", "missed 1 2@100", "next 3"));
+              ElementsAre("open 1 4", "executed 1 4@100", "missed 2 3@100", "missed 1 2@100", "next 3"));
   EXPECT_EQ(second.get_last_report<ouch::AccountQueryResponse>().execution_cursor,
             (ouch::ExecutionCursor{2, 1}));
+
+  second.execute_requests(make_buy(3, 2));
+  seller.execute_requests(make_sell(5, 1));
+  TestClient third = start_session();
+  third.get_socket().capacity = 80;  // The restated order fits, and the end marker does not.
+  third.execute_requests(ouch::AccountQuery{.is_restated = true});
+  EXPECT_EQ(third.get_last_report<ouch::Accepted>().executed_quantity, 1);
 }
 
 TEST_F(TakeoverTest, SnapshotOlderThanRetentionGivesExactBalance) {
@@ -128,7 +134,7 @@ TEST_F(TakeoverTest, SnapshotOlderThanRetentionGivesExactBalance) {
     seller.execute_requests(make_sell(order_id, 1));
   }
   EXPECT_THAT(
-      connect_client(make_login("TRADER"), 1).execute_requests(kBalanceQuery),
+      connect_client(make_login("TRADER"), 1).execute_requests(ouch::AccountQuery{.is_restated = true, .is_balance_query = true}),
       ElementsAre("login 1", "event S", "open 1 2", "balance 1000 reserved 200 filled 800"));
 }
 
