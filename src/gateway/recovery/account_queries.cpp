@@ -207,7 +207,7 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
   } else if (state == AccountState::kActive && queue.day_replay == DayReplay::kFenced) {
     const auto positions = get_positions(account, day_number);
     // An earlier generation's executions of the day are in no engine's count.
-    if (get_generation(stream_.get_applied_sequence()) == 0 &&
+    if (stream_.get_cursor_generation() == 0 &&
         std::ranges::none_of(positions, &ExecutionPosition::day_execution_count)) {
       return finish_day_replay(account, queue, /*is_history_unavailable=*/false);
     }

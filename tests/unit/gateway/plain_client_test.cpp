@@ -23,6 +23,17 @@ TEST_F(PlainClientTest, ExecutionsPrecedeTheOpenQuantityThatReflectsThem) {
               ElementsAre("missed 1 2@102", "missed 2 1@100", "open 2 2", "next 4", "canceled 2 2 U"));
 }
 
+TEST_F(PlainClientTest, HeartbeatSelectsTheReplayOfTheDay) {
+  start_session().execute_requests(make_buy(1, 7));
+  start_session("LARGE").execute_requests(make_sell(1, 3));
+  TestClient client = start_session("TRADER", 1);
+  ByteBuffer heartbeat;
+  soup::append_packet(heartbeat, soup::PacketType::kClientHeartbeat);
+  client.send_bytes(heartbeat);
+  EXPECT_THAT(client.receive_packets(), ElementsAre("missed 1 3@100", "open 1 4"));
+  EXPECT_EQ(client.get_last_report<ouch::Accepted>().executed_quantity, 3);
+}
+
 TEST_F(PlainClientTest, EachResendGetsItsOutcomeOnceAndIsNotRouted) {
   TestClient seller = start_session("LARGE");
   seller.execute_requests(make_sell(1, 3));

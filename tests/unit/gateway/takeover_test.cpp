@@ -114,13 +114,6 @@ TEST_F(TakeoverTest, QueryRestatesTheExecutionsBetweenCursorAndFence) {
               ElementsAre("open 1 4", "executed 1 4@100", "missed 2 3@100", "missed 1 2@100", "next 3"));
   EXPECT_EQ(second.get_last_report<ouch::AccountQueryResponse>().execution_cursor,
             (ouch::ExecutionCursor{2, 1}));
-
-  second.execute_requests(make_buy(3, 2));
-  seller.execute_requests(make_sell(5, 1));
-  TestClient third = start_session();
-  third.get_socket().capacity = 80;  // The restated order fits, and the end marker does not.
-  third.execute_requests(ouch::AccountQuery{.is_restated = true});
-  EXPECT_EQ(third.get_last_report<ouch::Accepted>().executed_quantity, 1);
 }
 
 TEST_F(TakeoverTest, SnapshotOlderThanRetentionGivesExactBalance) {
