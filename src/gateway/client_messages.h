@@ -47,8 +47,8 @@ enum class ReportType : std::uint8_t {
   kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
   kMassCanceled,  // side, symbol and firm of the request.
   // These are not sent to the client.
-  kMoved,         // None. Another session has the account, and its last response has arrived.
-  kAborted,       // None. Only a new session can give the client the account's state.
+  kMoved,    // None. Another session has the account, and its last response has arrived.
+  kAborted,  // None. Only a new session can give the client the account's state.
   // The steps of AccountPort::replay_day.
   kFenced,           // order_id is the highest that earlier sessions have used today.
   kReplayed,         // code is 1 if some executions are no longer retained.
@@ -58,7 +58,7 @@ enum class ReportType : std::uint8_t {
 struct ClientReport {
   ReportType type{};
   std::uint8_t account_index = 0;
-  bool is_restated = false;  // The order or execution precedes the session.
+  bool is_restated = false;        // The order or execution precedes the session.
   bool is_of_current_day = false;  // Of a restated execution.
   Side side{};
   TimeInForce time_in_force{};

@@ -113,10 +113,9 @@ bool Gateway::has_deferred_work() const {
 MonotonicTime Gateway::get_next_deadline(MonotonicTime now) const {
   const bool has_timers = sessions_.has_paused_sessions() || ownership_.has_timers() ||
                           withdrawals_.has_waiting_requests() || !has_started_;
-  MonotonicTime deadline =
-      std::min({periodic_task_time_ + (has_timers ? 0ms : kIdleTaskDelay),
-                sessions_.get_next_deadline(), stream_.get_next_deadline(now),
-                sequencer_.get_next_deadline()});
+  MonotonicTime deadline = std::min({periodic_task_time_ + (has_timers ? 0ms : kIdleTaskDelay),
+                                     sessions_.get_next_deadline(), stream_.get_next_deadline(now),
+                                     sequencer_.get_next_deadline()});
   for (const EngineLink& engine : engines_) {
     deadline = std::min(deadline, engine.get_channel().get_next_deadline());
   }
@@ -273,9 +272,9 @@ void Gateway::on_control_event(const StreamEvent& event) {
     if (event.type == EventType::kMarketChanged) {
       const std::uint32_t day_number = context_.reference_data.get_market_state().day_number;
       accounts_.visit_current([&](Account& account) {
-account.start_day(day_number);
-accounts_.mark_changed(account);
-});
+        account.start_day(day_number);
+        accounts_.mark_changed(account);
+      });
     }
     sessions_.on_reference_event(event);
     return;

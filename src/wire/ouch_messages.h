@@ -285,7 +285,7 @@ struct AccountQueryResponse {
   std::optional<Money> filled;
   std::optional<Sequence> stream_sequence;
   std::optional<Epoch> epoch;
-  std::uint32_t trading_day = 0;  // From 1; only in the response to a Kestrel extension.
+  std::uint32_t trading_day = 0;          // From 1; only in the response to a Kestrel extension.
   bool has_cancel_on_disconnect = false;  // Likewise.
 
   bool operator==(const AccountQueryResponse&) const = default;

@@ -63,7 +63,7 @@ std::vector<Fault> list_client_faults(SimulatedCluster& cluster) {
           {"client_pause", bind_cluster(pause_client)},
           {"client_move", bind_cluster(move_client)},
           {"competing_login", bind_cluster(start_competing_login)},
-{"plain_login", bind_cluster(start_plain_login)}};
+          {"plain_login", bind_cluster(start_plain_login), 30ms}};
 }
 
 }  // namespace kestrel::simulation

@@ -78,7 +78,8 @@ void PlainClient::run_step() {
   }
   ByteBuffer& output = recovery_.output;
   if (!output.empty()) {
-    output.erase(output.begin(), output.begin() + connection_->write_bytes(TcpSide::kClient, output));
+    output.erase(output.begin(),
+                 output.begin() + connection_->write_bytes(TcpSide::kClient, output));
   }
   const auto result = recovery_.reader.read_packets(
       connection_->read_bytes(TcpSide::kClient), [this](const soup::Packet& packet) {
@@ -111,7 +112,8 @@ void PlainClient::on_executed(const ouch::Executed& report) {
 }
 
 void PlainClient::on_answer(const ouch::AccountQueryResponse& answer) {
-  if (answer.epoch != account_.get_ledger().epoch || was_killed() || recovery_.day_start_count > 1 ||
+  if (answer.epoch != account_.get_ledger().epoch || was_killed() ||
+      recovery_.day_start_count > 1 ||
       (answer.is_history_unavailable &&
        environment_.scenario.config.stream.journal_retention_bytes > 0)) {
     return;
@@ -144,8 +146,9 @@ void PlainClient::check_order(const TrueOrder& order) {
   }
   ++environment_.coverage["sim_plain_resends"];
   const bool has_outcome =
-      reports.is_rejected ? !reports.is_restated && reports.removed_quantity == 0
-                          : reports.is_restated || reports.removed_quantity == order.accepted_quantity;
+      reports.is_rejected
+          ? !reports.is_restated && reports.removed_quantity == 0
+          : reports.is_restated || reports.removed_quantity == order.accepted_quantity;
   environment_.checks.require(has_outcome, Check::kProtocol,
                               "the resend of order {} of account {} has no outcome, or two",
                               order.order_id, account_id_);

@@ -34,7 +34,7 @@ struct SimulatedCluster {
   std::deque<Host> hosts;
   std::deque<TradingClient> primary_clients;
   std::deque<TradingClient> competing_clients;   // Share accounts with the primary clients.
-  std::deque<PlainClient> plain_clients;  // Likewise.
+  std::deque<PlainClient> plain_clients;         // Likewise.
   std::set<NodeId> groups_beyond_failure_model;  // These may stay down.
   std::optional<NodeId> restored_group;          // Its later processes contradict the ground truth.
 

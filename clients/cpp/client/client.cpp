@@ -58,13 +58,13 @@ Result<std::unique_ptr<Client>> Client::create(const ClientOptions& options,
     probe = std::make_unique<GatewayProbe>(*addresses, config->username, config->password,
                                            options.return_interval);
   }
-  return std::unique_ptr<Client>{
-      new Client{*config, std::make_unique<ClientSocket>(std::move(*addresses)), std::move(probe), listener, tap}};
+  return std::unique_ptr<Client>{new Client{*config,
+                                            std::make_unique<ClientSocket>(std::move(*addresses)),
+                                            std::move(probe), listener, tap}};
 }
 
 Client::Client(const ClientSessionConfig& config, std::unique_ptr<ClientSocket> socket,
-std::unique_ptr<GatewayProbe> probe,
-               ClientListener& listener, ClientTap* tap)
+               std::unique_ptr<GatewayProbe> probe, ClientListener& listener, ClientTap* tap)
     : ClientSession{config, *socket, listener, tap},
       socket_{std::move(socket)},
       probe_{std::move(probe)},

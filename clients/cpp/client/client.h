@@ -64,8 +64,7 @@ class Client : private ClientSession {
 
  private:
   Client(const ClientSessionConfig& config, std::unique_ptr<ClientSocket> socket,
-std::unique_ptr<GatewayProbe> probe,
-         ClientListener& listener, ClientTap* tap);
+         std::unique_ptr<GatewayProbe> probe, ClientListener& listener, ClientTap* tap);
 
   /// Reads once, then runs the session's timers. Returns whether the socket had an event.
   bool process_events();

@@ -9,7 +9,9 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::EnterOrder request) {
     return tl::unexpected{SubmitError::kNotReady};
   }
   return allocate_order_id(request.order_id).map([&] {
-    orders_.insert_order({.terms = request, .state = ClientOrder::State::kPendingEnter, .open_quantity = request.quantity});
+    orders_.insert_order({.terms = request,
+                          .state = ClientOrder::State::kPendingEnter,
+                          .open_quantity = request.quantity});
     writer_.append_request(request);
     return request.order_id;
   });
@@ -132,7 +134,8 @@ void ClientAccount::send_pending_reduction(const ClientOrder& order, const Clien
   const OrderId order_id = order.terms.order_id;
   const Quantity quantity = std::min(order.cancel_quantity, kMaxQuantity);
   if (order.modified_side != Side{} && order.modified_side != current.terms.side && quantity > 0) {
-    writer_.append_request(ouch::ModifyOrder{order_id, order.modified_side, quantity, account_index_});
+    writer_.append_request(
+        ouch::ModifyOrder{order_id, order.modified_side, quantity, account_index_});
   } else if (order.cancel_quantity < current.open_quantity) {
     writer_.append_request(ouch::CancelOrder{order_id, quantity, account_index_});
   }

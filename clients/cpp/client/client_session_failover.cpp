@@ -42,10 +42,12 @@ void ClientSession::on_poll(MonotonicTime now) {
 // A late call means that this process was paused, perhaps together with its gateway or its network.
 // The gateway then gets one more silence_timeout.
 void ClientSession::on_timeout(MonotonicTime now) {
-  if (now - deadline_ > config_.silence_timeout / 4 && !std::exchange(is_deadline_extended_, true)) {
+  if (now - deadline_ > config_.silence_timeout / 4 &&
+      !std::exchange(is_deadline_extended_, true)) {
     deadline_ = now + config_.silence_timeout;
   } else {
-    fail_over(state_ == State::kLoggedIn ? "silence_timeout expired" : "login_timeout expired", now);
+    fail_over(state_ == State::kLoggedIn ? "silence_timeout expired" : "login_timeout expired",
+              now);
   }
 }
 

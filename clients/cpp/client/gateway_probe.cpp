@@ -12,8 +12,9 @@ GatewayProbe::GatewayProbe(std::vector<ClientSocket::Address> addresses, const U
                            const Password& password, Duration interval)
     : socket_{std::move(addresses)},
       request_{username, password, *pad_text<soup::SessionName>("PROBE")},
-      interval_{interval + interval / 1024 *
-                               static_cast<int>(std::hash<std::string_view>{}(trim_text(username)) % 1024)} {}
+      interval_{interval +
+                interval / 1024 *
+                    static_cast<int>(std::hash<std::string_view>{}(trim_text(username)) % 1024)} {}
 
 bool GatewayProbe::poll_gateway(std::size_t gateway_index, MonotonicTime now) {
   if (!next_time_ || now >= *next_time_) {

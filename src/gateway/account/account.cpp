@@ -109,8 +109,10 @@ inline RejectReason Account::check_rules(const OrderTerms& terms,
     return *reason;
   }
   const auto& pending_counts = get_client().sink->pending_counts.by_engine;
-  return context_.get_engine(instrument.engine_id).must_refuse_order(pending_counts[to_underlying(instrument.engine_id)]) ? RejectReason::kOverloaded
-                                                                   : RejectReason{};
+  return context_.get_engine(instrument.engine_id)
+                 .must_refuse_order(pending_counts[to_underlying(instrument.engine_id)])
+             ? RejectReason::kOverloaded
+             : RejectReason{};
 }
 
 // P1: the exposure includes an order before any engine can see it.

@@ -30,7 +30,8 @@ bool is_fenced_by_day(const Account& account, std::uint32_t day_number) {
 OrderId find_highest_fenced_id(const Account& account, std::uint32_t day_number) {
   OrderId order_id{};
   for (const FenceReply& reply : account.get_first_fence_replies()) {
-    order_id = std::max(order_id, reply.day_number == day_number ? reply.highest_order_id : order_id);
+    order_id =
+        std::max(order_id, reply.day_number == day_number ? reply.highest_order_id : order_id);
   }
   return order_id;
 }
@@ -127,7 +128,8 @@ bool AccountQueries::answer_queries(const Account& account) {
     advance_day_replay(account, queue);
   }
   // An answer's next order id and trading day must be of the same day.
-  const bool is_active = state == AccountState::kActive && is_fenced_by_day(account, get_day_number());
+  const bool is_active =
+      state == AccountState::kActive && is_fenced_by_day(account, get_day_number());
   while (!queue.queries.empty() && queue.load.tag == 0) {
     const auto& [request, arrival_time] = queue.queries.front();
     if (!is_active && state != AccountState::kMoved && !account.was_killed_at(arrival_time)) {

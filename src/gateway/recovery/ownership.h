@@ -44,7 +44,9 @@ class Ownership {
   void cancel_all_orders(Account& account);
 
   void run_timers();
-  [[nodiscard]] bool has_timers() const { return !kill_probes_.empty() || !delayed_cancels_.empty(); }
+  [[nodiscard]] bool has_timers() const {
+    return !kill_probes_.empty() || !delayed_cancels_.empty();
+  }
 
  private:
   /// The state of a current account's acquire requests.

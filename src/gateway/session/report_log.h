@@ -84,7 +84,9 @@ class ReportLog {
   [[nodiscard]] std::size_t get_backlog_size() const { return backlog_bytes_; }
   /// Returns the share of the backlog that counts against ReportMemory::backlog_limit_bytes.
   [[nodiscard]] std::size_t get_charged_size() const { return backlog_bytes_ - restated_bytes_; }
-  [[nodiscard]] bool is_overflowing() const { return backlog_bytes_ > window_bytes_ + exempt_bytes_; }
+  [[nodiscard]] bool is_overflowing() const {
+    return backlog_bytes_ > window_bytes_ + exempt_bytes_;
+  }
 
  private:
   /// Holds whole packets only.

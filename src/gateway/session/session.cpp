@@ -45,7 +45,7 @@ ouch::Executed make_executed(const ClientReport& report) {
           .match_number = MatchNumber{report.reference},
           .account_index = report.account_index,
           .is_restated = report.is_restated,
-.is_of_current_day = report.is_of_current_day};
+          .is_of_current_day = report.is_of_current_day};
 }
 
 ouch::Canceled make_canceled(const ClientReport& report) {

@@ -128,10 +128,10 @@ class Session final : public Client, public ListHook<DirtyTag> {
   RecoveryMode mode_ = RecoveryMode::kUndecided;
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
-  std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
+  std::uint16_t recovering_count_ = 0;    // Slots whose recovery is unfinished.
   SessionContext context_;
-  std::vector<Slot> slots_;                    // Indexed by UserRefIdx.
-  std::vector<std::uint8_t> waiting_indexes_;  // Of the replays that wait for output capacity.
+  std::vector<Slot> slots_;                      // Indexed by UserRefIdx.
+  std::vector<std::uint8_t> waiting_indexes_;    // Of the replays that wait for output capacity.
   std::uint64_t day_start_sequence_number_ = 0;  // Of the newest day roll's System Event.
   const char* abort_cause_ = nullptr;
 };

@@ -21,7 +21,8 @@ constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal
 constexpr Duration kDrainIntervalPerAccount = 100us;
 // A timer that is later than this shows a pause of the process.
 constexpr Duration kMaxTimerDelay = 100ms;
-// A client without a cursor gets the heartbeats that SoupBinTCP requires, and more if they are cheap.
+// A client without a cursor gets the heartbeats that SoupBinTCP requires, and more if they are
+// cheap.
 constexpr Duration kMaxHeartbeatInterval = 900ms;
 constexpr Duration kHeartbeatIntervalPerSession = 500us;
 constexpr std::size_t kMaxSkippedSessionsPerFlush = 32;
@@ -193,11 +194,11 @@ void SessionServer::run_due_timers() {
   }
   // While a session exists, a near deadline lets the next call measure a pause.
   constexpr MonotonicTime kNever = MonotonicTime::max();
-  next_deadline_ = std::max(
-      now, std::min({timers_.empty() ? kNever : timers_.top().first,
-                     resume_deadlines_.empty() ? kNever : resume_deadlines_.front().first,
-                     has_sessions() ? now + kMaxHeartbeatInterval : kNever,
-                     is_draining_ && has_sessions() ? drain_time_ : kNever}));
+  next_deadline_ =
+      std::max(now, std::min({timers_.empty() ? kNever : timers_.top().first,
+                              resume_deadlines_.empty() ? kNever : resume_deadlines_.front().first,
+                              has_sessions() ? now + kMaxHeartbeatInterval : kNever,
+                              is_draining_ && has_sessions() ? drain_time_ : kNever}));
 }
 
 // What a client sent meanwhile may still be unread, or the whole host may have been paused.
@@ -234,7 +235,9 @@ void SessionServer::flush_connections() {
       should_stop);
   if (!due_heartbeats_.is_empty()) [[unlikely]] {
     due_heartbeats_.drain_ready(
-        [this](const Connection& connection) { return transport_.is_connection_ready(connection.id); },
+        [this](const Connection& connection) {
+          return transport_.is_connection_ready(connection.id);
+        },
         [&](const Connection& connection) {
           has_written = true;
           flush_session(*connection.session);
@@ -341,13 +344,15 @@ bool SessionServer::reject_login(Connection& connection, soup::LoginRejectReason
   return false;
 }
 
-const Login* SessionServer::authenticate_client(const Connection& connection, const soup::LoginRequest& request) {
+const Login* SessionServer::authenticate_client(const Connection& connection,
+                                                const soup::LoginRequest& request) {
   Username username{};
   std::ranges::transform(request.username, username.begin(),
                          [](unsigned char character) { return std::toupper(character); });
   const Login* const login = reference_data_.find_login(username);
   const bool is_authentic =
-      login != nullptr && verify_password(config_.password_key, login->credential, request.password);
+      login != nullptr &&
+      verify_password(config_.password_key, login->credential, request.password);
   if (is_authentic && login->credential.is_enabled) {
     return login;
   }
@@ -421,9 +426,9 @@ inline void SessionServer::flush_session(Session& session) {
 void SessionServer::end_session(Session& session) {
   const char* const cause = session.get_abort_cause();
   if (cause != nullptr || session.state == SessionState::kEnding) {
-    spdlog::info("session {} of login {} ended: {}", trim_text(session.name),
-                 trim_text(session.username),
-                 cause != nullptr ? cause : "another session took its accounts, or it was disabled");
+    spdlog::info(
+        "session {} of login {} ended: {}", trim_text(session.name), trim_text(session.username),
+        cause != nullptr ? cause : "another session took its accounts, or it was disabled");
   }
   if (Connection* const connection = find_connection(session.connection_id)) {
     if (cause != nullptr) {
@@ -484,8 +489,8 @@ Duration SessionServer::get_heartbeat_interval(const Connection& connection) con
        now_.monotonic - connection.receive_time < kMaxHeartbeatInterval)) {
     return interval;
   }
-  return std::max(
-      interval, std::min(kHeartbeatIntervalPerSession * std::ssize(sessions_), kMaxHeartbeatInterval));
+  return std::max(interval, std::min(kHeartbeatIntervalPerSession * std::ssize(sessions_),
+                                     kMaxHeartbeatInterval));
 }
 
 void SessionServer::schedule_timer(Connection& connection, MonotonicTime deadline) {

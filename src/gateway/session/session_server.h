@@ -32,7 +32,7 @@ class SessionServer {
   void start_accepting_logins();
   /// While draining, a login closes its connection and sessions are ended one at a time, so
   /// that their clients move to other gateways.
-  void set_draining(bool is_draining) ;
+  void set_draining(bool is_draining);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   /// As a drain, but all sessions end at once, because none of them can trade.
   void set_isolated(bool is_isolated);
@@ -94,7 +94,8 @@ class SessionServer {
   bool reject_login(Connection& connection, soup::LoginRejectReason reason);
   bool close_with_error(Connection& connection, std::string_view message);
 
-  [[nodiscard]] const Login* authenticate_client(const Connection& connection, const soup::LoginRequest& request);
+  [[nodiscard]] const Login* authenticate_client(const Connection& connection,
+                                                 const soup::LoginRequest& request);
   void start_session(Connection& connection, const Login& login);
   void attach_session(Connection& connection, Session& session, std::uint64_t sequence_number);
   void flush_connections();

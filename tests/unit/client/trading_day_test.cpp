@@ -41,7 +41,8 @@ TEST_F(ClientTradingDayTest, ReusedIdGetsNeitherTheCancelNorTheOutcomeOfTheOldOr
   start_move(1);
   take_requests();
   ASSERT_TRUE(session_.cancel_order({order_id}));
-  receive_report(ouch::Accepted{.order_id = order_id, .quantity = 7, .price = 5, .is_restated = true});
+  receive_report(
+      ouch::Accepted{.order_id = order_id, .quantity = 7, .price = 5, .is_restated = true});
   receive_report(ouch::Executed{
       .order_id = order_id, .quantity = 3, .is_restated = true, .is_of_current_day = true});
   receive_marker(2, OrderId{2});

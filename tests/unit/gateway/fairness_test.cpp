@@ -40,7 +40,8 @@ TEST_F(FairnessTest, BacklogRefusesOnlyTheSessionThatCausedIt) {
   get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
   send_orders(flooder, 1, 10'000);
   get_cluster().run_for(2 * config.gateway.overload_timeout);
-  EXPECT_THAT(flooder.execute_requests(make_buy(10'001, 1)), ElementsAre("rejected 10001 overloaded"));
+  EXPECT_THAT(flooder.execute_requests(make_buy(10'001, 1)),
+              ElementsAre("rejected 10001 overloaded"));
   EXPECT_THAT(bystander.execute_requests(make_buy(1, 1)), IsEmpty());
   get_cluster().set_delay_filter({});
   EXPECT_THAT(bystander.receive_packets(300ms), ElementsAre("accepted 1 1"));

@@ -19,8 +19,9 @@ TEST_F(PlainClientTest, ExecutionsPrecedeTheOpenQuantityThatReflectsThem) {
   start_session("LARGE").execute_requests(make_sell(1, 3));
   TestClient client = connect_client(make_login("TRADER"), 1);
   EXPECT_THAT(client.receive_packets(), ElementsAre("login 1", "event S", "open 3 1"));
-  EXPECT_THAT(client.execute_requests(make_cancel(2), ouch::AccountQuery{}),
-              ElementsAre("missed 1 2@102", "missed 2 1@100", "open 2 2", "next 4", "canceled 2 2 U"));
+  EXPECT_THAT(
+      client.execute_requests(make_cancel(2), ouch::AccountQuery{}),
+      ElementsAre("missed 1 2@102", "missed 2 1@100", "open 2 2", "next 4", "canceled 2 2 U"));
 }
 
 TEST_F(PlainClientTest, HeartbeatSelectsTheReplayOfTheDay) {
@@ -50,7 +51,8 @@ TEST_F(PlainClientTest, EachResendGetsItsOutcomeOnceAndIsNotRouted) {
               ElementsAre("login 1", "event S", "open 4 1", "missed 1 1@100", "missed 2 2@100",
                           "canceled 2 3 Z", "rejected 3 invalid_order_id"));
   EXPECT_THAT(send_orders(second), IsEmpty());
-  EXPECT_THAT(second.execute_requests(make_buy(5, 1)), ElementsAre("accepted 5 1", "executed 5 1@100"));
+  EXPECT_THAT(second.execute_requests(make_buy(5, 1)),
+              ElementsAre("accepted 5 1", "executed 5 1@100"));
 }
 
 TEST_F(PlainClientTest, TimeoutDoesNotRejectTheResendOfALiveOrder) {
@@ -69,7 +71,8 @@ TEST_F(PlainClientTest, LateCursorQueryGetsNoEndMarker) {
   seller.execute_requests(make_sell(1, 1));
   start_session().execute_requests(make_buy(1, 1));
   TestClient client = start_session("TRADER", 1);
-  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{}), ElementsAre("missed 1 1@100", "next 2"));
+  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{}),
+              ElementsAre("missed 1 1@100", "next 2"));
   EXPECT_THAT(client.execute_requests(kCursorQuery), ElementsAre(StartsWith("+a query"), "closed"));
 }
 
@@ -85,7 +88,8 @@ TEST_F(PlainClientTest, OnlyACursorReachesThePreviousDay) {
     buyer.execute_requests(make_buy(1, quantity));
   }
   TestClient plain = start_session("TRADER", 1);
-  EXPECT_THAT(plain.execute_requests(ouch::AccountQuery{}), ElementsAre("missed 1 2@100", "next 2"));
+  EXPECT_THAT(plain.execute_requests(ouch::AccountQuery{}),
+              ElementsAre("missed 1 2@100", "next 2"));
   EXPECT_THAT(start_session().execute_requests(kCursorQuery),
               ElementsAre("missed earlier 1 1@100", "missed 1 2@100", "next 2"));
 }
@@ -146,7 +150,8 @@ TEST_F(PlainClientTest, StandardOptionsAreHarmlessWithDefaultOrUnchangedValues) 
   };
   EXPECT_THAT(execute_request(make_buy(1, 1), "\5\2FIRM\5\3\0\0\0\0\2\6L\2\14N\2\35*"sv),
               ElementsAre("accepted 1 1"));
-  EXPECT_THAT(execute_request(make_buy(2, 1), "\2\14P"), ElementsAre("rejected 2 unsupported_option"));
+  EXPECT_THAT(execute_request(make_buy(2, 1), "\2\14P"),
+              ElementsAre("rejected 2 unsupported_option"));
   EXPECT_THAT(execute_request(make_replace(1, 3, 2), "\2\33B"), ElementsAre("replaced 1>3 2"));
   EXPECT_THAT(execute_request(make_replace(3, 4, 2), "\2\33S"), ElementsAre("canceled 3 2 Z"));
 }

@@ -110,8 +110,9 @@ TEST_F(TakeoverTest, QueryRestatesTheExecutionsBetweenCursorAndFence) {
   EXPECT_THAT(second.receive_packets(), ElementsAre("login 1", "event S"));
   seller.execute_requests(make_sell(4, 4));
   const ouch::AccountQuery query{.is_restated = true, .execution_cursor = ouch::ExecutionCursor{1}};
-  EXPECT_THAT(second.execute_requests(query),
-              ElementsAre("open 1 4", "executed 1 4@100", "missed 2 3@100", "missed 1 2@100", "next 3"));
+  EXPECT_THAT(
+      second.execute_requests(query),
+      ElementsAre("open 1 4", "executed 1 4@100", "missed 2 3@100", "missed 1 2@100", "next 3"));
   EXPECT_EQ(second.get_last_report<ouch::AccountQueryResponse>().execution_cursor,
             (ouch::ExecutionCursor{2, 1}));
 }
@@ -127,7 +128,8 @@ TEST_F(TakeoverTest, SnapshotOlderThanRetentionGivesExactBalance) {
     seller.execute_requests(make_sell(order_id, 1));
   }
   EXPECT_THAT(
-      connect_client(make_login("TRADER"), 1).execute_requests(ouch::AccountQuery{.is_restated = true, .is_balance_query = true}),
+      connect_client(make_login("TRADER"), 1)
+          .execute_requests(ouch::AccountQuery{.is_restated = true, .is_balance_query = true}),
       ElementsAre("login 1", "event S", "open 1 2", "balance 1000 reserved 200 filled 800"));
 }
 

@@ -32,8 +32,8 @@ std::string describe_report(const ouch::Modified& report) {
 
 std::string describe_report(const ouch::Executed& report) {
   const char* const restated_name = report.is_of_current_day ? "missed" : "missed earlier";
-  return fmt::format("{} {} {}@{}", report.is_restated ? restated_name : "executed", report.order_id,
-                     report.quantity, report.price);
+  return fmt::format("{} {} {}@{}", report.is_restated ? restated_name : "executed",
+                     report.order_id, report.quantity, report.price);
 }
 
 std::string describe_report(const ouch::Rejected& report) {
