@@ -104,7 +104,7 @@ void Host::run_step() {
   }
   node_->on_poll(now);
   node_->on_flush(now);
-  if (!socket_buffer_.empty()) {
+  if (!socket_buffer_.empty() || node_->has_deferred_work()) {
     poller_.request_step();
   }
   schedule_disk_completion();

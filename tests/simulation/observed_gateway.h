@@ -23,6 +23,7 @@ class ObservedGateway final : public Node, private ConnectionHandler, private Co
   /// Also delivers the clients' input, as a batch of its own.
   void on_poll(ClockReading now) override;
   void on_flush(ClockReading now) override;
+  bool has_deferred_work() const override { return gateway_.has_deferred_work(); }
   void on_stop() override { gateway_.on_stop(); }
 
  private:
@@ -39,6 +40,9 @@ class ObservedGateway final : public Node, private ConnectionHandler, private Co
     gateway_.on_disconnect(connection_id, now);
   }
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  void set_reading_paused(ConnectionId connection_id, bool is_paused) override {
+    listener_.set_reading_paused(connection_id, is_paused);
+  }
   void close(ConnectionId connection_id) override { listener_.close(connection_id); }
 
   /// Must follow each call into the gateway, before the next datagram.

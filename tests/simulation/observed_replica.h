@@ -21,6 +21,7 @@ class ObservedReplica final : public Node {
     node_.on_datagram(datagram, now);
   }
   void on_poll(ClockReading now) override { node_.on_poll(now); }
+  bool has_deferred_work() const override { return node_.has_deferred_work(); }
   void on_stop() override { node_.on_stop(); }
 
   void on_flush(ClockReading now) override {
