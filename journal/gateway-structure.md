@@ -36,6 +36,14 @@ busy machine. Constructing messages, orders and batch entries in place removed 3
 An account that sends mass cancels keeps a mask of sides for each instrument. A mass cancel goes only to engines with a set
 bit, and clears it. Exact counts would cost every account a cache miss for each order, and a scan costs a large book milliseconds.
 
+## Large books
+
+Restating 200,000 orders into one hash table took 26 to 36 ms in its longest step, the last doubling. Orders beyond 2,048 now go
+to 251 smaller tables. With the id modulo 251, consecutive ids doubled all of them in a row, and 32 insertions still took up to
+3.7 ms. Runs of 256 ids a table gave 0.5 to 1.0 ms, with page faults, on a busy machine.
+
+Each fence makes an engine restate the whole book, so a login's fence waits for the answer to the account's previous one.
+
 ## Leaving a gateway that lacks a group
 
 Closing sessions whenever a group is silent would be harmful: during the group's outage no login completes anywhere, so

@@ -105,7 +105,8 @@ struct ClientAddress {
   ReportSink* sink = nullptr;  // Null if the account was acquired for a withdrawal.
   std::uint8_t account_index = 0;
 
-  void send_report(ClientReport&& report) const {
+  void send_report(ClientReport&& report) const { send_report(report); }
+  void send_report(ClientReport& report) const {
     report.account_index = account_index;
     sink->on_report(report);
   }

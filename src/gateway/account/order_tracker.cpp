@@ -1,5 +1,6 @@
 #include "gateway/account/order_tracker.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace kestrel::gateway {
@@ -39,6 +40,8 @@ inline void OrderTracker::insert_order(const Order& order) {
   orders_.insert(order);
   if (has_side_masks_) [[unlikely]] {
     index_order(order);
+  } else if (orders_.size() >= OrderTable::kMaxPrimarySize) [[unlikely]] {
+    build_side_masks();  // Its first mass cancel would scan a larger book.
   }
 }
 
@@ -221,8 +224,8 @@ void OrderTracker::send_mass_cancel(const MassCancelRequest& request, EngineSet 
 }
 
 EngineSet OrderTracker::find_matching_engines(OrderFilter filter) {
-  if (!std::exchange(has_side_masks_, true)) {
-    orders_.visit_entries([this](const Order& order) { index_order(order); });
+  if (!has_side_masks_) {
+    build_side_masks();
   }
   EngineSet engines;
   const auto [begin, end] = select_instruments(filter, side_masks_.size());
@@ -232,6 +235,11 @@ EngineSet OrderTracker::find_matching_engines(OrderFilter filter) {
     }
   }
   return engines;
+}
+
+void OrderTracker::build_side_masks() {
+  has_side_masks_ = true;
+  orders_.visit_entries([this](const Order& order) { index_order(order); });
 }
 
 void OrderTracker::index_order(const Order& order) {
@@ -359,7 +367,7 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
       break;
   }
   if (has_report) {
-    client_.send_report(std::move(report));
+    client_.send_report(report);
   }
   order.may_take_liquidity &= message.completed_request == MessageType{};
   if (is_reduction_answer) {
@@ -389,7 +397,7 @@ void OrderTracker::restate_order(EngineId engine_id, const OpenOrder& open_order
       describe_order(ReportType::kAccepted, order, open_order.order_reference, commit_time);
   report.is_restated = true;
   report.executed_quantity = order.executed_quantity;
-  client_.send_report(std::move(report));
+  client_.send_report(report);
 }
 
 void OrderTracker::mark_previous_day_orders(EngineSet engines) {

@@ -1,46 +1,17 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <vector>
 
-#include "core/probing_table.h"
 #include "gateway/account/account_context.h"
+#include "gateway/account/order_table.h"
 #include "gateway/account/release_bound.h"
 #include "gateway/account/reservation.h"
 #include "gateway/client_messages.h"
 
 namespace kestrel::gateway {
-
-/// An order that is open at an engine or on its way there.
-struct alignas(64) Order {
-  OrderId id{};  // 0 marks an empty slot.
-  InstrumentId instrument_id{};
-  EngineId engine_id{};
-  Side side{};
-  Price price{};
-  Quantity open_quantity = 0;
-  Quantity executed_quantity = 0;           // Of the whole replace chain.
-  Quantity cancel_quantity = kMaxQuantity;  // The lowest open quantity that a reduction requested.
-  OrderAttributes attributes;
-  std::uint32_t arrival_time_us = 0;  // Monotonic, modulo 2^32; only for the latency metric.
-  TimeInForce time_in_force = TimeInForce::kDay;
-  Side modified_side{};             // Of the newest Modify; Side{} for none.
-  bool may_take_liquidity = false;  // It is unanswered, and may execute on arrival.
-  bool is_of_previous_day = false;
-  bool has_pending_reduction = false;
-  bool has_unsent_reduction = false;  // To be sent when the pending one is answered.
-
-  // What the order will have once its requested reductions have applied.
-  [[nodiscard]] Quantity get_uncanceled_quantity() const {
-    return std::min(open_quantity, cancel_quantity);
-  }
-  [[nodiscard]] Side get_final_side() const {
-    return modified_side == Side{} ? side : modified_side;
-  }
-};
 
 /// A Cancel or a Modify.
 struct Reduction {
@@ -147,6 +118,7 @@ class OrderTracker {
   void send_mass_cancel(const MassCancelRequest& request, EngineSet engines);
   /// Returns the engines that may have an uncanceled order that matches `filter`.
   EngineSet find_matching_engines(OrderFilter filter);
+  void build_side_masks();
   void index_order(const Order& order);
   void on_mass_cancel_answered(const OrderResponse& response);
 
@@ -159,7 +131,7 @@ class OrderTracker {
   std::uint32_t pending_count_ = 0;
   Epoch epoch_{};
   ClientAddress client_;
-  ProbingTable<Order> orders_;
+  OrderTable orders_;
   std::uint32_t previous_day_count_ = 0;
   bool has_side_masks_ = false;
   bool are_reductions_stopped_ = false;
@@ -167,7 +139,7 @@ class OrderTracker {
   ReleaseBound bound_;
   std::uint32_t unbounded_count_ = 0;  // Unanswered mass cancels and unsent reductions.
   /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that
-  /// sends mass cancels maintains it.
+  /// has sent a mass cancel or has had a large book maintains it.
   std::vector<std::uint8_t> side_masks_;
   std::map<OrderId, PendingMassCancel> mass_cancels_;
 };

@@ -1,0 +1,34 @@
+#include "gateway/account/order_table.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+namespace kestrel::gateway {
+namespace {
+
+TEST(OrderTableTest, MatchesASetOnBothSidesOfThePrimarySize) {
+  OrderTable table;
+  std::set<OrderId> expected_ids;
+  std::mt19937 random{1};
+  for (int step = 0; step < 40'000; ++step) {
+    const auto id = static_cast<OrderId>(1 + random() % (3 * OrderTable::kMaxPrimarySize));
+    const bool is_new = expected_ids.insert(id).second;
+    ASSERT_EQ(table.find(id) == nullptr, is_new);
+    if (is_new) {
+      table.insert({.id = id});
+    } else {
+      table.erase(id);
+      expected_ids.erase(id);
+    }
+    ASSERT_EQ(table.size(), expected_ids.size());
+  }
+  EXPECT_GT(table.size(), OrderTable::kMaxPrimarySize);
+  std::set<OrderId> ids;
+  table.visit_entries([&](const Order& order) { ids.insert(order.id); });
+  EXPECT_EQ(ids, expected_ids);
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
