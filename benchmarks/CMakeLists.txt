@@ -6,7 +6,7 @@ function(kestrel_add_benchmark name)
   target_link_libraries(${name}_benchmark PRIVATE benchmark::benchmark kestrel_core ${ARGN})
 endfunction()
 
-kestrel_add_benchmark(journal kestrel_storage)
+kestrel_add_benchmark(replication kestrel_replication)
 kestrel_add_benchmark(checker kestrel_checker)
 kestrel_add_benchmark(client kestrel_client)
 kestrel_add_benchmark(stream kestrel_accounts kestrel_sequencer kestrel_test_support)

@@ -140,8 +140,7 @@ void AccountService::update_state(MonotonicTime now) {
   const bool is_lagging =
       receiver_.is_silent(now) ||
       receiver_.get_fetcher().get_lag() > context_.config.stream.retention_event_count;
-  const std::optional<Error> disk_error =
-      disk_.get_error() ? disk_.get_error() : checkpoints_.get_error();
+  const std::optional<Error> disk_error = checkpoints_.get_error();
   if (disk_error && !has_disk_error_) {
     spdlog::error("cannot write a ledger checkpoint: {}", disk_error->message);
   }

@@ -21,7 +21,6 @@ constexpr std::size_t kReservedDescriptorCount = 64;
 constexpr std::size_t kMaxPreallocatedDescriptorCount = 65'536;
 constexpr std::size_t kHeapReserveBytes = 96 << 20;  // Covers any role at 40,000 accounts.
 constexpr std::size_t kAccountsPerReservedMiB = 4096;
-constexpr std::size_t kJournalReserveBytes = 96 << 20;  // Its cached and pre-faulted pages.
 
 sigset_t make_control_signal_set() {
   sigset_t signals;
@@ -80,20 +79,9 @@ Result<std::unique_ptr<ClientServer>> NodeRuntime::open_client_server() {
 }
 
 Result<Disk*> NodeRuntime::open_disk() {
-  const std::filesystem::path& directory = node_config_.data_directory;
-  // Only replicas write their marker, so only theirs is on tmpfs.
-  const auto marker_path =
-      is_replicated(node_config_.id.role) ? node_config_.marker_path : directory / "marker";
-  const bool needs_reserve =
-      is_replicated(node_config_.id.role) && node_config_.idle_mode != IdleMode::kSleep;
-  const std::size_t journal_count = node_config_.id.role == Role::kSequencer ? 2 : 1;
-  const PosixDiskOptions options{
-      .reserved_bytes = needs_reserve ? journal_count * kJournalReserveBytes : 0,
-      .is_commit_synced = deployment_.cluster.replication.durability == Durability::kFsync};
   KESTREL_RETURN_IF_ERROR(call_on_background_cpus([&] {
-    return open_posix_disk(directory, marker_path, options).map([this](std::unique_ptr<Disk> disk) {
-      disk_ = std::move(disk);
-    });
+    return open_posix_disk(node_config_.data_directory, node_config_.marker_path)
+        .map([this](std::unique_ptr<Disk> disk) { disk_ = std::move(disk); });
   }));
   return disk_.get();
 }
@@ -136,7 +124,7 @@ Result<> NodeRuntime::run(Node& node) {
   ::kill(::getpid(), SIGTERM);  // Ends signal_thread if no signal has.
   signal_thread.join();
   http_server_.stop();
-  if (const auto error = disk_ ? disk_->get_error() : std::nullopt) {
+  if (const auto error = disk_ ? disk_->get_exit_error() : std::nullopt) {
     return tl::unexpected{*error};
   }
   return {};

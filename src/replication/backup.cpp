@@ -36,6 +36,9 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   batches_.request_all_gaps(get_matched_index(), heartbeat.last_sent.index);
   ack_.checkpoint_index = 0;
   ack_.is_heartbeat_reply = true;
+  if (heartbeat.requests_ping) {
+    link_probe_.send_train_if_due();
+  }
 }
 
 void Backup::on_leader_time(LogTime send_time) {
@@ -225,6 +228,7 @@ void Backup::flush_ack(ClockReading now) {
   ack_.view = view_;
   ack_.nonce = group_.node.nonce;
   ack_.wall_time = now.wall;
+  ack_.backup_link = link_probe_.get_sample();
   ack_.matched = {matched.history_id, matched.index};
   ack_.quorum_index = std::min(matched.index, log_.get_quorum_index());
   ack_.synced_index = std::min(matched.index, log_.get_synced_index());

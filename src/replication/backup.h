@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "replication/applier.h"
+#include "replication/link_probe.h"
 #include "replication/reorder_buffer.h"
 
 namespace kestrel::replication {
@@ -19,6 +20,7 @@ class Backup {
   void on_prepare(Bytes message);
   void on_heartbeat(const Heartbeat& heartbeat);
   void on_chunk(Bytes message);
+  void on_ping(const Ping& ping) { link_probe_.on_ping(ping); }
 
   void update_commit_index();
   /// Runs after the replica's disk or readiness may have changed.
@@ -74,6 +76,7 @@ class Backup {
   Ack ack_;  // The last one, with what has been decided for the next.
   bool is_ack_pending_ = false;
   MonotonicTime next_ack_time_;
+  LinkProbe link_probe_{group_, view_};
 };
 
 }  // namespace kestrel::replication

@@ -100,7 +100,8 @@ bool BackupSender::check_history(HistoryPosition matched) {
   return false;
 }
 
-void BackupSender::poll(bool is_urgent) {
+void BackupSender::poll(bool is_urgent, bool requests_ping) {
+  requests_ping_ = requests_ping;
   select_stream();
   add_catch_up_credit(is_urgent);
   send_heartbeat_if_due();
@@ -341,7 +342,8 @@ void BackupSender::on_unusable_entry(std::uint64_t index, Error error) {
 }
 
 void BackupSender::send_heartbeat(std::uint64_t last_sent_index) {
-  last_heartbeat_ = {.view = view_start_.view,
+  last_heartbeat_ = {.requests_ping = requests_ping_,
+                     .view = view_start_.view,
                      .history_id = view_start_.history_id,
                      .send_time = group_.get_log_time(),
                      .last_sent = log_.get_position(last_sent_index),

@@ -24,7 +24,7 @@ class BackupSender {
   void announce_progress();
   /// Runs the timers. A backup that lags is sent data at a limited rate, which protects the latency
   /// of commits, so the limit is higher if `is_urgent`: they may be waiting for this backup.
-  void poll(bool is_urgent);
+  void poll(bool is_urgent, bool requests_ping);
 
   /// Returns when poll is next needed, in active time.
   [[nodiscard]] Duration get_deadline() const;
@@ -38,6 +38,7 @@ class BackupSender {
   [[nodiscard]] Duration get_lag_time() const {
     return group_.active_time - std::min(last_ack_time_, lag_start_time_);
   }
+  [[nodiscard]] Duration get_silence_time() const { return group_.active_time - last_ack_time_; }
   [[nodiscard]] LogDemand get_demand() const;
 
  private:
@@ -78,6 +79,7 @@ class BackupSender {
   Heartbeat last_heartbeat_;
 
   std::shared_ptr<const CheckpointImage> checkpoint_;  // Set during a transfer.
+  bool requests_ping_ = false;
   bool is_rebuilding_ = false;  // From a transfer's first ack until the backup has caught up.
   std::uint64_t rebuild_start_offset_ = 0;
   std::uint64_t sent_number_;

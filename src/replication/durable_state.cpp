@@ -9,21 +9,32 @@ namespace kestrel::replication {
 namespace {
 
 constexpr const char* kFileName = "replica.state";
+constexpr VersionRange kVersions{1, kReplicationFormatVersion};
 constexpr Duration kRetryInterval = 100ms;
 
 }  // namespace
 
 Result<> DurableState::load_file() {
-  const auto file = read_checksummed_file(disk_, kFileName, {1, kReplicationFormatVersion});
+  const auto file = read_checksummed_file(disk_, kFileName, kVersions);
   KESTREL_RETURN_IF_ERROR(file);
   if (file->status == FileStatus::kCorrupt) {
     group_.metrics.corruptions.add();
   }
   loaded_file_ = decode_record(file->payload);
-  if (!loaded_file_) {
+  return check_owner(loaded_file_);
+}
+
+Result<> DurableState::check_file() const {
+  return read_checksummed_file(disk_, kFileName, kVersions).and_then([this](const auto& file) {
+    return check_owner(decode_record(file.payload));
+  });
+}
+
+Result<> DurableState::check_owner(const std::optional<Record>& file) const {
+  if (!file) {
     return {};
   }
-  const Record& record = *loaded_file_;
+  const Record& record = *file;
   const std::uint8_t generation = group_.node.genesis.generation;
   if (record.node_id != group_.node.node_id || record.generation != generation) {
     return make_error("the data directory belongs to {} in generation {}, not {} in generation {}",
@@ -173,7 +184,7 @@ void DurableState::start_write() {
 
 Result<> DurableState::write_and_wait() {
   start_write();
-  KESTREL_RETURN_IF_ERROR(disk_.wait_for(write_operation_));
+  disk_.wait_for(write_operation_);
   Result<> result = *write_result_;
   poll();
   return result;

@@ -18,7 +18,8 @@ class DurableState {
   DurableState(GroupContext& group, Disk& disk, Marker& marker)
       : group_{group}, disk_{disk}, marker_{marker} {}
 
-  /// Reads the file, and fails if it belongs to another replica or cluster. Blocks.
+  /// These fail if the file belongs to another replica or cluster. They block.
+  [[nodiscard]] Result<> check_file() const;
   [[nodiscard]] Result<> load_file();
   /// Returns whether the file is of the current format, which completes an upgrade.
   [[nodiscard]] bool is_upgraded() const {
@@ -68,6 +69,7 @@ class DurableState {
   };
 
   [[nodiscard]] std::optional<Record> decode_record(Bytes bytes) const;
+  [[nodiscard]] Result<> check_owner(const std::optional<Record>& file) const;
   [[nodiscard]] std::optional<Record> read_marker() const;
   [[nodiscard]] Integrity assess_integrity(const Record& expected, LogPosition last_position,
                                            bool is_log_corrupt) const;

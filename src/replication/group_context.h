@@ -88,11 +88,18 @@ struct GroupContext {
       static_cast<std::uint8_t>((replica_index + 1) % kReplicaCount),
       static_cast<std::uint8_t>((replica_index + 2) % kReplicaCount)};
   ReplicaMetrics metrics{node.metrics};
+  const std::array<Metric*, 2> link_down_gauges{
+      &metrics.add_link_gauge(get_replica(node.node_id, peer_indexes[0])),
+      &metrics.add_link_gauge(get_replica(node.node_id, peer_indexes[1]))};
 
   ClockReading now;
   GroupClock clock;
   /// The clock of every timer. It omits this process's stalls, which must not time out its peers.
   Duration active_time = 1ns;
+  std::array<Duration, kReplicaCount> contact_times{};  // Of each peer's last message.
+  /// After a handover for slowness, the replica takes no handover until this time.
+  Duration backoff_end_time{};
+  Duration backoff_duration{};
   /// Once set, the replica leaves its group until the process restarts.
   std::optional<Error> failure;
   bool has_diverged = false;

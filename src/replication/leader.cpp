@@ -1,5 +1,7 @@
 #include "replication/leader.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace kestrel::replication {
@@ -10,6 +12,10 @@ constexpr Duration kDiskStallTimeout = 500ms;
 /// another process takes from its CPU, and the difference between two disks' syncs.
 constexpr Duration kLagTolerance = 25ms;
 constexpr int kLagRoundTripCount = 2;
+/// How long a slow leader refuses proposals for a backup to get its whole log.
+constexpr Duration kMaxYieldTime = 1s;
+constexpr Duration kMinBackoff = 10s;
+constexpr Duration kMaxBackoff = 10min;
 
 }  // namespace
 
@@ -23,7 +29,7 @@ Leader::Leader(GroupContext& group, ReplicatedLog& log, Applier& applier, std::u
 }
 
 bool Leader::propose(CommandTag tag, Bytes header, Bytes body) {
-  if (handover_.is_active()) [[unlikely]] {
+  if (is_handing_over()) [[unlikely]] {
     return false;
   }
   if (applier_.get_unapplied_bytes() >= max_unapplied_bytes_ ||
@@ -44,13 +50,61 @@ void Leader::on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps) {
   if (ack.is_heartbeat_reply) {
     writer_.add_clock_sample(backup_number, ack);
   }
-  if (peer_index != 0 || !group_.config.prefer_first_replica || !ack.readiness.can_lead) {
-    return;
+  if (ack.readiness.can_lead) {
+    offer_handover(peer_index, ack);
   }
-  handover_.on_ready_ack(ack.quorum_index);
-  if (handover_.is_active() && ack.matched.index == log_.get_last_index()) {
+}
+
+/// A backup wins the election only with the whole log, and only one may stand.
+void Leader::offer_handover(std::uint8_t peer_index, const Ack& ack) {
+  const bool is_preferred = peer_index == 0 && group_.config.prefer_first_replica;
+  if (is_preferred) {
+    handover_.on_ready_ack(ack.quorum_index);
+  }
+  const bool is_due = yield_end_time_ ? offered_peer_index_.value_or(peer_index) == peer_index
+                                      : is_preferred && handover_.is_active();
+  if (is_due && ack.matched.index == log_.get_last_index()) {
+    offered_peer_index_ = peer_index;
     group_.send_message(peer_index, Handover{.view = writer_.get_view_start().view});
   }
+}
+
+void Leader::check_own_speed() {
+  const Duration now = group_.active_time;
+  if (yield_end_time_) {
+    if (now >= *yield_end_time_) {
+      yield_end_time_.reset();
+      slowness_ = SlowLeaderDetector{now};
+    }
+    return;
+  }
+  const Ack& first = senders_[0].get_last_ack();
+  const Ack& second = senders_[1].get_last_ack();
+  const bool is_measured =
+      std::min(first.backup_link.round_trip, second.backup_link.round_trip) > 0ns;
+  const LinkSample link{std::max(first.backup_link.round_trip, second.backup_link.round_trip),
+                        std::max(first.backup_link.train_time, second.backup_link.train_time)};
+  slowness_.poll(now, {.last_index = log_.get_last_index(),
+                       .delivered_index = std::max(first.matched.index, second.matched.index),
+                       .synced_index = log_.get_synced_index(),
+                       .backups_synced_index = std::min(first.synced_index, second.synced_index),
+                       .appended_bytes = log_.get_tail().offset,
+                       .backup_link = is_measured ? link : LinkSample{}});
+  const char* const slow_part = slowness_.find_slow_part(now);
+  // Both backups must work, or the next leader's commits would still wait for this replica.
+  const auto is_serving = [](const BackupSender& sender) {
+    return sender.get_readiness().can_respond && sender.get_silence_time() < kMaxYieldTime;
+  };
+  if (slow_part == nullptr || !std::ranges::all_of(senders_, is_serving) ||
+      !(first.readiness.can_lead || second.readiness.can_lead)) {
+    return;
+  }
+  spdlog::warn("{}: handing over, because its {} is slower than the backups'", group_.name,
+               slow_part);
+  yield_end_time_ = now + kMaxYieldTime;
+  offered_peer_index_.reset();
+  group_.backoff_duration = std::clamp(2 * group_.backoff_duration, kMinBackoff, kMaxBackoff);
+  group_.backoff_end_time = now + group_.backoff_duration;
 }
 
 bool Leader::send_entries() {
@@ -80,12 +134,14 @@ void Leader::update_commit_index() {
 
 void Leader::poll() {
   handover_.poll(group_.active_time, log_.get_last_index());
+  check_own_speed();
   const bool is_committing =
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
   for (std::size_t number = 0; number < senders_.size(); ++number) {
-    senders_[number].poll(responding_backup_ == number || !is_committing);
+    senders_[number].poll(responding_backup_ == number || !is_committing,
+                          slowness_.is_link_suspect(group_.active_time));
   }
-  if (!handover_.is_active()) {
+  if (!is_handing_over()) {
     writer_.poll(select_responder());
   }
 }

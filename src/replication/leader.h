@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "replication/backup_sender.h"
 #include "replication/entry_writer.h"
 #include "replication/handover_timer.h"
 #include "replication/responder_selector.h"
+#include "replication/slow_leader_detector.h"
 
 namespace kestrel::replication {
 
@@ -52,6 +54,9 @@ class Leader {
   [[nodiscard]] std::size_t get_backup_number(std::uint8_t peer_index) const {
     return peer_index == group_.peer_indexes[0] ? 0 : 1;
   }
+  [[nodiscard]] bool is_handing_over() const { return handover_.is_active() || yield_end_time_; }
+  void offer_handover(std::uint8_t peer_index, const Ack& ack);
+  void check_own_speed();
   [[nodiscard]] std::uint8_t select_responder();
 
   GroupContext& group_;
@@ -61,6 +66,9 @@ class Leader {
   EntryWriter writer_;
   std::array<BackupSender, 2> senders_;  // In the order of GroupContext::peer_indexes.
   HandoverTimer handover_{group_.config.leader_timeout};
+  SlowLeaderDetector slowness_{group_.active_time};
+  std::optional<Duration> yield_end_time_;  // Set while a slow leader offers its role.
+  std::optional<std::uint8_t> offered_peer_index_;
   ResponderSelector responder_selector_;
   std::optional<std::size_t> responding_backup_;
   Duration last_commit_time_{};

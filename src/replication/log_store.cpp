@@ -64,13 +64,14 @@ Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint,
 ByteBuffer LogStore::read_marked_entries(const Marker::UnsyncedRange& range,
                                          Recovery& recovery) const {
   ByteBuffer entries;
-  for (const Bytes part : marker_.get_parts(range.start.offset, range.end_offset)) {
+  const std::uint64_t end_offset = range.end_offset;
+  for (const Bytes part : marker_.get_parts(range.start.offset, end_offset)) {
     append_bytes(entries, part);
   }
   LogCursor end = range.start;
   entries.resize(take_intact_entries(entries, end).size());
   recovery.marked_position = end.get_position();
-  if (end.offset != range.end_offset) {
+  if (end.offset != end_offset) {
     recovery.corruption = {fmt::format("the marker is corrupt at index {}", end.index + 1)};
   }
   return entries;
@@ -147,7 +148,7 @@ void LogStore::truncate_suffix(const LogCursor& end) {
 }
 
 void LogStore::reset(const LogCursor& checkpoint) {
-  std::ignore = wait_for_write();  // Its entries are removed anyway.
+  wait_for_write();
   tail_ = checkpoint;
   synced_ = checkpoint;
   written_ = checkpoint;
@@ -198,7 +199,8 @@ void LogStore::poll(std::uint64_t urgent_index) {
   const bool is_filling =
       tail_.offset - synced_.offset >= std::min(marker_.get_capacity(), max_unsynced_bytes_) / 4;
   if (is_dirty && (synced_.index < urgent_index || is_filling) && !write_error_) {
-    start_write(true, SyncMode::kImmediate);
+    start_write(true);
+    disk_.wake_queue(DiskQueue::kSync);
     return;
   }
   if (now < next_write_time_) {
@@ -208,11 +210,11 @@ void LogStore::poll(std::uint64_t urgent_index) {
                            tail_.offset - segments_.back().offset >= group_.config.segment_bytes;
   const bool should_sync = is_dirty && is_sync_due;
   if (should_sync || written_.offset != tail_.offset || now >= next_marker_check_time_) {
-    start_write(should_sync, SyncMode::kBackground);
+    start_write(should_sync);
   }
 }
 
-void LogStore::start_write(bool should_sync, SyncMode mode) {
+void LogStore::start_write(bool should_sync) {
   const Duration now = group_.active_time;
   if (written_.offset == synced_.offset && written_.offset != tail_.offset && !needs_rewind_ &&
       written_.offset - segments_.back().offset >= group_.config.segment_bytes) {
@@ -240,9 +242,6 @@ void LogStore::start_write(bool should_sync, SyncMode mode) {
     }
   };
   operation_ = disk_.run_task(run_write, DiskQueue::kSync);
-  if (mode == SyncMode::kImmediate) {
-    disk_.wake_queue(DiskQueue::kSync);
-  }
 }
 
 void LogStore::finish_write() {
@@ -273,22 +272,18 @@ void LogStore::finish_write() {
   group_.metrics.unsynced_bytes.set(tail_.offset - synced_.offset);
 }
 
-Result<> LogStore::wait_for_write() {
-  if (!operation_) {
-    return {};
+void LogStore::wait_for_write() {
+  if (operation_) {
+    disk_.wait_for(*operation_);
+    finish_write();
   }
-  KESTREL_RETURN_IF_ERROR(disk_.wait_for(*operation_));
-  finish_write();
-  return task_->result;
 }
 
 Result<> LogStore::sync_and_wait() {
-  std::ignore = wait_for_write();  // The next write repeats a failed one.
-  if (operation_) {
-    return tl::unexpected{*disk_.get_error()};
-  }
-  start_write(true, SyncMode::kImmediate);
-  return wait_for_write();
+  wait_for_write();
+  start_write(true);
+  wait_for_write();
+  return task_->result;
 }
 
 }  // namespace kestrel::replication

@@ -88,9 +88,9 @@ class LogStore {
   [[nodiscard]] bool match_checkpoint(const LogCursor& checkpoint);
   [[nodiscard]] ByteBuffer read_marked_entries(const Marker::UnsyncedRange& range,
                                                Recovery& recovery) const;
-  void start_write(bool should_sync, SyncMode mode);
+  void start_write(bool should_sync);
   void finish_write();
-  [[nodiscard]] Result<> wait_for_write();
+  void wait_for_write();
 
   GroupContext& group_;
   Disk& disk_;

@@ -44,6 +44,7 @@ enum class MessageTag : std::uint8_t {
   kStatus,
   kDigest,
   kHandover,
+  kPing,
 };
 
 /// Leader to backup; entries follow whose predecessor is of the leader's own view. Their checksums
@@ -88,7 +89,8 @@ struct Prepare {
 /// Leader to backup. It asks for an ack with every gap through `last_sent`.
 struct Heartbeat {
   MessageTag tag = MessageTag::kHeartbeat;
-  std::array<std::uint8_t, 7> padding{};
+  Flag requests_ping = false;  // The leader suspects its own link.
+  std::array<std::uint8_t, 6> padding{};
   std::uint64_t view = 0;
   HistoryId history_id{};
   LogTime send_time;
@@ -124,6 +126,13 @@ struct Readiness {
   Flag can_lead = false;     // It also has everything that is outside the checkpoint.
 };
 
+inline constexpr std::size_t kPingTrainBytes = 64 << 10;
+
+struct LinkSample {
+  Duration round_trip{};  // 0 until it is measured.
+  Duration train_time{};  // For sending kPingTrainBytes.
+};
+
 /// Backup to leader; the gaps to retransmit follow.
 struct Ack {
   MessageTag tag = MessageTag::kAck;
@@ -134,6 +143,7 @@ struct Ack {
   std::uint64_t nonce = 0;   // Changes when the backup restarts.
   LogTime echoed_send_time;  // Of the newest heartbeat or chunk that this process has received.
   WallTime wall_time;
+  LinkSample backup_link;          // To the other backup.
   HistoryPosition matched;         // The two logs are equal through this entry.
   std::uint64_t quorum_index = 0;  // The backup's copy counts toward a commit through this index.
   std::uint64_t synced_index = 0;
@@ -163,6 +173,18 @@ struct Handover {
   MessageTag tag = MessageTag::kHandover;
   std::array<std::uint8_t, 7> padding{};
   std::uint64_t view = 0;
+};
+
+/// Between the backups, to compare their link with the leader's. A train is a kFirst ping, others
+/// with kPingTrainBytes of padding, and a kLast one. Those two are answered.
+struct Ping {
+  enum class Part : std::uint8_t { kFirst, kPadding, kLast };
+
+  MessageTag tag = MessageTag::kPing;
+  Part part{};
+  Flag is_reply = false;
+  std::array<std::uint8_t, 5> padding{};
+  MonotonicTime send_time;
 };
 
 struct Digest {

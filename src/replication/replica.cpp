@@ -15,6 +15,7 @@ constexpr Duration kTimerInterval = 250us;
 /// How often a sleeping replica looks for a disk operation that something waits for.
 constexpr Duration kUrgentDiskInterval = 100us;
 constexpr Duration kBusyWakeInterval = 1ms;
+constexpr Duration kLinkDownTime = 1s;
 constexpr Duration kStartupRetryInterval = 100ms;
 /// Keeps a replay from delaying heartbeats and votes by more than a few milliseconds.
 constexpr std::size_t kMaxAppliedBytesPerPoll = 1 << 20;
@@ -118,6 +119,7 @@ bool Replica::is_peer(NodeId node_id) const {
 
 /// Returns false if `message` is too short or of an unknown type.
 bool Replica::dispatch_message(std::uint8_t peer_index, Bytes message) {
+  group_.contact_times[peer_index] = group_.active_time;
   Bytes body = message;
   const auto handle = [&]<typename Header>(std::optional<Header> header, auto on_header) {
     if (header) {
@@ -165,6 +167,12 @@ bool Replica::dispatch_message(std::uint8_t peer_index, Bytes message) {
       return handle(consume_value<Handover>(body), [&](const Handover& handover) {
         election_.on_handover(handover.view);
         on_election_input(peer_index, false);
+      });
+    case MessageTag::kPing:
+      return handle(consume_value<Ping>(body), [&](const Ping& ping) {
+        if (backup_) {
+          backup_->on_ping(ping);
+        }
       });
     case MessageTag::kDigest:
       return handle(consume_value<Digest>(body),
@@ -280,7 +288,7 @@ void Replica::run_timers() {
     open_storage();
   }
   if (!group_.failure) {
-    check_health();
+    check_digests();
   }
   if (!group_.failure && is_open_) {
     state_.poll();
@@ -321,7 +329,8 @@ Readiness Replica::assess_readiness() const {
   const bool can_respond =
       is_serving_ && (applier_.is_command_unfinished() ||
                       applier_.get_unapplied_bytes() < kMaxResponderBacklogBytes);
-  return {can_respond, can_respond && !state_machine_.get_application().is_backfilling()};
+  return {can_respond, can_respond && !state_machine_.get_application().is_backfilling() &&
+                           group_.active_time >= group_.backoff_end_time};
 }
 
 MonotonicTime Replica::get_next_deadline() const {
@@ -362,22 +371,29 @@ void Replica::open_storage() {
                log_.get_last_index());
 }
 
-void Replica::check_health() {
-  group_.failure = disk_.get_error();
+void Replica::check_digests() {
   if (const auto index = digests_.get_diverged_index()) {
     group_.record_divergence(fmt::format("the state at index {} differs from both peers'", *index));
   }
 }
 
+const Error* Replica::find_write_error() const {
+  for (const auto* error : {&startup_error_, &log_.get_store().get_write_error(),
+                            &state_.get_write_error(), &application_error_}) {
+    if (*error) {
+      return &**error;
+    }
+  }
+  return nullptr;
+}
+
 /// The marker holds what the disk refused, so the replica is still intact when the disk recovers.
 void Replica::suspend_while_disk_fails() {
-  const auto& log_error = log_.get_store().get_write_error();
-  const auto& error =
-      !is_open_ ? startup_error_ : (log_error ? log_error : state_.get_write_error());
-  if (std::exchange(is_suspended_, error.has_value()) == error.has_value()) {
+  const Error* const error = find_write_error();
+  if (std::exchange(is_suspended_, error != nullptr) == (error != nullptr)) {
     return;
   }
-  if (error) {
+  if (error != nullptr) {
     spdlog::error("{}: leaving the group until the disk accepts writes: {}", group_.name,
                   error->message);
     group_.metrics.failures.add();
@@ -402,7 +418,7 @@ void Replica::on_failure() {
 
 void Replica::on_stop() {
   if (startup_error_) {
-    disk_.set_error(*startup_error_);
+    disk_.set_exit_error(*startup_error_);
   }
   if (!is_open_) {
     return;
@@ -415,7 +431,7 @@ void Replica::on_stop() {
   }
   if (!result) {
     spdlog::error("{}: no clean stop was recorded: {}", group_.name, result.error().message);
-    disk_.set_error(result.error());  // The marker must be kept.
+    disk_.set_exit_error(result.error());  // The marker must be kept.
   }
   is_suspended_ = !result;
   publish_state();
@@ -439,6 +455,14 @@ void Replica::publish_state() {
     state = "recovering";
   }
   group_.node.metrics.set_state(state, is_serving_ && !is_backfilling);
+  for (std::size_t number = 0; number < group_.peer_indexes.size(); ++number) {
+    const std::uint8_t peer_index = group_.peer_indexes[number];
+    const bool is_expected = !is_stopped() && (election_.get_role() != ReplicaRole::kBackup ||
+                                               peer_index == get_leader_index());
+    Duration& contact_time = group_.contact_times[peer_index];
+    contact_time = is_expected ? contact_time : group_.active_time;
+    group_.link_down_gauges[number]->set(group_.active_time - contact_time >= kLinkDownTime);
+  }
   group_.metrics.view.set(get_view());
   group_.metrics.commit_index.set(log_.get_commit_index());
   group_.metrics.unapplied_entries.set(log_.get_commit_index() - get_applied_index());

@@ -28,6 +28,10 @@ class Replica {
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 
+  /// Fails if the data directory is another replica's or cluster's, or has diverged. The first
+  /// on_poll then fails too, and the caller must not write to it. Blocks.
+  [[nodiscard]] Result<> check_directory() const { return state_.check_file(); }
+
   /// Takes the datagrams of kind kReplication. Never calls the state machine.
   void on_datagram(const Datagram& datagram, ClockReading now);
   /// Sends the proposals, and then applies committed commands.
@@ -71,6 +75,8 @@ class Replica {
   [[nodiscard]] bool is_responder() const {
     return is_serving_ && applier_.get_cursor().context.responder_index == group_.replica_index;
   }
+  /// True once this replica has left its group until the process restarts.
+  [[nodiscard]] bool has_failed() const { return group_.failure.has_value(); }
   [[nodiscard]] bool has_unapplied_entries() const {
     return get_applied_index() < log_.get_last_index();
   }
@@ -96,6 +102,8 @@ class Replica {
   void stop_on_divergence(std::string_view reason);
   /// Likewise, but only until the process restarts.
   void stop_on_failure(Error error);
+  /// Leaves the group while the state machine's own files refuse writes, like a failing log.
+  void set_write_error(std::optional<Error> error) { application_error_ = std::move(error); }
 
   /// Makes the group sync every applied entry at once. Returns the applied index, which
   /// get_synced_index then reaches. Commits do not wait for it.
@@ -121,8 +129,9 @@ class Replica {
   void run_protocol();
   void apply_entries();
   void open_storage();
-  void check_health();
+  void check_digests();
   void on_failure();
+  [[nodiscard]] const Error* find_write_error() const;
   void suspend_while_disk_fails();
   [[nodiscard]] replication::Readiness assess_readiness() const;
   void leave_group();
@@ -139,6 +148,7 @@ class Replica {
   replication::Election election_{group_, state_, log_};
   std::optional<replication::Leader> leader_;
   std::optional<replication::Backup> backup_;
+  std::optional<Error> application_error_;
   std::optional<Error> startup_error_;  // Of a write, which is repeated.
   MonotonicTime timer_time_;            // When run_timers is due.
   bool needs_poll_ = false;

@@ -1,10 +1,19 @@
 #pragma once
 
+#include <fmt/core.h>
+
 #include "core/metrics.h"
+#include "core/node_id.h"
 
 namespace kestrel::replication {
 
 struct ReplicaMetrics {
+  [[nodiscard]] Metric& add_link_gauge(NodeId peer) const {
+    return registry.add_gauge(
+        fmt::format("replication_link_down{{peer=\"{}\"}}", format_node_name(peer)),
+        "1 while this replica expects messages from the peer and gets none");
+  }
+
   Metrics& registry;
 
   Metric& view = registry.add_gauge("replication_view", "Current view");

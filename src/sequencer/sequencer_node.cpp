@@ -4,29 +4,36 @@ namespace kestrel {
 
 SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
     : config_{context.config},
-      stream_server_{context, disk},
       sequencer_{context, channels_,
                  [this](EventSpan events) {
-                   stream_server_.append_events(events);
+                   stream_server_->append_events(events);
                    stop_on_error();
                  }},
-      host_{context, disk, channels_, *this} {}
+      host_{context, disk, channels_, *this} {
+  if (get_replica().check_directory()) {
+    stream_server_.emplace(context, disk);
+  }
+}
 
 void SequencerNode::on_datagram(const Datagram& datagram, ClockReading now) {
-  if (datagram.kind == MessageKind::kReplication || datagram.kind == MessageKind::kChannel) {
+  if (datagram.kind == MessageKind::kReplication || datagram.kind == MessageKind::kChannel ||
+      datagram.kind == MessageKind::kCrashHint) {
     host_.on_datagram(datagram, now);
-  } else {
-    stream_server_.on_datagram(datagram, now.monotonic);
+  } else if (!has_failed()) {
+    stream_server_->on_datagram(datagram, now.monotonic);
   }
 }
 
 void SequencerNode::on_flush(ClockReading now) {
   host_.on_flush(now);
+  if (has_failed()) {
+    return;
+  }
   const Replica& replica = get_replica();
   const StreamRole backup_role =
       replica.has_recent_leader_contact(now) ? StreamRole::kCurrentBackup : StreamRole::kNone;
-  stream_server_.on_poll(now.monotonic,
-                         replica.is_leadership_confirmed(now) ? StreamRole::kLeader : backup_role);
+  stream_server_->on_poll(now.monotonic,
+                          replica.is_leadership_confirmed(now) ? StreamRole::kLeader : backup_role);
   stop_on_error();
 }
 
@@ -34,10 +41,10 @@ void SequencerNode::stop_on_error() {
   if (has_stopped_) {
     return;
   }
-  if (const auto& divergence = stream_server_.get_divergence()) {
+  if (const auto& divergence = stream_server_->get_divergence()) {
     has_stopped_ = true;
     host_.get_replica().stop_on_divergence(divergence->message);
-  } else if (const auto& error = stream_server_.get_write_error()) {
+  } else if (const auto& error = stream_server_->get_write_error()) {
     has_stopped_ = true;
     host_.get_replica().stop_on_failure(*error);
   } else if (const std::size_t engine_count = sequencer_.get_state().get_market().engine_count;
@@ -50,7 +57,9 @@ void SequencerNode::stop_on_error() {
 }
 
 void SequencerNode::on_stop() {
-  stream_server_.on_stop();
+  if (stream_server_) {
+    stream_server_->on_stop();
+  }
   host_.on_stop();
 }
 
@@ -60,30 +69,30 @@ void SequencerNode::on_messages(NodeId peer, Bytes messages, EntryTime time) {
 
 void SequencerNode::save_state(CheckpointWriter& checkpoint) const {
   sequencer_.save_state(checkpoint);
-  stream_server_.save_state(checkpoint);
-  checkpoint_sequence_ = stream_server_.get_last_sequence();
+  stream_server_->save_state(checkpoint);
+  checkpoint_sequence_ = stream_server_->get_last_sequence();
 }
 
 void SequencerNode::load_state(Bytes& checkpoint) {
   sequencer_.load_state(checkpoint);
-  stream_server_.load_state(checkpoint);
+  stream_server_->load_state(checkpoint);
 }
 
 void SequencerNode::on_v1_events(Bytes events) {
   while (const auto event = consume_value<StreamEvent>(events)) {
-    stream_server_.append_events({&*event, 1});
+    stream_server_->append_events({&*event, 1});
   }
   stop_on_error();
 }
 
 void SequencerNode::load_v1_state(Bytes& checkpoint) {
   sequencer_.load_v1_state(checkpoint);
-  stream_server_.load_v1_state(checkpoint);
+  stream_server_->load_v1_state(checkpoint);
 }
 
 // A checkpoint lets the log be trimmed, after which no replay can rebuild the events before it.
 bool SequencerNode::is_checkpoint_releasable() {
-  return stream_server_.release_checkpoint(checkpoint_sequence_);
+  return stream_server_->release_checkpoint(checkpoint_sequence_);
 }
 
 }  // namespace kestrel

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "channel/service_host.h"
 #include "sequencer/sequencer.h"
@@ -17,18 +18,21 @@ class SequencerNode final : public Node, private Service {
   void on_poll(ClockReading now) override { host_.on_poll(now); }
   void on_flush(ClockReading now) override;
   MonotonicTime get_next_deadline(MonotonicTime now) const override {
-    return std::min(host_.get_next_deadline(now), stream_server_.get_next_deadline(now));
+    return std::min(host_.get_next_deadline(now),
+                    has_failed() ? MonotonicTime::max() : stream_server_->get_next_deadline(now));
   }
   bool has_deferred_work() const override {
-    return host_.has_deferred_work() || stream_server_.has_deferred_work();
+    return host_.has_deferred_work() || (!has_failed() && stream_server_->has_deferred_work());
   }
   void on_stop() override;
 
   [[nodiscard]] const auto& get_replica() const { return host_.get_replica(); }
-  /// For inspection by the simulator.
-  [[nodiscard]] const StreamServer& get_stream_server() const { return stream_server_; }
+  /// For inspection by the simulator, once the replica is open.
+  [[nodiscard]] const StreamServer& get_stream_server() const { return *stream_server_; }
 
  private:
+  /// A failed replica's journal may be another history's, so it is not served or repaired.
+  [[nodiscard]] bool has_failed() const { return !stream_server_ || get_replica().has_failed(); }
   void stop_on_error();
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
@@ -37,20 +41,20 @@ class SequencerNode final : public Node, private Service {
   void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;
-  void on_history_started(HistoryId id) override { stream_server_.on_history_started(id); }
+  void on_history_started(HistoryId id) override { stream_server_->on_history_started(id); }
   void on_v1_events(Bytes events) override;
   void load_v1_state(Bytes& checkpoint) override;
   std::size_t estimate_state_size() const override { return sequencer_.estimate_state_size(); }
   bool is_checkpoint_releasable() override;
   bool is_checkpoint_installable(Bytes checkpoint) override {
-    return stream_server_.is_checkpoint_installable(checkpoint,
-                                                    get_replica().has_unapplied_entries());
+    return stream_server_->is_checkpoint_installable(checkpoint,
+                                                     get_replica().has_unapplied_entries());
   }
-  bool is_backfilling() const override { return stream_server_.is_backfilling(); }
+  bool is_backfilling() const override { return stream_server_->is_backfilling(); }
 
   const ClusterConfig& config_;
   ChannelTable channels_;
-  StreamServer stream_server_;
+  std::optional<StreamServer> stream_server_;  // Not set if the replica refuses the directory.
   Sequencer sequencer_;
   ServiceHost host_;
   bool has_stopped_ = false;

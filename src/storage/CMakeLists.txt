@@ -1,1 +1,1 @@
-kestrel_add_library(storage kestrel_core PkgConfig::isal)
+kestrel_add_library(storage kestrel_core PkgConfig::isal spdlog::spdlog)

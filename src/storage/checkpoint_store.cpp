@@ -44,7 +44,7 @@ CheckpointStore::CheckpointStore(Disk& disk, std::string name, VersionRange vers
     : disk_{&disk}, name_{std::move(name)}, versions_{versions} {}
 
 Result<std::optional<Checkpoint>> CheckpointStore::load_newest() {
-  KESTREL_RETURN_IF_ERROR(disk_->wait_for_all());
+  disk_->wait_for(save_operation_);
   const auto indexes = make_pattern(name_).list_numbers(*disk_);
   KESTREL_RETURN_IF_ERROR(indexes);
   auto checkpoint = read_newest_checkpoint(*disk_, name_, versions_);
@@ -63,7 +63,8 @@ Result<std::optional<Checkpoint>> CheckpointStore::load_newest() {
 }
 
 bool CheckpointStore::save(std::uint64_t index, ByteBuffer payload) {
-  return save(index, make_payload_producer(std::move(payload)));
+  return save(index,
+              [buffer = std::make_shared<const ByteBuffer>(std::move(payload))] { return buffer; });
 }
 
 bool CheckpointStore::save(std::uint64_t index, PayloadProducer producer) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,6 +9,10 @@
 #include "storage/checksummed_file.h"
 
 namespace kestrel {
+
+using SharedBuffer = std::shared_ptr<const ByteBuffer>;
+/// Returns a checkpoint's payload. Runs on another thread, so it must own its inputs.
+using PayloadProducer = std::function<SharedBuffer()>;
 
 struct Checkpoint {
   std::uint64_t index = 0;  // The last log index or stream sequence that `payload` reflects.
@@ -25,8 +30,8 @@ class CheckpointStore {
  public:
   CheckpointStore(Disk& disk, std::string name, VersionRange versions);
 
-  /// Returns the newest intact checkpoint, skipping corrupt ones. Blocks, also for pending
-  /// disk operations. Call it before the first save, which then also removes the obsolete files.
+  /// Returns the newest intact checkpoint, skipping corrupt ones. Blocks. Call it before
+  /// the first save.
   [[nodiscard]] Result<std::optional<Checkpoint>> load_newest();
 
   /// Starts writing a checkpoint. Returns false, and does nothing, while is_saving().

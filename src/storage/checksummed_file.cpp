@@ -45,27 +45,6 @@ Result<> write_content(File& file, std::uint32_t version, Bytes payload) {
 
 }  // namespace
 
-PayloadProducer make_payload_producer(ByteBuffer payload) {
-  return [buffer = std::make_shared<const ByteBuffer>(std::move(payload))] { return buffer; };
-}
-
-DiskOperation write_checksummed_file(Disk& disk, const std::string& name, std::uint32_t version,
-                                     PayloadProducer producer, DiskQueue queue) {
-  auto produce_content = [version, producer = std::move(producer)] {
-    const SharedBuffer payload = producer();
-    const auto header = std::make_shared<ByteBuffer>();
-    append_value(*header, make_file_header(version, *payload));
-    return std::vector<SharedBuffer>{header, payload};
-  };
-  return disk.replace_file(name, std::move(produce_content), queue);
-}
-
-DiskOperation write_checksummed_file(Disk& disk, const std::string& name, std::uint32_t version,
-                                     ByteBuffer payload, DiskQueue queue) {
-  return write_checksummed_file(disk, name, version, make_payload_producer(std::move(payload)),
-                                queue);
-}
-
 ByteBuffer encode_checksummed_file(std::uint32_t version, Bytes payload) {
   ByteBuffer content;
   append_value(content, make_file_header(version, payload));

@@ -2,16 +2,18 @@
 
 #include <fcntl.h>
 #include <pthread.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <thread>
+#include <utility>
 
 #include "core/directory.h"
 #include "core/ids.h"
+#include "core/time.h"
 #include "storage/marker_file.h"
-#include "storage/posix_reader.h"
-#include "storage/prefaulter.h"
+#include "storage/posix_open_file.h"
 #include "storage/task_queue.h"
 
 namespace kestrel {
@@ -20,31 +22,54 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kTickInterval = 10ms;
-constexpr std::size_t kWriteBatchSize = 4 << 20;
 
-/// Each DiskQueue has a thread. One more thread unmaps files, and one ticks: it pre-faults, and
-/// wakes the other threads so that the event loop does not have to.
+/// Implements the DiskReader methods of `Interface`.
+template <typename Interface>
+class PosixReader : public Interface {
+ public:
+  explicit PosixReader(fs::path path) : path_{std::move(path)} {}
+
+  Result<std::vector<std::string>> list_files() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator entry{path_, error}, end; entry != end; entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) {
+      return make_error("cannot list {}: {}", path_.string(), error.message());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<FilePointer> open_file(const std::string& name) override {
+    return open_posix_file(get_path(name), O_RDONLY);
+  }
+
+ protected:
+  [[nodiscard]] fs::path get_path(const std::string& name) const { return path_ / name; }
+
+ private:
+  fs::path path_;
+};
+
+/// Each DiskQueue has a thread. One more wakes them, so that the event loop does not have to.
 class PosixDisk final : public PosixReader<Disk> {
  public:
-  PosixDisk(const fs::path& data_directory, const fs::path& marker_path,
-            const PosixDiskOptions& options)
+  PosixDisk(const fs::path& data_directory, FileDescriptor directory, fs::path marker_path)
       : PosixReader{data_directory},
-        directory_{data_directory},
-        marker_path_{marker_path},
-        prefaulter_{options} {
-    ::pthread_setname_np(tick_thread_.native_handle(), "disk-prefault");
+        directory_{std::move(directory)},
+        marker_path_{std::move(marker_path)} {
+    ::pthread_setname_np(tick_thread_.native_handle(), "disk-tick");
   }
 
   ~PosixDisk() override {
-    // The tick thread still runs, so a removal's prerequisite in another queue completes.
-    for (Queue& queue : queues_) {
-      queue.tasks.stop();
+    for (TaskQueue& queue : queues_) {
+      queue.stop();
     }
   }
 
-  Result<> open() {
-    KESTREL_RETURN_IF_ERROR(directory_.open(O_RDONLY | O_DIRECTORY));
-    KESTREL_RETURN_IF_ERROR(directory_.lock());
+  Result<> remove_temporary_files() {
     const auto names = list_files();
     KESTREL_RETURN_IF_ERROR(names);
     for (const std::string& name : *names) {
@@ -53,58 +78,7 @@ class PosixDisk final : public PosixReader<Disk> {
       }
     }
     // The previous process may have been killed between a rename and its directory sync.
-    return directory_.sync();
-  }
-
-  DiskOperation replace_file(const std::string& name, ContentProducer producer,
-                             DiskQueue queue) override {
-    const auto mode = queue == DiskQueue::kUrgent ? SyncMode::kImmediate : SyncMode::kBackground;
-    return submit_task(queue, mode, [this, name, producer = std::move(producer)] {
-      return write_file(name, producer());
-    });
-  }
-
-  DiskOperation remove_file(const std::string& name, DiskOperation prerequisite) override {
-    return submit_task(DiskQueue::kBulk, SyncMode::kBackground, [this, name, prerequisite] {
-      return wait_for(prerequisite).and_then([&] { return unlink_file(name); });
-    });
-  }
-
-  PendingFile create_file(const std::string& name, std::size_t size) override {
-    const auto file = make_file(name);
-    return {file, submit_task(DiskQueue::kAllocation, SyncMode::kBackground,
-                              [this, file, size] { return allocate_file(file, size); })};
-  }
-
-  DiskOperation sync_file(const MappedFilePointer& file, std::size_t begin, std::size_t end,
-                          SyncMode mode) override {
-    return submit_task(DiskQueue::kSync, mode, [this, file, begin, end]() -> Result<> {
-      auto& posix_file = static_cast<PosixFile&>(*file);
-      const bool is_name_durable = posix_file.has_synced_range();
-      KESTREL_RETURN_IF_ERROR(posix_file.sync_range(begin, end));
-      return is_name_durable ? Result<>{} : directory_.sync();
-    });
-  }
-
-  void evict_file_prefix(const MappedFilePointer& file, std::size_t size) override {
-    submit_task(DiskQueue::kSync, SyncMode::kBackground, [file, size] {
-      static_cast<PosixFile&>(*file).request_eviction(size);
-      return Result<>{};
-    });
-  }
-
-  DiskOperation prefetch_file(const MappedFilePointer& file) override {
-    return submit_task(DiskQueue::kBulk, SyncMode::kImmediate,
-                       [file] { return static_cast<PosixFile&>(*file).prefetch_pages(); });
-  }
-
-  DiskOperation run_task(std::function<void()> task, DiskQueue queue) override {
-    const bool is_prompt = queue == DiskQueue::kRead || queue == DiskQueue::kJournal;
-    const auto mode = is_prompt ? SyncMode::kImmediate : SyncMode::kBackground;
-    return submit_task(queue, mode, [task = std::move(task)] {
-      task();
-      return Result<>{};
-    });
+    return sync_directory();
   }
 
   Result<FilePointer> open_writable_file(const std::string& name) override {
@@ -115,171 +89,72 @@ class PosixDisk final : public PosixReader<Disk> {
     if (::rename(get_path(name).c_str(), get_path(new_name).c_str()) != 0) {
       return make_errno_error("cannot rename {}", get_path(name).native());
     }
-    return directory_.sync();
+    return sync_directory();
   }
 
   Result<> unlink_file(const std::string& name) override {
-    const fs::path path = get_path(name);
-    if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
-      return make_errno_error("cannot remove {}", path.native());
+    if (::unlink(get_path(name).c_str()) != 0 && errno != ENOENT) {
+      return make_errno_error("cannot remove {}", get_path(name).native());
     }
-    return directory_.sync();
+    return sync_directory();
   }
-
-  DiskOperation get_last_operation(DiskQueue queue) const override {
-    return {queue, queues_[to_underlying(queue)].submitted_count};
-  }
-
-  bool is_complete(DiskOperation operation) const override {
-    return queues_[to_underlying(operation.queue)].completed_count >= operation.number;
-  }
-
-  std::optional<Error> get_error() const override {
-    return has_failed_ ? std::optional{error_} : std::nullopt;
-  }
-
-  Result<> wait_for(DiskOperation operation) override {
-    queues_[to_underlying(operation.queue)].tasks.wake();
-    std::unique_lock lock{mutex_};
-    completion_.wait(lock, [&] { return is_complete(operation) || has_failed_; });
-    return is_complete(operation) ? Result<>{} : tl::unexpected{error_};
-  }
-
-  Result<MappedFilePointer> map_writable_file(const std::string& name) override {
-    auto file = make_file(name);
-    KESTREL_RETURN_IF_ERROR(file->open(O_RDWR));
-    KESTREL_RETURN_IF_ERROR(file->map(PROT_READ | PROT_WRITE));
-    // The prefaulter's lock can be held for milliseconds, so another thread takes it.
-    cleanup_tasks_.push_task([this, file] { prefaulter_.add_file(file); });
-    return file;
-  }
-
-  Result<> zero_file_suffix(const MappedFilePointer& file, std::size_t offset) override {
-    return static_cast<PosixFile&>(*file).zero_suffix(offset);
-  }
-
-  void wake_queue(DiskQueue queue) override { queues_[to_underlying(queue)].tasks.wake(); }
 
   Result<MarkerPointer> map_marker(std::size_t min_size) override {
     return map_marker_file(marker_path_, min_size);
   }
 
-  void set_error(const Error& error) override { record_result(tl::unexpected{error}); }
+  DiskOperation run_task(std::function<void()> task, DiskQueue queue) override {
+    const DiskOperation operation{queue, queues_[to_underlying(queue)].push_task(std::move(task))};
+    if (queue == DiskQueue::kRead || queue == DiskQueue::kJournal) {
+      wake_queue(queue);
+    }
+    return operation;
+  }
+
+  void wake_queue(DiskQueue queue) override { queues_[to_underlying(queue)].wake(); }
+
+  bool is_complete(DiskOperation operation) const override {
+    return queues_[to_underlying(operation.queue)].is_complete(operation.number);
+  }
+
+  void wait_for(DiskOperation operation) override {
+    queues_[to_underlying(operation.queue)].wait_for(operation.number);
+  }
 
  private:
-  struct Queue {
-    TaskQueue tasks;
-    std::uint64_t submitted_count = 0;
-    std::atomic<std::uint64_t> completed_count{0};
-  };
-
-  DiskOperation submit_task(DiskQueue queue_id, SyncMode mode, std::function<Result<>()> task) {
-    Queue& queue = queues_[to_underlying(queue_id)];
-    queue.tasks.push_task([this, &queue, task = std::move(task)] {
-      if (!has_failed_ && record_result(task())) {
-        const std::lock_guard lock{mutex_};
-        ++queue.completed_count;
-        completion_.notify_all();
-      }
-    });
-    if (mode == SyncMode::kImmediate) {
-      queue.tasks.wake();
+  Result<> sync_directory() {
+    if (::fsync(directory_.get()) != 0) {
+      return make_errno_error("cannot sync {}", get_path("").native());
     }
-    return {queue_id, ++queue.submitted_count};
-  }
-
-  /// Keeps the first error. Returns whether `result` is a success.
-  bool record_result(const Result<>& result) {
-    if (result) {
-      return true;
-    }
-    const std::lock_guard lock{mutex_};
-    if (!has_failed_) {
-      error_ = result.error();
-      has_failed_ = true;
-      completion_.notify_all();
-    }
-    return false;
-  }
-
-  /// Unmapping and closing a removed segment takes milliseconds, so it happens in the background.
-  std::shared_ptr<PosixFile> make_file(const std::string& name) {
-    const auto release_file = [this](PosixFile* file) {
-      cleanup_tasks_.push_task([file] { delete file; });
-    };
-    return {new PosixFile{get_path(name)}, release_file};
-  }
-
-  Result<> allocate_file(const std::shared_ptr<PosixFile>& file, std::size_t size) {
-    KESTREL_RETURN_IF_ERROR(file->open(O_RDWR | O_CREAT | O_EXCL));
-    KESTREL_RETURN_IF_ERROR(file->allocate(size));
-    KESTREL_RETURN_IF_ERROR(file->map(PROT_READ | PROT_WRITE));
-    KESTREL_RETURN_IF_ERROR(prefaulter_.prefault_start(*file));
-    file->set_append_offset(0);
-    prefaulter_.add_file(file);
     return {};
-  }
-
-  Result<> write_file(const std::string& name, const std::vector<SharedBuffer>& parts) {
-    const fs::path temporary_path = get_path(name) += kTemporarySuffix;
-    PosixFile file{temporary_path};
-    KESTREL_RETURN_IF_ERROR(file.open(O_WRONLY | O_CREAT | O_TRUNC));
-    for (const SharedBuffer& part : parts) {
-      KESTREL_RETURN_IF_ERROR(write_in_batches(file, *part));
-    }
-    KESTREL_RETURN_IF_ERROR(file.sync());
-    if (::rename(temporary_path.c_str(), get_path(name).c_str()) != 0) {
-      return make_errno_error("cannot rename {}", temporary_path.native());
-    }
-    return directory_.sync();
-  }
-
-  /// Bounds the page cache that a large file occupies, and the burst that delays journal syncs.
-  Result<> write_in_batches(PosixFile& file, Bytes bytes) {
-    for (; bytes.size() > kWriteBatchSize; bytes = bytes.subspan(kWriteBatchSize)) {
-      KESTREL_RETURN_IF_ERROR(file.write_all(bytes.first(kWriteBatchSize)));
-      KESTREL_RETURN_IF_ERROR(file.sync());
-      KESTREL_RETURN_IF_ERROR(file.evict_unmapped_pages());
-    }
-    return file.write_all(bytes);
   }
 
   void run_ticks(const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
-      for (Queue& queue : queues_) {
-        queue.tasks.wake();
+      for (TaskQueue& queue : queues_) {
+        queue.wake();
       }
-      cleanup_tasks_.wake();
-      record_result(prefaulter_.extend_windows(std::chrono::steady_clock::now()));
       std::this_thread::sleep_for(kTickInterval);
     }
   }
 
-  PosixFile directory_;
+  FileDescriptor directory_;  // Holds the lock.
   fs::path marker_path_;
-  std::mutex mutex_;
-  std::condition_variable completion_;
-  Error error_;  // Immutable once `has_failed_` is set.
-  std::atomic<bool> has_failed_{false};
-  Prefaulter prefaulter_;
-  TaskQueue cleanup_tasks_{"disk-cleanup"};  // Outlives the threads below, which release files.
-  std::array<Queue, kDiskQueueCount> queues_{{{TaskQueue{"disk-urgent"}},
-                                              {TaskQueue{"disk-bulk"}},
-                                              {TaskQueue{"disk-sync"}},
-                                              {TaskQueue{"disk-allocation"}},
-                                              {TaskQueue{"disk-read"}},
-                                              {TaskQueue{"disk-journal"}}}};
+  std::array<TaskQueue, kDiskQueueCount> queues_{TaskQueue{"disk-urgent"}, TaskQueue{"disk-sync"},
+                                                 TaskQueue{"disk-bulk"}, TaskQueue{"disk-read"},
+                                                 TaskQueue{"disk-journal"}};
   std::jthread tick_thread_{[this](const std::stop_token& stop_token) { run_ticks(stop_token); }};
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_posix_disk(const fs::path& data_directory,
-                                              const fs::path& marker_path,
-                                              const PosixDiskOptions& options) {
+                                              const fs::path& marker_path) {
   KESTREL_RETURN_IF_ERROR(create_durable_directories(data_directory));
-  auto disk = std::make_unique<PosixDisk>(data_directory, marker_path, options);
-  KESTREL_RETURN_IF_ERROR(disk->open());
+  auto directory = lock_path(data_directory, O_RDONLY | O_DIRECTORY);
+  KESTREL_RETURN_IF_ERROR(directory);
+  auto disk = std::make_unique<PosixDisk>(data_directory, std::move(*directory), marker_path);
+  KESTREL_RETURN_IF_ERROR(disk->remove_temporary_files());
   return disk;
 }
 

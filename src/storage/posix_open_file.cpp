@@ -48,11 +48,13 @@ class PosixOpenFile final : public File {
   }
 
   Result<> sync() override {
-    KESTREL_RETURN_IF_ERROR(check_status(::fdatasync(descriptor_.get()), "sync"));
-    if (!is_name_durable_) {
-      KESTREL_RETURN_IF_ERROR(sync_parent_directory(path_));
-      is_name_durable_ = true;
+    if (is_name_durable_) {
+      return check_status(::fdatasync(descriptor_.get()), "sync");
     }
+    // The file may be new, so its owner and mode must be durable too.
+    KESTREL_RETURN_IF_ERROR(check_status(::fsync(descriptor_.get()), "sync"));
+    KESTREL_RETURN_IF_ERROR(sync_parent_directory(path_));
+    is_name_durable_ = true;
     return {};
   }
 

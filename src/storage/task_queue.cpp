@@ -10,15 +10,23 @@ TaskQueue::TaskQueue(const char* thread_name) : thread_{[this] { run_tasks(); }}
   ::pthread_setname_np(thread_.native_handle(), thread_name);
 }
 
-void TaskQueue::push_task(Task task) {
+std::uint64_t TaskQueue::push_task(Task task) {
   const std::lock_guard lock{mutex_};
   tasks_.push_back(std::move(task));
   has_tasks_ = true;
+  return ++pushed_count_;
 }
 
 void TaskQueue::wake() {
   if (has_tasks_) {
     condition_.notify_one();
+  }
+}
+
+void TaskQueue::wait_for(std::uint64_t number) {
+  wake();
+  for (std::uint64_t count = completed_count_; count < number; count = completed_count_) {
+    completed_count_.wait(count);
   }
 }
 
@@ -32,7 +40,7 @@ void TaskQueue::stop() {
 
 void TaskQueue::run_tasks() {
   std::vector<Task> batch;
-  while (!is_stopping_ || has_tasks_) {  // A task that releases a file queues another.
+  while (!is_stopping_ || has_tasks_) {
     {
       std::unique_lock lock{mutex_};
       condition_.wait(lock, [this] { return !tasks_.empty(); });
@@ -41,6 +49,8 @@ void TaskQueue::run_tasks() {
     }
     for (Task& task : batch) {
       std::exchange(task, nullptr)();
+      ++completed_count_;
+      completed_count_.notify_all();
     }
     batch.clear();
   }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <cstdint>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -19,9 +20,12 @@ class TaskQueue {
   ~TaskQueue() { stop(); }
 
   /// Does not wake the thread, because that is a system call: wake must follow, from any thread.
-  void push_task(Task task);
+  /// Returns the task's number, which starts at 1.
+  std::uint64_t push_task(Task task);
   /// Wakes the thread if it has tasks.
   void wake();
+  [[nodiscard]] bool is_complete(std::uint64_t number) const { return completed_count_ >= number; }
+  void wait_for(std::uint64_t number);
   /// Runs the remaining tasks, and any that they queue, and joins the thread.
   void stop();
 
@@ -31,6 +35,8 @@ class TaskQueue {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<Task> tasks_;
+  std::uint64_t pushed_count_ = 0;
+  std::atomic<std::uint64_t> completed_count_{0};
   std::atomic<bool> has_tasks_{false};
   bool is_stopping_ = false;
   std::thread thread_;

@@ -3,12 +3,11 @@
 #include "config/genesis_file.h"
 #include "config/whole_file.h"
 #include "fuzz/fuzz_target.h"
+#include "replication/committed_log_reader.h"
+#include "replication/replicated_log.h"
 #include "storage/checksummed_file.h"
-#include "storage/file_name.h"
-#include "storage/journal.h"
-#include "storage/journal_reader.h"
-#include "storage/segment_format.h"
 #include "support/memory_disk.h"
+#include "support/recording_transport.h"
 
 namespace kestrel::fuzz {
 namespace {
@@ -17,63 +16,67 @@ constexpr std::uint64_t kSegmentBytes = 512;
 constexpr std::size_t kGenesisChecksumOffset = 16;
 constexpr std::size_t kGenesisBodyOffset = 24;
 
-void read_records(auto& journal) {
-  for (std::uint64_t offset = 0; offset < 32; ++offset) {
-    const std::uint64_t index = journal.get_first_index() + offset;
-    if (const auto record = journal.read(index)) {
-      KESTREL_ASSERT(index - record->first_index < record->count, "read({}) returned record {}",
-                     index, record->first_index);
+/// Recovers a log like a replica, and reads it like the tools.
+class RecoveredLog {
+ public:
+  explicit RecoveredLog(const MemoryDisk::Image& image) {
+    disk.restore_image(image);
+    if (auto reader = CommittedLogReader::open(disk)) {
+      while (reader->read_next_entry().value_or(std::nullopt)) {
+      }
     }
+    is_open = state_.load_file() && log.scan(nullptr, 0) && log.finish_recovery();
   }
-}
 
-void recover_journal(const MemoryDisk::Image& image) {
   MemoryDisk disk;
-  disk.restore_image(image);
-  if (const auto reader = JournalReader::open(disk, "log")) {
-    read_records(**reader);
-  }
-  if (const auto journal = Journal::open(disk, {.segment_bytes = kSegmentBytes})) {
-    read_records(**journal);
-    std::ignore = (*journal)->append(ByteBuffer(100));
-  }
-}
 
-/// Each chunk is one segment file. The second recovery has valid header checksums.
-void run_journal(Bytes input) {
+ private:
+  ClusterConfig config_{.replication = {.segment_bytes = kSegmentBytes}};
+  Genesis genesis_;
+  RecordingTransport transport_;
+  Metrics metrics_;
+  replication::GroupContext group_{
+      {make_sequencer_node(), 1, config_, genesis_, transport_, metrics_}};
+  replication::Marker marker_{disk};
+  replication::DurableState state_{group_, disk, marker_};
+
+ public:
+  replication::ReplicatedLog log{group_, disk, marker_, state_};
+  bool is_open = false;
+};
+
+/// The input is a series of a segment's first index, and a chunk with its content.
+void run_log(Bytes input) {
   MemoryDisk::Image image;
-  for (std::uint64_t number = 1; number <= 8 && !input.empty(); ++number) {
-    image[FileNamePattern{"log", "segment"}.format_name(number)] = consume_chunk(input);
+  while (const auto first_index = consume_value<std::uint8_t>(input)) {
+    image[replication::kSegmentNames.format_name(*first_index)] = consume_chunk(input);
   }
-  recover_journal(image);
-  for (auto& [name, segment] : image) {
-    if (segment.size() >= sizeof(SegmentHeader)) {
-      write_segment_header(segment, load_value<SegmentHeader>(segment));
-    }
+  RecoveredLog first{image};
+  if (first.is_open) {
+    const RecoveredLog second{first.disk.copy_image()};
+    KESTREL_ASSERT(
+        second.is_open && second.log.get_last_position() == first.log.get_last_position(),
+        "a second recovery changed a log that ended at {}", first.log.get_last_index());
   }
-  run_with_trusted_input([&] { recover_journal(image); });
 }
 
-Seeds make_journal_seeds() {
-  MemoryDisk disk;
-  const auto journal = Journal::open(disk, {.segment_bytes = kSegmentBytes}).value();
-  for (int count = 0; count < 10; ++count) {
-    const ByteBuffer payload(70);
-    KESTREL_ASSERT(journal->wait_for_space(payload.size()) && journal->append(payload, 2),
-                   "append {} failed", count);
-    journal->request_sync();
+Seeds make_log_seeds() {
+  RecoveredLog recovered{{}};
+  for (std::uint64_t index = 0; index < 20; ++index) {
+    const LogContext context{.view = 1, .history_id = HistoryId{1}, .commit_index = index};
+    const CommandTag tag = index % 3 == 0 ? kContextTag : 0;
+    KESTREL_ASSERT(recovered.log.append_new_entry(tag, {}, to_bytes(context), {}) &&
+                       recovered.log.sync_and_wait(),
+                   "append {} failed", index);
   }
   ByteBuffer seed;
-  for (const auto& [name, segment] : disk.copy_image()) {
-    append_chunk(seed, segment);
+  const auto first_indexes = replication::kSegmentNames.list_numbers(recovered.disk).value();
+  for (const std::uint64_t index : first_indexes) {
+    append_value(seed, static_cast<std::uint8_t>(index));
+    append_chunk(seed,
+                 recovered.disk.read_file(replication::kSegmentNames.format_name(index)).value());
   }
   return {seed};
-}
-
-ByteBuffer encode_checksummed_file(const ByteBuffer& payload) {
-  MemoryDisk disk;
-  write_checksummed_file(disk, "file", 1, payload, DiskQueue::kUrgent);
-  return disk.read_file("file").value();
 }
 
 void run_checksummed_file(Bytes input) {
@@ -82,12 +85,12 @@ void run_checksummed_file(Bytes input) {
   disk.restore_image({{"file", contents}});
   const auto file = read_checksummed_file(disk, "file", 1);
   if (file && file->status == FileStatus::kValid) {
-    KESTREL_ASSERT(encode_checksummed_file(file->payload) == contents,
+    KESTREL_ASSERT(encode_checksummed_file(1, file->payload) == contents,
                    "the round trip changed a file of {} bytes", input.size());
   }
 }
 
-Seeds make_checksummed_file_seeds() { return {encode_checksummed_file(ByteBuffer(8))}; }
+Seeds make_checksummed_file_seeds() { return {encode_checksummed_file(1, ByteBuffer(8))}; }
 
 /// Repairs the checksum, so that the body is parsed.
 void run_genesis(Bytes input) {
@@ -115,7 +118,7 @@ Seeds make_genesis_seeds() {
 std::vector<Target> list_file_targets() {
   return {{"checksummed_file", run_checksummed_file, make_checksummed_file_seeds},
           {"genesis", run_genesis, make_genesis_seeds},
-          {"journal", run_journal, make_journal_seeds}};
+          {"log", run_log, make_log_seeds}};
 }
 
 }  // namespace kestrel::fuzz

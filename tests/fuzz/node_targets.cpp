@@ -163,8 +163,7 @@ Target make_checkpoint_target(const char* name, NodeId node_id) {
   const auto run_input = [node_id, file](Bytes input) {
     const auto version = load_value<std::array<std::uint32_t, 2>>(file.get().second).back();
     IsolatedNode node{node_id};
-    write_checksummed_file(node.get_disk(), file.get().first, version,
-                           ByteBuffer{input.begin(), input.end()}, DiskQueue::kBulk);
+    node.get_disk().restore_image({{file.get().first, encode_checksummed_file(version, input)}});
     run_with_trusted_input([&] {
       node.start_node();
       node.run_steps(2);

@@ -10,7 +10,6 @@ constexpr Duration kStep = 100us;
 
 std::uint64_t count_disk_jobs(const MemoryDisk& disk) {
   return disk.get_sync_count() + disk.get_last_operation(DiskQueue::kSync).number +
-         disk.get_last_operation(DiskQueue::kAllocation).number +
          disk.get_last_operation(DiskQueue::kJournal).number;
 }
 

@@ -18,7 +18,8 @@ class Host final : private Transport {
 
   Host(Environment& environment, Network& network, NodeId node_id, NodeFactory factory);
 
-  void start_process();
+  /// `genesis` replaces the scenario's, and must outlive the process.
+  void start_process(const Genesis* genesis = nullptr);
   /// As SIGKILL: pending disk operations are canceled.
   void kill_process();
   /// As SIGTERM.
@@ -34,6 +35,8 @@ class Host final : private Transport {
   [[nodiscard]] std::string_view get_state() const {
     return node_ ? metrics_->get_state() : "down";
   }
+  /// Read by the next process.
+  ClusterConfig& get_config() { return next_config_; }
   MemoryDisk& get_disk() { return disk_; }
   Poller& get_poller() { return poller_; }
 
@@ -49,6 +52,8 @@ class Host final : private Transport {
   Network& network_;
   NodeId node_id_;
   NodeFactory factory_;
+  ClusterConfig next_config_ = environment_.scenario.config;
+  ClusterConfig config_;
   MemoryDisk disk_;
   Poller poller_;
   ClockReading clock_origin_;

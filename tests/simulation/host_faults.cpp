@@ -110,6 +110,56 @@ class HostFaults {
     });
   }
 
+  Repair add_bad_sector(Host& host) {
+    return inject_disk_fault(host, &MemoryDisk::add_random_bad_sector);
+  }
+
+  /// A group takes its checkpoints together, so they also fail together.
+  Repair fail_checkpoint_syncs(Host& host) {
+    std::vector<Host*> group = cluster_.list_group(host);
+    erase_faulted_hosts(group);
+    for (Host* member : group) {
+      member->get_disk().set_sync_failure_for(".checkpoint");
+    }
+    return [group] {
+      for (Host* member : group) {
+        member->get_disk().set_sync_failure(false);
+      }
+    };
+  }
+
+  Repair change_config(Host& host) {
+    ReplicationConfig& config = host.get_config().replication;
+    config.checkpoint_interval_bytes = random_.draw_value({4 << 10, 64 << 10, 256 << 20});
+    config.segment_bytes = scenario_.config.mtu + random_.draw_value({18 << 10, 1 << 20});
+    return kill_process(host);
+  }
+
+  /// Starts a replica on another replica's files, or on its own with another cluster's genesis.
+  Repair start_on_foreign_directory(Host& host) {
+    Host& other = draw_host(cluster_);
+    const auto is_healthy_replica = [](const Host& candidate) {
+      return is_replicated(candidate.get_node_id().role) && candidate.is_healthy();
+    };
+    if (!is_healthy_replica(host) || !is_healthy_replica(other)) {
+      return {};
+    }
+    Repair restart = kill_process(host);
+    MemoryDisk::Image own_image = host.get_disk().copy_image();
+    MemoryDisk::Image image = other.get_disk().copy_image();
+    host.get_disk().restore_image(image);
+    foreign_genesis_.id = scenario_.genesis.id + 1;
+    host.start_process(&other == &host ? &foreign_genesis_ : nullptr);
+    return [=, this, &host] {
+      cluster_.environment.checks.require(
+          !host.is_healthy() && host.get_disk().copy_image() == image, Check::kProtocol,
+          "{} used or changed a foreign data directory", host.get_name());
+      host.kill_process();
+      host.get_disk().restore_image(own_image);
+      restart();
+    };
+  }
+
   Repair erase_disk(Host& host) { return inject_disk_fault(host, &MemoryDisk::erase_files); }
 
   Repair restore_old_disk(Host& host) {
@@ -222,7 +272,7 @@ class HostFaults {
       get_state(host).is_faulted = false;
       (host.get_disk().*set_failure)(false);
       // A failed write of the trade journal also needs one.
-      if (host.get_disk().get_error() || host.get_node_id().role == Role::kSequencer) {
+      if (host.get_node_id().role == Role::kSequencer) {
         host.kill_process();
         host.start_process();
       }
@@ -236,6 +286,7 @@ class HostFaults {
   SimulatedCluster& cluster_;
   const Scenario& scenario_;
   Random& random_;
+  Genesis foreign_genesis_ = scenario_.genesis;
   std::map<NodeId, HostState> states_;
 };
 
@@ -259,6 +310,10 @@ std::vector<Fault> list_host_faults(SimulatedCluster& cluster) {
           make_fault("power_loss", &HostFaults::cut_host_power),
           make_fault("group_power_loss", &HostFaults::cut_group_power),
           make_fault("corrupt_file", &HostFaults::corrupt_file),
+          make_fault("bad_sector", &HostFaults::add_bad_sector),
+          make_fault("checkpoint_sync_failure", &HostFaults::fail_checkpoint_syncs),
+          make_fault("changed_config", &HostFaults::change_config),
+          make_fault("foreign_directory", &HostFaults::start_on_foreign_directory),
           make_fault("empty_disk", &HostFaults::erase_disk),
           make_fault("old_disk", &HostFaults::restore_old_disk),
           make_fault("two_empty_disks", &HostFaults::erase_two_disks)};

@@ -26,9 +26,10 @@ class ObservedReplica final : public Node {
 
   void on_flush(ClockReading now) override {
     node_.on_flush(now);
-    if (node_.get_replica().is_open()) {
-      observer_.observe_log(node_id_, node_.get_replica().get_log(), cursor_);
+    if (!node_.get_replica().is_open()) {
+      return;
     }
+    observer_.observe_log(node_id_, node_.get_replica().get_log(), cursor_);
     if constexpr (requires { node_.get_stream_server(); }) {
       observer_.observe_stream(node_.get_stream_server(), disk_, cursor_);
     }

@@ -33,6 +33,7 @@ constexpr const char* kRequiredCounters[] = {
     "replay_history_events_total",
     "replay_refusals_total",
     "replication_append_stalls_total",
+    "replication_checkpoint_failures_total",
     "replication_corruptions_total",
     "replication_digest_matches_total",
     "replication_failures_total",

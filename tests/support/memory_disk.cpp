@@ -13,7 +13,7 @@ constexpr std::size_t kSectorSize = 512;
 
 /// The page cache's copy of a file and the device's copy. Both come from calloc and only differing
 /// sectors are copied, so the unused part of a segment costs no memory.
-class MemoryDisk::StoredFile final : public MappedFile {
+class MemoryDisk::StoredFile {
  public:
   explicit StoredFile(std::size_t size) : durable_size_{size} { resize(size); }
 
@@ -58,7 +58,6 @@ class MemoryDisk::StoredFile final : public MappedFile {
     dirty_offset_ = std::min(dirty_offset_, offset);
   }
 
-  /// Covers the changes of write and resize only.
   void sync() {
     sync_range(std::exchange(dirty_offset_, SIZE_MAX), cached_.size());
     commit_size();
@@ -71,8 +70,7 @@ class MemoryDisk::StoredFile final : public MappedFile {
     bad_sectors_.insert(offset / kSectorSize);
   }
 
-  MutableBytes get_bytes() override { return cached_; }
-  void set_append_offset(std::size_t /*offset*/) override {}
+  MutableBytes get_bytes() const { return cached_; }
   [[nodiscard]] bool is_name_durable() const { return is_name_durable_; }
 
   /// Exact to the byte, so that a caller cannot rely on an adjacent range's sync by accident.
@@ -204,7 +202,7 @@ void MemoryDisk::set_manual_completion(bool is_manual) {
   }
 }
 
-DiskOperation MemoryDisk::submit_task(DiskQueue queue, Task task) {
+DiskOperation MemoryDisk::run_task(Task task, DiskQueue queue) {
   Queue& state = queues_[to_underlying(queue)];
   state.tasks.push_back(std::move(task));
   const DiskOperation operation{queue, ++state.submitted_count};
@@ -221,14 +219,8 @@ bool MemoryDisk::complete_next_operation(DiskQueue queue) {
   }
   const Task task = std::move(state.tasks.front());
   state.tasks.pop_front();
-  if (error_) {
-    return true;
-  }
-  if (const Result<> result = task()) {
-    ++state.completed_count;
-  } else {
-    error_ = result.error();
-  }
+  task();
+  ++state.completed_count;
   return true;
 }
 
@@ -256,7 +248,7 @@ std::size_t MemoryDisk::get_pending_count() const {
 
 void MemoryDisk::crash_process() {
   queues_ = {};
-  error_.reset();
+  set_exit_error(std::nullopt);
   remaining_operation_count_ = SIZE_MAX;
 }
 
@@ -303,7 +295,8 @@ void MemoryDisk::add_bad_sector(const std::string& name, std::size_t offset) {
   files_.at(name)->add_bad_sector(offset);
 }
 
-std::optional<std::string> MemoryDisk::corrupt_random_file(const std::string& name_part) {
+std::optional<std::pair<std::string, std::size_t>> MemoryDisk::draw_written_byte(
+    const std::string& name_part) {
   std::vector<std::string> names;
   for (const auto& [name, file] : files_) {
     if (name.find(name_part) != std::string::npos && !file->find_written_sectors(0).empty()) {
@@ -317,8 +310,22 @@ std::optional<std::string> MemoryDisk::corrupt_random_file(const std::string& na
   const StoredFile& file = *files_.at(name);
   const std::vector<std::size_t> offsets = file.find_written_sectors(0);
   const std::size_t offset = offsets[random_() % offsets.size()];
-  corrupt_file(name, offset + random_() % file.get_sector(offset).size());
-  return name;
+  return std::pair{name, offset + random_() % file.get_sector(offset).size()};
+}
+
+std::optional<std::string> MemoryDisk::corrupt_random_file(const std::string& name_part) {
+  const auto location = draw_written_byte(name_part);
+  if (!location) {
+    return std::nullopt;
+  }
+  corrupt_file(location->first, location->second);
+  return location->first;
+}
+
+void MemoryDisk::add_random_bad_sector() {
+  if (const auto location = draw_written_byte("")) {
+    add_bad_sector(location->first, location->second);
+  }
 }
 
 std::size_t MemoryDisk::get_used_bytes() const {
@@ -360,14 +367,6 @@ Result<std::vector<std::string>> MemoryDisk::list_files() {
   return names;
 }
 
-Result<ByteBuffer> MemoryDisk::read_file_prefix(const std::string& name, std::size_t max_size) {
-  const auto file = map_file(name);
-  KESTREL_RETURN_IF_ERROR(file);
-  ByteBuffer bytes(std::min((*file)->get_bytes().size(), max_size));
-  KESTREL_RETURN_IF_ERROR(files_.at(name)->read(0, bytes));
-  return bytes;
-}
-
 Result<FilePointer> MemoryDisk::open_file(const std::string& name) {
   if (!files_.contains(name)) {
     return make_error("cannot open {}: No such file or directory", name);
@@ -400,94 +399,15 @@ Result<> MemoryDisk::unlink_file(const std::string& name) {
   return {};
 }
 
-Result<MappedFilePointer> MemoryDisk::map_file(const std::string& name) {
-  const auto entry = files_.find(name);
-  if (entry == files_.end()) {
-    return make_error("cannot open {}: No such file or directory", name);
-  }
-  return entry->second;
-}
-
-Result<MappedFilePointer> MemoryDisk::map_writable_file(const std::string& name) {
-  return map_file(name);
-}
-
-DiskOperation MemoryDisk::replace_file(const std::string& name, ContentProducer producer,
-                                       DiskQueue queue) {
-  return submit_task(queue, [this, name, producer = std::move(producer)]() -> Result<> {
-    KESTREL_RETURN_IF_ERROR(check_space(name));
-    KESTREL_RETURN_IF_ERROR(check_sync());
-    ByteBuffer content;
-    for (const SharedBuffer& part : producer()) {
-      append_bytes(content, *part);
-    }
-    store_file(name, content);
-    return {};
-  });
-}
-
-DiskOperation MemoryDisk::remove_file(const std::string& name, DiskOperation prerequisite) {
-  return submit_task(DiskQueue::kBulk, [this, name, prerequisite]() -> Result<> {
-    KESTREL_RETURN_IF_ERROR(wait_for(prerequisite));
-    files_.erase(name);
-    return {};
-  });
-}
-
-Disk::PendingFile MemoryDisk::create_file(const std::string& name, std::size_t size) {
-  const auto file = std::make_shared<StoredFile>(size);
-  const auto add_file = [this, name, file]() -> Result<> {
-    KESTREL_RETURN_IF_ERROR(check_space(name));
-    if (!files_.emplace(name, file).second) {
-      return make_error("cannot open {}: File exists", name);
-    }
-    return {};
-  };
-  return {file, submit_task(DiskQueue::kAllocation, add_file)};
-}
-
-DiskOperation MemoryDisk::sync_file(const MappedFilePointer& file, std::size_t begin,
-                                    std::size_t end, SyncMode /*mode*/) {
-  ++sync_count_;
-  return submit_task(DiskQueue::kSync, [this, file, begin, end]() -> Result<> {
-    KESTREL_RETURN_IF_ERROR(check_sync());
-    static_cast<StoredFile&>(*file).sync_range(begin, end);
-    return {};
-  });
-}
-
-DiskOperation MemoryDisk::prefetch_file(const MappedFilePointer& /*file*/) {
-  return submit_task(DiskQueue::kBulk, [] { return Result<>{}; });
-}
-
-DiskOperation MemoryDisk::run_task(std::function<void()> task, DiskQueue queue) {
-  return submit_task(queue, [task = std::move(task)] {
-    task();
-    return Result<>{};
-  });
-}
-
 bool MemoryDisk::is_complete(DiskOperation operation) const {
   return queues_[to_underlying(operation.queue)].completed_count >= operation.number;
 }
 
-Result<> MemoryDisk::wait_for(DiskOperation operation) {
+void MemoryDisk::wait_for(DiskOperation operation) {
   while (!is_complete(operation)) {
-    if (error_) {
-      return tl::unexpected{*error_};
-    }
     const bool has_run = complete_next_operation(operation.queue);
     KESTREL_ASSERT(has_run, "operation {} was submitted before a crash", operation.number);
   }
-  return {};
-}
-
-Result<> MemoryDisk::zero_file_suffix(const MappedFilePointer& file, std::size_t offset) {
-  const auto& memory_file = static_cast<StoredFile&>(*file);
-  for (const std::size_t sector_offset : memory_file.find_written_sectors(offset)) {
-    std::ranges::fill(memory_file.get_sector(sector_offset), std::byte{0});
-  }
-  return {};
 }
 
 Result<MarkerPointer> MemoryDisk::map_marker(std::size_t min_size) {

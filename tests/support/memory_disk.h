@@ -37,7 +37,7 @@ class MemoryDisk final : public Disk {
   void complete_all_operations();
   [[nodiscard]] std::size_t get_pending_count() const;
 
-  /// SIGKILL: cancels pending operations and clears the error. Keeps stores and the marker.
+  /// SIGKILL: cancels pending operations. Keeps writes and the marker.
   void crash_process();
   /// As crash_process, and loses the marker and unsynced writes.
   void lose_power(PowerLossMode mode = PowerLossMode::kDiscard);
@@ -56,7 +56,8 @@ class MemoryDisk final : public Disk {
   std::optional<std::string> corrupt_random_file(const std::string& name_part = "");
   /// Reads of the 512-byte sector at `offset` fail until a write touches it, which zeroes the rest.
   void add_bad_sector(const std::string& name, std::size_t offset);
-  /// While set, create_file, replace_file and whatever extends a File fail.
+  void add_random_bad_sector();
+  /// While set, whatever creates or extends a file fails.
   void set_full(bool is_full) { is_full_ = is_full; }
   /// While set, every sync fails.
   void set_sync_failure(bool should_fail) {
@@ -69,57 +70,44 @@ class MemoryDisk final : public Disk {
   [[nodiscard]] std::size_t get_used_bytes() const;
 
   Result<std::vector<std::string>> list_files() override;
-  Result<ByteBuffer> read_file_prefix(const std::string& name, std::size_t max_size) override;
-  Result<MappedFilePointer> map_file(const std::string& name) override;
   Result<FilePointer> open_file(const std::string& name) override;
   Result<FilePointer> open_writable_file(const std::string& name) override;
   Result<> rename_file(const std::string& name, const std::string& new_name) override;
   Result<> unlink_file(const std::string& name) override;
-  DiskOperation replace_file(const std::string& name, ContentProducer producer,
-                             DiskQueue queue) override;
-  DiskOperation remove_file(const std::string& name, DiskOperation prerequisite) override;
-  PendingFile create_file(const std::string& name, std::size_t size) override;
-  DiskOperation sync_file(const MappedFilePointer& file, std::size_t begin, std::size_t end,
-                          SyncMode mode) override;
-  void evict_file_prefix(const MappedFilePointer& /*file*/, std::size_t /*size*/) override {}
-  DiskOperation prefetch_file(const MappedFilePointer& file) override;
   DiskOperation run_task(std::function<void()> task, DiskQueue queue) override;
-  [[nodiscard]] DiskOperation get_last_operation(DiskQueue queue) const override {
+  [[nodiscard]] DiskOperation get_last_operation(DiskQueue queue) const {
     return {queue, queues_[to_underlying(queue)].submitted_count};
   }
   [[nodiscard]] bool is_complete(DiskOperation operation) const override;
-  [[nodiscard]] std::optional<Error> get_error() const override { return error_; }
-  Result<> wait_for(DiskOperation operation) override;
-  Result<MappedFilePointer> map_writable_file(const std::string& name) override;
-  Result<> zero_file_suffix(const MappedFilePointer& file, std::size_t offset) override;
+  void wait_for(DiskOperation operation) override;
   void wake_queue(DiskQueue /*queue*/) override {}
   Result<MarkerPointer> map_marker(std::size_t min_size) override;
-  void set_error(const Error& error) override { error_ = error_.value_or(error); }
 
-  /// Counts the calls of sync_file and File::sync.
+  /// Counts the calls of File::sync.
   [[nodiscard]] std::size_t get_sync_count() const { return sync_count_; }
 
  private:
   class StoredFile;
   class OpenFile;
   class Marker;
-  using Task = std::function<Result<>()>;
+  using Task = std::function<void()>;
   struct Queue {
     std::deque<Task> tasks;
     std::uint64_t submitted_count = 0;
     std::uint64_t completed_count = 0;
   };
 
-  DiskOperation submit_task(DiskQueue queue, Task task);
   void store_file(const std::string& name, Bytes content);
   [[nodiscard]] Result<> check_space(const std::string& name) const;
-  Result<> check_sync(const std::string& name = "");
+  Result<> check_sync(const std::string& name);
   Result<> count_operation();
+  /// Returns a file whose name contains `name_part`, and an offset in its written part.
+  std::optional<std::pair<std::string, std::size_t>> draw_written_byte(
+      const std::string& name_part);
 
   std::mt19937_64 random_;
   std::map<std::string, std::shared_ptr<StoredFile>> files_;
   std::array<Queue, kDiskQueueCount> queues_;
-  std::optional<Error> error_;
   std::shared_ptr<Marker> marker_;
   bool is_manual_ = false;
   bool is_full_ = false;

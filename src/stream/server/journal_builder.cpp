@@ -62,9 +62,10 @@ void JournalBuilder::close_file() {
 }
 
 bool JournalBuilder::wait_for_task() {
-  if (tasks_.empty() || !disk_.wait_for(tasks_.front().operation)) {
+  if (tasks_.empty()) {
     return false;
   }
+  disk_.wait_for(tasks_.front().operation);
   complete_tasks();
   return true;
 }

@@ -41,8 +41,8 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
   find_missing_files({get_generation_range(genesis_.generation).after, live_after});
   for (const Sequence first : layout_.find_files(names, JournalFileKind::kOpen)) {
     if (layout_.get_file_range(first).last <= get_trimmed_sequence()) {
-      disk.remove_file(layout_.format_name(first, JournalFileKind::kOpen), {});
-      disk.remove_file(layout_.format_name(first, JournalFileKind::kTail), {});
+      disk.remove_file(layout_.format_name(first, JournalFileKind::kOpen));
+      disk.remove_file(layout_.format_name(first, JournalFileKind::kTail));
     } else if (first <= live_after) {
       add_missing_files(get_valid_range(first));
     }
@@ -94,7 +94,7 @@ void JournalCatalog::trim_files(Sequence sequence, std::uint64_t max_size) {
   }
   // These follow the progress in their queue, so a removed file never counts as missing.
   for (const Sequence first : first_sequences) {
-    disk_.remove_file(layout_.format_name(first, JournalFileKind::kClosed), {});
+    disk_.remove_file(layout_.format_name(first, JournalFileKind::kClosed));
   }
 }
 
@@ -105,7 +105,7 @@ void JournalCatalog::remove_migrated_files() {
     if (missing_end != Sequence{} && newest->first <= missing_end) {
       return;
     }
-    disk_.remove_file(v1_files_.extract(newest).mapped(), {});
+    disk_.remove_file(v1_files_.extract(newest).mapped());
     ++revision_;
   }
 }
@@ -175,8 +175,11 @@ JournalCatalog::Progress JournalCatalog::load_progress(DiskReader& disk) {
 void JournalCatalog::save_progress() {
   ByteBuffer payload;
   append_value(payload, progress_);
-  write_checksummed_file(disk_, kJournalProgressName, kProgressVersion, std::move(payload),
-                         DiskQueue::kBulk);
+  const auto write_file = [&disk = disk_, payload = std::move(payload)] {
+    // A failure only makes the next process repeat some work.
+    std::ignore = replace_checksummed_file(disk, kJournalProgressName, kProgressVersion, payload);
+  };
+  disk_.run_task(write_file, DiskQueue::kBulk);
 }
 
 void JournalCatalog::find_missing_files(SequenceRange range) {

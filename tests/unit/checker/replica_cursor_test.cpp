@@ -26,7 +26,7 @@ class ReplicaCursorTest : public ScratchFilesTest {
   }
 
   static Result<std::size_t> count_records(DiskReader& disk) {
-    return disk.map_file("log").map([](const auto& file) { return file->get_bytes().size(); });
+    return disk.read_file("log").map([](const ByteBuffer& content) { return content.size(); });
   }
 
   void poll_for(Duration duration) {

@@ -46,10 +46,18 @@ TEST_F(DiskFaultTest, GroupResumesByItselfAfterEveryDiskWasFullOrFailedItsSyncs)
   expect_restart_without_recovery();
 }
 
-TEST_F(DiskFaultTest, StopWithUnsyncedEntriesFailsTheDisk) {
+TEST_F(DiskFaultTest, StateMachineWriteErrorSuspendsTheReplicaUntilItIsCleared) {
+  get_replica(0).set_write_error(Error{"test"});
+  run_for(100ms);
+  EXPECT_THAT(get_states(), testing::ElementsAre("failed", "leader", "backup"));
+  get_replica(0).set_write_error(std::nullopt);
+  EXPECT_TRUE(run_until_healthy(1s));
+}
+
+TEST_F(DiskFaultTest, StopWithUnsyncedEntriesFailsTheProcess) {
   hosts[1].disk.set_sync_failure(true);
   get_replica(1).on_stop();
-  EXPECT_TRUE(hosts[1].disk.get_error());
+  EXPECT_TRUE(hosts[1].disk.get_exit_error());
 }
 
 TEST_F(DiskFaultTest, FailedCheckpointIsRepeatedWhileTheGroupServes) {

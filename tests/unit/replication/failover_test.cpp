@@ -56,6 +56,18 @@ TEST_F(FailoverTest, BackupThatCannotHearTheLeaderDoesNotChangeTheView) {
   EXPECT_EQ(get_replica(1).get_view(), 1);
 }
 
+TEST_F(FailoverTest, MetricsNameTheBrokenLink) {
+  hosts[0].is_link_cut[1] = true;
+  run_for(1'500ms);
+  const auto is_link_down = [&](std::uint8_t index, int peer_index) {
+    return hosts[index].process->metrics.get_value(
+        fmt::format("replication_link_down{{peer=\"sequencer-{}\"}}", peer_index));
+  };
+  EXPECT_TRUE(is_link_down(1, 0));
+  EXPECT_FALSE(is_link_down(1, 2) || is_link_down(2, 0) || is_link_down(2, 1) ||
+               is_link_down(0, 2));
+}
+
 TEST_F(FailoverTest, LeaderThatReceivesNothingResigns) {
   hosts[1].is_link_cut[0] = true;
   hosts[2].is_link_cut[0] = true;

@@ -57,6 +57,8 @@ class FaultSimulation {
     SimulatedGroup::Host& host = group.hosts[index];
     const std::function<void()> faults[] = {
         [&] { group.kill_replica(index); },
+        [&] { group.kill_with_hint(index); },
+        [&] { host.disk.set_sync_failure_for(group.draw_chance(0.5) ? ".checkpoint" : ""); },
         [&] { group.isolate_replica(index); },
         [&] { host.is_link_cut[group.draw_below(kReplicaCount)] = true; },
         [&] { host.is_paused = true; },
@@ -106,6 +108,8 @@ class FaultSimulation {
     }
     if (group.draw_chance(0.3)) {
       disk.corrupt_random_file();
+    } else if (group.draw_chance(0.2)) {
+      disk.add_random_bad_sector();
     } else {
       disk.restore_image(group.draw_chance(0.6) ? old_images_[index] : MemoryDisk::Image{});
     }
@@ -140,9 +144,7 @@ class FaultSimulation {
       host.is_paused = false;
       host.is_disk_stalled = false;
       host.disk.set_full(false);
-      if (host.disk.get_error()) {
-        group.kill_replica(index);
-      }
+      host.disk.set_sync_failure(false);
     }
     group.start_missing_replicas();
   }

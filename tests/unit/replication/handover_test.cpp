@@ -78,5 +78,66 @@ TEST_F(HandoverTest, CrashAtAnyStepOfAHandoverLosesNoCommit) {
   }
 }
 
+TEST_F(HandoverTest, HandoversDoNotLengthenTheTimeout) {
+  config.replication.prefer_first_replica = false;
+  start_replica(0);
+  run_for(3s);
+  for (int round = 0; round < 6; ++round) {
+    const std::uint8_t leader_index = get_replica(0).get_leader_index();
+    stop_replica(leader_index);
+    start_replica(leader_index);
+    ASSERT_TRUE(run_until_healthy());
+  }
+  for (const Host& host : hosts) {
+    EXPECT_EQ(host.process->metrics.get_value("replication_leader_timeout_microseconds"), 50'000);
+  }
+}
+
+class SlowLeaderTest : public RunningGroupTest {
+ protected:
+  SlowLeaderTest() {
+    config.replication.prefer_first_replica = true;
+    config.replication.segment_bytes = 4 << 20;
+    config.replication.checkpoint_interval_bytes = 128 << 20;
+  }
+
+  /// The preferred replica must not take the role back while it is still slow.
+  void expect_one_handover() {
+    EXPECT_TRUE(run_until([&] { return get_state(0) == "backup" || get_state(0) == "recovering"; },
+                          2'500ms));
+    run_for(5s);
+    EXPECT_EQ(get_total("elections_won"), 2);
+    EXPECT_TRUE(run_until_commit(10ms));
+  }
+};
+
+TEST_F(SlowLeaderTest, LeaderWithASlowLinkHandsOver) {
+  hosts[0].link_time_per_byte = 5us;  // The load needs 4 us or less.
+  expect_one_handover();
+}
+
+TEST_F(SlowLeaderTest, LeaderWithASlowDiskHandsOver) {
+  hosts[0].disk_completion_probability = 0.0003;
+  expect_one_handover();
+}
+
+TEST_F(SlowLeaderTest, LeaderStaysWhenEveryLinkIsSlow) {
+  delay = 20ms;
+  run_for(5s);
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
+TEST_F(SlowLeaderTest, SlowDiskDoesNotDelayCommitsInFsyncMode) {
+  SimulatedGroup group{Durability::kFsync};
+  group.start_missing_replicas();
+  group.run_for(1s);
+  group.hosts[0].is_disk_stalled = true;
+  for (int round = 0; round < 10; ++round) {
+    const WallTime start_time = group.get_wall_time();
+    ASSERT_TRUE(group.run_until(
+        [&] { return group.get_chain(1).get_last_time().wall > start_time; }, 15ms));
+  }
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -99,7 +99,8 @@ void SimulatedGroup::run_step() {
   time_ += kStep;
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     Host& host = hosts[index];
-    while (!host.is_disk_stalled && host.disk.get_pending_count() > 0 && draw_chance(0.6)) {
+    while (!host.is_disk_stalled && host.disk.get_pending_count() > 0 &&
+           draw_chance(host.disk_completion_probability)) {
       host.disk.complete_random_operation();
     }
     if (host.process && !host.is_paused) {
@@ -145,11 +146,12 @@ void SimulatedGroup::route_datagrams(std::uint8_t source_index) {
     }
     Duration& idle_time = source.link_idle_times[destination_index];
     const Duration queue_delay = std::max(idle_time - time_, Duration{});
-    if (queue_delay > link_time_per_byte * link_queue_bytes) {
+    const Duration time_per_byte = link_time_per_byte + source.link_time_per_byte;
+    if (queue_delay > time_per_byte * link_queue_bytes) {
       continue;
     }
     max_queue_delay = std::max(max_queue_delay, queue_delay);
-    idle_time = time_ + queue_delay + link_time_per_byte * std::ssize(datagram.payload);
+    idle_time = time_ + queue_delay + time_per_byte * std::ssize(datagram.payload);
     auto& inbox = hosts[destination_index].inbox;
     const Duration arrival_time = idle_time + delay + Duration(draw_below(jitter.count() + 1));
     inbox.emplace(arrival_time, std::pair{source_index, datagram.payload});

@@ -34,6 +34,8 @@ class SimulatedGroup {
     std::unique_ptr<Process> process;
     bool is_paused = false;
     bool is_disk_stalled = false;
+    double disk_completion_probability = 0.6;  // Of each further operation in one step.
+    Duration link_time_per_byte{};             // Added to the group's, for what this host sends.
     Duration wall_clock_offset{};
     std::array<bool, kReplicaCount> is_link_cut{};          // By destination.
     std::array<Duration, kReplicaCount> link_idle_times{};  // By destination.

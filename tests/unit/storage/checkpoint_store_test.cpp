@@ -61,6 +61,26 @@ TEST_F(CheckpointStoreTest, IncompleteSaveChangesNothing) {
   restart_and_expect_checkpoint(20);
 }
 
+TEST_F(CheckpointStoreTest, FailedSaveChangesNothingAndCanBeRepeated) {
+  save_checkpoints({10, 20});
+  disk_.set_sync_failure(true);
+  save_checkpoints({30, 30});
+  EXPECT_TRUE(store_.get_error());
+  EXPECT_EQ(store_.get_newest_index(), 20);
+  EXPECT_THAT(get_value(disk_.list_files()), ElementsAre(get_name(10), get_name(20)));
+  disk_.set_sync_failure(false);
+  save_checkpoints({30});
+  EXPECT_FALSE(store_.get_error());
+  EXPECT_EQ(store_.get_fallback_index(), 20);
+  restart_and_expect_checkpoint(30);
+}
+
+TEST_F(CheckpointStoreTest, BadSectorFallsBackLikeCorruption) {
+  save_checkpoints({10, 20});
+  disk_.add_bad_sector(get_name(20), 0);
+  restart_and_expect_checkpoint(10);
+}
+
 TEST_F(CheckpointStoreTest, SaveWithALowerIndexSupersedesHigherOnes) {
   save_checkpoints({10, 20, 5});
   restart_and_expect_checkpoint(5);

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+
+#include "replication/messages.h"
+
+namespace kestrel::replication {
+
+/// Decides that a leader's own link or disk has been the group's limit for a second. Each is
+/// compared with the backups', so load that slows all replicas alike causes no handover.
+class SlowLeaderDetector {
+ public:
+  struct Progress {
+    std::uint64_t last_index = 0;
+    std::uint64_t delivered_index = 0;  // The faster backup has received the log this far.
+    std::uint64_t synced_index = 0;
+    std::uint64_t backups_synced_index = 0;  // Of the slower backup.
+    std::uint64_t appended_bytes = 0;
+    LinkSample backup_link;
+  };
+
+  explicit SlowLeaderDetector(Duration now) : link_{now}, disk_{now} {}
+
+  void poll(Duration now, const Progress& progress) {
+    const Duration link_tolerance =
+        kLinkTolerance + kRoundTripCount * progress.backup_link.round_trip;
+    link_.poll(now, progress.last_index, progress.delivered_index, link_tolerance);
+    disk_.poll(now, progress.backups_synced_index, progress.synced_index, kDiskTolerance);
+    if (link_.on_time == now) {
+      on_time_bytes_ = progress.appended_bytes;
+    }
+    // An idle link of the same speed would also have a short round trip.
+    const double train_count =
+        static_cast<double>(progress.appended_bytes - on_time_bytes_) / kPingTrainBytes;
+    is_backup_link_faster_ =
+        progress.backup_link.round_trip > Duration{} &&
+        kSpeedFactor * train_count * progress.backup_link.train_time <= now - link_.on_time;
+  }
+
+  /// Returns whether the backups should measure their link.
+  [[nodiscard]] bool is_link_suspect(Duration now) const {
+    return now - link_.on_time >= kSuspicionTime;
+  }
+
+  /// Returns the slow part, or null.
+  [[nodiscard]] const char* find_slow_part(Duration now) const {
+    if (is_backup_link_faster_ && now - link_.on_time >= kSlowTime) {
+      return "link";
+    }
+    return now - disk_.on_time >= kSlowTime ? "disk" : nullptr;
+  }
+
+ private:
+  static constexpr Duration kLinkTolerance = 20ms;
+  static constexpr int kRoundTripCount = 4;
+  static constexpr int kSpeedFactor = 4;  // A leader sends each entry twice.
+  static constexpr Duration kDiskTolerance = 150ms;
+  static constexpr Duration kSuspicionTime = 100ms;
+  static constexpr Duration kSlowTime = 1s;
+
+  /// Measures, one sample at a time, how long one index takes to reach another.
+  struct Follower {
+    void poll(Duration now, std::uint64_t leading_index, std::uint64_t index, Duration tolerance) {
+      if (index >= sample_index) {
+        on_time = now - sample_time <= tolerance || index >= leading_index ? now : on_time;
+        sample_index = leading_index;
+        sample_time = now;
+      }
+    }
+
+    Duration on_time;  // When it last caught up, or a sample ended within the tolerance.
+    Duration sample_time = on_time;
+    std::uint64_t sample_index = 0;
+  };
+
+  Follower link_;
+  Follower disk_;
+  std::uint64_t on_time_bytes_ = 0;
+  bool is_backup_link_faster_ = false;
+};
+
+}  // namespace kestrel::replication
