@@ -114,7 +114,7 @@ BENCHMARK(apply_at_account_service)
     ->UseManualTime()
     ->Iterations(kBatchCount);
 
-/// Excludes the journal append, which journal_benchmark measures.
+/// Excludes the journal append.
 void publish_at_sequencer(benchmark::State& state) {
   Workload workload{100};
   const auto fanout = state.range(0) ? StreamFanout::kPartitioned : StreamFanout::kMulticast;

@@ -8,8 +8,9 @@
  * also when the leader restarts. A replica reads a peer's status in one step and acts on it at any
  * later time; its own restart forgets what it has read, as the nonce does in the implementation.
  * Any replica may stand at any time, which covers timeouts, pre-votes and process crashes. Acks
- * are omitted: a backup commits whatever its ack would let the leader commit. Checkpoints and
- * fsync mode are not modeled.
+ * are omitted: a backup commits whatever its ack would let the leader commit. The log is the files
+ * together with the marker's ring, so a process crash or a failed write changes nothing, and a
+ * handover is a replica that stands. Checkpoints, fsync mode and other histories are not modeled.
  *
  * Faults: MAX_FAULTS of power loss, clean stop with a reboot, old disk and empty disk, with at
  * most one old or empty disk at a time.
@@ -52,7 +53,7 @@
 #define LAST_VIEW(holder) holder.log[holder.length]
 #define POSITION(holder) (LAST_VIEW(holder) * (MAX_LENGTH + 1) + holder.length)
 
-mtype = { INTACT, SYNCED, UNSYNCED, EMPTY, BACKUP, CANDIDATE, LEADER };
+mtype = { INTACT, CLOSED, UNSYNCED, EMPTY, BACKUP, CANDIDATE, LEADER };
 
 typedef Replica {
   mtype role = BACKUP;
@@ -160,7 +161,7 @@ inline receive_prepare(peer) {
 inline record_vote(peer) {
   votes[peer].integrity = replicas[peer].integrity;
   votes[peer].voter_view = (replicas[peer].integrity == UNSYNCED -> replicas[peer].voter_view : 0);
-  votes[peer].last_view = (replicas[peer].integrity == SYNCED -> LAST_VIEW(replicas[peer]) : 0)
+  votes[peer].last_view = (replicas[peer].integrity == CLOSED -> LAST_VIEW(replicas[peer]) : 0)
 }
 
 /* check_group_restart in restart_rule.cpp. */
@@ -170,7 +171,7 @@ inline try_group_restart() {
   do
   :: uncertain_view <= self.view &&
      (votes[OWNER(uncertain_view)].integrity == INTACT ||
-      (votes[OWNER(uncertain_view)].integrity == SYNCED &&
+      (votes[OWNER(uncertain_view)].integrity == CLOSED &&
        (votes[OWNER(uncertain_view)].last_view == uncertain_view ||
         MUTANT == TRUST_ANY_STOPPED_OWNER))) -> uncertain_view++
   :: else -> break
@@ -237,7 +238,7 @@ inline restart_with(new_integrity) {
   fi;
   if
   :: (new_integrity == UNSYNCED && MUTANT == VOTE_AFTER_POWER_LOSS) ||
-     (new_integrity == SYNCED && MUTANT == TRUST_CLEAN_STOP) -> self.integrity = INTACT
+     (new_integrity == CLOSED && MUTANT == TRUST_CLEAN_STOP) -> self.integrity = INTACT
   :: else -> self.integrity = new_integrity
   fi;
   response_mask = 0;
@@ -296,12 +297,12 @@ end:
        fault_count < MAX_FAULTS && self.integrity == INTACT ->
        stopped_disk_id = id;
        copy_log(self, stopped_disk);
-       restart_with(SYNCED); skip
+       restart_with(CLOSED); skip
      }
   :: d_step {
        CAN_REPLACE_DISK && stopped_disk_id == id ->
        copy_log(stopped_disk, self);
-       replace_disk(stopped_disk.view, SYNCED); skip
+       replace_disk(stopped_disk.view, CLOSED); skip
      }
   :: d_step { CAN_REPLACE_DISK -> truncate_log(0); replace_disk(1, UNSYNCED); skip }
   :: d_step { CAN_REPLACE_DISK -> truncate_log(0); replace_disk(0, EMPTY); skip }

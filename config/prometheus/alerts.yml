@@ -41,6 +41,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.group }} has {{ $value }} of 3 replicas"
+      - alert: KestrelClockSkew
+        expr: kestrel_replication_clock_skew_seconds > 1
+        labels: {severity: warning}
+        annotations:
+          summary: "the wall clocks in the group of {{ $labels.node }} differ by {{ $value }} s"
+      - alert: KestrelCheckpointsFail
+        expr: increase(kestrel_replication_checkpoint_failures_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot store checkpoints"
       - alert: KestrelFrequentLeaderChanges
         expr: increase(kestrel_replication_view_changes_total[5m]) > 5
         labels: {severity: warning}
@@ -131,7 +141,7 @@ groups:
           summary: "{{ $labels.node }} is {{ $value }} events behind the stream"
       - alert: KestrelDiskBehind
         expr: >-
-          kestrel_replication_unsynced_bytes > 256 * 1024 * 1024
+          kestrel_replication_unsynced_bytes > 16 * 1024 * 1024
           or increase(kestrel_replication_append_stalls_total[1m]) > 0
         for: 2m
         labels: {severity: warning}

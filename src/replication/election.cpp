@@ -7,6 +7,8 @@
 namespace kestrel::replication {
 namespace {
 
+/// A leader or candidate waits longer than its backups: its resignation always costs an election.
+constexpr int kOwnerTimeoutFactor = 4;
 /// Processes that are starting stall, and a new group has no traffic that a failover would help.
 constexpr int kNewGroupTimeoutFactor = 20;
 

@@ -9,9 +9,6 @@
 
 namespace kestrel::replication {
 
-/// A leader or candidate waits longer than its backups: its resignation always costs an election.
-inline constexpr int kOwnerTimeoutFactor = 4;
-
 /// Decides this replica's view and role, and when it is a voter again after losing data. Replicas
 /// exchange Status messages only while one of them has no leader or is not a voter.
 class Election {

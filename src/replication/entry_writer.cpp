@@ -91,9 +91,6 @@ bool EntryWriter::append_context(std::uint8_t responder_index) {
     return false;
   }
   context_offset_ = log_.get_tail().offset;
-  if (has_commands_) {
-    max_time_offset_ = context.is_wall_frozen ? group_.config.heartbeat_interval : kMaxTimeOffset;
-  }
   return true;
 }
 
@@ -102,7 +99,9 @@ void EntryWriter::set_wall_time(LogContext& context) {
   follow_clock_step();
   const WallTime time = group_.now.wall + vote_.get_correction();
   const Duration log_lead = context.base_time.wall - time;
-  context.is_wall_frozen = log_lead > kClockJitter;
+  context.is_wall_frozen = log_lead > Duration{};
+  max_time_offset_ = context.is_wall_frozen ? std::min(log_lead, group_.config.heartbeat_interval)
+                                            : kMaxTimeOffset;
   context.base_time.wall = std::max(context.base_time.wall, time);
 
   const Duration skew = std::max(vote_.get_max_difference(), log_lead);

@@ -31,18 +31,17 @@ Host::Host(Environment& environment, Network& network, NodeId node_id, NodeFacto
   network.add_receiver(node_id, [this](PacketPointer packet) { on_packet(std::move(packet)); });
 }
 
-void Host::start_process(const Genesis* genesis) {
+void Host::start_with_genesis(const Genesis& genesis) {
   KESTREL_ASSERT(!node_, "{} is already running", get_name());
   spdlog::debug("{}: starting", get_name());
   config_ = next_config_;
   metrics_ = std::make_unique<Metrics>();
-  context_.emplace(
-      NodeContext{.node_id = node_id_,
-                  .nonce = environment_.random.draw_bits() | 1,
-                  .config = config_,
-                  .genesis = genesis != nullptr ? *genesis : environment_.scenario.genesis,
-                  .transport = *this,
-                  .metrics = *metrics_});
+  context_.emplace(NodeContext{.node_id = node_id_,
+                               .nonce = environment_.random.draw_bits() | 1,
+                               .config = config_,
+                               .genesis = genesis,
+                               .transport = *this,
+                               .metrics = *metrics_});
   node_ = factory_(*this, *context_);
 }
 

@@ -18,8 +18,9 @@ class Host final : private Transport {
 
   Host(Environment& environment, Network& network, NodeId node_id, NodeFactory factory);
 
-  /// `genesis` replaces the scenario's, and must outlive the process.
-  void start_process(const Genesis* genesis = nullptr);
+  void start_process() { start_with_genesis(environment_.scenario.genesis); }
+  /// `genesis` must outlive the process.
+  void start_with_genesis(const Genesis& genesis);
   /// As SIGKILL: pending disk operations are canceled.
   void kill_process();
   /// As SIGTERM.

@@ -149,7 +149,7 @@ class HostFaults {
     MemoryDisk::Image image = other.get_disk().copy_image();
     host.get_disk().restore_image(image);
     foreign_genesis_.id = scenario_.genesis.id + 1;
-    host.start_process(&other == &host ? &foreign_genesis_ : nullptr);
+    host.start_with_genesis(&other == &host ? foreign_genesis_ : scenario_.genesis);
     return [=, this, &host] {
       cluster_.environment.checks.require(
           !host.is_healthy() && host.get_disk().copy_image() == image, Check::kProtocol,

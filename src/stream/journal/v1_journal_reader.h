@@ -48,7 +48,8 @@ class V1JournalReader {
   std::map<Sequence, std::string> segments_;  // By first sequence.
   std::map<Sequence, std::string> patches_;
   std::string loaded_name_;
-  SharedBuffer loaded_bytes_;    // Shared, so that a copy's `records_` stay valid.
+  std::shared_ptr<const ByteBuffer>
+      loaded_bytes_;             // Shared, so that a copy's `records_` stay valid.
   std::vector<Record> records_;  // Of the loaded file.
 };
 
