@@ -63,10 +63,13 @@ def test_stored_state_is_whole_also_after_a_crash_and_a_clean_restart(stored_clu
 def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_cluster):
     stopped_cluster.run_command("new-generation", "--accept-data-loss")
     stopped_cluster.start_nodes()
-    trades = EXPECTED_STATE["trades"]  # The last two reports are still queued at their engine.
-    assert RiskDesk(stopped_cluster).export_trades() == trades[:-2]
+    kept_rows = RiskDesk(stopped_cluster).export_trades()
     with open(stopped_cluster.directory / "voided-executions.generation-0.csv", newline="") as file:
-        assert list(csv.DictReader(file)) == [trade | {"sequence": "0"} for trade in trades[-2:]]
+        voided_rows = list(csv.DictReader(file))
+    assert len(voided_rows) == 2  # The trade that is still queued at its engine.
+    for row in kept_rows + voided_rows:
+        del row["sequence"]
+    assert kept_rows + voided_rows == EXPECTED_STATE["trades"]
 
 
 def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_cluster):

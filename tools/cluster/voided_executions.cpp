@@ -208,10 +208,15 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
                                         const EngineDirectories& directories) {
   VoidedExecutions result{std::string{admin::kTradeCsvHeader}};
   SurvivorFinder finder{genesis, state};
-  for (std::uint16_t index = 0; index < config.engine_count; ++index) {
+  for (std::size_t index = 0; index < config.engine_count; ++index) {
     DiscardingTransport transport;
     Metrics metrics;
-    const NodeContext context{{Role::kEngine, 0, index}, 1, config, genesis, transport, metrics};
+    const NodeContext context{{Role::kEngine, 0, static_cast<std::uint16_t>(index)},
+                              1,
+                              config,
+                              genesis,
+                              transport,
+                              metrics};
     const auto summary = read_newest_log(context, directories).and_then([&](const EngineLog& log) {
       return list_engine_executions(log, finder, state.next_genesis, result.csv);
     });
