@@ -25,6 +25,7 @@ void GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
     }
     silence_deadline_ = now + silence_timeout_;
     known_sequence_ = range->last;
+    lower_resume_sequence(range->last);
   }
   // A gateway that joins the stream replaces everything before that point with snapshots.
   add_range({kind == kReferenceReply ? Sequence{} : range->after, range->last});
@@ -39,9 +40,19 @@ void GapMonitor::on_status_reply(const StatusReply& reply, MonotonicTime now) {
   if (reply.is_current_backup && now - leader_reply_time_ >= silence_timeout_ / 2 &&
       deadline > std::max(now, silence_deadline_)) {
     if (is_silent(now)) {
-      resume_sequences_.push_back(known_sequence_);
+      resume_sequences_.push_back(kMaxSequence);
     }
     silence_deadline_ = deadline;
+  }
+  if (reply.is_current_backup || reply.is_leader) {
+    lower_resume_sequence(std::max(known_sequence_, reply.last_sequence));
+  }
+}
+
+/// A gateway ignores a reply that it cannot confirm, so a later source may have ended its silence.
+void GapMonitor::lower_resume_sequence(Sequence sequence) {
+  if (!resume_sequences_.empty()) {
+    resume_sequences_.back() = std::min(resume_sequences_.back(), sequence);
   }
 }
 

@@ -34,6 +34,7 @@ class GapMonitor {
  private:
   std::optional<SequenceRange> decode_range(Bytes payload);
   void on_status_reply(const StatusReply& reply, MonotonicTime now);
+  void lower_resume_sequence(Sequence sequence);
   void add_range(SequenceRange range);
 
   Duration silence_timeout_;

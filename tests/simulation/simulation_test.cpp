@@ -132,6 +132,13 @@ TEST(GapMonitorTest, RequestRequiresTheStreamThatWasKnownAtItsArrival) {
   EXPECT_EQ(monitor.get_required_sequence(during_first_gap), Sequence{3});
   EXPECT_EQ(monitor.get_required_sequence(during_both_gaps), Sequence{8});
   EXPECT_EQ(monitor.get_required_sequence(during_silence), Sequence{10});
+
+  now += 1s;
+  const GapMonitor::Arrival before_relay = monitor.make_arrival(now);
+  StatusReply reply{.request_time = now, .last_sequence = Sequence{20}};
+  reply.is_current_backup = true;
+  monitor.on_datagram({make_sequencer_node(1), MessageKind::kStatusReply, to_bytes(reply)}, now);
+  EXPECT_EQ(monitor.get_required_sequence(before_relay), Sequence{20});
 }
 
 TEST(SimulationTest, ResultDependsOnlyOnTheSeed) {

@@ -21,6 +21,7 @@ Order* AccountChecker::acknowledge_order(std::uint32_t session_index, const auto
     return nullptr;
   }
   const auto price = static_cast<Price>(report.price);
+  order->symbol_hash = hash_symbol(report.symbol);
   // A Modify may change a sell's side while a replace of it is in flight.
   const bool has_other_side = order->original_id == OrderId{}
                                   ? report.side != order->side
@@ -116,8 +117,9 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Canceled
                              change);
   } else if (report.reason == CancelReason::kImmediateOrCancel ||
              (report.reason == CancelReason::kReservePrice && order->is_immediate)) {
-    // A day order may instead have been canceled by a new band, which no request caused.
     refusal_check_.on_exposure_change(order->request_index, change);
+  } else if (report.reason == CancelReason::kReservePrice) {
+    refusal_check_.on_price_cancel(order->request_index, change);
   }
 }
 

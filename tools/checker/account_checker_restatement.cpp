@@ -116,6 +116,7 @@ void AccountChecker::restate_order(const ouch::Accepted& report) {
         &state_.orders.insert_order({.id = report.order_id, .is_acked = true, .is_logged = true});
   }
   order->price = static_cast<Price>(report.price);
+  order->symbol_hash = hash_symbol(report.symbol);
   order->side = report.side;
   order->executed_quantity = report.executed_quantity;
   // A cancel in doubt takes effect only if it is sent again, after all requests so far.

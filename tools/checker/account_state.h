@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "checker/account_replay.h"
+#include "checker/band_history.h"
 #include "checker/check_result.h"
 #include "checker/execution_matcher.h"
 #include "checker/order_table.h"
@@ -24,10 +25,7 @@ struct ShardState {
   Sequence stream_sequence{};                 // All events through it have been applied.
   Sequence expiry_end_sequence{};  // An order sent before it may have expired with its day.
   std::uint32_t day_number = 0;    // Of the stream's latest market event.
-  // Of all bands that the stream has set. Buys above the first and sells below the second may have
-  // been canceled.
-  Price lowest_upper_band = kMaxPrice;
-  Price highest_lower_band{};
+  BandHistory bands;
   CheckResult result;
   TradeRing trades;
   ExecutionMatcher executions;

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "checker/band_history.h"
 #include "core/money.h"
 #include "core/order.h"
 #include "core/prefetch.h"
@@ -30,20 +31,22 @@ struct alignas(64) Order {
   std::uint32_t session_index = 0;        // Of the latest sender.
   Sequence send_sequence{};               // Was committed before the request was sent.
   Epoch minimum_epoch{};                  // Had spent before the request was sent.
+  SymbolHash symbol_hash{};               // Set by its ack or restatement.
   Side side{};
   OrderState state = OrderState::kUnanswered;
   bool is_immediate = false;
   bool is_acked = false;
-  bool is_logged = false;     // Is in an engine's log under a valid epoch.
-  bool is_ambiguous = false;  // Different requests with this id were in flight together.
+  bool is_logged = false;         // Is in an engine's log under a valid epoch.
+  bool is_ambiguous : 1 = false;  // Different requests with this id were in flight together.
   bool is_refused_for_gap : 1 = false;
   bool is_resent : 1 = false;
-  bool has_replace_request = false;
+  bool has_replace_request : 1 = false;
 
   [[nodiscard]] Money get_open_value() const { return compute_notional(price, open_quantity); }
   [[nodiscard]] bool is_awaiting_log() const { return is_acked && !is_logged; }
   [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
 };
+static_assert(sizeof(Order) == 64);
 
 /// One account's orders, sorted by id. Ids rise, so insertion appends, and most lookups are near
 /// the end.

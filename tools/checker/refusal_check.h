@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "checker/account_state.h"
@@ -17,14 +18,21 @@ class RefusalCheck {
 
   /// The request `cause_index` has changed the account's exposure by `amount`.
   void on_exposure_change(RequestIndex cause_index, Money amount) {
-    for (auto refusal = refusals_.rbegin();
-         refusal != refusals_.rend() && refusal->request_index > cause_index; ++refusal) {
-      refusal->exposure += amount;
+    for (Refusal& refusal : get_later_refusals(cause_index)) {
+      refusal.exposure += amount;
     }
   }
 
   /// Like on_exposure_change, for a reduction, which may have overtaken a request that is held.
   void on_cancel(AccountState& account, RequestIndex cause_index, Money amount);
+
+  /// Like on_exposure_change, for a day order's cancel at its reserve price. A new band, which no
+  /// request causes, gives the same reason, so it counts only in a history that sets no band.
+  void on_price_cancel(RequestIndex cause_index, Money amount) {
+    for (Refusal& refusal : get_later_refusals(cause_index)) {
+      refusal.price_cancel_change += amount;
+    }
+  }
 
   /// The outcome of request `request_index` will never be known, so later rejects are not checked.
   void on_request_in_doubt(const AccountState& account, RequestIndex request_index);
@@ -42,6 +50,7 @@ class RefusalCheck {
     Sequence sequence{};
     Sequence last_concurrent_sequence = kMaxSequence;  // Later withdrawals are not concurrent.
     Money exposure;
+    Money price_cancel_change;  // Not included in `exposure`.
     Money required_amount;
   };
 
@@ -49,6 +58,14 @@ class RefusalCheck {
     RequestIndex request_index = 0;
     Money exposure_change;
   };
+
+  [[nodiscard]] std::span<Refusal> get_later_refusals(RequestIndex request_index) {
+    auto first = refusals_.end();
+    while (first != refusals_.begin() && std::prev(first)->request_index > request_index) {
+      --first;
+    }
+    return {first, refusals_.end()};
+  }
 
   [[nodiscard]] Money sum_later_cancels(RequestIndex request_index) const;
   [[nodiscard]] Money compute_available_amount(const AccountState& account,

@@ -24,7 +24,8 @@ void RestatementCheck::compare_order(const AccountState& account, const Order& o
                               order.request_index < account.mass_cancel_request_index;
   if (restated_quantity > 0 || !may_be_removed) {
     missing_orders_.push_back({order.id, next_order_id, expected_quantity - restated_quantity,
-                               restated_quantity, order.send_sequence, order.side, order.price});
+                               restated_quantity, order.send_sequence, order.symbol_hash,
+                               order.side, order.price});
   }
 }
 
@@ -62,10 +63,9 @@ void RestatementCheck::check_missing_orders(const AccountState& account, OrderId
     if (order.is_cancel_excluded) {
       continue;
     }
-    const bool may_be_outside_band = is_buy(order.side) ? order.price > shard.lowest_upper_band
-                                                        : order.price < shard.highest_lower_band;
     const bool may_be_canceled =
-        may_be_outside_band || has_automatic_cancels_ || shard.has_new_cancel_on_disconnect ||
+        shard.bands.can_cancel_order(order.symbol_hash, order.side, order.price) ||
+        has_automatic_cancels_ || shard.has_new_cancel_on_disconnect ||
         order.send_sequence < std::max(kill_end_sequence_, shard.expiry_end_sequence);
     if (may_be_canceled && order.restated_quantity == 0) {
       order.missing_quantity = 0;

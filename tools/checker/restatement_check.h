@@ -38,6 +38,7 @@ class RestatementCheck {
     Quantity missing_quantity = 0;
     Quantity restated_quantity = 0;
     Sequence send_sequence{};
+    SymbolHash symbol_hash{};
     Side side{};
     Price price{};
     bool is_cancel_excluded = false;

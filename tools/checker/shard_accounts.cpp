@@ -178,9 +178,7 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
     state_.expiry_end_sequence = is_open ? event.sequence : kMaxSequence;
     state_.day_number = event.get_body<MarketState>().day_number;
   } else if (event.type == EventType::kInstrumentChanged) {
-    const auto instrument = event.get_body<Instrument>();
-    state_.lowest_upper_band = std::min(state_.lowest_upper_band, instrument.upper_band);
-    state_.highest_lower_band = std::max(state_.highest_lower_band, instrument.lower_band);
+    state_.bands.add_band(event.get_body<Instrument>());
   } else if (event.type == EventType::kCredentialChanged) {
     state_.has_new_cancel_on_disconnect |= event.get_body<Credential>().cancel_on_disconnect;
   } else if (event.type == EventType::kAccountBound) {

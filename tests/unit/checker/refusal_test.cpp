@@ -113,6 +113,23 @@ TEST_P(Scenario, LaterAndUnsolicitedCancelsAreNotCredited) {
   expect_findings({});
 }
 
+TEST_P(Scenario, CancelAtTheReservePriceIsCredited) {
+  log_in();
+  accept_order(1, {10, 100, Side::kSell});
+  refuse_order(2, {});
+  receive_cancel(1, 10, CancelReason::kReservePrice);
+  expect_findings({{Promise::kNoWrongRefusal, "order 2"}});
+}
+
+TEST_P(Scenario, CancelByANewBandIsNotCredited) {
+  log_in();
+  accept_order(1, {10, 100, Side::kSell});
+  refuse_order(2, {});
+  receive_cancel(1, 10, CancelReason::kReservePrice);
+  publish_band(ouch::kBlankSymbol, 101, 110);
+  expect_findings({});
+}
+
 TEST_P(Scenario, LaterCancelIsNotCreditedEvenIfAnsweredFirst) {
   log_in();
   accept_order(1, {5, 100});

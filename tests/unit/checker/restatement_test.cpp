@@ -70,6 +70,16 @@ TEST_P(Scenario, OnlyTheLastSellOfAnEngineMayHaveExceededItsReservePrice) {
   expect_findings({{Promise::kDurableAck, "order 1"}});
 }
 
+TEST_P(Scenario, BandExplainsOnlyItsInstrumentsOrdersOutsideIt) {
+  log_in();
+  accept_order(1, {.price = 10});
+  accept_order(2, {.price = 11});
+  publish_band(ouch::kBlankSymbol, 5, 10);
+  publish_band(*pad_text<Symbol>("OTHER"), 1, 2);
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 1"}});
+}
+
 TEST_P(Scenario, KillSwitchExplainsOnlyEarlierOrders) {
   log_in();
   accept_order(1, {});

@@ -43,6 +43,13 @@ void Scenario::publish_transfer(EventType type, std::int64_t amount) {
 }
 
 // Each epoch has a gateway of its own.
+void Scenario::publish_band(const Symbol& symbol, std::uint32_t lower_band,
+                            std::uint32_t upper_band) {
+  const Instrument instrument{
+      .symbol = symbol, .lower_band = Price{lower_band}, .upper_band = Price{upper_band}};
+  publish_event(make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
+}
+
 void Scenario::log_message(std::uint8_t engine_index, Epoch epoch, Bytes message) {
   if (config_.has_engine_logs) {
     checker_->get_router().on_engine_messages(EngineId{engine_index},
@@ -107,6 +114,7 @@ ouch::Accepted Scenario::make_accepted(std::uint32_t id, Quantity quantity) {
   return {.order_id = OrderId{id},
           .side = order.side,
           .quantity = quantity,
+          .symbol = ouch::kBlankSymbol,
           .price = order.price,
           .time_in_force = order.time_in_force,
           .order_reference = get_engine_base(EngineId{order.engine_index}, 0) + id};

@@ -44,6 +44,7 @@ class Scenario : public ScratchFilesTest, public testing::WithParamInterface<Log
   // Logs.
   void publish_event(StreamEvent event);
   void publish_transfer(EventType type, std::int64_t amount);
+  void publish_band(const Symbol& symbol, std::uint32_t lower_band, std::uint32_t upper_band);
   void log_message(std::uint8_t engine_index, Epoch epoch, Bytes message);
   void log_fence(std::uint8_t engine_index);
   void log_order(std::uint32_t id, Epoch epoch);
