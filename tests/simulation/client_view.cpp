@@ -47,6 +47,14 @@ void ClientView::on_canceled(const ouch::Canceled& report) {
   reduce_order(report.order_id, report.quantity);
 }
 
+void ClientView::on_modified(const ouch::Modified& report) {
+  const Quantity open_quantity = orders_[report.order_id].open_quantity;
+  checks_.require(report.quantity <= open_quantity, Check::kProtocol,
+                  "order {} of account {} was modified from {} to {} open", report.order_id,
+                  account_id_, open_quantity, report.quantity);
+  on_canceled({.order_id = report.order_id, .quantity = open_quantity - report.quantity});
+}
+
 void ClientView::on_executed(const ouch::Executed& report) {
   const TrueExecution execution{account_id_, report.order_id, report.match_number, report.quantity,
                                 static_cast<std::int64_t>(report.price)};

@@ -36,6 +36,7 @@ class ClientView {
   void on_accepted(const ouch::Accepted& report);
   void on_replaced(const ouch::Replaced& report);
   void on_canceled(const ouch::Canceled& report);
+  void on_modified(const ouch::Modified& report);
   void on_executed(const ouch::Executed& report);
   /// The request was rejected, or it was a mass cancel.
   void on_request_closed(OrderId order_id);

@@ -45,7 +45,9 @@ void DecisionChecker::check_order_approval(const auto& message,
   LimitChecker::Decision decision = make_decision(request);
   decision.instrument_id = instrument_id;
   decision.price = to_underlying(message.reserve_price);  // A sell can execute above its limit.
-  limits_.check_approval(decision, expand_epoch(truth_, message.epoch));
+  const Epoch epoch = expand_epoch(truth_, message.epoch);
+  approved_instruments_[{message.account_id, epoch, message.order_id}] = instrument_id;
+  limits_.check_approval(decision, epoch);
 }
 
 void DecisionChecker::on_datagram(const Datagram& datagram) {
@@ -80,7 +82,11 @@ void DecisionChecker::on_queued_message(Bytes message) {
     check_order_approval(request, request.instrument_id);
   } else if (type == MessageType::kReplaceRequest) {
     const auto request = load_value<ReplaceRequest>(message);
-    check_order_approval(request, find_instrument_id(truth_, request));
+    const auto original = approved_instruments_.find(
+        {request.account_id, expand_epoch(truth_, request.epoch), request.original_order_id});
+    check_order_approval(request, original != approved_instruments_.end()
+                                      ? original->second
+                                      : find_instrument_id(truth_, request));
   } else if (type == MessageType::kWithdrawalDecision) {
     const auto decision = load_value<WithdrawalDecision>(message);
     if (decision.status == RequestStatus::kOk) {

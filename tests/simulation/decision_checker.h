@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "simulation/gap_monitor.h"
 #include "simulation/ground_truth.h"
@@ -48,7 +49,11 @@ class DecisionChecker {
   GapMonitor monitor_;
   LimitChecker limits_{truth_};
   MonotonicTime now_;
-  bool has_repaired_gap_ = false;                         // In the current batch of datagrams.
+  bool has_repaired_gap_ = false;  // In the current batch of datagrams.
+  /// Of the newest approval of each id. Until it commits, the truth may have an earlier day's
+  /// order.
+  std::map<std::tuple<AccountId, Epoch, OrderId>, std::optional<InstrumentId>>
+      approved_instruments_;
   std::map<ClientOrderId, OrderRequest> order_requests_;  // A resend keeps the first arrival.
   std::map<RequestId, GapMonitor::Arrival> withdrawal_arrivals_;
 };

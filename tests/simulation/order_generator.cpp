@@ -42,7 +42,7 @@ void OrderGenerator::send_request() {
   } else if (random_.draw_chance(0.015)) {
     cancel_orders(account_index);
   } else if (has_order && random_.draw_chance(cancel_probability_)) {
-    client_.cancel_order({order_id, random_.draw_value({0U, 0U, 0U, 1U, 4U}), account_index});
+    reduce_order(account_index, order_id);
   } else if (has_order && random_.draw_chance(replace_probability_)) {
     replace_order(account_index, order_id);
   } else {
@@ -70,6 +70,16 @@ void OrderGenerator::replace_order(std::uint8_t account_index, OrderId order_id)
                          .price = price,
                          .time_in_force = draw_time_in_force(),
                          .account_index = account_index});
+}
+
+void OrderGenerator::reduce_order(std::uint8_t account_index, OrderId order_id) {
+  const Quantity quantity = random_.draw_value({0U, 0U, 0U, 1U, 4U});
+  if (random_.draw_chance(0.2)) {
+    const Side side = random_.draw_value({Side::kBuy, Side::kSell, Side::kSellShort});
+    client_.modify_order({order_id, side, quantity, account_index});
+  } else {
+    client_.cancel_order({order_id, quantity, account_index});
+  }
 }
 
 void OrderGenerator::cancel_orders(std::uint8_t account_index) {

@@ -18,6 +18,7 @@ class OrderGenerator {
   void send_request();
   void enter_order(std::uint8_t account_index);
   void replace_order(std::uint8_t account_index, OrderId order_id);
+  void reduce_order(std::uint8_t account_index, OrderId order_id);
   void cancel_orders(std::uint8_t account_index);
   Quantity draw_quantity(std::uint8_t account_index, std::int64_t price);
   TimeInForce draw_time_in_force();

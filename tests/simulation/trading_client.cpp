@@ -69,6 +69,14 @@ void TradingClient::cancel_order(const ouch::CancelOrder& request) {
   }
 }
 
+void TradingClient::modify_order(const ouch::ModifyOrder& request) {
+  if (session_.modify_order(request)) {
+    trace_event("modify", request.account_index, request.order_id, request.quantity)
+        .on_cancel_sent(request.order_id, request.quantity);
+    poller_.request_step();
+  }
+}
+
 void TradingClient::cancel_orders(const ouch::MassCancel& request) {
   record_request("mass cancel", request.account_index, session_.cancel_orders(request),
                  ouch::kBlankClientOrderId);
@@ -154,6 +162,12 @@ void TradingClient::on_canceled(const ouch::Canceled& report) {
   ++environment_.coverage[fmt::format("sim_cancels_with_reason_{}", to_underlying(report.reason))];
   trace_event("canceled", report.account_index, report.order_id, report.quantity)
       .on_canceled(report);
+}
+
+void TradingClient::on_modified(const ouch::Modified& report) {
+  ++environment_.coverage["sim_modifies"];
+  trace_event("modified", report.account_index, report.order_id, report.quantity)
+      .on_modified(report);
 }
 
 void TradingClient::on_executed(const ouch::Executed& report) {

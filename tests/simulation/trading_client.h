@@ -26,6 +26,7 @@ class TradingClient final : private ClientTransport, private ClientListener {
   void enter_order(ouch::EnterOrder request);
   void replace_order(ouch::ReplaceOrder request);
   void cancel_order(const ouch::CancelOrder& request);
+  void modify_order(const ouch::ModifyOrder& request);
   void cancel_orders(const ouch::MassCancel& request);
   void query_balance(std::uint8_t account_index);
 
@@ -55,6 +56,7 @@ class TradingClient final : private ClientTransport, private ClientListener {
   void on_accepted(const ouch::Accepted& report) override;
   void on_replaced(const ouch::Replaced& report) override;
   void on_canceled(const ouch::Canceled& report) override;
+  void on_modified(const ouch::Modified& report) override;
   void on_executed(const ouch::Executed& report) override;
   void on_rejected(const ouch::Rejected& report) override;
   void on_mass_cancel_received(const ouch::MassCancelResponse& report) override;
