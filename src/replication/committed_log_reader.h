@@ -8,7 +8,7 @@ namespace kestrel {
 
 /// Tails the committed entries in one replica's data directory, while the replica may be running.
 /// An entry becomes visible once a later one records its commit, and both are written to a file:
-/// within about 30 ms.
+/// within about 30 ms under load.
 class CommittedLogReader {
  public:
   /// Starts at index 1. `disk` must outlive the reader.

@@ -16,18 +16,21 @@ constexpr std::size_t kMaxInlineChecksumSize = 256;
 /// Covers `previous` and `entry` after its checksum field.
 [[gnu::target("sse4.2")]] std::uint32_t compute_entry_checksum(const LogPosition& previous,
                                                                Bytes entry) {
-  Bytes bytes = entry.subspan(sizeof(EntryHeader::checksum));
+  const Bytes bytes = entry.subspan(sizeof(EntryHeader::checksum));
   std::uint64_t state = _mm_crc32_u64(UINT32_MAX, to_underlying(previous.history_id));
   state = _mm_crc32_u64(state, previous.index);
   if (bytes.size() > kMaxInlineChecksumSize) {
     return compute_crc32c(bytes, ~static_cast<std::uint32_t>(state));
   }
-  while (const auto word = consume_value<std::uint64_t>(bytes)) {
-    state = _mm_crc32_u64(state, *word);
+  const std::byte* data = bytes.data();
+  const std::byte* const end = data + bytes.size();
+  for (std::uint64_t word = 0; data + sizeof(word) <= end; data += sizeof(word)) {
+    std::memcpy(&word, data, sizeof(word));
+    state = _mm_crc32_u64(state, word);
   }
   auto checksum = static_cast<std::uint32_t>(state);
-  for (const std::byte value : bytes) {
-    checksum = _mm_crc32_u8(checksum, std::to_integer<std::uint8_t>(value));
+  for (; data < end; ++data) {
+    checksum = _mm_crc32_u8(checksum, std::to_integer<std::uint8_t>(*data));
   }
   return ~checksum;
 }

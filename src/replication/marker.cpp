@@ -46,8 +46,8 @@ MarkerPointer Marker::move_to(MarkerPointer mapping) {
   MarkerPointer previous_mapping = mapping_;
   attach_mapping(std::move(mapping));
   header_->version = 0;
-  std::ranges::copy(parts[0], get_ring(range.start.offset).begin());
-  std::ranges::copy(parts[1], ring_);
+  std::memcpy(get_ring(range.start.offset).data(), parts[0].data(), parts[0].size());
+  std::memcpy(ring_, parts[1].data(), parts[1].size());
   mirror_write(0, kMaxEntrySize);
   write_record(record);
   set_synced_cursor(range.start);

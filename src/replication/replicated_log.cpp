@@ -106,7 +106,9 @@ bool ReplicatedLog::append_new_entry(CommandTag tag, Bytes header, Bytes body,
     group_.metrics.append_stalls.add();
     return false;
   }
-  std::ranges::copy(body, std::ranges::copy(header, entry.data() + sizeof(EntryHeader)).out);
+  std::byte* const body_start =
+      std::copy_n(header.data(), header.size(), entry.data() + sizeof(EntryHeader));
+  std::copy_n(body.data(), body.size(), body_start);
   commit_entry(
       seal_entry(entry, get_last_position(), tag, static_cast<std::uint32_t>(time_offset.count())));
   return true;

@@ -99,7 +99,7 @@ class Disk : public DiskReader {
 
   // Only the event loop calls the rest.
   /// Runs `task`, which must own its inputs, on the thread of `queue`. On kRead and kJournal it
-  /// starts at once. On the others it starts within 10 ms, and costs the caller no system call.
+  /// starts at once. On the others it starts within 40 ms, and costs the caller no system call.
   virtual DiskOperation run_task(std::function<void()> task, DiskQueue queue) = 0;
   /// Starts the tasks of `queue` at once.
   virtual void wake_queue(DiskQueue queue) = 0;

@@ -22,6 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kTickInterval = 10ms;
+constexpr Duration kIdleTickInterval = 40ms;
+constexpr int kIdleTickCount = 3;
 
 /// Implements the DiskReader methods of `Interface`.
 template <typename Interface>
@@ -130,11 +132,17 @@ class PosixDisk final : public PosixReader<Disk> {
   }
 
   void run_ticks(const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
+    std::uint64_t previous_count = 0;
+    for (int idle_tick_count = 0; !stop_token.stop_requested();) {
+      std::uint64_t count = 0;
       for (TaskQueue& queue : queues_) {
         queue.wake();
+        count += queue.get_completed_count();
       }
-      std::this_thread::sleep_for(kTickInterval);
+      const bool is_idle = std::exchange(previous_count, count) == count;
+      idle_tick_count = is_idle ? std::min(idle_tick_count + 1, kIdleTickCount) : 0;
+      std::this_thread::sleep_for(idle_tick_count < kIdleTickCount ? kTickInterval
+                                                                   : kIdleTickInterval);
     }
   }
 

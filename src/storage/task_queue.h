@@ -24,6 +24,7 @@ class TaskQueue {
   std::uint64_t push_task(Task task);
   /// Wakes the thread if it has tasks.
   void wake();
+  [[nodiscard]] std::uint64_t get_completed_count() const { return completed_count_; }
   [[nodiscard]] bool is_complete(std::uint64_t number) const { return completed_count_ >= number; }
   void wait_for(std::uint64_t number);
   /// Runs the remaining tasks, and any that they queue, and joins the thread.

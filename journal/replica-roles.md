@@ -1,0 +1,65 @@
+# Who leads, who responds, and whose clock counts
+
+## Problem
+
+An earlier study of failovers found that the responder changed 90 times a second under CPU contention, that an
+election waited 2 to 136 ms for two syncs, and that handovers doubled the timeout. Tests on six machines found
+that a leader on a slow link was never replaced, and that one 30 hours behind stamped wrong times. A review
+found that a replica with another cluster's directory could answer for its group.
+
+## The view sync
+
+The study proposed to sync an upper bound of the view in advance. We rejected it. Suppose that both backups lose
+power while the leader is down. With bounds on their disks, nothing tells whether they had already elected a leader
+and committed, so the group must stay blocked. Today it continues. Any evidence is either written before the
+election, and ambiguous, or awaited during it.
+
+The sync itself was the larger cost: a new file, `fsync`, a rename and a directory sync. The record fits one
+sector, so it is now overwritten in place. Three alternating runs of 300 on a machine with a load average over
+100, p50 / p99 in ms:
+
+| Method | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Replace the file | 1.64 / 16.0 | 0.96 / 13.6 | 4.01 / 18.1 |
+| Overwrite and `fdatasync` (chosen) | 0.36 / 8.0 | 0.21 / 4.5 | 0.57 / 8.0 |
+
+One sync, on both voters in parallel, remains on the election's path. A torn sector counts as a corrupt file.
+
+## Risk-desk actions
+
+A flag that makes an entry's commit wait for two syncs would stall the trade stream behind every action. Instead the
+responder asks the group for a sync and holds only the reply. Engines need none: a group that loses its unsynced
+tail continues only by a new generation, which reads the sequencer's logs.
+
+## The responder
+
+It is replaced after 25 ms of lag, above the longest time slice in the study, and a crash hint replaces it at once.
+A backup reports whether it can respond, so one that replays is not chosen. Restarting the successor delayed
+orders by 166 to 285 ms before, and by 17, 23 and 35 ms after, against 8, 16 and 39 ms for the other backup.
+
+## A slow leader
+
+| Rule | Outcome |
+|---|---|
+| Hand over when delivery is late for 1 s | Not built: overload or a distant site would rotate the role for no gain |
+| Also require a short round trip between the backups | Failed an existing test with all links overloaded, with 327 retransmits against a limit of 40. An idle link of the same speed has a short round trip |
+| Also time a 64 KiB train between them, and require four times the leader's rate (chosen) | Passes both |
+
+A slow disk shows as both backups syncing ahead of the leader. In `fsync` mode it no longer delays commits either,
+because the leader announces what the two backups have synced. All this was tested in simulation only.
+
+## Clocks
+
+Wall times may not decrease along the log, so one leader whose clock is a day ahead would spoil a day of timestamps.
+A leader therefore takes the median of three clocks, and its first entry keeps the previous time, because no backup
+has reported yet. With one backup it takes the clock that is nearer to the log.
+
+Idle time is not logged, so a gateway's stamp can be ahead of the log's last entry. Advancing the log clock just past
+the deadline after a restart would leave such orders valid. A leader logs its clock every minute, and a restarted
+group adds an hour.
+
+## Other histories
+
+The genesis id refuses another cluster's files before anything is written, and history ids catch a copy of the same
+cluster. Only the replica with the higher commit index can see a difference, and it cannot tell who is wrong. So it
+ignores that peer's votes, and stops itself only if it differs from both peers or from an elected leader.
