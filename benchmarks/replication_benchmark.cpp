@@ -146,7 +146,8 @@ void benchmark_entry_cost(benchmark::State& state) {
   }
   const std::array names{"leader_ns", "responder_ns", "backup_ns"};
   for (std::size_t index = 0; index < names.size(); ++index) {
-    state.counters[names[index]] = group.take_busy_time(index).count() / group.proposed_count;
+    state.counters[names[index]] =
+        static_cast<double>(group.take_busy_time(index).count()) / group.proposed_count;
   }
   state.counters["page_faults"] = get_page_fault_count() - initial_fault_count;
 }

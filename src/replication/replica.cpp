@@ -418,7 +418,7 @@ void Replica::on_failure() {
 
 void Replica::on_stop() {
   if (startup_error_) {
-    disk_.set_exit_error(*startup_error_);
+    disk_.set_exit_error(startup_error_);
   }
   if (!is_open_) {
     return;

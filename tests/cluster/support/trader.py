@@ -13,7 +13,9 @@ from .session import LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, get_credentials, open_se
 from .waiting import TIMEOUT_SECONDS, Deadline, wait_until
 
 LOAD_SYMBOLS = ["SYM006", "SYM007"]  # One at each engine; other sessions do not trade them.
-TEMPORARY_REASONS = {RejectReason.UNAVAILABLE, RejectReason.STREAM_GAP, RejectReason.OVERLOADED}
+# An order expires if it waits over a second for its group.
+TEMPORARY_REASONS = {RejectReason.UNAVAILABLE, RejectReason.STREAM_GAP, RejectReason.OVERLOADED,
+                     RejectReason.EXPIRED}
 
 
 class Trader:
