@@ -1,8 +1,11 @@
 // Cost per event of each stage of the trade stream, without sockets or authentication.
 
 #include <benchmark/benchmark.h>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cmath>
+#include <ctime>
 #include <random>
 
 #include "accounts/ledger_table.h"
@@ -60,6 +63,7 @@ class Workload {
   }
 
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
+  void skip_through(Sequence sequence) { last_sequence_ = sequence; }
 
  private:
   StreamEvent make_report() {
@@ -85,16 +89,28 @@ class Workload {
   Metrics metrics_;
 };
 
+void join_stream(StreamSubscriber& subscriber) {
+  const RangeHeader header;
+  for (const MessageKind kind : {MessageKind::kStream, MessageKind::kReferenceReply}) {
+    subscriber.on_datagram({make_sequencer_node(), kind, to_bytes(header)}, {});
+    subscriber.on_poll({});
+  }
+}
+
 void receive_at_gateway(benchmark::State& state) {
   Workload workload{24};
   NullListener listener;
   StreamSubscriber subscriber{workload.make_context(make_gateway_node(GatewayId{8})), listener};
   ByteBuffer packet;
+  join_stream(subscriber);
   workload.run_batches(
       state,
       [&](EventSpan events) { encode_mold_packet(events[0].sequence - 1, events, 32'000, packet); },
       [&](EventSpan) {
         subscriber.on_datagram({make_sequencer_node(), MessageKind::kStream, packet}, {});
+        do {
+          subscriber.on_poll({});
+        } while (subscriber.has_deferred_work());
       });
   KESTREL_ASSERT(subscriber.get_applied_sequence() == workload.get_last_sequence(),
                  "the subscriber stopped at {}", subscriber.get_applied_sequence());
@@ -114,7 +130,7 @@ BENCHMARK(apply_at_account_service)
     ->UseManualTime()
     ->Iterations(kBatchCount);
 
-/// Excludes the journal append.
+/// Excludes the journal, which write_journal measures.
 void publish_at_sequencer(benchmark::State& state) {
   Workload workload{100};
   const auto fanout = state.range(0) ? StreamFanout::kPartitioned : StreamFanout::kMulticast;
@@ -130,6 +146,65 @@ BENCHMARK(publish_at_sequencer)
     ->DenseRange(0, 1)
     ->UseManualTime()
     ->Iterations(kBatchCount);
+
+/// The work of the journal's thread, without system calls.
+void write_journal(benchmark::State& state) {
+  Workload workload{24};
+  MemoryDisk disk;
+  TradeJournalWriter writer{
+      disk, JournalLayout::from_segment_size(ClusterConfig{}.replication.segment_bytes)};
+  workload.run_batches(
+      state, [](EventSpan) {},
+      [&](EventSpan events) {
+        KESTREL_ASSERT(writer.append_events(events), "cannot append event {}", events[0].sequence);
+      });
+  const ClosedFile file = writer.take_closed_files().at(0);
+  state.counters["bytes_per_event"] =
+      static_cast<double>(file.size) / static_cast<double>(file.range.get_count());
+}
+BENCHMARK(write_journal)->UseManualTime()->Iterations(kBatchCount);
+
+/// Excludes the time in which another thread has the CPU.
+Duration read_thread_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+/// A sequencer's event loop with 20 full days of journal, whose files are stubs. The scrub finds
+/// each one damaged, so repairs run throughout. An iteration is a poll with one batch.
+void poll_with_long_journal(benchmark::State& state) {
+  constexpr std::uint64_t kEventCount = 20 * 28'000'000'000;
+  const auto layout = JournalLayout::from_segment_size(ClusterConfig{}.replication.segment_bytes);
+  spdlog::set_level(spdlog::level::off);
+  Workload workload{24};
+  MemoryDisk::Image image;
+  while (workload.get_last_sequence() < Sequence{kEventCount}) {
+    image[layout.format_name(workload.get_last_sequence() + 1, JournalFileKind::kClosed)] = {};
+    workload.skip_through(layout.get_file_range(workload.get_last_sequence() + 1).last);
+  }
+  MemoryDisk disk;
+  disk.restore_image(image);
+  StreamServer server{workload.make_context(make_sequencer_node()), disk};
+  const std::array<std::uint64_t, 2> checkpoint{0, to_underlying(workload.get_last_sequence())};
+  Bytes checkpoint_bytes = to_bytes(checkpoint);
+  server.load_v1_state(checkpoint_bytes);
+  disk.set_manual_completion(true);
+  MonotonicTime now;
+  std::vector<Duration> durations;
+  workload.run_batches(
+      state, [&](EventSpan) { disk.complete_all_operations(); },
+      [&](EventSpan events) {
+        const Duration start_time = read_thread_time();
+        server.append_events(events);
+        server.on_poll(now += 10ms, StreamRole::kLeader);
+        durations.push_back(read_thread_time() - start_time);
+      });
+  std::ranges::sort(durations);
+  state.counters["p999_step_us"] = to_microseconds(durations[durations.size() * 999 / 1000]);
+  state.counters["max_step_us"] = to_microseconds(durations.back());
+}
+BENCHMARK(poll_with_long_journal)->UseManualTime()->Iterations(kBatchCount);
 
 }  // namespace
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/align/aligned_allocator.hpp>
 #include <cstddef>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -35,6 +36,11 @@ class EventRing {
   void clear();
   /// Takes the page faults of an empty ring now, instead of during its first appends.
   void prefault_memory();
+
+  /// Returns a task, for any thread, that takes the page faults of the events from `first_index`
+  /// through `first_index` + `count` without changing them.
+  [[nodiscard]] std::function<void()> make_prefault_task(std::size_t first_index,
+                                                         std::size_t count);
 
   [[nodiscard]] std::size_t get_size() const { return events_.size(); }
   /// Returns the event `sequence` and those that follow it in memory, or an empty span. Takes

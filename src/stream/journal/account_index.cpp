@@ -21,7 +21,11 @@ void AccountIndexBuilder::add_events(EventSpan events) {
       earlier_entries_[event.account_id].push_back(entry);
     }
     entry.sequence = event.sequence;
-    entry.change = combine_changes(entry.change, compute_change(event));
+    if (event.type == EventType::kTradeReport) [[likely]] {
+      add_fill(entry.change.filled, event.get_body<TradeReport>());
+    } else {
+      entry.change = combine_changes(entry.change, compute_change(event));
+    }
     ++event_count;
   }
 }

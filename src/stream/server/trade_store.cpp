@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kMaxBatchSize = 2048;
 constexpr std::size_t kMaxPendingBatchCount = 32;
+constexpr std::size_t kPrefaultStepCount = 1 << 16;
 // The replicated log can rebuild unwritten events, so these intervals cost no durability.
 constexpr Duration kWriteInterval = 4ms;
 constexpr Duration kMaintenanceInterval = 100ms;
@@ -26,7 +27,8 @@ TradeJournalReader open_reader(Disk& disk, std::uint8_t generation) {
 }  // namespace
 
 TradeStore::TradeStore(const NodeContext& context, Disk& disk)
-    : retention_bytes_{context.config.stream.journal_retention_bytes},
+    : disk_{disk},
+      retention_bytes_{context.config.stream.journal_retention_bytes},
       last_sequence_{get_base_sequence(context.genesis)},
       checkpoint_sequence_{last_sequence_},
       capacity_{std::max<std::size_t>(
@@ -45,6 +47,7 @@ TradeStore::TradeStore(const NodeContext& context, Disk& disk)
       lag_gauge_{context.metrics.add_gauge("trade_journal_lag_events",
                                            "Committed events that the journal has not synced")},
       size_gauge_{context.metrics.add_gauge("trade_journal_bytes", "Size of the trade journal")} {
+  prefault_memory();
   builder_.start_file(std::max(replay_end_, catalog_.get_trimmed_sequence()) + 1);
   builder_.set_fill_target(replay_end_);
   while (builder_.wait_for_task()) {
@@ -155,9 +158,22 @@ void TradeStore::compare_event(const StreamEvent& event) {
   }
 }
 
+/// The first touch of a huge page can take milliseconds, so a disk thread stays ahead of the
+/// appends. A quiet exchange thus never occupies the whole capacity.
+void TradeStore::prefault_memory() {
+  const std::size_t size = recent_events_.get_size();
+  const std::size_t target_count = std::min(capacity_, 2 * size + kPrefaultStepCount);
+  if (prefaulted_count_ < target_count && capacity_ > kPrefaultStepCount) {
+    disk_.run_task(recent_events_.make_prefault_task(prefaulted_count_, kPrefaultStepCount),
+                   DiskQueue::kBulk);
+    prefaulted_count_ += kPrefaultStepCount;
+  }
+}
+
 /// An event stays in memory until it is written. A slow disk therefore blocks the replica, which is
 /// back-pressure.
 void TradeStore::write_batch() {
+  prefault_memory();
   builder_.complete_tasks();
   write_recent_events(kMaxPendingBatchCount);
   const auto is_full = [&] {

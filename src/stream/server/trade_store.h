@@ -95,18 +95,21 @@ class TradeStore {
 
  private:
   void compare_event(const StreamEvent& event);
+  void prefault_memory();
   void write_batch();
   void write_recent_events(std::size_t max_task_count);
   [[nodiscard]] Sequence get_fill_target() const;
   void start_live_file(Sequence sequence);
   void maintain_journal();
 
+  Disk& disk_;
   std::uint64_t retention_bytes_;
   Sequence last_sequence_;
   Sequence checkpoint_sequence_;  // The log can rebuild the events after this.
   std::size_t capacity_;
   std::size_t batch_size_;  // A power of two.
   EventRing recent_events_;
+  std::size_t prefaulted_count_ = 0;
   std::optional<TradeJournalReader> replay_reader_;
   Sequence replay_end_;  // The journal's end at the start.
   EventSpan replay_events_;

@@ -162,7 +162,8 @@ class FaultInjector:
 
     def _corrupt_trade_journal(self) -> None:
         """Invert one written byte of a running replica's oldest segment."""
-        path = min(Path(self._select_node("sequencer")["data_directory"]).glob("trades.*.segment"))
+        directory = Path(self._select_node("sequencer")["data_directory"])
+        path = min([*directory.glob("trades.*.segment"), *directory.glob("trades.*.open")])
         data = path.read_bytes().rstrip(b"\0")
         offset = self._generator.randrange(len(data))
         self._recorder.add_event("corruption", path=str(path), offset=offset)
