@@ -7,7 +7,7 @@ SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
       sequencer_{context, channels_,
                  [this](EventSpan events) {
                    stream_server_->append_events(events);
-                   stop_on_error();
+                   report_errors();
                  }},
       host_{context, disk, channels_, *this} {
   if (get_replica().check_directory()) {
@@ -34,26 +34,16 @@ void SequencerNode::on_flush(ClockReading now) {
       replica.has_recent_leader_contact(now) ? StreamRole::kCurrentBackup : StreamRole::kNone;
   stream_server_->on_poll(now.monotonic,
                           replica.is_leadership_confirmed(now) ? StreamRole::kLeader : backup_role);
-  stop_on_error();
+  report_errors();
 }
 
-void SequencerNode::stop_on_error() {
-  if (has_stopped_) {
-    return;
+void SequencerNode::report_errors() {
+  Replica& replica = host_.get_replica();
+  if (const auto& divergence = stream_server_->get_divergence();
+      divergence && !replica.has_failed()) {
+    replica.stop_on_divergence(divergence->message);
   }
-  if (const auto& divergence = stream_server_->get_divergence()) {
-    has_stopped_ = true;
-    host_.get_replica().stop_on_divergence(divergence->message);
-  } else if (const auto& error = stream_server_->get_write_error()) {
-    has_stopped_ = true;
-    host_.get_replica().stop_on_failure(*error);
-  } else if (const std::size_t engine_count = sequencer_.get_state().get_market().engine_count;
-             engine_count > config_.engine_count) {
-    has_stopped_ = true;
-    host_.get_replica().stop_on_failure(
-        {fmt::format("the log has {} engines, but the config has {}; restore the removed engines",
-                     engine_count, config_.engine_count)});
-  }
+  replica.set_write_error(stream_server_->get_write_error());
 }
 
 void SequencerNode::on_stop() {
@@ -82,7 +72,7 @@ void SequencerNode::on_v1_events(Bytes events) {
   while (const auto event = consume_value<StreamEvent>(events)) {
     stream_server_->append_events({&*event, 1});
   }
-  stop_on_error();
+  report_errors();
 }
 
 void SequencerNode::load_v1_state(Bytes& checkpoint) {

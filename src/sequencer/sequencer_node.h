@@ -33,7 +33,7 @@ class SequencerNode final : public Node, private Service {
  private:
   /// A failed replica's journal may be another history's, so it is not served or repaired.
   [[nodiscard]] bool has_failed() const { return !stream_server_ || get_replica().has_failed(); }
-  void stop_on_error();
+  void report_errors();
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
@@ -57,7 +57,6 @@ class SequencerNode final : public Node, private Service {
   std::optional<StreamServer> stream_server_;  // Not set if the replica refuses the directory.
   Sequencer sequencer_;
   ServiceHost host_;
-  bool has_stopped_ = false;
   mutable Sequence checkpoint_sequence_{};  // Of the newest save_state.
 };
 

@@ -6,6 +6,8 @@
 #include "replication/committed_log_reader.h"
 #include "replication/replicated_log.h"
 #include "storage/checksummed_file.h"
+#include "stream/journal/account_lookup.h"
+#include "stream/journal/trade_journal_writer.h"
 #include "support/memory_disk.h"
 #include "support/recording_transport.h"
 
@@ -79,6 +81,48 @@ Seeds make_log_seeds() {
   return {seed};
 }
 
+JournalLayout get_journal_layout() { return JournalLayout::from_segment_size(8 << 10); }
+
+std::vector<std::string> list_trade_file_names() {
+  using enum JournalFileKind;
+  return {get_journal_layout().format_name(Sequence{1}, kClosed),
+          get_journal_layout().format_name(Sequence{513}, kOpen),
+          get_journal_layout().format_name(Sequence{513}, kTail), "trades.v1.g0-1.segment"};
+}
+
+/// Each chunk is one file. Queries the journal, and then resumes it like a replica.
+void run_trade_journal(Bytes input) {
+  MemoryDisk::Image image;
+  for (const std::string& name : list_trade_file_names()) {
+    image[name] = consume_chunk(input);
+  }
+  MemoryDisk disk;
+  disk.restore_image(image);
+  auto reader = TradeJournalReader::open(disk, 0).value();
+  const Sequence last = reader.get_last_sequence();
+  AccountLookup{AccountId{1}, {Sequence{}, last}}.read_events(reader);
+  AccountLookup{AccountId{1}, {Sequence{}, last}}.read_change(reader);
+  TradeJournalWriter writer{disk, get_journal_layout()};
+  KESTREL_ASSERT(writer.start_file(last + 1) && writer.copy_events(reader, last) && writer.sync(),
+                 "cannot resume a journal that ends at {}", last);
+}
+
+Seeds make_trade_journal_seeds() {
+  MemoryDisk disk;
+  TradeJournalWriter writer{disk, get_journal_layout()};
+  for (Sequence sequence{1}; sequence < Sequence{800}; sequence = sequence + 1) {
+    const StreamEvent event{sequence, sequence - 1, AccountId{1}, kNoGateway,
+                            EventType::kTradeReport};
+    KESTREL_ASSERT(writer.append_events({&event, 1}) && writer.flush(), "append {} failed",
+                   sequence);
+  }
+  ByteBuffer seed;
+  for (const std::string& name : list_trade_file_names()) {
+    append_chunk(seed, disk.read_file(name).value_or(ByteBuffer{}));
+  }
+  return {seed};
+}
+
 void run_checksummed_file(Bytes input) {
   const ByteBuffer contents{input.begin(), input.end()};
   MemoryDisk disk;
@@ -118,7 +162,8 @@ Seeds make_genesis_seeds() {
 std::vector<Target> list_file_targets() {
   return {{"checksummed_file", run_checksummed_file, make_checksummed_file_seeds},
           {"genesis", run_genesis, make_genesis_seeds},
-          {"log", run_log, make_log_seeds}};
+          {"log", run_log, make_log_seeds},
+          {"trade_journal", run_trade_journal, make_trade_journal_seeds}};
 }
 
 }  // namespace kestrel::fuzz

@@ -6,6 +6,8 @@
 
 #include "simulation/fault.h"
 
+#include "stream/journal/journal_layout.h"
+
 namespace kestrel::simulation {
 namespace {
 
@@ -112,6 +114,20 @@ class HostFaults {
 
   Repair add_bad_sector(Host& host) {
     return inject_disk_fault(host, &MemoryDisk::add_random_bad_sector);
+  }
+
+  Repair remove_journal_file(Host& host) {
+    if (host.get_node_id().role != Role::kSequencer) {
+      return {};
+    }
+    return inject_disk_fault(host, [this](MemoryDisk& disk) {
+      std::vector<std::string> names = disk.list_files().value();
+      std::erase_if(names, std::not_fn(is_trade_journal_file));
+      if (!names.empty()) {
+        const std::string& name = random_.draw_element(names);
+        KESTREL_ASSERT(disk.unlink_file(name), "cannot remove {}", name);
+      }
+    });
   }
 
   /// A group takes its checkpoints together, so they also fail together.
@@ -263,7 +279,6 @@ class HostFaults {
     return repair;
   }
 
-  /// The repair includes the restart that a disk error requires.
   Repair fail_disk(Host& host, void (MemoryDisk::*set_failure)(bool)) {
     spdlog::debug("{}: failing the disk", host.get_name());
     get_state(host).is_faulted = true;
@@ -271,11 +286,6 @@ class HostFaults {
     return [this, &host, set_failure] {
       get_state(host).is_faulted = false;
       (host.get_disk().*set_failure)(false);
-      // A failed write of the trade journal also needs one.
-      if (host.get_node_id().role == Role::kSequencer) {
-        host.kill_process();
-        host.start_process();
-      }
     };
   }
 
@@ -311,6 +321,7 @@ std::vector<Fault> list_host_faults(SimulatedCluster& cluster) {
           make_fault("group_power_loss", &HostFaults::cut_group_power),
           make_fault("corrupt_file", &HostFaults::corrupt_file),
           make_fault("bad_sector", &HostFaults::add_bad_sector),
+          make_fault("lost_journal_file", &HostFaults::remove_journal_file),
           make_fault("checkpoint_sync_failure", &HostFaults::fail_checkpoint_syncs),
           make_fault("changed_config", &HostFaults::change_config),
           make_fault("foreign_directory", &HostFaults::start_on_foreign_directory),

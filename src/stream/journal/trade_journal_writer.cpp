@@ -112,6 +112,17 @@ Result<> TradeJournalWriter::sync() {
   return {};
 }
 
+void TradeJournalWriter::evict_cache() {
+  if (!file_) {
+    return;
+  }
+  for (const FilePointer& file : {file_->handle, file_->tail}) {
+    if (file) {
+      file->evict_cache(file->get_size().value_or(0));
+    }
+  }
+}
+
 std::string TradeJournalWriter::format_name(JournalFileKind kind) const {
   return layout_.format_name(file_->range.last, kind);
 }

@@ -36,6 +36,9 @@ class TradeJournalWriter {
   /// Makes the appended events visible to readers. They then survive a process crash.
   [[nodiscard]] Result<> flush();
   [[nodiscard]] Result<> sync();
+  /// Call it after a failure. A failed sync leaves clean pages that the disk lacks, so the next
+  /// writer must read the disk.
+  void evict_cache();
 
   [[nodiscard]] Sequence get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] Sequence get_synced_sequence() const { return synced_sequence_; }

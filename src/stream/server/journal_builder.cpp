@@ -42,6 +42,17 @@ void JournalBuilder::stop_fetching() {
   target_sequence_ = {};
 }
 
+bool JournalBuilder::clear_error() {
+  if (!error_ || !tasks_.empty()) {
+    return false;
+  }
+  error_.reset();
+  copy_task_count_ = 0;
+  worker_ = std::make_shared<Worker>(TradeJournalWriter{disk_, catalog_.get_layout()});
+  stop_fetching();
+  return true;
+}
+
 void JournalBuilder::append_events(EventSpan events) {
   submitted_sequence_ = events.back().sequence;
   submit_task([events = std::vector<StreamEvent>{events.begin(), events.end()}](Worker& worker) {
@@ -105,6 +116,9 @@ void JournalBuilder::submit_task(std::function<Result<>(Worker&)> run, bool is_c
     worker->result = worker->result.and_then([&] { return run(*worker); }).and_then([&] {
       return writer.flush();
     });
+    if (!worker->result) {
+      writer.evict_cache();
+    }
     *outcome = {worker->result,
                 {writer.get_last_sequence(), writer.get_synced_sequence(), writer.get_open_size()},
                 worker->hole_end,
@@ -117,14 +131,14 @@ void JournalBuilder::submit_task(std::function<Result<>(Worker&)> run, bool is_c
 void JournalBuilder::complete_tasks() {
   for (; !tasks_.empty() && disk_.is_complete(tasks_.front().operation); tasks_.pop_front()) {
     const Outcome& outcome = *tasks_.front().outcome;
+    for (const ClosedFile& file : outcome.closed_files) {
+      catalog_.add_closed_file(file);
+    }
     if (!outcome.result) {
       error_ = outcome.result.error();
       continue;
     }
     state_ = outcome.state;
-    for (const ClosedFile& file : outcome.closed_files) {
-      catalog_.add_closed_file(file);
-    }
     if (tasks_.front().is_copy && --copy_task_count_ == 0) {
       submitted_sequence_ = state_.written_sequence;
       hole_end_ = outcome.hole_end;

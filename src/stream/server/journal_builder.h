@@ -29,6 +29,8 @@ class JournalBuilder {
   /// Fills the journal through `last` in later polls.
   void set_fill_target(Sequence last) { target_sequence_ = last; }
   void stop_fetching();
+  /// Returns false if there is no error, or a task is still pending. start_file must follow.
+  bool clear_error();
   /// Submits the next task that copies from this disk. Returns false if the target is reached, a
   /// copy is pending, or only a peer has the next event.
   bool copy_local_events();
@@ -56,7 +58,7 @@ class JournalBuilder {
   [[nodiscard]] Sequence get_written_sequence() const { return state_.written_sequence; }
   [[nodiscard]] Sequence get_synced_sequence() const { return state_.synced_sequence; }
   [[nodiscard]] std::uint64_t get_open_size() const { return state_.open_size; }
-  /// A failed write or sync is permanent.
+  /// After a failed write or sync, no task runs until clear_error.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
  private:

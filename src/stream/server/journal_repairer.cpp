@@ -10,6 +10,7 @@ namespace {
 // The scrub reads 1.3 million events a second: a trading day in six hours.
 constexpr std::size_t kScrubBlockCount = 256;
 constexpr Duration kScrubInterval = 50ms;
+constexpr Duration kRetryDelay = 1s;
 /// A repair that stalls this long lets the other files go first.
 constexpr Duration kRepairTimeout = 2 * JournalBuilder::kPeerTimeout;
 
@@ -52,7 +53,7 @@ void JournalRepairer::on_read_error(Sequence sequence) {
 void JournalRepairer::on_poll(MonotonicTime now) {
   if (repair_range_) {
     run_repair(now);
-  } else {
+  } else if (now >= retry_time_) {
     start_repair();
   }
   if (!scrub_time_) {
@@ -83,7 +84,11 @@ void JournalRepairer::start_repair() {
 
 void JournalRepairer::run_repair(MonotonicTime now) {
   builder_.on_poll(now);
-  if (builder_.get_stall_duration() >= kRepairTimeout) {
+  if (const std::optional<Error> error = builder_.get_error(); builder_.clear_error()) {
+    spdlog::error("cannot rebuild a file of the trade journal: {}", error->message);
+    repair_range_.reset();
+    retry_time_ = now + kRetryDelay;
+  } else if (builder_.get_stall_duration() >= kRepairTimeout) {
     spdlog::warn("no peer supplied event {} of the trade journal: trying again later",
                  builder_.get_submitted_sequence() + 1);
     builder_.stop_fetching();

@@ -22,7 +22,6 @@ class JournalRepairer {
   void on_poll(MonotonicTime now);
 
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
-  [[nodiscard]] const std::optional<Error>& get_write_error() const { return builder_.get_error(); }
 
  private:
   /// The verification of one file, which a disk thread advances in steps.
@@ -48,6 +47,7 @@ class JournalRepairer {
   JournalBuilder builder_;
   std::optional<SequenceRange> repair_range_;
   bool is_closing_ = false;
+  MonotonicTime retry_time_;               // After a failed write.
   Sequence repair_cursor_ = kMaxSequence;  // The next repair is before this.
   std::set<Sequence> repaired_files_;      // In this pass, by the sequence before their first.
   std::shared_ptr<Scrub> scrub_;

@@ -52,12 +52,12 @@ class StreamServer {
 
   [[nodiscard]] Sequence get_last_sequence() const { return store_.get_last_sequence(); }
   [[nodiscard]] bool is_backfilling() const { return store_.is_backfilling(); }
-  /// After either error the replica must stop. A divergence is permanent.
+  /// The replica must apply nothing while either error is set. A divergence is permanent.
   [[nodiscard]] const std::optional<Error>& get_divergence() const {
     return store_.get_divergence();
   }
   [[nodiscard]] const std::optional<Error>& get_write_error() const {
-    return store_.get_write_error() ? store_.get_write_error() : repairer_.get_write_error();
+    return store_.get_write_error();
   }
   /// See TradeStore::find_recent_events.
   [[nodiscard]] EventSpan find_recent_events(Sequence first) const {

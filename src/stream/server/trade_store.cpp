@@ -48,7 +48,8 @@ TradeStore::TradeStore(const NodeContext& context, Disk& disk)
                                            "Committed events that the journal has not synced")},
       size_gauge_{context.metrics.add_gauge("trade_journal_bytes", "Size of the trade journal")} {
   prefault_memory();
-  builder_.start_file(std::max(replay_end_, catalog_.get_trimmed_sequence()) + 1);
+  live_start_ = std::max(replay_end_, catalog_.get_trimmed_sequence()) + 1;
+  builder_.start_file(live_start_);
   builder_.set_fill_target(replay_end_);
   while (builder_.wait_for_task()) {
     builder_.copy_local_events();
@@ -132,13 +133,13 @@ void TradeStore::on_stop() {
 
 MonotonicTime TradeStore::get_next_deadline(MonotonicTime now) const {
   if (builder_.get_error()) {
-    return MonotonicTime::max();
+    return now + kMaintenanceInterval;
   }
   if (!builder_.is_idle() || builder_.get_submitted_sequence() < last_sequence_) {
     return now + (is_filling_ ? 1ms : kWriteInterval);
   }
   const bool has_work = builder_.get_synced_sequence() < builder_.get_written_sequence() ||
-                        lag_gauge_.get_value() > 0 || catalog_.has_v1_files();
+                        lag_gauge_.get_value() > 0 || catalog_.has_v1_files() || write_error_;
   return now + (has_work ? kMaintenanceInterval : kIdleMaintenanceInterval);
 }
 
@@ -213,11 +214,35 @@ void TradeStore::start_live_file(Sequence sequence) {
   if (skipped_range.is_empty() || builder_.get_submitted_sequence() >= skipped_range.last) {
     return;
   }
+  live_start_ = sequence;
   builder_.start_file(sequence);
   catalog_.add_missing_files(skipped_range);
 }
 
+/// The replica applies nothing meanwhile, so memory keeps the unwritten events.
+void TradeStore::retry_writes() {
+  write_error_ = get_write_error();
+  const Sequence next_sequence = builder_.get_written_sequence() + 1;
+  if (builder_.clear_error()) {
+    const JournalLayout layout = catalog_.get_layout();
+    if (live_start_ > next_sequence && builder_.get_written_sequence() != Sequence{}) {
+      catalog_.add_missing_files(
+          {layout.get_file_range(next_sequence).after, layout.get_file_range(live_start_).after});
+    }
+    builder_.start_file(std::max(live_start_, next_sequence));
+    catalog_.invalidate_readers();
+    sync_sequence_ = {};
+  } else if (!builder_.get_error() && !builder_.is_copying() &&
+             builder_.get_synced_sequence() >=
+                 (is_filling_ ? builder_.get_submitted_sequence() : last_sequence_)) {
+    write_error_.reset();
+  }
+}
+
 void TradeStore::maintain_journal() {
+  if (get_write_error()) {
+    retry_writes();
+  }
   const Sequence synced_sequence = builder_.get_synced_sequence();
   if (synced_sequence < builder_.get_submitted_sequence() && synced_sequence >= sync_sequence_ &&
       !builder_.is_copying()) {

@@ -78,7 +78,10 @@ class TradeStore {
   }
   [[nodiscard]] bool is_filling() const { return builder_.is_copying() || is_filling_; }
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
-  [[nodiscard]] const std::optional<Error>& get_write_error() const { return builder_.get_error(); }
+  /// Set from a failed write until a retry has synced every event.
+  [[nodiscard]] const std::optional<Error>& get_write_error() const {
+    return builder_.get_error() ? builder_.get_error() : write_error_;
+  }
   /// Describes the first replayed event that differs from the journal's.
   [[nodiscard]] const std::optional<Error>& get_divergence() const { return divergence_; }
   [[nodiscard]] JournalCatalog& get_catalog() { return catalog_; }
@@ -100,6 +103,7 @@ class TradeStore {
   void write_recent_events(std::size_t max_task_count);
   [[nodiscard]] Sequence get_fill_target() const;
   void start_live_file(Sequence sequence);
+  void retry_writes();
   void maintain_journal();
 
   Disk& disk_;
@@ -114,9 +118,11 @@ class TradeStore {
   Sequence replay_end_;  // The journal's end at the start.
   EventSpan replay_events_;
   std::optional<Error> divergence_;
+  std::optional<Error> write_error_;
   JournalCatalog catalog_;
   JournalBuilder builder_;
   Sequence backfill_sequence_;  // Files through this may be missing although the log has them.
+  Sequence live_start_{};       // The live file has this sequence or a later one.
   Sequence sync_sequence_{};    // A requested sync covers the events through this.
   Sequence trim_limit_{};
   bool is_filling_ = false;

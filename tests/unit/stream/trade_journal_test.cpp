@@ -458,13 +458,19 @@ TEST_F(TradeJournalTest, ReplicaWithNothingToDiscardInstallsAtOnce) {
       servers_[kReplicaIndex]->is_checkpoint_installable(serialize_state(*servers_[0]), false));
 }
 
-TEST_F(TradeJournalTest, FailedWriteIsReported) {
+TEST_F(TradeJournalTest, FailedWriteIsReportedUntilARetryHasSyncedEveryEvent) {
   start_nodes();
   get_disk().set_full(true);
-  commit_trades(kAccount, 10);
-  run_for(5ms);
-  ASSERT_TRUE(servers_[kReplicaIndex]->get_write_error());
+  commit_trades(kAccount, 1000);
+  run_for(10ms);
+  const auto has_recovered = [&] { return !servers_[kReplicaIndex]->get_write_error(); };
+  EXPECT_FALSE(run_until(has_recovered, 500ms));
   EXPECT_FALSE(servers_[kReplicaIndex]->release_checkpoint(get_last_sequence()));
+  drop_packets(MessageKind::kRetransmitReply, kReplicaNode);
+  get_disk().set_full(false);
+  ASSERT_TRUE(run_until(has_recovered));
+  get_disk().lose_power();
+  EXPECT_EQ(read_journal(), events_);
 }
 
 TEST_F(TradeJournalTest, StalledJournalReadsDelayNeitherPublishingNorGapRepair) {
