@@ -49,6 +49,7 @@ enum class ReportType : std::uint8_t {
   // These are not sent to the client.
   kMoved,    // None. Another session has the account, and its last response has arrived.
   kAborted,  // None. Only a new session can give the client the account's state.
+  kOvertaken,  // A later login may have preceded the grant. code is 1 if requests wait for it.
   // The steps of AccountPort::replay_day.
   kFenced,           // order_id is the highest that earlier sessions have used today.
   kReplayed,         // code is 1 if some executions are no longer retained.

@@ -165,6 +165,7 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
     event.owner = gateway_id;
     reply.status = RequestStatus::kOk;
     reply.epoch = change.epoch;
+    reply.previous_sequence = ledger->last_sequence;
     reply.grant_sequence = state_.publish_event(event);
     grant_count_.add();
   }

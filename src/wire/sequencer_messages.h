@@ -67,6 +67,7 @@ struct AcquireReply {
   Epoch epoch{};  // The account's epoch after the request, granted or not.
   std::uint64_t tag = 0;
   Sequence grant_sequence{};
+  Sequence previous_sequence{};  // Of the account's last event before the grant.
 };
 
 /// Asks a gateway to reserve `amount`. A gateway that does not hold `epoch` first acquires the

@@ -15,7 +15,7 @@ from support.session import FULL_QUANTITY, PRICE, SYMBOLS, RawSession, open_sess
 
 MAX_QUANTITY = 999_999
 MAX_PRICE = parse_price("199999.99")
-MINIMUM_QUANTITY_OPTION = ((3, bytes(4)),)
+MINIMUM_QUANTITY_OPTION = ((3, (100).to_bytes(4, "big")),)
 
 INVALID_ORDERS = [
     ({"quantity": 0}, RejectReason.INVALID_QUANTITY),

@@ -4,7 +4,7 @@ import itertools
 import time
 
 from kestrel_client import RejectReason
-from kestrel_client.messages import Rejected
+from kestrel_client.messages import AccountQuery, AccountQueryResponse, Rejected
 from support.cluster import STREAM_KINDS
 from support.session import FULL_QUANTITY, LARGE_ACCOUNT_IDS, PRICE, open_session, send_login
 from support.waiting import Deadline, sleep_until
@@ -63,12 +63,14 @@ def test_refuses_only_the_account_whose_snapshot_gap_cannot_be_filled(start_exch
     cluster.set_fault_rules("sequencer", {"kinds": ["history_request"], "drop": 1})
     session = send_login(cluster, 1, 1)
     session.expect_login()
+    session.send_requests(AccountQuery(is_restated=True))
     cluster.gateways[1].wait_for_metric("stream_history_queries_total")
     session.next_order_id = 100
     session.expect_order_reject(RejectReason.UNAVAILABLE)
     other_session.enter_order(1)
 
     cluster.set_fault_rules("account-service")  # A newer snapshot needs no history.
+    session.expect_report(AccountQueryResponse)
     assert session.query_balance().filled == 10 * PRICE
     session.spend_remaining_balance(FULL_QUANTITY - 10)
 
@@ -86,10 +88,12 @@ def test_login_waits_for_the_stream_if_the_snapshot_is_ahead(start_exchange, tra
 
     session = send_login(cluster, gateway_index=1)
     session.expect_login()
+    session.send_requests(AccountQuery(is_restated=True))
     session.next_order_id = old_session.next_order_id
     order_id = session.send_order(FULL_QUANTITY - 9)
     gateway.wait_for_metric("snapshots_ahead_total")
     gateway.set_fault_rules()
     session.expect_report(Rejected, order_id=order_id, reason=RejectReason.INSUFFICIENT_BALANCE)
+    session.expect_report(AccountQueryResponse)
     assert session.query_balance().filled == 10 * PRICE
     session.spend_remaining_balance(FULL_QUANTITY - 10)

@@ -6,6 +6,8 @@ namespace {
 // The time between a killed account's probes, while a request waits for one and while none does.
 constexpr Duration kKillProbeInterval = 5ms;
 constexpr Duration kIdleKillProbeInterval = 1s;
+// A client that abandons its login sooner must get its disconnect through to the gateway.
+constexpr Duration kLateGrantDelay = 100ms;
 
 Epoch get_next_epoch(Epoch epoch) { return Epoch{to_underlying(epoch) + 1}; }
 
@@ -31,6 +33,7 @@ Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
     deactivate_account(*previous, AccountState::kMoved);
   }
   claims_[account_id] = {.expected_epoch = expected_epoch,
+.login_sequence = stream_.get_applied_sequence(),
                          .cancel_on_disconnect = cancel_on_disconnect};
   send_acquire_request(account_id);
   return accounts_.add_account(account_id, client);
@@ -73,6 +76,12 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
 }
 
 void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
+  if (account.get_epoch() == Epoch{} && account.get_client().sink != nullptr &&
+      grant.previous_sequence > claim.login_sequence &&
+      context_.now.monotonic - claim.send_time > kLateGrantDelay) {
+    account.get_client().send_report(
+        {.type = ReportType::kOvertaken, .code = account.has_held_requests()});
+  }
   account.start_epoch(grant.epoch, claim.cancel_on_disconnect);
   stream_.load_ledger(grant.account_id, grant.grant_sequence);
   if (std::exchange(claim.has_disconnected, false)) {

@@ -256,6 +256,13 @@ inline void Session::encode_report(const ClientReport& report) {
       return on_account_moved(report.account_index);
     case ReportType::kAborted:
       return request_close(SessionState::kAborted);
+    case ReportType::kOvertaken:
+      // That login's end marker declared this session's requests dead. A client with a cursor
+      // normally sends none before its own marker.
+      if (mode_ != RecoveryMode::kCursor || report.code != 0) {
+        abort("the account changed while this login was delayed");
+      }
+      return;
     case ReportType::kFenced:
     case ReportType::kReplayed:
     case ReportType::kReplaySuspended:
@@ -347,7 +354,7 @@ void Session::on_replay_report(Slot& slot, const ClientReport& report) {
   } else if (report.type == ReportType::kReplayed) {
     slot.recovery->finish_replay(/*is_complete=*/report.code == 0, context_.now.wall);
     --recovering_count_;
-  } else if (report.type != ReportType::kAborted) {
+  } else if (report.type == ReportType::kReplaySuspended || report.type == ReportType::kMoved) {
     slot.recovery->suspend_replay();
   }
   flush_recovery(slot);

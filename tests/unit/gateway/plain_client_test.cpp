@@ -124,16 +124,22 @@ TEST_F(PlainClientTest, ReplayAdvancesOnlyAsTheClientReads) {
 }
 
 TEST_F(PlainClientTest, OrderOfAnAbandonedLoginStaysDead) {
-  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
-    return source == kGateway0 && destination.role == Role::kSequencer;
-  });
-  TestClient abandoned = start_session();
-  abandoned.send_requests(make_buy(1, 1));
-  abandoned.disconnect();
-  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kCursorQuery), ElementsAre("next 1"));
-  get_cluster().set_delay_filter({});
-  get_cluster().run_for(50ms);
-  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kCursorQuery), ElementsAre("next 1"));
+  for (const bool is_disconnect_lost : {false, true}) {
+    get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+      return source == kGateway0 && destination.role == Role::kSequencer;
+    });
+    TestClient abandoned = start_session();
+    abandoned.send_requests(make_buy(1, 1));
+    if (is_disconnect_lost) {
+      get_cluster().run_for(100ms);
+    } else {
+      abandoned.disconnect();
+    }
+    EXPECT_THAT(start_session("TRADER", 1).execute_requests(kCursorQuery), ElementsAre("next 1"));
+    get_cluster().set_delay_filter({});
+    get_cluster().run_for(50ms);
+    EXPECT_THAT(start_session("TRADER", 1).execute_requests(kCursorQuery), ElementsAre("next 1"));
+  }
 }
 
 TEST_F(PlainClientTest, StandardOptionsAreHarmlessWithDefaultOrUnchangedValues) {
