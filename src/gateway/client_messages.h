@@ -47,8 +47,8 @@ enum class ReportType : std::uint8_t {
   kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
   kMassCanceled,  // side, symbol and firm of the request.
   // These are not sent to the client.
-  kMoved,    // None. Another session has the account, and its last response has arrived.
-  kAborted,  // None. Only a new session can give the client the account's state.
+  kMoved,      // None. Another session has the account, and its last response has arrived.
+  kAborted,    // None. Only a new session can give the client the account's state.
   kOvertaken,  // A later login may have preceded the grant. code is 1 if requests wait for it.
   // The steps of AccountPort::replay_day.
   kFenced,           // order_id is the highest that earlier sessions have used today.

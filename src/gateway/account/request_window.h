@@ -30,10 +30,11 @@ class RequestWindow {
 
   void on_request_answered(MonotonicTime now) {
     progress_time_ = now;
-    if (sample_distance_ > 0 && --sample_distance_ == 0) {
+    if (sample_distance_ == 1) {
       const auto sample = std::clamp<std::int64_t>((now - sample_start_time_) / 1us, 0, kMaxSize);
       smoothed_size_ += (sample - smoothed_size_) / 8;
     }
+    sample_distance_ -= sample_distance_ > 0 ? 1 : 0;
   }
 
   /// Returns whether a session with `pending_count` requests at the engine has to wait for answers.

@@ -33,7 +33,7 @@ Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
     deactivate_account(*previous, AccountState::kMoved);
   }
   claims_[account_id] = {.expected_epoch = expected_epoch,
-.login_sequence = stream_.get_applied_sequence(),
+                         .login_sequence = stream_.get_applied_sequence(),
                          .cancel_on_disconnect = cancel_on_disconnect};
   send_acquire_request(account_id);
   return accounts_.add_account(account_id, client);

@@ -51,8 +51,8 @@ class Ownership {
  private:
   /// The state of a current account's acquire requests.
   struct Claim {
-    Epoch expected_epoch{};  // Condition of the next: the epoch, or the kill that followed it.
-    std::uint64_t tag = 0;   // Of the request in flight; 0 for none.
+    Epoch expected_epoch{};     // Condition of the next: the epoch, or the kill that followed it.
+    std::uint64_t tag = 0;      // Of the request in flight; 0 for none.
     Sequence login_sequence{};  // The stream was applied through it at the login.
     MonotonicTime send_time;
     MonotonicTime probe_time = MonotonicTime::max();  // Identifies its entry in `kill_probes_`.
