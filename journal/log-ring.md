@@ -50,6 +50,22 @@ alternating, three runs of 300 on a machine with a load average over 100, p50 / 
 [An earlier test](fsync-commit.md) in a loaded cluster rejected zeros for their doubled traffic and a higher p99. The
 log is now much smaller, and the target is the median. That test has not been repeated.
 
+## Cost
+
+`replication_benchmark` polls three replicas on one thread, with an empty state machine, on the same busy machine.
+Each time includes a clock reading and a copying transport, and the leader's includes both backups and its own
+apply. No run took a page fault. The first run is the least disturbed.
+
+| Figure | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Leader, ns an entry, 8 a poll | 141 | 383 | 262 |
+| Responder, ns an entry, 8 a poll | 79 | 139 | 164 |
+| Leader, ns an entry, 1 a poll | 421 | 1,801 | 1,443 |
+| Responder, ns an entry, 1 a poll | 248 | 908 | 916 |
+| `fsync` commit, p50 in us | 372 | 239 | 317 |
+
+Callgrind counts 319 instructions for a proposal. The profile is flat.
+
 ## Wrong guesses
 
 - We let an engine's leader defer 256 KiB. Channels limit their peers at 8,192 unapplied messages, which can be
