@@ -33,6 +33,11 @@ def select_reports(events, predicate):
             if predicate(decode_report(bytes.fromhex(event["message"])))]
 
 
+def select_trade_rows(events):
+    """Return the first export that has rows. The idle account's export has none."""
+    return next(event["rows"] for event in select_events(events, "trades") if event["rows"])
+
+
 def is_live_accept(report):
     return report.kind == "accepted" and not report.is_restated
 
@@ -81,11 +86,11 @@ def misreport_one_balance(events):
 
 
 def lose_one_trade(events):
-    del select_events(events, "trades")[0]["rows"][0]
+    del select_trade_rows(events)[0]
 
 
 def multiply_one_trade(events):
-    select_events(events, "trades")[0]["rows"][0]["quantity"] += "000"
+    select_trade_rows(events)[0]["quantity"] += "000"
 
 
 def apply_repeated_actions(events):

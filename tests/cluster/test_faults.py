@@ -58,7 +58,7 @@ def test_faults_with_clients_on_rings_keep_the_promises(tmp_path, fault_name):
 
 
 def test_recovery_time_includes_detection():
-    report = run_bench(*SHORT_LOAD, "--fault", "engine-crash",
+    report = run_bench(*SHORT_LOAD, "--fault", "engine-pause",
                        "--set", "replication.leader_timeout=1s")
     assert report["faults"][0]["recovery_ms"] > 900
     assert report["view_change_count"] >= 1

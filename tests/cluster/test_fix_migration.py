@@ -5,7 +5,7 @@ import shutil
 
 from support.fix import Adapter, log_on, make_status_request
 from support.session import open_session
-from test_stored_data import FIXTURE_DIRECTORY, stored_cluster  # noqa: F401
+from test_stored_data import FIXTURE_DIRECTORY, stopped_cluster, stored_cluster  # noqa: F401
 
 
 def test_stored_session_and_order_continue(stored_cluster):  # noqa: F811
