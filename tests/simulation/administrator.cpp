@@ -90,8 +90,19 @@ void Administrator::restrict_symbol() {
   client_.submit_event(kSymbolRestricted, draw_account_id(), restriction);
 }
 
+/// A withdrawal that follows at once meets a kill that not every engine has applied.
 void Administrator::kill_account() {
-  client_.submit_request({.event = {.account_id = draw_account_id(), .type = kAccountKilled}});
+  const AccountId account_id = draw_account_id();
+  client_.submit_request({.event = {.account_id = account_id, .type = kAccountKilled}});
+  if (random_.draw_chance(0.3)) {
+    const TrueAccount& account = truth_.accounts[account_id];
+    const std::int64_t amount = account.get_available() + account.open_value;
+    const auto submit_withdrawal = [=, this] {
+      client_.submit_transfer(kWithdrawal, account_id, amount);
+    };
+    submit_withdrawal();
+    truth_.environment.scheduler.schedule_task(random_.draw_duration(50ms), submit_withdrawal);
+  }
 }
 
 void Administrator::cancel_orders() {

@@ -72,9 +72,13 @@ AccountId add_account(Random& random, Scenario& scenario) {
 void draw_genesis(Random& random, Scenario& scenario) {
   Genesis& genesis = scenario.genesis;
   genesis.generation = random.draw_value({0, 0, 3});
-  const std::size_t instrument_count = scenario.config.engine_count + random.draw_below(2);
+  // The config may have an engine that no market open has added yet.
+  const bool has_appended_engine = scenario.config.engine_count > 1 && random.draw_chance(0.2);
+  genesis.engine_count =
+      static_cast<std::uint8_t>(scenario.config.engine_count - (has_appended_engine ? 1 : 0));
+  const std::size_t instrument_count = genesis.engine_count + random.draw_below(2);
   for (std::size_t index = 0; index < instrument_count; ++index) {
-    genesis.instruments.push_back(make_instrument(index, scenario.config.engine_count));
+    genesis.instruments.push_back(make_instrument(index, genesis.engine_count));
   }
   for (std::size_t index = 0; index < scenario.primary_login_count; ++index) {
     std::vector<AccountId> account_ids(random.draw_value({1, 1, 2, 3}));
@@ -118,7 +122,6 @@ Scenario draw_scenario(Random& random, bool is_large) {
   }
   draw_genesis(random, scenario);
   scenario.config.gateway_count = scenario.gateway_count;
-  scenario.genesis.engine_count = static_cast<std::uint8_t>(scenario.config.engine_count);
   return scenario;
 }
 
