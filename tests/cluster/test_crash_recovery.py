@@ -28,6 +28,16 @@ def test_leader_is_killed_under_load_and_loses_its_files(start_exchange, transpo
             cluster.start_nodes()
 
 
+@pytest.mark.parametrize("group", ["engine-0", "sequencer"])
+def test_crashed_leader_is_replaced_without_the_leader_timeout(start_exchange, transport, group):
+    cluster = start_exchange("replication.leader_timeout=600s")
+    session = open_session(cluster)
+    cluster.find_leader(group).kill()
+    session.generate_trade_reports(2)
+    session.wait_for_exposure(filled=2 * PRICE)
+    cluster.find_leader(group)
+
+
 @pytest.mark.parametrize("durability", ["replicated", "fsync"])
 def test_every_process_is_killed_at_once_and_restarted(start_exchange, transport, durability):
     cluster = start_exchange(*SMALL_JOURNALS, f"replication.durability={durability}")
