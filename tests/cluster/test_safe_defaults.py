@@ -1,5 +1,6 @@
 """Tests addresses, credentials, datagram authentication and the refusal of incompatible nodes."""
 
+import hashlib
 import ipaddress
 import re
 import secrets
@@ -15,12 +16,16 @@ from support.cluster import Cluster, run_kestrel
 from support.session import FULL_QUANTITY, open_session
 
 
-def send_packet_as_gateway_1(node, key, version):
+def send_packet_as_gateway_1(cluster, node, cluster_key, version):
     """Send an empty packet with the trailer of docs/transports.md."""
-    nonce = secrets.token_bytes(12)
-    signed_bytes = struct.pack("<8xBBH6xH12s", 0, 0, 1, version, nonce)
+    salt = secrets.token_bytes(8)
+    source = struct.pack("<BBH", 0, 0, 1)
+    address, port = cluster.gateways[1].udp_address
+    key_input = salt + source + bytes(4) + struct.pack(">H4s2x", port, socket.inet_aton(address))
+    key = hashlib.blake2b(key_input, key=cluster_key, digest_size=32).digest()
+    signed_bytes = struct.pack("<8x4s6xH8s4x", source, version, salt)
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        sender.sendto(signed_bytes + AESGCM(key).encrypt(nonce, b"", signed_bytes),
+        sender.sendto(signed_bytes + AESGCM(key).encrypt(bytes(12), b"", signed_bytes),
                       node.udp_address)
 
 
@@ -64,9 +69,9 @@ def test_refuses_a_datagram_with_another_key(start_exchange):
     cluster = start_exchange()
     engine = cluster.find_leader("engine-0")
     assert engine.fetch_metric("packets_unauthenticated_total") == 0
-    send_packet_as_gateway_1(engine, secrets.token_bytes(32), version=1)
+    send_packet_as_gateway_1(cluster, engine, secrets.token_bytes(32), version=1)
     engine.wait_for_metric("packets_unauthenticated_total")
-    engine.wait_for_log_message("uses another cluster key")
+    engine.wait_for_log_message("has another cluster key")
     open_session(cluster, gateway_index=1).spend_remaining_balance(FULL_QUANTITY)
 
 
@@ -74,7 +79,7 @@ def test_refusal_of_another_protocol_version_names_both(start_exchange):
     cluster = start_exchange()
     key = tomllib.loads((cluster.directory / "secrets.toml").read_text())["cluster_key"]
     engine = cluster.find_leader("engine-0")
-    send_packet_as_gateway_1(engine, bytes.fromhex(key), version=999)
+    send_packet_as_gateway_1(cluster, engine, bytes.fromhex(key), version=999)
     message = engine.wait_for_log_message("refused gateway-1")
     assert re.search(r"its protocol version is 999, this node's is \d+", message)
     open_session(cluster, gateway_index=1).spend_remaining_balance(FULL_QUANTITY)
@@ -88,7 +93,7 @@ def test_nodes_with_different_instrument_maps_refuse_each_other(init_exchange, t
 
     def read_fingerprints(node, peer_name):
         message = node.wait_for_log_message(f"refused {peer_name}")
-        return re.search(r"fingerprint is (\w{16}), this node's is (\w{16})", message).groups()
+        return re.search(r"genesis .* is (\w{8}) there and (\w{8}) here", message).groups()
 
     cluster = init_with_instrument_at(0)
     cluster.start_nodes()

@@ -16,7 +16,7 @@ from support.session import SYMBOLS, open_session
 from support.stored_data import read_stored_state
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures/cb9feb4"
-EXPECTED_STATE = json.loads(lzma.decompress((FIXTURE_DIRECTORY / "expected.json.xz").read_bytes()))
+STORED_STATE = json.loads(lzma.decompress((FIXTURE_DIRECTORY / "expected.json.xz").read_bytes()))
 
 
 def assign_unique_addresses(config_path):
@@ -46,8 +46,22 @@ def stored_cluster(stopped_cluster):
     return stopped_cluster
 
 
+def check_trades(rows):
+    """Compare row by row: pytest needs minutes to explain a difference between long lists."""
+    for row, expected_row in zip(rows, STORED_STATE["trades"], strict=True):
+        assert row == expected_row
+
+
 def check_stored_state(cluster):
-    assert read_stored_state(cluster, len(EXPECTED_STATE["trades"])) == EXPECTED_STATE
+    state = read_stored_state(cluster, len(STORED_STATE["trades"]))
+    check_trades(state.pop("trades"))
+    # The upgrade cancels account 1's only order, a buy at 108 that rests above the band of SYM000.
+    first_session, *other_sessions = STORED_STATE["sessions"]
+    assert first_session["reserved"] == 6 * parse_price("108")
+    expected_sessions = [first_session | dict(open_orders=[], reserved=0), *other_sessions]
+    expected_state = STORED_STATE | dict(sessions=expected_sessions)
+    del expected_state["trades"]
+    assert state == expected_state
 
 
 def test_stored_state_is_whole_also_after_a_crash_and_a_clean_restart(stored_cluster):
@@ -69,7 +83,7 @@ def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_clust
     assert len(voided_rows) == 2  # The trade that is still queued at its engine.
     for row in kept_rows + voided_rows:
         del row["sequence"]
-    assert kept_rows + voided_rows == EXPECTED_STATE["trades"]
+    check_trades(kept_rows + voided_rows)
 
 
 def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_cluster):
@@ -84,6 +98,6 @@ def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_clus
     price = parse_price("102")
     session = open_session(stored_cluster, 9)
     execution = session.execute_order(15, symbol=SYMBOLS[1], price=price)
-    assert execution.match_number == int(EXPECTED_STATE["trades"][-1]["match_number"]) + 1
+    assert execution.match_number == int(STORED_STATE["trades"][-1]["match_number"]) + 1
     session.wait_for_exposure(filled=15 * price)
     open_session(stored_cluster, 2).wait_for_exposure(filled=4 * parse_price("108") + 35 * price)
