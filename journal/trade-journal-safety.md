@@ -1,5 +1,7 @@
 # Two copies of every event, repair, and bounded request ids
 
+[journal-files.md](journal-files.md) has since replaced the patches, and limited the two-copy rule to replicas with unapplied entries.
+
 ## A hole in both backups
 
 A replica that installed a checkpoint discarded its log and copied the trade journal afterwards. If both backups did
