@@ -46,7 +46,8 @@ struct ExposureQuery {
   void send_request(Transport& transport, NodeId peer, MonotonicTime now) {
     send_time = now + kRetryInterval;
     const std::optional<NodeId> only_destination = std::exchange(responder, std::nullopt);
-    for (std::uint8_t index = 0; index < (is_replicated(peer.role) ? kReplicaCount : 1); ++index) {
+    const std::uint8_t replica_count = is_replicated(peer.role) ? kReplicaCount : 1;
+    for (std::uint8_t index = 0; index < replica_count; ++index) {
       if (const NodeId node = get_replica(peer, index); only_destination.value_or(node) == node) {
         transport.send(node, MessageKind::kExposureRequest, to_bytes(ExposureRequest{tag}),
                        std::as_bytes(get_page()));

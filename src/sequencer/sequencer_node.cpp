@@ -3,8 +3,7 @@
 namespace kestrel {
 
 SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
-    : config_{context.config},
-      sequencer_{context, channels_,
+    : sequencer_{context, channels_,
                  [this](EventSpan events) {
                    stream_server_->append_events(events);
                    report_errors();

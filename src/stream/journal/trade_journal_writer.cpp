@@ -128,7 +128,7 @@ std::string TradeJournalWriter::format_name(JournalFileKind kind) const {
 }
 
 Result<> TradeJournalWriter::open_file(Sequence sequence) {
-  file_.emplace().range = layout_.get_file_range(sequence);
+  file_ = OpenFile{layout_.get_file_range(sequence)};
   last_sequence_ = file_->range.after;
   synced_sequence_ = last_sequence_;
   KESTREL_RETURN_IF_ERROR(resume_blocks());
