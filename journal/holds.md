@@ -68,3 +68,10 @@ their price therefore reach 6.2 ms in the same test. The other shapes stay withi
 
 A mass cancel has no useful bound, so orders wait for it. It also clears the amounts of later cancels, because in request
 order it would have released them itself.
+
+## What remains
+
+Credit crosses engines once a round trip. An account that turns over its whole balance faster than that must queue or be refused
+wrongly. With a balance of 50 shares, orders that live for 1 ms and 60,000 requests a second, the simulated cluster drains the
+backlog of a 20 ms stall within 5 ms. The `small` profile on an oversubscribed machine had no `unavailable` in nine runs, but
+a p99 of 4 to 195 ms. In the later runs the same trace with a large balance already had a median round trip of 0.7 to 1.1 ms.

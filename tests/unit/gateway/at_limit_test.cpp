@@ -160,5 +160,40 @@ INSTANTIATE_TEST_SUITE_P(Shapes, AtLimitTest,
                                          QuotingShape{"large_book", 5000, 100, true}),
                          [](const auto& info) { return info.param.name; });
 
+using ShortLivedOrdersTest = GatewayTest;
+
+// 60,000 requests a second. Each order lives for 1 ms, and the balance covers 50 of about 170
+// shares.
+TEST_F(ShortLivedOrdersTest, BacklogOfAnEngineStallDrains) {
+  constexpr std::uint32_t kOrdersPerStep = 3;
+  constexpr std::uint32_t kLiveOrderCount = 10 * kOrdersPerStep;
+  genesis.accounts[0].balance = Money{5000};
+  TestClient client = start_session();
+  std::mt19937 random{1};
+  std::uint32_t order_id = 0;
+  std::uint32_t answer_count = 0;
+  const auto send_orders = [&](Duration duration) {
+    for (Duration time{}; time < duration; time += kStep) {
+      for (std::uint32_t count = 0; count < kOrdersPerStep; ++count) {
+        const Quantity quantity = random() % 4 == 0 ? 20 : 1;
+        client.send_requests(make_buy(++order_id, quantity, 100,
+                                      random() % 2 == 0 ? kEngine0Symbol : kEngine1Symbol));
+        client.send_requests(make_cancel(order_id - std::min(order_id, kLiveOrderCount)));
+      }
+      for (const std::string& packet : client.receive_packets(kStep)) {
+        answer_count += packet.starts_with("accepted") || packet.ends_with("balance") ? 1 : 0;
+      }
+    }
+  };
+  send_orders(50ms);
+  EXPECT_LE(order_id - answer_count, kLiveOrderCount);
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  send_orders(20ms);
+  EXPECT_GT(order_id - answer_count, 500);
+  get_cluster().set_delay_filter({});
+  send_orders(5ms);
+  EXPECT_LE(order_id - answer_count, kLiveOrderCount);
+}
+
 }  // namespace
 }  // namespace kestrel::gateway
