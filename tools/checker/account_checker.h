@@ -63,6 +63,8 @@ class alignas(64) AccountChecker {
   // account_checker_restatement.cpp
   void on_session_start(std::uint32_t client_id);
   void on_restatement(const Restatement& restatement);
+  /// Call it after the live reports that preceded the end marker, which may be of an earlier day.
+  void restart_order_ids(const Restatement& restatement);
 
   void on_withdrawal_request(Money amount) { refusal_check_.on_withdrawal_request(amount); }
   void allow_automatic_cancels() { restatement_check_.allow_automatic_cancels(); }
@@ -100,7 +102,6 @@ class alignas(64) AccountChecker {
   /// `execution` precedes the view's restatement, which did not list it.
   void on_unapplied_execution(const Execution& execution);
 
-  void restart_order_ids(const Restatement& restatement);
   void apply_restated_execution(const ouch::Executed& report);
   void resolve_order(Order& order, const Restatement& restatement);
   void restate_order(const ouch::Accepted& report);

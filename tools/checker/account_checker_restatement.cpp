@@ -29,7 +29,6 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
   for (const auto& [order_id, report] : restatement.open_orders) {
     restate_order(report);
   }
-  restart_order_ids(restatement);
   ++state_.shard.result.counts.restatement_count;
   view_session_index_ = restatement.session_index;
   view_epoch_ = restatement.epoch.value_or(view_epoch_);
@@ -39,6 +38,9 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
 
 // Order ids are per trading day, so a new day's client may use them again.
 void AccountChecker::restart_order_ids(const Restatement& restatement) {
+  if (restatement.session_index != view_session_index_) {
+    return;
+  }
   const bool is_new_day = restatement.day_number > view_day_number_;
   view_day_number_ = std::max(view_day_number_, restatement.day_number);
   if (is_new_day && restatement.next_order_id <= state_.highest_accepted_id) {

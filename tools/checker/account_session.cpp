@@ -66,6 +66,7 @@ void AccountSession::finish_recovery() {
     std::visit([this](const auto& message) { account_->on_report(session_index_, message); },
                report);
   }
+  account_->restart_order_ids(recovery->restatement);
 }
 
 }  // namespace kestrel::history
