@@ -127,6 +127,23 @@ def extend_gap_to_whole_run(events):
     events.extend(select_events(events, "gap_end"))
 
 
+def reverse_timestamps(events):
+    for event in select_reports(events, is_live_accept):
+        inverted = f"{10**14 - int(event['message'][2:18], 16):016x}"
+        event["message"] = event["message"][:2] + inverted + event["message"][18:]
+
+
+def ignore_band(events):
+    """Add a band that spans the whole run and had no effect."""
+    for event in select_events(events, "action"):
+        event["action"] = event["action"].replace("set-bands", "ignored")
+    band = {"type": "action", "action": "instrument/set-bands", "symbol": events[0]["symbols"][0],
+            "lower_band": "1", "upper_band": "2"}
+    events[1:1] = [band | {"request_id": "set"},
+                   {"type": "outcome", "request_id": "set", "sequence": 1, "code": None}]
+    events.append(band | {"request_id": "lift"})
+
+
 def change_events(events, event_type, **fields):
     for event in select_events(events, event_type):
         event.update(fields)
@@ -155,10 +172,15 @@ MUTATIONS = {
     "closed_quantity_stays_closed": lambda events: change_requests(events, time_in_force="3"),
     "ack_matches_request": lambda events: change_requests(events, side="S"),
     "orders_were_requested": lambda events: change_requests(events, kind="balance"),
-    "executions_arrive_once": lambda events: erase_reports(
+    "executions_arrive_once plain_client_gets_each_execution": lambda events: erase_reports(
         events, lambda report: report.kind == "executed" and report.is_restated),
     "killed_account_accepts_nothing risk_desk_cancels_every_order": ignore_kill_switch,
     "order_has_one_outcome acks_keep_request_order": repeat_first_ack,
+    "confirmed_control_binds trade_within_band": ignore_band,
+    "modify_reduces_as_requested": lambda events: change_requests(events, quantity=0),
+    "timestamps_follow_the_log": reverse_timestamps,
+    "stream_sequence_never_decreases":
+        lambda events: change_options(events, Tag.STREAM_SEQUENCE, lambda value: 10**9 - value),
     "repeated_action_has_same_outcome": apply_repeated_actions,
     "resume_repeats_reports": change_resumed_reports,
     "only_isolated_gateway_closes_sessions":

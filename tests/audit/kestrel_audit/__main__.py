@@ -91,11 +91,13 @@ def record_run(arguments: argparse.Namespace, cluster: Cluster, recorder: Record
     if not injector.faults.keys() >= set(fault_names):
         sys.exit(f"--fault must be one of: {', '.join(injector.faults)}")
     stop_event = threading.Event()
-    with ThreadPoolExecutor(3 * ACCOUNT_PAIR_COUNT + 1) as executor:
+    with ThreadPoolExecutor(3 * ACCOUNT_PAIR_COUNT + 2) as executor:
         futures = [executor.submit(workload.run_sessions, logins, generator.random(), stop_event)
                    for logins in workload.login_groups]
         futures += [executor.submit(desk.run_workload, account_id, generator.random(), stop_event)
                     for account_id in workload.account_ids[:-1]]
+        futures.append(executor.submit(desk.run_controls, workload.account_ids[:-1],
+                                       workload.symbols, generator.random(), stop_event))
         if arguments.rate:
             futures.append(executor.submit(run_background_load, arguments, cluster, recorder))
         try:

@@ -1,6 +1,7 @@
 """P1 and P3: exposure and balances, recomputed from the reports and the trade export."""
 
 import bisect
+import itertools
 
 from .history import Account, History, View
 from .protocol import Report, Tag
@@ -84,6 +85,14 @@ def check_balances(history: History, account: Account) -> None:
                 actual = report.options[Tag.BALANCE], report.options[Tag.FILLED]
                 history.check_rule("P3_balance_is_exact", actual == expected, index=index,
                                    actual=actual, expected=expected)
+
+
+def check_sequence_order(history: History, account: Account) -> None:
+    for view in account.views:
+        sequences = [(index, report.options[Tag.STREAM_SEQUENCE]) for index, report in view.reports
+                     if Tag.STREAM_SEQUENCE in report.options]
+        for (_, earlier), (index, later) in itertools.pairwise(sequences):
+            history.check_rule("stream_sequence_never_decreases", earlier <= later, index=index)
 
 
 def check_exposure(history: History, account: Account) -> None:

@@ -1,6 +1,6 @@
 """Runs every check on a record."""
 
-from . import balance_checks, order_checks, ownership_checks
+from . import balance_checks, control_checks, order_checks, ownership_checks
 from .history import History
 from .record import Event
 
@@ -8,10 +8,14 @@ ACCOUNT_CHECKS = [
     balance_checks.check_balances,
     balance_checks.check_exposure,
     balance_checks.check_final_probe,
+    balance_checks.check_sequence_order,
+    control_checks.check_controls,
+    control_checks.check_band_trades,
     order_checks.check_acks,
     order_checks.check_request_order,
     order_checks.check_trades,
     order_checks.check_executions,
+    order_checks.check_plain_executions,
     ownership_checks.check_single_owner,
     ownership_checks.check_gaps,
     ownership_checks.check_kill_switch,
@@ -24,6 +28,7 @@ def check_events(events: list[Event]) -> History:
     history = History(events)
     history.check_rule("record_has_accounts", bool(history.accounts))
     order_checks.check_matches(history)
+    order_checks.check_timestamps(history)
     for account in history.accounts.values():
         if order_checks.check_reports_have_requests(history, account):
             for check in ACCOUNT_CHECKS:

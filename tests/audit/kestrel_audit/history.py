@@ -33,9 +33,20 @@ class Action:
     name: str
     balance_change: int
     start_index: int
+    arguments: Event
     end_index: int = NEVER
     sequence: int | None = None  # None if refused.
     code: str | None = None
+
+    def get_band(self) -> tuple[int, int]:
+        return (parse_amount(self.arguments["lower_band"]),
+                parse_amount(self.arguments["upper_band"]))
+
+    def cancels_order(self, order: Request) -> bool:
+        """Return whether this band change cancels `order` if it is resting."""
+        lower, upper = self.get_band()
+        return (order.symbol == self.arguments["symbol"]
+                and (order.price > upper if order.side == "B" else order.price < lower))
 
 
 @dataclass
@@ -49,12 +60,17 @@ class View:
     reports: list[tuple[int, Report]] = field(default_factory=list)
     send_indexes: dict[int, int] = field(default_factory=dict)  # First send, by order id.
     restated_quantities: dict[int, int] = field(default_factory=dict)
+    open_quantities: Counter[int] = field(default_factory=Counter)
     marker: Report = field(default_factory=lambda: Report("other"))
     marker_index: int = NEVER
 
     @property
     def epoch(self) -> int:
         return self.marker.options.get(Tag.EPOCH, NEVER)
+
+    @property
+    def is_plain(self) -> bool:
+        return any(request.kind == "query" for _, request in self.requests[:1])
 
     def list_live_acks(self) -> list[tuple[int, Report]]:
         return [(index, report) for index, report in self.reports
@@ -67,12 +83,13 @@ class Account:
     initial_balance: int
     views: list[View] = field(default_factory=list)
     orders: dict[int, Request] = field(default_factory=dict)
-    # Cancels and replaces by original order id; mass cancels under 0.
+    # Cancels, modifies and replaces by original order id; mass cancels under 0.
     amendments: dict[int, list[tuple[int, Request]]] = field(
         default_factory=lambda: defaultdict(list))
     trades: list[Trade] = field(default_factory=list)
     order_trades: dict[int, list[Trade]] = field(default_factory=lambda: defaultdict(list))
     actions: list[Action] = field(default_factory=list)
+    band_changes: list[Action] = field(default_factory=list)
     probe_order_ids: dict[str, list[int]] = field(default_factory=dict)  # By gateway address.
 
     def list_owners(self) -> list[View]:
@@ -126,7 +143,7 @@ class History:
         if request.kind in ("enter", "replace"):
             account.orders[request.order_id] = request
             view.send_indexes.setdefault(request.order_id, index)
-        if request.kind in ("cancel", "replace", "mass_cancel"):
+        if request.kind in ("cancel", "modify", "replace", "mass_cancel"):
             account.amendments[request.original_id].append((index, request))
 
     def _on_report(self, index: int, event: Event) -> None:
@@ -137,15 +154,30 @@ class History:
             return
         messages.append(event["message"])
         report = decode_report(bytes.fromhex(event["message"]))
-        _, view = self._sessions[event["session"]][report.account_index]
+        account, view = self._sessions[event["session"]][report.account_index]
+        suffix = {"rejected": f"_{report.reason:#x}", "canceled": f"_{report.reason:c}"}
+        prefix = "restated_" if report.is_restated else ""
+        self.coverage[prefix + report.kind + suffix.get(report.kind, "")] += 1
+        if report.kind == "modified":
+            report = self._convert_to_cancel(account, view, index, report)
         view.reports.append((index, report))
+        if report.is_ack:
+            view.open_quantities[report.order_id] = report.quantity
+        elif report.kind in ("canceled", "executed") and not report.is_restated:
+            view.open_quantities[report.order_id] -= report.quantity
         if report.is_end_marker:
             view.marker, view.marker_index = report, index
         elif report.is_ack and report.is_restated:
             view.restated_quantities[report.order_id] = report.quantity
-        suffix = {"rejected": f"_{report.reason:#x}", "canceled": f"_{report.reason:c}"}
-        prefix = "restated_" if report.is_restated else ""
-        self.coverage[prefix + report.kind + suffix.get(report.kind, "")] += 1
+
+    def _convert_to_cancel(self, account: Account, view: View, index: int,
+                           report: Report) -> Report:
+        """The workload keeps each order's side, so a Modified is a partial cancel."""
+        quantity = view.open_quantities[report.order_id] - report.quantity
+        is_requested = any(request.kind == "modify" and request.quantity == report.quantity
+                           for _, request in account.amendments[report.order_id])
+        self.check_rule("modify_reduces_as_requested", quantity > 0 and is_requested, index=index)
+        return Report("canceled", report.order_id, quantity=quantity)
 
     def _on_packet(self, index: int, event: Event) -> None:
         self.check_rule("requests_are_well_formed", event["text"][0] != "+", event=event)
@@ -177,10 +209,14 @@ class History:
             return
         name = event["action"].removeprefix("account/")
         amount = parse_amount(event.get("amount", "0"))
-        action = Action(event["request_id"], name, -amount if name == "withdraw" else amount, index)
+        action = Action(event["request_id"], name, -amount if name == "withdraw" else amount,
+                        index, event)
         self._actions[event["request_id"]] = action
         if "account_id" in event:
             self.accounts[event["account_id"]].actions.append(action)
+        elif name == "instrument/set-bands":
+            for account in self.accounts.values():
+                account.band_changes.append(action)
 
     def _on_outcome(self, index: int, event: Event) -> None:
         action = self._actions[event["request_id"]]

@@ -1,13 +1,26 @@
 """Each request takes effect at most once and in order, and executions match the trade export."""
 
+import itertools
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
-from .history import Account, History, Trade
-from .protocol import Report, get_engine_id
+from .history import NEVER, Account, History, Trade, View
+from .protocol import DAY, Report, Request, get_engine_id
+
+NANOSECONDS_PER_DAY = 86_400 * 10**9
+
+ExecutionKey = tuple[int, int, int, int]
 
 
-def get_execution_key(execution: Report | Trade) -> tuple[int, int, int, int]:
+def get_execution_key(execution: Report | Trade) -> ExecutionKey:
     return execution.match_number, execution.order_id, execution.quantity, execution.price
+
+
+def group_execution_keys(executions: Iterable[Report | Trade]) -> dict[int, list[ExecutionKey]]:
+    engine_keys = defaultdict(list)
+    for execution in executions:
+        engine_keys[get_engine_id(execution.match_number)].append(get_execution_key(execution))
+    return engine_keys
 
 
 def check_reports_have_requests(history: History, account: Account) -> bool:
@@ -41,13 +54,35 @@ def check_acks(history: History, account: Account) -> None:
                                index=index, request=order)
 
 
+def is_reducing_replace(account: Account, order: Request) -> bool:
+    if order.kind != "replace" or order.time_in_force != DAY:
+        return False
+    original = account.orders[order.original_id]
+    return ((order.price <= original.price if order.side == "B" else order.price >= original.price)
+            and order.quantity <= original.quantity
+            and order.quantity * order.price <= original.quantity * original.price)
+
+
 def check_request_order(history: History, account: Account) -> None:
+    """Only a reducing replace may overtake an earlier order."""
     for view in account.views:
         last_ids: Counter[str] = Counter()  # Each symbol has its own engine.
         for index, report in view.list_live_acks():
             history.check_rule("acks_keep_request_order",
                                report.order_id > last_ids[report.symbol], index=index)
-            last_ids[report.symbol] = report.order_id
+            if not is_reducing_replace(account, account.orders[report.order_id]):
+                last_ids[report.symbol] = report.order_id
+
+
+def check_timestamps(history: History) -> None:
+    acks = sorted((report.symbol, report.reference, report.timestamp, index)
+                  for account in history.accounts.values() for view in account.views
+                  for index, report in view.list_live_acks() if report.kind == "accepted")
+    for (symbol, _, earlier, _), (next_symbol, _, later, index) in itertools.pairwise(acks):
+        if symbol == next_symbol:
+            history.check_rule("timestamps_follow_the_log",
+                               (later - earlier) % NANOSECONDS_PER_DAY < NANOSECONDS_PER_DAY // 2,
+                               index=index, step_ns=later - earlier)
 
 
 def check_trades(history: History, account: Account) -> None:
@@ -73,9 +108,7 @@ def check_executions(history: History, account: Account) -> None:
             if report.kind == "executed":
                 history.check_rule("P4_execution_is_exported",
                                    get_execution_key(report) in exported_keys, index=index)
-    engine_keys = defaultdict(list)
-    for trade in account.trades:
-        engine_keys[get_engine_id(trade.match_number)].append(get_execution_key(trade))
+    engine_keys = group_execution_keys(account.trades)
     for view in account.list_owners():
         cursor = next(dict(enumerate(request.cursor)) for _, request in view.requests
                       if request.kind == "restate")
@@ -90,6 +123,35 @@ def check_executions(history: History, account: Account) -> None:
                                and restated == keys[cursor.get(engine_id, 0):fence_count]
                                and live == keys[fence_count:fence_count + len(live)],
                                marker_index=view.marker_index, engine_id=engine_id)
+
+
+def has_complete_replay(account: Account, view: View) -> bool:
+    """Return whether `view` got an answer while its account was neither moved nor killed."""
+    index = next((index for index, report in view.reports if report.kind == "answer"), NEVER)
+    kills = zip(account.list_applied_actions("kill"), account.list_applied_actions("reinstate"))
+    return (any(view.send_indexes[ack.order_id] > index for _, ack in view.list_live_acks())
+            and not any(kill.start_index < index and reinstatement.end_index > view.start_index
+                        for kill, reinstatement in kills))
+
+
+def check_plain_executions(history: History, account: Account) -> None:
+    """A plain session's restated executions start the export, and its live ones continue it."""
+    engine_keys = group_execution_keys(account.trades)
+    for view in (view for view in account.views if view.is_plain):
+        is_complete = has_complete_replay(account, view)
+        reports = [report for _, report in view.reports if report.kind == "executed"]
+        received_keys = group_execution_keys(
+            [report for report in reports if report.is_restated]
+            + [report for report in reports if not report.is_restated and is_complete])
+        cursors = [owner.marker.cursor for owner in account.list_owners()
+                   if owner.marker_index < view.start_index and is_complete]
+        history.coverage["complete_plain_replays"] += is_complete
+        for engine_id, keys in engine_keys.items():
+            count = max([len(received_keys[engine_id]),
+                         *(cursor.get(engine_id, 0) for cursor in cursors)])
+            history.check_rule("plain_client_gets_each_execution",
+                               received_keys[engine_id] == keys[:count],
+                               start_index=view.start_index, engine_id=engine_id)
 
 
 def check_matches(history: History) -> None:

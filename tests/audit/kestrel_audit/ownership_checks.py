@@ -1,6 +1,7 @@
 """P2, P4, P5 and the kill switch: who may accept orders, and what a new session must restate."""
 
 import itertools
+from collections.abc import Callable
 
 from .history import NEVER, Account, History, View
 from .protocol import IMMEDIATE_OR_CANCEL, Report
@@ -44,11 +45,11 @@ def check_kill_switch(history: History, account: Account) -> None:
 
 
 def check_no_accepts(history: History, rule: str, view: View, start_index: int,
-                     end_index: int) -> None:
-    """Check that no order is both sent and acked between `start_index` and `end_index`."""
+                     end_index: int, is_selected: Callable[[int], bool] = bool) -> None:
+    """Check that no selected order is sent after `start_index` and acked before `end_index`."""
     ack_indexes = {report.order_id: index for index, report in view.list_live_acks()}
     for order_id, send_index in view.send_indexes.items():
-        if start_index < send_index < end_index:
+        if start_index < send_index < end_index and is_selected(order_id):
             history.check_rule(rule, ack_indexes.get(order_id, NEVER) >= end_index,
                                send_index=send_index, start_index=start_index)
 
@@ -96,13 +97,15 @@ def compute_open_range(account: Account, view: View, ack: Report,
                        and view.send_indexes.get(request.order_id) == index)
         if index > successor.marker_index or is_rejected:
             continue
-        if request.kind == "cancel":
+        if request.kind in ("cancel", "modify"):
             minimum = min(minimum, max(0, request.quantity - executed_quantity))
         elif request.order_id > ack.order_id and request.symbol in ("", order.symbol):
             minimum = 0
     live_index = view.start_index if ack.is_restated else view.send_indexes[ack.order_id]
+    actions = account.list_applied_actions("kill", "cancel-orders")
+    actions += [action for action in account.band_changes if action.cancels_order(order)]
     if any(action.end_index > live_index and action.start_index < successor.marker_index
-           for action in account.list_applied_actions("kill", "cancel-orders")):
+           for action in actions):
         minimum = 0
     return minimum, maximum
 

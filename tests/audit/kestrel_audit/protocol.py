@@ -25,10 +25,10 @@ class Tag(IntEnum):
 
 @dataclass
 class Request:
-    kind: str  # enter, replace, cancel, mass_cancel, restate or balance
+    kind: str  # enter, replace, cancel, modify, mass_cancel, restate, query or balance
     account_index: int
     order_id: int = 0
-    original_id: int = 0  # The order to replace or cancel.
+    original_id: int = 0  # The order to replace, cancel or modify.
     symbol: str = ""
     side: str = ""
     quantity: int = 0
@@ -39,7 +39,7 @@ class Request:
 
 @dataclass
 class Report:
-    kind: str  # accepted, replaced, canceled, executed, rejected, answer or other
+    kind: str  # accepted, replaced, canceled, modified, executed, rejected, answer or other
     order_id: int = 0  # In an answer, the next UserRefNum.
     original_id: int = 0
     symbol: str = ""
@@ -48,6 +48,8 @@ class Report:
     price: int = 0
     match_number: int = 0
     reason: int = 0
+    timestamp: int = 0
+    reference: int = 0  # Rises in the order of its engine's log.
     options: dict[int, int] = field(default_factory=dict)
     cursor: Cursor = field(default_factory=dict)
 
@@ -68,11 +70,13 @@ class Report:
         return Tag.EPOCH in self.options and Tag.BALANCE not in self.options
 
 
-# Each format skips the type, the timestamp and the fields that no check reads.
+# Each format skips the type and the fields that no check reads.
 REPORT_LAYOUTS = {
-    "A": ("accepted", ">9xIcI8sQ28x", "order_id side quantity symbol price"),
-    "U": ("replaced", ">9xIIcI8sQ28x", "original_id order_id side quantity symbol price"),
+    "A": ("accepted", ">xQIcI8sQ2xQ18x", "timestamp order_id side quantity symbol price reference"),
+    "U": ("replaced", ">xQIIcI8sQ2xQ18x",
+          "timestamp original_id order_id side quantity symbol price reference"),
     "C": ("canceled", ">9xIIB", "order_id quantity reason"),
+    "M": ("modified", ">9xIxI", "order_id quantity"),
     "E": ("executed", ">9xIIQxQ", "order_id quantity price match_number"),
     "J": ("rejected", ">9xIH14x", "order_id reason"),
     "Q": ("answer", ">9xI", "order_id"),
@@ -120,6 +124,11 @@ def encode_request(request: Request) -> bytes:
                            request.quantity, request.price, time_in_force, b"YN".ljust(16))
     elif request.kind == "cancel":
         body = struct.pack(">cII", b"X", request.original_id, request.quantity)
+    elif request.kind == "modify":
+        body = struct.pack(">cIcI", b"M", request.original_id, request.side.encode(),
+                           request.quantity)
+    elif request.kind == "query":
+        body = b"Q"
     elif request.kind == "mass_cancel":
         body = struct.pack(">cI4s8s", b"C", request.order_id, b"AUDT", symbol)
     elif request.kind == "balance":

@@ -14,6 +14,8 @@ from .cluster import TIMEOUT_SECONDS, Cluster
 from .record import Recorder
 
 UNITS_PER_DOLLAR = 10_000
+WIDE_BAND = {"lower_band": "0.0001", "upper_band": "110"}
+NARROW_BAND = {"lower_band": "95", "upper_band": "105"}
 
 
 def format_amount(units: int) -> str:
@@ -70,7 +72,24 @@ class RiskDesk:
                 self.run_action(f"account/{name}", **arguments)
             if name == "kill":
                 time.sleep(generator.choice([0, 0.2]))
+                self.run_action("account/withdraw", account_id=account_id, amount="100")
                 self.apply_action("account/reinstate", account_id=account_id)
+
+    def run_controls(self, account_ids: list[int], symbols: list[str], seed: float,
+                     stop_event: threading.Event) -> None:
+        """Set one control at a time, and lift it with the next action."""
+        generator = random.Random(seed)
+        while not stop_event.is_set():
+            account = {"account_id": generator.choice(account_ids)}
+            symbol = {"symbol": generator.choice(symbols)}
+            pairs: list[list[tuple[str, dict[str, Any]]]] = [
+                [(f"account/{name}", {**account, **symbol}) for name in ("restrict", "unrestrict")],
+                [("account/set-limits", {**account, "max_order_quantity": quantity})
+                 for quantity in (3, 0)],
+                [("instrument/set-bands", symbol | band) for band in (NARROW_BAND, WIDE_BAND)]]
+            for action, arguments in generator.choice(pairs):
+                self.apply_action(action, **arguments)
+                stop_event.wait(generator.uniform(0, 1))
 
     def export_audit_record(self, account_id: int) -> None:
         text = self._cluster.run_command("audit", "list", "--config", self._cluster.directory,

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field, replace
 from .cluster import TIMEOUT_SECONDS
 from .protocol import DAY, IMMEDIATE_OR_CANCEL, Report, Request, Tag, get_engine_id
 from .record import Recorder
-from .risk_desk import UNITS_PER_DOLLAR, RiskDesk, format_amount
+from .risk_desk import UNITS_PER_DOLLAR, WIDE_BAND, RiskDesk, format_amount
 from .session import Login, Session
 
 INITIAL_BALANCE = 10_000 * UNITS_PER_DOLLAR
@@ -42,16 +42,15 @@ class Workload:
         prefix = "".join(random.choices(string.ascii_uppercase, k=3))
         first_id = random.randrange(10**9, 4 * 10**9)
         self.account_ids = list(range(first_id, first_id + 2 * pair_count + 1))
-        self._symbols = [f"AU{prefix}{engine_id}" for engine_id in range(engine_count)]
+        self.symbols = [f"AU{prefix}{engine_id}" for engine_id in range(engine_count)]
         self._order_ids = {account_id: itertools.count(1) for account_id in self.account_ids}
         self._cursors = {account_id: Counter[int]() for account_id in self.account_ids}
         self._last_orders: dict[int, Request] = {}
         recorder.add_event("setup", account_ids=self.account_ids, balance=INITIAL_BALANCE,
-                           symbols=self._symbols)
-        for engine_id, symbol in enumerate(self._symbols):
+                           symbols=self.symbols)
+        for engine_id, symbol in enumerate(self.symbols):
             result = desk.apply_action("instrument/add", symbol=symbol, tick_size="0.0001",
-                                       reference_price="100", lower_band="0.0001",
-                                       upper_band="110", engine=engine_id)
+                                       reference_price="100", engine=engine_id, **WIDE_BAND)
         self.start_sequence = int(result["sequence"])
         for account_id in self.account_ids:
             desk.apply_action("account/create", account_id=account_id,
@@ -114,7 +113,7 @@ class Workload:
         # These buys are below every sell of the workload, so they rest.
         price = 50 * UNITS_PER_DOLLAR
         quantity, remainder = divmod(options[Tag.BALANCE] - options[Tag.FILLED], price)
-        orders = [Request("enter", 0, next(order_ids), 0, self._symbols[0], "B", *terms)
+        orders = [Request("enter", 0, next(order_ids), 0, self.symbols[0], "B", *terms)
                   for terms in [(quantity, price), (1, remainder), (1, 1)] if min(terms) > 0]
         if any(fetch_reply(order).reason >= 0x100 for order in orders):
             raise ConnectionError("the gateway is temporarily unavailable")
@@ -128,8 +127,9 @@ class Workload:
         address = generator.choice(self._addresses)
         with suppress(OSError), closing(Session(self._recorder, login, address)) as session:
             session.connect()
+            is_plain = generator.random() < 0.15
             for state in states:
-                session.send_requests(self._make_recovery_requests(state))
+                session.send_requests(self._make_recovery_requests(state, is_plain))
             unread_sequence = 1
             while time.monotonic() < end_time and not stop_event.wait(generator.uniform(0, 0.02)):
                 reports = session.receive_reports(0)
@@ -138,15 +138,17 @@ class Workload:
                         unread_sequence += 1
                         self._on_report(states[report.account_index], report)
                 state = generator.choice(states)
-                if state.fence_cursor is not None or generator.random() < 0.1:
+                if is_plain or state.fence_cursor is not None or generator.random() < 0.1:
                     session.send_requests(self._make_requests(state, generator))
                 if session.name and generator.random() < 0.01:
                     session.connect(max(1, unread_sequence - generator.randrange(20)))
 
-    def _make_recovery_requests(self, state: AccountState) -> list[Request]:
+    def _make_recovery_requests(self, state: AccountState, is_plain: bool) -> list[Request]:
+        """A plain client uses no extension to recover, so it has no execution cursor."""
         cursor = self._cursors[state.account_id]
-        counts = [cursor[engine_id] for engine_id in range(len(self._symbols))]
-        return [Request("restate", state.account_index, cursor=counts), *self._make_resend(state)]
+        counts = [cursor[engine_id] for engine_id in range(len(self.symbols))]
+        query = Request("query" if is_plain else "restate", state.account_index, cursor=counts)
+        return [query, *self._make_resend(state)]
 
     def _make_resend(self, state: AccountState) -> list[Request]:
         """Repeat the account's latest order, which another session may have sent."""
@@ -164,6 +166,9 @@ class Workload:
         elif Tag.BALANCE in report.options:
             state.available_amount = (report.options[Tag.BALANCE] - report.options[Tag.FILLED]
                                       - report.options[Tag.RESERVED])
+        elif report.kind == "modified":
+            if order := state.orders.get(report.order_id):
+                state.orders[order.order_id] = replace(order, quantity=report.quantity)
         elif report.kind != "answer" and not report.is_restated:
             if report.kind == "executed":
                 state.live_execution_counts[get_engine_id(report.match_number)] += 1
@@ -176,7 +181,7 @@ class Workload:
 
     def _make_requests(self, state: AccountState, generator: random.Random) -> list[Request]:
         weights = {"enter": 22, "burst": 3, "limit": 6, "cancel": 27, "replace": 18, "resend": 4,
-                   "balance": 20, "mass_cancel": 0.3}
+                   "modify": 5, "balance": 20, "mass_cancel": 0.3}
         [kind] = generator.choices(list(weights), list(weights.values()))
         index = state.account_index
         order_ids = self._order_ids[state.account_id]
@@ -185,9 +190,12 @@ class Workload:
         if kind == "resend":
             return self._make_resend(state)
         if kind == "mass_cancel":
-            return [Request(kind, index, next(order_ids), symbol=generator.choice(self._symbols))]
-        if kind in ("cancel", "replace") and state.orders:
+            return [Request(kind, index, next(order_ids), symbol=generator.choice(self.symbols))]
+        if kind in ("cancel", "replace", "modify") and state.orders:
             original = generator.choice(list(state.orders.values()))
+            if kind == "modify":
+                return [Request(kind, index, original_id=original.order_id, side=original.side,
+                                quantity=generator.randint(1, 3))]
             if kind == "cancel":
                 quantity = generator.choice([0, 0, 0, original.quantity // 2])
                 return [Request(kind, index, original_id=original.order_id, quantity=quantity)]
@@ -195,7 +203,7 @@ class Workload:
                               original.side, *draw_terms(original.side, generator))]
         else:
             sides = generator.choices("BS", k=12 if kind == "burst" else 1)
-            orders = [Request("enter", index, next(order_ids), 0, generator.choice(self._symbols),
+            orders = [Request("enter", index, next(order_ids), 0, generator.choice(self.symbols),
                               side, *draw_terms(side, generator)) for side in sides]
             if kind == "limit" and state.available_amount > 0:
                 # Within a few units of the available amount, on either side of it.
