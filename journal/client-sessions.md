@@ -22,6 +22,9 @@ session keeps those of its 65,536 highest ids, and ignores older resends as OUCH
 Paging made an old habit wrong. A load used to restart whenever its account was reacquired, which now
 would repeat pages. A session that has received a page is closed instead.
 
+A killed account is never fenced, so its session cannot tell a resend from a new order, and replays
+nothing until reinstatement. Replaying its day from the journal alone, without a fence, is not built.
+
 Clients of release 0.1.0 (C++, Python and FIX) were run against this gateway across a failover with a
 missed fill, and counted each fill once.
 

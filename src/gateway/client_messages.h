@@ -53,7 +53,7 @@ enum class ReportType : std::uint8_t {
   // The steps of AccountPort::replay_day.
   kFenced,           // order_id is the highest that earlier sessions have used today.
   kReplayed,         // code is 1 if some executions are no longer retained.
-  kReplaySuspended,  // None. The account is killed or has moved.
+  kReplaySuspended,  // None. The account is killed.
 };
 
 struct ClientReport {

@@ -91,11 +91,7 @@ void AccountQueries::submit_query(const Account& account, Client& client,
   const bool is_full =
       waiting_count_ >= kMaxWaitingQueries && queue.queries.size() >= kGuaranteedQueriesPerAccount;
   if (is_full || request.unsupported_option) {
-    const auto reason = is_full ? RejectReason::kOverloaded : RejectReason::kUnsupportedOption;
-    account.get_client().send_report({.type = ReportType::kRejected,
-                                      .code = to_underlying(reason),
-                                      .time = context_.now.wall,
-                                      .attributes = {ouch::kBlankClientOrderId}});
+    reject_query(account, is_full ? RejectReason::kOverloaded : RejectReason::kUnsupportedOption);
     return;
   }
   queue.queries.push_back({request, context_.now.monotonic});
@@ -137,7 +133,9 @@ bool AccountQueries::answer_queries(const Account& account) {
     }
     if (!is_active || !request.execution_cursor ||
         !start_cursor_replay(account, queue, *request.execution_cursor)) {
-      answer_oldest_query(account, queue, queue.is_day_incomplete && !request.is_restated);
+      answer_oldest_query(account, queue,
+                          !request.is_restated &&
+                              (queue.is_day_incomplete || queue.day_replay != DayReplay::kNone));
     }
   }
   return !queue.queries.empty();
@@ -204,7 +202,7 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
         {.type = ReportType::kFenced, .order_id = find_highest_fenced_id(account, day_number)});
   }
   const AccountState state = account.get_state();
-  if (state == AccountState::kKilled || state == AccountState::kMoved) {
+  if (state == AccountState::kKilled) {
     account.get_client().send_report({.type = ReportType::kReplaySuspended});
   } else if (state == AccountState::kActive && queue.day_replay == DayReplay::kFenced) {
     const auto positions = get_positions(account, day_number);
@@ -238,6 +236,13 @@ void AccountQueries::finish_day_replay(const Account& account, Queue& queue,
   account.get_client().send_report({.type = ReportType::kReplayed, .code = is_history_unavailable});
 }
 
+void AccountQueries::reject_query(const Account& account, RejectReason reason) const {
+  account.get_client().send_report({.type = ReportType::kRejected,
+                                    .code = to_underlying(reason),
+                                    .time = context_.now.wall,
+                                    .attributes = {ouch::kBlankClientOrderId}});
+}
+
 void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
                                          bool is_history_unavailable) {
   const ouch::AccountQuery& request = queue.queries.front().request;
@@ -258,7 +263,12 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   if (request.is_balance_query) {
     add_balance(account, response);
   }
-  queue.client->on_query_answer(response);
+  if (account.get_state() == AccountState::kMoved && queue.day_replay != DayReplay::kNone &&
+      !request.is_balance_query) {
+    reject_query(account, RejectReason::kStaleEpoch);  // An answer would pass for an end marker.
+  } else {
+    queue.client->on_query_answer(response);
+  }
   queue.queries.pop_front();
   --waiting_count_;
 }

@@ -64,6 +64,7 @@ class AccountQueries {
   bool start_cursor_replay(const Account& account, Queue& queue,
                            const ouch::ExecutionCursor& cursor);
   void finish_day_replay(const Account& account, Queue& queue, bool is_history_unavailable);
+  void reject_query(const Account& account, RejectReason reason) const;
   void answer_oldest_query(const Account& account, Queue& queue, bool is_history_unavailable);
 
   const AccountContext& context_;

@@ -37,7 +37,7 @@ bool PlainRecovery::must_withhold(const ClientReport& report) {
     // The request may be the resend of an order that is live or has executed.
     const auto reason = static_cast<RejectReason>(report.code);
     return report.order_id != OrderId{} && report.order_id <= get_max_resent_id() &&
-           reason != RejectReason::kAccountKilled && reason != RejectReason::kStaleEpoch;
+           reason != RejectReason::kAccountKilled;
   }
   // A restated open quantity reflects the order's executions, so it must follow them.
   if (report.executed_quantity > 0 || withheld_ids_.contains(report.original_order_id)) {
@@ -60,9 +60,7 @@ void PlainRecovery::on_fenced(OrderId highest_order_id) {
 
 void PlainRecovery::finish_replay(bool is_complete, WallTime now) {
   is_finished_ = true;
-  // The other rejects were released by on_fenced. These are of resends.
-  std::erase_if(withheld_reports_,
-                [](const ClientReport& report) { return report.type == ReportType::kRejected; });
+  discard_rejects();  // on_fenced has released those that are not of resends.
   suspend_replay();
   if (!is_complete) {
     forgotten_order_id_ = OrderId{UINT32_MAX};
@@ -70,6 +68,11 @@ void PlainRecovery::finish_replay(bool is_complete, WallTime now) {
   for (const auto& [order_id, request] : std::exchange(requests_, {})) {
     answer_resend(request, now);
   }
+}
+
+void PlainRecovery::discard_rejects() {
+  std::erase_if(withheld_reports_,
+                [](const ClientReport& report) { return report.type == ReportType::kRejected; });
 }
 
 void PlainRecovery::suspend_replay() {

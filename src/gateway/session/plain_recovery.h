@@ -29,6 +29,8 @@ class PlainRecovery {
   void on_fenced(OrderId highest_order_id);
   /// Releases the withheld reports. Unless the replay `is_complete`, resends get no answer.
   void finish_replay(bool is_complete, WallTime now);
+  /// Drops the withheld rejects, whose requests may be resends.
+  void discard_rejects();
   /// Releases the withheld reports of a killed or moved account, which cannot replay.
   void suspend_replay();
   void on_day_start();

@@ -354,7 +354,10 @@ void Session::on_replay_report(Slot& slot, const ClientReport& report) {
   } else if (report.type == ReportType::kReplayed) {
     slot.recovery->finish_replay(/*is_complete=*/report.code == 0, context_.now.wall);
     --recovering_count_;
-  } else if (report.type == ReportType::kReplaySuspended || report.type == ReportType::kMoved) {
+  } else if (report.type == ReportType::kReplaySuspended) {
+    slot.recovery->suspend_replay();
+  } else if (report.type == ReportType::kMoved) {
+    slot.recovery->discard_rejects();  // The account's new session has the outcomes.
     slot.recovery->suspend_replay();
   }
   flush_recovery(slot);

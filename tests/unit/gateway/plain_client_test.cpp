@@ -66,6 +66,15 @@ TEST_F(PlainClientTest, TimeoutDoesNotRejectTheResendOfALiveOrder) {
   EXPECT_THAT(client.receive_packets(), ElementsAre("open 1 1", "rejected 2 unavailable"));
 }
 
+TEST_F(PlainClientTest, AccountThatMovesBeforeItsReplayResolvesNothing) {
+  start_session().execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
+  TestClient client = start_session("TRADER", 1);
+  client.send_requests(make_buy(1, 1), ouch::AccountQuery{});
+  connect_client(make_login("TRADER")).receive_packets();
+  EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 0 stale_epoch", "Z", "closed"));
+}
+
 TEST_F(PlainClientTest, LateCursorQueryGetsNoEndMarker) {
   TestClient seller = start_session("LARGE");
   seller.execute_requests(make_sell(1, 1));
