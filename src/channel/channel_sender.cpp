@@ -79,7 +79,7 @@ void ChannelSender::send_probe(std::uint64_t opening_nonce, HistoryPosition own_
 
 bool ChannelSender::on_ack(const Segment& segment, MonotonicTime now) {
   const auto ack = load_value<Ack>(segment.bytes);
-  if (!paths_.on_ack(segment.path, ack)) {
+  if (!paths_.on_ack(segment.path, ack, now)) {
     return false;
   }
   if (session_ != state_.session || ack.session != session_ || ack.nonce != nonce_ ||

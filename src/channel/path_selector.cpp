@@ -23,7 +23,10 @@ PathSelector::PathSelector(const NodeContext& context, SegmentRouter& router, No
 void PathSelector::send_probe(Probe probe, MonotonicTime now) {
   const bool is_relayed = path_.get_relay_count() > 0;
   const bool is_path_working = std::exchange(is_answered_, false) && !is_relayed;
+  stalled_duration_ +=
+      std::min(now - probe_times_[probe_number_ % kTimedProbeCount], retry_interval_);
   probe.number = ++probe_number_;
+  probe_times_[probe_number_ % kTimedProbeCount] = now;
   if (is_path_working) {
     router_.send_segment(path_, to_bytes(probe), {});
   } else {
@@ -41,8 +44,7 @@ void PathSelector::send_probe(Probe probe, MonotonicTime now) {
     report_faulty_link(is_faulty ? std::optional{path_.get_receiver()} : std::nullopt);
   }
   // After the timeout, only heartbeats probe.
-  stalled_duration_ += kProbeInterval;
-  retry_deadline_ = is_peer_answering() ? now + kProbeInterval : heartbeat_deadline_;
+  retry_deadline_ = is_peer_answering() ? now + retry_interval_ : heartbeat_deadline_;
 }
 
 void PathSelector::request_probe() {
@@ -52,16 +54,19 @@ void PathSelector::request_probe() {
 
 void PathSelector::on_progress(bool is_complete, MonotonicTime now) {
   stalled_duration_ = {};
-  retry_deadline_ = is_complete && is_answered_ ? MonotonicTime::max() : now + kProbeInterval;
+  retry_deadline_ = is_complete && is_answered_ ? MonotonicTime::max() : now + retry_interval_;
 }
 
-bool PathSelector::on_ack(const Path& path, const Ack& ack) {
+bool PathSelector::on_ack(const Path& path, const Ack& ack, MonotonicTime now) {
   if (ack.view < view_) {
     return false;
   }
   const bool is_new_leader = ack.view > view_;
   // A higher number than the newest probe's is for an earlier sender on this node.
   const std::uint64_t number = ack.probe_number <= probe_number_ ? ack.probe_number : 0;
+  if (number > answered_number_) {
+    measure_round_trip(number, now);
+  }
   const bool is_shorter =
       number == answered_number_ && path.get_relay_count() < path_.get_relay_count();
   if (is_new_leader || number > answered_number_ || is_shorter) {
@@ -75,6 +80,14 @@ bool PathSelector::on_ack(const Path& path, const Ack& ack) {
     request_probe();  // It takes no messages before a probe, and may lack those in flight.
   }
   return true;
+}
+
+/// For a probe that is no longer timed, the age of the oldest timed one is a lower bound.
+void PathSelector::measure_round_trip(std::uint64_t number, MonotonicTime now) {
+  const bool is_timed = probe_number_ - number < kTimedProbeCount;
+  const MonotonicTime send_time =
+      probe_times_[(is_timed ? number : probe_number_ + 1) % kTimedProbeCount];
+  retry_interval_ = std::max(kProbeInterval, std::min(now - send_time, heartbeat_interval_));
 }
 
 void PathSelector::report_faulty_link(std::optional<NodeId> peer) {

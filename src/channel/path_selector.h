@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -8,8 +9,8 @@
 
 namespace kestrel {
 
-/// How long a sender waits for progress before it probes. A probe carries no messages, so an early
-/// one is cheap and the value need not adapt to the round trip.
+/// How long a sender waits for progress before it probes, unless the round trip is longer. Earlier
+/// probes from every peer, each on every path, would keep a slow group overloaded.
 inline constexpr Duration kProbeInterval = 8ms;
 
 /// Returns the next multiple of `interval`, so that all of an idle node's channels wake it once.
@@ -40,17 +41,19 @@ class PathSelector {
 
   /// Probes are repeated until on_progress.
   void expect_progress(MonotonicTime now) {
-    retry_deadline_ = std::min(retry_deadline_, now + kProbeInterval);
+    retry_deadline_ = std::min(retry_deadline_, now + retry_interval_);
   }
   /// The peer has confirmed more messages, or all of them if `is_complete`.
   void on_progress(bool is_complete, MonotonicTime now);
 
   /// Returns false, and does nothing, if `ack` is from a replaced leader.
-  [[nodiscard]] bool on_ack(const Path& path, const Ack& ack);
+  [[nodiscard]] bool on_ack(const Path& path, const Ack& ack, MonotonicTime now);
 
  private:
   static constexpr Duration kStallTimeout = 1s;
+  static constexpr std::size_t kTimedProbeCount = 16;
 
+  void measure_round_trip(std::uint64_t number, MonotonicTime now);
   void report_faulty_link(std::optional<NodeId> peer);
 
   SegmentRouter& router_;
@@ -64,6 +67,8 @@ class PathSelector {
   bool is_answered_ = false;           // Since the newest probe.
   Duration
       stalled_duration_{};  // Counts probe intervals, so a pause of this node adds one at most.
+  std::array<MonotonicTime, kTimedProbeCount> probe_times_{};  // By probe number, modulo the size.
+  Duration retry_interval_ = kProbeInterval;
   MonotonicTime retry_deadline_ = MonotonicTime::max();
   MonotonicTime heartbeat_deadline_;
   std::optional<NodeId> faulty_peer_;

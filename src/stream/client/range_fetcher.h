@@ -59,6 +59,7 @@ class RangeFetcher {
   /// Returns the newest sequence that some replica has reported as trimmed, or 0.
   [[nodiscard]] Sequence get_trimmed_sequence() const { return trimmed_sequence_; }
   [[nodiscard]] ReplicaSelector& get_selector() { return selector_; }
+  [[nodiscard]] const ReplicaSelector& get_selector() const { return selector_; }
 
  private:
   struct Gap {

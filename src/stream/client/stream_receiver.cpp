@@ -11,7 +11,7 @@
 namespace kestrel {
 namespace {
 
-constexpr Duration kProbeInterval = 2ms;
+constexpr Duration kMinProbeInterval = 2ms;
 constexpr Duration kSubscriptionInterval = 50ms;
 constexpr Duration kMaxSubscriptionInterval = 1s;
 /// A backup's push may trail the leader's announcement by this much.
@@ -82,9 +82,10 @@ void StreamReceiver::on_poll(MonotonicTime now) {
 /// Any replica can become the publisher, so each needs to know its subscribers.
 void StreamReceiver::renew_subscription(MonotonicTime now) {
   leader_contact_time_ = leader_contact_time_.value_or(now);
-  if ((is_probing_ || relay_source_) && now >= probe_deadline_ && !is_silent(now)) [[unlikely]] {
-    send_status_request(relay_source_.value_or(fetcher_.get_selector().get_leader()), now);
-    probe_deadline_ = now + (error_ ? kMaxSubscriptionInterval : kProbeInterval);
+  if ((is_probing_ || relay_source_) && now >= get_probe_deadline() && !is_silent(now))
+      [[unlikely]] {
+    send_status_request(get_probed_replica(), now);
+    probe_time_ = now;
   }
   if (now >= subscription_time_) [[unlikely]] {
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
@@ -97,13 +98,25 @@ void StreamReceiver::renew_subscription(MonotonicTime now) {
   }
 }
 
+NodeId StreamReceiver::get_probed_replica() const {
+  return relay_source_.value_or(fetcher_.get_selector().get_leader());
+}
+
+/// At most one probe a round trip. At a fixed rate, the probes of many subscribers would delay a
+/// slow replica's replies past silence_timeout, and then never end.
+MonotonicTime StreamReceiver::get_probe_deadline() const {
+  return probe_time_ +
+         (error_ ? kMaxSubscriptionInterval : std::max(kMinProbeInterval, probe_round_trip_));
+}
+
 MonotonicTime StreamReceiver::get_next_poll_time() const {
   if (has_deferred_work() || (fetcher_.has_gap() && !error_)) {
     return MonotonicTime::min();
   }
-  const bool will_probe = (is_probing_ || relay_source_) && probe_deadline_ < silence_deadline_ &&
+  const MonotonicTime probe_deadline = get_probe_deadline();
+  const bool will_probe = (is_probing_ || relay_source_) && probe_deadline < silence_deadline_ &&
                           step_time_ < silence_deadline_;
-  return will_probe ? std::min(probe_deadline_, subscription_time_) : subscription_time_;
+  return will_probe ? std::min(probe_deadline, subscription_time_) : subscription_time_;
 }
 
 void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now) {
@@ -164,6 +177,9 @@ void StreamReceiver::on_status_reply(const Datagram& datagram, MonotonicTime now
   if (reply->is_solicitation) {
     send_status_request(datagram.source, now);
     return;
+  }
+  if (datagram.source == get_probed_replica()) {
+    probe_round_trip_ = now - std::clamp(reply->request_time, now - kSubscriptionInterval, now);
   }
   if (reply->is_leader) {
     leader_contact_time_ = now;

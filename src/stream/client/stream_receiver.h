@@ -57,6 +57,8 @@ class StreamReceiver {
   void add_live_events(SequenceRange range);
   void apply_step(std::size_t max_count);
   void send_status_request(NodeId replica, MonotonicTime now);
+  [[nodiscard]] NodeId get_probed_replica() const;
+  [[nodiscard]] MonotonicTime get_probe_deadline() const;
   std::optional<SequenceRange> decode_live_packet(Bytes payload);
   [[nodiscard]] Sequence get_received_sequence() const {
     return has_deferred_work() ? step_range_.last : fetcher_.get_last_sequence();
@@ -84,7 +86,8 @@ class StreamReceiver {
   Sequence live_sequence_{};                          // Applied when the stream was last live.
   std::optional<MonotonicTime> leader_contact_time_;  // Unset before the first poll.
   std::optional<NodeId> relay_source_;  // The backup that it polls while the leader is unreachable.
-  MonotonicTime probe_deadline_;
+  MonotonicTime probe_time_ = MonotonicTime::min();
+  Duration probe_round_trip_{};
   NodeId push_source_;
   Sequence announced_sequence_{};
   MonotonicTime announcement_deadline_;

@@ -250,6 +250,22 @@ TEST_P(ChannelScenarioTest, LargeOutputIsPagedAndDelaysFurtherInput) {
   EXPECT_EQ(client.reset_count, 0);
 }
 
+TEST_P(ChannelScenarioTest, ProbesASlowGroupAtMostOnceARoundTrip) {
+  constexpr Duration kRoundTrip = 60ms;
+  start_cluster();
+  int probe_count = 0;
+  network_.filter = [&](NodeId source, const RecordedDatagram& datagram) {
+    probe_count += source == kGateway && is_segment(datagram, SegmentType::kProbe) ? 1 : 0;
+    return Delays{source == kGateway ? kRoundTrip : Duration{}};
+  };
+  network_.run_for(500ms);
+  probe_count = 0;
+  network_.run_for(1s);
+  const auto heartbeat_count = 1s / network_.config.channel.heartbeat_interval;
+  EXPECT_GE(probe_count, heartbeat_count);
+  EXPECT_LE(probe_count, heartbeat_count * (1 + kReplicaCount));
+}
+
 TEST_P(ChannelScenarioTest, ChannelWithoutProgressClosesThoughProbesArrive) {
   network_.config.channel.timeout = 1s;
   TestClient& client = start_cluster();

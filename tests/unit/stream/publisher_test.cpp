@@ -56,6 +56,29 @@ TEST_P(PublisherTest, SubscribersCutOffFromTheLeaderFollowOnlyACurrentBackup) {
   EXPECT_FALSE(is_current());
 }
 
+TEST_P(PublisherTest, SubscribersSlowTheirProbesOfASlowLeader) {
+  should_drop_ = [](const Packet& packet) { return packet.destination == kGatewayNode; };
+  run_for(2 * config_.stream.silence_timeout);
+  int request_count = 0;
+  should_drop_ = [&](const Packet& packet) {
+    const bool is_probe = packet.kind == MessageKind::kStatusRequest &&
+                          packet.source == kGatewayNode &&
+                          packet.destination == make_sequencer_node(0);
+    request_count += is_probe ? 1 : 0;
+    return false;
+  };
+  get_extra_delay_ = [&](const Packet& packet) {
+    return packet.kind == MessageKind::kStatusRequest ? config_.stream.silence_timeout : 0s;
+  };
+  run_for(500ms);
+  request_count = 0;
+  run_for(1s);
+  EXPECT_FALSE(is_current());
+  EXPECT_LE(request_count, 2 * (1s / 50ms));  // One probe and one renewal.
+  get_extra_delay_ = {};
+  EXPECT_TRUE(run_until_current(config_.stream.silence_timeout));
+}
+
 TEST_P(PublisherTest, AccountServicesNeedNoRequestsAndSurviveTheLossOfABackup) {
   const auto run_load = [&] {
     for (int round = 0; round < 200; ++round) {
