@@ -9,6 +9,7 @@ from .record import Event
 from .risk_desk import parse_amount
 
 NEVER = sys.maxsize
+DELAYED_LOGIN_PACKET = "+the account changed while this login was delayed"
 
 
 @dataclass
@@ -180,7 +181,10 @@ class History:
         return Report("canceled", report.order_id, quantity=quantity)
 
     def _on_packet(self, index: int, event: Event) -> None:
-        self.check_rule("requests_are_well_formed", event["text"][0] != "+", event=event)
+        is_delayed_login = event["text"] == DELAYED_LOGIN_PACKET
+        self.coverage["delayed_logins_closed"] += is_delayed_login
+        self.check_rule("requests_are_well_formed", event["text"][0] != "+" or is_delayed_login,
+                        event=event)
 
     def _on_crashes(self, index: int, event: Event) -> None:
         self.check_rule("no_node_crashes", not event["names"], index=index, names=event["names"])

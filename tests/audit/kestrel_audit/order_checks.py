@@ -135,14 +135,13 @@ def has_complete_replay(account: Account, view: View) -> bool:
 
 
 def check_plain_executions(history: History, account: Account) -> None:
-    """A plain session's restated executions start the export, and its live ones continue it."""
+    """A plain session's executions are a prefix of the export. Live ones may overtake others."""
     engine_keys = group_execution_keys(account.trades)
     for view in (view for view in account.views if view.is_plain):
         is_complete = has_complete_replay(account, view)
-        reports = [report for _, report in view.reports if report.kind == "executed"]
         received_keys = group_execution_keys(
-            [report for report in reports if report.is_restated]
-            + [report for report in reports if not report.is_restated and is_complete])
+            report for _, report in view.reports
+            if report.kind == "executed" and (report.is_restated or is_complete))
         cursors = [owner.marker.cursor for owner in account.list_owners()
                    if owner.marker_index < view.start_index and is_complete]
         history.coverage["complete_plain_replays"] += is_complete
@@ -150,7 +149,7 @@ def check_plain_executions(history: History, account: Account) -> None:
             count = max([len(received_keys[engine_id]),
                          *(cursor.get(engine_id, 0) for cursor in cursors)])
             history.check_rule("plain_client_gets_each_execution",
-                               received_keys[engine_id] == keys[:count],
+                               sorted(received_keys[engine_id]) == sorted(keys[:count]),
                                start_index=view.start_index, engine_id=engine_id)
 
 
