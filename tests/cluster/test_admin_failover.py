@@ -68,6 +68,7 @@ def test_kill_switch_works_while_the_owner_is_paused(cluster, desk, transport):
     session.expect_order_reject(RejectReason.ACCOUNT_KILLED)
     desk.run_command("account deposit 1 500")
     desk.expect_refusal("insufficient_balance", "account withdraw 1 1000500.0001")
+    desk.expect_refusal("unknown_account", "account kill 101")
     desk.run_command("account withdraw 1 500")
     desk.run_command("account reinstate 1")
     session.spend_remaining_balance(FULL_QUANTITY, symbol="SYM002")

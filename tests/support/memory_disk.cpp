@@ -63,6 +63,9 @@ class MemoryDisk::StoredFile {
     commit_size();
   }
 
+  /// As Linux after a failed sync: a later one skips these bytes unless they are written again.
+  void mark_clean() { dirty_offset_ = SIZE_MAX; }
+
   void add_bad_sector(std::size_t offset) {
     const std::size_t begin = offset - offset % kSectorSize;
     std::ranges::fill(get_sector(begin), std::byte{0});
@@ -162,9 +165,9 @@ class MemoryDisk::OpenFile final : public File {
   }
   Result<> sync() override {
     ++disk_.sync_count_;
-    KESTREL_RETURN_IF_ERROR(disk_.check_sync(name_));
-    file_->sync();
-    return {};
+    const Result<> result = disk_.check_sync(name_);
+    result ? file_->sync() : file_->mark_clean();
+    return result;
   }
   Result<std::uint64_t> get_size() override { return file_->get_bytes().size(); }
   void evict_cache(std::uint64_t /*end*/) override {}

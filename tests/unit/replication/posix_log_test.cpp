@@ -138,5 +138,18 @@ TEST_P(PosixLogTest, VerificationFindsAFlippedBitInAnySegment) {
   }
 }
 
+TEST_P(PosixLogTest, VerificationFindsZerosThatPrecedeAnIntactEntry) {
+  PosixLog posix_log{directory_, config_};
+  while (posix_log.log.get_last_index() < 100) {
+    posix_log.append_entry();
+  }
+  ASSERT_TRUE(posix_log.log.sync_and_wait());
+  const auto disk = open_posix_disk_reader(directory_ + "/data").value();
+  ASSERT_TRUE(summarize_log(*disk, true));
+  std::fstream file{directory_ + "/data/" + kSegmentNames.format_name(1)};
+  ASSERT_TRUE(file.seekp(4096) << std::string(4096, '\0') << std::flush);
+  EXPECT_FALSE(summarize_log(*disk, true));
+}
+
 }  // namespace
 }  // namespace kestrel::replication

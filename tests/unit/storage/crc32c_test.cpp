@@ -6,6 +6,12 @@
 namespace kestrel {
 namespace {
 
+TEST(Crc32cTest, MatchesStandardCheckValueInOneOrTwoParts) {
+  const Bytes digits = std::as_bytes(std::span{"123456789", 9});
+  EXPECT_EQ(compute_crc32c(digits), 0xE3069283);
+  EXPECT_EQ(compute_crc32c(digits.subspan(4), compute_crc32c(digits.first(4))), 0xE3069283);
+}
+
 TEST(Crc32cTest, LeavesUpperVectorRegistersUnused) {
   constexpr unsigned kXsaveLeaf = 0xD;
   constexpr unsigned kInUseQueryBit = 1U << 2;

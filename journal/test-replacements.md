@@ -1,0 +1,59 @@
+# Tests and checker rules that were replaced
+
+The rewrite of the log, channels, stream and gateway replaced or deleted about 70 tests of release 0.1.0 and
+changed several checker rules. A checker that is loosened until a seed passes proves nothing, so a model that
+wrote none of those changes reviewed them. This is that model's review, not a person's. It read the difference in
+`tests` and `tools/checker`, and compared the lists of test and mutant names. No mutant was deleted. It read the
+re-anchored mutants, but did not run them.
+
+## Weaker, and restored
+
+| Change | What it would have missed | Now |
+|---|---|---|
+| A new band excuses a missing order | One lowest and one highest band covered all instruments. After a halt of a cheap instrument, no lost buy of a dearer one was reported (P4) | Only the order's own instrument counts: `BandExplainsOnlyItsInstrumentsOrdersOutsideIt` |
+| A day order's cancel `K` is not credited to its request | A wrong refusal behind a sell that stopped at its reserve price | Credited in a history that sets no band: `CancelAtTheReservePriceIsCredited` |
+| In the simulator, a backup's status ends a silence | An approval before the events that this status announced (P5) | They are required. 1,500 runs passed |
+| 24 tests of the old journal were deleted with it | One replica's loss or mixture of entries after a truncation, crash or power loss. The group tests hide it, because peers repair it | `LogStorePropertyTest` compares the new store with a model. 4,500 runs of 1,000 steps found no defect |
+| `FailedSyncIsNeverRetriedAsSuccess` was deleted | The log now repeats a failed write, but the simulated disk kept the failed pages dirty. A store that only repeated the sync passed `LogStorePropertyTest` | The simulated disk marks them clean, as Linux does |
+| The CRC32C check value, an unknown segment version and zeros inside a segment lost their tests | A changed stored format; an overwritten newer log; a verification that passes | One test each |
+| Two tests no longer kill an unknown account | Its refusal | One line in the kill switch's test |
+
+A wrong guess: the model test first failed at seed 0. Its ring had 8 KiB, which is below the store's minimum.
+
+## Weaker, and left so
+
+| Change | Reason | What remains unchecked |
+|---|---|---|
+| A replace's trade does not prove that lower ids were approved | A reducing replace may overtake held orders | An excess stays open until a later order trades, so a deposit in between excuses it. The simulator's exposure check is exact |
+| A band or a cancel `K` is judged against every band of the history | An engine may apply a band after an order that was sent later, and both causes share the reason `K` | A lost order outside an earlier band of its instrument; that wrong refusal in a history with bands |
+| "Entered a second time" and late executions' terms are skipped for reused ids | Late evidence may be of an earlier day's order. Release 0.1.0 never reused an id | Those ids, outside the simulator, whose own check knows the day |
+| `BackupWaitsForItsBackfillIfOnlyTheLeaderHasTheEvents` now expects an install | A replica with nothing to discard removes no copy, and is unhealthy until its backfill | The waiting case is tested on the stream server, but not through a replica |
+| The ring test no longer stops a producer within a write | A write is now one call | Only `SurvivesPausedAndKilledProducers` interrupts one |
+| The audit lets a reducing replace overtake | The protocol now says so | Nothing else may overtake |
+
+## As strict
+
+| Change | Judgment |
+|---|---|
+| Refusals are judged in request order | The old rule was wrong: it credited later cancels that were answered first. A test has a right and a wrong refusal in that case |
+| Executions count at the trade price | Stricter. The old rule excused refusals after a price improvement |
+| The simulator's wrong refusals behind a replace | Fixed in the gateway's bound. No checker rule changed for them |
+| A day's ids restart after the reports that precede the end marker | The checker took a new order for a resend. It skips nothing |
+| The checker's backlog test | The same 40,000 orders and findings, now across a thread |
+| Two overload tests send 1.2 times as many orders | The limits are in bytes, and an Enter shrank from 48 to 40 |
+| The sell's surplus is 80, not 60 | Its execution now releases the price improvement |
+| The ground truth allows an id on a later day | The same client order id, or the same day, is still a violation |
+| Evicted transfers are refused | Ids are now exact. Repeats are checked after 110,000 requests, and `RequestLogTest` bounds the state |
+| A killed account can withdraw | Intended. The test adds a refusal at 0.0001 too much, and the simulator requires a confirmed kill |
+| A kill first answers `kUnconfirmed` | The final status still needs every engine |
+| Fuzz seeds skip simulations that may block | Their histories have no end record. They are inputs, not checks |
+| FIX: Reject (3) for a missing ClOrdID or a malformed number | FIX 4.4 makes these session errors. The test also checks the tag |
+| FIX: OrderID format, schema version, scope by trading day | Intended, with exact expectations |
+| FIX: the load client accepts Restated | Only while a replace is pending, and its quantities are still checked |
+| Background load accepts `expired` | It is a new temporary reject |
+| Recovery time is measured with a pause, not a crash | A crash no longer waits for the timeout under test |
+| The upgrade cancels one stored order | It rests outside its band. The test names exactly that order |
+| Channel tests | The same message counts and byte bounds, with one more leader crash |
+| Commit time marks | `CommitTimesFollowTheLogAcrossClientsAndRepairs` checks the promise instead of the encoding |
+| A new leader's tail, the repair limit, the replay limit and the scrub | Changed on purpose. Each has a test of the new rule |
+| Pacer and write schedule tests | Deleted with the code. They held no safety property |
