@@ -13,8 +13,8 @@ re-anchored mutants, but did not run them.
 | A new band excuses a missing order | One lowest and one highest band covered all instruments. After a halt of a cheap instrument, no lost buy of a dearer one was reported (P4) | Only the order's own instrument counts: `BandExplainsOnlyItsInstrumentsOrdersOutsideIt` |
 | A day order's cancel `K` is not credited to its request | A wrong refusal behind a sell that stopped at its reserve price | Credited in a history that sets no band: `CancelAtTheReservePriceIsCredited` |
 | In the simulator, a backup's status ends a silence | An approval before the events that this status announced (P5) | They are required. 1,500 runs passed |
-| 24 tests of the old journal were deleted with it | One replica's loss or mixture of entries after a truncation, crash or power loss. The group tests hide it, because peers repair it | `LogStorePropertyTest` compares the new store with a model. 4,500 runs of 1,000 steps found no defect |
-| `FailedSyncIsNeverRetriedAsSuccess` was deleted | The log now repeats a failed write, but the simulated disk kept the failed pages dirty. A store that only repeated the sync passed `LogStorePropertyTest` | The simulated disk marks them clean, as Linux does |
+| 26 tests of the old journal were deleted with it | One replica's loss or mixture of entries after a truncation, crash or power loss. The group tests hide it, because peers repair it | `LogStorePropertyTest` compares the new store with a model. 4,500 runs of 1,000 steps found no defect |
+| `FailedSyncIsNeverRetriedAsSuccess` was deleted | The log now repeats a failed write, but the simulated disk kept the failed pages dirty. A store that only repeated the sync passed `LogStorePropertyTest` | The simulated disk marks them clean, as Linux does, and that store fails |
 | The CRC32C check value, an unknown segment version and zeros inside a segment lost their tests | A changed stored format; an overwritten newer log; a verification that passes | One test each |
 | Two tests no longer kill an unknown account | Its refusal | One line in the kill switch's test |
 

@@ -38,7 +38,7 @@ class LogStoreModel {
     } else if (choice < 82) {
       poll_store();
     } else if (choice < 84) {
-      disk_.set_sync_failure(random_() % 4 == 0);
+      fail_next_sync();
     } else if (choice < 88) {
       truncate_suffix();
     } else if (choice < 90) {
@@ -76,7 +76,6 @@ class LogStoreModel {
   void close_store() {
     store_.reset();
     marker_.reset();
-    disk_.set_sync_failure(false);
   }
 
   Result<LogStore::Recovery> scan_store() {
@@ -112,8 +111,7 @@ class LogStoreModel {
 
   void start_view() {
     if (store_->reserve_entry(sizeof(EntryHeader) + sizeof(LogContext)).empty()) {
-      disk_.set_sync_failure(false);
-      std::ignore = store_->sync_and_wait();
+      EXPECT_TRUE(store_->sync_and_wait());
     }
     append_entry(kContextTag, to_bytes(make_next_context()));
   }
@@ -125,6 +123,13 @@ class LogStoreModel {
     if (store_->get_synced_cursor().is_at(store_->get_tail())) {
       truncated_logs_.clear();
     }
+  }
+
+  /// The retry succeeds, but must write the unsynced entries again.
+  void fail_next_sync() {
+    disk_.set_sync_failure(true);
+    std::ignore = store_->sync_and_wait();
+    disk_.set_sync_failure(false);
   }
 
   LogCursor find_cursor(std::uint64_t index) {
