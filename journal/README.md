@@ -1,39 +1,70 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their figures, and what went wrong.
+One entry for each key decision: the problem, the options with their figures, and what went wrong. An entry describes
+the code at the time of its decision; the [manual](../README.md#manual) describes it now.
 
 ## Balances and fencing
 
 - [Snapshot plus replay](snapshot-plus-replay.md)
 - [Takeover and fencing](takeover-and-fencing.md)
 - [Exposure counters](exposure-counters.md)
-- [Gap repair](gap-repair.md)
-- [Client recovery after a move](client-recovery.md)
-- [The order book's layout](order-book.md)
+- [Holds for an account at its limit](holds.md)
+- [The gateway's structure](gateway-structure.md)
+- [When a control is confirmed](controls.md)
+- [Exact request ids](request-ids.md)
 
-## Replication and storage
+## Engines
+
+- [Rules that only an engine can apply](engine-rules.md)
+- [Long commands in slices, and the single request](engine-slices.md)
+- [The engine count is replicated state](engine-count.md)
+- [The order book's layout](order-book.md)
+- [Order indexes without searches or pauses](order-indexes.md)
+
+## Clients
+
+- [Client recovery after a move](client-recovery.md)
+- [Client sessions: plain clients, fairness and idle cost](client-sessions.md)
+- [FIX adapter: exactly once across restarts](fix-adapter.md)
+- [FIX: the dictionary, trading days and slices](fix-conformance.md)
+
+## Replication and channels
 
 - [Replication with an unsynced journal](replication-protocol.md)
+- [Who leads, who responds, and whose clock counts](replica-roles.md)
 - [Stalls from checkpoints and catch-up](replication-stalls.md)
 - [One exactly-once channel for every link to a replica group](channels.md)
+- [Transport out of the log, relays, and evidence between groups](channel-transport.md)
+- [Probes adapt to the round trip](probe-rate.md)
+
+## Storage
+
 - [Appending to the journal without stalls](journal-append-path.md)
+- [A compact log, appended to a ring](log-ring.md)
 - [The CPU and bandwidth cost of journals](storage-cost.md)
-- [Two copies of every event, repair, and bounded request ids](trade-journal-safety.md)
 - [Commit latency in fsync mode](fsync-commit.md)
 - [Checkpoints without a stall](incremental-checkpoints.md)
 
+## The trade stream
+
+- [Gap repair](gap-repair.md)
+- [The stream across failovers and restores](stream-failover.md)
+- [The trade journal as files of fixed ranges](journal-files.md)
+- [Two copies of every event, repair, and bounded request ids](trade-journal-safety.md)
+- [A trade report in 83 ns](sequencer-scale.md)
+- [Bounded steps in the sequencer](sequencer-steps.md)
+- [Catch-up and logins must not delay other accounts](replay-isolation.md)
+- [Account services that stayed behind](service-catch-up.md)
+
 ## Speed
 
+- [The driver: rings, batching, the clock and the CPU layout](driver.md)
 - [Who answers, and how often each link sends](pacing.md)
 - [Letting new orders go first](ingress-priority.md)
 - [Refusing orders in an overload](overload.md)
 - [Placing 54 nodes on 32 CPUs](cpu-placement.md)
 - [The cost of a request is its memory accesses](memory-access.md)
-- [Order indexes without searches or pauses](order-indexes.md)
 - [What one hop costs, and how the event loop reads](transport-system-calls.md)
-- [A trade report in 83 ns](sequencer-scale.md)
-- [Catch-up and logins must not delay other accounts](replay-isolation.md)
-- [Account services that stayed behind](service-catch-up.md)
 - [Which MAC authenticates packets](packet-authentication.md)
 - [The load generator](load-generator.md)
 - [Cost of a request in the load threads](load-thread-cost.md)
@@ -44,6 +75,7 @@ One entry for each key decision: the problem, the options with their figures, an
 - [Simulation and mutants](simulation.md)
 - [The history checker](history-checker.md)
 - [Independent audit](audit.md)
+- [Tests and checker rules that were replaced](test-replacements.md)
 - [Fuzzing and sanitizers](fuzzing.md)
 - [Reading the code against its specifications](specification-review.md)
 - [Interoperation with independent implementations](interoperation.md)
@@ -53,9 +85,11 @@ One entry for each key decision: the problem, the options with their figures, an
 - [Running on separate machines](multi-host.md)
 - [Three hosts: congestion, catch-up and leaders](three-hosts.md)
 - [What bounds throughput across hosts](hosts-at-scale.md)
+- [Version 0.1.0 on separate machines](multi-host-results.md)
 - [Changing a running cluster, and accepting data loss](operator-commands.md)
+- [Defaults, imports and backups](operator-defaults.md)
 - [Administration](administration.md)
-- [FIX adapter: exactly once across restarts](fix-adapter.md)
+- [HTTP limits, the kill switch's paths and the audit record](admin-availability.md)
 - [Config, genesis and CSV files](config-files.md)
 - [Starting and stopping nodes](process-control.md)
 - [Packaging and monitoring checks](packaging.md)

@@ -40,7 +40,7 @@ wrote another client and checker, and read the safety-critical code. It took the
 ## On three hosts
 
 `--config` ran against 6 gateways and 3 engines on three 8-core virtual machines, with the tunneled network and pacing of
-[the deployment page](../docs/deployment.md#measured). Two more machines ran the audit and two shards of `kestrel bench`.
+[the multi-host runs](multi-host-results.md#measured). Two more machines ran the audit and two shards of `kestrel bench`.
 For 5 s without faults, 1.0 million orders/s had no unavailable request, and 1.6 million overloaded the cluster.
 Each row is one run. Neither checker found a violation; this mode does not check P5.
 
@@ -142,7 +142,7 @@ events, the second took 21 s to become healthy, and the export still matched.
 ### Separate machines
 
 6e13b14 with `--config`: 8 gateways and 4 engines on 25 virtual machines, with the tunneled network and pacing of
-[the deployment page](../docs/deployment.md#measured). Five more ran the audit and four shards of `kestrel bench`.
+[the multi-host runs](multi-host-results.md#measured). Five more ran the audit and four shards of `kestrel bench`.
 2.4 million orders/s had no refusal in a 6 s trial; higher rates were not tried. Both runs ended with every node
 healthy, replica 0 leading each group, and no error in a surviving log. This mode does not check P5.
 

@@ -9,7 +9,7 @@ This replaces the choices "what the log holds" and "repeated gap reports" of [ch
 | Each datagram was a command with a 32-byte header, also probes, duplicates and heartbeats. Confirmations were byte offsets, so the log's meaning depended on the sizes of responses | An earlier review of the storage code |
 | Go-back-N discarded what arrived out of order. With 20% reordering, round-trip p99 rose from 12 ms to as much as 18 s | An earlier study on six machines |
 | A leader or responder that reached its replicas but not its peers stopped the group for as long as the fault lasted | The same study |
-| An engine restored from an older copy served again. An account executed 6,000 against a balance of 4,000 | Reproduced in a review |
+| An engine restored from an older copy served again. An account executed 6,000 against a balance of 4,000 | Reproduced in an earlier study |
 | A queue that exceeded 64 MiB closed the channel, so one large login disconnected every client of a gateway | Reproduced with 1.5 million orders |
 
 ## Options

@@ -68,3 +68,20 @@ discarded log could rebuild. Otherwise a rebuilt replica with one peer down woul
 
 The wrong guess was that the 9.8 ms was preemption. It was CPU time: the first touch of a huge page in a virtual machine.
 The earlier design had the same faults, in a quarter of the memory.
+
+## Resulting rules
+
+One account's export reads only blocks that have its events. A balance at an old sequence reads one index entry for
+most files.
+
+Backfill, repair and migration from version 1 are one operation: rebuild a file from the blocks that
+this disk can still read and fetch the rest from the peers, newest file first. Nothing is removed before its replacement
+is synced. Events that no replica has become a hole, which `trade_journal_lost_events_total` counts.
+A replica that lacks files votes and takes checkpoints, but is `recovering`: replace no other sequencer disk before that ends.
+
+A scrub reads 1.3 million events a second, new files first, and continues after a restart. Each pass
+starts a minute after the last.
+
+A replica stores a checkpoint only when its journal is synced through that point. Installing a peer's
+checkpoint discards its log, so if that has unapplied entries it first waits until two journals
+hold their events.

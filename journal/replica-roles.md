@@ -63,3 +63,30 @@ group adds an hour.
 The genesis id refuses another cluster's files before anything is written, and history ids catch a copy of the same
 cluster. Only the replica with the higher commit index can see a difference, and it cannot tell who is wrong. So it
 ignores that peer's votes, and stops itself only if it differs from both peers or from an elected leader.
+
+## Resulting thresholds
+
+An engine's leader applies when it is idle, and stays within 64 KiB of its log's end. The sequencer's leader applies
+everything at once.
+
+The responder is the leader's successor. It is replaced when it lags by 25 ms, stops or replays, and returns
+after a stable period that doubles each time. The leader responds only if neither backup can.
+
+| Condition | Behavior |
+|---|---|
+| A datagram is lost or reordered | The backup buffers what follows and names the gap in its ack |
+| 2 MiB are in flight to a backup, or less after a loss | The leader stops sending to that backup only |
+| The disk is a whole ring behind | The replica appends nothing |
+| A backup lags | It gets the live rate plus at most 50 MB/s, or more if commits wait for it |
+| A backup needs a trimmed or unreadable entry | It gets a checkpoint. The leader keeps up to 8 GiB of log until it has caught up |
+
+A second election by timeout within 20 timeouts doubles the timeout, up to 32 times. Each stable period halves it.
+
+| A leader gives up its role when | After |
+|---|---|
+| No backup answers | 4 timeouts |
+| Its log accepts no appends | 500 ms |
+| Its link or disk is clearly slower than both backups' | 1 s |
+| Replica 0 has kept up, with `prefer_first_replica` | 40 timeouts |
+
+A replica that was too slow takes no handover for 10 s, and for twice as long each further time.

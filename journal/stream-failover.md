@@ -57,3 +57,20 @@ which starts in generations without predecessors, then asked for history that ne
 | Account service | 47 | 42 to 50 |
 
 The failover times and this capacity were not measured again with these changes.
+
+## Resulting rules
+
+The leader publishes while a backup has confirmed it within `leader_timeout`, so a deposed leader
+sends no heartbeat. A new leader asks its subscribers what they have, waits up to 2 ms, and
+publishes from the lowest answer.
+
+A subscriber delivers events once and in order. It buffers up to 524,288 events after a gap, and requests the gap
+at once: from the backup that answered last, then the other backup, then the leader. Replicas serve gaps first, then
+logins, then bulk requests. Their memory holds 16 x `retention_event_count` events; another thread reads older ones.
+
+The chain may have any length. If the walk stalls, the gateway requests a newer snapshot and keeps
+what it has walked. A load never gives up; the account's orders are held or refused until it ends.
+Background reconciliation is the same load, but never queries the sequencer.
+
+A client's missed executions are replayed in pages of up to 512, from the chain or the journal's
+account index. Their number has no limit, and they may be in an earlier generation.
