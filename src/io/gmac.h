@@ -8,7 +8,7 @@
 #include "core/cluster_config.h"
 #include "core/result.h"
 
-struct gcm_key_data;
+struct gcm_key_data;  // NOLINT(readability-identifier-naming): the library defines this name.
 
 namespace kestrel {
 
