@@ -5,7 +5,10 @@
 namespace kestrel {
 namespace {
 
-constexpr int kPollTimeoutMs = 50;  // Bounds the wait for the thread to stop.
+constexpr timespec kPollTimeout{.tv_nsec = 50'000'000};  // Bounds the wait for the thread to stop.
+/// A busy stream is read at this interval. A wakeup for each of its packets, at each subscriber on
+/// the host, would take 40% of the sender's time.
+constexpr timespec kStreamReadInterval{.tv_nsec = 200'000};
 
 }  // namespace
 
@@ -47,15 +50,19 @@ void BackgroundReceiver::run_thread(const std::stop_token& stop_token) {
       drop_count_.add();
     }
   };
+  BatchStatus stream_status = BatchStatus::kEmpty;
   while (!stop_token.stop_requested()) {
     std::array entries = input_.get_poll_entries();
-    ::poll(entries.data(), entries.size(), kPollTimeoutMs);  // A failure only ends the wait early.
+    const bool is_stream_busy = stream_status == BatchStatus::kPartial;
+    // A failure only ends the wait early.
+    ::ppoll(entries.data(), is_stream_busy ? 1 : entries.size(),
+            is_stream_busy ? &kStreamReadInterval : &kPollTimeout, nullptr);
     const std::scoped_lock lock{mutex_};
     if (entries[0].revents != 0) {
       input_.receive_unicast(queue_datagram);
     }
-    if (entries[1].revents != 0) {
-      input_.receive_multicast(queue_datagram);
+    if (is_stream_busy || entries[1].revents != 0) {
+      stream_status = input_.receive_multicast(queue_datagram);
     }
     input_.run_timers(std::chrono::steady_clock::now());
   }

@@ -17,7 +17,7 @@
 namespace kestrel::bench {
 namespace {
 
-constexpr int kBackgroundNiceValue = 19;
+constexpr int kBackgroundNiceValue = 5;
 constexpr std::size_t kProcessHeapReserveBytes = 256 << 20;
 constexpr std::size_t kThreadHeapReserveBytes = 40 << 20;
 

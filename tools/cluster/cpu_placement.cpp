@@ -88,7 +88,7 @@ void assign_ring_cpus(Deployment& deployment, Cpus cpus) {
   distribute_nodes(select_nodes(deployment, Role::kEngine, 0),
                    take_cpus(cpus, has_cpu_for_each ? engine_count : responder_count / 2));
   distribute_nodes(gateways, take_cpus(cpus, std::min(gateways.size(), cpus.size())));
-  std::ranges::copy(cpus, std::back_inserter(deployment.load_generator_cpus));
+  std::ranges::copy(cpus, std::back_inserter(deployment.background_cpus));
 }
 
 void choose_idle_modes(Deployment& deployment) {

@@ -10,6 +10,12 @@ void AccountIndexBuilder::add_events(EventSpan events) {
     range_.after = events.front().sequence - 1;
   }
   range_.last = events.back().sequence;
+  // Lookups that depend on no update overlap their cache misses.
+  for (const StreamEvent& event : events) {
+    if (const auto account = accounts_.find(event.account_id); account != accounts_.end()) {
+      __builtin_prefetch(&account->second.event_count, 1);
+    }
+  }
   for (const StreamEvent& event : events) {
     if (event.account_id == kNoAccount) {
       continue;
