@@ -42,53 +42,27 @@ void distribute_nodes(const Nodes& nodes, Cpus cpus, std::size_t first_index = 0
   }
 }
 
-// The sequencer is not on the order path, so its replicas share CPUs.
-void assign_dedicated_cpus(Deployment& deployment, Cpus cpus) {
-  distribute_nodes(select_nodes(deployment, Role::kSequencer), take_cpus(cpus, kSequencerCpuCount));
-  const Nodes engines = select_nodes(deployment, Role::kEngine);
-  distribute_nodes(engines, take_cpus(cpus, engines.size()));
-  distribute_nodes(select_nodes(deployment, Role::kGateway), cpus);
+// No order waits for these nodes, so they work in long batches, apart from the others.
+void assign_batching_cpus(Deployment& deployment, Cpus cpus) {
+  distribute_nodes(select_nodes(deployment, Role::kEngine, 2), cpus);
+  distribute_nodes(select_nodes(deployment, Role::kSequencer, 1), cpus);
+  distribute_nodes(select_nodes(deployment, Role::kSequencer, 2), cpus, 1);
 }
 
-// Replica 0 leads and replica 1 responds. Replica 2 and the sequencer work in long paced batches,
-// so they share no CPU with a node for which orders wait. A responder is busier than a leader, so
-// each is paired with another group's leader.
-void assign_shared_cpus(Deployment& deployment, Cpus cpus) {
-  const Cpus batching_cpus = take_cpus(cpus, cpus.size() / 11);
-  distribute_nodes(select_nodes(deployment, Role::kSequencer), batching_cpus);
-  distribute_nodes(select_nodes(deployment, Role::kEngine, 2), batching_cpus, 1);
-  const Cpus engine_cpus = take_cpus(cpus, cpus.size() * 2 / 5);
-  const Nodes leaders = select_nodes(deployment, Role::kEngine, 0);
-  distribute_nodes(leaders, engine_cpus);
-  distribute_nodes(select_nodes(deployment, Role::kEngine, 1), engine_cpus,
-                   engine_cpus.size() > leaders.size() ? leaders.size() : 1);
-  distribute_nodes(select_nodes(deployment, Role::kGateway), cpus);
-}
-
-// An order on rings waits for a gateway, a leader (replica 0) and a responder (replica 1). If they
-// cannot all have a CPU, the responders keep theirs, because they have the most work for each
-// order.
-void assign_ring_cpus(Deployment& deployment, Cpus cpus) {
-  const std::size_t total_count = cpus.size();
-  deployment.background_cpus = take_background_cpus(cpus, total_count / 8);
-  const Cpus load_cpus = take_cpus(cpus, total_count * 5 / 32);
-  deployment.load_generator_cpus.assign(load_cpus.begin(), load_cpus.end());
-  distribute_nodes(select_nodes(deployment, Role::kSequencer, 0), take_cpus(cpus, 1));
-  const Cpus batching_cpus = take_cpus(cpus, total_count / 16);
-  distribute_nodes(select_nodes(deployment, Role::kEngine, 2), batching_cpus);
-  distribute_nodes(select_nodes(deployment, Role::kSequencer, 1), batching_cpus);
-  distribute_nodes(select_nodes(deployment, Role::kSequencer, 2), batching_cpus, 1);
-
+// An order waits for a gateway, a leader (replica 0) and a responder (replica 1). If they cannot
+// all have a CPU, the leaders share first, because they have the least work for each order.
+void assign_order_path_cpus(Deployment& deployment, Cpus& cpus, bool has_ring_clients) {
   const Nodes gateways = select_nodes(deployment, Role::kGateway);
-  const std::size_t engine_count = deployment.count_nodes(Role::kEngine) / kReplicaCount;
-  const bool has_cpu_for_each = gateways.size() + 2 * engine_count <= cpus.size();
+  const Nodes responders = select_nodes(deployment, Role::kEngine, 1);
+  const bool has_cpu_for_each = gateways.size() + 2 * responders.size() <= cpus.size();
+  // TCP triples a gateway's work.
+  const std::size_t shared_count = has_ring_clients ? cpus.size() * 2 / 5 : cpus.size() / 4;
   const std::size_t responder_count =
-      has_cpu_for_each ? engine_count : std::min(engine_count, cpus.size() * 2 / 5);
-  distribute_nodes(select_nodes(deployment, Role::kEngine, 1), take_cpus(cpus, responder_count));
+      has_cpu_for_each ? responders.size() : std::min(responders.size(), shared_count);
+  distribute_nodes(responders, take_cpus(cpus, responder_count));
   distribute_nodes(select_nodes(deployment, Role::kEngine, 0),
-                   take_cpus(cpus, has_cpu_for_each ? engine_count : responder_count / 2));
+                   take_cpus(cpus, has_cpu_for_each ? responder_count : responder_count / 2));
   distribute_nodes(gateways, take_cpus(cpus, std::min(gateways.size(), cpus.size())));
-  std::ranges::copy(cpus, std::back_inserter(deployment.background_cpus));
 }
 
 void choose_idle_modes(Deployment& deployment) {
@@ -112,16 +86,15 @@ bool assign_cpus(Deployment& deployment, Cpus cpus, bool has_ring_clients) {
   if (cpus.size() < kMinCpuCount || dedicated_count > kMaxNodesPerCpu * node_cpu_count) {
     return false;
   }
-  if (has_ring_clients) {
-    assign_ring_cpus(deployment, cpus);
-    choose_idle_modes(deployment);
-    return true;
-  }
-  deployment.background_cpus = take_background_cpus(cpus, (cpus.size() - node_cpu_count) * 3 / 11);
-  const auto assign =
-      node_cpu_count == dedicated_count ? assign_dedicated_cpus : assign_shared_cpus;
-  assign(deployment, take_cpus(cpus, node_cpu_count));
-  deployment.load_generator_cpus.assign(cpus.begin(), cpus.end());
+  const std::size_t total_count = cpus.size();
+  // The disk threads, the socket threads and the bench's checker. If they fall behind, orders wait.
+  deployment.background_cpus = take_background_cpus(cpus, total_count * 6 / 32);
+  const Cpus load_cpus = take_cpus(cpus, total_count * (has_ring_clients ? 5 : 6) / 32);
+  deployment.load_generator_cpus.assign(load_cpus.begin(), load_cpus.end());
+  distribute_nodes(select_nodes(deployment, Role::kSequencer, 0), take_cpus(cpus, 1));
+  assign_batching_cpus(deployment, take_cpus(cpus, total_count / 16));
+  assign_order_path_cpus(deployment, cpus, has_ring_clients);
+  std::ranges::copy(cpus, std::back_inserter(deployment.background_cpus));
   choose_idle_modes(deployment);
   return true;
 }
