@@ -51,18 +51,29 @@ void assign_batching_cpus(Deployment& deployment, Cpus cpus) {
 
 // An order waits for a gateway, a leader (replica 0) and a responder (replica 1). If they cannot
 // all have a CPU, the leaders share first, because they have the least work for each order.
-void assign_order_path_cpus(Deployment& deployment, Cpus& cpus, bool has_ring_clients) {
+void assign_order_path_cpus(Deployment& deployment, Cpus& cpus) {
   const Nodes gateways = select_nodes(deployment, Role::kGateway);
   const Nodes responders = select_nodes(deployment, Role::kEngine, 1);
   const bool has_cpu_for_each = gateways.size() + 2 * responders.size() <= cpus.size();
-  // TCP triples a gateway's work.
-  const std::size_t shared_count = has_ring_clients ? cpus.size() * 2 / 5 : cpus.size() / 4;
   const std::size_t responder_count =
-      has_cpu_for_each ? responders.size() : std::min(responders.size(), shared_count);
+      has_cpu_for_each ? responders.size() : std::min(responders.size(), cpus.size() * 2 / 5);
   distribute_nodes(responders, take_cpus(cpus, responder_count));
   distribute_nodes(select_nodes(deployment, Role::kEngine, 0),
                    take_cpus(cpus, has_cpu_for_each ? responder_count : responder_count / 2));
   distribute_nodes(gateways, take_cpus(cpus, std::min(gateways.size(), cpus.size())));
+}
+
+// With system calls a leader is as busy as a responder, so each shares with another group's.
+void assign_paired_cpus(Deployment& deployment, Cpus cpus) {
+  const Cpus batching_cpus = take_cpus(cpus, cpus.size() / 11);
+  distribute_nodes(select_nodes(deployment, Role::kSequencer), batching_cpus);
+  distribute_nodes(select_nodes(deployment, Role::kEngine, 2), batching_cpus, 1);
+  const Cpus engine_cpus = take_cpus(cpus, cpus.size() * 2 / 5);
+  const Nodes leaders = select_nodes(deployment, Role::kEngine, 0);
+  distribute_nodes(leaders, engine_cpus);
+  distribute_nodes(select_nodes(deployment, Role::kEngine, 1), engine_cpus,
+                   engine_cpus.size() > leaders.size() ? leaders.size() : 1);
+  distribute_nodes(select_nodes(deployment, Role::kGateway), cpus);
 }
 
 void choose_idle_modes(Deployment& deployment) {
@@ -87,14 +98,20 @@ bool assign_cpus(Deployment& deployment, Cpus cpus, bool has_ring_clients) {
     return false;
   }
   const std::size_t total_count = cpus.size();
+  const bool is_paired = !has_ring_clients && node_cpu_count < dedicated_count;
   // The disk threads, the socket threads and the bench's checker. If they fall behind, orders wait.
-  deployment.background_cpus = take_background_cpus(cpus, total_count * 6 / 32);
-  const Cpus load_cpus = take_cpus(cpus, total_count * (has_ring_clients ? 5 : 6) / 32);
+  deployment.background_cpus = take_background_cpus(cpus, total_count * (is_paired ? 5 : 6) / 32);
+  const Cpus load_cpus =
+      take_cpus(cpus, total_count * (has_ring_clients || is_paired ? 5 : 6) / 32);
   deployment.load_generator_cpus.assign(load_cpus.begin(), load_cpus.end());
-  distribute_nodes(select_nodes(deployment, Role::kSequencer, 0), take_cpus(cpus, 1));
-  assign_batching_cpus(deployment, take_cpus(cpus, total_count / 16));
-  assign_order_path_cpus(deployment, cpus, has_ring_clients);
-  std::ranges::copy(cpus, std::back_inserter(deployment.background_cpus));
+  if (is_paired) {
+    assign_paired_cpus(deployment, cpus);
+  } else {
+    distribute_nodes(select_nodes(deployment, Role::kSequencer, 0), take_cpus(cpus, 1));
+    assign_batching_cpus(deployment, take_cpus(cpus, total_count / 16));
+    assign_order_path_cpus(deployment, cpus);
+    std::ranges::copy(cpus, std::back_inserter(deployment.background_cpus));
+  }
   choose_idle_modes(deployment);
   return true;
 }
