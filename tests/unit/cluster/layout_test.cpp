@@ -19,19 +19,27 @@ Result<Deployment> plan_for_cpus(const ClusterOptions& options, int cpu_count) {
 }
 
 TEST(LayoutTest, PinnedUsesEachAllowedCpuForOnePurpose) {
-  const Deployment deployment = plan_for_cpus({.profile = "pinned"}, 32).value();
-  std::vector<int> used_cpus = deployment.background_cpus;
-  std::ranges::copy(deployment.load_generator_cpus, std::back_inserter(used_cpus));
-  for (const NodeConfig& node : deployment.nodes) {
-    if (node.id.role == Role::kGateway || node.id.role == Role::kEngine) {
-      EXPECT_EQ(node.idle_mode, IdleMode::kSpin);
-      used_cpus.push_back(node.cpu.value());
+  for (const bool has_ring_clients : {false, true}) {
+    ClusterOptions options{.profile = "pinned"};
+    options.has_ring_clients = has_ring_clients;
+    const Deployment deployment = plan_for_cpus(options, 32).value();
+    std::vector<int> used_cpus = deployment.background_cpus;
+    std::ranges::copy(deployment.load_generator_cpus, std::back_inserter(used_cpus));
+    std::set<int> batching_cpus;
+    for (const NodeConfig& node : deployment.nodes) {
+      const int dedicated_replica_count = node.id.role == Role::kEngine ? 2 : 1;
+      if (node.cpu && node.id.replica_index < dedicated_replica_count) {
+        EXPECT_EQ(node.idle_mode, IdleMode::kSpin);
+        used_cpus.push_back(*node.cpu);
+      } else if (node.cpu) {
+        batching_cpus.insert(*node.cpu);
+      }
     }
+    EXPECT_EQ(batching_cpus.size(), 2U);
+    std::ranges::copy(batching_cpus, std::back_inserter(used_cpus));
+    EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(make_cpus(32)));
+    EXPECT_GE(deployment.load_generator_cpus.size(), 4U);
   }
-  used_cpus.push_back(deployment.find_node("sequencer-0")->cpu.value());
-  used_cpus.push_back(deployment.find_node("sequencer-1")->cpu.value());
-  EXPECT_THAT(used_cpus, testing::UnorderedElementsAreArray(make_cpus(32)));
-  EXPECT_GE(deployment.load_generator_cpus.size(), 4U);
 }
 
 TEST(LayoutTest, FleetSharesCpusButNotWithinAnEngine) {
@@ -43,7 +51,7 @@ TEST(LayoutTest, FleetSharesCpusButNotWithinAnEngine) {
       group_cpus.emplace(get_replica(node.id, 0), *node.cpu);
     }
   }
-  EXPECT_EQ(group_cpus.size(), 24U + 8 * 3 + 2);  // The sequencer has two, as in `pinned`.
+  EXPECT_EQ(group_cpus.size(), 24U + 8 * 3 + 2);  // The sequencer has two.
 }
 
 TEST(LayoutTest, SleepsWithLongerTimeoutsIfSmallOrShortOfCpus) {
