@@ -1,9 +1,12 @@
 #include "sequencer/sequencer_node.h"
 
+#include <fmt/format.h>
+
 namespace kestrel {
 
 SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
-    : sequencer_{context, channels_,
+    : config_{context.config},
+      sequencer_{context, channels_,
                  [this](EventSpan events) {
                    stream_server_->append_events(events);
                    report_errors();
@@ -41,6 +44,12 @@ void SequencerNode::report_errors() {
   if (const auto& divergence = stream_server_->get_divergence();
       divergence && !replica.has_failed()) {
     replica.stop_on_divergence(divergence->message);
+  }
+  if (const std::size_t engine_count = sequencer_.get_state().get_market().engine_count;
+      engine_count > config_.engine_count && !replica.has_failed()) {
+    replica.stop_on_failure(
+        {fmt::format("the log has {} engines, but the config has {}; restore the removed engines",
+                     engine_count, config_.engine_count)});
   }
   replica.set_write_error(stream_server_->get_write_error());
 }
