@@ -6,6 +6,17 @@
 #include "core/serialization.h"
 
 namespace kestrel {
+namespace {
+
+/// A day's open survives its close, because a subscriber needs its sequence.
+ReferenceKey get_retention_key(const StreamEvent& event) {
+  if (event.type == EventType::kMarketChanged) {
+    return {event.type, {}, event.get_body<MarketState>().phase == MarketPhase::kOpen};
+  }
+  return get_reference_key(event);
+}
+
+}  // namespace
 
 StreamState::StreamState(const Genesis& genesis)
     : genesis_{&genesis},
@@ -68,27 +79,9 @@ PositionCheck StreamState::check_position(StreamPosition position) const {
   return is_contained ? PositionCheck::kContained : PositionCheck::kForeign;
 }
 
-/// A day's open survives its close, because a subscriber needs its sequence.
-StreamState::ReferenceKey StreamState::get_reference_key(const StreamEvent& event) {
-  switch (event.type) {
-    case EventType::kInstrumentChanged:
-      return {event.type, {}, to_underlying(event.get_body<Instrument>().id)};
-    case EventType::kCredentialChanged:
-      return {event.type, event.get_body<Credential>().username, 0};
-    case EventType::kAccountBound: {
-      const auto binding = event.get_body<AccountBinding>();
-      return {event.type, binding.username, binding.user_ref_index};
-    }
-    case EventType::kMarketChanged:
-      return {event.type, {}, event.get_body<MarketState>().phase == MarketPhase::kOpen};
-    default:
-      return {event.type, {}, 0};
-  }
-}
-
 void StreamState::add_reference_event(const StreamEvent& event) {
   reference_events_.erase(
-      std::exchange(reference_sequences_[get_reference_key(event)], event.sequence));
+      std::exchange(reference_sequences_[get_retention_key(event)], event.sequence));
   reference_events_.emplace(event.sequence, event);
   trading_day_.apply_event(event);
 }

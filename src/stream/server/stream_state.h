@@ -2,10 +2,10 @@
 
 #include <cstdint>
 #include <map>
-#include <tuple>
 #include <vector>
 
 #include "core/checkpoint_writer.h"
+#include "stream/reference_data.h"
 #include "stream/trading_day.h"
 #include "wire/stream_messages.h"
 
@@ -47,9 +47,6 @@ class StreamState {
   [[nodiscard]] PositionCheck check_position(StreamPosition position) const;
 
  private:
-  using ReferenceKey = std::tuple<EventType, Username, std::uint16_t>;  // What an event sets.
-
-  static ReferenceKey get_reference_key(const StreamEvent& event);
   void add_reference_event(const StreamEvent& event);
   void load_reference_events(Bytes& checkpoint);
 
