@@ -86,6 +86,7 @@ class AdminBenchmark {
 
   void fill_accounts() {
     std::vector<Trade> trades;
+    trades.reserve(kAccountCount);
     for (std::uint32_t index = 0; index < kAccountCount; ++index) {
       trades.push_back({.quantity = 1,
                         .price = Price{1},
