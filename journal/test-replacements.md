@@ -56,4 +56,19 @@ A wrong guess: the model test first failed at seed 0. Its ring had 8 KiB, which 
 | Channel tests | The same message counts and byte bounds, with one more leader crash |
 | Commit time marks | `CommitTimesFollowTheLogAcrossClientsAndRepairs` checks the promise instead of the encoding |
 | A new leader's tail, the repair limit, the replay limit and the scrub | Changed on purpose. Each has a test of the new rule |
+| The pinned layout shares two CPUs among backups | Intended. Every CPU still has exactly one purpose |
 | Pacer and write schedule tests | Deleted with the code. They held no safety property |
+
+## The audit after these changes
+
+`scripts/audit` gained Modify, plain clients, restrictions, limits, bands, and the order of timestamps and stream
+sequences. Two runs of all 25 faults, on a busy machine, had no violation and no wrong refusal.
+
+| Cluster | Background orders/s | Audited requests | Rule checks |
+|---|---|---|---|
+| UDP, `replicated` | 20,000 | 51,949 | 274,171 |
+| Rings, `fsync`, partitioned fan-out | 5,000 | 53,607 | 301,767 |
+
+Earlier runs failed two of its rules, and both rules were wrong. The new rule for plain clients expected executions
+in the export's order, but live ones may precede the replay; it now requires each exactly once. An old rule took
+every debug packet for a malformed request; it now allows the one that closes a delayed login.
