@@ -142,14 +142,18 @@ void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now)
 }
 
 void StreamReceiver::on_sign_of_life(NodeId leader, MonotonicTime now) {
+  // A leader that sends but cannot receive never answers a probe, so its packets must not keep a
+  // backup from doing so.
+  if (!is_probing_ || is_silent(now)) [[likely]] {
+    leader_contact_time_ = now;
+    relay_source_.reset();
+  }
   if (is_silent(now) && has_received_from_leader()) [[unlikely]] {
     silence_count_.add();
     is_probing_ = true;
     probe_start_time_ = now;
   }
   silence_deadline_ = now + config_.silence_timeout;
-  leader_contact_time_ = now;
-  relay_source_.reset();
   fetcher_.get_selector().set_leader(leader);
 }
 

@@ -79,6 +79,23 @@ TEST_P(PublisherTest, SubscribersSlowTheirProbesOfASlowLeader) {
   EXPECT_TRUE(run_until_current(config_.stream.silence_timeout));
 }
 
+TEST_P(PublisherTest, BackupEndsASilenceIfTheLeaderSendsButCannotReceive) {
+  backup_role_ = StreamRole::kCurrentBackup;
+  should_drop_ = [](const Packet& packet) { return packet.destination.role != Role::kSequencer; };
+  run_for(config_.stream.silence_timeout + 1ms);
+  ASSERT_FALSE(is_current());
+  should_drop_ = [](const Packet& packet) {
+    return packet.destination == make_sequencer_node(0) ||
+           (packet.kind == MessageKind::kStatusReply && packet.source != make_sequencer_node(0));
+  };
+  run_for(2 * config_.stream.heartbeat_interval);
+  ASSERT_FALSE(is_current());
+  should_drop_ = [](const Packet& packet) { return packet.destination == make_sequencer_node(0); };
+  commit_trades(kAccount, 100);
+  EXPECT_TRUE(run_until_current(config_.stream.silence_timeout));
+  expect_exact_ledgers();
+}
+
 TEST_P(PublisherTest, AccountServicesNeedNoRequestsAndSurviveTheLossOfABackup) {
   const auto run_load = [&] {
     for (int round = 0; round < 200; ++round) {
