@@ -26,6 +26,9 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   }
   history_id_ = heartbeat.history_id;
   on_leader_time(heartbeat.send_time);
+  if (heartbeat.echoed_nonce == group_.node.nonce) {
+    confirmed_ack_time_ = std::max(confirmed_ack_time_, heartbeat.echoed_ack_time);
+  }
   leader_commit_index_ = std::max(leader_commit_index_, heartbeat.commit_index);
   leader_quorum_index_ = std::max(leader_quorum_index_, heartbeat.quorum_index);
   log_.request_sync(heartbeat.requested_sync_index);
@@ -227,6 +230,7 @@ void Backup::flush_ack(ClockReading now) {
   ack_.chunk_count = is_chunk_ack ? transfer_->chunk_count : 0;
   ack_.view = view_;
   ack_.nonce = group_.node.nonce;
+  ack_.send_time = group_.get_log_time();
   ack_.wall_time = now.wall;
   ack_.backup_link = link_probe_.get_sample();
   ack_.matched = {matched.history_id, matched.index};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "replication/applier.h"
@@ -32,7 +33,11 @@ class Backup {
   [[nodiscard]] std::uint64_t get_view() const { return view_; }
   /// Returns whether the state machine has ever reached the leader's commit index in this view.
   [[nodiscard]] bool check_caught_up();
-  [[nodiscard]] LogTime get_leader_send_time() const { return ack_.echoed_send_time; }
+  /// Returns a lower bound, on this replica's clock, of when the leader sent its newest heartbeat.
+  /// The leader's timestamp alone would lag by all that this clock has ever gained on the leader's.
+  [[nodiscard]] LogTime get_leader_send_time() const {
+    return std::max(ack_.echoed_send_time, confirmed_ack_time_);
+  }
 
  private:
   struct Transfer {
@@ -73,7 +78,8 @@ class Backup {
   ReorderBuffer batches_;
   std::optional<Transfer> transfer_;
 
-  Ack ack_;  // The last one, with what has been decided for the next.
+  Ack ack_;                     // The last one, with what has been decided for the next.
+  LogTime confirmed_ack_time_;  // Send time of the newest ack that a heartbeat has echoed.
   bool is_ack_pending_ = false;
   MonotonicTime next_ack_time_;
   LinkProbe link_probe_{group_, view_};

@@ -55,7 +55,8 @@ bool BackupSender::on_ack(const Ack& ack, Bytes gaps) {
   if (!check_history(ack.matched)) {
     return false;
   }
-  if (ack.echoed_send_time > last_ack_.echoed_send_time) {
+  const bool is_newest = ack.echoed_send_time > last_ack_.echoed_send_time;
+  if (is_newest) {
     round_trip_time_ += (group_.get_log_time() - ack.echoed_send_time - round_trip_time_) / 8;
   }
   if (ack.echoed_send_time >= last_ack_.echoed_send_time) {
@@ -73,6 +74,10 @@ bool BackupSender::on_ack(const Ack& ack, Bytes gaps) {
 
   if (ack.checkpoint_index != (checkpoint_ ? checkpoint_->get_position().index : 0)) {
     return true;
+  }
+  // A backup discards its chunks whenever it leaves the view, which it can rejoin in one process.
+  if (checkpoint_ && is_newest && ack.chunk_count < acknowledged_number_) {
+    restart_stream(checkpoint_);
   }
   is_rebuilding_ = is_rebuilding_ || checkpoint_;
   acknowledge_through(checkpoint_ ? std::min<std::uint64_t>(ack.chunk_count, get_last_number())
@@ -350,7 +355,9 @@ void BackupSender::send_heartbeat(std::uint64_t last_sent_index) {
                      .commit_index = log_.get_commit_index(),
                      .quorum_index = log_.get_quorum_index(),
                      .requested_sync_index = log_.get_requested_sync_index(),
-                     .group_synced_index = log_.get_group_synced_index()};
+                     .group_synced_index = log_.get_group_synced_index(),
+                     .echoed_nonce = last_ack_.nonce,
+                     .echoed_ack_time = last_ack_.send_time};
   group_.send_message(peer_index_, last_heartbeat_);
 }
 

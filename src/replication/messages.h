@@ -99,6 +99,8 @@ struct Heartbeat {
   std::uint64_t quorum_index = 0;  // The leader's copy counts toward a commit through this index.
   std::uint64_t requested_sync_index = 0;
   std::uint64_t group_synced_index = 0;
+  std::uint64_t echoed_nonce = 0;  // These two are from the backup's newest ack.
+  LogTime echoed_ack_time;
 };
 
 /// Leader to backup; chunk `previous_number` + 1 of a checkpoint follows. Empty, it is a heartbeat.
@@ -142,6 +144,7 @@ struct Ack {
   std::uint64_t view = 0;
   std::uint64_t nonce = 0;   // Changes when the backup restarts.
   LogTime echoed_send_time;  // Of the newest heartbeat or chunk that this process has received.
+  LogTime send_time;         // On the backup's clock, which can be ahead of the leader's.
   WallTime wall_time;
   LinkSample backup_link;          // To the other backup.
   HistoryPosition matched;         // The two logs are equal through this entry.

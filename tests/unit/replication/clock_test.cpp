@@ -44,6 +44,16 @@ TEST_F(ClockTest, RestartedGroupIsPastEveryEarlierReading) {
   EXPECT_GT(get_chain(0).get_last_time().log, idle_time + 1min);
 }
 
+TEST_F(ClockTest, BackupWhoseClockHasGainedKnowsWhetherItsLeaderContactIsRecent) {
+  const auto has_contact = [&] { return get_replica(2).has_recent_leader_contact(read_clocks(2)); };
+  hosts[2].monotonic_clock_offset = 1s;
+  run_for(100ms);
+  EXPECT_FALSE(run_until(std::not_fn(has_contact), 200ms));
+  hosts[0].is_link_cut[2] = true;
+  run_for(config.replication.leader_timeout + kStep);
+  EXPECT_FALSE(has_contact());
+}
+
 TEST_F(ClockTest, LeaderWhoseClockStepsIsOutvoted) {
   for (const Duration offset : {-30h, 30h}) {
     hosts[0].wall_clock_offset = offset;

@@ -138,6 +138,19 @@ TEST_F(DiskFaultTest, RebuildNeedsOneCheckpointHoweverLongItsInstallationTakes) 
   EXPECT_LT(hosts[0].disk.get_used_bytes(), 10 * config.replication.checkpoint_interval_bytes);
 }
 
+TEST_F(DiskFaultTest, CheckpointIsSentAgainToABackupThatLeftTheGroupBeforeInstallingIt) {
+  replace_host(2);
+  start_replica(2);
+  get_chain(2).is_installable = false;
+  run_for(500ms);
+  ASSERT_EQ(get_total("checkpoint_transfers"), 1);
+  get_replica(2).set_write_error(Error{"test"});
+  run_for(100ms);
+  get_replica(2).set_write_error(std::nullopt);
+  get_chain(2).is_installable = true;
+  EXPECT_TRUE(run_until_healthy(1s));
+}
+
 TEST(RestartRuleTest, LeaderThatLostPowerInFsyncModeProvesNothingAboutItsView) {
   using replication::Integrity;
   const replication::Status empty{.integrity = Integrity::kEmpty, .view = 1};

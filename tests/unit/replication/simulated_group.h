@@ -37,6 +37,7 @@ class SimulatedGroup {
     double disk_completion_probability = 0.6;  // Of each further operation in one step.
     Duration link_time_per_byte{};             // Added to the group's, for what this host sends.
     Duration wall_clock_offset{};
+    Duration monotonic_clock_offset{};
     std::array<bool, kReplicaCount> is_link_cut{};          // By destination.
     std::array<Duration, kReplicaCount> link_idle_times{};  // By destination.
     std::multimap<Duration, std::pair<std::uint8_t, ByteBuffer>> inbox;
@@ -73,7 +74,8 @@ class SimulatedGroup {
   }
   /// Each host's monotonic clock has another origin.
   [[nodiscard]] ClockReading read_clocks(std::uint8_t index) const {
-    return {MonotonicTime{time_ + index * 100h}, get_wall_time() + hosts[index].wall_clock_offset};
+    return {MonotonicTime{time_ + index * 100h + hosts[index].monotonic_clock_offset},
+            get_wall_time() + hosts[index].wall_clock_offset};
   }
   [[nodiscard]] WallTime get_wall_time() const { return WallTime{time_ + 1000h}; }
   [[nodiscard]] std::string get_state(std::uint8_t index) const;
