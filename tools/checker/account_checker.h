@@ -89,7 +89,11 @@ class alignas(64) AccountChecker {
 
   /// Returns the order that `report` opens in the view, or nullptr if there is none.
   [[nodiscard]] Order* acknowledge_order(std::uint32_t session_index, const auto& report);
-  void mark_acked(Order& order);
+  void mark_acked(Order& order, bool is_of_current_day = true);
+  /// Returns false if a session other than the view's may be reporting an earlier day's order.
+  [[nodiscard]] bool is_current_order_id(std::uint32_t session_index, OrderId order_id) const {
+    return session_index == view_session_index_ || order_id > state_.highest_reused_id;
+  }
   /// Returns the change of the account's exposure.
   Money set_open_quantity(Order& order, Quantity quantity);
   void open_order(Order& order, Quantity quantity, ouch::OrderState state);
@@ -98,7 +102,8 @@ class alignas(64) AccountChecker {
                                      const char* action) const;
   /// Adds `report` to the executed value. Returns std::nullopt instead for a duplicate.
   [[nodiscard]] std::optional<Execution> count_execution(const ouch::Executed& report,
-                                                         const Order* order);
+                                                         const Order* order,
+                                                         bool is_of_current_day);
   /// `execution` precedes the view's restatement, which did not list it.
   void on_unapplied_execution(const Execution& execution);
 
@@ -121,6 +126,7 @@ class alignas(64) AccountChecker {
   Epoch view_epoch_{};
   std::uint32_t view_day_number_ = 0;
   std::uint32_t restart_day_number_ = 0;  // The latest day on which the order ids restarted.
+  OrderId highest_unacked_id_{};          // Of the requests that were rejected or never answered.
   OrderId first_order_id_{};              // Lower ids were used before this history.
 };
 

@@ -10,7 +10,7 @@ Order* AccountChecker::acknowledge_order(std::uint32_t session_index, const auto
   if (session_index != view_session_index_) {
     // A later session may have sent a different request under the same id.
     if (order != nullptr && order->session_index == session_index) {
-      mark_acked(*order);
+      mark_acked(*order, is_current_order_id(session_index, order->id));
     }
     return nullptr;
   }
@@ -40,10 +40,12 @@ Order* AccountChecker::acknowledge_order(std::uint32_t session_index, const auto
   return order;
 }
 
-void AccountChecker::mark_acked(Order& order) {
+void AccountChecker::mark_acked(Order& order, bool is_of_current_day) {
   state_.shard.result.counts.logged_ack_count += order.is_logged && !order.is_acked ? 1 : 0;
   order.is_acked = true;
-  state_.highest_accepted_id = std::max(state_.highest_accepted_id, order.id);
+  if (is_of_current_day) {
+    state_.highest_accepted_id = std::max(state_.highest_accepted_id, order.id);
+  }
 }
 
 Money AccountChecker::set_open_quantity(Order& order, Quantity quantity) {
@@ -144,10 +146,8 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Modified
 
 void AccountChecker::on_report(std::uint32_t session_index, const ouch::Executed& report) {
   Order* order = state_.orders.find_order(report.order_id);
-  const bool has_known_order =
-      session_index == view_session_index_ || report.order_id > state_.highest_reused_id;
   const std::optional<Execution> execution =
-      count_execution(report, has_known_order ? order : nullptr);
+      count_execution(report, order, is_current_order_id(session_index, report.order_id));
   if (!execution) {
     return;
   }
@@ -178,9 +178,10 @@ bool AccountChecker::check_reduction(const Order* order, OrderId order_id, Quant
 }
 
 std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& report,
-                                                         const Order* order) {
-  const bool has_terms =
-      order != nullptr && (!order->is_ambiguous || order->state == OrderState::kOpen);
+                                                         const Order* order,
+                                                         bool is_of_current_day) {
+  const bool has_terms = is_of_current_day && order != nullptr &&
+                         (!order->is_ambiguous || order->state == OrderState::kOpen);
   const Execution execution{
       .match_number = report.match_number,
       .account_id = state_.id,
@@ -206,7 +207,9 @@ std::optional<Execution> AccountChecker::count_execution(const ouch::Executed& r
     return std::nullopt;
   }
   state_.executed_value += execution.get_value();
-  state_.highest_accepted_id = std::max(state_.highest_accepted_id, report.order_id);
+  if (is_of_current_day) {
+    state_.highest_accepted_id = std::max(state_.highest_accepted_id, report.order_id);
+  }
   return execution;
 }
 
@@ -228,6 +231,10 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Rejected
     return;
   }
   order->state = OrderState::kClosed;
+  if (!is_balance_reject && report.reason != RejectReason::kInvalidOrderId) {
+    // The reject may come from an engine, whose log then has the request.
+    highest_unacked_id_ = std::max(highest_unacked_id_, order->id);
+  }
   if (is_balance_reject && !report.stream_sequence) {
     state_.add_violation(Promise::kProtocol, order->id,
                          "the balance reject names no stream sequence");

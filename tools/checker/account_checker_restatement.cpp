@@ -43,6 +43,10 @@ void AccountChecker::restart_order_ids(const Restatement& restatement) {
   }
   const bool is_new_day = restatement.day_number > view_day_number_;
   view_day_number_ = std::max(view_day_number_, restatement.day_number);
+  // A request without an ack may be in an engine's log, and an ack may yet reach its session.
+  if (is_new_day && restatement.next_order_id <= highest_unacked_id_) {
+    state_.highest_reused_id = std::max(state_.highest_reused_id, highest_unacked_id_);
+  }
   if (is_new_day && restatement.next_order_id <= state_.highest_accepted_id) {
     state_.highest_reused_id = std::max(state_.highest_reused_id, state_.highest_accepted_id);
     state_.highest_accepted_id = OrderId{to_underlying(restatement.next_order_id) - 1};
@@ -56,7 +60,7 @@ void AccountChecker::restart_order_ids(const Restatement& restatement) {
 void AccountChecker::apply_restated_execution(const ouch::Executed& report) {
   Order* order = state_.orders.find_order(report.order_id);
   const std::optional<Execution> execution =
-      count_execution(report, report.order_id > state_.highest_reused_id ? order : nullptr);
+      count_execution(report, order, report.order_id > state_.highest_reused_id);
   if (!execution) {
     return;
   }
@@ -93,6 +97,7 @@ void AccountChecker::resolve_order(Order& order, const Restatement& restatement)
     return;
   }
   if (is_unanswered) {
+    highest_unacked_id_ = std::max(highest_unacked_id_, order.id);
     refusal_check_.on_request_in_doubt(state_, order.request_index);
   }
   const Quantity highest_quantity = is_unanswered ? order.quantity : order.open_quantity;

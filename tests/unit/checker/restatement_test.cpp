@@ -102,6 +102,47 @@ TEST_P(Scenario, CancelOnDisconnectExplainsMissingOrders) {
   EXPECT_EQ(expect_findings({}).counts.restatement_count, 2);
 }
 
+TEST_P(Scenario, IdOfAnUnansweredOrderIsFreeOnTheNextDay) {
+  log_in_on_day(1);
+  send_order(1, {});
+  log_order(1, epoch_);
+  log_in_on_day(2, 1);
+  accept_order(1, {});
+  expect_findings({});
+}
+
+TEST_P(Scenario, IdThatAnEngineRejectedIsFreeOnTheNextDay) {
+  log_in_on_day(1);
+  send_order(1, {});
+  log_order(1, epoch_);
+  receive_reject(1, RejectReason::kMarketClosed);
+  log_in_on_day(2, 1);
+  accept_order(1, {});
+  expect_findings({});
+}
+
+TEST_P(Scenario, LateAckOfAnEarlierDayDoesNotUseUpIds) {
+  log_in_on_day(1);
+  const SessionId first_session_id = session_id_;
+  send_order(5, {});
+  log_order(5, epoch_);
+  log_in_on_day(2, 1);
+  const SessionId second_session_id = std::exchange(session_id_, first_session_id);
+  receive_ack(5);
+  session_id_ = second_session_id;
+  accept_order(1, {});
+  expect_findings({});
+}
+
+TEST_P(Scenario, IdOfAnUnansweredOrderIsNotFreeOnTheSameDay) {
+  log_in_on_day(1);
+  send_order(1, {});
+  log_in_on_day(1, 1);
+  accept_order(1, {});
+  log_order(1, epoch_);
+  expect_findings({{Promise::kProtocol, "entered a second time"}});
+}
+
 TEST_P(Scenario, EndOfDayExplainsMissingOrders) {
   log_in();
   accept_order(1, {});

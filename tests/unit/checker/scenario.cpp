@@ -138,6 +138,14 @@ void Scenario::log_in(std::uint32_t client_id) {
   end_restatement();
 }
 
+void Scenario::log_in_on_day(std::uint32_t day_number, std::uint32_t client_id) {
+  start_session(client_id);
+  feed_message(ouch::AccountQueryResponse{.next_order_id = OrderId{1},
+                                          .execution_cursor = ouch::ExecutionCursor{},
+                                          .epoch = epoch_,
+                                          .trading_day = day_number});
+}
+
 void Scenario::send_order(std::uint32_t id, const TestOrder& order) {
   orders_[id] = order;
   if (order.original_id == 0) {

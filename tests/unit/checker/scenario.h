@@ -57,6 +57,8 @@ class Scenario : public ScratchFilesTest, public testing::WithParamInterface<Log
   void start_session(std::uint32_t client_id = 0);
   void restate_order(std::uint32_t id, Quantity open_quantity);
   void end_restatement();
+  /// Logs in on trading day `day_number`, on which no order id has been used.
+  void log_in_on_day(std::uint32_t day_number, std::uint32_t client_id = 0);
   void log_in(std::uint32_t client_id = 0);
 
   // Messages of `session_id_`.
