@@ -55,6 +55,9 @@ void GroupInput::on_probe(const Segment& segment, ClockReading now) {
   if (peer.is_session_ending || !propose_confirmation(peer, probe.confirmation, now)) {
     return;
   }
+  if (probe.confirmation.session == peer.session) {
+    peer.input.on_probe(probe.sent_count, probe.confirmation.discarded_count);
+  }
   // This is a compare-and-swap: a delayed duplicate cannot end a later session.
   if (probe.opening_nonce != 0 && probe.confirmation.session == peer.session && is_verified_ &&
       !is_replicated(peer.channel.peer.role)) {
@@ -87,6 +90,7 @@ void GroupInput::restart_session(Peer& peer, MonotonicTime now) {
   peer.confirmation.reset();
   peer.silent_duration = {};
   peer.stalled_duration = {};
+  peer.input = {};
   announce_state(peer, now);
 }
 
@@ -221,12 +225,19 @@ void GroupInput::check_client(Peer& peer, ClockReading now) {
       peer.confirmation && peer.confirmation->received_count < queue.get_end_count();
   peer.silent_duration += config_.heartbeat_interval;
   peer.stalled_duration = is_behind ? peer.stalled_duration + config_.heartbeat_interval : 0s;
+  // A client that receives no ack never resends what was lost, but may have confirmed all output.
+  const bool is_input_stalled =
+      peer.input.discarded_count < peer.input.sent_count && !peer.is_waiting &&
+      peer.receiver.get_accepted_count() == peer.channel.state.received_count;
+  peer.input.stalled_duration =
+      is_input_stalled ? peer.input.stalled_duration + config_.heartbeat_interval : 0s;
   if (peer.is_session_ending) {
     return;
   }
   const Duration silence_timeout =
       std::max(kPeerSilenceTimeout, kMinSilentHeartbeatCount * config_.heartbeat_interval);
-  if (std::max(peer.silent_duration, peer.stalled_duration) > config_.timeout) {
+  if (std::max({peer.silent_duration, peer.stalled_duration, peer.input.stalled_duration}) >
+      config_.timeout) {
     peer.is_session_ending = propose_command(CommandType::kClose, peer, {}, now);
     host_.closed_count.add(peer.is_session_ending ? 1 : 0);
   } else if (peer.silent_duration >= silence_timeout && !peer.is_silence_logged &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -33,6 +34,21 @@ class GroupInput {
   [[nodiscard]] std::uint64_t get_view() const { return view_; }
 
  private:
+  /// What a client's probes of this session say about the messages that it sends.
+  struct InputProgress {
+    std::uint64_t sent_count = 0;
+    std::uint64_t discarded_count = 0;  // It has received the ack of these.
+    Duration stalled_duration{};
+
+    void on_probe(std::uint64_t new_sent_count, std::uint64_t new_discarded_count) {
+      sent_count = std::max(sent_count, new_sent_count);
+      if (new_discarded_count > discarded_count) {
+        discarded_count = new_discarded_count;
+        stalled_duration = {};
+      }
+    }
+  };
+
   struct Peer {
     Peer(HostContext& host, NodeId node_id)
         : channel{host.channels.get_channel(node_id)},
@@ -53,6 +69,7 @@ class GroupInput {
     std::optional<Confirmation> confirmation;
     Duration silent_duration{};
     Duration stalled_duration{};  // For which it has confirmed none of the queued messages.
+    InputProgress input{};
   };
 
   Peer& get_peer(NodeId node_id) { return peers_.get_value(node_id, host_, node_id); }

@@ -280,6 +280,25 @@ TEST_P(ChannelScenarioTest, ChannelWithoutProgressClosesThoughProbesArrive) {
   EXPECT_EQ(client.reset_count, 1);
 }
 
+TEST_P(ChannelScenarioTest, ChannelClosesIfTheClientReceivesNoAckOfALostMessage) {
+  network_.config.channel.timeout = 1s;
+  TestClient& client = start_cluster();
+  network_.run_for(200ms);
+  network_.filter = [](NodeId source, const RecordedDatagram& datagram) {
+    const bool is_dropped = datagram.destination == kGateway ||
+                            (source == kGateway && is_segment(datagram, SegmentType::kData));
+    return is_dropped ? Delays{} : Delays{0s};
+  };
+  client.channel->send_message(AcquireRequest{});
+  network_.run_for(1500ms);
+  network_.filter = [](NodeId /*source*/, const RecordedDatagram& /*datagram*/) {
+    return Delays{0s};
+  };
+  network_.run_for(300ms);
+  EXPECT_EQ(client.reset_count, 1);
+  EXPECT_TRUE(client.replies.empty());
+}
+
 TEST_P(ChannelScenarioTest, FloodingGatewayGetsOnlyItsShareOfASlowLog) {
   network_.config.channel.window_bytes = 4 << 20;
   TestClient& flooder = start_cluster();
