@@ -99,3 +99,28 @@ Four of seeds 1 to 100,000 failed, each through a fault in a check.
 
 A second model, which had not written the changes, read both and found that they lose no violation of the rate limit or of
 P5. Why the gateway did not use the first copy of the events in seed 79647 was not traced.
+
+## 100,000 seeds after the rewrite
+
+At b4de21d, 14 of seeds 1 to 100,000 failed, and no ground-truth safety check was among them. With the first fixes,
+one of seeds 100,001 to 200,000 failed. At c78223c, seeds 1 to 100,000 pass. A sweep takes about 5 minutes on 64 cores.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 2957, 4560 and six more | The sequencer's leader sent but received nothing. Its packets counted as contact, so no backup ended a gateway's probe | During a probe only an answer is contact |
+| 48895, 68951 | A backup left the view for a disk error and discarded its chunks, which the leader still counted as acknowledged | A newer ack with fewer chunks restarts the transfer |
+| 35351 | A backup's log clock only rises, so after it had gained `leader_timeout` no heartbeat looked recent. Drift has the same effect as the simulator's step | Heartbeats echo the time of the backup's ack |
+| 136182 | A gateway that received nothing never resent its lost withdrawal decision. It had confirmed all output, so its channel stayed open | Input without an ack also counts toward `channel.timeout` |
+| 13565, 36281, 66957 | The history checker took only accepted ids for reused ones after a day roll | Ids without an ack count too |
+
+Two of the first row's seeds were traced, and the others share their symptom. A change of traffic can make a seed pass by
+chance, so each product fix has a unit test that fails without it, and the checker's fix was run on equal traffic digests.
+For seed 35351, taking the smallest recent delay as the clock's offset was rejected: a link with a lasting delay would
+then look current.
+
+## Power loss on three machines
+
+With `fsync` and 20,000 orders/s for 50 s, one host lost its unsynced writes, and later all three did while partitioned.
+Every replica restarted as `synced`, and 999,000 requests and 300 final balances showed no violation. The checker read
+the clients and the stream, but not the engines' logs. A first run proved less: the machines' tmpfs outlived the
+fault, so the markers made every log `intact`. The second run removed the markers, as a reboot does.
