@@ -65,10 +65,7 @@ void assign_order_path_cpus(Deployment& deployment, Cpus& cpus) {
 
 // With system calls a leader is as busy as a responder, so each shares with another group's.
 void assign_paired_cpus(Deployment& deployment, Cpus cpus) {
-  const Cpus batching_cpus = take_cpus(cpus, cpus.size() / 11);
-  distribute_nodes(select_nodes(deployment, Role::kSequencer), batching_cpus);
-  distribute_nodes(select_nodes(deployment, Role::kEngine, 2), batching_cpus, 1);
-  const Cpus engine_cpus = take_cpus(cpus, cpus.size() * 2 / 5);
+  const Cpus engine_cpus = take_cpus(cpus, cpus.size() * 3 / 7);
   const Nodes leaders = select_nodes(deployment, Role::kEngine, 0);
   distribute_nodes(leaders, engine_cpus);
   distribute_nodes(select_nodes(deployment, Role::kEngine, 1), engine_cpus,
@@ -104,11 +101,11 @@ bool assign_cpus(Deployment& deployment, Cpus cpus, bool has_ring_clients) {
   const Cpus load_cpus =
       take_cpus(cpus, total_count * (has_ring_clients || is_paired ? 5 : 6) / 32);
   deployment.load_generator_cpus.assign(load_cpus.begin(), load_cpus.end());
+  distribute_nodes(select_nodes(deployment, Role::kSequencer, 0), take_cpus(cpus, 1));
+  assign_batching_cpus(deployment, take_cpus(cpus, total_count / 16));
   if (is_paired) {
     assign_paired_cpus(deployment, cpus);
   } else {
-    distribute_nodes(select_nodes(deployment, Role::kSequencer, 0), take_cpus(cpus, 1));
-    assign_batching_cpus(deployment, take_cpus(cpus, total_count / 16));
     assign_order_path_cpus(deployment, cpus);
     std::ranges::copy(cpus, std::back_inserter(deployment.background_cpus));
   }

@@ -47,11 +47,12 @@ TEST(LayoutTest, FleetSharesCpusButNotWithinAnEngine) {
   std::set<std::pair<NodeId, int>> group_cpus;
   for (const NodeConfig& node : deployment.nodes) {
     if (node.cpu) {
-      EXPECT_EQ(node.idle_mode, IdleMode::kYield);
+      EXPECT_EQ(node.idle_mode,
+                node.id == make_sequencer_node() ? IdleMode::kSpin : IdleMode::kYield);
       group_cpus.emplace(get_replica(node.id, 0), *node.cpu);
     }
   }
-  EXPECT_EQ(group_cpus.size(), 24U + 8 * 3 + 2);  // The sequencer has two.
+  EXPECT_EQ(group_cpus.size(), 24U + 8 * 3 + 3);
 }
 
 TEST(LayoutTest, SleepsWithLongerTimeoutsIfSmallOrShortOfCpus) {
