@@ -22,7 +22,8 @@ constexpr std::array<ClassSettings, 3> kClassSettings{{{0.35, "send_interval_cri
 
 }  // namespace
 
-SendScheduler::SendScheduler(std::size_t nodes_per_cpu, Metrics& metrics) {
+SendScheduler::SendScheduler(std::size_t nodes_per_cpu, Metrics& metrics)
+    : is_cpu_shared_{nodes_per_cpu > 1} {
   for (std::size_t index = 0; index < classes_.size(); ++index) {
     const auto& [time_share, gauge_name] = kClassSettings[index];
     classes_[index] = {
@@ -33,7 +34,7 @@ SendScheduler::SendScheduler(std::size_t nodes_per_cpu, Metrics& metrics) {
 
 void SendScheduler::record_send(Urgency urgency, Duration duration) {
   classes_[to_underlying(urgency)].send_time += std::min(duration, kMaxSendDuration);
-  has_delayed_input_ = has_delayed_input_ || urgency != Urgency::kCritical;
+  has_sent_[to_underlying(urgency)] = true;
 }
 
 // A busy link's send rate is inversely proportional to the interval, so the excess gives the

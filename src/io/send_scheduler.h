@@ -19,7 +19,7 @@ class SendScheduler {
   /// Call it before each Node::on_flush.
   void start_flush(MonotonicTime now) {
     now_ = now;
-    has_delayed_input_ = false;
+    has_sent_ = {};
     if (now - window_start_time_ >= kWindow) [[unlikely]] {
       adjust_intervals();
     }
@@ -27,10 +27,11 @@ class SendScheduler {
 
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
 
-  /// Only one send that is not critical follows each poll, so a new order waits for at most one.
+  /// On a CPU of its own, a node makes one send of each lower urgency after a poll, so a new order
+  /// waits for at most two. On a shared CPU, each further poll would wait for the other nodes.
   [[nodiscard]] bool is_due(MonotonicTime last_send_time, Urgency urgency) const {
     return now_ - last_send_time >= classes_[to_underlying(urgency)].interval &&
-           (urgency == Urgency::kCritical || !has_delayed_input_);
+           (urgency == Urgency::kCritical || is_cpu_shared_ || !has_sent_[to_underlying(urgency)]);
   }
 
   void record_send(Urgency urgency, Duration duration);
@@ -48,7 +49,8 @@ class SendScheduler {
   void adjust_intervals();
 
   MonotonicTime now_;
-  bool has_delayed_input_ = false;
+  bool is_cpu_shared_;
+  std::array<bool, 3> has_sent_{};  // In this flush, by Urgency.
   MonotonicTime window_start_time_;
   std::array<UrgencyClass, 3> classes_;  // Indexed by Urgency.
 };

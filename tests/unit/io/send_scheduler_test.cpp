@@ -59,8 +59,17 @@ TEST_F(SendSchedulerTest, ResponseDelaysOtherResponsesButNoOrderUntilTheNextFlus
   scheduler_.record_send(Urgency::kResponse, kSendDuration);
   EXPECT_FALSE(scheduler_.is_due({}, Urgency::kResponse));
   EXPECT_TRUE(scheduler_.is_due(now_, Urgency::kCritical));
+  EXPECT_TRUE(scheduler_.is_due({}, Urgency::kBackground));  // A responder's ack is one.
   scheduler_.start_flush(now_);
   EXPECT_TRUE(scheduler_.is_due({}, Urgency::kResponse));
+}
+
+TEST_F(SendSchedulerTest, NodeOnASharedCpuSendsEveryDueResponseInOneFlush) {
+  Metrics metrics;
+  SendScheduler scheduler{2, metrics};
+  scheduler.start_flush(now_);
+  scheduler.record_send(Urgency::kResponse, kSendDuration);
+  EXPECT_TRUE(scheduler.is_due({}, Urgency::kResponse));
 }
 
 }  // namespace
