@@ -59,6 +59,7 @@ the code at the time of its decision; the [manual](../README.md#manual) describe
 ## Speed
 
 - [The driver: rings, batching, the clock and the CPU layout](driver.md)
+- [Performance of version 0.1.0](performance-0.1.0.md)
 - [Who answers, and how often each link sends](pacing.md)
 - [Letting new orders go first](ingress-priority.md)
 - [Refusing orders in an overload](overload.md)

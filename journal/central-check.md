@@ -95,7 +95,7 @@ the confirmation that asks an engine to resend them.
 
 ### Results
 
-[docs/performance.md](../docs/performance.md#against-a-central-check) has the table of d4d585d.
+[The figures of 0.1.0](performance-0.1.0.md#against-a-central-check) have the table of d4d585d.
 
 - A well-built central service is much closer than the first round suggested: its p99 at 3M orders/s fell
   from 11,469 to 368 µs, against 246 in the gateway. It adds 50 to 100 µs to the median on loopback.

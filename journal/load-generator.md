@@ -55,3 +55,16 @@ orders/s with a median send delay of 110 µs. A schedule of 6 million was not ke
 
 Not yet tried: prefetching the client's account state for a batch of requests, and one order table for
 each session instead of one for each account.
+
+## Ring clients, and the checker on its own threads
+
+At a round trip of 7 µs, a load thread that also checks its history is the largest source of delay. The checker now runs
+on the background CPUs behind a bounded backlog, in the same order, so its result is unchanged. Five load threads keep a
+schedule of 3M orders/s with a median send delay of 0.6 µs. At 4.5M the checker falls behind, and the engines trim their
+logs before it has read them.
+
+p99 varies too much between runs to guide small changes. Each spinning node therefore records its stalls, and
+`excess_share` counts only the slow orders that no stall of the host explains.
+
+The refusal check used to credit cancels that a client sent after the refused order, and counted executions at their
+reserve price. It now judges in request order, at the trade price.
