@@ -2,7 +2,7 @@
 
 Figures are accept p50 / p99 in microseconds, from single runs of 3 to 5 s on a 32-vCPU virtual
 machine that was often busy with other work. The same configuration varied by up to 2x between runs,
-so only large differences mean anything. `docs/performance.md` has the repeated measurements.
+so only large differences mean anything. [The figures of 0.1.0](performance-0.1.0.md) have the repeated measurements.
 
 ## Problem
 
