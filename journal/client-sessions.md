@@ -71,3 +71,10 @@ have their own list, behind reports. The median round trip was 1.95 ms with 15,0
 A blind move back costs a `login_timeout` if the gateway is paused, and leaves a login that later takes
 the accounts. A TCP connect proves nothing, because the kernel accepts it. The clients instead ask to
 resume a session that cannot exist: only a serving gateway rejects that, and it takes no account.
+
+## Open: a resend on a killed account
+
+Holding a plain session's rejects until reinstatement gives every resend its true outcome, and passed the tests. It was
+not adopted, because 0.1.0 promises `account_killed` for a killed login's orders, and such a client would wait without an
+answer. Telling a resend from a new order needs each engine's highest order id, which only a fence returns. The fix is a
+read-only engine query, answered after that engine has applied the kill.
