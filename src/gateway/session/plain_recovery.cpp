@@ -40,10 +40,15 @@ bool PlainRecovery::must_withhold(const ClientReport& report) {
            reason != RejectReason::kAccountKilled;
   }
   // A restated open quantity reflects the order's executions, so it must follow them.
-  if (report.executed_quantity > 0 || withheld_ids_.contains(report.original_order_id)) {
+  // Live executions keep their order, because a cursor counts them.
+  const bool is_execution = report.type == ReportType::kExecuted;
+  if (report.executed_quantity > 0 || withheld_ids_.contains(report.original_order_id) ||
+      (is_execution && has_withheld_execution_)) {
     withheld_ids_.insert(report.order_id);
   }
-  return withheld_ids_.contains(report.order_id);
+  const bool is_withheld = withheld_ids_.contains(report.order_id);
+  has_withheld_execution_ = has_withheld_execution_ || (is_execution && is_withheld);
+  return is_withheld;
 }
 
 void PlainRecovery::on_fenced(OrderId highest_order_id) {
@@ -83,6 +88,7 @@ void PlainRecovery::suspend_replay() {
     }
   }
   withheld_ids_ = {};
+  has_withheld_execution_ = false;
   restated_count_ = 0;
 }
 

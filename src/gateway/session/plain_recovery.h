@@ -69,6 +69,7 @@ class PlainRecovery {
   std::map<OrderId, ClientRequest> requests_;  // Possible resends that precede finish_replay.
   boost::unordered_flat_set<OrderId> answered_ids_;
   boost::unordered_flat_set<OrderId> withheld_ids_;
+  bool has_withheld_execution_ = false;
   boost::container::deque<ExecutedOrder> executed_orders_;  // The highest ids, ascending.
   std::vector<ClientReport> withheld_reports_;
   std::vector<ClientReport> due_reports_;

@@ -1,3 +1,4 @@
+#include "gateway/session/plain_recovery.h"
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -169,6 +170,25 @@ TEST_F(PlainClientTest, StandardOptionsAreHarmlessWithDefaultOrUnchangedValues) 
               ElementsAre("rejected 2 unsupported_option"));
   EXPECT_THAT(execute_request(make_replace(1, 3, 2), "\2\33B"), ElementsAre("replaced 1>3 2"));
   EXPECT_THAT(execute_request(make_replace(3, 4, 2), "\2\33S"), ElementsAre("canceled 3 2 Z"));
+}
+
+TEST(PlainRecoveryTest, LiveExecutionDoesNotOvertakeAWithheldOne) {
+  gateway::PlainRecovery recovery;
+  const auto is_execution_withheld = [&](std::uint32_t order_id) {
+    return recovery.withhold_report(
+        {.type = gateway::ReportType::kExecuted, .order_id = OrderId{order_id}});
+  };
+  gateway::ClientReport partly_filled{.type = gateway::ReportType::kAccepted,
+                                      .order_id = OrderId{1}};
+  partly_filled.is_restated = true;
+  partly_filled.executed_quantity = 2;
+  ASSERT_TRUE(recovery.withhold_report(partly_filled));
+  EXPECT_FALSE(is_execution_withheld(2));
+  EXPECT_TRUE(is_execution_withheld(1));
+  EXPECT_TRUE(is_execution_withheld(2));
+
+  recovery.suspend_replay();
+  EXPECT_FALSE(is_execution_withheld(2));
 }
 
 }  // namespace
