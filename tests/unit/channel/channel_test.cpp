@@ -72,13 +72,13 @@ TEST_P(ChannelFaultTest, DeliversOnceAndInOrderAcrossLossAndLeaderCrashes) {
 }
 
 TEST_P(ChannelFaultTest, ResetsOnceAfterTheTimeoutButNotWhileIdle) {
-  network_.config.channel.timeout = 1s;
+  const Duration timeout = network_.config.channel.timeout;
   network_.filter = network_.make_lossy_filter();
   TestClient& client = start_cluster();
-  network_.run_for(2s);
+  network_.run_for(timeout + 1s);
   EXPECT_EQ(client.reset_count, 0);
   client.is_paused = true;
-  network_.run_for(2s);
+  network_.run_for(timeout + 1s);
   client.is_paused = false;
   network_.run_for(500ms);
   EXPECT_EQ(client.reset_count, 1);
@@ -112,7 +112,7 @@ TEST_P(ChannelFaultTest, CommitTimesFollowTheLogAcrossClientsAndRepairs) {
   EXPECT_GT(times.back(), start_time + 1000 * TestNetwork::kStep);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ChannelFaultTest, testing::Range(1U, 6U));
+INSTANTIATE_TEST_SUITE_P(Seeds, ChannelFaultTest, testing::Range(1U, 11U));
 
 class ChannelScenarioTest : public ChannelTest {};
 
@@ -370,7 +370,7 @@ TEST_P(ChannelScenarioTest, MalformedSegmentsChangeNothing) {
   EXPECT_EQ(client.replies[0].epoch, Epoch{1});
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, ChannelScenarioTest, testing::Values(1U));
+INSTANTIATE_TEST_SUITE_P(Seeds, ChannelScenarioTest, testing::Range(1U, 11U));
 
 }  // namespace
 }  // namespace kestrel
