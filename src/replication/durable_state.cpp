@@ -14,6 +14,16 @@ constexpr Duration kRetryInterval = 100ms;
 
 }  // namespace
 
+Result<std::optional<DurableState::Record>> DurableState::read_file_record(DiskReader& disk) {
+  return read_checksummed_file(disk, kFileName, kVersions).map([](const ChecksummedFile& file) {
+    return decode_record(file.payload, 0);
+  });
+}
+
+std::optional<DurableState::Record> DurableState::read_marker_record(Bytes marker_header) {
+  return decode_record(Marker::read_record(marker_header), 0);
+}
+
 Result<> DurableState::load_file() {
   const auto file = read_checksummed_file(disk_, kFileName, kVersions);
   KESTREL_RETURN_IF_ERROR(file);
@@ -49,11 +59,12 @@ Result<> DurableState::check_owner(const std::optional<Record>& file) const {
   return {};
 }
 
-std::optional<DurableState::Record> DurableState::decode_record(Bytes bytes) const {
+std::optional<DurableState::Record> DurableState::decode_record(Bytes bytes,
+                                                                std::uint64_t v1_genesis_id) {
   if (bytes.size() != sizeof(Record) && bytes.size() != offsetof(Record, genesis_id)) {
     return std::nullopt;
   }
-  Record record{.genesis_id = group_.genesis_id};  // Format 1 is taken to be this cluster's.
+  Record record{.genesis_id = v1_genesis_id};
   std::memcpy(static_cast<void*>(&record), bytes.data(), bytes.size());
   return record;
 }

@@ -15,6 +15,26 @@ namespace kestrel::replication {
 /// a restart compares the two with the log to find out what was lost.
 class DurableState {
  public:
+  /// The content of both the file and the marker. Format 1 ends before `genesis_id`.
+  struct Record {
+    std::uint64_t log_id = 0;
+    std::uint64_t view = 0;
+    std::uint64_t voter_view = 0;
+    std::uint64_t last_view = 0;  // With `last_index`: the log ends here or later.
+    std::uint64_t last_index = 0;
+    NodeId node_id;
+    std::uint8_t generation = 0;
+    Integrity integrity = Integrity::kEmpty;  // In the file: the value if the marker is lost.
+    Flag has_diverged = false;
+    std::uint8_t version = kReplicationFormatVersion;
+    std::uint64_t genesis_id = 0;
+  };
+
+  // For tools that inspect a replica. They return std::nullopt for a missing or corrupt record,
+  // and a `genesis_id` of 0 for one of format 1.
+  [[nodiscard]] static Result<std::optional<Record>> read_file_record(DiskReader& disk);
+  [[nodiscard]] static std::optional<Record> read_marker_record(Bytes marker_header);
+
   DurableState(GroupContext& group, Disk& disk, Marker& marker)
       : group_{group}, disk_{disk}, marker_{marker} {}
 
@@ -53,22 +73,11 @@ class DurableState {
   [[nodiscard]] Result<> record_divergence();
 
  private:
-  /// The content of both the file and the marker. Format 1 ends before `genesis_id`.
-  struct Record {
-    std::uint64_t log_id = 0;
-    std::uint64_t view = 0;
-    std::uint64_t voter_view = 0;
-    std::uint64_t last_view = 0;  // With `last_index`: the log ends here or later.
-    std::uint64_t last_index = 0;
-    NodeId node_id;
-    std::uint8_t generation = 0;
-    Integrity integrity = Integrity::kEmpty;  // In the file: the value if the marker is lost.
-    Flag has_diverged = false;
-    std::uint8_t version = kReplicationFormatVersion;
-    std::uint64_t genesis_id = 0;
-  };
-
-  [[nodiscard]] std::optional<Record> decode_record(Bytes bytes) const;
+  [[nodiscard]] static std::optional<Record> decode_record(Bytes bytes,
+                                                           std::uint64_t v1_genesis_id);
+  [[nodiscard]] std::optional<Record> decode_record(Bytes bytes) const {
+    return decode_record(bytes, group_.genesis_id);  // Format 1 is taken to be this cluster's.
+  }
   [[nodiscard]] Result<> check_owner(const std::optional<Record>& file) const;
   [[nodiscard]] std::optional<Record> read_marker() const;
   [[nodiscard]] Integrity assess_integrity(const Record& expected, LogPosition last_position,

@@ -68,8 +68,12 @@ Result<LogCursor> follow_stored_state(DiskReader& disk, StateMachine* state_mach
 
 }  // namespace
 
+Result<LogCursor> find_last_stored_cursor(DiskReader& disk) {
+  return follow_stored_state(disk, nullptr);
+}
+
 Result<LogPosition> find_last_stored_position(DiskReader& disk) {
-  return follow_stored_state(disk, nullptr).map(&LogCursor::get_position);
+  return find_last_stored_cursor(disk).map(&LogCursor::get_position);
 }
 
 Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine) {

@@ -8,6 +8,7 @@
 
 namespace kestrel {
 
+[[nodiscard]] Result<LogCursor> find_last_stored_cursor(DiskReader& disk);
 [[nodiscard]] Result<LogPosition> find_last_stored_position(DiskReader& disk);
 
 /// Leaves `state_machine` in the current format, with no unfinished command.

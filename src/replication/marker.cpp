@@ -57,11 +57,17 @@ MarkerPointer Marker::move_to(MarkerPointer mapping) {
   return previous_mapping;
 }
 
-Bytes Marker::read_record() const {
-  const bool is_v1 = header_->version == 1;
+Bytes Marker::read_record() const { return read_record(mapping_->get_bytes()); }
+
+Bytes Marker::read_record(Bytes file) {
+  if (file.size() < sizeof(Header)) {
+    return {};
+  }
+  const Header& header = *reinterpret_cast<const Header*>(file.data());
+  const bool is_v1 = header.version == 1;
   const RecordSlot& slot =
-      is_v1 ? header_->v1_records[header_->v1_write_count % 2] : header_->record.read();
-  const bool is_valid = is_v1 || header_->version == kReplicationFormatVersion;
+      is_v1 ? header.v1_records[header.v1_write_count % 2] : header.record.read();
+  const bool is_valid = is_v1 || header.version == kReplicationFormatVersion;
   return is_valid && slot.size <= kMaxRecordSize ? Bytes{slot.bytes}.first(slot.size) : Bytes{};
 }
 

@@ -36,6 +36,8 @@ class Marker {
 
   /// Returns the record in either format version, or no bytes if the marker is not valid.
   [[nodiscard]] Bytes read_record() const;
+  /// Likewise, from a copy of the first kMarkerHeaderSize bytes of a marker's `file`.
+  [[nodiscard]] static Bytes read_record(Bytes file);
   void write_record(Bytes record);
 
   /// Returns std::nullopt if the marker is not valid, or of format 1.

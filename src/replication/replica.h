@@ -80,6 +80,11 @@ class Replica {
   [[nodiscard]] bool has_unapplied_entries() const {
     return get_applied_index() < log_.get_last_index();
   }
+  /// Returns the end of the log if it has every entry that this replica has acknowledged.
+  [[nodiscard]] std::optional<LogPosition> get_intact_position() const {
+    const bool is_intact = is_open_ && state_.is_voter() && !has_failed();
+    return is_intact ? std::optional{log_.get_last_position()} : std::nullopt;
+  }
   /// Returns the replica that leads the current view, if any does.
   [[nodiscard]] std::uint8_t get_leader_index() const {
     return replication::get_view_owner(get_view());
