@@ -15,8 +15,23 @@ from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
 from support.stored_data import read_stored_state
 
-FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures/cb9feb4"
-STORED_STATE = json.loads(lzma.decompress((FIXTURE_DIRECTORY / "expected.json.xz").read_bytes()))
+FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
+
+
+@pytest.fixture(params=["cb9feb4", "22a83c2"])
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def stored_state(release):
+    path = FIXTURE_DIRECTORY / release / "expected.json.xz"
+    state = json.loads(lzma.decompress(path.read_bytes()))
+    if release == "cb9feb4":
+        # The upgrade cancels account 1's only order, a buy at 108 above the band of SYM000.
+        assert state["sessions"][0]["reserved"] == 6 * parse_price("108")
+        state["sessions"][0] |= dict(open_orders=[], reserved=0)
+    return state
 
 
 def assign_unique_addresses(config_path):
@@ -31,9 +46,9 @@ def assign_unique_addresses(config_path):
 
 
 @pytest.fixture
-def stopped_cluster(tmp_path, watch_directory):
+def stopped_cluster(release, tmp_path, watch_directory):
     directory = tmp_path / "cluster"
-    with tarfile.open(FIXTURE_DIRECTORY / "cluster.tar.xz") as archive:
+    with tarfile.open(FIXTURE_DIRECTORY / release / "cluster.tar.xz") as archive:
         archive.extractall(directory)
     assign_unique_addresses(directory / "cluster.toml")
     watch_directory(directory)
@@ -46,35 +61,29 @@ def stored_cluster(stopped_cluster):
     return stopped_cluster
 
 
-def check_trades(rows):
+def check_trades(rows, stored_state):
     """Compare row by row: pytest needs minutes to explain a difference between long lists."""
-    for row, expected_row in zip(rows, STORED_STATE["trades"], strict=True):
+    for row, expected_row in zip(rows, stored_state["trades"], strict=True):
         assert row == expected_row
 
 
-def check_stored_state(cluster):
-    state = read_stored_state(cluster, len(STORED_STATE["trades"]))
-    check_trades(state.pop("trades"))
-    # The upgrade cancels account 1's only order, a buy at 108 that rests above the band of SYM000.
-    first_session, *other_sessions = STORED_STATE["sessions"]
-    assert first_session["reserved"] == 6 * parse_price("108")
-    expected_sessions = [first_session | dict(open_orders=[], reserved=0), *other_sessions]
-    expected_state = STORED_STATE | dict(sessions=expected_sessions)
-    del expected_state["trades"]
-    assert state == expected_state
+def check_stored_state(cluster, stored_state):
+    state = read_stored_state(cluster, len(stored_state["trades"]))
+    check_trades(state.pop("trades"), stored_state)
+    assert state == {key: value for key, value in stored_state.items() if key != "trades"}
 
 
-def test_stored_state_is_whole_also_after_a_crash_and_a_clean_restart(stored_cluster):
-    check_stored_state(stored_cluster)
+def test_stored_state_is_whole_also_after_a_crash_and_a_clean_restart(stored_cluster, stored_state):
+    check_stored_state(stored_cluster, stored_state)
     kill_nodes(stored_cluster.nodes.values())
     stored_cluster.start_nodes()
-    check_stored_state(stored_cluster)
+    check_stored_state(stored_cluster, stored_state)
     stored_cluster.run_command("down")
     stored_cluster.start_nodes()
-    check_stored_state(stored_cluster)
+    check_stored_state(stored_cluster, stored_state)
 
 
-def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_cluster):
+def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_cluster, stored_state):
     stopped_cluster.run_command("new-generation", "--accept-data-loss")
     stopped_cluster.start_nodes()
     kept_rows = RiskDesk(stopped_cluster).export_trades()
@@ -83,11 +92,11 @@ def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_clust
     assert len(voided_rows) == 2  # The trade that is still queued at its engine.
     for row in kept_rows + voided_rows:
         del row["sequence"]
-    check_trades(kept_rows + voided_rows)
+    check_trades(kept_rows + voided_rows, stored_state)
 
 
-def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_cluster):
-    check_stored_state(stored_cluster)
+def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_cluster, stored_state):
+    check_stored_state(stored_cluster, stored_state)
     desk = RiskDesk(stored_cluster)
     for command in ["account deposit 1 500 --request-id wire-1",
                     "account withdraw 2 250 --request-id wire-2",
@@ -98,6 +107,6 @@ def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_clus
     price = parse_price("102")
     session = open_session(stored_cluster, 9)
     execution = session.execute_order(15, symbol=SYMBOLS[1], price=price)
-    assert execution.match_number == int(STORED_STATE["trades"][-1]["match_number"]) + 1
+    assert execution.match_number == int(stored_state["trades"][-1]["match_number"]) + 1
     session.wait_for_exposure(filled=15 * price)
     open_session(stored_cluster, 2).wait_for_exposure(filled=4 * parse_price("108") + 35 * price)

@@ -8,3 +8,13 @@ target_link_libraries(kestrel_node_replay PUBLIC kestrel_accounts kestrel_bench 
 add_executable(allocation_test allocation_test.cpp allocation_counter.cpp)
 target_link_libraries(allocation_test PRIVATE kestrel_node_replay GTest::gtest_main)
 add_test(NAME allocation_test COMMAND allocation_test --gtest_brief=1)
+
+set(released_log_directory ${CMAKE_CURRENT_BINARY_DIR}/22a83c2)
+file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/fixtures/22a83c2/logs.tar.xz
+     DESTINATION ${released_log_directory})
+add_executable(released_log_test released_log_test.cpp)
+target_compile_definitions(released_log_test
+                           PRIVATE KESTREL_RELEASED_LOG_DIRECTORY="${released_log_directory}")
+target_link_libraries(released_log_test PRIVATE kestrel_config kestrel_engine kestrel_sequencer
+                      kestrel_test_support GTest::gtest_main)
+add_test(NAME released_log_test COMMAND released_log_test --gtest_brief=1)

@@ -1,0 +1,111 @@
+// A released log must replay to the state and output that the release computed from it. A changed
+// rule therefore starts at a log entry. The expected digests are those of the release's own code.
+
+#include <gtest/gtest.h>
+#include <xxhash.h>
+
+#include <map>
+
+#include "channel/service_machine.h"
+#include "config/genesis_file.h"
+#include "engine/engine.h"
+#include "replication/log_replay.h"
+#include "sequencer/sequencer.h"
+#include "storage/posix_disk.h"
+#include "support/recording_transport.h"
+
+namespace kestrel {
+namespace {
+
+std::uint64_t extend_digest(std::uint64_t digest, Bytes bytes) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest);
+}
+
+/// Hashes every message that the service queues for a peer.
+class OutputHasher final : public ServiceMachine {
+ public:
+  OutputHasher(const NodeContext& context, ChannelTable& channels, Service& service)
+      : ServiceMachine{context, channels, service}, channels_{channels} {}
+
+  /// A command can discard messages, so those of the previous one are hashed first.
+  void apply_command(Command command, EntryTime time) override {
+    hash_new_messages();
+    ServiceMachine::apply_command(command, time);
+  }
+
+  std::uint64_t hash_new_messages() {
+    for (const auto& [peer, channel] : channels_.get_channels()) {
+      const MessageQueue& queue = channel.state.outbound;
+      std::uint64_t& hashed_count = hashed_counts_[{peer, channel.state.session}];
+      const ByteBuffer messages = queue.copy_messages(hashed_count);
+      hashed_count = queue.get_end_count();
+      if (!messages.empty()) {
+        digest_ = extend_digest(extend_digest(digest_, to_bytes(peer)), messages);
+      }
+    }
+    return digest_;
+  }
+
+ private:
+  ChannelTable& channels_;
+  std::map<std::pair<NodeId, std::uint64_t>, std::uint64_t> hashed_counts_;  // By peer and session.
+  std::uint64_t digest_ = 0;
+};
+
+class ReleasedLogTest : public testing::Test {
+ protected:
+  NodeContext make_context(const char* node_name) {
+    return {deployment_.find_node(node_name)->id,
+            1,
+            deployment_.cluster,
+            genesis_,
+            transport_,
+            metrics_};
+  }
+
+  void expect_digests(const NodeContext& context, Service& service, std::uint64_t output_digest,
+                      std::uint64_t state_digest) {
+    OutputHasher machine{context, channels_, service};
+    const auto disk = open_posix_disk_reader(deployment_.get_directory() / "data" /
+                                             format_node_name(context.node_id));
+    ASSERT_TRUE(replay_stored_log(*disk.value(), machine));
+    EXPECT_EQ(machine.hash_new_messages(), output_digest);
+    EXPECT_EQ(extend_digest(0, serialize_state(machine)), state_digest);
+  }
+
+  void expect_engine_digests(const char* node_name, std::uint64_t output_digest,
+                             std::uint64_t state_digest) {
+    const NodeContext context = make_context(node_name);
+    expect_digests(context, *std::make_unique<Engine>(context, channels_), output_digest,
+                   state_digest);
+  }
+
+  Deployment deployment_ = load_layout(KESTREL_RELEASED_LOG_DIRECTORY).value();
+  Genesis genesis_ = load_genesis(deployment_).value();
+  RecordingTransport transport_;
+  Metrics metrics_;
+  ChannelTable channels_;
+};
+
+TEST_F(ReleasedLogTest, FirstEngineReplaysToTheSameStateAndOutput) {
+  expect_engine_digests("engine-0-0", 14538374534507633099U, 9530718948279945409U);
+}
+
+TEST_F(ReleasedLogTest, SecondEngineReplaysToTheSameStateAndOutput) {
+  expect_engine_digests("engine-1-0", 2813856354522560898U, 2545927919884692489U);
+}
+
+TEST_F(ReleasedLogTest, SequencerReplaysToTheSameStateAndOutput) {
+  const NodeContext context = make_context("sequencer-0");
+  std::uint64_t event_digest = 0;
+  Sequencer sequencer{context, channels_, [&](EventSpan events) {
+                        for (const StreamEvent& event : events) {
+                          event_digest = extend_digest(event_digest, to_bytes(event));
+                        }
+                      }};
+  expect_digests(context, sequencer, 2937332652067411546U, 11261834285493665615U);
+  EXPECT_EQ(event_digest, 1679864263155890030U);
+}
+
+}  // namespace
+}  // namespace kestrel
