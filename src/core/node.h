@@ -32,6 +32,8 @@ enum class MessageKind : std::uint8_t {
   kAccountReply,
   kExposureRequest,  // Accounts as a gateway sees them.
   kExposureReply,
+  kBarrierRequest,  // The end of the committed stream, from the sequencer's leader.
+  kBarrierReply,
 };
 
 struct Datagram {

@@ -34,8 +34,11 @@ void SequencerNode::on_flush(ClockReading now) {
   const Replica& replica = get_replica();
   const StreamRole backup_role =
       replica.has_recent_leader_contact(now) ? StreamRole::kCurrentBackup : StreamRole::kNone;
+  const LogProgress progress{replica.get_applied_index() - (has_unfinished_command() ? 1 : 0),
+                             replica.get_log().get_last_index()};
   stream_server_->on_poll(now.monotonic,
-                          replica.is_leadership_confirmed(now) ? StreamRole::kLeader : backup_role);
+                          replica.is_leadership_confirmed(now) ? StreamRole::kLeader : backup_role,
+                          progress);
   report_errors();
 }
 

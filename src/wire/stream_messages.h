@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/bytes.h"
+#include "core/node_id.h"
 #include "core/time.h"
 #include "wire/stream_event.h"
 
@@ -124,6 +125,21 @@ struct StatusReply {
   Flag is_leader = false;
   Flag is_current_backup = false;
   Flag is_solicitation = false;  // A new leader asks for a StatusRequest. No other field is set.
+  std::array<std::uint8_t, 4> padding{};
+};
+
+/// MessageKind::kBarrierRequest, to any replica. A backup forwards the request and its reply.
+struct BarrierRequest {
+  MonotonicTime request_time;
+  NodeId requester;
+  std::array<std::uint8_t, 4> padding{};
+};
+
+/// MessageKind::kBarrierReply.
+struct BarrierReply {
+  MonotonicTime request_time;
+  Sequence last_sequence{};  // No event that was committed before the request is above this.
+  NodeId requester;
   std::array<std::uint8_t, 4> padding{};
 };
 

@@ -28,8 +28,7 @@ bool is_trade_report(const StreamEvent& event) { return event.type == EventType:
 }  // namespace
 
 StreamReceiver::StreamReceiver(const NodeContext& context, RangeFetcher::EventHandler handler)
-    : is_probing_{context.node_id.role != Role::kGateway},
-      fetcher_{context, get_base_sequence(context.genesis), std::move(handler)},
+    : fetcher_{context, get_base_sequence(context.genesis), std::move(handler)},
       transport_{context.transport},
       config_{context.config.stream},
       is_gateway_{context.node_id.role == Role::kGateway},
@@ -82,8 +81,8 @@ void StreamReceiver::on_poll(MonotonicTime now) {
 /// Any replica can become the publisher, so each needs to know its subscribers.
 void StreamReceiver::renew_subscription(MonotonicTime now) {
   leader_contact_time_ = leader_contact_time_.value_or(now);
-  if ((is_probing_ || relay_source_) && now >= get_probe_deadline() && !is_silent(now))
-      [[unlikely]] {
+  confirm_end(now);
+  if (should_probe(now) && now >= get_probe_deadline()) [[unlikely]] {
     send_status_request(get_probed_replica(), now);
     probe_time_ = now;
   }
@@ -92,9 +91,33 @@ void StreamReceiver::renew_subscription(MonotonicTime now) {
       send_status_request(make_sequencer_node(index), now);
     }
     const bool is_idle = is_live(now) && position_.sequence == fetcher_.get_last_sequence();
-    const Duration idle_interval =
-        std::clamp(config_.silence_timeout / 3, kSubscriptionInterval, kMaxSubscriptionInterval);
-    subscription_time_ = now + (is_idle ? idle_interval : kSubscriptionInterval);
+    subscription_time_ = now + std::min(config_.silence_timeout / 3,
+                                        is_idle ? kMaxSubscriptionInterval : kSubscriptionInterval);
+  }
+}
+
+/// Without probes, a few lost renewals would let a gateway's confirmation expire.
+bool StreamReceiver::should_probe(MonotonicTime now) const {
+  return !is_silent(now) &&
+         (is_probing_ || relay_source_ || !is_confirmed(now + config_.silence_timeout / 3));
+}
+
+bool StreamReceiver::expect_end(const StreamEnd& end, MonotonicTime now) {
+  if (error_) {
+    return false;
+  }
+  if (get_received_sequence() < end.last_sequence && now >= end.deadline) {
+    apply_step(SIZE_MAX);
+    fetcher_.extend_range(end.last_sequence);
+  }
+  return get_received_sequence() >= end.last_sequence;
+}
+
+void StreamReceiver::confirm_end(MonotonicTime now) {
+  if (pending_end_ && expect_end(*pending_end_, now)) {
+    confirmation_deadline_ =
+        std::max(confirmation_deadline_, pending_end_->request_time + config_.silence_timeout);
+    pending_end_.reset();
   }
 }
 
@@ -114,9 +137,9 @@ MonotonicTime StreamReceiver::get_next_poll_time() const {
     return MonotonicTime::min();
   }
   const MonotonicTime probe_deadline = get_probe_deadline();
-  const bool will_probe = (is_probing_ || relay_source_) && probe_deadline < silence_deadline_ &&
-                          step_time_ < silence_deadline_;
-  return will_probe ? std::min(probe_deadline, subscription_time_) : subscription_time_;
+  const bool will_probe = should_probe(std::max(probe_deadline, step_time_));
+  return std::min({subscription_time_, will_probe ? probe_deadline : MonotonicTime::max(),
+                   pending_end_ && !error_ ? pending_end_->deadline : MonotonicTime::max()});
 }
 
 void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now) {
@@ -208,11 +231,20 @@ void StreamReceiver::on_status_reply(const Datagram& datagram, MonotonicTime now
     relay_source_ = datagram.source;
     silence_deadline_ = std::max(silence_deadline_, reply->request_time + config_.silence_timeout);
   }
+  const bool was_probing = is_probing_;
   if (is_relayed || (is_probing_ && reply->is_leader)) {
     apply_step(SIZE_MAX);
     fetcher_.extend_range(reply->last_sequence);
     is_probing_ = false;
     error_.reset();
+    pending_end_.reset();
+  }
+  if (is_gateway_ && !is_probing_ && (was_probing || !is_silent(now)) &&
+      (reply->is_leader || reply->is_current_backup)) {
+    const MonotonicTime deadline = reply->request_time + config_.silence_timeout / 4;
+    pending_end_ = pending_end_.value_or(StreamEnd{reply->request_time, reply->last_sequence,
+                                                   std::max(deadline, now + kMinProbeInterval)});
+    confirm_end(now);
   }
 }
 

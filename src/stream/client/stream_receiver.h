@@ -8,6 +8,13 @@
 
 namespace kestrel {
 
+/// The stream's end, as a replica reported it in reply to a request.
+struct StreamEnd {
+  MonotonicTime request_time;
+  Sequence last_sequence{};
+  MonotonicTime deadline;  // Events that have not arrived by then are a gap.
+};
+
 /// Follows the live trade stream, repairs its gaps, and knows whether the result is current and
 /// belongs to the history that it has followed so far.
 class StreamReceiver {
@@ -34,9 +41,20 @@ class StreamReceiver {
   /// Tells the replicas that this node needs no event through `sequence` after a restart.
   void set_released_sequence(Sequence sequence) { released_sequence_ = sequence; }
 
-  /// Returns false during silence, and afterwards until the leader has confirmed its newest
-  /// sequence, because packets that waited in a socket during a pause look like live ones.
-  [[nodiscard]] bool is_live(MonotonicTime now) const { return !is_silent(now) && !is_probing_; }
+  /// Returns true once each event through `end` has arrived or is in a gap.
+  [[nodiscard]] bool expect_end(const StreamEnd& end, MonotonicTime now);
+
+  /// Delayed packets look like live ones. So this returns false during silence, afterwards until
+  /// the leader has confirmed its newest sequence, and whenever no reply to a request of the last
+  /// silence_timeout has shown the stream's end.
+  [[nodiscard]] bool is_live(MonotonicTime now) const {
+    return !is_silent(now) && !is_probing_ && is_confirmed(now);
+  }
+  /// True from the start, and after silence, until the stream's end is confirmed.
+  [[nodiscard]] bool is_probing() const { return is_probing_; }
+  [[nodiscard]] bool is_in_generation(Sequence sequence) const {
+    return sequence >= generation_range_.after && sequence <= generation_range_.last;
+  }
   [[nodiscard]] bool is_silent(MonotonicTime now) const { return now >= silence_deadline_; }
   [[nodiscard]] bool has_received_from_leader() const {
     return silence_deadline_ != MonotonicTime::min();
@@ -54,9 +72,15 @@ class StreamReceiver {
   void on_announcement(Sequence last_sequence, MonotonicTime now);
   void on_status_reply(const Datagram& datagram, MonotonicTime now);
   void on_unconfirmed_position(const StatusReply& reply, bool is_interrupted);
+  void confirm_end(MonotonicTime now);
   void add_live_events(SequenceRange range);
   void apply_step(std::size_t max_count);
   void send_status_request(NodeId replica, MonotonicTime now);
+  /// An account service needs no confirmation, because a stale snapshot is still exact.
+  [[nodiscard]] bool is_confirmed(MonotonicTime time) const {
+    return !is_gateway_ || time < confirmation_deadline_;
+  }
+  [[nodiscard]] bool should_probe(MonotonicTime now) const;
   [[nodiscard]] NodeId get_probed_replica() const;
   [[nodiscard]] MonotonicTime get_probe_deadline() const;
   std::optional<SequenceRange> decode_live_packet(Bytes payload);
@@ -65,7 +89,8 @@ class StreamReceiver {
   }
 
   MonotonicTime silence_deadline_ = MonotonicTime::min();
-  bool is_probing_;
+  MonotonicTime confirmation_deadline_ = MonotonicTime::min();
+  bool is_probing_ = true;
   RangeFetcher fetcher_;
   Transport& transport_;
   const StreamConfig& config_;
@@ -78,6 +103,7 @@ class StreamReceiver {
   SequenceRange step_range_;  // Not applied yet.
   MonotonicTime step_time_;
   StreamPosition position_;
+  std::optional<StreamEnd> pending_end_;  // From a StatusReply.
   Sequence released_sequence_{};
   std::optional<Error> error_;
   std::optional<MonotonicTime> ahead_time_;  // Since then, the leader has been behind this node.

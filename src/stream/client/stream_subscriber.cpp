@@ -16,6 +16,7 @@ StreamSubscriber::StreamSubscriber(const NodeContext& context, StreamListener& l
       max_stalled_lag_{get_max_stalled_lag(context.config.stream)},
       receiver_{context,
                 [this](EventSpan events, Sequence last) { dispatch_events(events, last); }},
+      barrier_client_{context, receiver_},
       partition_{get_base_sequence(context.genesis), get_base_sequence(context.genesis)},
       reference_data_{context.genesis},
       trading_day_{context.genesis},
@@ -36,6 +37,9 @@ void StreamSubscriber::on_datagram(const Datagram& datagram, MonotonicTime now) 
   switch (datagram.kind) {
     case MessageKind::kAccountReply:
       account_fetcher_.on_reply(datagram, now);
+      break;
+    case MessageKind::kBarrierReply:
+      barrier_client_.on_reply(datagram, now);
       break;
     case MessageKind::kSnapshotReply:
       ledger_loader_.on_reply(datagram, now);
@@ -59,10 +63,11 @@ void StreamSubscriber::run_poll(MonotonicTime now) {
     reference_loader_.start_load(partition_.applied_sequence,
                                  receiver_.get_fetcher().get_last_sequence());
   }
-  if (reference_loader_.is_loading()) [[unlikely]] {
+  if (!is_joined_) [[unlikely]] {
     reference_loader_.on_poll(now);  // Repair waits, because the join will skip the gap.
     receiver_.renew_subscription(now);
   } else {
+    barrier_client_.on_poll(now);
     receiver_.on_poll(now);
   }
   if (is_ready_) {  // The first join reports no reset, so no ledger may precede it.
@@ -76,7 +81,8 @@ void StreamSubscriber::run_poll(MonotonicTime now) {
 
 bool StreamSubscriber::is_idle() const {
   return !reference_loader_.is_loading() && ledger_loader_.is_idle() && walker_.is_idle() &&
-         !walker_.has_deferred_work() && execution_loader_.is_idle() && account_fetcher_.is_idle();
+         !walker_.has_deferred_work() && execution_loader_.is_idle() &&
+         account_fetcher_.is_idle() && barrier_client_.is_idle();
 }
 
 void StreamSubscriber::apply_reference_event(const StreamEvent& event) {
@@ -125,7 +131,9 @@ void StreamSubscriber::deliver_events(EventSpan events) {
 bool StreamSubscriber::needs_join(MonotonicTime now) {
   if (!is_joined_) {
     sampled_lag_ = 0;
-    return receiver_.has_received_from_leader() && !reference_loader_.is_loading();
+    // A new leader may publish old events, so only the probe gives a safe minimum sequence.
+    return receiver_.has_received_from_leader() && !receiver_.is_probing() &&
+           !reference_loader_.is_loading();
   }
   const RangeFetcher& fetcher = receiver_.get_fetcher();
   const std::uint64_t lag = fetcher.get_lag();

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "stream/client/barrier_client.h"
 #include "stream/client/execution_loader.h"
 #include "stream/client/ledger_loader.h"
 #include "stream/client/reference_loader.h"
@@ -67,6 +68,16 @@ class StreamSubscriber {
   [[nodiscard]] const ReferenceData& get_reference_data() const { return reference_data_; }
   [[nodiscard]] const TradingDay& get_trading_day() const { return trading_day_; }
 
+  /// Barriers pass in the order of their requests, also while the stream is not live. None passes
+  /// while the sequencer has no leader.
+  [[nodiscard]] ReadBarrier request_read_barrier() {
+    request_poll();
+    return barrier_client_.request_barrier();
+  }
+  [[nodiscard]] bool has_passed_read_barrier(ReadBarrier barrier) const {
+    return barrier_client_.has_passed(barrier);
+  }
+
   /// Leads to one on_ledger_loaded, at an applied sequence of at least `min_sequence`: the grant's,
   /// or 0 without one. Retries until it succeeds, and replaces the account's load in progress.
   /// To reconcile an account, load it again and compare the result with the live ledger.
@@ -128,6 +139,7 @@ class StreamSubscriber {
   bool is_ready_ = false;
   bool is_joined_ = false;
   StreamReceiver receiver_;
+  BarrierClient barrier_client_;
   PartitionState partition_;
   ReferenceData reference_data_;
   TradingDay trading_day_;

@@ -15,6 +15,7 @@ StreamServer::StreamServer(const NodeContext& context, Disk& disk)
       subscribers_{context.config},
       publisher_{context, store_, subscribers_},
       replay_server_{context, store_, reads_, repairer_, state_},
+      barrier_server_{context},
       malformed_count_{add_malformed_counter(context.metrics)} {}
 
 void StreamServer::append_events(EventSpan events) {
@@ -43,12 +44,18 @@ void StreamServer::on_datagram(const Datagram& datagram, MonotonicTime now) {
     case MessageKind::kStatusRequest:
       on_status_request(datagram, now);
       break;
+    case MessageKind::kBarrierRequest:
+      malformed_count_.add(barrier_server_.on_request(datagram) ? 0 : 1);
+      break;
+    case MessageKind::kBarrierReply:
+      malformed_count_.add(barrier_server_.on_reply(datagram) ? 0 : 1);
+      break;
     default:
       replay_server_.on_request(datagram, now);
   }
 }
 
-void StreamServer::on_poll(MonotonicTime now, StreamRole role) {
+void StreamServer::on_poll(MonotonicTime now, StreamRole role, LogProgress progress) {
   if (get_divergence()) {
     return;
   }
@@ -56,6 +63,7 @@ void StreamServer::on_poll(MonotonicTime now, StreamRole role) {
   poll_time_ = now;
   subscribers_.on_poll(now);
   publisher_.on_poll(now, role == StreamRole::kLeader);
+  barrier_server_.on_poll(role == StreamRole::kLeader, progress, get_last_sequence());
   replay_server_.on_poll(now);
   store_.on_poll(now);
   quorum_.on_poll(now);

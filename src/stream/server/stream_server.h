@@ -4,6 +4,7 @@
 
 #include "core/checkpoint_writer.h"
 #include "core/node_context.h"
+#include "stream/server/barrier_server.h"
 #include "stream/server/journal_quorum.h"
 #include "stream/server/replay_server.h"
 #include "stream/server/stream_publisher.h"
@@ -31,7 +32,7 @@ class StreamServer {
 
   /// Takes every datagram other than kReplication and kChannel.
   void on_datagram(const Datagram& datagram, MonotonicTime now);
-  void on_poll(MonotonicTime now, StreamRole role);
+  void on_poll(MonotonicTime now, StreamRole role, LogProgress progress = {});
   /// Writes and syncs the journal before a clean stop.
   void on_stop() { store_.on_stop(); }
   [[nodiscard]] bool has_deferred_work() const { return publisher_.has_deferred_work(); }
@@ -77,6 +78,7 @@ class StreamServer {
   SubscriberTable subscribers_;
   StreamPublisher publisher_;
   ReplayServer replay_server_;
+  BarrierServer barrier_server_;
   StreamRole role_ = StreamRole::kNone;
   MonotonicTime poll_time_;
   Metric& malformed_count_;

@@ -280,7 +280,8 @@ void StreamFixture::deliver_packet(const Packet& packet) {
 void StreamFixture::poll_nodes() {
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     if (servers_[index]) {
-      servers_[index]->on_poll(now_, index == leader_index_ ? StreamRole::kLeader : backup_role_);
+      servers_[index]->on_poll(now_, index == leader_index_ ? StreamRole::kLeader : backup_role_,
+                               log_progress_);
     }
   }
   for (const int index : {0, 1}) {

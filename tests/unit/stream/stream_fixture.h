@@ -104,6 +104,7 @@ class StreamFixture : public testing::Test {
   std::mt19937_64 random_{seed_};
   std::uint8_t leader_index_ = 0;
   StreamRole backup_role_ = StreamRole::kNone;
+  LogProgress log_progress_;
   Duration latency_ = kTickDuration;
   Duration jitter_{};
   double loss_rate_ = 0;

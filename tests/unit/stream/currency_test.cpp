@@ -1,0 +1,127 @@
+#include "stream_fixture.h"
+
+namespace kestrel {
+namespace {
+
+class CurrencyTest : public StreamFixture, public testing::WithParamInterface<StreamFanout> {
+ protected:
+  void SetUp() override {
+    config_.stream.fanout = GetParam();
+    start_nodes();
+    log_in(kAccount);
+  }
+
+  StreamSubscriber& get_subscriber() { return gateways_[0]->subscriber; }
+
+  bool run_until_passed(ReadBarrier barrier, Duration timeout = 2s) {
+    return run_until([&] { return get_subscriber().has_passed_read_barrier(barrier); }, timeout);
+  }
+
+  /// Increases the delay in steps that never look like silence.
+  void delay_gradually(const std::function<bool(const Packet&)>& should_delay) {
+    get_extra_delay_ = [=, this, start_time = now_](const Packet& packet) {
+      return packet.destination == kGatewayNode && should_delay(packet)
+                 ? std::min<Duration>(now_ - start_time, 2s)
+                 : Duration{};
+    };
+    run_for(4s);
+  }
+
+  void expect_no_stale_current_stream() {
+    commit_trades(kAccount, 1);
+    run_for(config_.stream.silence_timeout);
+    EXPECT_FALSE(run_until(
+        [&] {
+          return is_current() && get_subscriber().get_applied_sequence() < get_last_sequence();
+        },
+        3s));
+  }
+};
+
+TEST_P(CurrencyTest, DelayedStreamIsNotCurrent) {
+  delay_gradually([](const Packet& packet) { return packet.kind == MessageKind::kStream; });
+  expect_no_stale_current_stream();
+}
+
+TEST_P(CurrencyTest, DelayedStreamAndRepliesAreNotCurrent) {
+  delay_gradually([](const Packet&) { return true; });
+  expect_no_stale_current_stream();
+}
+
+TEST_P(CurrencyTest, StaysCurrentWhileOnlyBackupsReceiveItsRequests) {
+  backup_role_ = StreamRole::kCurrentBackup;
+  drop_packets(MessageKind::kStatusRequest, make_sequencer_node(leader_index_));
+  EXPECT_FALSE(run_until([&] { return !is_current(); }, 1s));
+}
+
+TEST_P(CurrencyTest, GatewayDoesNotJoinAtOldPacketsAndALaggingReplica) {
+  for (const std::uint8_t index : {1, 2}) {
+    servers_[index].reset();
+  }
+  get_extra_delay_ = [](const Packet& packet) {
+    return packet.kind == MessageKind::kStream ? 100ms : 0ms;
+  };
+  run_for(50ms);
+  commit_instrument(0, true);
+  run_for(1ms);
+  for (const std::uint8_t index : {1, 2}) {
+    start_server(index);
+    servers_[index]->append_events(EventSpan{events_}.first(1));
+  }
+  start_gateway(0);
+  ASSERT_TRUE(run_until([&] { return get_subscriber().is_ready(); }));
+  EXPECT_EQ(get_subscriber().get_applied_sequence(), get_last_sequence());
+}
+
+TEST_P(CurrencyTest, BarrierFetchesLostEvents) {
+  drop_packets(MessageKind::kStream, kGatewayNode);
+  commit_instrument(0, true);
+  ASSERT_TRUE(run_until_passed(get_subscriber().request_read_barrier(), 5ms));
+  EXPECT_EQ(get_subscriber().get_applied_sequence(), get_last_sequence());
+}
+
+TEST_P(CurrencyTest, BarrierIgnoresTheReplyToAnEarlierRequest) {
+  drop_packets(MessageKind::kStream, kGatewayNode);
+  get_extra_delay_ = [](const Packet& packet) {
+    return packet.kind == MessageKind::kBarrierReply ? 1ms : 0ms;
+  };
+  const ReadBarrier first_barrier = get_subscriber().request_read_barrier();
+  run_for(500us);
+  commit_instrument(0, true);
+  const ReadBarrier second_barrier = get_subscriber().request_read_barrier();
+  ASSERT_TRUE(run_until_passed(first_barrier));
+  EXPECT_FALSE(get_subscriber().has_passed_read_barrier(second_barrier));
+  ASSERT_TRUE(run_until_passed(second_barrier));
+  EXPECT_EQ(get_subscriber().get_applied_sequence(), get_last_sequence());
+}
+
+TEST_P(CurrencyTest, BarrierWaitsUntilTheLeaderHasAppliedItsLogAtTheRequest) {
+  log_progress_ = {.applied_index = 4, .last_index = 5};
+  const ReadBarrier barrier = get_subscriber().request_read_barrier();
+  EXPECT_FALSE(run_until_passed(barrier, 200ms));
+  commit_instrument(0, true);
+  log_progress_ = {.applied_index = 5, .last_index = 9};
+  ASSERT_TRUE(run_until_passed(barrier));
+  EXPECT_EQ(get_subscriber().get_applied_sequence(), get_last_sequence());
+}
+
+TEST_P(CurrencyTest, BarrierNeedsALeaderButNoLinkToIt) {
+  backup_role_ = StreamRole::kCurrentBackup;
+  leader_index_ = kReplicaCount;
+  const ReadBarrier barrier = get_subscriber().request_read_barrier();
+  EXPECT_FALSE(run_until_passed(barrier, 200ms));
+  leader_index_ = 0;
+  should_drop_ = [](const Packet& packet) {
+    return std::minmax(packet.source, packet.destination) ==
+           std::minmax(kGatewayNode, make_sequencer_node(0));
+  };
+  commit_instrument(0, true);
+  ASSERT_TRUE(run_until_passed(barrier));
+  EXPECT_EQ(get_subscriber().get_applied_sequence(), get_last_sequence());
+}
+
+INSTANTIATE_TEST_SUITE_P(Fanouts, CurrencyTest,
+                         testing::Values(StreamFanout::kMulticast, StreamFanout::kPartitioned));
+
+}  // namespace
+}  // namespace kestrel
