@@ -71,11 +71,11 @@ ApiResult<Json> import_accounts(Call& call) {
       batch.push_back({.event = make_event(EventType::kLimitsChanged, account.id, account.limits)});
     }
   }
-  auto result = call.submit_batch(batch, [&](std::size_t index) {
-    const auto account =
-        std::ranges::find(*accounts, batch.at(index).event.account_id, &GenesisAccount::id);
-    return file.format_location(account - accounts->begin(), "account_id");
-  });
+  const auto format_subject = [file, rows = *accounts](std::size_t, const AdminRequest& request) {
+    const auto account = std::ranges::find(rows, request.event.account_id, &GenesisAccount::id);
+    return file.format_location(account - rows.begin(), "account_id");
+  };
+  auto result = call.submit_batch(std::move(batch), format_subject);
   KESTREL_RETURN_IF_ERROR(result);
   (*result)["row_count"] = accounts->size();
   return result;

@@ -2,6 +2,9 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace kestrel::admin {
 
 AdminNode::AdminNode(const NodeContext& context)
@@ -18,35 +21,45 @@ AdminNode::AdminNode(const NodeContext& context)
 void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest> batch,
                              ReplyHandler on_reply) {
   const RequestId request_id = key.id;
-  // Half of the capacity is reserved for the kill switch.
-  const std::size_t divisor = batch.front().event.type == EventType::kAccountKilled ? 1 : 2;
-  if (pending_requests_.size() >= kMaxPendingCount / divisor ||
-      channel_.get_unconfirmed_bytes() >= kMaxUnconfirmedBytes / divisor) {
-    return on_reply({.status = RequestStatus::kUnavailable, .request_id = request_id});
-  }
   const std::uint64_t batch_hash =
       XXH3_64bits_withSeed(batch.data(), batch.size_bytes(), key.id_high);
-  const auto pending = pending_requests_.find(request_id);
-  if (pending == pending_requests_.end()) {
-    std::size_t remaining_count = batch.size();
-    for (AdminRequest request : batch) {
-      request.request_id = request_id;
-      request.request_id_high = key.id_high;
-      request.request_date = key.date;
-      request.engine_count = engine_count_;
-      request.is_continued = --remaining_count > 0;
-      channel_.send_message(request);
+  if (!pending_requests_.contains(request_id)) {
+    if (!has_capacity(batch.front())) {
+      return on_reply({.status = RequestStatus::kUnavailable, .request_id = request_id});
     }
-    request_count_.add();
-  } else if (pending->second.batch_hash != batch_hash) {
+    pending_requests_[request_id] = {.batch_hash = batch_hash, .send_time = poll_time_};
+    ++uncommitted_count_;
+    send_batch(key, batch);
+  }
+  PendingRequest& request = pending_requests_[request_id];
+  if (request.batch_hash != batch_hash) {
     return on_reply({.status = RequestStatus::kRequestIdConflict, .request_id = request_id});
   }
-  pending_requests_.emplace(request_id, PendingRequest{batch_hash, std::move(on_reply)});
+  if (request.reply && request.reply->status != RequestStatus::kUnconfirmed) {
+    AdminReply reply = *request.reply;
+    reply.is_duplicate = true;
+    return on_reply(reply);
+  }
+  // A sequencer that has too many requests waiting for an engine answers only a repeat.
+  if (request.reply && poll_time_ - request.send_time >= kSubmitTimeout &&
+      has_capacity(batch.front())) {
+    request.send_time = poll_time_;
+    request.is_resent = true;
+    send_batch(key, batch);
+  }
+  if (constexpr std::size_t kMaxTimedOutCount = 16; request.attempts.size() > kMaxTimedOutCount) {
+    std::erase_if(request.attempts,
+                  [&](const Attempt& attempt) { return attempt.deadline < poll_time_; });
+  }
+  request.attempts.push_back(
+      {request.attempts.empty() ? MonotonicTime::max() : poll_time_ + kSubmitTimeout,
+       std::move(on_reply)});
 }
 
 std::optional<AdminReply> AdminNode::find_unconfirmed_reply(RequestId request_id) const {
-  const auto entry = unconfirmed_replies_.find(request_id);
-  return entry == unconfirmed_replies_.end() ? std::nullopt : std::optional{entry->second};
+  const auto entry = pending_requests_.find(request_id);
+  const auto reply = entry == pending_requests_.end() ? std::nullopt : entry->second.reply;
+  return reply && reply->status == RequestStatus::kUnconfirmed ? reply : std::nullopt;
 }
 
 void AdminNode::on_datagram(const Datagram& datagram, ClockReading now) {
@@ -59,15 +72,12 @@ void AdminNode::on_datagram(const Datagram& datagram, ClockReading now) {
     fail_pending_requests();
   }
   while (const auto reply = consume_value<AdminReply>(delivery.messages)) {
-    if (reply->status == RequestStatus::kUnconfirmed) {
-      unconfirmed_replies_.insert_or_assign(reply->request_id, *reply);
-    } else {
-      complete_request(*reply);
-    }
+    record_reply(*reply);
   }
 }
 
 void AdminNode::on_poll(ClockReading now) {
+  poll_time_ = now.monotonic;
   channel_.on_poll(now);
   if (audit_failure_.get_value() != 0) {
     metrics_.set_state("failed", false);
@@ -76,19 +86,65 @@ void AdminNode::on_poll(ClockReading now) {
   }
 }
 
-void AdminNode::complete_request(AdminReply reply) {
-  unconfirmed_replies_.erase(reply.request_id);
-  refusal_count_.add(reply.status == RequestStatus::kOk ? 0 : 1);
-  while (const auto entry = pending_requests_.extract(reply.request_id)) {
-    entry.mapped().on_reply(reply);
+// Half of the capacity is reserved for the kill switch. A request that waits for an engine has
+// none.
+bool AdminNode::has_capacity(const AdminRequest& request) const {
+  const std::size_t divisor = request.event.type == EventType::kAccountKilled ? 1 : 2;
+  return uncommitted_count_ < kMaxPendingCount / divisor &&
+         channel_.get_unconfirmed_bytes() < kMaxUnconfirmedBytes / divisor;
+}
+
+void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> batch) {
+  std::size_t remaining_count = batch.size();
+  for (AdminRequest request : batch) {
+    request.request_id = key.id;
+    request.request_id_high = key.id_high;
+    request.request_date = key.date;
+    request.engine_count = engine_count_;
+    request.is_continued = --remaining_count > 0;
+    channel_.send_message(request);
+  }
+  request_count_.add();
+}
+
+void AdminNode::record_reply(const AdminReply& reply) {
+  const auto entry = pending_requests_.find(reply.request_id);
+  if (entry == pending_requests_.end()) {
+    return;
+  }
+  PendingRequest& request = entry->second;
+  uncommitted_count_ -= std::exchange(request.reply, reply) ? 0 : 1;
+  if (reply.status != RequestStatus::kUnconfirmed) {
+    answer_attempts(request, reply);
+    // A further reply to a resent request must not be taken for that of another with its id.
+    if (!request.is_resent) {
+      pending_requests_.erase(entry);
+    }
+  }
+  if (pending_requests_.size() - uncommitted_count_ > kMaxCommittedCount) {
+    const auto is_committed = [](const auto& other) { return other.second.reply.has_value(); };
+    fail_request(std::ranges::find_if(pending_requests_, is_committed)->first);
+  }
+}
+
+void AdminNode::answer_attempts(PendingRequest& request, AdminReply reply) {
+  refusal_count_.add(reply.status == RequestStatus::kOk || request.attempts.empty() ? 0 : 1);
+  for (const Attempt& attempt : std::exchange(request.attempts, {})) {
+    attempt.on_reply(reply);
     reply.is_duplicate = true;  // The audit record shows one attempt as applied.
   }
 }
 
+void AdminNode::fail_request(RequestId request_id) {
+  const auto entry = pending_requests_.extract(request_id);
+  uncommitted_count_ -= entry.mapped().reply ? 0 : 1;
+  answer_attempts(entry.mapped(),
+                  {.status = RequestStatus::kUnavailable, .request_id = request_id});
+}
+
 void AdminNode::fail_pending_requests() {
   while (!pending_requests_.empty()) {
-    complete_request(
-        {.status = RequestStatus::kUnavailable, .request_id = pending_requests_.begin()->first});
+    fail_request(pending_requests_.begin()->first);
   }
 }
 

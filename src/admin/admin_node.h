@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "admin/request_id.h"
 #include "channel/channel_client.h"
@@ -17,13 +18,17 @@ class AdminNode final : public Node {
  public:
   using ReplyHandler = std::function<void(const AdminReply&)>;
 
-  static constexpr std::size_t kMaxPendingCount = 1024;
+  /// An attempt that is unanswered this long has an unknown outcome.
+  static constexpr Duration kSubmitTimeout = 8s;
+  static constexpr std::size_t kMaxPendingCount = 1024;  // Of requests that have no reply yet.
+  static constexpr std::size_t kMaxCommittedCount = 65'536;
   static constexpr std::size_t kMaxUnconfirmedBytes = 32 << 20;
 
   explicit AdminNode(const NodeContext& context);
 
   /// Sends `batch` as one atomic request, and calls `on_reply` once. After kUnavailable the caller
-  /// retries with the same id, because an earlier attempt may have applied.
+  /// retries with the same id, because an earlier attempt may have applied. A repeat of a pending
+  /// id may be dropped after kSubmitTimeout.
   void submit_batch(const RequestKey& key, std::span<const AdminRequest> batch,
                     ReplyHandler on_reply);
   /// Returns the newest kUnconfirmed reply to a request that awaits its final reply.
@@ -41,20 +46,33 @@ class AdminNode final : public Node {
   void on_stop() override { fail_pending_requests(); }
 
  private:
-  struct PendingRequest {
-    std::uint64_t batch_hash = 0;
+  struct Attempt {
+    MonotonicTime deadline;
     ReplyHandler on_reply;
   };
 
-  void complete_request(AdminReply reply);
+  /// A reply names only its id, so all attempts with one id share an entry.
+  struct PendingRequest {
+    std::uint64_t batch_hash = 0;
+    std::vector<Attempt> attempts;
+    MonotonicTime send_time;
+    bool is_resent = false;
+    std::optional<AdminReply> reply;  // The newest. Set once the request is committed.
+  };
+
+  [[nodiscard]] bool has_capacity(const AdminRequest& request) const;
+  void send_batch(const RequestKey& key, std::span<const AdminRequest> batch);
+  void record_reply(const AdminReply& reply);
+  void answer_attempts(PendingRequest& request, AdminReply reply);
+  void fail_request(RequestId request_id);
   void fail_pending_requests();
 
   std::uint8_t engine_count_;
   Metrics& metrics_;
   ChannelClient channel_;
-  // A reply names only its id, so concurrent requests with one id share one transmission.
-  std::multimap<RequestId, PendingRequest> pending_requests_;
-  std::map<RequestId, AdminReply> unconfirmed_replies_;
+  MonotonicTime poll_time_;
+  std::map<RequestId, PendingRequest> pending_requests_;
+  std::size_t uncommitted_count_ = 0;  // Of `pending_requests_`.
   Metric& request_count_;
   Metric& refusal_count_;
   Metric& reset_count_;

@@ -1,8 +1,9 @@
 #include "admin/api_server.h"
 
+#include <fmt/format.h>
 #include <sodium.h>
-#include <spdlog/spdlog.h>
 
+#include "admin/action_attempt.h"
 #include "admin/call.h"
 #include "admin/handlers.h"
 #include "admin/request_id.h"
@@ -13,13 +14,10 @@ namespace {
 constexpr std::size_t kMaxJsonBodyBytes = 8192;
 constexpr std::size_t kMaxAnonymousCount = 512;
 
-// Slow queries and actions must leave threads for the kill switch.
+// Slow queries and imports must leave threads for the kill switch. No action waits on a thread.
 constexpr WorkerPool kQueryPool{24};
 constexpr WorkerPool kActionPool{16};
 constexpr WorkerPool kKillSwitchPool{16};
-
-constexpr Duration kAuditTimeout = 2s;
-constexpr Duration kKillSwitchAuditTimeout = 100ms;
 
 bool has_handler(const Endpoint& endpoint, Endpoint::JsonHandler handler) {
   return std::get<Endpoint::JsonHandler>(endpoint.handler) == handler;
@@ -97,32 +95,6 @@ void add_arguments(Json& record, const Json& values) {
   }
 }
 
-void add_outcome(Json& record, const ApiResult<Json>& result) {
-  if (result) {
-    record["outcome"] = result->at("duplicate").get<bool>() ? "duplicate" : "applied";
-    record["sequence"] = result->at("sequence");
-  } else {
-    record["outcome"] =
-        result.error().kind.http_status == kOutcomeUnknown.http_status ? "unknown" : "refused";
-    record["error"] = result.error().message.substr(0, kMaxJsonBodyBytes);
-  }
-}
-
-Json add_late_outcome(Json record, const AdminReply& reply) {
-  record["error"] = nullptr;
-  if (reply.status == RequestStatus::kOk) {
-    add_outcome(record,
-                Json{{"duplicate", bool{reply.is_duplicate}}, {"sequence", reply.sequence}});
-  } else {
-    add_outcome(record, make_api_error(kInvalidArgument, "{}", describe_status(reply.status)));
-  }
-  return record;
-}
-
-ApiError make_audit_error(const Error& cause) {
-  return {kUnavailable, "cannot record the action: " + cause.message};
-}
-
 std::string compute_sha256(std::string_view text) {
   std::array<unsigned char, crypto_hash_sha256_BYTES> hash{};
   crypto_hash_sha256(hash.data(), reinterpret_cast<const unsigned char*>(text.data()), text.size());
@@ -190,65 +162,31 @@ HttpRoute ApiServer::make_route(const Endpoint& endpoint) {
               std::bind_front(&ApiServer::record_unauthorized_action, this, std::cref(endpoint))};
 }
 
-template <typename Value>
-ApiResult<Value> ApiServer::call_handler(const Endpoint& endpoint,
-                                         ApiResult<Value> (*handler)(Call&),
-                                         const ApiResult<Json>& values,
-                                         const ReceivedRequest& request,
-                                         std::shared_ptr<LateReply> late_reply) {
+ApiResult<Call> ApiServer::make_call(const Endpoint& endpoint, const ApiResult<Json>& values,
+                                     const ReceivedRequest& request) {
   KESTREL_RETURN_IF_ERROR(values);
   auto arguments = Arguments::parse(endpoint.parameters, *values);
   KESTREL_RETURN_IF_ERROR(arguments);
-  Call call{std::move(*arguments), request, cluster_, audit_, std::move(late_reply)};
-  return handler(call);
+  return Call{std::move(*arguments), request, cluster_, audit_};
 }
 
 HttpResponse ApiServer::serve_query(const Endpoint& endpoint, const ReceivedRequest& request) {
-  const auto serve_with = [&](auto handler) {
-    return make_response(call_handler(endpoint, handler, read_query_values(request), request));
-  };
+  auto call = make_call(endpoint, read_query_values(request), request);
+  const auto serve_with = [&](auto handler) { return make_response(call.and_then(handler)); };
   return std::visit(serve_with, endpoint.handler);
 }
 
-// The attempt is durable before the sequencer sees it, and its outcome before the caller does. Only
-// the kill switch proceeds without that; its records are written once a disk accepts them.
 HttpResponse ApiServer::serve_action(const Endpoint& endpoint, const ReceivedRequest& request) {
-  const bool is_kill_switch = endpoint.is_kill_switch();
-  const Duration timeout = is_kill_switch ? kKillSwitchAuditTimeout : kAuditTimeout;
   const auto values = read_action_values(endpoint, request);
   Json record = make_audit_record(endpoint, request, node_id_);
   add_arguments(record, values.value_or(Json::object()));
   if (endpoint.kind == EndpointKind::kUpload) {
     record["arguments"]["sha256"] = compute_sha256(request.body);
   }
-  // While the disk fails, records accumulate in memory.
-  if (const auto disk_status = audit_.check_local_disk(); !disk_status && !is_kill_switch) {
-    return make_response(make_audit_error(disk_status.error()));
-  }
-  const std::uint64_t number = audit_.get_store().allocate_number();
-  const auto attempt_status =
-      audit_.wait_for_local_copy(audit_.append_record(number, record), timeout);
-  const auto handler = std::get<Endpoint::JsonHandler>(endpoint.handler);
-  const auto late_reply = std::make_shared<LateReply>();
-  ApiResult<Json> result = attempt_status || is_kill_switch
-                               ? call_handler(endpoint, handler, values, request, late_reply)
-                               : tl::unexpected{make_audit_error(attempt_status.error())};
-  add_outcome(record, result);
-  const auto copies = audit_.wait_for_copies(audit_.append_record(number, record), timeout);
-  if (record["outcome"] == "unknown") {
-    late_reply->set_handler([this, number, record](const AdminReply& reply) {
-      audit_.append_record(number, add_late_outcome(record, reply));
-    });
-  }
-  if (copies.count == 1) {
-    spdlog::warn("only one disk has {}: {}", format_json(record), copies.error_message);
-  } else if (copies.count == 0) {
-    spdlog::error("cannot record {}: {}", format_json(record), copies.error_message);
-  }
-  if (copies.count == 0 && result && !is_kill_switch) {
-    result = make_api_error(kOutcomeUnknown, "cannot record the outcome: {}", copies.error_message);
-  }
-  return make_response(std::move(result));
+  const auto attempt = std::make_shared<ActionAttempt>(
+      endpoint, make_call(endpoint, values, request), audit_, std::move(record));
+  return {.status = HttpResponse::kDeferredStatus,
+          .resume = [attempt] { return make_response(attempt->poll_result()); }};
 }
 
 // At most one a second, so that a caller without the token cannot fill the disk quickly.

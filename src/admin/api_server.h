@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "admin/audit_mirror.h"
+#include "admin/call.h"
 #include "admin/endpoints.h"
 #include "io/http_router.h"
 
@@ -21,10 +22,8 @@ class ApiServer {
   HttpResponse serve_query(const Endpoint& endpoint, const ReceivedRequest& request);
   HttpResponse serve_action(const Endpoint& endpoint, const ReceivedRequest& request);
   void record_unauthorized_action(const Endpoint& endpoint, const ReceivedRequest& request);
-  template <typename Value>
-  ApiResult<Value> call_handler(const Endpoint& endpoint, ApiResult<Value> (*handler)(Call&),
-                                const ApiResult<Json>& values, const ReceivedRequest& request,
-                                std::shared_ptr<LateReply> late_reply = {});
+  ApiResult<Call> make_call(const Endpoint& endpoint, const ApiResult<Json>& values,
+                            const ReceivedRequest& request);
 
   ClusterAccess& cluster_;
   AuditMirror& audit_;

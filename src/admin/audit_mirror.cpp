@@ -93,16 +93,20 @@ std::uint64_t AuditMirror::append_record(std::uint64_t number, Json record) {
   return appended_size_;
 }
 
-Result<> AuditMirror::wait_for_local_copy(std::uint64_t size, Duration timeout) {
-  std::unique_lock lock{mutex_};
-  condition_.wait_for(lock, timeout, [&] { return local_.attempted_size >= size; });
+std::optional<Result<>> AuditMirror::check_local_copy(std::uint64_t size, bool has_timed_out) {
+  const std::lock_guard lock{mutex_};
+  if (local_.attempted_size < size && !has_timed_out) {
+    return std::nullopt;
+  }
   return local_.check_has_synced(size, "this node's disk");
 }
 
-AuditMirror::Copies AuditMirror::wait_for_copies(std::uint64_t size, Duration timeout) {
-  std::unique_lock lock{mutex_};
-  condition_.wait_for(
-      lock, timeout, [&] { return std::min(local_.attempted_size, peer_.attempted_size) >= size; });
+std::optional<AuditMirror::Copies> AuditMirror::check_copies(std::uint64_t size,
+                                                             bool has_timed_out) {
+  const std::lock_guard lock{mutex_};
+  if (std::min(local_.attempted_size, peer_.attempted_size) < size && !has_timed_out) {
+    return std::nullopt;
+  }
   Copies copies;
   for (const Result<>& result : {local_.check_has_synced(size, "this node's disk"),
                                  peer_.check_has_synced(size, "the peer")}) {

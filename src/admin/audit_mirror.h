@@ -16,7 +16,7 @@ namespace kestrel::admin {
                                         AuditStore& store);
 
 /// Makes this node's audit records durable on its own disk and on a peer's, independently, and
-/// copies the other admin nodes' files. No caller waits for a disk without a timeout.
+/// copies the other admin nodes' files. No caller waits for a disk.
 class AuditMirror {
  public:
   struct Copies {
@@ -33,10 +33,11 @@ class AuditMirror {
   /// The destructor ends them.
   void start_threads();
 
-  /// As AuditStore::append_record, and starts both copies. The waits take its result as `size`.
+  /// As AuditStore::append_record, and starts both copies. The checks take its result as `size`.
   std::uint64_t append_record(std::uint64_t number, Json record);
-  [[nodiscard]] Result<> wait_for_local_copy(std::uint64_t size, Duration timeout);
-  [[nodiscard]] Copies wait_for_copies(std::uint64_t size, Duration timeout);
+  /// These return std::nullopt while a write is in progress, unless `has_timed_out`.
+  [[nodiscard]] std::optional<Result<>> check_local_copy(std::uint64_t size, bool has_timed_out);
+  [[nodiscard]] std::optional<Copies> check_copies(std::uint64_t size, bool has_timed_out);
   /// Fails if the last write failed, or if the current one has stalled.
   [[nodiscard]] Result<> check_local_disk();
 

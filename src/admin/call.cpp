@@ -39,28 +39,29 @@ ErrorKind get_error_kind(RequestStatus status) {
 
 }  // namespace
 
-ApiResult<Json> Call::submit_batch(std::span<const AdminRequest> batch,
-                                   const SubjectFormatter& format_subject) {
+ApiError Submission::describe_refusal(const AdminReply& reply) const {
+  return {
+      get_error_kind(reply.status),
+      fmt::format("{}: {}{}", format_subject(reply.refused_index, batch.at(reply.refused_index)),
+                  describe_status(reply.status),
+                  reply.is_duplicate ? " (the earlier outcome of this request id)" : "")};
+}
+
+ApiResult<Json> Call::submit_batch(std::vector<AdminRequest> batch,
+                                   Submission::SubjectFormatter format_subject) {
   if (batch.size() > kMaxAdminBatchSize) {
-    return make_api_error(kInvalidArgument,
-                          "{}: the limit is {} changes in one import; split the file",
-                          format_subject(kMaxAdminBatchSize), kMaxAdminBatchSize);
+    return make_api_error(
+        kInvalidArgument, "{}: the limit is {} changes in one import; split the file",
+        format_subject(kMaxAdminBatchSize, batch[kMaxAdminBatchSize]), kMaxAdminBatchSize);
   }
-  const auto request_id = get_value<std::string>("request_id");
-  const auto reply = cluster_.submit_batch(make_request_key(request_id), batch, late_reply_);
-  KESTREL_RETURN_IF_ERROR(reply);
-  if (reply->status != RequestStatus::kOk) {
-    return make_api_error(get_error_kind(reply->status), "{}: {}{}",
-                          format_subject(reply->refused_index), describe_status(reply->status),
-                          reply->is_duplicate ? " (the earlier outcome of this request id)" : "");
-  }
-  return Json{{"request_id", request_id},
-              {"sequence", reply->sequence},
-              {"duplicate", bool{reply->is_duplicate}}};
+  submission_ = {std::move(batch), std::move(format_subject)};
+  return Json{{"request_id", get_value<std::string>("request_id")},
+              {"sequence", nullptr},
+              {"duplicate", nullptr}};
 }
 
 ApiResult<Json> Call::submit_request(const AdminRequest& request, const std::string& subject) {
-  return submit_batch({&request, 1}, [&](std::size_t) { return subject; });
+  return submit_batch({request}, [subject](std::size_t, const AdminRequest&) { return subject; });
 }
 
 ApiResult<Sequence> Call::begin_read() {

@@ -8,19 +8,23 @@ namespace kestrel::admin {
 
 class AuditMirror;
 
+/// What an action's handler asks the sequencer to apply, atomically.
+struct Submission {
+  /// Names the request at an index of `batch`, for the error message.
+  using SubjectFormatter = std::function<std::string(std::size_t index, const AdminRequest&)>;
+
+  std::vector<AdminRequest> batch;
+  SubjectFormatter format_subject;  // It outlives the handler.
+
+  [[nodiscard]] ApiError describe_refusal(const AdminReply& reply) const;
+};
+
 /// One API request, as its handler sees it.
 class Call : public Arguments {
  public:
-  /// Names the request at an index of a batch, for the error message.
-  using SubjectFormatter = std::function<std::string(std::size_t index)>;
-
   Call(Arguments arguments, const ReceivedRequest& request, ClusterAccess& cluster,
-       AuditMirror& audit, std::shared_ptr<LateReply> late_reply)
-      : Arguments{std::move(arguments)},
-        request_{request},
-        cluster_{cluster},
-        audit_{audit},
-        late_reply_{std::move(late_reply)} {}
+       AuditMirror& audit)
+      : Arguments{std::move(arguments)}, request_{request}, cluster_{cluster}, audit_{audit} {}
 
   [[nodiscard]] AccountId get_account_id() const { return get_value<AccountId>("account_id"); }
   [[nodiscard]] std::string_view get_body() const { return request_.body; }
@@ -36,11 +40,14 @@ class Call : public Arguments {
     return tl::unexpected{ApiError{kDeferred}};
   }
 
-  /// Applies `batch` atomically. Returns {request_id, sequence, duplicate}.
-  [[nodiscard]] ApiResult<Json> submit_batch(std::span<const AdminRequest> batch,
-                                             const SubjectFormatter& format_subject);
+  /// Has `batch` submitted once the handler returns. Returns {request_id, sequence, duplicate}, to
+  /// which the handler can add. The sequencer's reply sets the last two, or replaces it by an
+  /// error.
+  [[nodiscard]] ApiResult<Json> submit_batch(std::vector<AdminRequest> batch,
+                                             Submission::SubjectFormatter format_subject);
   [[nodiscard]] ApiResult<Json> submit_request(const AdminRequest& request,
                                                const std::string& subject);
+  [[nodiscard]] Submission take_submission() { return std::move(submission_); }
 
   /// Returns the stream's newest sequence, which this call's reads then have to reflect.
   [[nodiscard]] ApiResult<Sequence> begin_read();
@@ -67,7 +74,7 @@ class Call : public Arguments {
   const ReceivedRequest& request_;
   ClusterAccess& cluster_;
   AuditMirror& audit_;
-  std::shared_ptr<LateReply> late_reply_;  // Null for a query.
+  Submission submission_;
   std::shared_ptr<ClusterReader> reader_;
 };
 

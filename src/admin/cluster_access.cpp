@@ -1,7 +1,5 @@
 #include "admin/cluster_access.h"
 
-#include <thread>
-
 #include "config/genesis_file.h"
 #include "io/event_loop.h"
 #include "stream/client/range_fetcher.h"
@@ -61,39 +59,26 @@ ApiResult<std::shared_ptr<ClusterReader>> ClusterAccess::acquire_reader() {
   return std::shared_ptr<ClusterReader>{reader.release(), release_reader};
 }
 
-ApiResult<AdminReply> ClusterAccess::submit_batch(const RequestKey& key,
-                                                  std::span<const AdminRequest> batch,
-                                                  const std::shared_ptr<LateReply>& late_reply) {
-  constexpr Duration kRetryInterval = 20ms;
-  const MonotonicTime deadline = read_clocks().monotonic + kSubmitTimeout;
-  while (read_clocks().monotonic < deadline) {
-    const auto promise = std::make_shared<std::promise<AdminReply>>();
-    std::future<AdminReply> future = promise->get_future();
-    const bool is_submitted = loop_.execute_task([&] {
-      node_.submit_batch(key, batch, [promise, late_reply](const AdminReply& reply) {
-        promise->set_value(reply);
-        if (reply.status != RequestStatus::kUnavailable) {
-          late_reply->set_reply(reply);
-        }
-      });
-    });
-    if (!is_submitted || future.wait_until(deadline) != std::future_status::ready) {
-      break;
-    }
-    if (const AdminReply reply = future.get(); reply.status != RequestStatus::kUnavailable) {
-      return reply;
-    }
-    std::this_thread::sleep_for(kRetryInterval);
+std::shared_ptr<LateReply> ClusterAccess::submit_batch(const RequestKey& key,
+                                                       std::span<const AdminRequest> batch) {
+  auto reply = std::make_shared<LateReply>();
+  if (!loop_.execute_task(
+          [&] { node_.submit_batch(key, batch, std::bind_front(&LateReply::set_reply, reply)); })) {
+    reply->set_reply({.status = RequestStatus::kUnavailable});
   }
+  return reply;
+}
+
+ApiError ClusterAccess::describe_timeout(RequestId request_id) {
   std::optional<AdminReply> unconfirmed_reply;
   std::ignore =
-      loop_.execute_task([&] { unconfirmed_reply = node_.find_unconfirmed_reply(key.id); });
+      loop_.execute_task([&] { unconfirmed_reply = node_.find_unconfirmed_reply(request_id); });
   if (unconfirmed_reply) {
-    return make_unconfirmed_error(*unconfirmed_reply);
+    return make_unconfirmed_error(*unconfirmed_reply).value();
   }
-  return make_api_error(kOutcomeUnknown,
-                        "the sequencer, an engine or the account's gateway has not confirmed the "
-                        "request, which may still apply");
+  return {kOutcomeUnknown,
+          "the sequencer, an engine or the account's gateway has not confirmed the request, which "
+          "may still apply"};
 }
 
 ApiResult<> ClusterAccess::visit_reference_data(

@@ -17,20 +17,17 @@ namespace kestrel::admin {
 /// Connects HTTP threads to the cluster. All methods are thread-safe.
 class ClusterAccess {
  public:
-  /// An attempt that is unanswered this long has an unknown outcome.
-  static constexpr Duration kSubmitTimeout = 8s;
-
   ClusterAccess(const Deployment& deployment, const Genesis& genesis, EventLoop& loop,
                 AdminNode& node);
 
   /// The reader returns to a pool when the pointer is released.
   [[nodiscard]] ApiResult<std::shared_ptr<ClusterReader>> acquire_reader();
 
-  /// Returns the sequencer's final reply. Retries while the status is kUnavailable. `late_reply`
-  /// gets it too, also after the timeout.
-  [[nodiscard]] ApiResult<AdminReply> submit_batch(const RequestKey& key,
-                                                   std::span<const AdminRequest> batch,
-                                                   const std::shared_ptr<LateReply>& late_reply);
+  /// Does not wait. The result gets the sequencer's final reply, or kUnavailable.
+  [[nodiscard]] std::shared_ptr<LateReply> submit_batch(const RequestKey& key,
+                                                        std::span<const AdminRequest> batch);
+  /// Says what a request without a final reply is waiting for.
+  [[nodiscard]] ApiError describe_timeout(RequestId request_id);
 
   /// Calls `visit` with reference data that reflects at least `min_sequence`.
   [[nodiscard]] ApiResult<> visit_reference_data(

@@ -7,14 +7,20 @@
 
 namespace kestrel::admin {
 
-/// Joins the sequencer's reply to a request that has timed out with the code that records it. The
-/// handler runs once both are set, on the thread that sets the second.
+/// Passes the sequencer's reply from the event loop to the attempt that polls for it. For an
+/// attempt that has timed out, the handler runs once both are set, on the thread that sets the
+/// second.
 class LateReply {
  public:
   void set_reply(const AdminReply& reply) {
     const std::lock_guard lock{mutex_};
     reply_ = reply;
     call_handler();
+  }
+
+  [[nodiscard]] std::optional<AdminReply> get_reply() {
+    const std::lock_guard lock{mutex_};
+    return reply_;
   }
 
   void set_handler(AdminNode::ReplyHandler handler) {

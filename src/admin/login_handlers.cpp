@@ -30,9 +30,10 @@ void append_bindings(const Call& call, std::vector<AdminRequest>& batch) {
 }
 
 ApiResult<Json> submit_login_batch(Call& call, const std::vector<AdminRequest>& batch) {
-  return call.submit_batch(batch, [&](std::size_t index) {
-    const StreamEvent& event = batch.at(index).event;
-    std::string subject = fmt::format("login {}", trim_text(call.get_value<Username>("username")));
+  const auto username = call.get_value<Username>("username");
+  return call.submit_batch(batch, [username](std::size_t, const AdminRequest& request) {
+    const StreamEvent& event = request.event;
+    std::string subject = fmt::format("login {}", trim_text(username));
     if (event.type == EventType::kAccountBound) {
       subject += fmt::format(", account {}", event.get_body<AccountBinding>().account_id);
     }

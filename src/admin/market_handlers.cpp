@@ -73,8 +73,9 @@ ApiResult<Json> import_instruments(Call& call) {
   for (const Instrument& instrument : *instruments) {
     batch.push_back(make_request(InstrumentChange::kAdd, instrument));
   }
-  auto result = call.submit_batch(
-      batch, [&](std::size_t index) { return file.format_location(index, "symbol"); });
+  auto result = call.submit_batch(std::move(batch), [file](std::size_t index, const AdminRequest&) {
+    return file.format_location(index, "symbol");
+  });
   KESTREL_RETURN_IF_ERROR(result);
   (*result)["row_count"] = instruments->size();
   return result;

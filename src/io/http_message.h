@@ -32,13 +32,15 @@ struct ReceivedRequest : HttpRequest {
 };
 
 struct HttpResponse {
-  /// A handler's status for "nothing to send yet". The server calls the handler again shortly, and
-  /// meanwhile the request occupies no thread.
+  /// A handler's status for "nothing to send yet". The server calls `resume`, or else the handler,
+  /// again shortly, and meanwhile the request occupies no thread.
   static constexpr int kDeferredStatus = 0;
 
   int status = 200;
   std::string body;
   std::map<std::string, std::string> headers;
+  /// With kDeferredStatus: replaces the handler for the rest of this request.
+  std::function<HttpResponse()> resume;
 
   /// Returns an empty string if there is no such header. Ignores the case of `name`.
   [[nodiscard]] std::string get_header_value(const std::string& name) const;

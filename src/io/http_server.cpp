@@ -5,6 +5,7 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <list>
 #include <thread>
@@ -35,7 +36,8 @@ using boost::system::error_code;
 
 constexpr Duration kTransferTimeout = 60s;  // For a whole request, and again for its response.
 constexpr Duration kLingerTimeout = 1s;
-constexpr Duration kRetryInterval = 20ms;  // Of a deferred request, and of a failed accept.
+constexpr Duration kRetryInterval = 20ms;  // Of a deferred request at most, and of a failed accept.
+constexpr Duration kMinRetryInterval = 100us;
 
 class Connection;
 
@@ -138,20 +140,15 @@ class Connection {
     co_return co_await run_handler();
   }
 
+  // The right token never waits, because it may carry a kill switch. It is too long to guess, so
+  // the delay only slows down a client that keeps sending a stale one.
   awaitable<std::optional<HttpResponse>> check_token() {
-    LoginThrottle::Entry& entry = server_.throttle.get_entry(address_.to_uint());
-    const bool is_throttled = entry.is_throttled(read_clocks().monotonic);
-    if (is_throttled) {
-      if (!entry.begin_wait()) {
-        co_return make_login_refusal(is_throttled);
-      }
-      co_await sleep_for(LoginThrottle::kCheckDelay);
-      entry.end_wait();
-    }
     if (matches_token(parser_.get()[http::field::authorization], server_.router.token)) {
       move_to_list(&server_.authorized_connections);
       co_return std::nullopt;
     }
+    LoginThrottle::Entry& entry = server_.throttle.get_entry(address_.to_uint());
+    const bool is_throttled = entry.is_throttled(read_clocks().monotonic);
     entry.record_failure(read_clocks().monotonic);
     if (!is_throttled && entry.is_throttled(read_clocks().monotonic)) {
       spdlog::warn("throttling HTTP requests from {} after repeated wrong tokens",
@@ -159,6 +156,10 @@ class Connection {
     }
     if (route_->on_unauthorized) {
       route_->on_unauthorized(request_);
+    }
+    if (is_throttled && entry.begin_wait()) {
+      co_await sleep_for(LoginThrottle::kCheckDelay);
+      entry.end_wait();
     }
     co_return make_login_refusal(is_throttled);
   }
@@ -213,7 +214,11 @@ class Connection {
     asio::thread_pool& pool = server_.pools.at(route_->pool);
     HttpResponse response = co_await asio::co_spawn(pool, call_handler(), use_awaitable);
     while (response.status == HttpResponse::kDeferredStatus) {
-      co_await sleep_for(kRetryInterval);
+      if (response.resume) {
+        resume_ = std::move(response.resume);
+      }
+      const Duration age = read_clocks().monotonic - request_.receive_time;
+      co_await sleep_for(std::clamp(age / 8, kMinRetryInterval, kRetryInterval));
       response = co_await asio::co_spawn(pool, call_handler(), use_awaitable);
     }
     is_in_handler_ = false;
@@ -229,7 +234,7 @@ class Connection {
       co_return make_error_response(400, "the client has closed its connection");
     }
     try {
-      co_return route_->handler(request_);
+      co_return resume_ ? resume_() : route_->handler(request_);
     } catch (const std::exception& error) {
       spdlog::error("{} {} failed: {}", request_.method, request_.get_path(), error.what());
       co_return make_error_response(500, error.what());
@@ -274,6 +279,7 @@ class Connection {
   boost::beast::flat_buffer buffer_{HttpServer::kMaxHeaderBytes};
   http::request_parser<http::string_body> parser_;
   ReceivedRequest request_;
+  std::function<HttpResponse()> resume_;
   const HttpRoute* route_ = nullptr;
   bool is_in_handler_ = false;
 };

@@ -41,5 +41,18 @@ TEST_F(AdminNodeTest, FullQueueStillAcceptsTheKillSwitch) {
   EXPECT_EQ(statuses_.size(), 1U);
 }
 
+TEST_F(AdminNodeTest, RepeatsOfAPendingIdUseNoCapacityAndExpire) {
+  for (std::size_t index = 0; index < AdminNode::kMaxPendingCount; ++index) {
+    submit_request(1, EventType::kAccountKilled);
+  }
+  submit_request(2, EventType::kAccountKilled);
+  EXPECT_THAT(statuses_, ElementsAre());
+
+  node_.on_poll({.monotonic = MonotonicTime{2 * AdminNode::kSubmitTimeout}});
+  submit_request(1, EventType::kAccountKilled);
+  node_.on_stop();
+  EXPECT_EQ(statuses_.size(), 3U);  // The first and the last attempt of id 1, and that of id 2.
+}
+
 }  // namespace
 }  // namespace kestrel::admin

@@ -122,6 +122,17 @@ TEST(HttpServerTest, ThrottlesWrongTokensAndStillAcceptsTheRightOne) {
   EXPECT_THAT(send_token("secret"), StartsWith("HTTP/1.1 200"));
 }
 
+TEST(HttpServerTest, AcceptsTheRightTokenBehindAnyNumberOfWrongOnes) {
+  const TestServer server;
+  std::vector<FileDescriptor> sockets;
+  while (std::ssize(sockets) <= LoginThrottle::kBurstCount + LoginThrottle::kMaxWaitingCount) {
+    sockets.push_back(
+        server.send_text("POST /echo HTTP/1.1\r\nAuthorization: Bearer wrong\r\n\r\n"));
+  }
+  EXPECT_THAT(server.exchange_text("POST /echo HTTP/1.1\r\n" + kAuthorization + "\r\n"),
+              StartsWith("HTTP/1.1 200"));
+}
+
 TEST(LoginThrottleTest, BoundsWaitingChecksAndEndsWithTheFailures) {
   LoginThrottle throttle;
   LoginThrottle::Entry& entry = throttle.get_entry(1);

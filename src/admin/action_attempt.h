@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "admin/audit_mirror.h"
+#include "admin/call.h"
+#include "admin/endpoints.h"
+
+namespace kestrel::admin {
+
+/// Takes one HTTP request for an action to its outcome. It never waits for a disk, a peer or an
+/// engine, so no number of waiting actions delays a kill switch.
+///
+/// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
+/// Only the kill switch proceeds without that; its records are written once a disk accepts them.
+class ActionAttempt {
+ public:
+  /// `record` describes the request, with an unknown outcome.
+  ActionAttempt(const Endpoint& endpoint, ApiResult<Call> call, AuditMirror& audit, Json record)
+      : endpoint_{endpoint}, call_{std::move(call)}, audit_{audit}, record_(std::move(record)) {}
+
+  /// Returns Call::retry_later() until the attempt has ended. For one thread at a time.
+  [[nodiscard]] ApiResult<Json> poll_result();
+
+ private:
+  /// Returns whether it has selected the next step. That is null at the end.
+  using Step = bool (ActionAttempt::*)();
+
+  bool record_attempt();
+  bool check_attempt_record();
+  bool check_reply();
+  bool check_outcome_record();
+
+  void run_handler();
+  void send_submission();
+  void record_outcome();
+  void append_record(Step next_step);
+  [[nodiscard]] bool has_timed_out() const { return read_clocks().monotonic >= deadline_; }
+
+  const Endpoint& endpoint_;
+  ApiResult<Call> call_;
+  AuditMirror& audit_;
+  Json record_;
+  Step step_ = &ActionAttempt::record_attempt;
+  MonotonicTime deadline_;  // Of `step_`.
+  std::uint64_t record_number_ = audit_.get_store().allocate_number();
+  std::uint64_t file_size_ = 0;  // After this attempt's newest record.
+  ApiResult<Json> result_;
+  RequestKey key_;
+  Submission submission_;
+  std::shared_ptr<LateReply> reply_;  // To the newest transmission.
+  MonotonicTime retry_time_;
+  Duration retry_interval_ = 20ms;
+};
+
+}  // namespace kestrel::admin
