@@ -1,7 +1,14 @@
 #include "cli/node_command.h"
 
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <thread>
+
 #include "accounts/account_service.h"
 #include "admin/admin_process.h"
+#include "cluster/storage_routes.h"
+#include "config/genesis_file.h"
 #include "engine/engine_node.h"
 #include "gateway/gateway.h"
 #include "io/node_runtime.h"
@@ -25,7 +32,43 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   const auto disk = runtime.open_disk();
   KESTREL_RETURN_IF_ERROR(disk);
   const auto node = std::make_unique<NodeType>(runtime.get_context(), **disk);
+  if constexpr (std::is_same_v<NodeType, SequencerNode>) {
+    add_log_position_route(runtime, node->get_replica());
+  }
   return runtime.run(*node);
+}
+
+/// A genesis file of version 3 takes its id from the config's engine count, so no engine could be
+/// added. A healthy node has shown that the stored state has that id, which can then be recorded.
+void upgrade_genesis_when_healthy(const NodeRuntime& runtime, const std::stop_token& stop_token) {
+  constexpr Duration kPollInterval = 10ms;
+  std::mutex mutex;
+  std::unique_lock lock{mutex};
+  std::condition_variable_any condition;
+  while (!runtime.get_context().metrics.is_healthy()) {
+    if (stop_token.stop_requested()) {
+      return;
+    }
+    condition.wait_for(lock, stop_token, kPollInterval, [] { return false; });
+  }
+  if (const auto result = upgrade_genesis(runtime.get_deployment()); !result) {
+    spdlog::warn("cannot upgrade the genesis file, so no engine can be added: {}",
+                 result.error().message);
+  }
+}
+
+Result<> run_configured_node(NodeRuntime& runtime,
+                             const std::function<Result<>(NodeRuntime&)>& run_node) {
+  add_data_directory_route(runtime);
+  std::jthread upgrade_thread;
+  KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
+    if (!is_genesis_upgraded(runtime.get_deployment().genesis_path)) {
+      upgrade_thread = std::jthread{
+          [&](const std::stop_token& token) { upgrade_genesis_when_healthy(runtime, token); }};
+    }
+    return Result<>{};
+  }));
+  return run_node(runtime);
 }
 
 }  // namespace
@@ -43,7 +86,7 @@ void add_node_command(CLI::App& app, const NodeOptions& defaults,
       ->required();
   set_action(command, [options, run_node] {
     return NodeRuntime::open(*options).and_then(
-        [&](const auto& runtime) { return run_node(*runtime); });
+        [&](const auto& runtime) { return run_configured_node(*runtime, run_node); });
   });
 }
 

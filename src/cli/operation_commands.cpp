@@ -30,7 +30,9 @@ Result<> save_layout(const Deployment& deployment) {
 }
 
 Result<> run_add_gateway(const LocalCluster& cluster, const Options& options) {
-  Deployment deployment = cluster.get_deployment();
+  auto layout = load_unresolved_layout(cluster.get_deployment().config_path);
+  KESTREL_RETURN_IF_ERROR(layout);
+  Deployment& deployment = *layout;
   KESTREL_RETURN_IF_ERROR(add_node(deployment, Role::kGateway, options.host_entry));
   KESTREL_RETURN_IF_ERROR(save_layout(deployment));
   const NodeConfig& gateway = deployment.nodes.back();
@@ -40,7 +42,9 @@ Result<> run_add_gateway(const LocalCluster& cluster, const Options& options) {
 }
 
 Result<> run_add_admin(const LocalCluster& cluster, const Options& options) {
-  Deployment deployment = cluster.get_deployment();
+  auto layout = load_unresolved_layout(cluster.get_deployment().config_path);
+  KESTREL_RETURN_IF_ERROR(layout);
+  Deployment& deployment = *layout;
   KESTREL_RETURN_IF_ERROR(add_node(deployment, Role::kAdmin, options.host_entry));
   return save_layout(deployment);
 }
@@ -51,14 +55,16 @@ Result<> run_reload(const LocalCluster& cluster) {
 }
 
 Result<> run_move(const LocalCluster& cluster, const Options& options) {
-  Deployment deployment = cluster.get_deployment();
+  auto layout = load_unresolved_layout(cluster.get_deployment().config_path);
+  KESTREL_RETURN_IF_ERROR(layout);
+  Deployment& deployment = *layout;
   KESTREL_RETURN_IF_ERROR(move_nodes(deployment, options.name, options.host_entry));
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
   for (const NodeConfig& node : cluster.get_deployment().nodes) {
     const bool is_exempt = options.accepts_data_loss && !is_replicated(node.id.role);
     if (deployment.find_node(node.id)->host != node.host && !is_exempt) {
-      KESTREL_RETURN_IF_ERROR(
-          check_data_outlives_move(cluster.get_deployment(), deployment, node.id));
+      KESTREL_RETURN_IF_ERROR(wait_until_data_outlives_move(cluster.get_deployment(), deployment,
+                                                            node.id, options.timeout_seconds * 1s));
     }
   }
   return save_layout(deployment);
@@ -124,7 +130,7 @@ void add_operation_commands(CLI::App& parent) {
   restart->add_option("NODE", options->node_names, "Default: all of this host");
   restart->add_flag("--check", options->is_check_only,
                     "Only wait until each node could stop safely");
-  for (CLI::App* command : {drain, restart}) {
+  for (CLI::App* command : {move, drain, restart}) {
     command->add_option("--timeout", options->timeout_seconds, "Seconds for each wait")
         ->check(CLI::Range(0, 86'400))
         ->capture_default_str();

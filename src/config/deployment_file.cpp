@@ -91,7 +91,6 @@ void fill_derived_values(Deployment& deployment) {
                          fmt::format("{}-{}.marker", deployment.shared_memory_prefix, name);
     }
   }
-  visit_paths(deployment, [&](fs::path& path) { path = deployment.get_directory() / path; });
 }
 
 std::string format_config(Deployment& deployment) {
@@ -118,13 +117,20 @@ fs::path resolve_config_path(const fs::path& path) {
                       ignored_error);
 }
 
-Result<Deployment> load_layout(const fs::path& path) {
+Result<Deployment> load_unresolved_layout(const fs::path& path) {
   Deployment deployment;
   deployment.config_path = resolve_config_path(path);
   KESTREL_RETURN_IF_ERROR(read_config(deployment));
   fill_derived_values(deployment);
-  if (const auto result = validate_deployment(deployment); !result) {
-    return make_error("{}: {}", deployment.config_path.string(), result.error().message);
+  return deployment;
+}
+
+Result<Deployment> load_layout(const fs::path& path) {
+  auto deployment = load_unresolved_layout(path);
+  KESTREL_RETURN_IF_ERROR(deployment);
+  visit_paths(*deployment, [&](fs::path& entry) { entry = deployment->get_directory() / entry; });
+  if (const auto result = validate_deployment(*deployment); !result) {
+    return make_error("{}: {}", deployment->config_path.string(), result.error().message);
   }
   return deployment;
 }
@@ -141,19 +147,14 @@ Result<> write_deployment(Deployment deployment) {
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
   const auto secrets =
       format_version_line(kSecretsVersion) + format_settings(bind_secret_settings(deployment));
-  KESTREL_RETURN_IF_ERROR(replace_whole_file(deployment.secrets_path, secrets, kPrivateFileMode));
+  KESTREL_RETURN_IF_ERROR(replace_whole_file(deployment.get_directory() / deployment.secrets_path,
+                                             secrets, kPrivateFileMode));
   return write_config(std::move(deployment));
 }
 
 Result<> write_config(Deployment deployment) {
   fill_derived_values(deployment);
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));
-  visit_paths(deployment, [&](fs::path& path) {
-    const fs::path relative_path = path.lexically_relative(deployment.get_directory());
-    if (!relative_path.empty() && *relative_path.begin() != "..") {
-      path = relative_path;
-    }
-  });
   return replace_whole_file(deployment.config_path, format_config(deployment), kPublicFileMode);
 }
 

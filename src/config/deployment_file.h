@@ -6,8 +6,12 @@ namespace kestrel {
 
 inline constexpr const char* kConfigFileName = "cluster.toml";
 
-/// Validates `deployment`, then writes its secrets file and its config file. Paths inside the
-/// directory of `config_path` are written as relative ones, so that the directory can be copied.
+/// Reads a config for an edit, and does not validate it. Relative paths stay relative, because each
+/// host resolves them against its own cluster directory.
+[[nodiscard]] Result<Deployment> load_unresolved_layout(const std::filesystem::path& path);
+
+/// Validates `deployment`, then writes its secrets file and its config file, with the paths as they
+/// are.
 [[nodiscard]] Result<> write_deployment(Deployment deployment);
 
 /// As write_deployment, but leaves the secrets file unchanged.

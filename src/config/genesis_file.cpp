@@ -264,6 +264,12 @@ Result<Genesis> load_genesis(const Deployment& deployment) {
   return load_genesis(deployment.genesis_path, deployment.cluster.engine_count);
 }
 
+bool is_genesis_upgraded(const std::filesystem::path& path) {
+  const auto header = read_file_range(path, 0, sizeof(FileHeader));
+  return header &&
+         load_value<FileHeader>(std::as_bytes(std::span{*header})).version == kFormatVersion;
+}
+
 Result<> upgrade_genesis(const Deployment& deployment) {
   const auto file = read_genesis_file(deployment.genesis_path, deployment.cluster.engine_count);
   KESTREL_RETURN_IF_ERROR(file);

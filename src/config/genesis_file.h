@@ -16,6 +16,9 @@ namespace kestrel {
                                            std::size_t engine_count);
 [[nodiscard]] Result<Genesis> load_genesis(const Deployment& deployment);
 
+/// Returns whether the file's header has the current version.
+[[nodiscard]] bool is_genesis_upgraded(const std::filesystem::path& path);
+
 /// Rewrites a file of an earlier version, and keeps its id. Call it only once the cluster has run
 /// with `deployment`, because it makes that engine count permanent.
 [[nodiscard]] Result<> upgrade_genesis(const Deployment& deployment);

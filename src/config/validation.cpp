@@ -159,6 +159,13 @@ Result<> validate_timeouts(const ClusterConfig& config) {
         "heartbeat every second",
         format_config_duration(config.gateway.heartbeat_interval));
   }
+  // On an idle channel, a gateway stamps an order with the log time of the last heartbeat's ack.
+  if (config.channel.heartbeat_interval > 500ms) {
+    return make_error(
+        "channel.heartbeat_interval ({}) must be at most 500ms, because an order's deadline of 1s "
+        "counts from the last heartbeat",
+        format_config_duration(config.channel.heartbeat_interval));
+  }
   KESTREL_RETURN_IF_ERROR(validate_timeout("replication.leader_timeout",
                                            config.replication.leader_timeout,
                                            config.replication.heartbeat_interval));

@@ -110,3 +110,21 @@ def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_clus
     assert execution.match_number == int(stored_state["trades"][-1]["match_number"]) + 1
     session.wait_for_exposure(filled=15 * price)
     open_session(stored_cluster, 2).wait_for_exposure(filled=4 * parse_price("108") + 35 * price)
+
+
+def test_engine_is_added_to_a_stored_cluster(stored_cluster):
+    desk = RiskDesk(stored_cluster)
+    desk.run_command("day end")
+    stored_cluster.run_command("down")
+    config = stored_cluster.config
+    engine_index = len(stored_cluster.get_nodes("engine")) // 3
+    port = max(config["multicast_port"], *(node["http_port"] for node in config["nodes"])) + 1
+    with open(stored_cluster.config_path, "a") as file:
+        for index in range(3):
+            file.write(f'[[nodes]]\nname = "engine-{engine_index}-{index}"\n'
+                       f'host = "{config["hosts"][0]["name"]}"\n'
+                       f"udp_port = {port + 2 * index}\nhttp_port = {port + 2 * index + 1}\n")
+    stored_cluster.start_nodes()
+    desk.run_command("day start")
+    desk.apply_action("instrument add ADDED 0.01 100 --engine", engine_index)
+    open_session(stored_cluster, 9).enter_order(1, symbol="ADDED")

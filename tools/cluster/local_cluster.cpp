@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/host_addresses.h"
+#include "cluster/stored_replica.h"
 #include "cluster/watchdog.h"
 #include "config/settings.h"
 #include "core/cpu_affinity.h"
@@ -57,6 +58,7 @@ Result<LocalCluster> LocalCluster::open(Deployment deployment, const LaunchOptio
     return make_error("cannot find {}: {}", options.executable.string(), error.message());
   }
   cluster.deployment_ = std::move(deployment);
+  cluster.host_ = options.host;
   cluster.cpus_ = get_thread_affinity();
   cluster.local_nodes_ = std::move(*local_nodes);
   if (options.stop_with_parent) {
@@ -93,16 +95,18 @@ Result<> LocalCluster::wait_until_healthy(std::vector<NodeId> node_ids, Duration
 Result<> LocalCluster::stop_all() const {
   KESTREL_RETURN_IF_ERROR(check_no_foreground_nodes());
   // Gateways stop first, so that no client sends orders to a cluster without engines.
-  std::vector<NodeId> gateways = local_nodes_;
+  const std::vector<NodeId> node_ids = list_stoppable_nodes();
+  std::vector<NodeId> gateways = node_ids;
   std::erase_if(gateways, [](NodeId node_id) { return node_id.role != Role::kGateway; });
   KESTREL_RETURN_IF_ERROR(end_processes(gateways, SIGTERM));
   const auto restart_result = restart_crashed_replicas();
-  KESTREL_RETURN_IF_ERROR(end_processes(list_stoppable_nodes(), SIGTERM));
-  if (!restart_result) {
+  KESTREL_RETURN_IF_ERROR(end_processes(node_ids, SIGTERM));
+  if (const auto result = restart_result.and_then([this] { return check_clean_stops(); });
+      !result) {
     return make_error(
         "all nodes are stopped, but the markers were kept (--force removes them) because a "
         "replica could not record a clean stop: {}",
-        restart_result.error().message);
+        result.error().message);
   }
   return remove_shared_memory();
 }
@@ -139,6 +143,25 @@ Result<> LocalCluster::stop_node(NodeId node_id) const { return end_processes({n
 
 bool LocalCluster::is_local_node(NodeId node_id) const {
   return std::ranges::find(local_nodes_, node_id) != local_nodes_.end();
+}
+
+bool LocalCluster::has_moved_away(NodeId node_id) const {
+  const auto pid = find_pid(node_id);
+  NodeConfig node = *deployment_.find_node(node_id);
+  if (!pid || !is_local_address(deployment_.get_address(node))) {
+    return pid.has_value();
+  }
+  // Hosts that share this machine may also share the cluster directory, and so the pid files.
+  const std::string current_host = node.host;
+  return std::ranges::any_of(deployment_.hosts, [&](const HostConfig& host) {
+    if (host.name == current_host || !is_local_address(host.address) ||
+        (!host_.empty() && host.name != host_)) {
+      return false;
+    }
+    node.host = host.name;
+    const auto status = fetch_node_status(deployment_, node, kSlowStatusTimeout);
+    return status && status->pid == pid;
+  });
 }
 
 std::optional<pid_t> LocalCluster::find_pid(NodeId node_id) const {
@@ -224,13 +247,14 @@ Result<> LocalCluster::wait_for_nodes(std::vector<NodeId> node_ids, Duration tim
   }
 }
 
-/// Includes the running nodes that an edit has removed from the config.
+/// Includes the running nodes that an edit has removed from the config, or moved to another host.
 std::vector<NodeId> LocalCluster::list_stoppable_nodes() const {
   std::vector<NodeId> node_ids = local_nodes_;
   std::error_code error;
   for (const fs::path& path : fs::directory_iterator{deployment_.get_directory() / "run", error}) {
     const auto node_id = parse_configured_name(path.stem());
-    if (node_id && deployment_.find_node(*node_id) == nullptr) {
+    if (node_id && !is_local_node(*node_id) &&
+        (deployment_.find_node(*node_id) == nullptr || has_moved_away(*node_id))) {
       node_ids.push_back(*node_id);
     }
   }
@@ -276,7 +300,10 @@ Result<> LocalCluster::check_no_foreground_nodes() const {
 Result<> LocalCluster::restart_crashed_replicas() const {
   std::vector<NodeId> replicas;
   for (const NodeId node_id : local_nodes_) {
-    if (is_replicated(node_id.role) && fs::exists(deployment_.find_node(node_id)->marker_path)) {
+    const NodeConfig& node = *deployment_.find_node(node_id);
+    // A start without the files that the marker continues, as on an unmounted disk, gains nothing.
+    if (is_replicated(node_id.role) && fs::exists(node.marker_path) &&
+        (has_replica_state(node) || !is_marker_needed(node))) {
       KESTREL_RETURN_IF_ERROR(start_node(node_id));
       std::ignore = signal_node(node_id, SIGCONT);  // wait_for_nodes reports an exit.
       replicas.push_back(node_id);
@@ -288,6 +315,17 @@ Result<> LocalCluster::restart_crashed_replicas() const {
   for (const NodeId node_id : replicas) {
     if (fetch_status(node_id).state == "failed") {
       return make_error("{} has failed; its log names the cause", format_node_name(node_id));
+    }
+  }
+  return {};
+}
+
+Result<> LocalCluster::check_clean_stops() const {
+  for (const NodeId node_id : local_nodes_) {
+    const NodeConfig& node = *deployment_.find_node(node_id);
+    if (is_replicated(node_id.role) && is_marker_needed(node)) {
+      return make_error("{} has no such record in {}", format_node_name(node_id),
+                        node.data_directory.string());
     }
   }
   return {};

@@ -38,7 +38,8 @@ class LocalCluster {
   /// Waits for every local node. Fails at once, with the end of its log, if one exits.
   [[nodiscard]] Result<> wait_until_healthy(Duration timeout) const;
   [[nodiscard]] Result<> wait_until_healthy(std::vector<NodeId> node_ids, Duration timeout) const;
-  /// Stops the local nodes cleanly and removes the cluster's shared-memory files.
+  /// Stops the local nodes cleanly and removes the cluster's shared-memory files. Fails, and keeps
+  /// those files, if a replica still needs its marker.
   [[nodiscard]] Result<> stop_all() const;
   /// As stop_all, but with SIGKILL. Replicas treat the next start as one after a power loss.
   [[nodiscard]] Result<> kill_all() const;
@@ -51,6 +52,8 @@ class LocalCluster {
   [[nodiscard]] Result<> stop_node(NodeId node_id) const;
 
   [[nodiscard]] bool is_local_node(NodeId node_id) const;
+  /// Returns whether this host runs a process of the node, which the config puts on another host.
+  [[nodiscard]] bool has_moved_away(NodeId node_id) const;
   [[nodiscard]] std::optional<pid_t> find_pid(NodeId node_id) const;
   /// Returns the status of every node, remote ones too, in the order of Deployment::nodes.
   [[nodiscard]] std::vector<NodeStatus> fetch_statuses() const;
@@ -71,10 +74,12 @@ class LocalCluster {
                                        int signal_number) const;
   [[nodiscard]] Result<> check_no_foreground_nodes() const;
   [[nodiscard]] Result<> restart_crashed_replicas() const;
+  [[nodiscard]] Result<> check_clean_stops() const;
   [[nodiscard]] Result<> remove_shared_memory() const;
 
   Deployment deployment_;
   std::filesystem::path executable_;
+  std::string host_;       // LaunchOptions::host.
   std::vector<int> cpus_;  // Read in open(), because the caller may pin its threads later.
   std::vector<NodeId> local_nodes_;
   std::shared_ptr<Watchdog> watchdog_;

@@ -6,7 +6,7 @@
 #include <set>
 #include <thread>
 
-#include "cluster/host_addresses.h"
+#include "cluster/storage_routes.h"
 #include "io/http_client.h"
 
 namespace kestrel {
@@ -28,11 +28,14 @@ Result<> check_is_gateway(NodeId node_id) {
   return {};
 }
 
-/// Returns the last error of `check_condition` if it does not succeed within `timeout`.
-Result<> wait_until(const std::function<Result<>()>& check_condition, Duration timeout) {
+/// Returns the last error of `check_condition` if it does not succeed within `timeout`, or once
+/// `can_succeed` returns false.
+Result<> wait_until(
+    const std::function<Result<>()>& check_condition, Duration timeout,
+    const std::function<bool()>& can_succeed = [] { return true; }) {
   const MonotonicTime deadline = read_clocks().monotonic + timeout;
   Result<> result = check_condition();
-  while (!result && read_clocks().monotonic < deadline) {
+  while (!result && read_clocks().monotonic < deadline && can_succeed()) {
     std::this_thread::sleep_for(kPollInterval);
     result = check_condition();
   }
@@ -40,37 +43,68 @@ Result<> wait_until(const std::function<Result<>()>& check_condition, Duration t
 }
 
 NodeStatus fetch_status(const Deployment& deployment, NodeId node_id) {
-  return fetch_node_status(deployment, *deployment.find_node(node_id))
+  return fetch_node_status(deployment, *deployment.find_node(node_id), kSlowStatusTimeout)
       .value_or(NodeStatus{.node_id = node_id, .state = "unreachable"});
 }
 
-Result<> check_redundancy(const Deployment& deployment, NodeId node_id) {
-  const bool is_replica = is_replicated(node_id.role);
-  std::size_t required_count = is_replica ? kReplicaCount - 1 : 1;
-  std::string peer_states;
-  for (const NodeConfig& peer : deployment.nodes) {
-    if (peer.id == node_id || peer.id.role != node_id.role ||
-        (is_replica && peer.id.index != node_id.index)) {
-      continue;
-    }
-    const NodeStatus status = fetch_status(deployment, peer.id);
-    if (status.is_healthy && !status.state.starts_with("drain") && --required_count == 0) {
-      return {};
-    }
-    peer_states += fmt::format(" {} ({})", format_node_name(peer.id), status.state);
-  }
-  if (peer_states.empty()) {
-    return {};  // The only node of its role has no redundancy to wait for.
-  }
-  return make_error("cannot stop {} safely; its peers are{}", format_node_name(node_id),
-                    peer_states);
+/// Returns the other replicas of the node's group, or else the other nodes of its role.
+std::vector<NodeConfig> list_peers(const Deployment& deployment, NodeId node_id) {
+  std::vector<NodeConfig> peers = deployment.nodes;
+  std::erase_if(peers, [&](const NodeConfig& peer) {
+    return peer.id == node_id || peer.id.role != node_id.role ||
+           (is_replicated(node_id.role) && peer.id.index != node_id.index);
+  });
+  return peers;
 }
 
-/// Succeeds if `peer` could refill the empty disk of `node_id`, an account service or admin node.
-Result<> check_has_copy(const Deployment& deployment, const NodeConfig& peer, NodeId node_id) {
-  if (const NodeStatus status = fetch_status(deployment, peer.id); !status.is_healthy) {
-    return make_error("{}", status.state);
+/// The error is the state of `peer`.
+using PeerCheck = std::function<Result<>(const NodeConfig& peer)>;
+
+/// Succeeds if enough of `peers` pass to replace `node_id`. The error describes the others.
+Result<> check_peers(NodeId node_id, std::span<const NodeConfig> peers,
+                     const PeerCheck& check_peer) {
+  std::size_t required_count = is_replicated(node_id.role) ? kReplicaCount - 1 : 1;
+  std::string peer_states;
+  for (const NodeConfig& peer : peers) {
+    if (const auto result = check_peer(peer); !result) {
+      peer_states += fmt::format("{} {} ({})", peer_states.empty() ? "" : ",",
+                                 format_node_name(peer.id), result.error().message);
+    } else if (--required_count == 0) {
+      return {};
+    }
   }
+  return peers.empty() ? make_error("it has no peer") : make_error("it depends on{}", peer_states);
+}
+
+Result<> check_is_in_service(const Deployment& deployment, const NodeConfig& node) {
+  const NodeStatus status = fetch_status(deployment, node.id);
+  return status.is_healthy && !status.state.starts_with("drain") ? Result<>{}
+                                                                 : make_error("{}", status.state);
+}
+
+Result<> check_redundancy(const Deployment& deployment, NodeId node_id) {
+  const auto result =
+      check_peers(node_id, list_peers(deployment, node_id),
+                  [&](const NodeConfig& peer) { return check_is_in_service(deployment, peer); });
+  return result ? result
+                : make_error("cannot take {} out of service: {}", format_node_name(node_id),
+                             result.error().message);
+}
+
+/// A process that predates a move and its reversal answers at the configured address, but its next
+/// start is with an empty data directory.
+Result<> check_runs_as_configured(const Deployment& deployment, const NodeConfig& node) {
+  const auto has_directory = fetch_has_configured_directory(deployment, node);
+  if (!has_directory) {
+    return make_error("unreachable");
+  }
+  return *has_directory ? Result<>{} : make_error("an earlier move is not applied");
+}
+
+/// Succeeds if `peer` could refill the empty disk of `node_id`.
+Result<> check_has_copy(const Deployment& deployment, const NodeConfig& peer, NodeId node_id) {
+  KESTREL_RETURN_IF_ERROR(check_runs_as_configured(deployment, peer));
+  KESTREL_RETURN_IF_ERROR(check_is_in_service(deployment, peer));
   if (node_id.role != Role::kAdmin || !fetch_status(deployment, node_id).pid) {
     return {};
   }
@@ -84,6 +118,22 @@ Result<> check_has_copy(const Deployment& deployment, const NodeConfig& peer, No
                                                    : Result<>{};
 }
 
+/// Starts the drain, and waits until the gateway has no session. Its state shows the drain only
+/// while it is healthy.
+Result<> end_sessions(const Deployment& deployment, NodeId node_id, Duration timeout) {
+  KESTREL_RETURN_IF_ERROR(post_action(deployment, node_id, "/drain"));
+  const auto check_is_drained = [&]() -> Result<> {
+    NodeStatus status = fetch_status(deployment, node_id);
+    const bool is_drained = status.is_healthy
+                                ? status.state == "drained"
+                                : status.pid && status.metrics["gateway_sessions"] == 0;
+    return is_drained
+               ? Result<>{}
+               : make_error("{} is {}, not drained", format_node_name(node_id), status.state);
+  };
+  return wait_until(check_is_drained, timeout);
+}
+
 Result<> check_is_controlled(const LocalCluster& cluster, const NodeStatus& status) {
   if (!cluster.is_local_node(status.node_id) || (status.pid && !cluster.find_pid(status.node_id))) {
     return make_error("{} belongs to another host or to a service manager",
@@ -92,17 +142,20 @@ Result<> check_is_controlled(const LocalCluster& cluster, const NodeStatus& stat
   return {};
 }
 
-/// Returns whether process `pid` serves `node` at the address of a host that it has left.
-bool runs_on_former_host(const Deployment& deployment, NodeConfig node, pid_t pid) {
-  const std::string current_host = node.host;
-  return std::ranges::any_of(deployment.hosts, [&](const HostConfig& host) {
-    if (host.name == current_host || !is_local_address(host.address)) {
-      return false;
-    }
-    node.host = host.name;
-    const auto status = fetch_node_status(deployment, node);
-    return status && status->pid == pid;
-  });
+Result<> reload_node(const LocalCluster& cluster, const NodeConfig& node) {
+  const Deployment& deployment = cluster.get_deployment();
+  // A node that moved between two addresses of this machine is local before and after the move.
+  if (cluster.has_moved_away(node.id)) {
+    return cluster.stop_node(node.id);
+  }
+  if (!cluster.is_local_node(node.id) ||
+      (!cluster.find_pid(node.id) && !fetch_status(deployment, node.id).pid)) {
+    return {};
+  }
+  const auto has_directory = fetch_has_configured_directory(deployment, node);
+  KESTREL_RETURN_IF_ERROR(has_directory);
+  return *has_directory ? post_action(deployment, node.id, "/reload")
+                        : stop_named_nodes(cluster, {&node.id, 1}, false);
 }
 
 }  // namespace
@@ -140,40 +193,50 @@ Result<> stop_named_nodes(const LocalCluster& cluster, std::span<const NodeId> n
   return {};
 }
 
-Result<> check_data_outlives_move(const Deployment& before, const Deployment& after,
-                                  NodeId node_id) {
-  if (is_replicated(node_id.role)) {
-    return wait_for_redundancy(before, node_id, 0s);  // Three empty disks would form a new group.
-  }
+Result<> wait_until_data_outlives_move(const Deployment& before, const Deployment& after,
+                                       NodeId node_id, Duration timeout) {
   if (node_id.role == Role::kGateway) {
     return {};
   }
-  std::string peer_states;
-  for (const NodeConfig& peer : before.nodes) {
-    if (peer.id.role == node_id.role && after.find_node(peer.id)->host == peer.host) {
-      const auto result = check_has_copy(before, peer, node_id);
-      if (result) {
-        return {};
-      }
-      peer_states += fmt::format(" {} ({})", format_node_name(peer.id), result.error().message);
-    }
-  }
-  return make_error("cannot move {}: no node that stays has a copy of its data{}{}",
-                    format_node_name(node_id), peer_states.empty() ? "" : "; its peers are",
-                    peer_states);
+  std::vector<NodeConfig> peers = list_peers(before, node_id);
+  std::erase_if(
+      peers, [&](const NodeConfig& peer) { return after.find_node(peer.id)->host != peer.host; });
+  const auto check_copies = [&] {
+    return check_peers(node_id, peers, [&](const NodeConfig& peer) {
+      return check_has_copy(before, peer, node_id);
+    });
+  };
+  // An election or a catch-up ends by itself, but nothing starts a peer that is down.
+  const auto are_peers_running = [&] {
+    return check_peers(
+               node_id, peers,
+               [&](const NodeConfig& peer) { return check_runs_as_configured(before, peer); })
+        .has_value();
+  };
+  const auto result = wait_until(check_copies, timeout, are_peers_running);
+  return result ? result
+                : make_error("cannot move {}: too few nodes that stay have a copy of its data; {}",
+                             format_node_name(node_id), result.error().message);
 }
 
 Result<> drain_gateway(const Deployment& deployment, NodeId node_id, Duration timeout) {
   KESTREL_RETURN_IF_ERROR(check_is_gateway(node_id));
-  KESTREL_RETURN_IF_ERROR(wait_for_redundancy(deployment, node_id, timeout));
+  const auto check_other_gateways = [&] { return check_redundancy(deployment, node_id); };
+  const bool has_peer = deployment.count_nodes(Role::kGateway) > 1;
+  KESTREL_RETURN_IF_ERROR(wait_until(check_other_gateways, has_peer ? timeout : Duration{}));
   KESTREL_RETURN_IF_ERROR(post_action(deployment, node_id, "/drain"));
-  const auto check_is_drained = [&]() -> Result<> {
-    if (const std::string state = fetch_status(deployment, node_id).state; state != "drained") {
-      return make_error("{} is {}, not drained", format_node_name(node_id), state);
-    }
-    return {};
+  const auto check_drain_is_visible = [&] {
+    return check_is_in_service(deployment, *deployment.find_node(node_id))
+               ? make_error("{} is still in service", format_node_name(node_id))
+               : Result<>{};
   };
-  return wait_until(check_is_drained, timeout);
+  KESTREL_RETURN_IF_ERROR(wait_until(check_drain_is_visible, kRequestTimeout));
+  // Of two concurrent commands, the later one to get here sees the other's drain.
+  if (auto result = check_other_gateways(); !result) {
+    KESTREL_RETURN_IF_ERROR(undrain_gateway(deployment, node_id));
+    return result;
+  }
+  return end_sessions(deployment, node_id, timeout);
 }
 
 Result<> undrain_gateway(const Deployment& deployment, NodeId node_id) {
@@ -182,6 +245,9 @@ Result<> undrain_gateway(const Deployment& deployment, NodeId node_id) {
 }
 
 Result<> wait_for_redundancy(const Deployment& deployment, NodeId node_id, Duration timeout) {
+  if (list_peers(deployment, node_id).empty()) {
+    return {};  // The only node of its role has no redundancy to wait for.
+  }
   return wait_until([&] { return check_redundancy(deployment, node_id); }, timeout);
 }
 
@@ -191,27 +257,22 @@ Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration time
   KESTREL_RETURN_IF_ERROR(check_is_controlled(cluster, status));
   KESTREL_RETURN_IF_ERROR(wait_for_redundancy(deployment, node_id, timeout));
   if (node_id.role == Role::kGateway && status.is_healthy) {
-    KESTREL_RETURN_IF_ERROR(drain_gateway(deployment, node_id, timeout));
+    KESTREL_RETURN_IF_ERROR(deployment.count_nodes(Role::kGateway) > 1
+                                ? drain_gateway(deployment, node_id, timeout)
+                                : end_sessions(deployment, node_id, timeout));
   }
-  KESTREL_RETURN_IF_ERROR(cluster.stop_node(node_id));
+  // A blocked event loop never acts on SIGTERM. A crash loses nothing, because the marker stays.
+  if (status.state == "hung" || !cluster.stop_node(node_id)) {
+    KESTREL_RETURN_IF_ERROR(stop_named_nodes(cluster, {&node_id, 1}, true));
+  }
   KESTREL_RETURN_IF_ERROR(cluster.start_node(node_id));
   return cluster.wait_until_healthy({node_id}, timeout);
 }
 
 Result<> reload_nodes(const LocalCluster& cluster) {
-  const Deployment& deployment = cluster.get_deployment();
   Result<> result;
-  for (const NodeConfig& node : deployment.nodes) {
-    const auto pid = cluster.find_pid(node.id);
-    // A node that moved between two addresses of this machine is local before and after the move.
-    const bool has_moved = pid && runs_on_former_host(deployment, node, *pid);
-    Result<> node_result;
-    if (!has_moved && cluster.is_local_node(node.id) &&
-        (pid || fetch_status(deployment, node.id).pid)) {
-      node_result = post_action(deployment, node.id, "/reload");
-    } else if (pid && pid != fetch_status(deployment, node.id).pid) {
-      node_result = cluster.stop_node(node.id);
-    }
+  for (const NodeConfig& node : cluster.get_deployment().nodes) {
+    const Result<> node_result = reload_node(cluster, node);
     // One unresponsive node must not leave the others with old addresses.
     result = result ? node_result : result;
   }

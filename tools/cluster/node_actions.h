@@ -18,11 +18,14 @@ namespace kestrel {
 [[nodiscard]] Result<> stop_named_nodes(const LocalCluster& cluster,
                                         std::span<const NodeId> node_ids, bool is_forced);
 
-/// A moved node starts with an empty disk. Fails unless the nodes that stay can refill it.
-[[nodiscard]] Result<> check_data_outlives_move(const Deployment& before, const Deployment& after,
-                                                NodeId node_id);
+/// A moved node starts with an empty disk. Waits until the nodes that stay can refill it, but only
+/// while enough of them run with their configured data directories.
+[[nodiscard]] Result<> wait_until_data_outlives_move(const Deployment& before,
+                                                     const Deployment& after, NodeId node_id,
+                                                     Duration timeout);
 
 /// Makes a gateway on any host refuse logins and end its sessions, and waits until none is left.
+/// Fails unless another gateway is in service.
 [[nodiscard]] Result<> drain_gateway(const Deployment& deployment, NodeId node_id,
                                      Duration timeout);
 [[nodiscard]] Result<> undrain_gateway(const Deployment& deployment, NodeId node_id);
@@ -36,8 +39,8 @@ namespace kestrel {
 /// `timeout` applies to each wait.
 [[nodiscard]] Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration timeout);
 
-/// Applies a changed config on this host: stops the nodes that have moved away, and makes the
-/// running ones load their peers' addresses.
+/// Applies a changed config on this host: stops the nodes that have moved away or have another data
+/// directory now, and makes the running ones load their peers' addresses.
 [[nodiscard]] Result<> reload_nodes(const LocalCluster& cluster);
 
 }  // namespace kestrel

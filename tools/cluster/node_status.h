@@ -23,6 +23,9 @@ struct NodeStatus {
   std::map<std::string, std::vector<std::uint64_t>> histograms;  // Bucket counts.
 };
 
+/// For a status on which a decision depends, so that a busy node does not count as unreachable.
+inline constexpr Duration kSlowStatusTimeout = 5s;
+
 /// Requests GET /status from the HTTP port of `node`.
 [[nodiscard]] Result<NodeStatus> fetch_node_status(const Deployment& deployment,
                                                    const NodeConfig& node, Duration timeout = 1s);

@@ -7,6 +7,7 @@
 #include "config/whole_file.h"
 #include "core/password.h"
 #include "support/scratch_files.h"
+#include "wire/order_messages.h"
 
 namespace kestrel {
 namespace {
@@ -68,7 +69,7 @@ TEST_F(DeploymentFileTest, PreservesOverridesAndSecrets) {
 }
 
 TEST_F(DeploymentFileTest, ResolvesPathsRelativeToACopiedFile) {
-  ASSERT_TRUE(write_deployment(load_deployment(directory_).value()));
+  ASSERT_TRUE(write_config(load_unresolved_layout(directory_).value()));
   const fs::path copy_directory = directory_ / "copy";
   fs::create_directory(copy_directory);
   fs::copy(directory_, copy_directory);
@@ -126,6 +127,16 @@ TEST_F(DeploymentFileTest, LimitsGatewayHeartbeatIntervalToHalfASecond) {
   EXPECT_EQ(get_error_text(validate_deployment(deployment_)), "");
   deployment_.cluster.gateway.heartbeat_interval = 501ms;
   EXPECT_THAT(get_error_text(validate_deployment(deployment_)), HasSubstr("must be at most 500ms"));
+}
+
+TEST_F(DeploymentFileTest, LimitsChannelHeartbeatIntervalToHalfTheOrderDeadline) {
+  deployment_.cluster.engine_count = 1;
+  deployment_.cluster.account_service_count = 1;
+  deployment_.cluster.channel.heartbeat_interval = kOrderDeadline / 2;
+  EXPECT_EQ(get_error_text(validate_deployment(deployment_)), "");
+  deployment_.cluster.channel.heartbeat_interval += 1ms;
+  EXPECT_THAT(get_error_text(validate_deployment(deployment_)),
+              HasSubstr("channel.heartbeat_interval (501ms) must be at most 500ms"));
 }
 
 TEST_F(DeploymentFileTest, RejectsFileWithoutSize) {

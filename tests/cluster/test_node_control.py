@@ -1,0 +1,166 @@
+"""Tests `down`, `restart`, `drain` and `move` against nodes that are not in their usual state."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import subprocess
+
+import pytest
+
+from support.cluster import KESTREL, STREAM_KINDS, Cluster, kill_nodes, run_kestrel
+from support.hosts import Hosts, draw_loopback_network
+from support.risk_desk import RiskDesk
+from support.session import BALANCE, PRICE, open_session
+from support.waiting import TIMEOUT_SECONDS, wait_until
+
+PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_ALL = 0x4206, 0x4207, 0x40000000
+
+
+def start_command(cluster, subcommand, *options):
+    return subprocess.Popen([KESTREL, "cluster", subcommand, cluster.directory, *options],
+                            stderr=subprocess.PIPE, text=True)
+
+
+def expect_error(cluster, subcommand, *options):
+    return run_kestrel("cluster", subcommand, cluster.directory, *options,
+                       expected_exit_code=1).stderr
+
+
+@contextlib.contextmanager
+def block_event_loop(node):
+    """Stop only the main thread of `node`. Yield a function that waits for the node's death."""
+    pid = node.read_pid()
+    for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+        assert ctypes.CDLL(None).ptrace(request, pid, None, None) == 0
+    assert os.WIFSTOPPED(os.waitpid(pid, WAIT_ALL)[1])
+    yield lambda: wait_until(lambda: os.waitpid(pid, WAIT_ALL | os.WNOHANG)[0], "the node's death")
+
+
+def test_down_keeps_the_marker_of_a_replica_that_crashes_while_it_stops(start_exchange):
+    cluster = start_exchange()
+    order_id = open_session(cluster).enter_order(10)
+    replica = cluster.find_leader("engine-0")
+    with block_event_loop(replica) as wait_for_death:
+        command = start_command(cluster, "down")
+        replica.wait_for_log_message("stopping")
+        replica.send_signal(signal.SIGKILL)
+        wait_for_death()
+    assert "the markers were kept" in command.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert command.returncode == 1
+    cluster.start_nodes()
+    assert open_session(cluster).restated_orders == {order_id: 10}
+
+
+def test_down_keeps_the_markers_of_crashed_replicas_without_their_directories(start_exchange):
+    cluster = start_exchange()
+    order_id = open_session(cluster).enter_order(10)
+    replicas = cluster.get_nodes("engine-0")
+    kill_nodes(replicas)
+    for replica in replicas:
+        replica.data_directory.rename(cluster.directory / replica.name)
+    assert "the markers were kept" in expect_error(cluster, "down")
+    for replica in replicas:
+        (cluster.directory / replica.name).rename(replica.data_directory)
+    cluster.start_nodes()
+    assert open_session(cluster).restated_orders == {order_id: 10}
+
+
+def test_down_stops_the_nodes_that_moved_away(init_exchange, watch_directory):
+    hosts = Hosts(init_exchange, watch_directory)
+    old_config = hosts.cluster.config_path.read_text()
+    hosts.cluster.run_command("move", "c", "--to", hosts.get_entry("d"))
+    (hosts.directories["c"] / "cluster.toml").write_text(hosts.cluster.config_path.read_text())
+    try:
+        hosts.run_command("c", "down")
+    finally:
+        for directory in (hosts.cluster.directory, hosts.directories["c"]):
+            (directory / "cluster.toml").write_text(old_config)
+    assert {node["host"] for node in hosts.cluster.fetch_running_nodes()} == {"a", "b"}
+
+
+def test_restart_replaces_a_hung_gateway(start_exchange):
+    cluster = start_exchange()
+    gateway = cluster.gateways[0]
+    with block_event_loop(gateway) as wait_for_death:
+        wait_until(lambda: gateway.fetch_status()["state"] == "hung", "the state hung")
+        command = start_command(cluster, "restart", gateway.name)
+        wait_for_death()
+    assert command.communicate(timeout=TIMEOUT_SECONDS)[1] == ""
+    open_session(cluster).enter_order(1)
+
+
+def test_only_gateway_restarts_but_is_not_drained(start_exchange):
+    cluster = start_exchange(options=["--gateways=1"])
+    session = open_session(cluster)
+    assert "it has no peer" in expect_error(cluster, "drain", "gateway-0")
+    session.enter_order(1)
+    cluster.run_command("restart", "gateway-0")
+    open_session(cluster).enter_order(1)
+
+
+def test_concurrent_drains_leave_a_gateway_in_service(start_exchange):
+    cluster = start_exchange()
+    for _ in range(10):
+        commands = [start_command(cluster, "drain", gateway.name, "--timeout=1")
+                    for gateway in cluster.gateways]
+        for command in commands:
+            command.communicate(timeout=TIMEOUT_SECONDS)
+        assert 1 in [command.returncode for command in commands]
+        for gateway in cluster.gateways:
+            cluster.run_command("drain", gateway.name, "--undo")
+
+
+def test_gateway_with_a_stream_gap_is_drained(start_exchange):
+    cluster = start_exchange("gateway.gap_timeout=100ms")
+    gateway = cluster.gateways[0]
+    open_session(cluster)
+    gateway.set_fault_rules({"kinds": STREAM_KINDS, "drop": 1})
+    wait_until(lambda: not gateway.fetch_status()["healthy"], "a gap")
+    cluster.run_command("drain", gateway.name, "--timeout", TIMEOUT_SECONDS)
+    assert gateway.fetch_metric("gateway_sessions") == 0
+
+
+def test_config_edit_keeps_relative_and_absolute_paths(init_cluster):
+    cluster = init_cluster()
+    paths = {"sequencer-0": "../disk/sequencer-0", "sequencer-1": f"{cluster.directory}/disk"}
+    text = cluster.config_path.read_text()
+    for name, path in paths.items():
+        text = text.replace(f'"data/{name}"', f'"{path}"')
+    cluster.config_path.write_text(text)
+    cluster.run_command("add-gateway", "--on=local")
+    assert paths.items() <= {node["name"]: node["data_directory"]
+                             for node in Cluster(cluster.directory).config["nodes"]}.items()
+
+
+def test_move_waits_for_the_end_of_an_election(init_exchange, watch_directory):
+    hosts = Hosts(init_exchange, watch_directory)
+    cluster = hosts.cluster
+    cluster.set_fault_rules("engine-0", {"sources": ["engine"], "drop": 1})
+    wait_until(lambda: not cluster.nodes["engine-0-1"].fetch_status()["healthy"], "an election")
+    command = start_command(cluster, "move", "engine-0-0", "--to", hosts.get_entry("d"))
+    with pytest.raises(subprocess.TimeoutExpired):
+        command.wait(1)
+    cluster.set_fault_rules("engine-0")
+    assert command.communicate(timeout=TIMEOUT_SECONDS)[1] == ""
+
+
+def test_move_that_is_undone_before_it_is_applied_keeps_the_data(start_exchange):
+    network = draw_loopback_network()
+    cluster = start_exchange(options=["--hosts", f"a={network}.1,b={network}.2,c={network}.3"])
+    desk = RiskDesk(cluster)
+    desk.run_command("account deposit 1 100")
+    cluster.run_command("move", "a", "--to", f"d={network}.4")
+    cluster.run_command("move", "d", "--to", "a")
+    assert "an earlier move is not applied" in expect_error(cluster, "move", "b", "--to", "d")
+    for host_name in "bc":
+        cluster.run_command("reload")
+        cluster.start_nodes()
+        cluster.run_command("move", host_name, "--to", "d")
+        cluster.run_command("move", "d", "--to", host_name)
+    cluster.run_command("reload")
+    cluster.start_nodes()
+    cluster.run_command("down")
+    cluster.start_nodes()
+    assert open_session(cluster).query_balance().balance == BALANCE + PRICE
+    assert [record["outcome"] for record in desk.fetch_audit_records()] == ["applied"]

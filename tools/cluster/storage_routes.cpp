@@ -1,0 +1,59 @@
+#include "cluster/storage_routes.h"
+
+#include <nlohmann/json.hpp>
+
+#include "io/http_client.h"
+
+namespace kestrel {
+namespace {
+
+constexpr const char* kDirectoryPath = "/internal/v1/data-directory";
+constexpr const char* kPositionPath = "/internal/v1/log-position";
+constexpr Duration kRequestTimeout = 10s;
+constexpr WorkerPool kPositionPool{1};
+
+std::string get_directory_name(const NodeConfig& node) {
+  return (node.data_directory / "").lexically_normal().parent_path().filename();
+}
+
+}  // namespace
+
+void add_data_directory_route(NodeRuntime& runtime) {
+  const auto get_name = [name = get_directory_name(runtime.get_node_config())](const auto&) {
+    return HttpResponse{.body = name, .headers = {{"Content-Type", "text/plain"}}};
+  };
+  runtime.get_http_router().add_route("GET", kDirectoryPath, {.handler = get_name});
+}
+
+Result<bool> fetch_has_configured_directory(const Deployment& deployment, const NodeConfig& node) {
+  return send_node_request(deployment, node, {"GET", kDirectoryPath}, kRequestTimeout)
+      .map([&](const std::string& name) { return name == get_directory_name(node); });
+}
+
+void add_log_position_route(NodeRuntime& runtime, const Replica& replica) {
+  const auto get_position = [&runtime, &replica](const ReceivedRequest&) {
+    std::optional<LogPosition> position;
+    runtime.get_event_loop().execute_task([&] { position = replica.get_intact_position(); });
+    return position ? make_json_response(
+                          200, nlohmann::json::array({position->view, position->index,
+                                                      to_underlying(position->history_id)}))
+                    : make_error_response(409, "the replica's log is not intact");
+  };
+  runtime.get_http_router().add_route("GET", kPositionPath,
+                                      {.handler = get_position, .pool = &kPositionPool});
+}
+
+Result<LogPosition> fetch_intact_position(const Deployment& deployment, const NodeConfig& node,
+                                          Duration timeout) {
+  const auto body = send_node_request(deployment, node, {"GET", kPositionPath}, timeout);
+  KESTREL_RETURN_IF_ERROR(body);
+  try {
+    const auto [view, index, history_id] =
+        nlohmann::json::parse(*body).get<std::array<std::uint64_t, 3>>();
+    return LogPosition{view, index, static_cast<HistoryId>(history_id)};
+  } catch (const nlohmann::json::exception& error) {
+    return make_error("GET {} returned an invalid body: {}", kPositionPath, error.what());
+  }
+}
+
+}  // namespace kestrel

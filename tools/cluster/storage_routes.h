@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+
+#include "io/node_runtime.h"
+#include "replication/replica.h"
+
+// The HTTP routes through which the cluster commands ask a running node about its storage, and
+// their clients. The routes need the admin token.
+
+namespace kestrel {
+
+void add_data_directory_route(NodeRuntime& runtime);
+/// Returns whether the process at the address of `node` has opened the configured data directory.
+/// Only the last component is compared, because each host has its own cluster directory.
+[[nodiscard]] Result<bool> fetch_has_configured_directory(const Deployment& deployment,
+                                                          const NodeConfig& node);
+
+/// `replica` must outlive NodeRuntime::run.
+void add_log_position_route(NodeRuntime& runtime, const Replica& replica);
+/// Returns the end of the replica's log at some time during the call. Fails unless that log has
+/// every entry that the replica has acknowledged.
+[[nodiscard]] Result<LogPosition> fetch_intact_position(const Deployment& deployment,
+                                                        const NodeConfig& node, Duration timeout);
+
+}  // namespace kestrel

@@ -1,0 +1,75 @@
+#include "cluster/stored_replica.h"
+
+#include "config/whole_file.h"
+#include "replication/durable_state.h"
+#include "replication/log_replay.h"
+#include "replication/restart_rule.h"
+#include "storage/posix_disk.h"
+
+namespace kestrel {
+namespace {
+
+using replication::DurableState;
+using replication::Integrity;
+
+std::optional<DurableState::Record> find_record(const std::filesystem::path& directory) {
+  return open_posix_disk_reader(directory)
+      .and_then([](const auto& disk) { return DurableState::read_file_record(*disk); })
+      .value_or(std::nullopt);
+}
+
+/// Files of format 1 have no id, which `stored_id` shows as 0.
+Result<> check_genesis_id(std::uint64_t stored_id, const Genesis& genesis) {
+  if (stored_id != 0 && stored_id != genesis.id) {
+    return make_error(
+        "it belongs to another cluster or generation: its genesis id is {:016x}, not {:016x}",
+        stored_id, genesis.id);
+  }
+  return {};
+}
+
+}  // namespace
+
+bool has_replica_state(const NodeConfig& node) {
+  return find_record(node.data_directory).has_value();
+}
+
+bool is_marker_needed(const NodeConfig& node) {
+  const std::string header = read_file_range(node.marker_path, 0, kMarkerHeaderSize).value_or("");
+  const auto marked = DurableState::read_marker_record(std::as_bytes(std::span{header}));
+  if (!marked || marked->integrity != Integrity::kIntact) {
+    return false;
+  }
+  const auto stored = find_record(node.data_directory);
+  return !stored || stored->integrity != Integrity::kClosed || stored->log_id != marked->log_id;
+}
+
+Result<LogPosition> read_log_position(DiskReader& disk, const Genesis& genesis) {
+  const auto record = DurableState::read_file_record(disk);
+  KESTREL_RETURN_IF_ERROR(record);
+  KESTREL_RETURN_IF_ERROR(check_genesis_id(*record ? (*record)->genesis_id : 0, genesis));
+  const auto end = find_last_stored_cursor(disk);
+  KESTREL_RETURN_IF_ERROR(end);
+  KESTREL_RETURN_IF_ERROR(check_genesis_id(end->is_v1() ? 0 : end->context.genesis_id, genesis));
+  return end->get_position();
+}
+
+Result<LogPosition> read_intact_position(const std::filesystem::path& directory,
+                                         const Genesis& genesis) {
+  const auto record = find_record(directory);
+  if (!record || record->has_diverged) {
+    return make_error("{}", record ? "diverged" : "empty");
+  }
+  if (record->integrity != Integrity::kClosed && record->integrity != Integrity::kSynced) {
+    return make_error("{}", describe_integrity(record->integrity));
+  }
+  const auto disk = open_posix_disk_reader(directory);
+  KESTREL_RETURN_IF_ERROR(disk);
+  auto position = read_log_position(**disk, genesis);
+  if (position && *position < LogPosition{record->last_view, record->last_index}) {
+    return make_error("{}", describe_integrity(Integrity::kDamaged));
+  }
+  return position;
+}
+
+}  // namespace kestrel
