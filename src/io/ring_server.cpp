@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 #include "core/ids.h"
 
@@ -49,6 +50,9 @@ void RingServer::set_reading_paused(ConnectionId connection_id, bool is_paused) 
   Connection& connection = connections_[to_underlying(connection_id)];
   connection.is_paused = is_paused;
   update_probe(connection);
+  if (!is_paused && std::exchange(connection.is_close_deferred, false)) {
+    set_socket_events(connection, EPOLLIN);
+  }
 }
 
 // The client's mapping keeps what was written.
@@ -122,7 +126,16 @@ void RingServer::on_client_closed(Connection& connection, ConnectionHandler& han
       return;
     }
   }
-  disconnect(connection, handler, now);
+  if (!connection.is_paused || !connection.rings->has_input()) {
+    disconnect(connection, handler, now);
+  } else if (!std::exchange(connection.is_close_deferred, true)) {
+    set_socket_events(connection, EPOLLONESHOT);  // Epoll reports a close whatever the mask.
+  }
+}
+
+void RingServer::set_socket_events(const Connection& connection, std::uint32_t events) {
+  const auto result = epoll_.modify(connection.socket, events, to_underlying(get_id(connection)));
+  KESTREL_ASSERT(result.has_value(), "{}", result.error().message.c_str());
 }
 
 void RingServer::disconnect(Connection& connection, ConnectionHandler& handler, ClockReading now) {

@@ -51,6 +51,7 @@ class RingServer final : public ConnectionTransport {
     FileDescriptor socket;
     bool is_paused = false;
     bool is_write_blocked = false;
+    bool is_close_deferred = false;  // The client has closed, and its paused input remains.
 
     [[nodiscard]] bool is_polled() const { return rings && !is_paused; }
   };
@@ -64,6 +65,7 @@ class RingServer final : public ConnectionTransport {
                        ClockReading now);
   void on_client_closed(Connection& connection, ConnectionHandler& handler, ClockReading now);
   void disconnect(Connection& connection, ConnectionHandler& handler, ClockReading now);
+  void set_socket_events(const Connection& connection, std::uint32_t events);
   void update_probe(const Connection& connection);
   [[nodiscard]] std::span<const Connection> get_used_connections() const {
     return std::span{connections_}.first(id_limit_);

@@ -187,14 +187,20 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
                                         LoopClock& clock) {
   const auto connection_id = static_cast<ConnectionId>(event.data.u64);
   // Any call to `handler`, also for an earlier event, may have closed the connection.
-  const Connection& connection = connections_[to_underlying(connection_id)];
+  Connection& connection = connections_[to_underlying(connection_id)];
   if ((event.events & EPOLLOUT) != 0 && connection.is_write_blocked) {
     set_write_blocked(connection_id, false);
     handler.on_writable(connection_id);
   }
-  const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
-  if (event.events == EPOLLOUT || !connection.socket.is_open() ||
-      (connection.is_paused && !has_failed)) {
+  if (event.events == EPOLLOUT || !connection.socket.is_open()) {
+    return 0;
+  }
+  if (connection.is_paused) {
+    // The input that preceded a reset stays readable. Epoll reports a failure whatever the mask.
+    if ((event.events & (EPOLLERR | EPOLLHUP)) != 0 &&
+        !std::exchange(connection.has_failed, true)) {
+      update_events(connection_id);
+    }
     return 0;
   }
   TcpEgress::Socket* const lock = connection.egress_socket;
@@ -203,10 +209,7 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
   }
   read_count_.add();
   WallTime receive_time = WallTime::max();
-  // Epoll reports a failure also while a connection is paused. Its unread input is then dropped.
-  const auto size = connection.is_paused
-                        ? std::nullopt
-                        : read_socket(connection.socket, read_buffer_, &receive_time);
+  const auto size = read_socket(connection.socket, read_buffer_, &receive_time);
   if (lock != nullptr) {
     lock->unlock();
   }
@@ -249,9 +252,13 @@ void TcpServer::set_write_blocked(ConnectionId connection_id, bool is_blocked) {
 
 void TcpServer::update_events(ConnectionId connection_id) {
   const Connection& connection = get_open_connection(connection_id);
-  const std::uint32_t read_events = connection.is_paused ? 0 : std::uint32_t{EPOLLIN};
-  set_events(connection.socket, connection.is_write_blocked ? read_events | EPOLLOUT : read_events,
-             to_underlying(connection_id));
+  std::uint32_t events = connection.is_paused ? 0 : std::uint32_t{EPOLLIN};
+  if (connection.has_failed) {
+    events = connection.is_paused ? EPOLLONESHOT : events;  // A write can never succeed.
+  } else if (connection.is_write_blocked) {
+    events |= EPOLLOUT;
+  }
+  set_events(connection.socket, events, to_underlying(connection_id));
 }
 
 void TcpServer::set_events(const FileDescriptor& socket, std::uint32_t events,

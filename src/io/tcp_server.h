@@ -59,6 +59,7 @@ class TcpServer final : public ConnectionTransport {
     TcpEgress::Socket* egress_socket = nullptr;  // It has a duplicate of `socket`.
     bool is_write_blocked = false;
     bool is_paused = false;
+    bool has_failed = false;  // While it was paused; on_disconnect follows its remaining input.
     std::optional<MonotonicTime> linger_deadline;  // Set by close.
 
     [[nodiscard]] bool is_open() const { return socket.is_open() && !linger_deadline; }

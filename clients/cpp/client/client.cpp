@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/reference_data.h"
 
@@ -8,6 +9,8 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kInputBufferSize = 64 << 10;
+/// With one poll a second, a single read would limit a client to 1,700 reports a second.
+constexpr std::size_t kMaxReadsPerPoll = 64;
 
 Result<ClientSessionConfig> make_session_config(const ClientOptions& options) {
   const auto username = pad_text<Username>(options.username);
@@ -58,20 +61,29 @@ Result<std::unique_ptr<Client>> Client::create(const ClientOptions& options,
     probe = std::make_unique<GatewayProbe>(*addresses, config->username, config->password,
                                            options.return_interval);
   }
-  return std::unique_ptr<Client>{new Client{*config,
-                                            std::make_unique<ClientSocket>(std::move(*addresses)),
-                                            std::move(probe), listener, tap}};
+  return std::unique_ptr<Client>{
+      new Client{*config, std::make_unique<ClientSocket>(std::move(*addresses)), std::move(probe),
+                 options.logout_timeout, listener, tap}};
 }
 
 Client::Client(const ClientSessionConfig& config, std::unique_ptr<ClientSocket> socket,
-               std::unique_ptr<GatewayProbe> probe, ClientListener& listener, ClientTap* tap)
+               std::unique_ptr<GatewayProbe> probe, Duration logout_timeout,
+               ClientListener& listener, ClientTap* tap)
     : ClientSession{config, *socket, listener, tap},
       socket_{std::move(socket)},
       probe_{std::move(probe)},
       gateway_count_{config.gateway_count},
-      input_buffer_(kInputBufferSize) {}
+      input_buffer_(kInputBufferSize),
+      logout_timeout_{logout_timeout} {}
 
 void Client::poll(Duration timeout) {
+  poll_once(timeout);
+  if (is_logout_due_) {
+    complete_logout();
+  }
+}
+
+void Client::poll_once(Duration timeout) {
   flush();
   if (process_events() || timeout <= 0s) {
     return;
@@ -84,24 +96,31 @@ void Client::poll(Duration timeout) {
 bool Client::process_events() {
   // The clock is read first, so that neither a pause nor a slow callback counts as silence.
   const MonotonicTime now = std::chrono::steady_clock::now();
-  const Result<Bytes> input = socket_->read(input_buffer_);
+  bool has_event = false;
   is_processing_ = true;
-  if (!input) {
-    last_socket_error_ = input.error().message;
-    on_disconnect(now, last_socket_error_);
-  } else if (!input->empty()) {
-    on_data(*input, std::chrono::steady_clock::now());
+  for (std::size_t count = 0; count < kMaxReadsPerPoll; ++count) {
+    const Result<Bytes> input = socket_->read(input_buffer_);
+    has_event = has_event || !input || !input->empty();
+    if (!input) {
+      last_socket_error_ = input.error().message;
+      on_disconnect(now, last_socket_error_);
+    } else if (!input->empty()) {
+      on_data(*input, std::chrono::steady_clock::now());
+    }
+    if (!input || input->size() < kInputBufferSize / 2) {
+      break;
+    }
   }
   if (probe_) {
     return_to_home_gateway(now);
   }
   on_poll(now);
   is_processing_ = false;
-  return !input || !input->empty();
+  return has_event;
 }
 
 void Client::return_to_home_gateway(MonotonicTime now) {
-  if (get_gateway_index() == home_gateway_index_ || get_stop_reason()) {
+  if (get_gateway_index() == home_gateway_index_ || get_stop_reason() || is_logout_due_) {
     probe_->reset();
   } else if (probe_->poll_gateway(home_gateway_index_, now) && can_move_without_loss()) {
     ClientSession::move_to_gateway(home_gateway_index_);
@@ -134,13 +153,29 @@ Result<> Client::move_to_gateway(std::size_t gateway_index) {
     return make_error("gateway_index {} is not below {}", gateway_index, gateway_count_);
   }
   home_gateway_index_ = gateway_index;
+  is_logout_due_ = false;
   ClientSession::move_to_gateway(gateway_index);
   return {};
 }
 
-void Client::log_out() {
-  ClientSession::log_out();
+bool Client::log_out() {
+  is_logout_due_ = true;
   if (!is_processing_) {
+    complete_logout();
+  }
+  return !has_pending_reductions();
+}
+
+// A close discards unwritten output, and the next login fences the requests that are in flight.
+void Client::complete_logout() {
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  for (Duration remaining_time = logout_timeout_;
+       is_logout_due_ && remaining_time > 0s && !get_stop_reason() && has_pending_reductions();
+       remaining_time = logout_timeout_ - (std::chrono::steady_clock::now() - start_time)) {
+    poll_once(remaining_time);
+  }
+  if (std::exchange(is_logout_due_, false)) {
+    ClientSession::log_out();
     process_events();
   }
 }

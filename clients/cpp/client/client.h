@@ -21,6 +21,7 @@ struct ClientOptions {
   Duration login_timeout = ClientSessionConfig{}.login_timeout;
   /// After a failover, the least time between attempts to return to the first gateway; 0 for never.
   Duration return_interval = 30s;
+  Duration logout_timeout = 5s;  // The longest wait of log_out for pending cancels.
 };
 
 /// A ClientSession that owns its socket. It has no thread: all I/O and every callback happens
@@ -42,8 +43,10 @@ class Client : private ClientSession {
   /// Makes the next poll start a new session at `gateway_addresses[gateway_index]`.
   [[nodiscard]] Result<> move_to_gateway(std::size_t gateway_index);
 
-  /// Logs out without waiting for replies. In a callback, it takes effect before poll returns.
-  void log_out();
+  /// Polls until the pending cancels and modifies have taken effect, for at most `logout_timeout`,
+  /// and logs out. Returns false if some have not. In a callback, that happens before poll returns,
+  /// and the result says whether none is pending yet.
+  bool log_out();
 
   using ClientSession::cancel_order;
   using ClientSession::cancel_orders;
@@ -59,14 +62,19 @@ class Client : private ClientSession {
   using ClientSession::get_next_order_id;
   using ClientSession::get_order_count;
   using ClientSession::get_stop_reason;
+  using ClientSession::has_pending_reductions;
   using ClientSession::is_account_ready;
   using ClientSession::set_execution_cursor;
 
  private:
   Client(const ClientSessionConfig& config, std::unique_ptr<ClientSocket> socket,
-         std::unique_ptr<GatewayProbe> probe, ClientListener& listener, ClientTap* tap);
+         std::unique_ptr<GatewayProbe> probe, Duration logout_timeout, ClientListener& listener,
+         ClientTap* tap);
 
-  /// Reads once, then runs the session's timers. Returns whether the socket had an event.
+  void poll_once(Duration timeout);
+  void complete_logout();
+  /// Reads the available input, then runs the session's timers. Returns whether the socket had an
+  /// event.
   bool process_events();
   void return_to_home_gateway(MonotonicTime now);
 
@@ -76,7 +84,9 @@ class Client : private ClientSession {
   std::size_t home_gateway_index_ = 0;  // The application's choice.
   ByteBuffer input_buffer_;
   std::string last_socket_error_ = "none";
+  Duration logout_timeout_;
   bool is_processing_ = false;
+  bool is_logout_due_ = false;
 };
 
 }  // namespace kestrel

@@ -57,8 +57,12 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request) {
     writer_.append_request(request);
   } else {
     request.order_id = OrderId{};
-    if (std::ranges::count(deferred_mass_cancels_, request) == 0) {
-      deferred_mass_cancels_.push_back(request);
+  }
+  if (!is_recovered()) {
+    ouch::MassCancel filter = request;
+    filter.order_id = OrderId{};
+    if (std::ranges::count(deferred_mass_cancels_, filter) == 0) {
+      deferred_mass_cancels_.push_back(filter);
     }
   }
   // The reply shows receipt, not completion, so each order records its own pending cancel.
@@ -67,7 +71,7 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request) {
       continue;
     }
     order->cancel_quantity = 0;
-    if (!is_ready() && is_addressable(*order)) {
+    if (!is_ready() && admit_reduction(order)) {
       send_pending_reduction(*order, *order);
     }
   }
@@ -81,7 +85,7 @@ SubmitResult<> ClientAccount::submit_request(const ouch::CancelOrder& request) {
   } else if (!is_ready()) {
     return tl::unexpected{SubmitError::kNotReady};
   }
-  if (is_ready() || is_addressable(*order)) {
+  if (admit_reduction(order)) {
     writer_.append_request(request);
   }
   return {};
@@ -96,8 +100,9 @@ SubmitResult<> ClientAccount::submit_request(const ouch::ModifyOrder& request) {
     return tl::unexpected{SubmitError::kInvalidSide};
   }
   order->cancel_quantity = std::min(order->cancel_quantity, request.quantity);
+  order->has_overlapping_modifies |= order->get_final_side() != order->terms.side;
   order->modified_side = request.side;
-  if (is_ready() || is_addressable(*order)) {
+  if (admit_reduction(order)) {
     writer_.append_request(request);
   }
   return {};
@@ -122,7 +127,8 @@ SubmitResult<> ClientAccount::allocate_order_id(OrderId& order_id) {
   if (order_id == OrderId{}) {
     order_id = next_order_id_;
   }
-  if (order_id < min_order_id_ || order_id == OrderId{UINT32_MAX}) {
+  if (order_id < min_order_id_ || order_id == OrderId{UINT32_MAX} ||
+      order_id > std::max(min_order_id_, kFirstDenseOrderId)) {
     return tl::unexpected{SubmitError::kInvalidOrderId};
   }
   next_order_id_ = OrderId{to_underlying(order_id) + 1};
@@ -130,10 +136,21 @@ SubmitResult<> ClientAccount::allocate_order_id(OrderId& order_id) {
   return {};
 }
 
+bool ClientAccount::admit_reduction(const ClientOrder* order) {
+  if (is_ready() || is_addressable(*order)) [[likely]] {
+    return true;
+  }
+  has_unsent_reductions_ = true;
+  return false;
+}
+
 void ClientAccount::send_pending_reduction(const ClientOrder& order, const ClientOrder& current) {
   const OrderId order_id = order.terms.order_id;
   const Quantity quantity = std::min(order.cancel_quantity, kMaxQuantity);
-  if (order.modified_side != Side{} && order.modified_side != current.terms.side && quantity > 0) {
+  // After a resume, the side in `current` may precede an earlier Modify that the gateway has read.
+  const bool may_differ =
+      order.modified_side != current.terms.side || current.has_overlapping_modifies;
+  if (order.modified_side != Side{} && may_differ && quantity > 0) {
     writer_.append_request(
         ouch::ModifyOrder{order_id, order.modified_side, quantity, account_index_});
   } else if (order.cancel_quantity < current.open_quantity) {
@@ -213,7 +230,8 @@ void ClientAccount::apply_report(const ouch::Executed& report) {
 }
 
 void ClientAccount::apply_report(const ouch::Rejected& report) {
-  if (report.order_id == OrderId{} && pending_balance_query_count_ > 0) {
+  if (report.order_id == OrderId{} && report.reason != RejectReason::kStaleEpoch &&
+      pending_balance_query_count_ > 0) {
     --pending_balance_query_count_;  // A query has no order id.
   }
   if (is_resolved(report.order_id)) {
@@ -259,12 +277,12 @@ void ClientAccount::erase_pending_request(OrderId order_id) {
   }
 }
 
-void ClientAccount::count_execution(const ouch::Executed& report) {
+void ClientAccount::count_execution(const ouch::Executed& report, std::uint64_t generation_base) {
   const std::size_t engine_index = to_underlying(get_engine_id(report.match_number));
   if (engine_index >= execution_counts_.size()) {
     execution_counts_.resize(engine_index + 1);
   }
-  ++execution_counts_[engine_index];
+  execution_counts_[engine_index] = std::max(execution_counts_[engine_index], generation_base) + 1;
 }
 
 void ClientAccount::resolve_failed_replaces() {

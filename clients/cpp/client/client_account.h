@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 #include <variant>
 #include <vector>
 
@@ -28,7 +29,8 @@ class alignas(64) ClientAccount {
   SubmitResult<> submit_request(const ouch::ModifyOrder& request);
   SubmitResult<> query_balance();
 
-  void on_session_start();
+  /// With `must_cancel_orders`, each known order is canceled when it is restated.
+  void on_session_start(bool must_cancel_orders);
   void on_session_resume();
   /// Discards an unfinished restatement, of which the application has seen nothing.
   void on_disconnect();
@@ -69,12 +71,19 @@ class alignas(64) ClientAccount {
     return is_recovered() && pending_balance_query_count_ == 0 && !has_previous_day_requests_;
   }
   [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
+  /// An unfenced account is killed or has moved, so no wait gives its cancels an effect.
+  [[nodiscard]] bool has_pending_reductions() const {
+    return !is_unfenced() && (!deferred_mass_cancels_.empty() || orders_.has_pending_reductions());
+  }
   [[nodiscard]] OrderId get_next_order_id() const { return next_order_id_; }
   [[nodiscard]] const ClientOrderTable& get_orders() const { return orders_; }
   [[nodiscard]] std::optional<ouch::ExecutionCursor> get_execution_cursor() const;
   void set_execution_cursor(const ouch::ExecutionCursor& cursor);
 
  private:
+  /// The gateway allows no gap before a higher id.
+  static constexpr OrderId kFirstDenseOrderId{4'000'000'001};
+
   enum class State : std::uint8_t { kDisconnected, kRecovering, kActive, kUnfenced };
 
   using OrderReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
@@ -91,6 +100,8 @@ class alignas(64) ClientAccount {
   SubmitResult<> allocate_order_id(OrderId& order_id);
   /// Sends the Cancel or Modify that has yet to change `order`, which is in the state `current`.
   void send_pending_reduction(const ClientOrder& order, const ClientOrder& current);
+  /// Returns whether a reduction of `order` can be sent now. Otherwise it is recorded as unsent.
+  [[nodiscard]] bool admit_reduction(const ClientOrder* order);
   /// Returns whether a request with the id of `order` would reach that order and no other.
   [[nodiscard]] bool is_addressable(const ClientOrder& order) const;
   [[nodiscard]] bool matches_deferred_cancel(const ClientOrder& order) const;
@@ -111,14 +122,16 @@ class alignas(64) ClientAccount {
   void reduce_order(ClientOrder& order, Quantity quantity);
   [[nodiscard]] bool is_resolved(OrderId order_id);
   void erase_pending_request(OrderId order_id);
-  void count_execution(const ouch::Executed& report);
+  void count_execution(const ouch::Executed& report, std::uint64_t generation_base = 0);
   void resolve_failed_replaces();
 
   void buffer_report(const OrderReport& report);
   void buffer_open_order(const ouch::Accepted& report);
   void finish_recovery(const ouch::AccountQueryResponse& end_marker);
-  void deliver_missed_execution(const ouch::Executed& report, bool is_new_day);
-  std::vector<OrderResolution> resolve_orders(std::map<OrderId, ClientOrder>& open_orders);
+  void deliver_missed_executions(std::span<const ouch::Executed> reports,
+                                 const ouch::ExecutionCursor& fence_cursor, bool is_new_day);
+  std::vector<OrderResolution> resolve_orders(std::map<OrderId, ClientOrder>& open_orders,
+                                              bool is_history_unavailable);
 
   static bool matches_filter(const ClientOrder& order, const ouch::MassCancel& filter);
 
@@ -135,6 +148,7 @@ class alignas(64) ClientAccount {
   std::size_t pending_balance_query_count_ = 0;
   std::uint32_t trading_day_ = 0;  // Of the table's orders; 0 if unknown.
   bool has_previous_day_requests_ = false;
+  bool has_unsent_reductions_ = false;                   // Submitted since the last end marker.
   std::vector<ouch::MassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
   std::unique_ptr<Restatement> restatement_;
 };

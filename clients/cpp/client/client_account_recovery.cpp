@@ -33,9 +33,34 @@ OrderResolution resolve_open_order(const ClientOrder& order, bool was_unanswered
           was_unanswered};
 }
 
+std::uint8_t get_counter_generation(std::uint64_t counter) {
+  return static_cast<std::uint8_t>(counter / get_generation_base(1));
+}
+
+/// Returns the cursor value at the start of the generation of `report`, or 0 if that is unknown.
+/// Cursors number only the kept generations, so a match number's generation can be higher.
+std::uint64_t find_cursor_base(const ouch::Executed& report, const ouch::Executed& last_report,
+                               const ouch::ExecutionCursor& fence_cursor) {
+  const std::uint8_t generation = get_counter_generation(to_underlying(report.match_number));
+  const std::uint8_t last_generation =
+      get_counter_generation(to_underlying(last_report.match_number));
+  const std::uint64_t fence_count = std::ranges::max(fence_cursor);
+  const std::uint8_t fence_generation = get_counter_generation(fence_count);
+  if (last_generation <= fence_generation) {
+    return get_generation_base(generation);
+  }
+  const std::uint64_t fence_base = get_generation_base(fence_generation);
+  return generation == last_generation && fence_count > fence_base ? fence_base : 0;
+}
+
 }  // namespace
 
-void ClientAccount::on_session_start() {
+void ClientAccount::on_session_start(bool must_cancel_orders) {
+  if (must_cancel_orders) {
+    for (ClientOrder* order : orders_.get_sorted_orders()) {
+      order->cancel_quantity = 0;
+    }
+  }
   state_ = State::kRecovering;
   has_previous_day_requests_ = false;
   restatement_ = std::make_unique<Restatement>();
@@ -132,7 +157,9 @@ void ClientAccount::resend_request(const ClientOrder& order) {
 
 void ClientAccount::set_ready(RecoveryOutcome outcome) {
   state_ = outcome == RecoveryOutcome::kNotFenced ? State::kUnfenced : State::kActive;
-  deferred_mass_cancels_.clear();
+  if (is_recovered()) {
+    deferred_mass_cancels_.clear();
+  }
   for (std::size_t index = 0; index < pending_balance_query_count_; ++index) {
     send_balance_query();
   }
@@ -153,13 +180,15 @@ void ClientAccount::buffer_report(const OrderReport& report) {
 
 /// Sends a pending cancel at once: the end marker waits for every engine, and one may be down.
 void ClientAccount::buffer_open_order(const ouch::Accepted& report) {
-  const ClientOrder restated_order = make_restated_order(report);
+  ClientOrder restated_order = make_restated_order(report);
   restatement_->open_orders.emplace(report.order_id, restated_order);
+  // A known order has its cancel already, or is newer than the deferred mass cancels.
+  restated_order.cancel_quantity = matches_deferred_cancel(restated_order) ? 0 : UINT32_MAX;
+  restated_order.is_provisional = true;
   orders_.insert_order(restated_order);
 
-  ClientOrder& order = *orders_.find_order(report.order_id);
+  const ClientOrder& order = *orders_.find_order(report.order_id);
   if (is_same_order(order, restated_order)) {
-    order.cancel_quantity = matches_deferred_cancel(order) ? 0 : order.cancel_quantity;
     send_pending_reduction(order, restated_order);
   }
 }
@@ -171,45 +200,64 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
   if (is_new_day) {
     restart_order_ids(end_marker.next_order_id);
   }
-  min_order_id_ = std::max(min_order_id_, end_marker.next_order_id);
-  next_order_id_ = std::max(next_order_id_, end_marker.next_order_id);
+  // An id that no engine has seen would leave a gap.
+  const OrderId max_order_id =
+      end_marker.execution_cursor ? kFirstDenseOrderId : OrderId{UINT32_MAX};
+  min_order_id_ = std::max(std::min(min_order_id_, max_order_id), end_marker.next_order_id);
+  next_order_id_ = std::max(std::min(next_order_id_, max_order_id), end_marker.next_order_id);
   if (!end_marker.execution_cursor) {
     set_ready(RecoveryOutcome::kNotFenced);
     return;
   }
-  for (const ouch::Executed& execution : restatement->missed_executions) {
-    deliver_missed_execution(execution, is_new_day);
-  }
+  has_unsent_reductions_ = false;  // Each was sent when its order was restated.
+  deliver_missed_executions(restatement->missed_executions, *end_marker.execution_cursor,
+                            is_new_day);
   trading_day_ = end_marker.trading_day;
   set_execution_cursor(*end_marker.execution_cursor);
-  for (const OrderResolution& resolution : resolve_orders(restatement->open_orders)) {
+  for (const OrderResolution& resolution :
+       resolve_orders(restatement->open_orders, end_marker.is_history_unavailable)) {
     listener_.on_order_resolved(resolution);
   }
   for (const OrderReport& report : restatement->live_reports) {
     std::visit([this](const auto& message) { apply_report(message); }, report);
   }
+  if (has_unsent_reductions_) {  // The callbacks above have submitted them.
+    for (const ClientOrder* order : orders_.get_sorted_orders()) {
+      send_pending_reduction(*order, *order);
+    }
+  }
   set_ready(end_marker.is_history_unavailable ? RecoveryOutcome::kHistoryUnavailable
                                               : RecoveryOutcome::kComplete);
 }
 
-void ClientAccount::deliver_missed_execution(const ouch::Executed& report, bool is_new_day) {
-  count_execution(report);
-  ClientOrder* const order = orders_.find_order(report.order_id);
-  // An unanswered request may have arrived after the open, but an answered one preceded it.
-  if (order != nullptr &&
-      !(is_new_day && report.is_of_current_day && order->state == ClientOrder::State::kOpen)) {
-    order->executed_quantity += report.quantity;
+void ClientAccount::deliver_missed_executions(std::span<const ouch::Executed> reports,
+                                              const ouch::ExecutionCursor& fence_cursor,
+                                              bool is_new_day) {
+  for (const ouch::Executed& report : reports) {
+    if (&report == &reports.back()) {
+      set_execution_cursor(fence_cursor);
+    } else {
+      count_execution(report, find_cursor_base(report, reports.back(), fence_cursor));
+    }
+    ClientOrder* const order = orders_.find_order(report.order_id);
+    // An unanswered request may have arrived after the open, but an answered one preceded it.
+    if (order != nullptr &&
+        !(is_new_day && report.is_of_current_day && order->state == ClientOrder::State::kOpen)) {
+      order->executed_quantity += report.quantity;
+    }
+    listener_.on_executed(report);
   }
-  listener_.on_executed(report);
 }
 
 /// Replaces the table's contents with `open_orders`, and returns the outcome of each entry.
 std::vector<OrderResolution> ClientAccount::resolve_orders(
-    std::map<OrderId, ClientOrder>& open_orders) {
+    std::map<OrderId, ClientOrder>& open_orders, bool is_history_unavailable) {
   std::vector<OrderResolution> resolutions;
   for (ClientOrder* order : orders_.get_sorted_orders()) {
-    OrderResolution resolution{.order = order->terms,
-                               .was_unanswered = order->state != ClientOrder::State::kOpen};
+    OrderResolution resolution{
+        .order = order->terms,
+        .state = is_history_unavailable ? ResolvedState::kUnknown : ResolvedState::kNotLive,
+        .was_unanswered = order->state != ClientOrder::State::kOpen};
     const bool has_executed = order->executed_quantity > 0;
     if (order->state == ClientOrder::State::kPendingReplace) {
       // The original has a lower id, so it already holds the total of its chain.
@@ -220,14 +268,19 @@ std::vector<OrderResolution> ClientAccount::resolve_orders(
       resolution.executed_quantity = order->executed_quantity;
     }
     const auto entry = open_orders.find(order->terms.order_id);
-    if (entry == open_orders.end()) {
+    const bool is_open = entry != open_orders.end() && is_same_order(*order, entry->second);
+    // A provisional order's quantities are of another fence, and the application has not seen it.
+    if (!is_open && !order->is_provisional) {
       resolutions.push_back(resolution);
-    } else if (ClientOrder& open_order = entry->second; is_same_order(*order, open_order)) {
+    }
+    if (entry == open_orders.end()) {
+      continue;
+    }
+    if (ClientOrder& open_order = entry->second; is_open) {
       open_order.cancel_quantity = order->cancel_quantity;
       open_order.modified_side = order->modified_side;
       resolutions.push_back(resolve_open_order(open_order, resolution.was_unanswered));
     } else {
-      resolutions.push_back(resolution);
       resolutions.push_back(resolve_open_order(open_order, /*was_unanswered=*/false));
       open_order.cancel_quantity = matches_deferred_cancel(open_order) ? 0 : UINT32_MAX;
       send_pending_reduction(open_order, open_order);

@@ -11,6 +11,7 @@ enum class ResolvedState : std::uint8_t {
   kOpen,      // In the book.
   kExecuted,  // Closed after at least one execution, which the application has received.
   kNotLive,   // Closed without an execution, or never accepted. It cannot become live later.
+  kUnknown,   // Not live, but it may have executed: the history is unavailable.
 };
 
 /// The state, at a new session's fence, of an order that was open or of an unanswered request.
@@ -24,8 +25,8 @@ struct OrderResolution {
 
 enum class RecoveryOutcome : std::uint8_t {
   kComplete,
-  /// Open orders are exact, but missed executions are no longer retained: an order resolved as
-  /// kNotLive may have executed. Reconcile with the trade export.
+  /// Open orders are exact, but missed executions are no longer retained: a closed order is
+  /// resolved as kUnknown, or with too low an executed quantity. Reconcile with the trade export.
   kHistoryUnavailable,
   /// The gateway could not acquire the account and rejects its orders. Nothing was resolved.
   kNotFenced,

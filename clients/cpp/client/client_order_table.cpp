@@ -72,9 +72,17 @@ std::size_t ClientOrderTable::count_unanswered_requests() const {
   entries_.visit_entries([&](const Entry& entry) {
     const ClientOrder& order = pool_.orders[entry.pool_index];
     count += order.state != ClientOrder::State::kOpen ? 1 : 0;
-    count += order.has_pending_cancel() || order.get_final_side() != order.terms.side ? 1 : 0;
+    count += order.has_pending_reduction() ? 1 : 0;
   });
   return count;
+}
+
+bool ClientOrderTable::has_pending_reductions() const {
+  bool is_found = false;
+  entries_.visit_entries([&](const Entry& entry) {
+    is_found = is_found || pool_.orders[entry.pool_index].has_pending_reduction();
+  });
+  return is_found;
 }
 
 ClientOrder& ClientOrderTable::get_order(OrderId order_id) {

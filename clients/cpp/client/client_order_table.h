@@ -13,7 +13,9 @@ struct ClientOrder {
 
   ouch::EnterOrder terms;  // A mass cancel uses symbol and side, with Side{} for both sides.
   State state = State::kOpen;
-  Side modified_side{};  // Of the newest Modify; Side{} for none.
+  Side modified_side{};                   // Of the newest Modify; Side{} for none.
+  bool has_overlapping_modifies = false;  // A side change followed one that was unanswered.
+  bool is_provisional = false;  // Known only from a restatement that has not been delivered.
   Quantity open_quantity = 0;
   Quantity executed_quantity = 0;         // Of the replace chain.
   Quantity cancel_quantity = UINT32_MAX;  // The lowest open quantity that a cancel has requested.
@@ -23,6 +25,9 @@ struct ClientOrder {
   OrderId next_replace_id{};
 
   [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
+  [[nodiscard]] bool has_pending_reduction() const {
+    return has_pending_cancel() || get_final_side() != terms.side;
+  }
   [[nodiscard]] Side get_final_side() const {
     return modified_side == Side{} ? terms.side : modified_side;
   }
@@ -72,6 +77,7 @@ class ClientOrderTable {
   }
   /// Counts numbered requests without a reply, and cancels that have yet to take effect.
   [[nodiscard]] std::size_t count_unanswered_requests() const;
+  [[nodiscard]] bool has_pending_reductions() const;
 
  private:
   struct Entry {

@@ -100,6 +100,10 @@ bool ClientSession::can_move_without_loss() const {
          });
 }
 
+bool ClientSession::has_pending_reductions() const {
+  return std::ranges::any_of(accounts_, &ClientAccount::has_pending_reductions);
+}
+
 void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
   if (state_ == State::kDisconnected) {
     return;
@@ -179,8 +183,14 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
   if (tap_ != nullptr) {
     tap_->on_session_start(gateway_index_, *login, is_resumed);
   }
-  std::ranges::for_each(
-      accounts_, is_resumed ? &ClientAccount::on_session_resume : &ClientAccount::on_session_start);
+  for (ClientAccount& account : accounts_) {
+    if (is_resumed) {
+      account.on_session_resume();
+    } else {
+      // This session's fence may precede the cancel for the previous one, and then prevents it.
+      account.on_session_start(/*must_cancel_orders=*/has_cancel_on_disconnect_);
+    }
+  }
 }
 
 void ClientSession::on_login_rejected(Bytes payload, MonotonicTime now) {

@@ -73,7 +73,7 @@ class ClientSession {
 
   /// Makes the next on_poll start a new session at `gateway_index`, also after a stop.
   void move_to_gateway(std::size_t gateway_index);
-  /// Makes the next on_poll log out and stop.
+  /// Makes the next on_poll log out and stop. Wait first while has_pending_reductions.
   void log_out();
 
   /// `bytes` may start or end inside a packet. Call flush or on_poll after a batch of input.
@@ -91,6 +91,8 @@ class ClientSession {
   [[nodiscard]] bool are_all_accounts_ready() const;
   /// Returns whether a move would neither cancel an order nor leave a request in doubt.
   [[nodiscard]] bool can_move_without_loss() const;
+  /// Returns whether an accepted Cancel, Modify or Mass Cancel has yet to take effect.
+  [[nodiscard]] bool has_pending_reductions() const;
   [[nodiscard]] std::optional<ClientStopReason> get_stop_reason() const { return stop_reason_; }
   [[nodiscard]] std::size_t get_gateway_index() const { return gateway_index_; }
   [[nodiscard]] std::size_t get_output_size() const { return writer_.get_size(); }

@@ -172,6 +172,7 @@ void ClientSession::on_protocol_error(std::string_view cause, MonotonicTime now)
 
 void ClientSession::stop_session(ClientStopReason reason, std::string_view cause) {
   stop_reason_ = reason;
+  has_cancel_on_disconnect_ &= reason != ClientStopReason::kSessionEnded;  // The orders have moved.
   close_connection(cause);
   resumable_gateway_index_.reset();
   listener_.on_stopped(reason);

@@ -11,9 +11,11 @@ from .messages import (
     ExecutionCursor, MassCancel, Modified, ModifyOrder, Rejected, ReplaceOrder, Report, Request,
 )
 from .order_table import Order, OrderTable, make_restated_order
+from .values import RejectReason
 
 _ENGINE_ID_SHIFT = 56  # The top byte of a match number is the engine id.
 _MAX_QUANTITY = 999_999
+_FIRST_DENSE_ORDER_ID = 4_000_000_001  # The gateway allows no gap before a higher id.
 
 
 @dataclass
@@ -34,6 +36,7 @@ class Account:
         self.execution_cursor: ExecutionCursor | None = None
         self.is_ready = False
         self.is_unfenced = False
+        self.has_cancel_on_disconnect = False
         self._index = account_index
         self._send_request = send_request
         self._emit_event = emit_event
@@ -42,7 +45,6 @@ class Account:
         self._deferred_mass_cancels: set[MassCancel] = set()
         self._pending_balance_query_count = 0
         self._min_order_id = 1  # Lower than the next only before a day's first request.
-        self._has_cancel_on_disconnect = False
         self._trading_day = 0  # Of the table's orders; 0 if unknown.
         self._has_previous_day_requests = False
 
@@ -53,9 +55,15 @@ class Account:
 
     def can_move_without_loss(self) -> bool:
         """Return whether a move would neither cancel an order nor leave a request in doubt."""
-        return (self.is_ready and not self.is_unfenced and not self._has_cancel_on_disconnect
-                and not any(order.pending_request or order.cancel_quantity < order.open_quantity
+        return (self.is_ready and not self.is_unfenced and not self.has_cancel_on_disconnect
+                and not any(order.pending_request or order.has_pending_reduction()
                             for order in self._table.orders.values()))
+
+    def has_pending_reductions(self) -> bool:
+        """An unfenced account is killed or has moved, so no wait gives its cancels an effect."""
+        return not self.is_unfenced and (
+            bool(self._deferred_mass_cancels)
+            or any(map(Order.has_pending_reduction, self._table.orders.values())))
 
     def submit_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> int:
         """Send a numbered request and return its id. An `order_id` of 0 selects the next one."""
@@ -66,6 +74,8 @@ class Account:
         request = replace(request, order_id=request.order_id or self.next_order_id)
         if request.order_id < self._min_order_id:
             raise ValueError(f"order_id {request.order_id} is below {self._min_order_id}")
+        if request.order_id > max(self._min_order_id, _FIRST_DENSE_ORDER_ID):
+            raise ValueError(f"order_id {request.order_id} leaves a gap above 4,000,000,000")
         self._send_request(request)
         self._table.insert_request(request)
         self.next_order_id = self._min_order_id = request.order_id + 1
@@ -87,6 +97,7 @@ class Account:
         if order is not None:
             order.cancel_quantity = min(order.cancel_quantity, request.quantity)
             if isinstance(request, ModifyOrder):
+                order.has_overlapping_modifies |= order.modified_side not in ("", order.side)
                 order.modified_side = request.side
 
     def cancel_orders(self, request: MassCancel) -> int:
@@ -95,6 +106,7 @@ class Account:
         else:
             ouch.encode_message(request)  # Validates the filter.
             request_id = 0
+        if not self.is_ready or self.is_unfenced:
             self._deferred_mass_cancels.add(request)
         # The reply shows receipt, not completion, so each order records its own pending cancel.
         for order_id, order in self._table.orders.items():
@@ -110,6 +122,10 @@ class Account:
         self._pending_balance_query_count += 1
 
     def on_session_start(self) -> None:
+        if self.has_cancel_on_disconnect:
+            # This session's fence may precede the cancel for the previous one, and prevent it.
+            for order in self._table.orders.values():
+                order.cancel_quantity = 0
         self._restatement = _Restatement()
         self._has_previous_day_requests = False
         self._send_request(AccountQuery(
@@ -170,14 +186,17 @@ class Account:
     def _send_pending_reduction(self, order_id: int, order: Order, current: Order) -> None:
         """Send the Cancel or Modify that has yet to change `order`, whose state is `current`."""
         quantity = min(order.cancel_quantity, _MAX_QUANTITY)
-        if order.modified_side not in ("", current.side) and quantity > 0:
+        # After a resume, `current.side` may precede an earlier Modify that the gateway has read.
+        may_differ = order.modified_side != current.side or current.has_overlapping_modifies
+        if order.modified_side and may_differ and quantity > 0:
             self._send_request(
                 ModifyOrder(order_id, order.modified_side, quantity, account_index=self._index))
         elif order.cancel_quantity < current.open_quantity:
             self._send_request(CancelOrder(order_id, quantity, account_index=self._index))
 
     def _apply_report(self, report: Report) -> None:
-        is_query_reject = isinstance(report, Rejected) and report.order_id == 0
+        is_query_reject = (isinstance(report, Rejected) and report.order_id == 0
+                           and report.reason != RejectReason.STALE_EPOCH)
         if isinstance(report, AccountQueryResponse) or is_query_reject:
             if self._pending_balance_query_count == 0:
                 return
@@ -195,15 +214,17 @@ class Account:
         self._table.apply_report(report)
 
     def _is_resolved(self, order_id: int) -> bool:
-        return order_id < self.next_order_id and order_id not in self._table.orders
+        return 0 < order_id < self.next_order_id and order_id not in self._table.orders
 
     def _on_restated_order(self, report: Accepted) -> None:
         """Cancel at once: the end marker waits for every engine, and one may be down."""
         restated_order = make_restated_order(report)
+        restated_order.is_provisional = self._restatement is not None
+        # A known order has its cancel already, or is newer than the deferred mass cancels.
+        if any(map(restated_order.matches_filter, self._deferred_mass_cancels)):
+            restated_order.cancel_quantity = 0
         order = self._table.orders.setdefault(report.order_id, restated_order)
         if order.matches_report(report):
-            if any(map(order.matches_filter, self._deferred_mass_cancels)):
-                order.cancel_quantity = 0
             self._send_pending_reduction(report.order_id, order, restated_order)
 
     def _finish_recovery(self, restatement: _Restatement, end_marker: AccountQueryResponse) -> None:
@@ -212,6 +233,9 @@ class Account:
                       and self._trading_day not in (0, end_marker.trading_day))
         if is_new_day:
             self._restart_order_ids(end_marker.next_order_id)
+        if end_marker.execution_cursor is not None:  # An id that no engine has seen leaves a gap.
+            self._min_order_id = min(self._min_order_id, _FIRST_DENSE_ORDER_ID)
+            self.next_order_id = min(self.next_order_id, _FIRST_DENSE_ORDER_ID)
         self._min_order_id = max(self._min_order_id, end_marker.next_order_id)
         self.next_order_id = max(self.next_order_id, end_marker.next_order_id)
         if end_marker.execution_cursor is None:
@@ -226,11 +250,12 @@ class Account:
                 order.executed_quantity += execution.quantity
         self.execution_cursor = dict(end_marker.execution_cursor)
         self._trading_day = end_marker.trading_day
-        self._has_cancel_on_disconnect = end_marker.has_cancel_on_disconnect
+        self.has_cancel_on_disconnect = end_marker.has_cancel_on_disconnect
         reused_ids = [order_id for order_id, report in restatement.open_orders.items()
                       if not self._table.orders[order_id].matches_report(report)]
-        self._table.resolve_orders(restatement.open_orders)
+        self._table.resolve_orders(restatement.open_orders, end_marker.is_history_unavailable)
         for order_id in reused_ids:
+            del self._table.orders[order_id]
             self._on_restated_order(restatement.open_orders[order_id])
         for report in restatement.live_reports:
             self._apply_report(report)
@@ -240,7 +265,8 @@ class Account:
     def _set_ready(self, outcome: RecoveryOutcome) -> None:
         self.is_ready = True
         self.is_unfenced = outcome is RecoveryOutcome.NOT_FENCED
-        self._deferred_mass_cancels.clear()
+        if not self.is_unfenced:
+            self._deferred_mass_cancels.clear()
         query_count, self._pending_balance_query_count = self._pending_balance_query_count, 0
         for _ in range(query_count):
             self.query_balance()

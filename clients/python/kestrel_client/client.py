@@ -8,6 +8,7 @@ from typing import TypeVar, cast
 from . import soup
 from .account import Account
 from .connection import resolve_address
+from .errors import StoppedError
 from .events import Event
 from .messages import (
     CancelOrder, EnterOrder, ExecutionCursor, MassCancel, ModifyOrder, ReplaceOrder,
@@ -41,12 +42,16 @@ class Client:
         try:
             self.wait_until_ready()
         except BaseException:
-            self.log_out()
+            self._session.log_out()
             raise
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.log_out()
+    def __exit__(self, exception_type: object, *exception_info: object) -> None:
+        try:
+            self.log_out()
+        except (TimeoutError, StoppedError):
+            if exception_type is None:
+                raise
 
     @property
     def gateway_index(self) -> int:
@@ -147,9 +152,19 @@ class Client:
         """Start a new session at `gateway_addresses[gateway_index]`, also after a stop."""
         self._session.move_to_gateway(gateway_index)
 
-    def log_out(self) -> None:
-        """Close the connection without waiting for replies."""
-        self._session.log_out()
+    def log_out(self, timeout: float = 5.0) -> None:
+        """Wait until the pending cancels and modifies have taken effect, and close the connection.
+
+        Raise TimeoutError if some have not after `timeout`, or StoppedError if the session stops.
+        """
+        session = self._session
+        try:
+            # A close discards unwritten output, and the next login fences requests in flight.
+            if session.is_running() and session.has_pending_reductions():
+                self._wait_until(lambda: not session.has_pending_reductions(), timeout,
+                                 "effect of a cancel or modify")
+        finally:
+            session.log_out()
 
     def _get_account(self, account_index: int) -> Account:
         accounts = self._session.accounts
@@ -164,6 +179,8 @@ class Client:
 
     def _process_until(self, condition: Callable[[], bool], timeout: float) -> bool:
         deadline = time.monotonic() + timeout
+        if condition() and self._session.is_running():
+            self._session.process_events(0)  # For heartbeats and failover.
         while not condition():
             self._session.process_events(max(0.0, deadline - time.monotonic()))
             if time.monotonic() >= deadline:

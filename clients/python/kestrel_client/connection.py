@@ -6,6 +6,7 @@ import socket
 Address = tuple[str, int]
 
 _READ_SIZE = 64 << 10
+_MAX_READ_COUNT = 64  # With one poll a second, a single read allows only 1,700 reports a second.
 
 
 def resolve_address(text: str) -> Address:
@@ -48,15 +49,19 @@ class Connection:
             write_event = selectors.EVENT_WRITE if self.output else 0
             self._selector.modify(self._socket, selectors.EVENT_READ | write_event)
             self._selector.select(timeout)
+        chunks = []
         try:
-            if data := self._socket.recv(_READ_SIZE):
-                return data
-            self._record_error(ConnectionError("the gateway closed the connection"))
+            for _ in range(_MAX_READ_COUNT):
+                if not (data := self._socket.recv(_READ_SIZE)):
+                    raise ConnectionError("the gateway closed the connection")
+                chunks.append(data)
+                if len(data) < _READ_SIZE:
+                    break
         except OSError as error:
             self._record_error(error)
-        if self._error is not None:
+        if self._error is not None and not chunks:
             raise self._error
-        return b""
+        return b"".join(chunks)
 
     def close(self) -> None:
         self._selector.close()

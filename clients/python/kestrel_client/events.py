@@ -10,6 +10,7 @@ class ResolvedState(Enum):
     OPEN = auto()
     EXECUTED = auto()  # Closed after at least one execution, which the application has received.
     NOT_LIVE = auto()  # Closed without an execution, or never accepted.
+    UNKNOWN = auto()  # Not live, but it may have executed: the history is unavailable.
 
 
 class RecoveryOutcome(Enum):

@@ -21,9 +21,15 @@ class Order:
     price: int = 0
     client_order_id: str = ""
     modified_side: str = ""  # Of the newest Modify.
+    has_overlapping_modifies: bool = False  # A side change followed one that was unanswered.
     cancel_quantity: int = NO_CANCEL  # The lowest open quantity that a cancel has requested.
     pending_request: EnterOrder | ReplaceOrder | MassCancel | None = None
     pending_replace_ids: list[int] = field(default_factory=list)
+    is_provisional: bool = False  # Known only from a restatement that has not been delivered.
+
+    def has_pending_reduction(self) -> bool:
+        return (self.cancel_quantity < self.open_quantity
+                or self.modified_side not in ("", self.side))
 
     def matches_filter(self, request: MassCancel) -> bool:
         return (not isinstance(self.pending_request, MassCancel)
@@ -87,13 +93,15 @@ class OrderTable:
         if order.open_quantity <= 0:
             self._close_order(order_id)
 
-    def resolve_orders(self, restated_orders: dict[int, Accepted]) -> None:
+    def resolve_orders(self, restated_orders: dict[int, Accepted],
+                       is_history_unavailable: bool) -> None:
         """Emit the outcome of each entry, and keep only `restated_orders`."""
         open_orders = {}
+        closed_state = ResolvedState.UNKNOWN if is_history_unavailable else ResolvedState.NOT_LIVE
         for order_id, order in sorted(self.orders.items()):
             request = order.pending_request
             resolution = OrderResolution(
-                self._account_index, order_id, was_unanswered=request is not None)
+                self._account_index, order_id, closed_state, was_unanswered=request is not None)
             has_executed = order.executed_quantity > 0
             if isinstance(request, ReplaceOrder):
                 # The original has a lower id, so it already holds the total of its chain.
@@ -101,18 +109,20 @@ class OrderTable:
             if has_executed:
                 resolution = replace(resolution, state=ResolvedState.EXECUTED,
                                      executed_quantity=order.executed_quantity)
-            if report := restated_orders.get(order_id):
-                open_orders[order_id] = make_restated_order(report)
-                if order.matches_report(report):
-                    open_orders[order_id].cancel_quantity = order.cancel_quantity
-                    open_orders[order_id].modified_side = order.modified_side
-                else:
-                    self._emit_event(resolution)
-                    resolution = OrderResolution(self._account_index, order_id)
-                resolution = replace(
-                    resolution, state=ResolvedState.OPEN, open_quantity=report.quantity,
-                    executed_quantity=report.executed_quantity, restated_order=report)
-            self._emit_event(resolution)
+            report = restated_orders.get(order_id)
+            is_open = report is not None and order.matches_report(report)
+            # A provisional order's quantities are of another fence, and were never delivered.
+            if not is_open and not order.is_provisional:
+                self._emit_event(resolution)
+            if report is None:
+                continue
+            open_orders[order_id] = make_restated_order(report)
+            if is_open:
+                open_orders[order_id].cancel_quantity = order.cancel_quantity
+                open_orders[order_id].modified_side = order.modified_side
+            self._emit_event(OrderResolution(
+                self._account_index, order_id, ResolvedState.OPEN, report.quantity,
+                report.executed_quantity, is_open and resolution.was_unanswered, report))
         self.orders = open_orders
 
     def _clear_pending_request(self, order: Order) -> None:

@@ -62,6 +62,12 @@ class Session:
     def are_all_accounts_ready(self) -> bool:
         return all(account.is_ready for account in self.accounts)
 
+    def has_pending_reductions(self) -> bool:
+        return any(account.has_pending_reductions() for account in self.accounts)
+
+    def is_running(self) -> bool:
+        return self._stop_reason is None
+
     def require_running(self) -> None:
         if self._stop_reason is not None:
             raise StoppedError(self._stop_reason.value)
@@ -289,6 +295,9 @@ class Session:
     def _stop_session(self, reason: StopReason) -> None:
         self._close_connection(reason.value)
         self._probe.reset()
+        if reason is StopReason.SESSION_ENDED:
+            for account in self.accounts:
+                account.has_cancel_on_disconnect = False  # The orders have moved.
         self._stop_reason = reason
         self.events.append(Stopped(reason))
 

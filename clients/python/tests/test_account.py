@@ -5,7 +5,7 @@ from kestrel_client import (
     Rejected, ResolvedState, Side,
 )
 from kestrel_client.account import Account
-from kestrel_client.messages import CancelOrder, EnterOrder, ModifyOrder, ReplaceOrder
+from kestrel_client.messages import CancelOrder, EnterOrder, MassCancel, ModifyOrder, ReplaceOrder
 
 
 @pytest.fixture
@@ -91,3 +91,68 @@ def test_reused_id_gets_neither_the_cancel_nor_the_outcome_of_the_old_order():
     assert recorded.requests == []
     assert [event.state for event in recorded.events if isinstance(event, OrderResolution)] == [
         ResolvedState.NOT_LIVE, ResolvedState.OPEN]
+
+
+def test_deferred_mass_cancel_outlasts_a_marker_without_cursor_and_spares_later_orders():
+    requests = []
+    account = Account(0, requests.append, lambda event: None)
+    account.cancel_orders(MassCancel())
+    account.on_session_start()
+    account.on_report(AccountQueryResponse(next_order_id=2))
+    account.submit_request(EnterOrder(2, Side.SELL, 9, "A", 5))
+    account.on_disconnect()
+    account.on_session_start()
+    requests.clear()
+    for order_id in (1, 2):
+        account.on_report(Accepted(order_id, "S", 9, "A", 5, is_restated=True))
+    assert requests == [CancelOrder(1)]
+
+
+def test_order_of_an_interrupted_restatement_is_resolved_only_if_restated_again():
+    recorded = RecordedAccount()
+    recorded.start_session()
+    recorded.account.on_report(Accepted(2, "S", 7, "A", 5, is_restated=True, executed_quantity=3))
+    recorded.start_session()
+    recorded.account.on_report(Executed(2, 10, is_restated=True))
+    recorded.send_marker(3, trading_day=1)
+    assert [event.order_id for event in recorded.events
+            if isinstance(event, OrderResolution)] == [1]
+
+
+def test_closed_order_is_not_resolved_as_not_live_without_history():
+    recorded = RecordedAccount()
+    recorded.start_session()
+    recorded.account.on_report(AccountQueryResponse(2, {}, is_history_unavailable=True))
+    assert recorded.events[0].state.name == "UNKNOWN"
+
+
+def test_resume_resends_a_modify_that_reverts_an_unanswered_one():
+    recorded = RecordedAccount()
+    for side in "TS":
+        recorded.account.reduce_order(ModifyOrder(1, side, 9))
+    recorded.requests.clear()
+    recorded.account.on_disconnect()
+    recorded.account.on_session_resume()
+    assert recorded.requests == [ModifyOrder(1, "S", 9)]
+
+
+def test_order_ids_leave_no_gap_that_the_gateway_rejects():
+    recorded = RecordedAccount()
+    with pytest.raises(ValueError, match="gap"):
+        recorded.account.submit_request(EnterOrder(4_000_000_002))
+    recorded.account.submit_request(EnterOrder(4_000_000_001))
+    recorded.start_session()
+    recorded.send_marker(2, trading_day=1)
+    assert recorded.account.submit_request(EnterOrder()) == 4_000_000_001
+
+
+def test_new_session_completes_cancel_on_disconnect():
+    recorded = RecordedAccount()
+    restated_order = Accepted(1, "S", 9, "A", 5, is_restated=True)
+    recorded.start_session()
+    recorded.account.on_report(restated_order)
+    recorded.account.on_report(AccountQueryResponse(2, {}, has_cancel_on_disconnect=True))
+    assert recorded.requests == []
+    recorded.start_session()
+    recorded.account.on_report(restated_order)
+    assert recorded.requests == [CancelOrder(1)]

@@ -223,3 +223,30 @@ def test_example_enters_order(addresses):
         [sys.executable, example, "USER", PASSWORD, "AB", "12.5", *addresses],
         env={**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY)}, text=True, timeout=60)
     assert output == "order 1 accepted at 12.5000\n"
+
+
+def test_logout_waits_for_pending_cancels(client, exchange):
+    order_id = open_order(client)
+    exchange.drops_requests = True
+    client.cancel_order(order_id)
+    exchange.drop_connection()
+    client.log_out()
+    assert not exchange.orders
+
+
+def test_logout_reports_a_cancel_without_effect(client, exchange):
+    order_id = open_order(client)
+    exchange.drops_requests = True
+    client.cancel_order(order_id)
+    with pytest.raises(TimeoutError, match="cancel"):
+        client.log_out(0.01)
+    assert client.poll_events()[-1] == Stopped(StopReason.LOGGED_OUT)
+
+
+def test_wait_whose_condition_holds_still_runs_the_session(client, exchange):
+    exchange.drop_connection()
+    deadline = time.monotonic() + 30
+    connection = exchange.connection
+    while exchange.connection is connection:
+        assert time.monotonic() < deadline, "the client did not reconnect"
+        client.wait_until_ready(30)

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <string>
 
 #include "client/client_session.h"
@@ -18,13 +19,15 @@ struct EventRecorder : ClientListener {
   void on_rejected(const ouch::Rejected& report) override { record_event("rejected", report); }
   void on_executed(const ouch::Executed& report) override {
     events.push_back(fmt::format("executed {} x{}", report.order_id, report.quantity));
+    on_recovery_event();
   }
   void on_balance(const ouch::AccountQueryResponse&) override { events.emplace_back("balance"); }
   void on_order_resolved(const OrderResolution& resolution) override {
-    constexpr std::array kNames{"open", "executed", "not_live"};
+    constexpr std::array kNames{"open", "executed", "not_live", "unknown"};
     events.push_back(fmt::format("resolved {} {} {}/{}", resolution.order.order_id,
                                  kNames.at(to_underlying(resolution.state)),
                                  resolution.open_quantity, resolution.executed_quantity));
+    on_recovery_event();
   }
   void on_account_ready(std::uint8_t, RecoveryOutcome outcome) override {
     constexpr std::array kNames{"ready", "history_unavailable", "not_fenced"};
@@ -35,6 +38,7 @@ struct EventRecorder : ClientListener {
   }
 
   std::vector<std::string> events;
+  std::function<void()> on_recovery_event = [] {};  // Follows each execution and resolution.
 };
 
 /// A one-account session with three gateways. The test supplies the gateway's packets.

@@ -24,11 +24,13 @@ struct LoopbackPort {
 };
 
 /// Serves one connection from `exchange` until the client closes it.
-void serve_connection(const LoopbackPort& port, ExchangeModel& exchange) {
+void serve_connection(const LoopbackPort& port, ExchangeModel& exchange,
+                      const std::vector<ByteBuffer>& restatement = {}) {
   const FileDescriptor connection{accept(port.descriptor.get(), nullptr, nullptr)};
   const auto on_packet = [&](const soup::Packet& packet) {
     if (packet.type == soup::PacketType::kLoginRequest) {
       soup::append_login_accepted(exchange.session_packets.emplace_back(), {});
+      std::ranges::copy(restatement, std::back_inserter(exchange.session_packets));
     } else if (packet.type == soup::PacketType::kUnsequencedData) {
       EXPECT_TRUE(ouch::decode_request(packet.payload,
                                        [&](const auto& request) { exchange.on_request(request); }));
@@ -69,6 +71,35 @@ TEST(ClientTest, TradesThroughSecondGatewayWhenFirstRefusesConnection) {
   EXPECT_TRUE(client->wait_until([&] { return listener.accepted_count == 1; }, 30s));
   client->log_out();
   EXPECT_EQ(client->wait_until_ready(30s).error().message, "the client has logged out");
+}
+
+TEST(ClientTest, LogoutWaitsForPendingCancels) {
+  const LoopbackPort port;
+  ExchangeModel exchange;
+  exchange.on_request(ouch::EnterOrder{.order_id = OrderId{1}, .quantity = 1});
+  exchange.start_session();
+  const std::vector<ByteBuffer> restatement = std::exchange(exchange.session_packets, {});
+  ClientListener listener;
+  const auto log_out_after_cancel = [&](Duration logout_timeout) {
+    const auto client = Client::create({.gateway_addresses = {port.text},
+                                        .silence_timeout = 60s,
+                                        .login_timeout = 60s,
+                                        .logout_timeout = logout_timeout},
+                                       listener)
+                            .value();
+    EXPECT_TRUE(client->cancel_orders({}));
+    const bool is_complete = client->log_out();
+    EXPECT_EQ(client->get_stop_reason(), ClientStopReason::kLoggedOut);
+    return is_complete;
+  };
+  EXPECT_FALSE(log_out_after_cancel(10ms));
+
+  ASSERT_EQ(listen(port.descriptor.get(), 1), 0);
+  std::jthread server{[&] { serve_connection(port, exchange, restatement); }};
+  EXPECT_TRUE(log_out_after_cancel(60s));
+  shutdown(port.descriptor.get(), SHUT_RDWR);
+  server.join();
+  EXPECT_TRUE(exchange.open_orders.empty());
 }
 
 TEST(ClientTest, ReturnsToTheFirstGatewayOnceItAnswersAProbe) {

@@ -149,5 +149,121 @@ TEST_F(RecoveryTest, UnfencedAccountResolvesOrdersOnlyAfterReinstatement) {
   EXPECT_EQ(take_events(), (Events{"resolved 1 not_live 0/0", "resolved 2 open 100/0", "ready"}));
 }
 
+TEST_F(RecoveryTest, SendsReductionsThatRecoveryCallbacksSubmit) {
+  const std::pair<std::function<bool()>, ouch::Request> test_cases[] = {
+      {[&] { return session_.cancel_order({OrderId{1}}).has_value(); },
+       ouch::CancelOrder{OrderId{1}}},
+      {[&] { return session_.modify_order({OrderId{2}, Side::kSellShort, 5}).has_value(); },
+       ouch::ModifyOrder{OrderId{2}, Side::kSellShort, 5}},
+      {[&] { return session_.cancel_orders({}).has_value(); }, ouch::CancelOrder{OrderId{3}}}};
+  session_.set_execution_cursor(0, {});
+  std::uint32_t order_id = 0;
+  for (const auto& [submit_reduction, expected_request] : test_cases) {
+    start_move(1);
+    restate_order(OrderId{++order_id}, 90, Side::kSell);
+    receive_execution(OrderId{order_id}, 10, true);
+    take_requests();
+    recorder_.on_recovery_event = [&] { submit_reduction(); };
+    receive_end_marker();
+    EXPECT_EQ(take_requests(), Requests{expected_request});
+  }
+}
+
+TEST_F(RecoveryTest, DeferredMassCancelOutlastsAMarkerWithoutCursorAndSparesLaterOrders) {
+  ASSERT_TRUE(session_.cancel_orders({}));
+  accept_login();
+  receive_report(ouch::AccountQueryResponse{.next_order_id = OrderId{2}});
+  const OrderId later_id = enter_order();
+  start_move(1);
+  take_requests();
+  restate_order(OrderId{1}, 100);
+  restate_order(later_id, 100);
+  EXPECT_EQ(take_requests(), Requests{ouch::CancelOrder{OrderId{1}}});
+}
+
+TEST_F(RecoveryTest, OrderOfAnInterruptedRestatementIsResolvedOnlyIfRestatedAgain) {
+  session_.set_execution_cursor(0, {});
+  accept_login();
+  restate_order(OrderId{1}, 70);
+  restate_order(OrderId{2}, 100);
+  ASSERT_TRUE(session_.cancel_order({OrderId{2}}));
+  start_move(1);
+  take_requests();
+  restate_order(OrderId{2}, 100);
+  receive_execution(OrderId{1}, 30, true);
+  receive_execution(OrderId{1}, 70, true);
+  receive_end_marker({0, 2});
+  EXPECT_EQ(take_events(),
+            (Events{"executed 1 x30", "executed 1 x70", "resolved 2 open 100/0", "ready"}));
+  EXPECT_EQ(take_requests(), Requests{ouch::CancelOrder{OrderId{2}}});
+}
+
+TEST_F(RecoveryTest, CursorInsideOnExecutedFollowsTheGenerations) {
+  constexpr std::uint64_t kFirstBase = get_generation_base(1);
+  constexpr std::uint64_t kSecondBase = get_generation_base(2);
+  std::vector<std::uint64_t> counts;
+  recorder_.on_recovery_event = [&] { counts.push_back(session_.get_execution_cursor(0)->at(0)); };
+  const auto recover_executions = [&](std::initializer_list<std::uint8_t> generations,
+                                      std::uint64_t marker_count) {
+    start_move(1);
+    for (const std::uint8_t generation : generations) {
+      receive_report(ouch::Executed{
+          .match_number = MatchNumber{get_generation_base(generation) + 9}, .is_restated = true});
+    }
+    receive_end_marker({marker_count});
+    return std::exchange(counts, {});
+  };
+  session_.set_execution_cursor(0, {4});
+  EXPECT_THAT(recover_executions({0, 1, 2, 2}, kSecondBase + 2),
+              testing::ElementsAre(5, kFirstBase + 1, kSecondBase + 1, kSecondBase + 2));
+  // A cursor counts the kept generations, so a match number's generation can be higher.
+  session_.set_execution_cursor(0, {4});
+  EXPECT_THAT(recover_executions({0, 7, 7}, kFirstBase + 2),
+              testing::ElementsAre(5, kFirstBase + 1, kFirstBase + 2));
+}
+
+TEST_F(RecoveryTest, ClosedOrderIsNotResolvedAsNotLiveWithoutHistory) {
+  complete_login();
+  open_order();
+  start_move(1);
+  receive_report(
+      ouch::AccountQueryResponse{.is_history_unavailable = true, .execution_cursor = {{9}}});
+  EXPECT_EQ(take_events(), (Events{"resolved 1 unknown 0/0", "history_unavailable"}));
+}
+
+TEST_F(RecoveryTest, ResumeResendsAModifyThatRevertsAnUnansweredOne) {
+  complete_login();
+  const OrderId order_id = session_.enter_order({.side = Side::kSell, .quantity = 100}).value();
+  receive_report(ouch::Accepted{.order_id = order_id, .quantity = 100});
+  const ouch::ModifyOrder last_modify{order_id, Side::kSell, 100};
+  ASSERT_TRUE(session_.modify_order({order_id, Side::kSellShort, 100}));
+  ASSERT_TRUE(session_.modify_order(last_modify));
+  drop_connection();
+  accept_login();
+  EXPECT_EQ(take_requests(), Requests{last_modify});
+}
+
+TEST_F(RecoveryTest, OrderIdsLeaveNoGapThatTheGatewayRejects) {
+  complete_login();
+  constexpr OrderId kFirstDenseId{4'000'000'001};
+  EXPECT_FALSE(session_.enter_order({.order_id = OrderId{4'000'000'002}}));
+  EXPECT_TRUE(session_.enter_order({.order_id = kFirstDenseId}));
+  start_move(1);
+  receive_end_marker();
+  EXPECT_EQ(enter_order(), kFirstDenseId);
+}
+
+TEST_F(RecoveryTest, NewSessionCompletesCancelOnDisconnect) {
+  accept_login();
+  receive_report(ouch::AccountQueryResponse{.execution_cursor = ouch::ExecutionCursor{},
+                                            .has_cancel_on_disconnect = true});
+  const OrderId order_id = open_order();
+  advance_time(kConfig.silence_timeout);
+  accept_login();
+  take_requests();
+  restate_order(order_id, 100);
+  EXPECT_EQ(take_requests(), Requests{ouch::CancelOrder{order_id}});
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -119,5 +119,16 @@ TEST_F(RingServerTest, MemoryCannotShrinkAndAnInvalidRecordEndsOnlyItsConnection
   EXPECT_EQ(serve_clients(), "[disconnect]order");
 }
 
+TEST_F(RingServerTest, CloseOfPausedConnectionKeepsItsInput) {
+  connect_client();
+  server_->set_reading_paused(kFirstId, true);
+  client_.write(to_payload("cancel"));
+  client_.close();
+  ASSERT_EQ(serve_clients() + serve_clients(), "");
+  EXPECT_EQ(server_->deliver_events(*this, clock_), BatchStatus::kEmpty);
+  server_->set_reading_paused(kFirstId, false);
+  EXPECT_EQ(serve_clients(), "cancel[disconnect]");
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -156,5 +156,23 @@ TEST_P(TcpServerTest, AcceptsAgainAfterDescriptorExhaustion) {
   EXPECT_TRUE(serve_until([&] { return connect_count_ == 1; }));
 }
 
+TEST_P(TcpServerTest, ResetOfPausedConnectionKeepsItsInput) {
+  FileDescriptor client = connect_client();
+  server_->set_reading_paused(kFirstId, true);
+  ASSERT_EQ(write_socket(client, to_payload("cancel")), 6);
+  const linger reset_on_close{1, 0};
+  ASSERT_EQ(::setsockopt(client.get(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof(linger)), 0);
+  client = {};
+  ASSERT_TRUE(
+      wait_until([&] { return server_->deliver_events(*this, clock_) != BatchStatus::kEmpty; }));
+  ASSERT_TRUE(
+      wait_until([&] { return server_->deliver_events(*this, clock_) == BatchStatus::kEmpty; }));
+  ASSERT_EQ(disconnect_count_, 0);
+  EXPECT_TRUE(received_.empty());
+  server_->set_reading_paused(kFirstId, false);
+  ASSERT_TRUE(serve_until([&] { return disconnect_count_ == 1; }));
+  EXPECT_EQ(received_[kFirstId], "cancel");
+}
+
 }  // namespace
 }  // namespace kestrel
