@@ -254,8 +254,12 @@ void Engine::on_gateway_message(GatewayId gateway_id, Bytes message) {
 
 void Engine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
   const AccountIndex account_index = get_account_index(request.account_id);
-  // An epoch is granted once and a channel delivers once, so a valid fence is strictly higher.
-  if (request.epoch <= accounts_.read_control(account_index).epoch) {
+  // An epoch is granted once and a channel delivers once, so a valid fence is strictly higher. A
+  // kill also arrives from the sequencer, and from each gateway at which the account logs in.
+  const Epoch epoch = accounts_.read_control(account_index).epoch;
+  const bool is_repeated_kill = request.is_kill && request.epoch == epoch &&
+                                accounts_.read_account(account_index).owner == kNoGateway;
+  if (request.epoch <= epoch && !is_repeated_kill) {
     stale_request_count_.add();
     return responses_.write_refusal(gateway_id, request, RejectReason::kStaleEpoch);
   }

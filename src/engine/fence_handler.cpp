@@ -4,6 +4,16 @@ namespace kestrel {
 
 void FenceHandler::apply_fence(GatewayId gateway_id, AccountIndex account_index,
                                const FenceRequest& request, LogTime time) {
+  if (request.is_kill) {
+    kill_account(account_index, request.epoch);
+  } else {
+    change_owner(gateway_id, account_index, request);
+  }
+  steps_.add_action([=, this] { send_fence_reply(gateway_id, account_index, time); });
+}
+
+void FenceHandler::change_owner(GatewayId gateway_id, AccountIndex account_index,
+                                const FenceRequest& request) {
   // No session inherits the orders, and the previous owner's channel can no longer cancel them.
   if (request.is_sessionless && accounts_.read_control(account_index).cancel_on_disconnect) {
     canceler_.cancel_orders(account_index, {}, CancelReason::kSystem);
@@ -14,7 +24,6 @@ void FenceHandler::apply_fence(GatewayId gateway_id, AccountIndex account_index,
       restate_orders(account_index);
     }
   });
-  steps_.add_action([=, this] { send_fence_reply(account_index, time); });
 }
 
 // Cancels first, so that the previous owner can report the cancels to its client.
@@ -58,12 +67,14 @@ void FenceHandler::restate_orders(AccountIndex account_index) {
   });
 }
 
-void FenceHandler::send_fence_reply(AccountIndex account_index, LogTime time) {
+void FenceHandler::send_fence_reply(GatewayId gateway_id, AccountIndex account_index,
+                                    LogTime time) {
   const EngineAccount& account = accounts_.read_account(account_index);
   const AccountControl& control = accounts_.read_control(account_index);
   channels_.send_message(
-      make_gateway_node(account.owner),
-      FenceReply{.account_id = account.account_id,
+      make_gateway_node(gateway_id),
+      FenceReply{.is_kill = account.owner == kNoGateway,
+                 .account_id = account.account_id,
                  .epoch = control.epoch,
                  .net_reserved = account.net_reserved,
                  .execution_count = account.execution_count,

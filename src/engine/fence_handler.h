@@ -17,15 +17,17 @@ class FenceHandler {
         channels_{channels},
         steps_{steps} {}
 
-  /// `request.epoch` is above the account's. Restates the orders, and then sends the FenceReply.
+  /// `request.epoch` is above the account's, or repeats its kill. Restates the orders, or cancels
+  /// them for a kill, and then sends the FenceReply.
   void apply_fence(GatewayId gateway_id, AccountIndex account_index, const FenceRequest& request,
                    LogTime time);
   void kill_account(AccountIndex account_index, Epoch epoch);
   void cancel_on_disconnect(GatewayId gateway_id);
 
  private:
+  void change_owner(GatewayId gateway_id, AccountIndex account_index, const FenceRequest& request);
   void restate_orders(AccountIndex account_index);
-  void send_fence_reply(AccountIndex account_index, LogTime time);
+  void send_fence_reply(GatewayId gateway_id, AccountIndex account_index, LogTime time);
 
   EngineAccountTable& accounts_;
   const OrderStore& orders_;

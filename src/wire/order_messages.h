@@ -155,7 +155,9 @@ struct FenceRequest {
   MessageType type = MessageType::kFenceRequest;
   Flag cancel_on_disconnect = false;  // Cancel the account's orders if this gateway is silent.
   Flag is_sessionless = false;  // The account was acquired for a withdrawal: restate no order.
-  std::uint8_t padding = 0;
+  /// `epoch` is that of a committed kill. The engine applies the kill if it has yet to, and replies
+  /// without making the sender the owner.
+  Flag is_kill = false;
   AccountId account_id{};
   Epoch epoch{};
 };
@@ -221,7 +223,8 @@ struct OpenOrder {
 /// The account's counters at one engine, at the log position of the fence.
 struct FenceReply {
   MessageType type = MessageType::kFenceReply;
-  std::array<std::uint8_t, 3> padding{};
+  Flag is_kill = false;  // Of the request. No order of the account is open.
+  std::array<std::uint8_t, 2> padding{};
   AccountId account_id{};
   Epoch epoch{};
   MoneyCounter net_reserved;

@@ -63,6 +63,13 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
 
 void ModelEngine::on_fence(GatewayId gateway_id, const FenceRequest& request) {
   const Fence& previous = fences_[request.account_id];
+  if (request.is_kill) {
+    if (request.epoch > previous.epoch) {
+      ++truth_.environment.coverage["sim_kills_applied_by_fences"];
+      cancel_account_orders(request.account_id, kNoInstrument);
+    }
+    return raise_fence(request.account_id, {request.epoch});
+  }
   if (request.is_sessionless && previous.cancel_on_disconnect && request.epoch > previous.epoch) {
     const std::size_t order_count = resting_orders_.size();
     cancel_orders([&](const TrueOrder& order) { return order.account_id == request.account_id; });

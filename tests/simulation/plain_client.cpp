@@ -19,7 +19,7 @@ bool PlainClient::log_in() {
   if (connection_) {
     return false;
   }
-  recovery_ = {.ledger_count = account_.ledgers.size(), .prior_executions = account_.executions};
+  recovery_ = {.prior_executions = account_.executions};
   soup::append_login_request(recovery_.output, {username_, kPassword});
   resend_orders();
   // Only the checks read the extensions of the answer: its epoch and its day.
@@ -91,11 +91,6 @@ void PlainClient::run_step() {
   environment_.checks.require(result.has_value(), Check::kProtocol, "a packet is malformed");
 }
 
-bool PlainClient::was_killed() const {
-  return std::ranges::any_of(std::span{account_.ledgers}.subspan(recovery_.ledger_count - 1),
-                             &TrueLedger::is_killed);
-}
-
 void PlainClient::on_executed(const ouch::Executed& report) {
   const TrueExecution execution{account_id_, report.order_id, report.match_number, report.quantity,
                                 static_cast<std::int64_t>(report.price)};
@@ -106,14 +101,13 @@ void PlainClient::on_executed(const ouch::Executed& report) {
       account_.executions.contains(execution) && recovery_.executions.insert(execution).second,
       Check::kProtocol, "a plain client of account {} got match {} twice, or without a commit",
       account_id_, report.match_number);
-  checks.require(!report.is_restated || !order.is_restated || was_killed(), Check::kProtocol,
+  checks.require(!report.is_restated || !order.is_restated, Check::kProtocol,
                  "match {} follows the open quantity of order {} of account {} that reflects it",
                  report.match_number, report.order_id, account_id_);
 }
 
 void PlainClient::on_answer(const ouch::AccountQueryResponse& answer) {
-  if (answer.epoch != account_.get_ledger().epoch || was_killed() ||
-      recovery_.day_start_count > 1 ||
+  if (answer.epoch != account_.get_ledger().epoch || recovery_.day_start_count > 1 ||
       (answer.is_history_unavailable &&
        environment_.scenario.config.stream.journal_retention_bytes > 0)) {
     return;

@@ -33,7 +33,6 @@ class PlainClient {
   struct Recovery {
     soup::PacketReader reader;
     ByteBuffer output;
-    std::size_t ledger_count = 0;
     std::set<TrueExecution> prior_executions;
     std::vector<const TrueOrder*> prior_orders;
     std::set<const TrueOrder*> resent_orders;
@@ -45,8 +44,6 @@ class PlainClient {
   void resend_orders();
   void run_step();
   void on_report(const auto& report);
-  /// Returns whether the account has been killed at any time since the login.
-  [[nodiscard]] bool was_killed() const;
   void on_executed(const ouch::Executed& report);
   void on_answer(const ouch::AccountQueryResponse& answer);
   void check_order(const TrueOrder& order);

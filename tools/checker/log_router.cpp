@@ -46,8 +46,8 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
       return std::nullopt;
     case MessageType::kFenceRequest: {
       const auto fence = load_value<FenceRequest>(message);
-      return EngineRecord{EngineRecordType::kFence, engine_id, gateway_id, fence.account_id,
-                          fence.epoch};
+      return EngineRecord{EngineRecordType::kFence, engine_id,
+                          fence.is_kill ? kNoGateway : gateway_id, fence.account_id, fence.epoch};
     }
     case MessageType::kEngineCommand: {
       const StreamEvent event = load_value<EngineCommand>(message).event;

@@ -74,8 +74,10 @@ inline Account::HoldReason Account::decide_request(const ClientRequest& request,
     if (state_ == AccountState::kMoved) {
       return reject_request(request, RejectReason::kStaleEpoch);
     }
-    return was_killed_at(arrival_time) ? reject_request(request, RejectReason::kAccountKilled)
-                                       : reason;
+    // Until every engine has replied, the request may prove to be a resend.
+    return was_killed_at(arrival_time) && unrestated_engines_.none()
+               ? reject_request(request, RejectReason::kAccountKilled)
+               : reason;
   }
   if (!is_valid_order_id(request.order_id, highest_order_id_)) [[unlikely]] {
     return reject_request(request, RejectReason::kInvalidOrderId);
@@ -87,7 +89,8 @@ inline Account::HoldReason Account::decide_request(const ClientRequest& request,
 // P2 and P5: nothing is approved before the takeover is complete, or while events may be missing.
 inline Account::HoldReason Account::check_readiness(MonotonicTime arrival_time) const {
   if (state_ != AccountState::kActive) [[unlikely]] {
-    return state_ == AccountState::kKilled ? HoldReason::kKillCheck : HoldReason::kLogin;
+    return state_ == AccountState::kKilled && unrestated_engines_.none() ? HoldReason::kKillCheck
+                                                                         : HoldReason::kLogin;
   }
   if (context_.stream.must_wait_for_stream(arrival_time)) [[unlikely]] {
     return HoldReason::kStreamGap;
@@ -198,7 +201,7 @@ Account::HoldReason Account::decide_replace(const ClientRequest& request,
     // A later reduction of the original is in `required`, so it must not count twice.
     const Money required = compute_notional(order.price, order.open_quantity) -
                            compute_notional(old_terms.price, old_terms.quantity);
-    return hold_or_reject(request, {required}, original->cancel_quantity == kMaxQuantity);
+    return hold_or_reject(request, {required, 0}, original->cancel_quantity == kMaxQuantity);
   }
   if (approve_spend(request, *reservation, arrival_time)) {
     orders_.send_replace(order, *original, request.quantity, *reservation,
@@ -212,7 +215,7 @@ Account::HoldReason Account::decide_replace(const ClientRequest& request,
 Account::HoldReason Account::hold_or_reject(const ClientRequest& request, Usage required,
                                             bool is_in_order) {
   const std::optional<Usage> releasable = orders_.get_releasable(is_in_order);
-  if (required.amount > ledger_.balance - ledger_.filled) {
+  if (required.amount > (ledger_.balance - ledger_.filled).units) {
     return reject_request(request, RejectReason::kInsufficientBalance);
   }
   if (!releasable) {
@@ -223,7 +226,7 @@ Account::HoldReason Account::hold_or_reject(const ClientRequest& request, Usage 
       orders_.get_order_count() - releasable->order_count >= max_count) {
     return reject_request(request, RejectReason::kOpenOrderLimit);
   }
-  if (required.amount > exposure_.get_available(ledger_) + releasable->amount) {
+  if (required.amount > exposure_.get_available(ledger_).units + releasable->amount) {
     return reject_request(request, RejectReason::kInsufficientBalance);
   }
   return HoldReason::kReleases;
@@ -233,8 +236,7 @@ Account::HoldReason Account::decide_mass_cancel(const ClientRequest& request) {
   if (state_ == AccountState::kMoved) {
     return reject_request(request, RejectReason::kStaleEpoch);
   }
-  if ((unrestated_engines_.any() || orders_.is_ahead_of_stream()) &&
-      state_ != AccountState::kKilled) {
+  if (unrestated_engines_.any() || orders_.is_ahead_of_stream()) {
     return HoldReason::kLogin;  // It may yet prove to be a resend.
   }
   const auto filter = resolve_filter(request);
@@ -242,11 +244,7 @@ Account::HoldReason Account::decide_mass_cancel(const ClientRequest& request) {
     return reject_request(request, filter ? RejectReason::kInvalidOrderId : filter.error());
   }
   highest_order_id_ = request.order_id;
-  if (state_ == AccountState::kKilled) {
-    orders_.confirm_mass_cancel(request);  // A kill cancels everything.
-  } else {
-    orders_.start_mass_cancel(request, *filter);
-  }
+  orders_.start_mass_cancel(request, *filter);
   return HoldReason::kNone;
 }
 
@@ -369,6 +367,7 @@ void Account::apply_deferred_reductions(OrderId order_id) {
 }
 
 void Account::retry_requests() {
+  orders_.expire_withheld_rejects();
   while (has_held_requests_) {
     const auto& [request, arrival_time, position, is_sent] = holds_.get_requests().front();
     const HoldReason hold_reason =
@@ -455,6 +454,14 @@ void Account::on_response(EngineId engine_id, Epoch epoch, const EngineResponse&
   if (orders_.on_response(response)) [[unlikely]] {
     free_order_id(message.order_id, response.request->position);
   }
+  if (is_stale) [[unlikely]] {
+    // The engine cannot tell a kill from a move. A later grant proves that it was no move.
+    if (state_ == AccountState::kMoved) {
+      orders_.send_withheld_rejects(RejectReason::kStaleEpoch);
+    } else if (state_ == AccountState::kKilled || epoch != get_epoch()) {
+      orders_.send_withheld_rejects(RejectReason::kAccountKilled);
+    }
+  }
   if (has_held_requests_ && response.request) [[unlikely]] {
     send_reducing_replaces(message.order_id);
   }
@@ -493,6 +500,13 @@ void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply) {
   }
 }
 
+void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply) {
+  // Nothing executes between a kill and the next grant, which only this session can get.
+  if (kill_fence_.add_reply(engine_id, reply) && unrestated_engines_[to_underlying(engine_id)]) {
+    on_first_fence_reply(engine_id, reply);
+  }
+}
+
 void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) {
   start_day(reply.day_number);
   if (reply.day_number == day_number_) {
@@ -519,6 +533,12 @@ void Account::on_ledger_loaded(const AccountLedger& ledger) {
   activate_if_complete();
 }
 
+void Account::on_killed_ledger_loaded(const AccountLedger& ledger) {
+  if (ledger.epoch == kill_fence_.get_epoch() && ledger.last_sequence >= ledger_.last_sequence) {
+    ledger_ = ledger;
+  }
+}
+
 // P1 and P2: no earlier owner can spend at any engine, and everything that it spent is counted.
 void Account::activate_if_complete() {
   if (state_ != AccountState::kFencing || unfenced_engines_.any() || !has_ledger_) {
@@ -540,6 +560,7 @@ void Account::activate_if_complete() {
 void Account::start_day(std::uint32_t day_number) {
   if (day_number > day_number_) {
     reject_held_requests(RejectReason::kMarketClosed);  // No request crosses a day roll.
+    orders_.send_withheld_rejects(RejectReason::kMarketClosed);
     day_number_ = day_number;
     highest_order_id_ = {};
     orders_.mark_previous_day_orders(~unrestated_engines_);
@@ -551,7 +572,9 @@ void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
   state_ = AccountState::kFencing;
   first_epoch_ = get_epoch() == Epoch{} ? epoch : first_epoch_;
   orders_.set_epoch(epoch);
+  orders_.send_withheld_rejects(RejectReason::kAccountKilled);
   is_epoch_stale_ = false;
+  kill_fence_ = {};
   // Each earlier order is in a fence reply. Each earlier withdrawal precedes the grant or has
   // failed.
   exposure_ = {};
@@ -574,6 +597,16 @@ void Account::deactivate(AccountState state) {
   has_ledger_ = false;
   if (state == AccountState::kMoved) {
     orders_.stop_reductions();
+    orders_.send_withheld_rejects(RejectReason::kStaleEpoch);
+  } else if (state == AccountState::kKilled) {
+    orders_.send_withheld_rejects(RejectReason::kAccountKilled);
+  }
+}
+
+void Account::confirm_kill(Epoch epoch, MonotonicTime time) {
+  kill_confirmation_time_ = time;
+  if (get_client().sink != nullptr) {
+    kill_fence_.send_requests(context_, get_id(), epoch);
   }
 }
 
@@ -595,7 +628,11 @@ void Account::release_withdrawal(RequestId request_id) {
 }
 
 std::optional<Money> Account::get_reserved() const {
-  if (ledger_.epoch == Epoch{} || unfenced_engines_.any() || state_ == AccountState::kMoved) {
+  if (has_final_ledger()) {
+    return Money{};
+  }
+  if (get_epoch() == Epoch{} || ledger_.epoch == Epoch{} || unfenced_engines_.any() ||
+      state_ == AccountState::kMoved) {
     return std::nullopt;
   }
   return exposure_.get_reserved(ledger_);

@@ -9,6 +9,7 @@
 #include "gateway/account/account_context.h"
 #include "gateway/account/exposure.h"
 #include "gateway/account/hold_queue.h"
+#include "gateway/account/kill_fence.h"
 #include "gateway/account/order_tracker.h"
 #include "gateway/account/rate_limiter.h"
 #include "gateway/work_list.h"
@@ -50,6 +51,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   void on_response(EngineId engine_id, Epoch epoch, const EngineResponse& response);
   void on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time);
   void on_fence_reply(EngineId engine_id, const FenceReply& reply);
+  /// The account need not have held the epoch of `reply`.
+  void on_kill_fence_reply(EngineId engine_id, const FenceReply& reply);
 
   // Input from the trade stream.
 
@@ -62,6 +65,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   }
   /// `ledger` has the account's epoch, and is exact at the applied sequence.
   void on_ledger_loaded(const AccountLedger& ledger);
+  /// The account is killed, so `ledger` is exact only at its own last event.
+  void on_killed_ledger_loaded(const AccountLedger& ledger);
   void discard_ledger() { ledger_ = {}; }
   /// Starts a new series of order ids, unless that day has started already.
   void start_day(std::uint32_t day_number);
@@ -72,8 +77,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   void start_epoch(Epoch epoch, bool cancel_on_disconnect);
   /// `state` is kAcquiring, kKilled or kMoved.
   void deactivate(AccountState state);
-  /// The account was killed at `time` or later.
-  void confirm_kill(MonotonicTime time) { kill_confirmation_time_ = time; }
+  /// The account was killed under `epoch` at `time` or later.
+  void confirm_kill(Epoch epoch, MonotonicTime time);
 
   /// Returns false, and reserves nothing, if `withdrawal` does not fit. The account is active.
   [[nodiscard]] bool reserve_withdrawal(const Transfer& withdrawal);
@@ -90,12 +95,22 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   [[nodiscard]] bool was_killed_at(MonotonicTime arrival_time) const {
     return state_ == AccountState::kKilled && arrival_time <= kill_confirmation_time_;
   }
+  /// Returns whether the account is killed, every engine has applied the kill, and the ledger has
+  /// every trade.
+  [[nodiscard]] bool has_final_ledger() const {
+    return state_ == AccountState::kKilled && kill_fence_.is_ledger_final(ledger_);
+  }
+  /// Returns whether the fence replies and the ledger locate every execution before the session.
+  [[nodiscard]] bool can_replay_executions() const {
+    return state_ == AccountState::kActive || has_final_ledger();
+  }
   /// Returns the reserved amount, if the ledger and every engine's counter have been loaded.
   [[nodiscard]] std::optional<Money> get_reserved() const;
   /// P3: returns the newest sequence at which the ledger is known to be exact. It never decreases.
   [[nodiscard]] Sequence get_ledger_sequence() const {
-    return has_ledger_ ? context_.stream.get_applied_sequence()
-                       : std::max(ledger_.last_sequence, deactivation_sequence_);
+    // Within a step of the stream, the ledger is ahead of the GapTracker.
+    return std::max(ledger_.last_sequence,
+                    has_ledger_ ? context_.stream.get_applied_sequence() : deactivation_sequence_);
   }
   /// Includes held requests.
   [[nodiscard]] OrderId get_highest_order_id() const {
@@ -110,13 +125,17 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   [[nodiscard]] const OrderTracker& get_orders() const { return orders_; }
   [[nodiscard]] const AccountLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] RateLimiter get_rate_limiter() const { return rate_limiter_; }
-  /// Returns each engine's reply to this object's first fence. Valid once it has been active.
+  /// Returns each engine's reply to this object's first fence. A missing one has epoch 0.
   [[nodiscard]] std::span<const FenceReply> get_first_fence_replies() const {
     return first_fence_replies_;
   }
   /// Returns whether the ledger is exact at the stream's applied sequence.
   [[nodiscard]] bool has_ledger() const { return has_ledger_; }
   [[nodiscard]] bool has_held_requests() const { return has_held_requests_; }
+  /// Returns whether retry_requests may have a timeout to apply.
+  [[nodiscard]] bool has_timeouts() const {
+    return has_held_requests_ || orders_.has_withheld_rejects();
+  }
   [[nodiscard]] bool has_withdrawals() const { return !withdrawals_.empty(); }
   /// Returns whether an engine has rejected the current epoch.
   [[nodiscard]] bool is_epoch_stale() const { return is_epoch_stale_; }
@@ -186,6 +205,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   RateLimiter rate_limiter_;
   std::uint32_t day_number_;
   Epoch first_epoch_{};
+  KillFence kill_fence_;
   MonotonicTime kill_confirmation_time_;
   MonotonicTime activation_time_;
   Sequence

@@ -139,16 +139,23 @@ void AccountTable::on_fence_message(EngineId engine_id, Bytes message, WallTime 
   } else if (get_message_type(message) == MessageType::kFenceReply) {
     const auto reply = load_value<FenceReply>(message);
     context_.get_engine(engine_id).on_fence_answered(reply.account_id);
-    if (Account* const account = find_by_epoch(reply.account_id, reply.epoch)) {
-      account->on_fence_reply(engine_id, reply);
-      mark_changed(*account);
+    Account* const account = reply.is_kill ? find_current(reply.account_id)
+                                           : find_by_epoch(reply.account_id, reply.epoch);
+    if (account == nullptr) {
+      return;
     }
+    if (reply.is_kill) {
+      account->on_kill_fence_reply(engine_id, reply);
+    } else {
+      account->on_fence_reply(engine_id, reply);
+    }
+    mark_changed(*account);
   }
 }
 
 void AccountTable::retry_requests(Account& account) {
   account.retry_requests();
-  if (account.has_held_requests()) {
+  if (account.has_timeouts()) {
     holding_.add(account);
   }
 }

@@ -78,10 +78,10 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
   if (!order.may_take_liquidity && original.cancel_quantity == kMaxQuantity) {
     const Money kept_amount =
         compute_notional(std::min(order.price, original.price), order.open_quantity);
-    max_release.amount -= std::min(max_release.amount, kept_amount);
+    max_release.amount -= std::min<WideAmount>(max_release.amount, kept_amount.units);
     max_release.order_count = order.open_quantity > 0 ? 1 : 2;
   }
-  max_release.amount += reservation.amount;
+  max_release.amount += reservation.amount.units;
   send_request(order.engine_id,
                ReplaceRequest{.is_immediate_or_cancel = order.time_in_force != TimeInForce::kDay,
                               .order_id = order.id,
@@ -250,6 +250,30 @@ void OrderTracker::index_order(const Order& order) {
   }
 }
 
+inline void OrderTracker::send_or_withhold_report(ClientReport& report) {
+  if (report.type != ReportType::kRejected ||
+      report.code != to_underlying(RejectReason::kStaleEpoch)) [[likely]] {
+    return client_.send_report(report);
+  }
+  if (withheld_rejects_.empty()) {
+    withheld_reject_deadline_ = context_.now.monotonic + context_.config.hold_timeout;
+  }
+  withheld_rejects_.push_back(report);
+}
+
+void OrderTracker::send_withheld_rejects(RejectReason reason) {
+  for (ClientReport& report : std::exchange(withheld_rejects_, {})) {
+    report.code = to_underlying(reason);
+    client_.send_report(report);
+  }
+}
+
+void OrderTracker::expire_withheld_rejects() {
+  if (has_withheld_rejects() && context_.now.monotonic >= withheld_reject_deadline_) {
+    send_withheld_rejects(RejectReason::kUnavailable);
+  }
+}
+
 void OrderTracker::on_mass_cancel_answered(const OrderResponse& response) {
   --unbounded_count_;
   const auto entry = mass_cancels_.find(response.order_id);
@@ -258,11 +282,12 @@ void OrderTracker::on_mass_cancel_answered(const OrderResponse& response) {
   }
   if (response.outcome == Outcome::kRejected) {
     has_side_masks_ = false;  // They omit the orders that it would have canceled.
-    client_.send_report({.type = ReportType::kRejected,
-                         .code = response.code,
-                         .time = context_.now.wall,
-                         .order_id = response.order_id,
-                         .attributes = entry->second.request.attributes});
+    ClientReport report{.type = ReportType::kRejected,
+                        .code = response.code,
+                        .time = context_.now.wall,
+                        .order_id = response.order_id,
+                        .attributes = entry->second.request.attributes};
+    send_or_withhold_report(report);
     mass_cancels_.erase(entry);
   } else if (--entry->second.unanswered_count == 0) {
     confirm_mass_cancel(entry->second.request);
@@ -282,7 +307,7 @@ void OrderTracker::confirm_mass_cancel(const ClientRequest& request) const {
 bool OrderTracker::on_response(const EngineResponse& response) {
   const OrderResponse& message = response.message;
   const MessageType completed_type = message.completed_request;
-  Usage released{message.released};
+  Usage released{message.released, 0};
   bool is_id_free = false;
   if (completed_type == MessageType::kMassCancelRequest) [[unlikely]] {
     if (response.request) {
@@ -367,7 +392,7 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
       break;
   }
   if (has_report) {
-    client_.send_report(report);
+    send_or_withhold_report(report);
   }
   order.may_take_liquidity &= message.completed_request == MessageType{};
   if (is_reduction_answer) {

@@ -59,7 +59,6 @@ class OrderTracker {
 
   /// Cancels at the engines that have a matching order, and answers the client after all of them.
   void start_mass_cancel(const ClientRequest& request, OrderFilter filter);
-  void confirm_mass_cancel(const ClientRequest& request) const;
   /// Cancels, one by one, the matching orders that precede `end_order_id`.
   void cancel_known_orders(OrderFilter filter, OrderId end_order_id, RequestPosition position);
   /// Also cancels the orders that have not been restated.
@@ -68,6 +67,13 @@ class OrderTracker {
   /// Returns whether the response leaves the id of an ignored Replace free for another request.
   bool on_response(const EngineResponse& response);
   void restate_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time);
+
+  /// An engine answers kStaleEpoch after both a kill and a move, so on_response withholds such a
+  /// reject. This sends them all, with `reason`.
+  void send_withheld_rejects(RejectReason reason);
+  /// Sends them with kUnavailable once the oldest has waited for `hold_timeout`.
+  void expire_withheld_rejects();
+  [[nodiscard]] bool has_withheld_rejects() const { return !withheld_rejects_.empty(); }
 
   /// Marks the orders at `engines`, whose last responses are in flight, as yesterday's.
   void mark_previous_day_orders(EngineSet engines);
@@ -121,6 +127,8 @@ class OrderTracker {
   void build_side_masks();
   void index_order(const Order& order);
   void on_mass_cancel_answered(const OrderResponse& response);
+  void confirm_mass_cancel(const ClientRequest& request) const;
+  void send_or_withhold_report(ClientReport& report);
 
   void update_order(Order& order, const EngineResponse& response);
   [[nodiscard]] ClientReport describe_order(ReportType type, const Order& order,
@@ -142,6 +150,8 @@ class OrderTracker {
   /// has sent a mass cancel or has had a large book maintains it.
   std::vector<std::uint8_t> side_masks_;
   std::map<OrderId, PendingMassCancel> mass_cancels_;
+  std::vector<ClientReport> withheld_rejects_;
+  MonotonicTime withheld_reject_deadline_;
 };
 
 }  // namespace kestrel::gateway

@@ -17,9 +17,16 @@ void push_and_grow(boost::circular_buffer<Value>& buffer, const Value& value) {
   buffer.push_back(value);
 }
 
+/// In the units of Money. Each Replace of a chain may release the whole order, so the balance does
+/// not bound the sum of their releases.
+__extension__ using WideAmount = __int128;
+
 /// A share of the two account limits that open orders use.
 struct Usage {
-  Money amount;
+  Usage() = default;
+  Usage(Money money, std::int64_t count) : amount{money.units}, order_count{count} {}
+
+  WideAmount amount = 0;
   std::int64_t order_count = 0;
 
   void operator+=(Usage other) {

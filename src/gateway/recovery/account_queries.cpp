@@ -110,35 +110,48 @@ bool AccountQueries::answer_queries(const Account& account) {
     return false;
   }
   Queue& queue = entry->second;
-  const AccountState state = account.get_state();
   if (validate_load(account, queue) && queue.load.is_paused &&
       queue.client->request_output_capacity(account.get_client().account_index)) {
     queue.load.is_paused = false;
     stream_.continue_execution_replay(queue.load.tag, account.get_id());
   }
-  if (queue.is_cursor_missing && state != AccountState::kKilled && state != AccountState::kMoved) {
-    // Only a new session recovers the executions.
-    account.get_client().send_report({.type = ReportType::kAborted});
-  }
   if (queue.day_replay != DayReplay::kNone && queue.load.tag == 0) {
     advance_day_replay(account, queue);
   }
-  // An answer's next order id and trading day must be of the same day.
-  const bool is_active =
-      state == AccountState::kActive && is_fenced_by_day(account, get_day_number());
-  while (!queue.queries.empty() && queue.load.tag == 0) {
-    const auto& [request, arrival_time] = queue.queries.front();
-    if (!is_active && state != AccountState::kMoved && !account.was_killed_at(arrival_time)) {
-      break;
-    }
-    if (!is_active || !request.execution_cursor ||
-        !start_cursor_replay(account, queue, *request.execution_cursor)) {
+  while (!queue.queries.empty() && queue.load.tag == 0 && can_answer_oldest_query(account, queue)) {
+    const ouch::AccountQuery& request = queue.queries.front().request;
+    const bool needs_replay =
+        account.can_replay_executions() && request.execution_cursor &&
+        has_missed_executions(get_positions(account, get_day_number()), *request.execution_cursor,
+                              stream_.get_cursor_generation());
+    if (!needs_replay) {
       answer_oldest_query(account, queue,
                           !request.is_restated &&
                               (queue.is_day_incomplete || queue.day_replay != DayReplay::kNone));
+    } else if (queue.client->request_output_capacity(account.get_client().account_index)) {
+      start_cursor_replay(account, queue, *request.execution_cursor);
+    } else {
+      break;
     }
   }
-  return !queue.queries.empty();
+  return !queue.queries.empty() || queue.day_replay != DayReplay::kNone;
+}
+
+bool AccountQueries::can_answer_oldest_query(const Account& account, const Queue& queue) const {
+  const auto& [request, arrival_time] = queue.queries.front();
+  if (account.get_state() == AccountState::kMoved) {
+    return true;
+  }
+  // An answer's next order id and trading day must be of the same day.
+  if (!is_fenced_by_day(account, get_day_number())) {
+    return false;
+  }
+  if (!account.was_killed_at(arrival_time)) {
+    return account.get_state() == AccountState::kActive;
+  }
+  // A session that had recovered before the kill does not depend on every engine.
+  return account.has_final_ledger() ||
+         (account.get_reserved() && !request.is_restated && queue.day_replay == DayReplay::kNone);
 }
 
 void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
@@ -177,7 +190,7 @@ void AccountQueries::discard_queries(const Account& account) {
 }
 
 bool AccountQueries::validate_load(const Account& account, Queue& queue) {
-  if (account.get_state() == AccountState::kActive && queue.load.day_number == get_day_number()) {
+  if (account.can_replay_executions() && queue.load.day_number == get_day_number()) {
     return true;
   }
   if (queue.load.has_sent_reports && account.get_state() != AccountState::kMoved) {
@@ -201,10 +214,7 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
     account.get_client().send_report(
         {.type = ReportType::kFenced, .order_id = find_highest_fenced_id(account, day_number)});
   }
-  const AccountState state = account.get_state();
-  if (state == AccountState::kKilled) {
-    account.get_client().send_report({.type = ReportType::kReplaySuspended});
-  } else if (state == AccountState::kActive && queue.day_replay == DayReplay::kFenced) {
+  if (account.can_replay_executions() && queue.day_replay == DayReplay::kFenced) {
     const auto positions = get_positions(account, day_number);
     // An earlier generation's executions of the day are in no engine's count.
     if (stream_.get_cursor_generation() == 0 &&
@@ -217,16 +227,12 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
   }
 }
 
-bool AccountQueries::start_cursor_replay(const Account& account, Queue& queue,
+void AccountQueries::start_cursor_replay(const Account& account, Queue& queue,
                                          const ouch::ExecutionCursor& cursor) {
-  const auto positions = get_positions(account, get_day_number());
-  if (!has_missed_executions(positions, cursor, stream_.get_cursor_generation())) {
-    return false;
-  }
   queue.load = {++load_count_, get_day_number()};
   stream_.replay_missed_executions(queue.load.tag, account.get_id(),
-                                   account.get_ledger().last_sequence, positions, cursor);
-  return true;
+                                   account.get_ledger().last_sequence,
+                                   get_positions(account, get_day_number()), cursor);
 }
 
 void AccountQueries::finish_day_replay(const Account& account, Queue& queue,
@@ -251,11 +257,9 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
       .next_order_id = OrderId{to_underlying(account.get_highest_order_id()) + 1},
       .account_index = request.account_index,
       .is_history_unavailable = is_history_unavailable};
-  if (request.is_restated && account.get_state() == AccountState::kActive) {
+  if (request.is_restated && account.can_replay_executions()) {
     response.execution_cursor = make_fence_cursor(account, stream_.get_cursor_generation());
-    response.epoch = account.get_epoch();
-  } else if (request.is_restated) {
-    queue.is_cursor_missing = true;
+    response.epoch = account.get_ledger().epoch;
   }
   if (request.is_restated || request.is_balance_query) {
     response.trading_day = get_day_number();
@@ -263,8 +267,7 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   if (request.is_balance_query) {
     add_balance(account, response);
   }
-  if (account.get_state() == AccountState::kMoved && queue.day_replay != DayReplay::kNone &&
-      !request.is_balance_query) {
+  if (account.get_state() == AccountState::kMoved && queue.day_replay != DayReplay::kNone) {
     reject_query(account, RejectReason::kStaleEpoch);  // An answer would pass for an end marker.
   } else {
     queue.client->on_query_answer(response);

@@ -21,7 +21,8 @@ class AccountQueries {
   void submit_query(const Account& account, Client& client, const ouch::AccountQuery& request);
   /// Leads to kFenced, the day's executions and kReplayed. It precedes the account's queries.
   void replay_day(const Account& account, Client& client);
-  /// Call it after each change of the account's state. Returns whether a query is still waiting.
+  /// Call it after each change of the account's state. Returns whether a query or the replay of the
+  /// day is still waiting.
   bool answer_queries(const Account& account);
   void on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
                          ReplayStatus status);
@@ -50,7 +51,6 @@ class AccountQueries {
     Load load;
     DayReplay day_replay = DayReplay::kNone;
     bool is_day_incomplete = false;
-    bool is_cursor_missing = false;  // The client asked for its cursor while it was killed.
   };
 
   [[nodiscard]] std::uint32_t get_day_number() const {
@@ -60,8 +60,8 @@ class AccountQueries {
   bool validate_load(const Account& account, Queue& queue);
   void cancel_load(const Account& account, Queue& queue);
   void advance_day_replay(const Account& account, Queue& queue);
-  /// Returns false if the client has missed nothing.
-  bool start_cursor_replay(const Account& account, Queue& queue,
+  [[nodiscard]] bool can_answer_oldest_query(const Account& account, const Queue& queue) const;
+  void start_cursor_replay(const Account& account, Queue& queue,
                            const ouch::ExecutionCursor& cursor);
   void finish_day_replay(const Account& account, Queue& queue, bool is_history_unavailable);
   void reject_query(const Account& account, RejectReason reason) const;

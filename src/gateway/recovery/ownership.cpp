@@ -34,9 +34,16 @@ Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
   }
   claims_[account_id] = {.expected_epoch = expected_epoch,
                          .login_sequence = stream_.get_applied_sequence(),
+                         .login_time = context_.now.monotonic,
                          .cancel_on_disconnect = cancel_on_disconnect};
   send_acquire_request(account_id);
   return accounts_.add_account(account_id, client);
+}
+
+void Ownership::backdate_login(const Account& account, MonotonicTime time, Sequence sequence) {
+  Claim& claim = claims_.at(account.get_id());
+  claim.login_time = time;
+  claim.login_sequence = sequence;
 }
 
 void Ownership::release_account(Account& account) {
@@ -68,8 +75,7 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
   if (reply.status == RequestStatus::kOk) {
     on_grant(account, claim, reply);
   } else if (reply.status == RequestStatus::kAccountKilled) {
-    account.confirm_kill(claim.send_time);
-    deactivate_account(account, AccountState::kKilled);
+    on_kill_confirmed(account, claim, reply.epoch);
   } else {
     deactivate_account(account, AccountState::kMoved);
   }
@@ -78,7 +84,7 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
 void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
   if (account.get_epoch() == Epoch{} && account.get_client().sink != nullptr &&
       grant.previous_sequence > claim.login_sequence &&
-      context_.now.monotonic - claim.send_time > kLateGrantDelay) {
+      context_.now.monotonic - claim.login_time > kLateGrantDelay) {
     account.get_client().send_report(
         {.type = ReportType::kOvertaken, .code = account.has_held_requests()});
   }
@@ -90,7 +96,26 @@ void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& gra
   accounts_.mark_changed(account);
 }
 
+// A snapshot may predate the kill or the last trades, so each probe loads another until one is
+// final.
+void Ownership::on_kill_confirmed(Account& account, Claim& claim, Epoch epoch) {
+  if (account.get_state() != AccountState::kKilled) {
+    deactivate_account(account, AccountState::kKilled);
+  }
+  account.confirm_kill(epoch, claim.send_time);
+  if (account.get_client().sink != nullptr && !account.has_final_ledger() &&
+      !std::exchange(claim.is_loading_killed_ledger, true)) {
+    stream_.load_ledger(account.get_id());
+  }
+  accounts_.mark_changed(account);
+}
+
 void Ownership::on_ledger_loaded(Account& account, const AccountLedger& ledger) {
+  if (account.get_state() == AccountState::kKilled) {
+    claims_.at(account.get_id()).is_loading_killed_ledger = false;
+    account.on_killed_ledger_loaded(ledger);
+    return accounts_.mark_changed(account);
+  }
   if (ledger.epoch != account.get_epoch()) {
     // A killed account's probe reveals any move before the kill.
     deactivate_account(account,
@@ -198,6 +223,8 @@ void Ownership::deactivate_account(Account& account, AccountState state) {
     move_count_.add();
     claims_.erase(account.get_id());
     accounts_.retire_account(account);
+  } else {
+    claims_.at(account.get_id()).is_loading_killed_ledger = false;
   }
 }
 

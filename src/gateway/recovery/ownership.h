@@ -23,6 +23,9 @@ class Ownership {
   /// Starts a takeover, which is conditional if `expected_epoch` is set.
   Account& acquire_account(AccountId account_id, ClientAddress client, bool cancel_on_disconnect,
                            Epoch expected_epoch = {});
+  /// The client may have sent the login of `account` as early as `time`, when the stream was
+  /// applied through `sequence`. Call it directly after acquire_account.
+  void backdate_login(const Account& account, MonotonicTime time, Sequence sequence);
   /// Destroys `account`.
   void release_account(Account& account);
 
@@ -54,10 +57,12 @@ class Ownership {
     Epoch expected_epoch{};     // Condition of the next: the epoch, or the kill that followed it.
     std::uint64_t tag = 0;      // Of the request in flight; 0 for none.
     Sequence login_sequence{};  // The stream was applied through it at the login.
+    MonotonicTime login_time;
     MonotonicTime send_time;
     MonotonicTime probe_time = MonotonicTime::max();  // Identifies its entry in `kill_probes_`.
     bool cancel_on_disconnect = false;
     bool has_disconnected = false;  // Before the first grant.
+    bool is_loading_killed_ledger = false;
   };
 
   struct DelayedCancel {
@@ -68,6 +73,7 @@ class Ownership {
 
   void send_acquire_request(AccountId account_id);
   void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
+  void on_kill_confirmed(Account& account, Claim& claim, Epoch epoch);
   void send_delayed_cancel(const DelayedCancel& cancel);
   void deactivate_account(Account& account, AccountState state);
 

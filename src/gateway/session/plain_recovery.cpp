@@ -35,9 +35,7 @@ bool PlainRecovery::withhold_report(const ClientReport& report) {
 bool PlainRecovery::must_withhold(const ClientReport& report) {
   if (report.type == ReportType::kRejected) {
     // The request may be the resend of an order that is live or has executed.
-    const auto reason = static_cast<RejectReason>(report.code);
-    return report.order_id != OrderId{} && report.order_id <= get_max_resent_id() &&
-           reason != RejectReason::kAccountKilled;
+    return report.order_id != OrderId{} && report.order_id <= get_max_resent_id();
   }
   // A restated open quantity reflects the order's executions, so it must follow them.
   // Live executions keep their order, because a cursor counts them.

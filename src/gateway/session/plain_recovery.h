@@ -31,7 +31,7 @@ class PlainRecovery {
   void finish_replay(bool is_complete, WallTime now);
   /// Drops the withheld rejects, whose requests may be resends.
   void discard_rejects();
-  /// Releases the withheld reports of a killed or moved account, which cannot replay.
+  /// Releases the withheld reports of a moved account, which cannot replay.
   void suspend_replay();
   void on_day_start();
 

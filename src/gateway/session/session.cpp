@@ -265,7 +265,6 @@ inline void Session::encode_report(const ClientReport& report) {
       return;
     case ReportType::kFenced:
     case ReportType::kReplayed:
-    case ReportType::kReplaySuspended:
       return;
   }
 }
@@ -354,8 +353,6 @@ void Session::on_replay_report(Slot& slot, const ClientReport& report) {
   } else if (report.type == ReportType::kReplayed) {
     slot.recovery->finish_replay(/*is_complete=*/report.code == 0, context_.now.wall);
     --recovering_count_;
-  } else if (report.type == ReportType::kReplaySuspended) {
-    slot.recovery->suspend_replay();
   } else if (report.type == ReportType::kMoved) {
     slot.recovery->discard_rejects();  // The account's new session has the outcomes.
     slot.recovery->suspend_replay();

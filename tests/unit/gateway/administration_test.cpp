@@ -128,7 +128,7 @@ TEST_F(KillSwitchTest, SessionSurvivesKillThatReachesTheEngineFirst) {
   TestClient client = start_session();
   get_cluster().set_delay_filter(select_stream(kGateway0));
   change_account(EventType::kAccountKilled, EpochChange{});
-  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("rejected 1 stale_epoch"));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("rejected 1 account_killed"));
   EXPECT_THAT(client.execute_requests(make_buy(2, 1)), ElementsAre("rejected 2 account_killed"));
 }
 
@@ -170,16 +170,6 @@ TEST_F(KillSwitchTest, SessionSurvivesRepeatedKills) {
   change_account(EventType::kAccountKilled, EpochChange{});
   change_account(EventType::kAccountReinstated, EpochChange{});
   EXPECT_THAT(client.execute_requests(make_buy(2, 1)), ElementsAre("accepted 2 1"));
-}
-
-TEST_F(KillSwitchTest, SessionThatGotNoCursorIsClosedOnReinstatement) {
-  change_account(EventType::kAccountKilled, EpochChange{});
-  TestClient client = start_session();
-  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{.is_restated = true}),
-              ElementsAre("next 1"));
-  EXPECT_FALSE(client.get_last_report<ouch::AccountQueryResponse>().execution_cursor);
-  change_account(EventType::kAccountReinstated, EpochChange{});
-  EXPECT_THAT(client.receive_packets(1s), ElementsAre("closed"));
 }
 
 using IntradayChangeTest = GatewayTest;

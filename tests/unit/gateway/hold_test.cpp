@@ -189,6 +189,22 @@ TEST_F(HoldTest, FullQueueRejectsItsOldestRequest) {
   EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 2 overloaded"));
 }
 
+TEST_F(HoldTest, ReleasesOfAnUnansweredReplaceChainMayExceedTheRangeOfMoney) {
+  constexpr std::uint32_t kReplaceCount = 6000;
+  constexpr ouch::RawPrice kPrice = to_underlying(kMaxPrice);
+  genesis.accounts[0].balance = compute_notional(kMaxPrice, kMaxQuantity);
+  genesis.instruments[0].upper_band = genesis.instruments[0].highest_upper_band = kMaxPrice;
+  TestClient client = start_session();
+  client.send_requests(make_buy(1, kMaxQuantity, kPrice));
+  for (std::uint32_t order_id = 1; order_id <= kReplaceCount; ++order_id) {
+    client.send_requests(make_replace(order_id, order_id + 1, kMaxQuantity, kPrice));
+  }
+  client.send_requests(make_buy(kReplaceCount + 2, 1));
+  const Packets packets = client.receive_packets(100ms);
+  EXPECT_THAT(packets, testing::Contains(StartsWith("replaced")).Times(kReplaceCount));
+  EXPECT_EQ(packets.back(), "rejected 6002 insufficient_balance");
+}
+
 TEST_F(HoldTest, SlowLoginDoesNotUseUpTheHoldTimeout) {
   get_cluster().set_drop_filter(select_engine_requests(kGateway0, 1));
   TestClient client = start_session();

@@ -103,6 +103,9 @@ Packets TestClient::receive_packets(Duration duration) {
 std::string TestClient::describe_packet(const soup::Packet& packet) {
   if (packet.type == soup::PacketType::kSequencedData) {
     last_report_ = ouch::decode_report(packet.payload).value();
+    if (const auto* answer = std::get_if<ouch::AccountQueryResponse>(&last_report_)) {
+      query_answers_.push_back(*answer);
+    }
     return std::visit([](const auto& report) { return describe_report(report); }, last_report_);
   }
   if (packet.type == soup::PacketType::kLoginAccepted) {

@@ -38,6 +38,9 @@ class TestClient {
   [[nodiscard]] TestSocket& get_socket() { return socket_; }
   [[nodiscard]] soup::SessionName get_session_name() const { return session_name_; }
   [[nodiscard]] std::size_t get_heartbeat_count() const { return heartbeat_count_; }
+  [[nodiscard]] const std::vector<ouch::AccountQueryResponse>& get_query_answers() const {
+    return query_answers_;
+  }
   template <typename Report>
   [[nodiscard]] Report get_last_report() const {
     return std::get<Report>(last_report_);
@@ -54,6 +57,7 @@ class TestClient {
   soup::SessionName session_name_{};
   std::size_t heartbeat_count_ = 0;
   ouch::Report last_report_;
+  std::vector<ouch::AccountQueryResponse> query_answers_;
 };
 
 }  // namespace kestrel::gateway

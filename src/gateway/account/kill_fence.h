@@ -1,0 +1,53 @@
+#pragma once
+
+#include "gateway/account/account_context.h"
+#include "stream/account_ledger.h"
+
+namespace kestrel::gateway {
+
+/// Establishes a killed account's final state. The sequencer commits a kill before the engines
+/// apply it, and a gateway does not see the account's later events, so only the engines can tell
+/// that no order is live and how much has executed.
+class KillFence {
+ public:
+  /// Fences every engine with `epoch`, which is that of a committed kill, unless it has done so.
+  void send_requests(const AccountContext& context, AccountId account_id, Epoch epoch) {
+    if (epoch == epoch_) {
+      return;
+    }
+    *this = {};
+    epoch_ = epoch;
+    unanswered_engines_ = context.get_all_engines();
+    for (EngineLink& engine : context.engines) {
+      engine.send_fence({.is_kill = true, .account_id = account_id, .epoch = epoch},
+                        /*may_wait=*/false);
+    }
+  }
+
+  /// Returns false if `reply` is for another epoch, or a duplicate.
+  [[nodiscard]] bool add_reply(EngineId engine_id, const FenceReply& reply) {
+    if (reply.epoch != epoch_ || !unanswered_engines_[to_underlying(engine_id)]) {
+      return false;
+    }
+    unanswered_engines_.reset(to_underlying(engine_id));
+    net_reserved_ += reply.net_reserved;
+    return true;
+  }
+
+  /// Returns whether every engine has replied, and `ledger` has all of the account's trades. No
+  /// order is open then, so the trades have consumed exactly what is reserved.
+  [[nodiscard]] bool is_ledger_final(const AccountLedger& ledger) const {
+    return epoch_ != Epoch{} && ledger.epoch == epoch_ && unanswered_engines_.none() &&
+           ledger.consumed == net_reserved_;
+  }
+
+  /// Returns 0 before send_requests.
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+
+ private:
+  Epoch epoch_{};
+  EngineSet unanswered_engines_;
+  MoneyCounter net_reserved_;
+};
+
+}  // namespace kestrel::gateway

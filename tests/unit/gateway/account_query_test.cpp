@@ -1,0 +1,78 @@
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr ouch::AccountQuery kCursorQuery{.is_restated = true,
+                                          .execution_cursor = ouch::ExecutionCursor{}};
+
+class AccountQueryTest : public GatewayTest {
+ protected:
+  /// Sends `match_count` pairs of orders that trade one share at 100 with each other.
+  void send_self_trades(TestClient& client, std::uint32_t match_count) {
+    for (std::uint32_t count = 0; count < match_count; ++count) {
+      client.send_requests(make_buy(order_id_ + 1, 1), make_sell(order_id_ + 2, 1));
+      order_id_ += 2;
+    }
+  }
+
+ private:
+  std::uint32_t order_id_ = 0;
+};
+
+TEST_F(AccountQueryTest, BalanceAtTheEndOfAReplayIsExactAtItsSequence) {
+  constexpr std::size_t kRoundCount = 20;
+  TestClient first = start_session("LARGE");
+  send_self_trades(first, 1);
+  first.receive_packets();
+  TestClient client = start_session("LARGE");
+  ouch::AccountQuery query = kCursorQuery;
+  query.is_balance_query = true;
+  client.execute_requests(query);
+  const ouch::AccountQueryResponse base = client.get_query_answers().at(0);
+  // The account trades in every step, so a replay ends in a poll that also applies trade reports.
+  for (std::size_t round = 1; round <= kRoundCount; ++round) {
+    client.send_requests(query);
+    for (int step = 0; step < 100 && client.get_query_answers().size() == round; ++step) {
+      send_self_trades(client, 50);
+      client.receive_packets(100us);
+    }
+  }
+  client.receive_packets(100ms);
+  ASSERT_EQ(client.get_query_answers().size(), 1 + kRoundCount);
+  for (const ouch::AccountQueryResponse& answer : client.get_query_answers()) {
+    // Every later event is one of the account's trade reports.
+    const std::int64_t report_count = *answer.stream_sequence - *base.stream_sequence;
+    ASSERT_EQ((*answer.filled - *base.filled).units, 100 * report_count);
+  }
+}
+
+TEST_F(AccountQueryTest, ShortReplaysWaitForTheClientToRead) {
+  constexpr std::uint32_t kMatchCount = 200;
+  constexpr std::size_t kQueryCount = 100;
+  TestClient first = start_session("LARGE");
+  send_self_trades(first, kMatchCount);
+  first.receive_packets();
+  TestClient client = start_session("LARGE");
+  client.get_socket().capacity = 0;
+  for (std::size_t count = 0; count < kQueryCount; ++count) {
+    client.send_requests(kCursorQuery);
+  }
+  client.receive_packets(200ms);
+  EXPECT_LT(get_metric("gateway_restated_executions_total"), 10 * 2 * kMatchCount);
+  client.get_socket().capacity = SIZE_MAX;
+  client.receive_packets(0ms);
+  EXPECT_EQ(client.receive_packets(200ms).size(), kQueryCount * (2 * kMatchCount + 1));
+}
+
+TEST_F(AccountQueryTest, PlainClientsBalanceQueryIsNoEndMarkerIfTheAccountMovesBeforeItsFence) {
+  start_session().execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
+  TestClient client = start_session("TRADER", 1);
+  client.send_requests(kBalanceQuery);
+  connect_client(make_login("TRADER")).receive_packets();
+  EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 0 stale_epoch", "Z", "closed"));
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
