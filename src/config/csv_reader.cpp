@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
 #include <cctype>
 #include <charconv>
 #include <map>
@@ -37,13 +38,38 @@ std::size_t find_name(const auto& names, std::string_view name) {
   return position == names.end() ? kAbsent : position - names.begin();
 }
 
-/// `name` is normalized.
-bool resembles_limit(std::string_view name, std::span<const std::string_view> optional_names) {
+/// A header that starts with kCommentPrefix is ignored, unless it comments out the whole header
+/// row.
+std::size_t find_column(Cells headers, const CsvColumn& column) {
+  const std::string name = normalize_name(column.name);
+  for (std::size_t index = 0; index < headers.size(); ++index) {
+    if (!headers[index].starts_with(kCommentPrefix) && normalize_name(headers[index]) == name) {
+      return index;
+    }
+  }
+  const bool is_first = !headers.empty() && normalize_name(headers.front()) == name;
+  return is_first && column.is_required ? 0 : kAbsent;
+}
+
+/// Returns whether normalize_name drops something that changes the meaning of the column's numbers.
+bool has_foreign_unit(std::string header) {
+  for (const char* neutral_text : {"\u20ac", "\u00a3", "\u00a0", "\u200b", "\ufeff"}) {
+    boost::erase_all(header, neutral_text);
+  }
+  return std::ranges::any_of(
+      header, [](unsigned char byte) { return byte == '%' || byte == '+' || byte > '~'; });
+}
+
+bool resembles_limit(std::string_view header, std::span<const std::string_view> optional_names) {
   constexpr std::size_t kSimilarPrefixSize = 4;
   constexpr std::array<std::string_view, 6> kKeywords{"max", "limit", "band",
                                                       "stp", "smp",   "selfmatch"};
+  const std::string name = normalize_name(header);
+  const std::string name_without_unit =
+      normalize_name(header.substr(0, header.find_first_of("([")));
   const auto has_keyword = [&](std::string_view keyword) {
-    return name.starts_with(keyword) || name.ends_with(keyword);
+    return name.starts_with(keyword) || name.ends_with(keyword) ||
+           name_without_unit.ends_with(keyword);
   };
   const auto has_prefix = [&](std::string_view optional_name) {
     return name.starts_with(normalize_name(optional_name).substr(0, kSimilarPrefixSize));
@@ -52,14 +78,10 @@ bool resembles_limit(std::string_view name, std::span<const std::string_view> op
          std::ranges::any_of(optional_names, has_prefix);
 }
 
-/// Matches digits with any grouping, currency symbol or suffix such as "k", but no date or time.
-bool resembles_amount(std::string_view text) {
-  text = text.substr(0, text.find_last_not_of("kKmM%") + 1);
-  const auto is_foreign = [](unsigned char byte) {
-    return std::isalpha(byte) != 0 || byte == '-' || byte == '/' || byte == ':';
-  };
-  return text.find_first_of("0123456789") != std::string_view::npos &&
-         std::ranges::none_of(text, is_foreign);
+/// Returns whether `left` and `right` can be the parts of a number such as 250,000 or 1,250.50.
+bool is_split_number(std::string_view left, std::string_view right) {
+  return resembles_amount(left) && left.find('.') == std::string_view::npos &&
+         std::min(right.find_first_not_of("0123456789"), right.size()) == 3;
 }
 
 struct HeaderCandidate {
@@ -71,7 +93,7 @@ struct HeaderCandidate {
 std::vector<std::string_view> find_missing_names(std::span<const CsvColumn> columns, Cells cells) {
   std::vector<std::string_view> missing_names;
   for (const CsvColumn& column : columns) {
-    if (column.is_required && find_name(cells, column.name) == kAbsent) {
+    if (column.is_required && find_column(cells, column) == kAbsent) {
       missing_names.push_back(column.name);
     }
   }
@@ -93,6 +115,9 @@ HeaderCandidate find_header(std::string_view chunk, std::span<const CsvColumn> c
     });
     // A wrong delimiter may cause a syntax error. CsvReader reports those of the right one.
     std::ignore = tokenizer.parse_chunk(chunk) && tokenizer.finish_input();
+    if (tokenizer.has_excess_cell() && !best.missing_names.empty()) {
+      return {delimiter, tokenizer.get_row_number()};
+    }
   }
   return best;
 }
@@ -129,7 +154,10 @@ class CsvReader {
   Result<> parse_chunk(std::string_view chunk) {
     const bool is_valid = chunk.empty() ? tokenizer_.finish_input() : tokenizer_.parse_chunk(chunk);
     if (result_ && !is_valid) {
-      return make_row_error("a quotation mark is misplaced or not closed");
+      return make_row_error(
+          tokenizer_.has_excess_cell()
+              ? fmt::format("the limit is {} columns", CsvTokenizer::kMaxCellCount)
+              : "a quotation mark is misplaced or not closed");
     }
     return result_;
   }
@@ -137,16 +165,23 @@ class CsvReader {
  private:
   void on_row(Cells cells) {
     row_.row_number_ = tokenizer_.get_row_number();
-    if (result_ && row_.row_number_ >= header_row_number_) {
+    if (row_.row_number_ < header_row_number_) {
+      title_rows_.emplace(row_.row_number_, std::vector(cells.begin(), cells.end()));
+    } else if (result_) {
       result_ = row_.row_number_ == header_row_number_ ? read_header(cells) : read_data(cells);
     }
   }
 
   Result<> read_header(Cells names) {
+    header_cell_count_ = names.size();
     for (const CsvColumn& column : row_.columns_) {
-      cell_indexes_.push_back(find_name(names, column.name));
+      cell_indexes_.push_back(find_column(names, column));
       if (cell_indexes_.back() == kAbsent) {
         absent_names_.push_back(column.name);
+      } else if (const std::string& name = names[cell_indexes_.back()]; has_foreign_unit(name)) {
+        return make_row_error(fmt::format(
+            "column \"{}\" has a unit; convert its cells to plain values, and rename it to {}",
+            name, column.name));
       }
     }
     for (std::size_t index = 0; index < names.size(); ++index) {
@@ -155,6 +190,24 @@ class CsvReader {
       }
       if (std::ranges::count(cell_indexes_, index) == 0) {
         KESTREL_RETURN_IF_ERROR(add_unknown_column(index, names[index]));
+      }
+    }
+    return check_title_rows();
+  }
+
+  /// A file that was sorted together with its header has data rows above it.
+  [[nodiscard]] Result<> check_title_rows() const {
+    for (const auto& [row_number, cells] : title_rows_) {
+      for (std::size_t column = 0; column < cell_indexes_.size(); ++column) {
+        const std::size_t index = cell_indexes_[column];
+        if (row_.columns_[column].is_required && cells.size() > 1 && index < cells.size() &&
+            !cells.front().starts_with(kCommentPrefix) && resembles_amount(cells[index])) {
+          return make_error(
+              "{}: row {}, column {}: the row precedes the header in row {}, but holds the number "
+              "{}; move the header above it, or start the row with {} to ignore it",
+              row_.file_name_, row_number, row_.columns_[column].name, header_row_number_,
+              cells[index], kCommentPrefix);
+        }
       }
     }
     return {};
@@ -176,7 +229,7 @@ class CsvReader {
       return {};
     }
     unknown_columns_.emplace(index, header);
-    return resembles_limit(name, absent_names_)
+    return resembles_limit(header, absent_names_)
                ? make_unknown_column_error(header, "looks like a limit")
                : Result<>{};
   }
@@ -189,15 +242,19 @@ class CsvReader {
   }
 
   Result<> read_data(Cells cells) {
-    for (std::size_t index = header_width_; index < cells.size(); ++index) {
-      if (!cells[index].empty()) {
-        return make_row_error(fmt::format(
-            "found {} cells but the header has {}; quote any cell that contains the delimiter",
-            cells.size(), header_width_));
-      }
+    const bool has_excess_text =
+        std::ranges::any_of(cells.subspan(std::min(header_width_, cells.size())),
+                            [](const std::string& cell) { return !cell.empty(); });
+    if (has_excess_text || (cells.size() > header_cell_count_ && has_split_number(cells))) {
+      return make_row_error(fmt::format(
+          "found {} cells but the header has {}; quote any cell that contains the delimiter",
+          cells.size(), header_width_));
     }
     for (const auto& [index, header] : unknown_columns_) {
-      if (index < cells.size() && resembles_amount(cells[index])) {
+      if (index >= cells.size()) {
+        break;
+      }
+      if (resembles_amount(cells[index])) {
         return make_unknown_column_error(header, fmt::format("holds the number {}", cells[index]));
       }
     }
@@ -206,6 +263,12 @@ class CsvReader {
       row_.cells_[column] = index < cells.size() ? cells[index] : std::string_view{};
     }
     return handle_row_(row_);
+  }
+
+  /// The first cell is an id or a symbol, which has no grouping.
+  [[nodiscard]] bool has_split_number(Cells cells) const {
+    return row_.delimiter_ == ',' &&
+           std::ranges::adjacent_find(cells.subspan(1), is_split_number) != cells.end();
   }
 
   tl::unexpected<Error> make_row_error(std::string_view message) const {
@@ -219,19 +282,26 @@ class CsvReader {
   std::vector<std::size_t> cell_indexes_;               // By column; kAbsent if the file lacks it.
   std::vector<std::string_view> absent_names_;          // Of optional columns.
   std::map<std::size_t, std::string> unknown_columns_;  // Headers by cell index.
-  std::size_t header_width_ = 0;
+  std::map<std::uint64_t, std::vector<std::string>> title_rows_;  // By row number.
+  std::size_t header_width_ = 0;  // Without the empty cells at its end.
+  std::size_t header_cell_count_ = 0;
   Result<> result_;
 };
 
 template <typename Parser>
-auto CsvRow::parse_number(std::size_t column, Parser parse) const {
+auto CsvRow::parse_number(std::size_t column, bool is_integer, Parser parse) const {
   const std::string_view text = cells_[column];
-  // Locales that write 1.234 for 1234 never use a comma as the delimiter.
-  const bool may_group_with_point = delimiter_ != ',';
-  const bool may_be_grouped = may_group_with_point && text.size() > 4 && text.end()[-4] == '.';
+  // A locale that writes 1.234 for 1234 rarely uses a comma as the delimiter; see
+  // check_decimal_mark.
+  const bool may_group_with_point =
+      delimiter_ != ',' || is_integer || text.find("\u20ac") != std::string_view::npos;
+  const bool may_be_grouped = text.size() > 4 && text.end()[-4] == '.';
   auto number = parse(text);
   if (!number || may_be_grouped) {
     number = normalize_number(text, may_group_with_point).and_then(parse);
+    if (const Result<> status = check_decimal_mark(column); number && !status) {
+      return decltype(number){tl::unexpected{status.error()}};
+    }
   }
   if (!number) {
     number = make_cell_error(column, text.empty() ? "the cell is empty" : number.error().message);
@@ -239,17 +309,25 @@ auto CsvRow::parse_number(std::size_t column, Parser parse) const {
   return number;
 }
 
+Result<> CsvRow::check_decimal_mark(std::size_t column) const {
+  has_decimal_comma_ = has_decimal_comma_ || needs_decimal_comma(cells_[column]);
+  if (const auto number = normalize_number(cells_[column], true); !number && !ambiguity_error_) {
+    ambiguity_error_ = make_cell_error(column, number.error().message).value();
+  }
+  return has_decimal_comma_ && ambiguity_error_ ? tl::unexpected{*ambiguity_error_} : Result<>{};
+}
+
 Result<std::uint64_t> CsvRow::parse_integer(std::size_t column, std::uint64_t max_value) const {
-  return parse_number(column,
+  return parse_number(column, true,
                       [=](std::string_view text) { return parse_whole_number(text, max_value); });
 }
 
 Result<Money> CsvRow::parse_money(std::size_t column) const {
-  return parse_number(column, kestrel::parse_money);
+  return parse_number(column, false, kestrel::parse_money);
 }
 
 Result<Price> CsvRow::parse_price(std::size_t column) const {
-  return parse_number(column, kestrel::parse_price);
+  return parse_number(column, false, kestrel::parse_price);
 }
 
 Result<std::size_t> CsvRow::parse_choice(std::size_t column,

@@ -44,13 +44,18 @@ class CsvRow {
   friend class CsvReader;
 
   template <typename Parser>
-  auto parse_number(std::size_t column, Parser parse) const;
+  auto parse_number(std::size_t column, bool is_integer, Parser parse) const;
+  /// Fails once the file has both a number such as 1.234 and one that needs a decimal comma.
+  [[nodiscard]] Result<> check_decimal_mark(std::size_t column) const;
 
   std::string file_name_;
   std::span<const CsvColumn> columns_;
   std::vector<std::string_view> cells_;
   std::uint64_t row_number_ = 1;
   char delimiter_ = ',';
+  // Of the numbers parsed so far, also in earlier rows.
+  mutable std::optional<Error> ambiguity_error_;  // For the first that may group with a point.
+  mutable bool has_decimal_comma_ = false;
 };
 
 /// A file, or an upload that is already in memory.

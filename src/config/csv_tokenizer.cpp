@@ -10,13 +10,21 @@ CsvTokenizer::CsvTokenizer(char delimiter, RowCallback on_row) : on_row_{std::mo
 }
 
 bool CsvTokenizer::parse_chunk(std::string_view chunk) {
-  return csv_parse(&parser_, chunk.data(), chunk.size(), on_cell, on_row_end, this) == chunk.size();
+  return csv_parse(&parser_, chunk.data(), chunk.size(), on_cell, on_row_end, this) ==
+             chunk.size() &&
+         !has_excess_cell_;
 }
 
-bool CsvTokenizer::finish_input() { return csv_fini(&parser_, on_cell, on_row_end, this) == 0; }
+bool CsvTokenizer::finish_input() {
+  return csv_fini(&parser_, on_cell, on_row_end, this) == 0 && !has_excess_cell_;
+}
 
 void CsvTokenizer::on_cell(void* data, std::size_t size, void* context) {
   auto& self = *static_cast<CsvTokenizer*>(context);
+  if (self.cell_count_ == kMaxCellCount) {
+    self.has_excess_cell_ = true;
+    return;
+  }
   std::string_view text{static_cast<const char*>(data), size};
   // libcsv trims unquoted cells only.
   while (text.starts_with(' ')) {
@@ -34,6 +42,9 @@ void CsvTokenizer::on_cell(void* data, std::size_t size, void* context) {
 
 void CsvTokenizer::on_row_end(int terminator, void* context) {
   auto& self = *static_cast<CsvTokenizer*>(context);
+  if (self.has_excess_cell_) {
+    return;
+  }
   const bool follows_carriage_return = std::exchange(self.previous_terminator_, terminator) == '\r';
   if (follows_carriage_return && terminator == '\n' && self.cell_count_ == 0) {
     return;

@@ -17,15 +17,18 @@ class CsvTokenizer {
   /// The cells are valid only during the call.
   using RowCallback = std::function<void(std::span<const std::string>)>;
 
+  static constexpr std::size_t kMaxCellCount = 16'384;  // In a row; a spreadsheet has no more.
+
   CsvTokenizer(char delimiter, RowCallback on_row);
   ~CsvTokenizer() { csv_free(&parser_); }
   CsvTokenizer(const CsvTokenizer&) = delete;
   CsvTokenizer& operator=(const CsvTokenizer&) = delete;
 
-  // Both return false at a misplaced or unterminated quotation mark.
+  // Both return false at a misplaced or unterminated quotation mark, or at an excess cell.
   [[nodiscard]] bool parse_chunk(std::string_view chunk);
   [[nodiscard]] bool finish_input();
 
+  [[nodiscard]] bool has_excess_cell() const { return has_excess_cell_; }
   /// Returns the number of the current row, from 1. Empty rows count.
   [[nodiscard]] std::uint64_t get_row_number() const { return row_number_; }
 
@@ -38,6 +41,7 @@ class CsvTokenizer {
   std::vector<std::string> cells_;  // Reused; only the first cell_count_ belong to the current row.
   std::size_t cell_count_ = 0;
   bool has_text_ = false;
+  bool has_excess_cell_ = false;  // Ends the input at the current row.
   int previous_terminator_ = 0;
   std::uint64_t row_number_ = 1;
 };

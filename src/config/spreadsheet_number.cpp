@@ -1,9 +1,11 @@
 #include "config/spreadsheet_number.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <cctype>
 #include <optional>
 
 namespace kestrel {
@@ -63,7 +65,46 @@ std::optional<std::string> read_with_mark(std::string_view text, char decimal_ma
   return fmt::format("{}.{}", *integer, fraction);
 }
 
+/// `word` consists of letters.
+bool is_unit(std::string_view word, bool follows_digit) {
+  static constexpr auto kCurrencies = std::to_array<std::string_view>(
+      {"us",  "usd", "eur", "gbp", "chf", "jpy", "cad", "aud", "nzd", "hkd", "sgd",
+       "cny", "inr", "sek", "nok", "dkk", "pln", "brl", "mxn", "zar", "krw"});
+  static constexpr auto kSuffixes = std::to_array<std::string_view>(
+      {"e",        "k",         "m",       "mm",     "mn",      "mio",  "bn",
+       "thousand", "million",   "billion", "pct",    "percent", "bp",   "bps",
+       "dollars",  "euros",     "share",   "shares", "shs",     "lot",  "lots",
+       "units",    "contracts", "order",   "orders", "msg",     "msgs", "messages",
+       "mps",      "per",       "s",       "sec",    "second",  "day"});
+  const auto is_word = [&](std::string_view unit) { return boost::iequals(word, unit); };
+  return std::ranges::any_of(kCurrencies, is_word) ||
+         (follows_digit && std::ranges::any_of(kSuffixes, is_word));
+}
+
 }  // namespace
+
+bool needs_decimal_comma(std::string_view text) {
+  const std::string number = remove_decoration(text);
+  return !read_with_mark(number, '.') && read_with_mark(number, ',');
+}
+
+bool resembles_amount(std::string_view text) {
+  const auto is_digit = [](unsigned char byte) { return std::isdigit(byte) != 0; };
+  const auto is_letter = [](unsigned char byte) { return std::isalpha(byte) != 0; };
+  bool has_digit = false;
+  while (!text.empty()) {
+    const std::size_t word_size = std::ranges::find_if_not(text, is_letter) - text.begin();
+    const bool is_date_or_time = text.size() > 2 && is_digit(text[0]) &&
+                                 (text[1] == '-' || text[1] == '/' || text[1] == ':') &&
+                                 is_digit(text[2]);
+    if (is_date_or_time || (word_size > 0 && !is_unit(text.substr(0, word_size), has_digit))) {
+      return false;
+    }
+    has_digit = has_digit || is_digit(text[0]);
+    text.remove_prefix(std::max<std::size_t>(word_size, 1));
+  }
+  return has_digit;
+}
 
 Result<std::string> normalize_number(std::string_view text, bool may_group_with_point) {
   std::string number = remove_decoration(text);

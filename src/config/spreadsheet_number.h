@@ -13,4 +13,11 @@ namespace kestrel {
 [[nodiscard]] Result<std::string> normalize_number(std::string_view text,
                                                    bool may_group_with_point);
 
+/// Returns whether `text` is a number only where the comma is the decimal separator.
+[[nodiscard]] bool needs_decimal_comma(std::string_view text);
+
+/// Matches a number with any grouping, currency, exponent or unit, such as "$10k", "USD 5000" or
+/// "100/s", but no date, time or name.
+[[nodiscard]] bool resembles_amount(std::string_view text);
+
 }  // namespace kestrel

@@ -52,6 +52,11 @@ TEST_F(ReferenceCsvTest, RefusesOnlyNumbersWithTwoReadings) {
       {"account_id;balance\n1;1.234", "is ambiguous"},
       {"account_id;balance\n1.000;5", "is ambiguous"},
       {"account_id,balance\n1,\"1,234\"", "is ambiguous"},
+      {"account_id,balance\n1,1.250.000\n2,250.000", "row 3, column balance: \"250.000\" is ambig"},
+      {"account_id,balance\n1,250.000\n2,\"1.234,50\"", "row 2, column balance: \"250.000\" is"},
+      {"account_id,balance\n1,250.000\n2,\"1,234.50\"", "1=250.0000 2=1234.5000"},
+      {"account_id,balance\n1,250.000 \u20ac", "is ambiguous"},
+      {"account_id,balance,max_order_quantity\n1,5,5.000", "is ambiguous"},
   };
   for (const auto& [contents, expected_text] : test_cases) {
     EXPECT_THAT(describe_accounts(contents), HasSubstr(expected_text)) << contents;
@@ -77,6 +82,14 @@ TEST_F(ReferenceCsvTest, ErrorsNameFileRowAndColumn) {
       {",Max Notional\n1,5,", "row 1: unknown column \"Max Notional\" looks like a limit"},
       {",STP\n1,5,off", "unknown column \"STP\" looks like a limit"},
       {",Order cap\n1,5,\n2,5,$10k", "row 3: unknown column \"Order cap\" holds the number $10k"},
+      {",Order limit (USD)\n1,5,", "looks like a limit"},
+      {",Order cap\n1,5,USD 5000", "holds the number USD 5000"},
+      {",Notional cap\n1,5,1e+06", "holds the number 1e+06"},
+      {",Throttle\n1,5,100/s", "holds the number 100/s"},
+      {",Max order notional (%)\n1,5,10", "row 1: column \"Max order notional (%)\" has a unit"},
+      {",max_order_quantity,note\n1,250,000,,", "row 2: found 5 cells but the header has 4"},
+      {std::string(16'383, ',') + "\n1,5", "row 1: the limit is 16384 columns"},
+      {"\n1,5" + std::string(100'000, ','), "row 2: the limit is 16384 columns"},
   };
   for (const auto& [suffix, expected_error] : test_cases) {
     EXPECT_THAT(describe_accounts("account_id,balance" + suffix), HasSubstr(expected_error));
@@ -87,6 +100,21 @@ TEST_F(ReferenceCsvTest, IgnoresOnlyColumnsThatCannotBeLimits) {
   EXPECT_EQ(
       describe_accounts(",account_id,balance,firm,opened,#max phone\n0,1,5,3M Co,2024-01-02,55"),
       "1=5.0000 ");
+}
+
+TEST_F(ReferenceCsvTest, IgnoresACommentedColumnWithAKnownName) {
+  const auto accounts = load_accounts(write_file("accounts.csv",
+                                                 "# account_id,#balance,balance,#max_open_orders\n"
+                                                 "1,2,3,4"));
+  EXPECT_EQ(accounts.value().at(0).balance, Money{30'000});
+  EXPECT_EQ(accounts->at(0).limits, AccountLimits{});
+}
+
+TEST_F(ReferenceCsvTest, RefusesDataAboveTheHeaderAndSkipsTitles) {
+  EXPECT_THAT(describe_accounts("7,5\naccount_id,balance\n9,5"),
+              HasSubstr("row 1, column account_id: the row precedes the header in row 2"));
+  EXPECT_EQ(describe_accounts("2024\nExported,2024-01-02\n#7,5\naccount_id,balance\n9,5"),
+            "9=5.0000 ");
 }
 
 TEST_F(ReferenceCsvTest, ReadsRowsAcrossChunkBoundaries) {
