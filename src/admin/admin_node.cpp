@@ -81,8 +81,10 @@ void AdminNode::on_poll(ClockReading now) {
   channel_.on_poll(now);
   if (audit_failure_.get_value() != 0) {
     metrics_.set_state("failed", false);
+  } else if (channel_.is_answering()) {
+    metrics_.set_state("ready", true);
   } else {
-    metrics_.set_state(channel_.is_open() ? "ready" : "starting", channel_.is_open());
+    metrics_.set_state(channel_.is_open() ? "sequencer-unavailable" : "starting", false);
   }
 }
 

@@ -79,7 +79,8 @@ ApiResult<LedgerSnapshot> Call::fetch_ledger() {
       [&](Sequence sequence) { return reader_->fetch_ledger(get_account_id(), sequence); });
 }
 
-ApiResult<> Call::visit_reference_data(const std::function<void(const ReferenceData&)>& visit) {
+ApiResult<Sequence> Call::visit_reference_data(
+    const std::function<void(const ReferenceData&)>& visit) {
   return begin_read().and_then(
       [&](Sequence sequence) { return cluster_.visit_reference_data(*reader_, sequence, visit); });
 }

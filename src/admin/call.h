@@ -56,7 +56,7 @@ class Call : public Arguments {
 
   // These include begin_read.
   [[nodiscard]] ApiResult<LedgerSnapshot> fetch_ledger();
-  [[nodiscard]] ApiResult<> visit_reference_data(
+  [[nodiscard]] ApiResult<Sequence> visit_reference_data(
       const std::function<void(const ReferenceData&)>& visit);
 
   /// Sets `field` if the argument `name` is present, and otherwise marks it as kept.

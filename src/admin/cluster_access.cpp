@@ -81,7 +81,7 @@ ApiError ClusterAccess::describe_timeout(RequestId request_id) {
           "may still apply"};
 }
 
-ApiResult<> ClusterAccess::visit_reference_data(
+ApiResult<Sequence> ClusterAccess::visit_reference_data(
     ClusterReader& reader, Sequence min_sequence,
     const std::function<void(const ReferenceData&)>& visit) {
   std::unique_lock lock{reference_mutex_};
@@ -96,7 +96,7 @@ ApiResult<> ClusterAccess::visit_reference_data(
     reference_sequence_ = std::max(reference_sequence_, snapshot->sequence);
   }
   visit(reference_data_);
-  return {};
+  return reference_sequence_;
 }
 
 std::shared_ptr<const Deployment> ClusterAccess::load_current_deployment() {
@@ -106,8 +106,11 @@ std::shared_ptr<const Deployment> ClusterAccess::load_current_deployment() {
   const std::lock_guard lock{deployment_mutex_};
   if (std::exchange(config_time_, config_time) != config_time) {
     // An unreadable or invalid file leaves the previous contents in use.
-    if (auto deployment = load_deployment(path)) {
-      deployment_ = std::make_shared<Deployment>(std::move(*deployment));
+    if (auto layout = load_layout(path)) {
+      auto deployment = std::make_shared<Deployment>(initial_deployment_);
+      deployment->hosts = std::move(layout->hosts);
+      deployment->nodes = std::move(layout->nodes);
+      deployment_ = std::move(deployment);
       idle_readers_.clear();
     }
   }

@@ -29,12 +29,14 @@ class ClusterAccess {
   /// Says what a request without a final reply is waiting for.
   [[nodiscard]] ApiError describe_timeout(RequestId request_id);
 
-  /// Calls `visit` with reference data that reflects at least `min_sequence`.
-  [[nodiscard]] ApiResult<> visit_reference_data(
+  /// Calls `visit` with reference data that reflects at least `min_sequence`. Returns the sequence
+  /// at which it is exact.
+  [[nodiscard]] ApiResult<Sequence> visit_reference_data(
       ClusterReader& reader, Sequence min_sequence,
       const std::function<void(const ReferenceData&)>& visit);
 
-  /// Returns the config file's current contents, so that added nodes appear without a restart.
+  /// Has the config file's current hosts and nodes, so that added ones appear without a restart.
+  /// The settings are those with which this node started.
   [[nodiscard]] std::shared_ptr<const Deployment> load_current_deployment();
   [[nodiscard]] const Deployment& get_initial_deployment() const { return initial_deployment_; }
   [[nodiscard]] const Genesis& get_genesis() const { return genesis_; }

@@ -1,7 +1,5 @@
 #include "admin/cluster_reader.h"
 
-#include <bitset>
-
 #include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
@@ -13,9 +11,6 @@ constexpr Duration kRetryInterval = 5ms;
 constexpr Duration kCancellationCheckInterval = 20ms;
 /// The leader can trail a backup briefly, so only a lasting denial proves a mismatch.
 constexpr Duration kMismatchTimeout = 500ms;
-/// How long to wait for further replicas, indexed by the number that have answered.
-constexpr std::array<Duration, kReplicaCount + 1> kReplicaTimeouts{2 * kProgressTimeout, 250ms, 5ms,
-                                                                   0ms};
 constexpr const char* kSequencerName = "sequencer replica";
 constexpr const char* kAccountServiceName = "account service";
 
@@ -68,24 +63,20 @@ ClusterReader::ClusterReader(const ClusterConfig& config, const Genesis& genesis
 
 ApiResult<Sequence> ClusterReader::fetch_last_sequence() {
   const MonotonicTime start_time = read_clocks().monotonic;
-  std::bitset<kReplicaCount> responders;
   Sequence last_sequence{};
-  auto send_requests = make_retrying_poll([&](MonotonicTime now) { send_status_requests({now}); });
-  const auto poll = [&](MonotonicTime now) {
-    if (now - start_time >= kReplicaTimeouts.at(responders.count())) {
-      progress_ = Progress::kComplete;
-    } else {
-      send_requests(now);
-    }
-  };
+  const auto poll = make_retrying_poll([&](MonotonicTime now) {
+    send_to_sequencers(MessageKind::kBarrierRequest,
+                       to_bytes(BarrierRequest{now, context_.node_id}));
+  });
   const auto on_reply = [&](Datagram datagram, MonotonicTime) {
-    const auto header = consume_value<StatusReply>(datagram.payload);
-    if (header && header->request_time >= start_time) {
-      responders.set(datagram.source.replica_index);
-      last_sequence = std::max(last_sequence, header->last_sequence);
+    const auto reply = consume_value<BarrierReply>(datagram.payload);
+    if (reply && reply->request_time >= start_time) {
+      last_sequence = reply->last_sequence;
+      progress_ = Progress::kComplete;
     }
   };
-  KESTREL_RETURN_IF_ERROR(run_exchange(kSequencerName, poll, MessageKind::kStatusReply, on_reply));
+  KESTREL_RETURN_IF_ERROR(
+      run_exchange("sequencer leader", poll, MessageKind::kBarrierReply, on_reply));
   return last_sequence;
 }
 
@@ -93,11 +84,14 @@ ApiResult<StreamPosition> ClusterReader::confirm_position(StreamPosition earlier
                                                           Sequence sequence) {
   const MonotonicTime start_time = read_clocks().monotonic;
   std::optional<StreamPosition> position;
-  const auto poll = make_retrying_poll(
-      [&](MonotonicTime now) { send_status_requests({now, earlier_position, sequence}); });
+  const auto poll = make_retrying_poll([&](MonotonicTime now) {
+    send_to_sequencers(MessageKind::kStatusRequest,
+                       to_bytes(StatusRequest{now, earlier_position, sequence}));
+  });
   const auto on_reply = [&](Datagram datagram, MonotonicTime) {
     const auto reply = consume_value<StatusReply>(datagram.payload);
-    if (!reply || reply->request_time < start_time) {
+    if (!reply || reply->request_time < start_time ||
+        (!reply->is_leader && !reply->is_current_backup)) {
       return;
     }
     const bool is_contained = reply->check == PositionCheck::kContained;
@@ -206,7 +200,13 @@ std::optional<std::map<AccountId, EngineTotals>> ClusterReader::fetch_engine_tot
     ids_by_node.emplace(make_engine_node(static_cast<EngineId>(index)), account_ids);
   }
   std::map<AccountId, EngineTotals> totals;
-  const auto add_rows = [&](NodeId, const ExposureReply&, Bytes rows) {
+  std::map<NodeId, std::uint64_t> min_indexes;  // From the first reply of each engine's leader.
+  const auto add_rows = [&](NodeId replica, const ExposureReply& header, Bytes rows) {
+    std::uint64_t& min_index = min_indexes[get_replica(replica, 0)];
+    min_index = min_index == 0 ? header.leader_last_index : min_index;
+    if (min_index == 0 || header.applied_index < min_index) {
+      return false;
+    }
     while (const auto row = consume_value<EngineExposure>(rows)) {
       EngineTotals& total = totals[row->account_id];
       total.net_reserved += row->net_reserved;
@@ -341,9 +341,9 @@ ApiResult<AccountPage> ClusterReader::fetch_account_page(const AccountRequest& r
   return page;
 }
 
-void ClusterReader::send_status_requests(const StatusRequest& request) {
+void ClusterReader::send_to_sequencers(MessageKind kind, Bytes request) {
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-    endpoint_->send(make_sequencer_node(index), MessageKind::kStatusRequest, to_bytes(request), {});
+    endpoint_->send(make_sequencer_node(index), kind, request, {});
   }
 }
 

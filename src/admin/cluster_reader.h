@@ -47,7 +47,7 @@ class ClusterReader {
     is_cancelled_ = std::move(is_cancelled);
   }
 
-  /// Returns the newest sequence that the responding sequencer replicas have.
+  /// Returns a sequence that covers every event committed before this call. Fails without a leader.
   [[nodiscard]] ApiResult<Sequence> fetch_last_sequence();
   /// Returns the position of the existing `sequence`, or an error unless the stream contains
   /// `earlier_position`.
@@ -63,7 +63,7 @@ class ClusterReader {
   [[nodiscard]] GatewayViews fetch_views(
       const std::map<GatewayId, std::vector<AccountId>>& account_ids, Sequence min_sequence);
 
-  /// Asks the first `engine_count` engines. Returns std::nullopt unless all of them answer.
+  /// Asks the first `engine_count` engines. Returns std::nullopt unless each supplies current rows.
   [[nodiscard]] std::optional<std::map<AccountId, EngineTotals>> fetch_engine_totals(
       std::span<const AccountId> account_ids, std::size_t engine_count);
 
@@ -85,7 +85,7 @@ class ClusterReader {
   std::vector<NodeId> fetch_exposure_pages(
       const std::map<NodeId, std::span<const AccountId>>& account_ids,
       const ExposurePageHandler& on_page);
-  void send_status_requests(const StatusRequest& request);
+  void send_to_sequencers(MessageKind kind, Bytes request);
   /// Alternates between `poll` and `on_datagram` until one of them sets `progress_` to kComplete.
   ApiResult<> run_exchange(const char* source_name, const std::function<void(MonotonicTime)>& poll,
                            MessageKind reply_kind,

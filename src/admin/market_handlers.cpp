@@ -111,14 +111,10 @@ ApiResult<Json> start_day(Call& call) {
 }
 
 ApiResult<Json> show_day(Call& call) {
-  const auto sequence = call.begin_read();
-  KESTREL_RETURN_IF_ERROR(sequence);
   Json result;
-  const auto read_market = [&](const ReferenceData& data) {
-    result = describe_market(data.get_market_state());
-  };
-  KESTREL_RETURN_IF_ERROR(
-      call.get_cluster().visit_reference_data(call.get_reader(), *sequence, read_market));
+  const auto sequence = call.visit_reference_data(
+      [&](const ReferenceData& data) { result = describe_market(data.get_market_state()); });
+  KESTREL_RETURN_IF_ERROR(sequence);
   result["sequence"] = *sequence;
   return result;
 }

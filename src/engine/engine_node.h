@@ -17,8 +17,12 @@ class EngineNode final : public Node {
   void on_datagram(const Datagram& datagram, ClockReading now) override {
     if (datagram.kind != MessageKind::kExposureRequest) [[likely]] {
       host_.on_datagram(datagram, now);
-    } else if (host_.get_replica().is_responder()) {  // It has applied every acked order.
-      answer_exposure_request(engine_, datagram, transport_);
+    } else if (const Replica& replica = host_.get_replica(); replica.is_serving()) {
+      const ExposureReply header{.applied_index = replica.get_applied_index(),
+                                 .leader_last_index = replica.is_leadership_confirmed(now)
+                                                          ? replica.get_log().get_last_index()
+                                                          : 0};
+      answer_exposure_request(engine_, datagram, header, transport_);
     }
   }
   void on_poll(ClockReading now) override { host_.on_poll(now); }

@@ -10,7 +10,7 @@ namespace kestrel {
 
 /// Answers an admin node's kExposureRequest. Ignores a malformed one.
 inline void answer_exposure_request(const Engine& engine, const Datagram& datagram,
-                                    Transport& transport) {
+                                    ExposureReply header, Transport& transport) {
   Bytes payload = datagram.payload;
   const auto request = consume_value<ExposureRequest>(payload);
   if (!request || payload.size() > kMaxExposureCount * sizeof(AccountId)) {
@@ -21,8 +21,8 @@ inline void answer_exposure_request(const Engine& engine, const Datagram& datagr
     const auto totals = engine.get_account_totals(*account_id);
     exposures.push_back({*account_id, totals.open_order_count, totals.net_reserved});
   }
-  transport.send(datagram.source, MessageKind::kExposureReply,
-                 to_bytes(ExposureReply{request->tag}),
+  header.tag = request->tag;
+  transport.send(datagram.source, MessageKind::kExposureReply, to_bytes(header),
                  std::as_bytes(std::span{exposures.data(), exposures.size()}));
 }
 

@@ -28,6 +28,9 @@ struct ExposureReply {
   Flag has_stream_gap = false;
   Flag has_all_groups = false;  // The sequencer and every engine answer the gateway.
   std::array<std::uint8_t, 6> padding{};
+  // Of an engine replica's log. Its rows are current if it has applied what the leader had.
+  std::uint64_t applied_index = 0;
+  std::uint64_t leader_last_index = 0;  // 0 unless this replica is the confirmed leader.
 };
 
 struct AccountExposure {
@@ -39,9 +42,9 @@ struct AccountExposure {
   Money filled;
 };
 
-/// An engine's responder follows ExposureReply, of which it sets only `tag`, with one of these for
-/// each requested account. Summed over the engines, `net_reserved` less the ledger's `consumed` is
-/// the reserved amount.
+/// An engine replica follows ExposureReply, of which it sets `tag` and the indexes, with one of
+/// these for each requested account. Summed over the engines, `net_reserved` less the ledger's
+/// `consumed` is the reserved amount.
 struct EngineExposure {
   AccountId account_id{};
   std::uint32_t open_order_count = 0;

@@ -16,7 +16,9 @@ void answer_exposure_request(const Datagram& datagram, const AccountTable& accou
   boost::container::static_vector<AccountExposure, kMaxExposureCount> exposures;
   while (const auto account_id = consume_value<AccountId>(payload)) {
     const Account* const account = accounts.find_current(*account_id);
-    if (account != nullptr && account->get_state() == AccountState::kActive) {
+    // An account that only a withdrawal has acquired does not track its orders.
+    if (account != nullptr && account->get_state() == AccountState::kActive &&
+        account->get_client().sink != nullptr) {
       exposures.push_back({.account_id = *account_id,
                            .open_order_count = account->get_orders().get_order_count(),
                            .epoch = account->get_epoch(),
