@@ -87,6 +87,7 @@ A second election by timeout within 20 timeouts doubles the timeout, up to 32 ti
 | No backup answers | 4 timeouts |
 | Its log accepts no appends | 500 ms |
 | Its link or disk is clearly slower than both backups' | 1 s |
+| It loses over three quarters of both backups' acks | Two periods of 500 ms or 20 acks, whichever is longer |
 | Replica 0 has kept up, with `prefer_first_replica` | 40 timeouts |
 
 A replica that was too slow takes no handover for 10 s, and for twice as long each further time.

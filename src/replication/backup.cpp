@@ -230,6 +230,7 @@ void Backup::flush_ack(ClockReading now) {
   ack_.chunk_count = is_chunk_ack ? transfer_->chunk_count : 0;
   ack_.view = view_;
   ack_.nonce = group_.node.nonce;
+  ack_.number = ++group_.sent_ack_count;
   ack_.send_time = group_.get_log_time();
   ack_.wall_time = now.wall;
   ack_.backup_link = link_probe_.get_sample();

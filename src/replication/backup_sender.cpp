@@ -68,7 +68,9 @@ bool BackupSender::on_ack(const Ack& ack, Bytes gaps) {
   if (is_new_process) {
     matched_index_ = ack.matched.index;
     restart_stream(nullptr);
+    ack_loss_ = {};
   }
+  ack_loss_.add_ack(ack.number, group_.active_time);
   matched_index_ = std::max(matched_index_, ack.matched.index);
   select_stream();
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "replication/ack_loss_meter.h"
 #include "replication/applier.h"
 #include "replication/send_window.h"
 
@@ -39,6 +40,7 @@ class BackupSender {
     return group_.active_time - std::min(last_ack_time_, lag_start_time_);
   }
   [[nodiscard]] Duration get_silence_time() const { return group_.active_time - last_ack_time_; }
+  [[nodiscard]] bool are_acks_lost() const { return ack_loss_.is_lossy(); }
   [[nodiscard]] LogDemand get_demand() const;
 
  private:
@@ -72,6 +74,7 @@ class BackupSender {
   Applier& applier_;
   LogPosition view_start_;
   std::uint8_t peer_index_;
+  AckLossMeter ack_loss_;
 
   Ack last_ack_;  // Its nonce is 0 until the first.
   std::uint64_t matched_index_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "storage/checksummed_file.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr const char* kFileName = "replica.state";
 constexpr VersionRange kVersions{1, kReplicationFormatVersion};
 constexpr Duration kRetryInterval = 100ms;
+/// A marker has the nonce of its process after the record.
+constexpr std::size_t kMarkerRecordSize = sizeof(DurableState::Record) + sizeof(std::uint64_t);
 
 }  // namespace
 
@@ -61,11 +64,12 @@ Result<> DurableState::check_owner(const std::optional<Record>& file) const {
 
 std::optional<DurableState::Record> DurableState::decode_record(Bytes bytes,
                                                                 std::uint64_t v1_genesis_id) {
-  if (bytes.size() != sizeof(Record) && bytes.size() != offsetof(Record, genesis_id)) {
+  if (bytes.size() != sizeof(Record) && bytes.size() != offsetof(Record, genesis_id) &&
+      bytes.size() != kMarkerRecordSize) {
     return std::nullopt;
   }
   Record record{.genesis_id = v1_genesis_id};
-  std::memcpy(static_cast<void*>(&record), bytes.data(), bytes.size());
+  std::memcpy(static_cast<void*>(&record), bytes.data(), std::min(bytes.size(), sizeof(record)));
   return record;
 }
 
@@ -76,38 +80,54 @@ std::optional<DurableState::Record> DurableState::read_marker() const {
   return is_applicable ? marker : std::nullopt;
 }
 
+bool DurableState::has_current_marker() const {
+  const auto marker = read_marker();
+  if (!marker || !loaded_file_) {
+    return false;
+  }
+  // The marker's process may have ended between its writes of the file and of the marker.
+  const Bytes bytes = marker_.read_record();
+  return loaded_file_->log_id == marker->log_id ||
+         (bytes.size() == kMarkerRecordSize &&
+          loaded_file_->log_id == load_value<std::uint64_t>(bytes.subspan(sizeof(Record))));
+}
+
 void DurableState::assess_log(LogPosition last_position, std::optional<LogPosition> marked_position,
                               bool is_log_corrupt) {
-  const auto marker = read_marker();
-  Record expected = marker.value_or(loaded_file_.value_or(Record{}));
-  if (marker && marked_position) {
-    expected.last_view = marked_position->view;
-    expected.last_index = marked_position->index;
-  } else if (!marker && expected.integrity == Integrity::kSynced && expected.last_index > 0) {
+  const Record file = loaded_file_.value_or(Record{.log_id = group_.node.nonce});
+  const std::optional<Record> marker = read_marker();
+  is_marker_obsolete_ = !has_current_marker();
+  Record expected = marker && (!is_marker_obsolete_ || !loaded_file_) ? *marker : file;
+  if (is_marker_obsolete_ && expected.integrity == Integrity::kSynced && expected.last_index > 0) {
     expected.integrity = Integrity::kClosed;  // Format 1 shows a clean stop by its position.
   }
-  integrity_ = assess_integrity(expected, last_position, is_log_corrupt);
+  const Record marked = marker.value_or(Record{});
+  const LogPosition recorded_position{expected.last_view, expected.last_index};
+  LogPosition required_position = recorded_position;
+  if (marker) {
+    const LogPosition end =
+        marked_position.value_or(LogPosition{marked.last_view, marked.last_index});
+    required_position = is_marker_obsolete_ ? std::max(end, recorded_position) : end;
+  }
+  const bool is_complete =
+      loaded_file_ && !is_log_corrupt && file.integrity != Integrity::kDamaged &&
+      file.view >= std::max(expected.view, marked.voter_view) && last_position >= required_position;
+  const bool is_unused = expected.integrity == Integrity::kEmpty;
+  integrity_ = is_complete || is_unused ? expected.integrity : Integrity::kDamaged;
 
-  const Record file = loaded_file_.value_or(Record{.log_id = group_.node.nonce});
   record_ = {.log_id = file.log_id,
-             .view = std::max({file.view, expected.view, last_position.view}),
-             .voter_view = std::max(file.voter_view, expected.voter_view),
+             .view = std::max({file.view, marked.view, last_position.view}),
+             .voter_view = std::max(file.voter_view, marked.voter_view),
              .node_id = group_.node.node_id,
              .generation = group_.node.genesis.generation,
              .genesis_id = group_.genesis_id};
-  write_marker();
-}
-
-Integrity DurableState::assess_integrity(const Record& expected, LogPosition last_position,
-                                         bool is_log_corrupt) const {
-  if (expected.integrity == Integrity::kEmpty) {
-    return Integrity::kEmpty;
+  if (integrity_ == Integrity::kClosed) {  // Peers rely on it to have the whole of its last view.
+    record_.last_view = recorded_position.view;
+    record_.last_index = recorded_position.index;
   }
-  const auto& file = loaded_file_;
-  const bool is_complete = file && !is_log_corrupt && file->integrity != Integrity::kDamaged &&
-                           file->log_id == expected.log_id && file->view >= expected.view &&
-                           last_position >= LogPosition{expected.last_view, expected.last_index};
-  return is_complete ? expected.integrity : Integrity::kDamaged;
+  if (!is_marker_obsolete_) {
+    write_marker();
+  }
 }
 
 Result<> DurableState::replace_file() {
@@ -117,6 +137,9 @@ Result<> DurableState::replace_file() {
   auto file = disk_.open_writable_file(kFileName);
   KESTREL_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
+  if (std::exchange(is_marker_obsolete_, false)) {
+    marker_.invalidate();
+  }
   write_marker();
   return file_->sync();  // The first sync of an open file also syncs its directory.
 }
@@ -172,13 +195,19 @@ void DurableState::update_record() {
     const bool is_fsync = group_.is_fsync();
     record_.integrity = is_fsync ? Integrity::kSynced : Integrity::kUnsynced;
     record_.voter_view = record_.view;
+    record_.log_id = group_.node.nonce;
+    record_.last_view = 0;
+    record_.last_index = 0;
   }
 }
 
 void DurableState::write_marker() {
   Record record = record_;
   record.integrity = integrity_;
-  marker_.write_record(to_bytes(record));
+  ByteBuffer bytes;
+  append_value(bytes, record);
+  append_value(bytes, group_.node.nonce);
+  marker_.write_record(bytes);
 }
 
 /// Overwrites the file, which is within one sector. Elections wait for this, and unlike a rename it

@@ -17,6 +17,8 @@ class DurableState {
  public:
   /// The content of both the file and the marker. Format 1 ends before `genesis_id`.
   struct Record {
+    /// The nonce of the last process that voted with this directory, or else of the first that used
+    /// it. A marker with another id does not describe the directory's log.
     std::uint64_t log_id = 0;
     std::uint64_t view = 0;
     std::uint64_t voter_view = 0;
@@ -45,6 +47,10 @@ class DurableState {
   [[nodiscard]] bool is_upgraded() const {
     return loaded_file_ && loaded_file_->version == kReplicationFormatVersion;
   }
+  /// Returns whether the marker continues the loaded file: no process has voted with the directory
+  /// since the marker's. Any other marker is evidence of a loss at most, and must not change the
+  /// log.
+  [[nodiscard]] bool has_current_marker() const;
   /// Determines the integrity of a log that ends at `last_position`, and should end at
   /// `marked_position` or later.
   void assess_log(LogPosition last_position, std::optional<LogPosition> marked_position,
@@ -80,8 +86,6 @@ class DurableState {
   }
   [[nodiscard]] Result<> check_owner(const std::optional<Record>& file) const;
   [[nodiscard]] std::optional<Record> read_marker() const;
-  [[nodiscard]] Integrity assess_integrity(const Record& expected, LogPosition last_position,
-                                           bool is_log_corrupt) const;
   void update_record();
   void write_marker();
   void start_write();
@@ -93,6 +97,7 @@ class DurableState {
   std::optional<Record> loaded_file_;
   Record record_;
   Integrity integrity_ = Integrity::kEmpty;
+  bool is_marker_obsolete_ = false;  // It is not current, and replace_file has not discarded it.
   FilePointer file_;
   DiskOperation write_operation_;
   std::shared_ptr<Result<>> write_result_;  // Set until a write has succeeded.

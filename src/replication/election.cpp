@@ -214,6 +214,9 @@ void Election::check_timeout() {
   }
   has_timed_out_ = true;
   if (is_owner_role(role_)) {
+    if (!state_.is_synced()) {
+      group_.start_backoff();
+    }
     resign_view("no peer answered in time");
     return;
   }

@@ -34,6 +34,9 @@ EntryWriter::EntryWriter(GroupContext& group, ReplicatedLog& log, const Applier&
 }
 
 bool EntryWriter::append_command(CommandTag tag, Bytes header, Bytes body) {
+  if (!vote_.has_sample()) [[unlikely]] {
+    return false;
+  }
   const LogContext& context = log_.get_tail().context;
   if (group_.get_log_time() - context.base_time.log > max_time_offset_ ||
       abs(get_clock_difference() - clock_difference_) > kClockJitter) [[unlikely]] {
@@ -128,12 +131,10 @@ void EntryWriter::follow_clock_step() {
 }
 
 void EntryWriter::add_clock_sample(std::size_t backup_number, const Ack& ack) {
-  if (group_.get_log_time() - ack.echoed_send_time > WallClockVote::kMaxSampleRoundTrip) {
-    return;
-  }
   follow_clock_step();
   const Duration previous_correction = vote_.get_correction();
-  vote_.add_sample(backup_number, ack.wall_time - group_.now.wall, group_.now.wall,
+  vote_.add_sample(backup_number, ack.wall_time - group_.now.wall,
+                   group_.get_log_time() - ack.echoed_send_time, group_.now.wall,
                    log_.get_tail().get_time().wall);
   if (vote_.get_correction() != previous_correction) {
     max_time_offset_ = -1ns;

@@ -13,7 +13,7 @@ class EntryWriter {
  public:
   EntryWriter(GroupContext& group, ReplicatedLog& log, const Applier& applier, std::uint64_t view);
 
-  /// Returns false while the disk is behind.
+  /// Returns false while the disk is behind, and until a backup has reported its clock.
   [[nodiscard]] bool append_command(CommandTag tag, Bytes header, Bytes body);
   /// Appends a context entry if one is due.
   void poll(std::uint8_t responder_index);

@@ -74,6 +74,12 @@ struct GroupContext {
     }
   }
 
+  /// This replica proved unfit to lead: it takes no handover for a time that doubles.
+  void start_backoff() {
+    backoff_duration = std::clamp<Duration>(2 * backoff_duration, 10s, 10min);
+    backoff_end_time = active_time + backoff_duration;
+  }
+
   /// A longer time between two calls counts as a stall of this process.
   [[nodiscard]] Duration get_max_poll_interval() const { return 2 * config.heartbeat_interval; }
   [[nodiscard]] LogTime get_log_time() const { return clock.get_time(now.monotonic); }
@@ -97,6 +103,7 @@ struct GroupContext {
   /// The clock of every timer. It omits this process's stalls, which must not time out its peers.
   Duration active_time = 1ns;
   std::array<Duration, kReplicaCount> contact_times{};  // Of each peer's last message.
+  std::uint64_t sent_ack_count = 0;
   /// After a handover for slowness, the replica takes no handover until this time.
   Duration backoff_end_time{};
   Duration backoff_duration{};

@@ -14,8 +14,6 @@ constexpr Duration kLagTolerance = 25ms;
 constexpr int kLagRoundTripCount = 2;
 /// How long a slow leader refuses proposals for a backup to get its whole log.
 constexpr Duration kMaxYieldTime = 1s;
-constexpr Duration kMinBackoff = 10s;
-constexpr Duration kMaxBackoff = 10min;
 
 }  // namespace
 
@@ -90,7 +88,9 @@ void Leader::check_own_speed() {
                        .backups_synced_index = std::min(first.synced_index, second.synced_index),
                        .appended_bytes = log_.get_tail().offset,
                        .backup_link = is_measured ? link : LinkSample{}});
-  const char* const slow_part = slowness_.find_slow_part(now);
+  const char* const slow_part = std::ranges::all_of(senders_, &BackupSender::are_acks_lost)
+                                    ? "lossy link"
+                                    : slowness_.find_slow_part(now);
   // Both backups must work, or the next leader's commits would still wait for this replica.
   const auto is_serving = [](const BackupSender& sender) {
     return sender.get_readiness().can_respond && sender.get_silence_time() < kMaxYieldTime;
@@ -103,8 +103,7 @@ void Leader::check_own_speed() {
                slow_part);
   yield_end_time_ = now + kMaxYieldTime;
   offered_peer_index_.reset();
-  group_.backoff_duration = std::clamp(2 * group_.backoff_duration, kMinBackoff, kMaxBackoff);
-  group_.backoff_end_time = now + group_.backoff_duration;
+  group_.start_backoff();
 }
 
 bool Leader::send_entries() {

@@ -23,12 +23,12 @@ LogStore::LogStore(GroupContext& group, Disk& disk, Marker& marker)
                       kMaxInitialIndexSize)},
       task_{std::make_shared<WriteTask>(WriteTask{{disk, group.is_fsync()}})} {}
 
-Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint,
+Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint, bool is_marker_current,
                                           const ContextVisitor& visit) {
   Recovery recovery;
   const auto range = marker_.read_unsynced_range();
   const ByteBuffer marked_entries = range ? read_marked_entries(*range, recovery) : ByteBuffer{};
-  const LogCursor* const stop = range ? &range->start : nullptr;
+  const LogCursor* const stop = range && is_marker_current ? &range->start : nullptr;
   auto scanner =
       LogScanner::open(disk_, std::min(checkpoint.index, stop ? stop->index : UINT64_MAX));
   KESTREL_RETURN_IF_ERROR(scanner);
@@ -50,7 +50,7 @@ Result<LogStore::Recovery> LogStore::scan(const LogCursor& checkpoint,
     }
     segments_.assign((*scanner)->get_segments().begin(), (*scanner)->get_segments().end());
     synced_ = tail_;
-    if (can_continue) {
+    if (can_continue && stop != nullptr) {
       std::ignore = follow_entries(marked_entries, nullptr, checkpoint, visit);
     }
   }
@@ -187,7 +187,28 @@ void LogStore::trim_prefix(std::uint64_t index) {
       DiskQueue::kBulk);
 }
 
+void LogStore::check_marker() {
+  if (group_.now.monotonic < next_marker_check_time_) {
+    return;
+  }
+  next_marker_check_time_ = group_.now.monotonic + kMarkerCheckInterval;
+  if (!marker_.get_mapping()->is_unlinked()) {
+    return;
+  }
+  auto mapping = disk_.map_marker(marker_.get_mapping()->get_bytes().size());
+  if (!mapping) {
+    marker_error_ = mapping.error();
+    return;
+  }
+  marker_error_.reset();
+  spdlog::warn("{}: recreated the marker, whose file was removed", group_.name);
+  // Unmapping takes milliseconds, so another thread does it.
+  disk_.run_task([previous = marker_.move_to(std::move(*mapping))] {}, DiskQueue::kBulk);
+  ring_start_offset_ = synced_.offset;
+}
+
 void LogStore::poll(std::uint64_t urgent_index) {
+  check_marker();
   if (operation_) {
     if (!disk_.is_complete(*operation_)) {
       return;
@@ -209,7 +230,7 @@ void LogStore::poll(std::uint64_t urgent_index) {
   const bool is_sync_due = now >= next_sync_time_ || needs_rewind_ ||
                            tail_.offset - segments_.back().offset >= group_.config.segment_bytes;
   const bool should_sync = is_dirty && is_sync_due;
-  if (should_sync || written_.offset != tail_.offset || now >= next_marker_check_time_) {
+  if (should_sync || written_.offset != tail_.offset) {
     start_write(should_sync);
   }
 }
@@ -224,50 +245,32 @@ void LogStore::start_write(bool should_sync) {
                     marker_.get_parts(written_.offset, tail_.offset),
                     std::exchange(needs_rewind_, false), should_sync};
   task_->marker = marker_.get_mapping();
-  task_->should_check_marker = now >= next_marker_check_time_ && marker_.read_unsynced_range();
   task_end_ = tail_;
+  write_start_time_ = now;
   next_write_time_ = now + kWriteInterval;
   if (should_sync) {
     next_sync_time_ = now + kSyncInterval;
   }
-  if (task_->should_check_marker) {
-    next_marker_check_time_ = now + kMarkerCheckInterval;
-  }
-  const auto run_write = [&disk = disk_, task = task_] {
-    task->result = task->writer.write(task->request);
-    if (task->result && task->should_check_marker && task->marker->is_unlinked()) {
-      task->result = disk.map_marker(task->marker->get_bytes().size()).map([&](auto mapping) {
-        task->new_marker = std::move(mapping);
-      });
-    }
-  };
+  const auto run_write = [task = task_] { task->result = task->writer.write(task->request); };
   operation_ = disk_.run_task(run_write, DiskQueue::kSync);
 }
 
 void LogStore::finish_write() {
   operation_.reset();
+  task_->marker = nullptr;
   if (!task_->result) {
     write_error_ = task_->result.error();
     written_ = synced_;
     needs_rewind_ = true;
     next_write_time_ = group_.active_time + kRetryInterval;
-    if (task_->should_check_marker) {
-      next_marker_check_time_ = {};
-    }
     return;
   }
   written_ = task_end_;
   if (task_->request.should_sync) {
     write_error_.reset();
+    sync_duration_ = group_.active_time - write_start_time_;
     synced_ = written_;
     marker_.set_synced_cursor(synced_);
-  }
-  if (task_->new_marker) {
-    spdlog::warn("{}: recreated the marker, whose file was removed", group_.name);
-    task_->marker = nullptr;
-    // Unmapping takes milliseconds, so another thread does it.
-    disk_.run_task([mapping = marker_.move_to(std::move(task_->new_marker))] {}, DiskQueue::kBulk);
-    ring_start_offset_ = synced_.offset;
   }
   group_.metrics.unsynced_bytes.set(tail_.offset - synced_.offset);
 }

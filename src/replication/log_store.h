@@ -26,8 +26,9 @@ class LogStore {
   LogStore(GroupContext& group, Disk& disk, Marker& marker);
 
   /// Finds the entries that follow `checkpoint`, and visits those that are not commands. Blocks,
-  /// and writes nothing.
-  [[nodiscard]] Result<Recovery> scan(const LogCursor& checkpoint, const ContextVisitor& visit);
+  /// and writes nothing. The marker's entries are part of the log only if `is_marker_current`.
+  [[nodiscard]] Result<Recovery> scan(const LogCursor& checkpoint, bool is_marker_current,
+                                      const ContextVisitor& visit);
   /// Makes the files equal to what scan found, and syncs them. Blocks. May be repeated.
   [[nodiscard]] Result<> finish_recovery();
 
@@ -53,26 +54,34 @@ class LogStore {
   /// Collects and starts writes. Entries through `urgent_index` are synced without delay.
   void poll(std::uint64_t urgent_index);
   [[nodiscard]] Result<> sync_and_wait();
+  /// Recreates the marker if its file was removed. It never waits for the disk, because the marker
+  /// matters most while that fails or hangs. Call it at least once in kMarkerCheckInterval.
+  void check_marker();
+  static constexpr Duration kMarkerCheckInterval = 250ms;
 
+  /// Returns how long the last sync took, or the one in progress if that is longer.
+  [[nodiscard]] Duration get_sync_duration() const {
+    const bool is_syncing = operation_ && task_->request.should_sync;
+    return std::max(sync_duration_, is_syncing ? group_.active_time - write_start_time_ : 0ns);
+  }
   [[nodiscard]] const LogCursor& get_tail() const { return tail_; }
   [[nodiscard]] const LogCursor& get_synced_cursor() const { return synced_; }
-  /// The failure of the last write, until one succeeds.
-  [[nodiscard]] const std::optional<Error>& get_write_error() const { return write_error_; }
+  /// The failure of the last write or of the marker's recreation, until that succeeds.
+  [[nodiscard]] const std::optional<Error>& get_write_error() const {
+    return write_error_ ? write_error_ : marker_error_;
+  }
 
  private:
   friend class LogIterator;
 
   static constexpr std::size_t kPrefetchDistance = 512;
   static constexpr std::size_t kIndexStride = 32 << 10;
-  static constexpr Duration kMarkerCheckInterval = 500ms;
 
   /// Shared with the disk thread, which uses it only while a write is in progress.
   struct WriteTask {
     SegmentWriter writer;
     SegmentWrite request;
-    MarkerPointer marker;
-    bool should_check_marker = false;
-    MarkerPointer new_marker;  // Replaces `marker`, whose file was removed.
+    MarkerPointer marker;  // Keeps the parts of `request` mapped.
     Result<> result;
   };
 
@@ -110,9 +119,12 @@ class LogStore {
   std::optional<DiskOperation> operation_;
   LogCursor task_end_;
   std::optional<Error> write_error_;
+  std::optional<Error> marker_error_;
+  Duration write_start_time_{};
+  Duration sync_duration_{};
   Duration next_write_time_{};
   Duration next_sync_time_{};
-  Duration next_marker_check_time_ = kMarkerCheckInterval;
+  MonotonicTime next_marker_check_time_;
 };
 
 }  // namespace kestrel::replication

@@ -30,6 +30,8 @@ class Marker {
   [[nodiscard]] Result<> open(std::size_t capacity);
   /// Empties the ring and makes the marker valid. Follows the first write_record.
   void restart_ring(const LogCursor& start);
+  /// Makes the marker read as missing, until restart_ring.
+  void invalidate() { header_->version = 0; }
   /// Continues in the file of `mapping`. Returns the previous mapping.
   MarkerPointer move_to(MarkerPointer mapping);
   [[nodiscard]] const MarkerPointer& get_mapping() const { return mapping_; }

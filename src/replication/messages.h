@@ -143,6 +143,7 @@ struct Ack {
   std::uint32_t chunk_count = 0;
   std::uint64_t view = 0;
   std::uint64_t nonce = 0;   // Changes when the backup restarts.
+  std::uint64_t number = 0;  // Rises by 1 with each ack of this process.
   LogTime echoed_send_time;  // Of the newest heartbeat or chunk that this process has received.
   LogTime send_time;         // On the backup's clock, which can be ahead of the leader's.
   WallTime wall_time;

@@ -234,7 +234,10 @@ void Replica::run_poll(ClockReading now) {
   has_deferred_work_ = false;
   if (has_ended_) [[unlikely]] {
     needs_poll_ = false;
-    timer_time_ = MonotonicTime::max();
+    timer_time_ = now.monotonic + LogStore::kMarkerCheckInterval;
+    if (is_open_) {
+      log_.check_marker();
+    }
     return;
   }
   // New entries go out before anything else is done, so that the peers work in parallel.
@@ -329,16 +332,16 @@ Readiness Replica::assess_readiness() const {
   const bool can_respond =
       is_serving_ && (applier_.is_command_unfinished() ||
                       applier_.get_unapplied_bytes() < kMaxResponderBacklogBytes);
-  return {can_respond, can_respond && !state_machine_.get_application().is_backfilling() &&
+  // A candidate syncs its view while the group has no leader, and the backups wait one timeout.
+  const bool can_sync_view = log_.get_store().get_sync_duration() < group_.config.leader_timeout;
+  return {can_respond, can_respond && can_sync_view &&
+                           !state_machine_.get_application().is_backfilling() &&
                            group_.active_time >= group_.backoff_end_time};
 }
 
 MonotonicTime Replica::get_next_deadline() const {
   const MonotonicTime now = group_.now.monotonic;
-  if (has_ended_) {
-    return MonotonicTime::max();
-  }
-  if (!is_open_ || timer_time_ == MonotonicTime{}) {
+  if (has_ended_ || !is_open_ || timer_time_ == MonotonicTime{}) {
     return timer_time_;
   }
   if (is_waiting_for_disk() || (backup_ && backup_->has_pending_ack())) {

@@ -66,6 +66,8 @@ class Replica {
   /// True for a leader that a backup still followed one `leader_timeout` ago, so that no timeout
   /// can have replaced it. This includes its own pauses.
   [[nodiscard]] bool is_leadership_confirmed(ClockReading now) const;
+  /// Requires is_leader(). Returns the send time of the newest heartbeat that a backup answered.
+  [[nodiscard]] LogTime get_confirmed_time() const { return leader_->get_confirmed_time(); }
   /// True for a serving backup that has a message which its leader sent less than `leader_timeout`
   /// ago. This process's own pauses count.
   [[nodiscard]] bool has_recent_leader_contact(ClockReading now) const;

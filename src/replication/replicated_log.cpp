@@ -17,14 +17,21 @@ std::size_t compute_ring_capacity(const ReplicationConfig& config) {
 }  // namespace
 
 Result<> ReplicatedLog::scan(const CheckpointImage* checkpoint, std::uint64_t fallback_index) {
-  const LogCursor base = checkpoint != nullptr ? checkpoint->get_cursor() : LogCursor{};
+  pending_scan_ = {checkpoint != nullptr ? checkpoint->get_cursor() : LogCursor{}, fallback_index};
   if (checkpoint != nullptr) {
     set_base(*checkpoint);
   }
   KESTREL_RETURN_IF_ERROR(marker_.open(compute_ring_capacity(group_.config)));
-  const auto v1_corruption = import_v1_log(base, fallback_index);
+  const Result<> result = run_pending_scan();
+  return has_import_write_failed_ ? Result<>{} : result;
+}
+
+Result<> ReplicatedLog::run_pending_scan() {
+  const LogCursor base = pending_scan_->checkpoint;
+  const auto v1_corruption = import_v1_log(base, pending_scan_->fallback_index);
   KESTREL_RETURN_IF_ERROR(v1_corruption);
-  const auto recovery = store_.scan(base, [this](const LogCursor& cursor) { on_context(cursor); });
+  const auto recovery = store_.scan(base, state_.has_current_marker(),
+                                    [this](const LogCursor& cursor) { on_context(cursor); });
   KESTREL_RETURN_IF_ERROR(recovery);
   KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(get_tail()));
 
@@ -35,10 +42,14 @@ Result<> ReplicatedLog::scan(const CheckpointImage* checkpoint, std::uint64_t fa
                   corruption->message);
   }
   state_.assess_log(get_last_position(), recovery->marked_position, corruption.has_value());
+  pending_scan_.reset();
   return {};
 }
 
 Result<> ReplicatedLog::finish_recovery() {
+  if (pending_scan_) {
+    KESTREL_RETURN_IF_ERROR(run_pending_scan());
+  }
   // A loss is recorded before its evidence is removed, and a whole log only after it is synced.
   if (!state_.is_voter()) {
     KESTREL_RETURN_IF_ERROR(state_.replace_file());
@@ -66,13 +77,17 @@ Result<std::optional<Error>> ReplicatedLog::import_v1_log(const LogCursor& check
   if (request.segment.index == checkpoint.index) {
     request.segment = checkpoint;  // Supplies the view.
   }
-  KESTREL_RETURN_IF_ERROR(remove_segments_from(disk_, 0));
+  const auto check_write = [this](Result<> result) {
+    has_import_write_failed_ = !result;
+    return result;
+  };
+  KESTREL_RETURN_IF_ERROR(check_write(remove_segments_from(disk_, 0)));
   SegmentWriter writer{disk_, false};
   for (bool has_entries = true; has_entries; request.is_rewind = false) {
     const auto entries = (*reader)->read_segment();
     KESTREL_RETURN_IF_ERROR(entries);
     request.parts[0] = *entries;
-    KESTREL_RETURN_IF_ERROR(writer.write(request));
+    KESTREL_RETURN_IF_ERROR(check_write(writer.write(request)));
     request.offset += entries->size();
     has_entries = !entries->empty();
   }

@@ -20,12 +20,15 @@ class ReplicatedLog {
       : group_{group}, disk_{disk}, marker_{marker}, state_{state}, store_{group, disk, marker} {}
 
   /// Imports a log of format 1 from `fallback_index` on, and verifies the entries after
-  /// `checkpoint`, which may be null. Blocks.
+  /// `checkpoint`, which may be null. Blocks. If the import cannot write, it leaves both to
+  /// finish_recovery.
   [[nodiscard]] Result<> scan(const CheckpointImage* checkpoint, std::uint64_t fallback_index);
   /// Records the result, and only then removes invalid entries. Blocks. May be repeated.
   [[nodiscard]] Result<> finish_recovery();
   /// Starts and collects writes.
   void poll() { store_.poll(get_urgent_sync_index()); }
+  /// What remains of poll once the replica has left its group for good.
+  void check_marker() { store_.check_marker(); }
   /// Returns whether a commit or a reply waits for this replica's disk.
   [[nodiscard]] bool is_sync_urgent() const {
     return get_synced_index() < std::min(get_urgent_sync_index(), get_last_index());
@@ -99,6 +102,12 @@ class ReplicatedLog {
   void trim_prefix(std::uint64_t index);
 
  private:
+  struct PendingScan {
+    LogCursor checkpoint;
+    std::uint64_t fallback_index = 0;
+  };
+
+  [[nodiscard]] Result<> run_pending_scan();
   [[nodiscard]] std::uint64_t get_urgent_sync_index() const {
     return group_.is_fsync() ? UINT64_MAX : requested_sync_index_;
   }
@@ -114,6 +123,8 @@ class ReplicatedLog {
   Marker& marker_;
   DurableState& state_;
   LogStore store_;
+  std::optional<PendingScan> pending_scan_;
+  bool has_import_write_failed_ = false;
   std::vector<LogPosition> view_starts_{LogPosition{}};
   std::uint64_t base_index_ = 0;
   std::uint64_t commit_index_ = 0;

@@ -14,11 +14,14 @@ class WallClockVote {
  public:
   /// Smaller differences are not corrected, because a sample includes a network delay.
   static constexpr Duration kTolerance = 1s;
-  static constexpr Duration kMaxSampleRoundTrip = 250ms;
 
-  /// The clock of backup `backup_number` was `difference` ahead of the leader's, which read `now`.
-  void add_sample(std::size_t backup_number, Duration difference, WallTime now,
-                  WallTime last_logged_time) {
+  /// The clock of backup `backup_number` was ahead of the leader's, which reads `now`, by
+  /// `min_difference` plus up to `round_trip`. A slow sample keeps what it does not contradict.
+  void add_sample(std::size_t backup_number, Duration min_difference, Duration round_trip,
+                  WallTime now, WallTime last_logged_time) {
+    const Duration difference =
+        std::clamp(differences_[backup_number].value_or(Duration{}), min_difference,
+                   min_difference + std::max(round_trip, Duration{}));
     differences_[backup_number] = difference;
     Duration correction{};
     if (const auto& other = differences_[1 - backup_number]) {
@@ -42,6 +45,7 @@ class WallClockVote {
     correction_ -= step;
   }
 
+  [[nodiscard]] bool has_sample() const { return differences_[0] || differences_[1]; }
   /// To be added to the leader's clock.
   [[nodiscard]] Duration get_correction() const { return correction_; }
   [[nodiscard]] Duration get_max_difference() const {

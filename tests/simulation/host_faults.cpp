@@ -187,6 +187,22 @@ class HostFaults {
     return inject_disk_fault(host, [&](MemoryDisk& disk) { disk.restore_image(*image); });
   }
 
+  /// A process starts with an earlier marker, or with none, as after a change of `marker_path`.
+  Repair exchange_marker(Host& host) {
+    if (!is_replicated(host.get_node_id().role) ||
+        !admit_data_loss(host, DataLoss::kUnsyncedWrites)) {
+      return {};
+    }
+    Repair repair = kill_process(host);
+    MemoryDisk& disk = host.get_disk();
+    ByteBuffer marker;
+    append_bytes(marker, disk.map_marker(1).value()->get_bytes());
+    std::swap(marker, get_state(host).other_marker);
+    disk.erase_marker();
+    std::ranges::copy(marker, disk.map_marker(marker.size() + 1).value()->get_bytes().begin());
+    return repair;
+  }
+
   /// Erases the other two replicas of the group, which is beyond the failure model.
   Repair erase_two_disks(Host& host) {
     std::vector<Host*> peers = cluster_.list_group(host);
@@ -209,6 +225,7 @@ class HostFaults {
     bool is_faulted = false;  // A pending repair controls the process.
     DataLoss data_loss = DataLoss::kNone;
     std::optional<MemoryDisk::Image> old_image;
+    ByteBuffer other_marker;
   };
 
   HostState& get_state(const Host& host) { return states_[host.get_node_id()]; }
@@ -327,6 +344,7 @@ std::vector<Fault> list_host_faults(SimulatedCluster& cluster) {
           make_fault("foreign_directory", &HostFaults::start_on_foreign_directory),
           make_fault("empty_disk", &HostFaults::erase_disk),
           make_fault("old_disk", &HostFaults::restore_old_disk),
+          make_fault("other_marker", &HostFaults::exchange_marker),
           make_fault("two_empty_disks", &HostFaults::erase_two_disks)};
 }
 

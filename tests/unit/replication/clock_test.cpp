@@ -72,6 +72,22 @@ TEST_F(ClockTest, NewLeaderWithAWrongClockAndOneBackupFollowsTheLog) {
   EXPECT_EQ(get_state(1), "leader");
 }
 
+TEST_F(ClockTest, NewLeaderWithAWrongClockIsOutvotedOverSlowOrLossyLinks) {
+  for (const bool is_slow : {true, false}) {
+    for (int seed = 1; seed <= 10; ++seed) {
+      SimulatedGroup group{Durability::kReplicated, static_cast<std::uint64_t>(seed)};
+      group.config.replication.leader_timeout = 400ms;
+      group.hosts[0].wall_clock_offset = 6h;
+      group.delay = is_slow ? 150ms : kStep;
+      group.loss_probability = is_slow ? 0 : 0.4;
+      group.start_missing_replicas();
+      ASSERT_TRUE(group.run_until_commit(5s));
+      EXPECT_LT(group.get_replica(0).get_log().get_tail().get_time().wall,
+                group.get_wall_time() + 1s);
+    }
+  }
+}
+
 TEST_F(ClockTest, TimestampsStandStillAndAreReportedWhenEveryClockStepsBack) {
   for (Host& host : hosts) {
     host.wall_clock_offset = -3s;

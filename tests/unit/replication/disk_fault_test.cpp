@@ -84,6 +84,21 @@ TEST_F(DiskFaultTest, RemovedMarkersAreRecreated) {
   expect_restart_without_recovery();
 }
 
+TEST_F(DiskFaultTest, RemovedMarkersAreRecreatedWhileTheDiskFailsOrHangsOrTheReplicaHasFailed) {
+  hosts[0].disk.set_sync_failure(true);
+  hosts[1].is_disk_stalled = true;
+  get_replica(2).stop_on_failure({"injected"});
+  run_for(200ms);
+  for (Host& host : hosts) {
+    host.disk.erase_marker();
+  }
+  run_for(600ms);
+  kill_all_replicas();
+  hosts[0].disk.set_sync_failure(false);
+  hosts[1].is_disk_stalled = false;
+  expect_restart_without_recovery();
+}
+
 TEST_F(DiskFaultTest, EntriesThatOnlyTheMarkersHoldSurviveACrash) {
   for (Host& host : hosts) {
     host.is_disk_stalled = true;

@@ -61,6 +61,21 @@ TEST_F(HandoverTest, ReplicaThatIsDownOrStallsRepeatedlyCausesNoPause) {
   EXPECT_EQ(get_state(1), "leader");
 }
 
+TEST_F(HandoverTest, IdleReplicaWhoseSyncsOutlastAnElectionIsNotOfferedTheRole) {
+  proposal_probability = 0;
+  const std::uint64_t view = get_replica(1).get_view();
+  start_replica(0);
+  hosts[0].is_disk_stalled = true;
+  for (int round = 0; round < 40; ++round) {
+    run_for(10 * config.replication.leader_timeout);
+    for (const DiskQueue queue : {DiskQueue::kUrgent, DiskQueue::kSync, DiskQueue::kBulk}) {
+      hosts[0].disk.complete_next_operation(queue);
+    }
+  }
+  EXPECT_EQ(get_state(0), "backup");
+  EXPECT_EQ(get_replica(1).get_view(), view);
+}
+
 TEST_F(HandoverTest, CrashAtAnyStepOfAHandoverLosesNoCommit) {
   loss_probability = 0.05;
   duplicate_probability = 0.05;
@@ -119,6 +134,24 @@ TEST_F(SlowLeaderTest, LeaderWithASlowLinkHandsOver) {
 TEST_F(SlowLeaderTest, LeaderWithASlowDiskHandsOver) {
   hosts[0].disk_completion_probability = 0.0003;
   expect_one_handover();
+}
+
+TEST_F(SlowLeaderTest, LeaderThatLosesMostOfItsInputHandsOver) {
+  hosts[0].input_loss_probability = 0.9;
+  ASSERT_TRUE(run_until([&] { return get_state(0) != "leader"; }, 4s));
+  run_for(8s);
+  EXPECT_NE(get_state(0), "leader");
+  EXPECT_EQ(get_total("elections_won"), 2);
+}
+
+TEST_F(SlowLeaderTest, LeaderStaysAfterABriefLossOfAllItsInput) {
+  for (int round = 0; round < 10; ++round) {
+    hosts[0].input_loss_probability = 1;
+    run_for(3 * config.replication.leader_timeout);
+    hosts[0].input_loss_probability = 0;
+    run_for(500ms);
+  }
+  EXPECT_EQ(get_total("elections_won"), 1);
 }
 
 TEST_F(SlowLeaderTest, LeaderStaysWhenEveryLinkIsSlow) {

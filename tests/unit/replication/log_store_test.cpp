@@ -80,7 +80,7 @@ class LogStoreModel {
 
   Result<LogStore::Recovery> scan_store() {
     EXPECT_TRUE(marker_.emplace(disk_).open(kRingCapacity));
-    return store_.emplace(group_, disk_, *marker_).scan(checkpoint_, [](const LogCursor&) {});
+    return store_.emplace(group_, disk_, *marker_).scan(checkpoint_, true, [](const LogCursor&) {});
   }
 
   void reopen_store() {

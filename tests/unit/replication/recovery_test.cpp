@@ -116,6 +116,22 @@ TEST_F(RecoveryTest, GroupStaysDownAfterLeaderAndBackupLosePower) {
   expect_blocked_group();
 }
 
+TEST_F(RecoveryTest, CleanStopPositionOutlastsAStartWithoutPeers) {
+  config.replication.checkpoint_interval_bytes = UINT64_MAX;
+  run_for(100ms);
+  cut_power(1);
+  cut_power(2);
+  stop_replica(0);
+  start_replica(0);
+  run_for(10ms);
+  stop_replica(0);
+  MemoryDisk::Image image = hosts[0].disk.copy_image();
+  ByteBuffer& last_segment = std::prev(image.find("replica.state"))->second;
+  last_segment.pop_back();
+  replace_host(0, image);
+  expect_blocked_group();
+}
+
 TEST_F(RecoveryTest, GroupStaysDownWithTwoEmptyDisks) {
   replace_host(0);
   replace_host(1);

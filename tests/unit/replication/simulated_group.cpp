@@ -141,7 +141,8 @@ void SimulatedGroup::route_datagrams(std::uint8_t source_index) {
     ASSERT_LE(datagram.payload.size(), config.get_max_payload_size());
     ++datagram_count;
     const std::uint8_t destination_index = datagram.destination.replica_index;
-    if (source.is_link_cut[destination_index] || draw_chance(loss_probability)) {
+    if (source.is_link_cut[destination_index] ||
+        draw_chance(std::max(loss_probability, hosts[destination_index].input_loss_probability))) {
       continue;
     }
     Duration& idle_time = source.link_idle_times[destination_index];

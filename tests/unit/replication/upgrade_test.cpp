@@ -160,6 +160,16 @@ TEST(UpgradeTest, SurvivesACrashOrPowerLossAtEachDiskOperation) {
   }
 }
 
+TEST(UpgradeTest, ContinuesWithoutARestartOnceAFullDiskHasSpace) {
+  V1Group group{false};
+  group.hosts[0].disk.set_full(true);
+  group.start_missing_replicas();
+  group.run_for(500ms);
+  ASSERT_EQ(group.get_state(0), "failed");
+  group.hosts[0].disk.set_full(false);
+  group.expect_upgrade();
+}
+
 TEST(UpgradeTest, ToolsReadADirectoryThatWasNotUpgraded) {
   V1Group group{false};
   MemoryDisk& disk = group.hosts[0].disk;

@@ -1,0 +1,26 @@
+# replication-9: A marker older than its data directory erased acked orders
+
+Status: fixed
+
+Found by: a model tester.
+
+Symptom: After `marker_path` was changed and rolled back, every replica cut its log where the old marker ended, and
+voted as intact.
+
+Cause: Nothing tied a marker to the directory's latest use: `log_id` never changed, and `LogStore::scan` applied any
+marker's cursor.
+
+Fix: `log_id` becomes the process's nonce whenever the replica is a voter. The marker also stores that nonce, so a crash
+between the writes of the file and the marker costs nothing. Any other marker is only evidence of a loss, and is
+discarded after that evidence is on disk.
+
+Two designs failed on paper. A new id at every start would make a correct marker useless after one start with the wrong
+path. A new id only after a recovery lets the marker of a process that never voted erase what an intact process acked
+later.
+
+Test: `MarkerTest.MarkerThatIsOlderThanItsDirectoryErasesNoCommit` and
+`MarkerOfAProcessThatNeverVotedErasesNoLaterCommit` failed without the fix, after clean stops and after crashes. The
+simulator has the fault `other_marker`, and the mutant `apply_obsolete_marker`.
+
+Cost: The marker's record grows by 8 bytes. Earlier markers still open; one that an earlier release had already made
+obsolete is not recognized. `replica.state` is unchanged.

@@ -1,0 +1,87 @@
+#include "running_group_test.h"
+
+namespace kestrel {
+namespace {
+
+using testing::Each;
+
+/// The parameter says whether processes end by a clean stop, which keeps the marker, or by a crash.
+class MarkerTest : public RunningGroupTest, public testing::WithParamInterface<bool> {
+ protected:
+  using Markers = std::array<ByteBuffer, kReplicaCount>;
+
+  MarkerTest() {
+    config.replication.checkpoint_interval_bytes = UINT64_MAX;
+    config.replication.durability = GetParam() ? Durability::kReplicated : Durability::kFsync;
+  }
+
+  void end_all_processes() {
+    for (const std::uint8_t index : {0, 1, 2}) {
+      if (GetParam()) {
+        get_replica(index).on_stop();
+      }
+      kill_replica(index);
+    }
+  }
+
+  /// Ends the processes and changes each marker's path, as to `markers` or to a new file.
+  Markers exchange_markers(const Markers& markers = {}) {
+    end_all_processes();
+    Markers previous_markers;
+    for (const std::uint8_t index : {0, 1, 2}) {
+      MemoryDisk& disk = hosts[index].disk;
+      append_bytes(previous_markers[index], disk.map_marker(1).value()->get_bytes());
+      disk.erase_marker();
+      std::ranges::copy(markers[index],
+                        disk.map_marker(markers[index].size() + 1).value()->get_bytes().begin());
+    }
+    return previous_markers;
+  }
+
+  /// Each replica's state machine checks its commands against every earlier commit.
+  void expect_restart() {
+    start_missing_replicas();
+    ASSERT_TRUE(run_until_healthy(1s));
+    run_for(200ms);
+  }
+};
+
+TEST_P(MarkerTest, MarkerThatIsOlderThanItsDirectoryErasesNoCommit) {
+  const Markers old_markers = exchange_markers();
+  expect_restart();
+  exchange_markers(old_markers);
+  expect_restart();
+}
+
+TEST_P(MarkerTest, MarkerOfAProcessThatNeverVotedErasesNoLaterCommit) {
+  const Markers first_markers = exchange_markers();
+  start_missing_replicas();
+  run_step();
+  const Markers second_markers = exchange_markers(first_markers);
+  expect_restart();
+  exchange_markers(second_markers);
+  expect_restart();
+}
+
+TEST_P(MarkerTest, DirectoriesThatAreRestoredAfterAStartWithoutThemKeepEveryCommit) {
+  end_all_processes();
+  std::array<MemoryDisk::Image, kReplicaCount> images;
+  for (const std::uint8_t index : {0, 1, 2}) {
+    images[index] = hosts[index].disk.copy_image();
+    hosts[index].disk.erase_files();
+  }
+  start_missing_replicas();
+  run_for(500ms);
+  ASSERT_THAT(get_states(), Each("blocked"));
+  end_all_processes();
+  for (const std::uint8_t index : {0, 1, 2}) {
+    hosts[index].disk.restore_image(images[index]);
+  }
+  expect_restart();
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, MarkerTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "CleanStop" : "Crash"; });
+
+}  // namespace
+}  // namespace kestrel
