@@ -36,7 +36,7 @@ GroupInput::GroupInput(HostContext& host, bool is_verified)
 
 void GroupInput::on_data(const Segment& segment, ClockReading now) {
   Peer& peer = get_peer(segment.path.sender);
-  peer.silent_duration = {};
+  peer.on_contact();
   peer.receiver.on_data(
       segment, [&](const MessageBatch& batch) { return propose_messages(peer, batch, now); });
   if (peer.receiver.has_kept_segments()) [[unlikely]] {
@@ -48,8 +48,7 @@ void GroupInput::on_data(const Segment& segment, ClockReading now) {
 void GroupInput::on_probe(const Segment& segment, ClockReading now) {
   const auto probe = load_value<Probe>(segment.bytes);
   Peer& peer = get_peer(segment.path.sender);
-  peer.silent_duration = {};
-  peer.is_silence_logged = false;
+  peer.on_contact();
   flush_channel(peer.channel, now.monotonic);
   // Without an answer, the peer repeats the probe.
   if (peer.is_session_ending || !propose_confirmation(peer, probe.confirmation, now)) {
@@ -199,6 +198,7 @@ void GroupInput::run_tick(ClockReading now) {
       get_peer(group);
     }
   }
+  const Duration elapsed = measure_connected_time();
   gateway_count_ = 0;
   for (auto& [node_id, channel] : host_.channels.get_channels()) {
     if (!channel.state.is_open()) {
@@ -208,7 +208,7 @@ void GroupInput::run_tick(ClockReading now) {
     if (is_first_tick) {
       announce_state(get_peer(node_id), now.monotonic);
     } else if (!is_replicated(node_id.role)) {
-      check_client(get_peer(node_id), now);
+      check_client(get_peer(node_id), elapsed, now);
     }
   }
   if (!is_verified_ && unverified_duration_ < kVerificationTimeout) {
@@ -219,18 +219,30 @@ void GroupInput::run_tick(ClockReading now) {
   }
 }
 
-void GroupInput::check_client(Peer& peer, ClockReading now) {
+/// Returns for how much of the last tick this leader heard a backup. A client can also reach it
+/// through a backup, so only that time counts against a client: the rest is the leader's own fault.
+Duration GroupInput::measure_connected_time() {
+  const LogTime confirmed_time = host_.replica.get_confirmed_time();
+  const Duration max_step =
+      config_.heartbeat_interval + 2 * host_.node.config.replication.heartbeat_interval;
+  const Duration step = confirmed_time - std::exchange(confirmed_time_, confirmed_time);
+  uncounted_time_ = std::clamp(uncounted_time_ + step, Duration{}, max_step);
+  const Duration elapsed = std::min(uncounted_time_, config_.heartbeat_interval);
+  uncounted_time_ -= elapsed;
+  return elapsed;
+}
+
+void GroupInput::check_client(Peer& peer, Duration elapsed, ClockReading now) {
   const MessageQueue& queue = peer.channel.state.outbound;
   const bool is_behind =
       peer.confirmation && peer.confirmation->received_count < queue.get_end_count();
-  peer.silent_duration += config_.heartbeat_interval;
-  peer.stalled_duration = is_behind ? peer.stalled_duration + config_.heartbeat_interval : 0s;
+  peer.silent_duration += elapsed;
+  peer.stalled_duration = is_behind ? peer.stalled_duration + elapsed : 0s;
   // A client that receives no ack never resends what was lost, but may have confirmed all output.
   const bool is_input_stalled =
       peer.input.discarded_count < peer.input.sent_count && !peer.is_waiting &&
       peer.receiver.get_accepted_count() == peer.channel.state.received_count;
-  peer.input.stalled_duration =
-      is_input_stalled ? peer.input.stalled_duration + config_.heartbeat_interval : 0s;
+  peer.input.stalled_duration = is_input_stalled ? peer.input.stalled_duration + elapsed : 0s;
   if (peer.is_session_ending) {
     return;
   }
@@ -281,7 +293,7 @@ void GroupInput::announce_state(Peer& peer, MonotonicTime now) {
 Ack GroupInput::make_ack(const Peer& peer, MonotonicTime now) const {
   return {.view = view_,
           .log_time = host_.replica.get_log_time({.monotonic = now}),
-          .own_position = host_.get_position(peer.channel.state)};
+          .own_position = host_.get_position(peer.channel)};
 }
 
 }  // namespace kestrel

@@ -55,6 +55,11 @@ class GroupInput {
           receiver{host.node, host.router, channel.state},
           session{channel.state.session} {}
 
+    void on_contact() {
+      silent_duration = {};
+      is_silence_logged = false;
+    }
+
     const Channel& channel;
     ChannelReceiver receiver;
     std::uint32_t session;
@@ -86,7 +91,8 @@ class GroupInput {
 
   void run_deferred_work(ClockReading now);
   void run_tick(ClockReading now);
-  void check_client(Peer& peer, ClockReading now);
+  void check_client(Peer& peer, Duration elapsed, ClockReading now);
+  [[nodiscard]] Duration measure_connected_time();
   void verify_history(ClockReading now);
   void send_due_ack(Peer& peer, MonotonicTime now);
   void announce_state(Peer& peer, MonotonicTime now);
@@ -98,6 +104,8 @@ class GroupInput {
   bool is_verified_;
   bool is_verification_logged_ = false;
   Duration unverified_duration_{};
+  LogTime confirmed_time_;             // As of the last tick.
+  Duration uncounted_time_{};          // By which confirmed_time_ is ahead of the ticks.
   std::uint64_t unapplied_count_ = 0;  // The gateways' proposed messages.
   std::uint64_t gateway_count_ = 0;
   std::deque<Peer*> waiting_peers_;  // They may have kept segments that follow no gap.

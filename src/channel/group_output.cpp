@@ -36,7 +36,7 @@ bool GroupOutput::flush_channel(const Channel& channel, MonotonicTime now) {
   const std::uint64_t count = channel.peer.role == Role::kAdmin ? update_synced_count(peer, state)
                                                                 : state.outbound.get_end_count();
   const bool is_flushed = peer.sender.send_messages(state.is_peer_checked ? count : 0, now);
-  peer.sender.run_timers(0, host_.get_position(state), now);
+  peer.sender.run_timers(0, host_.get_position(channel), now);
   peer.deadline = peer.sender.get_deadline();
   if (peer.synced_count < peer.syncing_count) [[unlikely]] {
     peer.deadline = std::min(peer.deadline, now + kSyncPollInterval);

@@ -19,6 +19,7 @@ struct HostContext {
   /// Of the newest applied entry that a peer can depend on. Confirmations do not count, or two
   /// idle groups would log each other's positions without end.
   HistoryPosition position;
+  bool is_verified = false;  // See GroupInput.
 
   // Every replica exports these, whether or not it has had the role.
   StageTimer transit_timer{node.metrics, OrderStage::kTransit};
@@ -26,9 +27,12 @@ struct HostContext {
       "channel_sessions_closed_total", "Channel sessions ended by a restart or a timeout");
   Metric& resent_count = ChannelSender::add_resent_counter(node.metrics);
 
-  /// Returns the position to present on the channel with `state`.
-  [[nodiscard]] HistoryPosition get_position(const ChannelState& state) const {
-    return state.is_peer_checked ? position : HistoryPosition{};
+  /// Returns the position to present on `channel`. A client gets none of a log that the peer groups
+  /// have not checked, because it would hold that against the real log.
+  [[nodiscard]] HistoryPosition get_position(const Channel& channel) const {
+    const bool is_checked =
+        channel.state.is_peer_checked && (is_verified || is_replicated(channel.peer.role));
+    return is_checked ? position : HistoryPosition{};
   }
 
   /// Returns the groups with which this one has channels.

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace kestrel {
-namespace {
-
-// Bounds the effect on timestamps of a responder whose clock jumps ahead.
-constexpr Duration kMaxCommitDelay = 10s;
-
-}  // namespace
 
 ServiceHost::ServiceHost(const NodeContext& context, Disk& disk, ChannelTable& channels,
                          Service& service)
@@ -36,7 +30,7 @@ void ServiceHost::on_flush(ClockReading now) {
     output_->run_timers(now.monotonic);
   }
   if (host_.channels.has_dirty_channels()) {
-    update_commit_time(now.wall);
+    update_commit_time(now);
     host_.channels.drain_dirty_channels([&](Channel& channel) {
       channel.state.outbound.stamp_messages(commit_time_);
       const bool is_flushed = !output_ || output_->flush_channel(channel, now.monotonic);
@@ -60,7 +54,7 @@ MonotonicTime ServiceHost::get_next_deadline(MonotonicTime /*now*/) const {
 }
 
 void ServiceHost::apply_command(Command command, EntryTime time) {
-  entry_time_ = time.wall;
+  entry_time_ = time;
   if (get_command_type(command.tag) != CommandType::kConfirmation) {
     host_.position = replica_.get_history_position();
   }
@@ -97,12 +91,12 @@ void ServiceHost::on_channel_datagram(const Datagram& datagram, ClockReading now
 void ServiceHost::update_roles() {
   const std::uint64_t view = replica_.get_view() + 1;
   // A replica serves only in a view whose leader is running, so a replay cannot satisfy this.
-  is_verified_ = is_verified_ || (get_verified_view() == view && replica_.is_serving());
+  host_.is_verified = host_.is_verified || (get_verified_view() == view && replica_.is_serving());
   if (input_ && input_->get_view() != view) {
     input_.reset();
   }
   if (!input_ && replica_.is_leader()) {
-    input_.emplace(host_, is_verified_);
+    input_.emplace(host_, host_.is_verified);
   }
   if (!replica_.is_responder()) {
     output_.reset();
@@ -119,10 +113,14 @@ GroupInput* ServiceHost::find_input() {
 
 /// Output is stamped when it has been applied, not when it is sent or resent, so timestamps follow
 /// the order of the log. A replay keeps the times of its entries.
-void ServiceHost::update_commit_time(WallTime now) {
-  const WallTime time = replica_.is_serving() ? now : entry_time_;
-  commit_time_ =
-      std::max(commit_time_, std::clamp(time, entry_time_, entry_time_ + kMaxCommitDelay));
+/// So does a host whose wall clock disagrees with the one that the group has chosen.
+void ServiceHost::update_commit_time(ClockReading now) {
+  const auto is_clock_right = [&] {
+    const WallTime group_time = entry_time_.wall + (replica_.get_log_time(now) - entry_time_.log);
+    return abs(now.wall - group_time) <= replication::WallClockVote::kTolerance;
+  };
+  const WallTime time = replica_.is_serving() && is_clock_right() ? now.wall : entry_time_.wall;
+  commit_time_ = std::max({commit_time_, entry_time_.wall, time});
 }
 
 }  // namespace kestrel

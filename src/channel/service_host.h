@@ -37,14 +37,13 @@ class ServiceHost final : public Node, private ServiceMachine {
   void update_roles();
   /// Returns null unless this replica leads.
   [[nodiscard]] GroupInput* find_input();
-  void update_commit_time(WallTime now);
+  void update_commit_time(ClockReading now);
 
   Replica replica_;
   HostContext host_;
   std::optional<GroupInput> input_;  // Lasts for its view, because it knows what is proposed.
   std::optional<GroupOutput> output_;
-  bool is_verified_ = false;  // See GroupInput.
-  WallTime entry_time_;       // Of the newest applied command.
+  EntryTime entry_time_;  // Of the newest applied command.
   WallTime commit_time_;
   StageTimer commit_timer_;
 };

@@ -218,6 +218,58 @@ TEST_P(ChannelScenarioTest, SilenceIsLoggedOnceWithinASecondAndKeepsTheSession) 
   EXPECT_EQ(client.reset_count, 0);
 }
 
+TEST_P(ChannelScenarioTest, SilenceIsLoggedAgainAfterDataWithoutAProbe) {
+  TestClient& client = start_cluster();
+  const CountingService& service = network_.get_leader(kEngine).service;
+  network_.filter = [](NodeId source, const RecordedDatagram& datagram) {
+    return Delays(source == kGateway && !is_segment(datagram, SegmentType::kData) ? 0 : 1);
+  };
+  client.is_paused = true;
+  network_.run_for(1s);
+  client.is_paused = false;
+  client.channel->send_message(AcquireRequest{});
+  network_.run_for(2ms);
+  client.is_paused = true;
+  network_.run_for(1s);
+  ASSERT_EQ(service.request_count, 1U);
+  EXPECT_EQ(service.silence_count, 2);
+}
+
+TEST_P(ChannelScenarioTest, LossOfTheLeadersInputIsNotTheClientsSilence) {
+  network_.config.replication.leader_timeout = 2s;
+  const TestClient& client = start_cluster();
+  const NodeId leader = network_.find_leader(kEngine);
+  for (const Duration duration : {750ms, 1200ms, 6000ms}) {
+    network_.filter = [leader](NodeId /*source*/, const RecordedDatagram& datagram) {
+      return Delays(datagram.destination == leader ? 0 : 1);
+    };
+    network_.run_for(duration);
+    network_.filter = {};
+    network_.run_for(1s);
+  }
+  EXPECT_EQ(network_.get_leader(kEngine).service.silence_count, 0);
+  EXPECT_EQ(client.reset_count, 0);
+}
+
+TEST_P(ChannelScenarioTest, WrongClockOfTheResponderDoesNotReachTimestamps) {
+  TestClient& client = start_cluster();
+  network_.wall_clock_offsets[network_.find_responder(kEngine)] = 6h;
+  network_.run_for(1s);
+  client.channel->send_message(AcquireRequest{});
+  ASSERT_TRUE(network_.run_until([&] { return !client.commit_times.empty(); }, 1s));
+  EXPECT_LT(abs(client.commit_times.back() - network_.now.wall), 10ms);
+}
+
+TEST_P(ChannelScenarioTest, RestartOfTheGroupDoesNotMoveTimestampsAhead) {
+  start_cluster();
+  network_.stop_group(kEngine);
+  network_.start_group(kEngine);
+  TestClient& client = connect_client(kGateway);
+  client.channel->send_message(AcquireRequest{});
+  ASSERT_TRUE(network_.run_until([&] { return !client.commit_times.empty(); }, 1s));
+  EXPECT_LT(abs(client.commit_times.back() - network_.now.wall), 10ms);
+}
+
 TEST_P(ChannelScenarioTest, PauseOfTheGroupIsNotTheClientsSilence) {
   TestClient& client = start_cluster();
   network_.now.monotonic += 1min;

@@ -81,6 +81,32 @@ TEST_P(HistoryTest, RestoredGroupStopsOnAGatewaysEvidence) {
   EXPECT_GE(count_failed_replicas(GetParam()), 2);
 }
 
+TEST_P(HistoryTest, GatewayRemembersNothingOfAGroupThatStartedWithoutItsDirectories) {
+  network_.stop_group(kEngine);
+  network_.stop_group(kSequencer);
+  network_.clients.clear();
+  network_.run_for(10ms);  // Discards the datagrams in transit.
+  std::map<NodeId, MemoryDisk::Image> images;
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    MemoryDisk& disk = network_.disks[get_replica(GetParam(), index)];
+    images[get_replica(GetParam(), index)] = disk.copy_image();
+    disk.erase_files();
+    disk.erase_marker();
+  }
+  network_.start_group(GetParam());
+  TestClient& client = network_.add_client(kGateway, GetParam());
+  network_.run_for(1s);
+  network_.stop_group(GetParam());
+  for (const auto& [node_id, image] : images) {
+    network_.disks[node_id].restore_image(image);
+    network_.disks[node_id].erase_marker();
+  }
+  network_.start_group(kEngine);
+  network_.start_group(kSequencer);
+  EXPECT_TRUE(send_request(client));
+  EXPECT_EQ(count_failed_replicas(GetParam()), 0);
+}
+
 TEST_P(HistoryTest, NewLeaderServesWithoutTheOtherGroup) {
   network_.stop_group(get_other_group());
   network_.replicas.erase(network_.find_leader(GetParam()));

@@ -89,8 +89,8 @@ void TestNetwork::run_step() {
   for (const auto& [node_id, replica] : replicas) {
     int poll_count = 0;
     do {
-      replica->host->on_poll(now);
-      replica->host->on_flush(now);
+      replica->host->on_poll(read_clocks(node_id));
+      replica->host->on_flush(read_clocks(node_id));
     } while (replica->host->has_deferred_work() && ++poll_count < 64);
     collect_datagrams(replica->harness);
   }
@@ -152,7 +152,7 @@ void TestNetwork::collect_datagrams(ServiceHarness& harness) {
 void TestNetwork::deliver_datagram(NodeId source, const RecordedDatagram& recorded) {
   const Datagram datagram{source, recorded.kind, recorded.payload};
   if (const auto replica = replicas.find(recorded.destination); replica != replicas.end()) {
-    replica->second->host->on_datagram(datagram, now);
+    replica->second->host->on_datagram(datagram, read_clocks(replica->first));
   }
   const auto entry = clients.find(recorded.destination);
   if (entry == clients.end() || entry->second->is_paused) {

@@ -93,11 +93,15 @@ class TestNetwork {
   std::mt19937_64 random;
   ClockReading now{MonotonicTime{1h}, WallTime{1000h}};
   Filter filter;
+  std::map<NodeId, Duration> wall_clock_offsets;  // Of replicas.
   std::map<NodeId, MemoryDisk> disks;
   std::map<NodeId, std::unique_ptr<TestReplica>> replicas;
   std::map<NodeId, std::unique_ptr<TestClient>> clients;
 
  private:
+  [[nodiscard]] ClockReading read_clocks(NodeId node_id) {
+    return {now.monotonic, now.wall + wall_clock_offsets[node_id]};
+  }
   [[nodiscard]] NodeId find_replica(NodeId group, bool (Replica::*has_role)() const) const;
   void collect_datagrams(ServiceHarness& harness);
   void deliver_datagram(NodeId source, const RecordedDatagram& recorded);
