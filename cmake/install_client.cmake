@@ -15,7 +15,7 @@ foreach(directory IN LISTS client_directories)
   install(DIRECTORY ${directory} DESTINATION ${header_directory} FILES_MATCHING PATTERN *.h)
 endforeach()
 
-write_basic_package_version_file(kestrel-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(kestrel-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT kestrel-targets NAMESPACE kestrel:: DESTINATION ${package_directory})
 install(FILES cmake/kestrel-config.cmake ${PROJECT_BINARY_DIR}/kestrel-config-version.cmake
         DESTINATION ${package_directory})
