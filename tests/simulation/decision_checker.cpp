@@ -62,7 +62,10 @@ void DecisionChecker::on_client_request(const ouch::Request& request,
   if (const auto* order = std::get_if<ouch::EnterOrder>(&request)) {
     const auto instrument =
         std::ranges::find(truth_.instruments, order->symbol, &Instrument::symbol);
-    add_request(*order, account_ids, instrument->id);
+    // A plain client's resend has a blank symbol, which names no instrument.
+    add_request(
+        *order, account_ids,
+        instrument != truth_.instruments.end() ? std::optional{instrument->id} : std::nullopt);
   } else if (const auto* replace = std::get_if<ouch::ReplaceOrder>(&request)) {
     add_request(*replace, account_ids, std::nullopt);
   }
