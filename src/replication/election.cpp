@@ -27,6 +27,9 @@ void Election::on_status(std::uint8_t peer_index, const Status& status) {
   adopt_view(status.view);
   if (status.echoed_nonce == group_.node.nonce) {
     peer.status = status;
+    if (status.log_time != LogTime{} && first_status_time_) {
+      group_.clock.on_peer_time(status.log_time, *first_status_time_);
+    }
     if (!status.is_request) {
       peer.reply_expiry_time = group_.active_time + timeout_.get_duration();
     }
@@ -153,11 +156,13 @@ Status Election::make_status() const {
           .view = state_.get_view(),
           .nonce = group_.node.nonce,
           .voter_view = state_.get_voter_view(),
+          .log_time = group_.clock.is_known() ? group_.get_log_time() : LogTime{},
           .last_position = log_.get_last_position(),
           .commit_position = log_.get_position(log_.get_commit_index())};
 }
 
 void Election::send_status(std::uint8_t peer_index, bool is_request) {
+  first_status_time_ = first_status_time_.value_or(group_.now.monotonic);
   Status status = make_status();
   status.is_request = is_request;
   status.echoed_nonce = peers_[peer_index].nonce;
@@ -277,7 +282,7 @@ bool Election::should_start_election() {
     return voter_count == kReplicaCount;
   }
   if (voter_count >= 2) {
-    return state_.is_voter();
+    return state_.is_voter() && (pre_vote_count == 2 || !needs_every_vote());
   }
   return pre_vote_count == 2 && is_restart_safe() && is_preferred_to(group_.peer_indexes[0]) &&
          is_preferred_to(group_.peer_indexes[1]);
@@ -313,6 +318,7 @@ void Election::count_votes() {
       has_quorum |= is_voter && state_.is_voter();
     }
   }
+  has_quorum = has_quorum && (vote_count == 2 || !needs_every_vote());
   if (!has_quorum && vote_count == 2 && is_restart_safe()) {
     group_.metrics.group_restarts.add();
     state_.become_voter();

@@ -53,6 +53,9 @@ class Election {
   void enter_view(std::uint64_t view, ReplicaRole role);
   void adopt_view(std::uint64_t view);
   void check_timeout();
+  /// Nothing commits until all three have left view 0. Otherwise a group that then loses the other
+  /// two disks would start again as a new one.
+  [[nodiscard]] bool needs_every_vote() const { return log_.get_last_index() == 0; }
 
   [[nodiscard]] const Status* find_connected_status(std::uint8_t peer_index) const;
   [[nodiscard]] std::optional<GroupStatus> get_group_status() const;
@@ -72,7 +75,8 @@ class Election {
   Duration contact_time_{};  // Of the last message that sustains `role_`.
   Duration next_status_time_{};
   Duration crash_hint_expiry_time_{};  // Until then, the leader's queued messages are no contact.
-  bool has_timed_out_ = false;         // Since the last contact.
+  std::optional<MonotonicTime> first_status_time_;  // Peers learn this nonce no earlier.
+  bool has_timed_out_ = false;                      // Since the last contact.
   bool was_synced_ = true;
   bool is_blocked_ = false;
   /// The leader's last position at some time after this process started, in the current view.

@@ -24,15 +24,31 @@ class GroupClock {
     offset_ = std::max(offset_, time.time_since_epoch() - now.time_since_epoch());
   }
 
-  void start_leading(LogTime last_entry_time, MonotonicTime now) {
-    on_leader_time(last_entry_time + (offset_ == kUnknownOffset ? kUnknownDowntime : Duration{}),
-                   now);
+  /// A peer read `time` at some instant after `earliest_time`. The result is never behind its
+  /// clock.
+  void on_peer_time(LogTime time, MonotonicTime earliest_time) {
+    if (peer_offset_ == kUnknownOffset) {
+      peer_offset_ = time.time_since_epoch() - earliest_time.time_since_epoch();
+    }
   }
+
+  void start_leading(LogTime last_entry_time, MonotonicTime now) {
+    if (!is_known()) {
+      // A peer that is behind the log has missed a jump.
+      const LogTime peer_time{now.time_since_epoch() + peer_offset_};
+      last_entry_time =
+          peer_time >= last_entry_time ? peer_time : last_entry_time + kUnknownDowntime;
+    }
+    on_leader_time(last_entry_time, now);
+  }
+
+  [[nodiscard]] bool is_known() const { return offset_ != kUnknownOffset; }
 
  private:
   static constexpr Duration kUnknownOffset = Duration::min() / 2;
 
   Duration offset_ = kUnknownOffset;
+  Duration peer_offset_ = kUnknownOffset;
 };
 
 }  // namespace kestrel::replication

@@ -168,6 +168,7 @@ struct Status {
   std::uint64_t nonce = 0;
   std::uint64_t echoed_nonce = 0;  // Proves that this was sent after the recipient started.
   std::uint64_t voter_view = 0;    // The highest view in which the sender may have acknowledged.
+  LogTime log_time;                // 0 until the sender has led or followed a leader.
   LogPosition last_position;
   LogPosition commit_position;  // Shows whether two replicas share a history.
 };

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <algorithm>
 
@@ -268,6 +269,27 @@ TEST_P(ChannelScenarioTest, RestartOfTheGroupDoesNotMoveTimestampsAhead) {
   client.channel->send_message(AcquireRequest{});
   ASSERT_TRUE(network_.run_until([&] { return !client.commit_times.empty(); }, 1s));
   EXPECT_LT(abs(client.commit_times.back() - network_.now.wall), 10ms);
+}
+
+/// Expected to fail: K8 in journal/bugs.
+TEST_P(ChannelScenarioTest, KnownBugTimestampsOfTwoGatewaysFollowTheLogAcrossAResponderChange) {
+  TestClient& first = start_cluster();
+  TestClient& second = connect_client(make_gateway_node(GatewayId{4}));
+  const NodeId responder = network_.find_responder(kEngine);
+  const NodeId leader = network_.find_leader(kEngine);
+  network_.filter = [&](NodeId source, const RecordedDatagram& datagram) {
+    const bool is_delayed = source == leader && datagram.destination != responder;
+    const bool is_lost = source == responder && datagram.destination == kGateway;
+    return Delays(is_lost ? 0 : 1, is_delayed ? 10ms : 0ms);
+  };
+  for (TestClient* client : {&first, &second}) {
+    client->channel->send_message(AcquireRequest{});
+    network_.run_for(2ms);
+  }
+  network_.replicas.erase(responder);
+  ASSERT_TRUE(network_.run_until([&] { return !first.commit_times.empty(); }, 1s));
+  ASSERT_EQ(second.commit_times.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(first.commit_times[0], second.commit_times[0]), "commit_times");
 }
 
 TEST_P(ChannelScenarioTest, PauseOfTheGroupIsNotTheClientsSilence) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "running_group_test.h"
 
 namespace kestrel {
@@ -29,6 +31,19 @@ TEST_F(ClockTest, LogTimeFollowsElapsedTimeAcrossALeaderChangeAndAPause) {
   hosts[2].is_paused = false;
   run_for(1s);
   EXPECT_LT(abs(get_chain(2).get_last_time().log - (start_time + 3s)), 20ms);
+}
+
+TEST_F(ClockTest, RestartedReplicaThatLeadsContinuesItsPeersLogTime) {
+  proposal_probability = 0;
+  run_for(3s);
+  const LogTime start_time = get_log_time(0);
+  kill_replica(0);
+  kill_replica(1);
+  run_for(100ms);
+  start_replica(1);
+  run_for(900ms);
+  ASSERT_EQ(get_state(1), "leader");
+  EXPECT_LT(abs(get_log_time(1) - (start_time + 1s)), 20ms);
 }
 
 TEST_F(ClockTest, RestartedGroupIsPastEveryEarlierReading) {
@@ -99,6 +114,17 @@ TEST_F(ClockTest, TimestampsStandStillAndAreReportedWhenEveryClockStepsBack) {
   EXPECT_EQ(get_chain(2).get_last_time().wall, frozen_time);
   run_for(2s);
   EXPECT_LT(abs(get_chain(2).get_last_time().wall - read_clocks(0).wall), 100ms);
+}
+
+/// Expected to fail: K18 in journal/bugs.
+TEST_F(ClockTest, KnownBugTimestampsAreRightAfterEveryClockWasAhead) {
+  for (const Duration offset : {24h, 0h}) {
+    for (Host& host : hosts) {
+      host.wall_clock_offset = offset;
+    }
+    run_for(1s);
+  }
+  EXPECT_NONFATAL_FAILURE(expect_true_timestamps(), "get_wall_time");
 }
 
 }  // namespace

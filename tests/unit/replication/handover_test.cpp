@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "running_group_test.h"
 
 namespace kestrel {
@@ -170,6 +172,15 @@ TEST_F(SlowLeaderTest, SlowDiskDoesNotDelayCommitsInFsyncMode) {
     ASSERT_TRUE(group.run_until(
         [&] { return group.get_chain(1).get_last_time().wall > start_time; }, 15ms));
   }
+}
+
+/// Expected to fail: K36 in journal/bugs.
+TEST_F(SlowLeaderTest, KnownBugElectionDoesNotWaitForAStalledDisk) {
+  hosts[2].is_disk_stalled = true;
+  kill_replica(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_until_commit(2s)), "run_until_commit");
+  hosts[2].is_disk_stalled = false;
+  EXPECT_TRUE(run_until_commit(2s));
 }
 
 }  // namespace

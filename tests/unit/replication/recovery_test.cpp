@@ -220,5 +220,19 @@ TEST_F(RecoveryTest, DiskOfAnotherReplicaIsRefused) {
   EXPECT_EQ(get_state(2), "failed");
 }
 
+TEST(NewGroupTest, TwoErasedDisksNeverLookLikeANewGroup) {
+  SimulatedGroup group;
+  group.start_missing_replicas();
+  ASSERT_TRUE(group.run_until([&] { return group.get_replica(0).get_view() == 1; }, 1s));
+  group.isolate_replica(2);
+  group.hosts[2].inbox.clear();
+  const bool has_committed = group.run_until_commit(2s);
+  group.replace_host(0);
+  group.replace_host(1);
+  group.heal_network();
+  group.start_missing_replicas();
+  EXPECT_NE(group.run_until_commit(2s), has_committed);
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -1,0 +1,18 @@
+# K36: An election waits for both remaining disks
+
+Status: open
+
+Found by: a model, from the project's records.
+
+Symptom: If a leader crashes while a backup's disk stalls, orders wait until that disk has synced the new view.
+
+Cause: Both voters sync the view before they vote.
+
+Fix: None is possible without losing safety. With the leader down, both are needed, and a vote that is not on disk can
+be forgotten in a power loss, after which the replica could follow the old leader again. [Syncing a bound in
+advance](../replica-roles.md#the-view-sync) was rejected, because it blocks groups that recover today. The record's
+other two delays are matters of speed, and were not measured again.
+
+Test: `SlowLeaderTest.KnownBugElectionDoesNotWaitForAStalledDisk`, expected to fail.
+
+Cost: None.
