@@ -73,7 +73,8 @@ void AccountService::on_poll(ClockReading now) {
   run_transfer(now.monotonic);
   if (get_applied_sequence() - saved_sequence_ >=
           context_.config.stream.ledger_checkpoint_event_count ||
-      (has_disk_error_ && now.monotonic >= retry_time_)) {
+      (has_disk_error_ ? now.monotonic >= retry_time_
+                       : has_unsaved_transfer_ && saved_sequence_ < consistent_sequence_)) {
     retry_time_ = now.monotonic + kCheckpointRetryInterval;
     save_checkpoint();
   }
@@ -145,11 +146,14 @@ void AccountService::update_state(MonotonicTime now) {
     spdlog::error("cannot write a ledger checkpoint: {}", disk_error->message);
   }
   has_disk_error_ = disk_error || (has_disk_error_ && checkpoints_.is_saving());
+  has_unsaved_transfer_ =
+      has_unsaved_transfer_ && (saved_sequence_ < consistent_sequence_ ||
+                                checkpoints_.is_saving() || checkpoints_.get_error());
   if (receiver_.get_error()) {
     context_.metrics.set_state("failed", false);
   } else if (has_disk_error_) {
     context_.metrics.set_state("degraded", false);  // It still serves snapshots.
-  } else if (!is_ready_) {
+  } else if (!is_ready_ || has_unsaved_transfer_) {
     context_.metrics.set_state("recovering", false);
   } else {
     context_.metrics.set_state(is_lagging ? "lagging" : "ready", !is_lagging);
@@ -181,6 +185,7 @@ void AccountService::on_transfer_reply(const Datagram& datagram, MonotonicTime n
     spdlog::info("copied {} ledgers at sequence {} from {}", copy->ledgers.size(),
                  copy->first_sequence, format_node_name(datagram.source));
     install_ledgers(*copy);
+    has_unsaved_transfer_ = true;
     transfer_count_.add();
   }
 }

@@ -58,6 +58,7 @@ class AccountService final : public Node {
   std::optional<Sequence> ready_sequence_;  // The stream's end when it was first live.
   Sequence consistent_sequence_{};          // Below this, some transferred ledgers are ahead.
   Sequence saved_sequence_;
+  bool has_unsaved_transfer_ = false;  // The journal may not reach back to the last checkpoint.
   bool has_disk_error_ = false;
   MonotonicTime retry_time_;  // Of a failed checkpoint.
   std::vector<AccountId> request_account_ids_;

@@ -48,16 +48,14 @@ Result<> Applier::read_storage() {
     KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(image_->get_cursor()));
     stored_indexes_.push_back(image_->get_position().index);
   }
-  return log_.scan(image_.get(), store_.get_fallback_index());
-}
-
-Result<> Applier::start() {
-  KESTREL_RETURN_IF_ERROR(iterator_.seek_and_wait(log_.get_base_index()));
+  KESTREL_RETURN_IF_ERROR(log_.scan(image_.get(), store_.get_fallback_index()));
   if (image_) {
     image_->load_into(state_machine_);
   }
   return {};
 }
+
+Result<> Applier::start() { return iterator_.seek_and_wait(log_.get_base_index()); }
 
 bool Applier::apply_entries(std::size_t max_bytes) {
   const std::uint64_t start_offset = get_cursor().offset;

@@ -22,9 +22,10 @@ class Applier {
   Applier(GroupContext& group, Disk& disk, ReplicatedLog& log, DigestChecker& digests,
           StateMachine& state_machine);
 
-  /// Reads the newest intact checkpoint, if any, and scans the log after it. Blocks.
+  /// Scans the log, and gives the newest intact checkpoint to the state machine. That precedes the
+  /// log's recovery, because on a full disk the state tells which files can be removed. Blocks.
   [[nodiscard]] Result<> read_storage();
-  /// Gives that checkpoint to the state machine, once the log's recovery has finished.
+  /// Seeks the entry after that checkpoint, once the log's recovery has finished.
   [[nodiscard]] Result<> start();
   /// Applies committed entries, and steps of unfinished commands, until they reach `max_bytes`.
   /// Returns false if it waits for a file.

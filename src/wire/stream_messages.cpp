@@ -4,7 +4,7 @@ namespace kestrel {
 
 std::optional<RangeHeader> decode_range_packet(Bytes payload, std::vector<StreamEvent>& events) {
   const auto header = consume_value<RangeHeader>(payload);
-  if (!header || header->status > RangeStatus::kTrimmed || !decode_array(payload, events)) {
+  if (!header || header->status > RangeStatus::kLost || !decode_array(payload, events)) {
     return std::nullopt;
   }
   Sequence previous = header->range.after;

@@ -44,7 +44,14 @@ enum class RangeStatus : std::uint8_t {
   kOk,
   kUnavailable,  // This replica has a hole or a corrupt record there.
   kTrimmed,      // The retention limit has removed it from this replica's journal.
+  kLost,         // This replica lacks it, and so did both peers when it asked them.
 };
+
+/// Returns whether a refusal ends a request that has been sent to every replica. After any other
+/// one, a replica that is backfilling or down may still supply the events.
+[[nodiscard]] constexpr bool is_final_refusal(RangeStatus status) {
+  return status == RangeStatus::kTrimmed || status == RangeStatus::kLost;
+}
 
 inline constexpr std::uint64_t kMaxRetransmitCount = 2048;
 

@@ -88,15 +88,13 @@ void AccountFetcher::complete_query(QueryId query_id) {
   }
 }
 
-/// Only trimming is final: a replica that is down or backfilling may still supply an unavailable
-/// event.
 bool AccountFetcher::add_reply(QueryId query_id, Query& query, const AccountReply& reply,
                                MonotonicTime now) {
   AccountPage& page = query.page;
   if (reply.range.is_empty()) {
     if (query.attempt_count < kMaxRefusedAttemptCount) {
       requests_.add_request(query_id, now + kRetryDelay);
-    } else if (reply.status == RangeStatus::kTrimmed) {
+    } else if (is_final_refusal(reply.status)) {
       page = {.is_trimmed = true};
     }
     return page.is_trimmed;

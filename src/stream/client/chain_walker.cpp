@@ -161,13 +161,12 @@ void ChainWalker::on_fetched_event(const StreamEvent& event) {
   });
 }
 
-/// Only trimming is final. A replica that is backfilling, or a peer that is down, may still supply
-/// an unavailable event, so that request is repeated after its timeout.
+/// Unless the refusal is final, the request is repeated after its timeout.
 void ChainWalker::on_refusal(const HistoryQuery& query, RangeStatus status) {
   visit_fetching_walks(query.account_id, query.range.last, [&](WalkId walk_id, Walk& walk) {
     if (walk.attempt_count < kMaxRefusedAttemptCount) {
       requests_.add_request(walk_id);
-    } else if (status == RangeStatus::kTrimmed) {
+    } else if (is_final_refusal(status)) {
       fail_walk(walk_id);
     }
   });

@@ -34,7 +34,7 @@ class ChainWalker {
   ChainWalker(const NodeContext& context, const EventRing& retention, ReplicaSelector& selector);
 
   /// Walks the account's events in `range`, whose `last` is one of them or 0. The callbacks run in
-  /// later calls of on_reply and on_poll. The walk fails at a trimmed event, or once
+  /// later calls of on_reply and on_poll. The walk fails at a trimmed or lost event, or once
   /// `max_attempt_count` requests in a row have brought no event.
   WalkId start_walk(AccountId account_id, SequenceRange range, EventVisitor visit_event,
                     CompletionHandler on_completion, std::uint32_t max_attempt_count = UINT32_MAX);

@@ -203,6 +203,9 @@ void RangeFetcher::on_refusal(const RangeHeader& header, MonotonicTime now) {
   refusal_count_.add();
   if (header.status == RangeStatus::kTrimmed) {
     trimmed_sequence_ = std::max(trimmed_sequence_, header.range.last);
+  } else if (header.status == RangeStatus::kLost &&
+             header.range.contains(delivered_sequence_ + 1)) {
+    lost_range_ = header.range;
   }
   const auto entry = gaps_.upper_bound(header.range.after);
   if (entry == gaps_.end() || entry->second.after > header.range.after) {

@@ -58,6 +58,13 @@ class RangeFetcher {
   [[nodiscard]] bool is_gap_unfillable() const;
   /// Returns the newest sequence that some replica has reported as trimmed, or 0.
   [[nodiscard]] Sequence get_trimmed_sequence() const { return trimmed_sequence_; }
+  /// Returns the undelivered part of a range that some replica has reported as lost, if the next
+  /// event is in it.
+  [[nodiscard]] std::optional<SequenceRange> find_lost_range() const {
+    return lost_range_.contains(delivered_sequence_ + 1)
+               ? std::optional{SequenceRange{delivered_sequence_, lost_range_.last}}
+               : std::nullopt;
+  }
   [[nodiscard]] ReplicaSelector& get_selector() { return selector_; }
   [[nodiscard]] const ReplicaSelector& get_selector() const { return selector_; }
 
@@ -109,6 +116,7 @@ class RangeFetcher {
   Sequence delivered_sequence_;
   Sequence last_sequence_;
   Sequence trimmed_sequence_{};
+  SequenceRange lost_range_;
   // Each undelivered sequence through `last_sequence_` is in a gap or in a packet.
   std::map<Sequence, Gap> gaps_;             // By last sequence.
   std::multimap<Sequence, Packet> packets_;  // By SequenceRange::after.

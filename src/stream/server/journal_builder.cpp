@@ -173,6 +173,7 @@ void JournalBuilder::fetch_events(MonotonicTime now) {
       events = get_events_after(events, submitted_sequence_);
       if (!events.empty() && events.front().sequence == submitted_sequence_ + 1) {
         append_events(events);
+        catalog_.remove_lost_range({events.front().sequence - 1, events.back().sequence});
         fetched_count_.add(events.size());
         stall_timer_.reset();
       }
@@ -184,8 +185,8 @@ void JournalBuilder::fetch_events(MonotonicTime now) {
   fetcher_->on_poll(now);
 }
 
-/// With a retention limit, one peer's report of trimming suffices in the end, because the other may
-/// be down.
+/// One peer may be down. The other's refusal therefore suffices in the end for a known loss, and
+/// for trimming if this replica has a retention limit too.
 void JournalBuilder::skip_unavailable_events() {
   std::size_t refusal_count = 0;
   Sequence last = kMaxSequence;
@@ -197,19 +198,30 @@ void JournalBuilder::skip_unavailable_events() {
       is_trimmed = is_trimmed || refusal.is_trimmed;
     }
   }
-  const bool has_timed_out = is_trimmed && context_.config.stream.journal_retention_bytes > 0 &&
-                             get_stall_duration() >= kPeerTimeout;
+  const bool is_expected = is_trimmed && context_.config.stream.journal_retention_bytes > 0;
+  const auto lost_range = catalog_.get_lost_ranges().find_range(submitted_sequence_ + 1);
+  const bool has_timed_out =
+      refusal_count > 0 && (is_expected || lost_range) && get_stall_duration() >= kPeerTimeout;
   if (refusal_count < kReplicaCount - 1 && !has_timed_out) {
     return;
   }
-  if (is_trimmed) {
-    catalog_.raise_trimmed_sequence(last);
+  if (refusal_count < kReplicaCount - 1 && !is_expected) {
+    last = std::min(last, lost_range->last);
+  }
+  // Trimming removes a prefix, so it must end before the oldest event that this replica retains.
+  const Sequence retained_start = catalog_.find_retained_start();
+  if ((is_trimmed || submitted_sequence_ < catalog_.get_v1_start()) &&
+      submitted_sequence_ < retained_start) {
+    catalog_.raise_trimmed_sequence(std::min(last, retained_start));
     return;
   }
   last = std::min({last, hole_end_, target_sequence_});
-  spdlog::error("no replica has the events {} to {} of the trade journal", submitted_sequence_ + 1,
-                last);
-  lost_count_.add(last - submitted_sequence_);
+  const std::uint64_t count = catalog_.add_lost_range({submitted_sequence_, last});
+  if (count > 0 && !is_expected) {
+    spdlog::error("no replica has the events {} to {} of the trade journal",
+                  submitted_sequence_ + 1, last);
+    lost_count_.add(count);
+  }
   skip_through(last);
 }
 

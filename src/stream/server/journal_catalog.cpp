@@ -12,6 +12,27 @@ namespace {
 constexpr std::uint32_t kProgressVersion = 1;
 constexpr std::size_t kMaxRemovalCount = 16;  // In one call.
 
+JournalCatalog::Progress read_progress(DiskReader& disk) {
+  const auto file = read_checksummed_file(disk, kJournalProgressName, kProgressVersion);
+  if (file && file->payload.size() == sizeof(JournalCatalog::Progress)) {
+    return load_value<JournalCatalog::Progress>(file->payload);
+  }
+  if (!file || file->status != FileStatus::kMissing) {
+    spdlog::warn("{} is unreadable: the scrub starts again", kJournalProgressName);
+  }
+  return {};
+}
+
+Sequence find_v1_start(const std::multimap<Sequence, std::string>& v1_files) {
+  const auto oldest_file = v1_files.upper_bound(Sequence{});
+  return oldest_file == v1_files.end() ? Sequence{} : oldest_file->first - 1;
+}
+
+std::uint64_t get_file_size(DiskReader& disk, const std::string& name) {
+  const auto file = disk.open_file(name);
+  return file ? (*file)->get_size().value_or(0) : 0;
+}
+
 }  // namespace
 
 JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence live_sequence)
@@ -20,18 +41,18 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
       layout_{JournalLayout::from_segment_size(context.config.replication.segment_bytes)} {
   const auto names = disk.list_files().value_or(std::vector<std::string>{});
   layout_ = JournalLayout::from_names(names).value_or(layout_);
-  progress_ = load_progress(disk);
+  progress_ = read_progress(disk);
+  lost_ranges_ = LostRanges::load(disk);
   v1_reader_ = std::make_shared<V1JournalReader>(disk, names);
   v1_files_ = v1_reader_->get_files();
-  const auto oldest_v1_file = v1_files_.upper_bound(Sequence{});
   const auto closed_sequences = layout_.find_files(names, JournalFileKind::kClosed);
-  if (context.config.stream.journal_retention_bytes > 0 && oldest_v1_file != v1_files_.end() &&
-      closed_sequences.empty()) {
-    raise_trimmed_sequence(oldest_v1_file->first - 1);  // Version 1 did not record its trimming.
+  // Version 1 did not record its trimming. Without a retention limit, the peers are asked first.
+  if (context.config.stream.journal_retention_bytes > 0 && closed_sequences.empty()) {
+    raise_trimmed_sequence(get_v1_start());
   }
   for (const Sequence first : closed_sequences) {
-    const auto file = disk.open_file(layout_.format_name(first, JournalFileKind::kClosed));
-    add_closed_file({layout_.get_file_range(first), file ? (*file)->get_size().value_or(0) : 0});
+    add_closed_file({layout_.get_file_range(first),
+                     get_file_size(disk, layout_.format_name(first, JournalFileKind::kClosed))});
   }
   const Sequence live_after =
       layout_.get_file_range(std::max(live_sequence, get_trimmed_sequence() + 1)).after;
@@ -40,10 +61,18 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
   }
   find_missing_files({get_generation_range(genesis_.generation).after, live_after});
   for (const Sequence first : layout_.find_files(names, JournalFileKind::kOpen)) {
+    const std::string open_name = layout_.format_name(first, JournalFileKind::kOpen);
+    const std::string tail_name = layout_.format_name(first, JournalFileKind::kTail);
     if (layout_.get_file_range(first).last <= get_trimmed_sequence()) {
-      disk.remove_file(layout_.format_name(first, JournalFileKind::kOpen));
-      disk.remove_file(layout_.format_name(first, JournalFileKind::kTail));
-    } else if (first <= live_after) {
+      disk.remove_file(open_name);
+      disk.remove_file(tail_name);
+      continue;
+    }
+    if (get_file_size(disk, open_name) + get_file_size(disk, tail_name) >
+        sizeof(JournalFileHeader)) {
+      add_open_file(layout_.get_file_range(first));
+    }
+    if (first <= live_after) {
       add_missing_files(get_valid_range(first));
     }
   }
@@ -83,18 +112,16 @@ void JournalCatalog::remove_missing_files(SequenceRange range) {
 }
 
 void JournalCatalog::trim_files(Sequence sequence, std::uint64_t max_size) {
-  std::vector<Sequence> first_sequences;
-  while (first_sequences.size() < kMaxRemovalCount && closed_size_ > max_size &&
+  std::vector<std::string> names;
+  while (names.size() < kMaxRemovalCount && closed_size_ > max_size &&
          get_valid_range(closed_sizes_.begin()->first).last <= sequence) {
-    first_sequences.push_back(closed_sizes_.begin()->first);
-    closed_size_ -= closed_sizes_.extract(closed_sizes_.begin()).mapped();
+    const auto file = closed_sizes_.extract(closed_sizes_.begin());
+    closed_size_ -= file.mapped();
+    names.push_back(layout_.format_name(file.key(), JournalFileKind::kClosed));
+    advance_trimmed_sequence(layout_.get_file_range(file.key()).last);
   }
-  if (!first_sequences.empty()) {
-    raise_trimmed_sequence(layout_.get_file_range(first_sequences.back()).last);
-  }
-  // These follow the progress in their queue, so a removed file never counts as missing.
-  for (const Sequence first : first_sequences) {
-    disk_.remove_file(layout_.format_name(first, JournalFileKind::kClosed));
+  if (!names.empty()) {
+    save_progress(std::move(names));
   }
 }
 
@@ -112,11 +139,47 @@ void JournalCatalog::remove_migrated_files() {
 
 void JournalCatalog::raise_trimmed_sequence(Sequence sequence) {
   if (sequence > get_trimmed_sequence()) {
-    progress_.trimmed_sequence = sequence;
-    remove_missing_files({Sequence{}, layout_.get_file_range(sequence + 1).after});
+    advance_trimmed_sequence(sequence);
     save_progress();
   }
 }
+
+void JournalCatalog::advance_trimmed_sequence(Sequence sequence) {
+  progress_.trimmed_sequence = std::max(progress_.trimmed_sequence, sequence);
+  remove_missing_files({Sequence{}, layout_.get_file_range(sequence + 1).after});
+  lost_ranges_.remove_range({Sequence{}, sequence});
+}
+
+std::uint64_t JournalCatalog::add_lost_range(SequenceRange range) {
+  const std::uint64_t count = lost_ranges_.add_range(range);
+  if (count > 0) {
+    save_progress();
+  }
+  return count;
+}
+
+void JournalCatalog::remove_lost_range(SequenceRange range) {
+  if (lost_ranges_.remove_range(range) > 0) {
+    save_progress();
+  }
+}
+
+void JournalCatalog::retry_failed_save() {
+  if (has_save_failed_->exchange(false)) {
+    save_progress();
+  }
+}
+
+Sequence JournalCatalog::find_retained_start() const {
+  const Sequence after = layout_.get_file_range(get_trimmed_sequence() + 1).after;
+  const auto closed_file = find_next_closed_file(after);
+  const bool has_v1_events = v1_files_.upper_bound(Sequence{}) != v1_files_.end();
+  return std::min({closed_file ? closed_file->after : kMaxSequence,
+                   oldest_open_file_ >= after ? oldest_open_file_ : kMaxSequence,
+                   has_v1_events ? get_v1_start() : kMaxSequence});
+}
+
+Sequence JournalCatalog::get_v1_start() const { return find_v1_start(v1_files_); }
 
 void JournalCatalog::set_scrub_progress(Sequence verified_sequence, Sequence scrubbed_sequence) {
   if (std::pair{verified_sequence, scrubbed_sequence} !=
@@ -162,24 +225,35 @@ std::optional<SequenceRange> JournalCatalog::find_missing_file(Sequence sequence
 }
 
 JournalCatalog::Progress JournalCatalog::load_progress(DiskReader& disk) {
-  const auto file = read_checksummed_file(disk, kJournalProgressName, kProgressVersion);
-  if (file && file->payload.size() == sizeof(Progress)) {
-    return load_value<Progress>(file->payload);
+  Progress progress = read_progress(disk);
+  const auto names = disk.list_files().value_or(std::vector<std::string>{});
+  const auto layout = JournalLayout::from_names(names);
+  if (!layout || layout->find_files(names, JournalFileKind::kClosed).empty()) {
+    progress.trimmed_sequence = std::max(progress.trimmed_sequence,
+                                         find_v1_start(V1JournalReader{disk, names}.get_files()));
   }
-  if (!file || file->status != FileStatus::kMissing) {
-    spdlog::warn("{} is unreadable: the scrub starts again", kJournalProgressName);
-  }
-  return {};
+  return progress;
 }
 
-void JournalCatalog::save_progress() {
-  ByteBuffer payload;
-  append_value(payload, progress_);
-  const auto write_file = [&disk = disk_, payload = std::move(payload)] {
-    // A failure only makes the next process repeat some work.
-    std::ignore = replace_checksummed_file(disk, kJournalProgressName, kProgressVersion, payload);
+Result<> JournalCatalog::store_progress(Disk& disk, const Progress& progress) {
+  return replace_checksummed_file(disk, kJournalProgressName, kProgressVersion, to_bytes(progress));
+}
+
+/// The progress precedes the removals, so that a removed file does not count as missing after a
+/// restart. A full disk accepts it only after one of them.
+void JournalCatalog::save_progress(std::vector<std::string> trimmed_names) {
+  auto write_files = [&disk = disk_, progress = progress_, lost_ranges = lost_ranges_,
+                      names = std::move(trimmed_names), has_failed = has_save_failed_] {
+    Result<> result = store_progress(disk, progress);
+    for (const std::string& name : names) {
+      if (const Result<> removal = disk.unlink_file(name); !removal) {
+        spdlog::warn("{}", removal.error().message);
+      }
+      result = result ? result : store_progress(disk, progress);
+    }
+    *has_failed = !result || !lost_ranges.store(disk);
   };
-  disk_.run_task(write_file, DiskQueue::kBulk);
+  disk_.run_task(std::move(write_files), DiskQueue::kBulk);
 }
 
 void JournalCatalog::find_missing_files(SequenceRange range) {

@@ -1,13 +1,17 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "core/node_context.h"
 #include "stream/journal/trade_journal_writer.h"
+#include "stream/server/lost_ranges.h"
 
 namespace kestrel {
 
@@ -25,13 +29,20 @@ class JournalCatalog {
   /// Callable on any thread.
   using ReaderFactory = std::function<TradeJournalReader()>;
 
-  /// Lists the files before the one that contains `live_sequence`, or the first that is kept.
-  /// Returns the stored progress, or none if its file is absent or unreadable.
+  /// Returns the stored progress, or none if its file is absent or unreadable. Format version 1 did
+  /// not record its trimming, so in an unconverted journal that is everything before the oldest
+  /// file.
   [[nodiscard]] static Progress load_progress(DiskReader& disk);
+  [[nodiscard]] static Result<> store_progress(Disk& disk, const Progress& progress);
 
+  /// Lists the files before the one that contains `live_sequence`, or the first that is kept.
   JournalCatalog(const NodeContext& context, Disk& disk, Sequence live_sequence);
 
   void add_closed_file(const ClosedFile& file);
+  /// The file of `range` has events, but is not closed.
+  void add_open_file(SequenceRange range) {
+    oldest_open_file_ = std::min(oldest_open_file_, range.after);
+  }
   /// `range` starts with a file.
   void add_missing_files(SequenceRange range);
   void remove_missing_files(SequenceRange range);
@@ -41,12 +52,22 @@ class JournalCatalog {
   /// file has synced the rest of their events.
   void remove_migrated_files();
   void raise_trimmed_sequence(Sequence sequence);
+  /// Returns the number of sequences that were not known to be lost.
+  std::uint64_t add_lost_range(SequenceRange range);
+  void remove_lost_range(SequenceRange range);
+  /// Repeats the last write of the progress and the lost ranges, if it has failed.
+  void retry_failed_save();
   void invalidate_readers() { ++revision_; }
   void set_scrub_progress(Sequence verified_sequence, Sequence scrubbed_sequence);
 
   [[nodiscard]] JournalLayout get_layout() const { return layout_; }
   [[nodiscard]] const Progress& get_progress() const { return progress_; }
   [[nodiscard]] Sequence get_trimmed_sequence() const { return progress_.trimmed_sequence; }
+  [[nodiscard]] const LostRanges& get_lost_ranges() const { return lost_ranges_; }
+  /// Returns the sequence before the oldest file that has retained events, or kMaxSequence.
+  [[nodiscard]] Sequence find_retained_start() const;
+  /// Returns the sequence before the oldest file of format version 1, or 0.
+  [[nodiscard]] Sequence get_v1_start() const;
   [[nodiscard]] std::uint64_t get_closed_size() const { return closed_size_; }
   [[nodiscard]] bool has_v1_files() const { return !v1_files_.empty(); }
   /// Changes when a reader's cached files may be stale.
@@ -66,13 +87,17 @@ class JournalCatalog {
   }
 
  private:
-  void save_progress();
+  void save_progress(std::vector<std::string> trimmed_names = {});
+  void advance_trimmed_sequence(Sequence sequence);
   void find_missing_files(SequenceRange range);
 
   Disk& disk_;
   const Genesis& genesis_;
   JournalLayout layout_;
   Progress progress_;
+  LostRanges lost_ranges_;
+  std::shared_ptr<std::atomic<bool>> has_save_failed_ = std::make_shared<std::atomic<bool>>();
+  Sequence oldest_open_file_ = kMaxSequence;        // The sequence before its first.
   std::map<Sequence, std::uint64_t> closed_sizes_;  // By first sequence.
   std::uint64_t closed_size_ = 0;
   std::map<Sequence, Sequence> missing_ranges_;  // Disjoint; `last` by `after`.

@@ -28,21 +28,59 @@ JournalRepairer::JournalRepairer(const NodeContext& context, Disk& disk, TradeSt
       scrub_count_{context.metrics.add_counter("trade_journal_scrubs_total",
                                                "Completed passes over the trade journal")} {}
 
+/// A read of the live file can overlap a rewrite of its tail, so the second read runs between
+/// writes.
 void JournalRepairer::on_read_error(Sequence sequence) {
+  const Sequence file_start = catalog_.get_valid_range(sequence).after;
+  if (!should_be_readable(sequence) || verifications_.contains(file_start) ||
+      catalog_.get_lost_ranges().find_range(sequence)) {
+    return;
+  }
+  const auto is_readable = std::make_shared<bool>();
+  const auto read_event = [=, make_reader = catalog_.make_reader_factory()] {
+    *is_readable = !make_reader().find_events(sequence, 1).empty();
+  };
+  const bool is_live = sequence > store_.get_live_range().after;
+  verifications_[file_start] = {
+      sequence, is_readable,
+      disk_.run_task(read_event, is_live ? DiskQueue::kJournal : DiskQueue::kRead)};
+}
+
+void JournalRepairer::complete_verifications() {
+  std::erase_if(verifications_, [&](const auto& entry) {
+    const auto& [sequence, is_readable, operation] = entry.second;
+    if (!disk_.is_complete(operation)) {
+      return false;
+    }
+    if (*is_readable) {
+      catalog_.invalidate_readers();
+    } else {
+      on_damage(sequence);
+    }
+    return true;
+  });
+}
+
+bool JournalRepairer::should_be_readable(Sequence sequence) const {
   const SequenceRange range = catalog_.get_valid_range(sequence);
   const bool is_live = sequence > store_.get_live_range().after;
   const bool is_expected = is_live ? store_.is_filling() || sequence > store_.get_written_sequence()
                                    : catalog_.get_missing_end(sequence) >= sequence ||
                                          range.last > store_.get_written_sequence();
-  if (is_expected || sequence <= catalog_.get_trimmed_sequence() || !range.contains(sequence)) {
+  return !is_expected && sequence > catalog_.get_trimmed_sequence() && range.contains(sequence);
+}
+
+void JournalRepairer::on_damage(Sequence sequence) {
+  if (!should_be_readable(sequence)) {
     return;
   }
+  const SequenceRange range = catalog_.get_valid_range(sequence);
   read_error_count_.add();
   if (!repaired_files_.insert(range.after).second) {
     return;
   }
   spdlog::warn("the trade journal's file of event {} is damaged: rebuilding it", sequence);
-  if (is_live) {
+  if (sequence > store_.get_live_range().after) {
     store_.repair_live_file();
     repair_count_.add();
   } else {
@@ -51,6 +89,7 @@ void JournalRepairer::on_read_error(Sequence sequence) {
 }
 
 void JournalRepairer::on_poll(MonotonicTime now) {
+  complete_verifications();
   if (repair_range_) {
     run_repair(now);
   } else if (now >= retry_time_) {
@@ -64,7 +103,8 @@ void JournalRepairer::on_poll(MonotonicTime now) {
 }
 
 MonotonicTime JournalRepairer::get_next_deadline(MonotonicTime now) const {
-  const bool is_repairing = repair_range_ || catalog_.get_missing_end() != Sequence{};
+  const bool is_repairing =
+      repair_range_ || !verifications_.empty() || catalog_.get_missing_end() != Sequence{};
   return is_repairing ? now + 1ms : std::max(scrub_time_.value_or(now), now + 1ms);
 }
 
@@ -145,7 +185,7 @@ void JournalRepairer::complete_scrub(MonotonicTime now) {
   const SequenceRange range = scrub->file_range;
   const bool is_closed = scrub->kind == JournalFileKind::kClosed;
   if (scrub->is_damaged && (is_closed || range == store_.get_live_range())) {
-    on_read_error(std::min(scrub->unread_range.after + 1, scrub->unread_range.last));
+    on_damage(std::min(scrub->unread_range.after + 1, scrub->unread_range.last));
   }
   if (!is_closed) {
     scrubbed_sequence = {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -16,7 +17,7 @@ class JournalRepairer {
 
   JournalRepairer(const NodeContext& context, Disk& disk, TradeStore& store);
 
-  /// Rebuilds the file of the unreadable `sequence`, at most once in a pass of the scrub.
+  /// Reads `sequence` again, and rebuilds its file if that fails too.
   void on_read_error(Sequence sequence);
   void on_reply(const Datagram& datagram, MonotonicTime now) { builder_.on_reply(datagram, now); }
   void on_poll(MonotonicTime now);
@@ -35,6 +36,16 @@ class JournalRepairer {
     void run_step(DiskReader& disk, JournalLayout layout);
   };
 
+  struct Verification {
+    Sequence sequence{};
+    std::shared_ptr<bool> is_readable;
+    DiskOperation operation;
+  };
+
+  [[nodiscard]] bool should_be_readable(Sequence sequence) const;
+  void complete_verifications();
+  /// Rebuilds the file of the unreadable `sequence`, at most once in a pass of the scrub.
+  void on_damage(Sequence sequence);
   void start_repair();
   void run_repair(MonotonicTime now);
   void run_scrub(MonotonicTime now);
@@ -50,6 +61,7 @@ class JournalRepairer {
   MonotonicTime retry_time_;               // After a failed write.
   Sequence repair_cursor_ = kMaxSequence;  // The next repair is before this.
   std::set<Sequence> repaired_files_;      // In this pass, by the sequence before their first.
+  std::map<Sequence, Verification> verifications_;  // By the same key.
   std::shared_ptr<Scrub> scrub_;
   DiskOperation scrub_operation_;
   std::optional<MonotonicTime> scrub_time_;  // Unset before the first poll.

@@ -203,8 +203,11 @@ void ReplayServer::send_account_reply(NodeId destination, const AccountRequest& 
 }
 
 RangeStatus ReplayServer::get_refusal_status(Sequence sequence) const {
-  return sequence <= catalog_.get_trimmed_sequence() ? RangeStatus::kTrimmed
-                                                     : RangeStatus::kUnavailable;
+  if (sequence <= catalog_.get_trimmed_sequence()) {
+    return RangeStatus::kTrimmed;
+  }
+  return catalog_.get_lost_ranges().find_range(sequence) ? RangeStatus::kLost
+                                                         : RangeStatus::kUnavailable;
 }
 
 /// An earlier generation's files can have events after its end, which are void.
@@ -214,9 +217,14 @@ bool ReplayServer::is_retained(Sequence sequence) const {
 }
 
 void ReplayServer::refuse_range(NodeId destination, RangeHeader header) {
+  if (store_.is_held_for_sync(header.range.after + 1)) {
+    return;  // A peer would take two refusals for a loss.
+  }
   header.status = get_refusal_status(header.range.after + 1);
   if (header.status == RangeStatus::kTrimmed) {
     header.range.last = catalog_.get_trimmed_sequence();
+  } else if (header.status == RangeStatus::kLost) {
+    header.range.last = catalog_.get_lost_ranges().find_range(header.range.after + 1)->last;
   }
   send_range(destination, MessageKind::kRetransmitReply, header, {});
   refusal_count_.add();

@@ -5,14 +5,20 @@
 namespace kestrel {
 
 Sequence SubscriberTable::get_released_sequence() const {
+  constexpr std::size_t kRequiredCopyCount = 2;
   Sequence sequence = kMaxSequence;
+  Sequence active_sequence = kMaxSequence;
+  std::size_t active_count = 0;
   for (std::size_t index = 0; index < service_count_; ++index) {
     const auto entry = subscribers_.find(make_account_service_node(index));
     const Subscriber service = entry == subscribers_.end() ? Subscriber{} : entry->second;
+    sequence = std::min(sequence, service.request.released_sequence);
     if (timer_.get_elapsed() - service.arrival_time < kReleaseTimeout) {
-      sequence = std::min(sequence, service.request.released_sequence);
+      active_sequence = std::min(active_sequence, service.request.released_sequence);
+      ++active_count;
     }
   }
+  sequence = active_count >= kRequiredCopyCount ? active_sequence : sequence;
   return sequence == kMaxSequence ? Sequence{} : sequence;
 }
 

@@ -14,8 +14,8 @@ class SubscriberTable {
  public:
   /// A subscriber renews its request well within this time.
   static constexpr Duration kSubscriptionTimeout = 3s;
-  /// An account service that is silent this long no longer holds back the retention limit, because
-  /// it can copy its peer's ledgers.
+  /// An account service that is silent this long no longer holds back the retention limit, if two
+  /// others have ledgers that it can copy.
   static constexpr Duration kReleaseTimeout = 10min;
 
   struct Subscriber {

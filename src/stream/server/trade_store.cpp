@@ -60,6 +60,7 @@ void TradeStore::load_checkpoint(const StreamEvent& last_event) {
   const Sequence last_sequence = last_event.sequence;
   write_recent_events(SIZE_MAX);
   recent_events_.clear();
+  held_events_.clear();
   if (last_event.type != EventType{}) {
     recent_events_.append_event(last_event);
   }
@@ -179,17 +180,54 @@ void TradeStore::write_batch() {
   write_recent_events(kMaxPendingBatchCount);
   const auto is_full = [&] {
     return last_sequence_ + batch_size_ > builder_.get_written_sequence() + capacity_ &&
-           builder_.get_submitted_sequence() >= get_recent_range().after;
+           builder_.get_submitted_sequence() >= get_memory_start();
   };
   while (is_full() && builder_.wait_for_task()) {
     stall_count_.add();
     write_recent_events(kMaxPendingBatchCount);
   }
+  hold_unsynced_events();
+}
+
+/// Copies the unsynced events that the next batch overwrites, because a failed write or sync needs
+/// them again, and every replica's disk may fail at once. A write error suspends the replica within
+/// a poll, which bounds their number.
+void TradeStore::hold_unsynced_events() {
+  release_synced_events();
+  if (!get_write_error() && builder_.get_submitted_sequence() < get_memory_start()) {
+    held_events_.clear();  // The journal is being filled from the peers.
+    return;
+  }
+  Sequence after = std::max(builder_.get_synced_sequence(), get_recent_range().after);
+  after = held_events_.empty() ? after : held_events_.back().sequence;
+  while (after + capacity_ < last_sequence_ + batch_size_) {
+    EventSpan remainder = recent_events_.find_events(after + 1);
+    const EventSpan events = consume_prefix(remainder, batch_size_);
+    held_events_.insert(held_events_.end(), events.begin(), events.end());
+    after = events.back().sequence;
+  }
+}
+
+void TradeStore::release_synced_events() {
+  const EventSpan unsynced_events = get_events_after(held_events_, builder_.get_synced_sequence());
+  held_events_.erase(held_events_.begin(), held_events_.end() - std::ssize(unsynced_events));
+}
+
+EventSpan TradeStore::find_held_events(Sequence first) const {
+  const EventSpan events = get_events_after(held_events_, first - 1);
+  return !events.empty() && events.front().sequence == first ? events : EventSpan{};
+}
+
+Sequence TradeStore::get_memory_start() const {
+  const Sequence after = get_recent_range().after;
+  return held_events_.empty() ? after : std::min(after, held_events_.front().sequence - 1);
 }
 
 void TradeStore::write_recent_events(std::size_t max_task_count) {
   while (!builder_.is_copying() && builder_.get_task_count() < max_task_count && !divergence_) {
-    EventSpan events = recent_events_.find_events(builder_.get_submitted_sequence() + 1);
+    const Sequence first = builder_.get_submitted_sequence() + 1;
+    EventSpan events = first > get_recent_range().after ? recent_events_.find_events(first)
+                                                        : find_held_events(first);
     if (events.empty()) {
       return;
     }
@@ -199,12 +237,11 @@ void TradeStore::write_recent_events(std::size_t max_task_count) {
 
 /// Returns 0 while memory has the next event.
 Sequence TradeStore::get_fill_target() const {
-  const SequenceRange recent_range = get_recent_range();
   const Sequence submitted_sequence = builder_.get_submitted_sequence();
-  if (submitted_sequence < recent_range.after) {
-    return recent_range.after;
+  if (submitted_sequence < get_memory_start()) {
+    return get_memory_start();
   }
-  return submitted_sequence < recent_range.last ? Sequence{} : backfill_sequence_;
+  return submitted_sequence < last_sequence_ ? Sequence{} : backfill_sequence_;
 }
 
 /// The files that it skips are left to the JournalRepairer.
@@ -213,6 +250,9 @@ void TradeStore::start_live_file(Sequence sequence) {
                                     catalog_.get_layout().get_file_range(sequence).after};
   if (skipped_range.is_empty() || builder_.get_submitted_sequence() >= skipped_range.last) {
     return;
+  }
+  if (builder_.get_written_sequence() > skipped_range.after) {
+    catalog_.add_open_file(skipped_range);
   }
   live_start_ = sequence;
   builder_.start_file(sequence);
@@ -249,6 +289,8 @@ void TradeStore::maintain_journal() {
     sync_sequence_ = builder_.get_submitted_sequence();
     builder_.request_sync();
   }
+  release_synced_events();
+  catalog_.retry_failed_save();
   if (retention_bytes_ > 0) {
     catalog_.trim_files(trim_limit_, retention_bytes_);
   }

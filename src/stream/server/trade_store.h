@@ -90,6 +90,10 @@ class TradeStore {
   [[nodiscard]] EventSpan find_recent_events(Sequence first) const {
     return recent_events_.find_events(first);
   }
+  /// Returns true if the event may have left the recent range although it is not synced yet.
+  [[nodiscard]] bool is_held_for_sync(Sequence sequence) const {
+    return !find_held_events(sequence).empty();
+  }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   /// Returns the sequences in memory.
   [[nodiscard]] SequenceRange get_recent_range() const {
@@ -100,6 +104,11 @@ class TradeStore {
   void compare_event(const StreamEvent& event);
   void prefault_memory();
   void write_batch();
+  void hold_unsynced_events();
+  void release_synced_events();
+  [[nodiscard]] EventSpan find_held_events(Sequence first) const;
+  /// Returns the sequence before the oldest event in memory.
+  [[nodiscard]] Sequence get_memory_start() const;
   void write_recent_events(std::size_t max_task_count);
   [[nodiscard]] Sequence get_fill_target() const;
   void start_live_file(Sequence sequence);
@@ -113,6 +122,8 @@ class TradeStore {
   std::size_t capacity_;
   std::size_t batch_size_;  // A power of two.
   EventRing recent_events_;
+  std::vector<StreamEvent>
+      held_events_;  // Consecutive, and adjacent to or within the recent range.
   std::size_t prefaulted_count_ = 0;
   std::optional<TradeJournalReader> replay_reader_;
   Sequence replay_end_;  // The journal's end at the start.

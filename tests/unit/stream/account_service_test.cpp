@@ -73,6 +73,23 @@ TEST_F(AccountServiceTest, EmptyDiskCopiesExactStateFromPeerThatKeepsChanging) {
   EXPECT_EQ(get_metric(kServiceNode, "ledger_transfers_total"), 1);
 }
 
+TEST_F(AccountServiceTest, CopiedLedgersAreDurableOnceTheServiceIsHealthy) {
+  config_.stream.ledger_checkpoint_event_count = 1'000'000;
+  get_disk().erase_files();
+  get_disk().set_manual_completion(true);
+  restart_service(1);
+  const auto is_healthy = [&] {
+    return std::string_view{endpoints_[kServiceNode].metrics.get_state()} == "ready";
+  };
+  EXPECT_FALSE(run_until(is_healthy, 200ms));
+  get_disk().complete_all_operations();
+  ASSERT_TRUE(run_until(is_healthy));
+  services_[0].reset();
+  services_[1].reset();
+  get_disk().lose_power();
+  restart_service(1);
+}
+
 TEST_F(AccountServiceTest, AnswersNothingUntilItHasCaughtUp) {
   services_[1].reset();
   drop_packets(MessageKind::kRetransmitReply, kServiceNode);

@@ -256,7 +256,7 @@ TEST_F(TradeJournalTest, SyncedPositionSurvivesTrimmingAndPowerLoss) {
   EXPECT_TRUE(run_until_synced());
 }
 
-TEST_F(TradeJournalTest, RetainsTheCurrentDayAndIgnoresAServiceThatStaysDown) {
+TEST_F(TradeJournalTest, RetainsTheCurrentDayAndWhatTheSecondServiceNeeds) {
   config_.stream.journal_retention_bytes = 1;
   config_.stream.ledger_checkpoint_event_count = 100;
   start_nodes();
@@ -271,6 +271,12 @@ TEST_F(TradeJournalTest, RetainsTheCurrentDayAndIgnoresAServiceThatStaysDown) {
     run_tick();
   }
   run_for(300ms);
+  EXPECT_EQ(read_journal().size(), events_.size());
+  start_service(1);
+  for (int count = 0; count < 3; ++count) {
+    commit_trades(kAccount, 100);
+    run_for(1500ms);
+  }
   EXPECT_EQ(read_journal().front().sequence, Sequence{1537});  // The day opens at 2001.
 }
 
@@ -471,6 +477,138 @@ TEST_F(TradeJournalTest, FailedWriteIsReportedUntilARetryHasSyncedEveryEvent) {
   ASSERT_TRUE(run_until(has_recovered));
   get_disk().lose_power();
   EXPECT_EQ(read_journal(), events_);
+}
+
+TEST_F(TradeJournalTest, WriteErrorsOnEveryDiskLeaveNoHole) {
+  start_nodes();
+  for (const auto set_fault : {&MemoryDisk::set_full, &MemoryDisk::set_sync_failure}) {
+    const auto set_faults = [&](bool has_fault) {
+      for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+        (endpoints_[make_sequencer_node(index)].disk.*set_fault)(has_fault);
+      }
+    };
+    commit_trades(kAccount, 300);
+    run_for(10ms);
+    set_faults(true);
+    commit_trades(kAccount, 10'000);
+    run_for(500ms);
+    set_faults(false);
+    ASSERT_TRUE(run_until([&] { return !servers_[kReplicaIndex]->get_write_error(); }));
+    ASSERT_TRUE(run_until_synced());
+    ASSERT_EQ(get_metric(kReplicaNode, "trade_journal_lost_events_total"), 0);
+    EXPECT_EQ(read_journal(), events_);
+    ASSERT_TRUE(run_until_current());
+  }
+}
+
+TEST_F(TradeJournalTest, ReplicaWithoutRetentionLosesOnlyTheBlockThatItsPeersTrimmed) {
+  config_.stream.journal_retention_bytes = 1;
+  config_.stream.ledger_checkpoint_event_count = 1000;
+  start_nodes();
+  config_.stream.journal_retention_bytes = 0;
+  start_server(kReplicaIndex);
+  commit_days(10);
+  const std::string name = list_closed_files()[2];
+  ASSERT_LT(name, list_closed_files(0).front());
+  get_disk().corrupt_file(name, sizeof(JournalFileHeader) + sizeof(BlockHeader));
+  run_scrub_pass();
+  EXPECT_EQ(JournalCatalog::load_progress(get_disk()).trimmed_sequence, Sequence{});
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_lost_events_total"), 256);
+  start_tool_fetch();
+  EXPECT_FALSE(run_tool_fetch(200ms));
+  EXPECT_EQ(fetcher_->find_lost_range(), (SequenceRange{Sequence{1024}, Sequence{1280}}));
+  fetcher_->skip_through(Sequence{1280});
+  ASSERT_TRUE(run_tool_fetch());
+  EXPECT_EQ(fetched_events_.size(), events_.size() - 256);
+}
+
+TEST_F(TradeJournalTest, PrefixThatEveryVersion1JournalLacksCountsAsTrimmed) {
+  start_nodes();
+  commit_trades(kAccount, 3000);
+  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    const std::size_t trimmed_count = index == 2 ? 1200 : 2000;
+    MemoryDisk& disk = endpoints_[make_sequencer_node(index)].disk;
+    servers_[index].reset();
+    disk.restore_image(
+        {{"trades.v1.g0-7.segment", encode_v1_segment(EventSpan{events_}.subspan(trimmed_count))}});
+    EXPECT_EQ(JournalCatalog::load_progress(disk).trimmed_sequence, Sequence{trimmed_count});
+    start_server(index);
+    Bytes remaining = checkpoint;
+    servers_[index]->load_state(remaining);
+  }
+  ASSERT_TRUE(run_until_synced());
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_lost_events_total"), 0);
+  EXPECT_EQ(JournalCatalog::load_progress(get_disk()).trimmed_sequence, Sequence{1200});
+  EXPECT_TRUE(std::ranges::equal(read_journal(), EventSpan{events_}.subspan(1200)));
+}
+
+TEST_F(TradeJournalTest, TrimmingOnAFullDiskIsRecordedOnceThereIsSpace) {
+  start_nodes();
+  commit_old_segments();
+  servers_[kReplicaIndex].reset();
+  JournalCatalog catalog{make_context(kReplicaNode), get_disk(), get_last_sequence() + 1};
+  get_disk().set_full(true);
+  catalog.trim_files(Sequence{1024}, 1);
+  get_disk().set_full(false);
+  catalog.retry_failed_save();
+  EXPECT_EQ(JournalCatalog::load_progress(get_disk()).trimmed_sequence, Sequence{1024});
+}
+
+TEST_F(TradeJournalTest, ReadThatOverlapsARewriteOfTheTailIsNoDamage) {
+  start_nodes();
+  commit_trades(kAccount, 100);
+  run_for(10ms);
+  const std::string name = JournalLayout::from_segment_size(config_.replication.segment_bytes)
+                               .format_name(Sequence{1}, JournalFileKind::kTail);
+  get_disk().set_manual_completion(true);
+  commit_trades(kAccount, 1);
+  run_for(10ms);
+  get_disk().corrupt_file(name, sizeof(BlockHeader));  // As the pending write leaves it midway.
+  const AccountRequest request{{.last = Sequence{100}}, kAccount, AccountQuery::kEvents};
+  std::optional<RangeStatus> status;
+  on_tool_datagram_ = [&](const Datagram& datagram) {
+    status = load_value<AccountReply>(datagram.payload).status;
+  };
+  endpoints_[kToolNode].transport.send(kReplicaNode, MessageKind::kAccountRequest,
+                                       to_bytes(request), {});
+  ASSERT_TRUE(run_until([&] {
+    get_disk().complete_next_operation(DiskQueue::kRead);
+    return status.has_value();
+  }));
+  ASSERT_EQ(status, RangeStatus::kUnavailable);
+  get_disk().complete_all_operations();
+  get_disk().set_manual_completion(false);
+  run_for(10ms);
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_read_errors_total"), 0);
+}
+
+TEST_F(TradeJournalTest, ReplayThroughAHoleIsUnavailableAndTheLossCountsOnce) {
+  start_nodes();
+  log_in(kAccount);
+  commit_old_segments();
+  run_for(300ms);
+  const std::string name = list_closed_files()[2];
+  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+  const MatchNumber last_match = events_.back().get_body<TradeReport>().match_number;
+  const std::array positions{ExecutionPosition{last_match, 10'000, 10'000}};
+  for (const std::uint64_t tag : {0, 2}) {
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      ASSERT_TRUE(endpoints_[make_sequencer_node(index)].disk.unlink_file(name));
+      start_server(index);
+      Bytes remaining = checkpoint;
+      servers_[index]->load_state(remaining);
+    }
+    RecordingGateway& gateway = *gateways_[0];
+    gateway.subscriber.replay_day_executions(tag, kAccount, get_last_sequence(), 1, positions);
+    gateway.subscriber.replay_missed_executions(tag + 1, kAccount, get_last_sequence(), positions,
+                                                {});
+    ASSERT_TRUE(run_until([&] { return gateway.executions.size() == tag + 2; }));
+    EXPECT_EQ(gateway.executions.at(tag), std::nullopt);
+    EXPECT_EQ(gateway.executions.at(tag + 1), std::nullopt);
+    ASSERT_TRUE(run_until_synced());
+    EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_lost_events_total"), 512);
+  }
 }
 
 TEST_F(TradeJournalTest, StalledJournalReadsDelayNeitherPublishingNorGapRepair) {
