@@ -147,6 +147,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.host }} writes faster than its disk syncs"
+      - alert: KestrelDiskFilling
+        expr: >-
+          kestrel_disk_free_bytes < 0.1 * kestrel_disk_size_bytes
+          or predict_linear(kestrel_disk_free_bytes[30m], 2 * 3600) < 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has under 10% or under two hours of disk space left"
       - alert: KestrelReceiveDrops
         expr: increase(kestrel_udp_receive_drops_total[1m]) > 0
         for: 2m

@@ -11,7 +11,7 @@ Cause: a replica loaded its checkpoint only after the log's recovery had written
 the day started. Also, the record of a trimming could not be written to a full disk, and was not retried.
 
 Fix: the checkpoint is loaded before any write. The record is written again after each removal, and then periodically,
-until it succeeds. A full replica knows only the day of its newest checkpoint, so it removes only days before that.
+until it succeeds.
 
 Test: `test_retention_limit_frees_a_full_disk` in tests/cluster/test_journal_retention.py, and
 `TradeJournalTest.TrimmingOnAFullDiskIsRecordedOnceThereIsSpace`. Without the fix, no file is removed, and the record is

@@ -1,9 +1,8 @@
+#include "admin/account_history.h"
 #include "admin/account_usage.h"
-#include "admin/balance_rollback.h"
 #include "admin/call.h"
 #include "admin/handlers.h"
 #include "core/decimal.h"
-#include "stream/client/range_fetcher.h"
 
 namespace kestrel::admin {
 namespace {
@@ -118,23 +117,8 @@ ApiResult<Json> show_balance(Call& call) {
   const AccountLedger& ledger = snapshot->ledger;
   const Genesis& genesis = call.get_cluster().get_genesis();
   const Sequence sequence = call.find_value<Sequence>("sequence").value_or(snapshot->sequence);
-  if (sequence < get_base_sequence(genesis) || sequence > snapshot->sequence) {
-    return make_api_error(kInvalidArgument,
-                          "sequence: {} is outside the stream, which spans {} to {}", sequence,
-                          get_base_sequence(genesis), snapshot->sequence);
-  }
-  const auto account = std::ranges::find(genesis.accounts, ledger.account_id, &GenesisAccount::id);
-  const bool is_in_genesis = account != genesis.accounts.end();
-  const auto amounts = roll_back_amounts(ledger, is_in_genesis ? account->filled : Money{},
-                                         sequence, [&](SequenceRange range) {
-                                           return call.get_reader().fetch_account_page(
-                                               {range, ledger.account_id, AccountQuery::kChange});
-                                         });
+  const auto amounts = fetch_past_amounts(call.get_reader(), genesis, *snapshot, sequence);
   KESTREL_RETURN_IF_ERROR(amounts);
-  if (!is_in_genesis && !amounts->has_events) {
-    return make_api_error(kUnknownAccount, "account {} was created after sequence {}",
-                          ledger.account_id, sequence);
-  }
   return Json{{"account_id", ledger.account_id},
               {"sequence", sequence},
               {"balance", format_money(amounts->balance)},
@@ -149,27 +133,20 @@ ApiResult<Json> list_account_events(Call& call) {
   const auto snapshot = call.fetch_ledger();
   KESTREL_RETURN_IF_ERROR(snapshot);
   const Sequence last_sequence = snapshot->ledger.last_sequence;
-  std::vector<StreamEvent> events;
-  const auto walk_result = call.get_reader().walk_chain(
-      call.get_account_id(), {.last = last_sequence}, [&](const StreamEvent& event) {
-        events.push_back(event);
-        return events.size() < limit;
-      });
-  const bool is_trimmed =
-      !walk_result && walk_result.error().kind.http_status == kNotRetained.http_status;
-  if (!is_trimmed) {
-    KESTREL_RETURN_IF_ERROR(walk_result);
-  }
+  const auto history = fetch_account_history(call.get_reader(), call.get_cluster().get_genesis(),
+                                             snapshot->ledger, limit);
+  KESTREL_RETURN_IF_ERROR(history);
   Json rows = Json::array();
   const auto add_rows = [&](const ReferenceData& data) {
-    for (const StreamEvent& event : events) {
+    for (const StreamEvent& event : history->events) {
       rows.push_back(describe_history_row(event, data));
     }
   };
   KESTREL_RETURN_IF_ERROR(
       call.get_cluster().visit_reference_data(call.get_reader(), last_sequence, add_rows));
-  return Json{
-      {"account_id", call.get_account_id()}, {"trimmed", is_trimmed}, {"events", std::move(rows)}};
+  return Json{{"account_id", call.get_account_id()},
+              {"trimmed", history->is_trimmed},
+              {"events", std::move(rows)}};
 }
 
 }  // namespace kestrel::admin

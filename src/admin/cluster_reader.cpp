@@ -269,7 +269,8 @@ ApiResult<> ClusterReader::visit_range(SequenceRange range,
   fetcher.extend_range(range.last);
   const auto is_trimmed = [&] {
     return fetcher.is_gap_unfillable() &&
-           fetcher.get_trimmed_sequence() > fetcher.get_delivered_sequence();
+           (fetcher.get_trimmed_sequence() > fetcher.get_delivered_sequence() ||
+            fetcher.find_lost_range());
   };
   const auto poll = [&](MonotonicTime now) {
     fetcher.on_poll(now);
@@ -288,6 +289,11 @@ ApiResult<> ClusterReader::visit_range(SequenceRange range,
   KESTREL_RETURN_IF_ERROR(
       run_exchange(kSequencerName, poll, MessageKind::kRetransmitReply, on_reply));
   selector_ = fetcher.get_selector();
+  if (const auto lost_range = fetcher.find_lost_range(); lost_range && fetcher.has_gap()) {
+    return make_api_error(kNotRetained,
+                          "every replica's trade journal has lost the sequences {} to {}",
+                          lost_range->after + 1, lost_range->last);
+  }
   if (fetcher.has_gap()) {
     return make_api_error(kNotRetained, "the trade journal no longer has the sequences through {}",
                           fetcher.get_trimmed_sequence());
@@ -322,6 +328,16 @@ ApiResult<> ClusterReader::walk_chain(AccountId account_id, SequenceRange range,
 }
 
 ApiResult<AccountPage> ClusterReader::fetch_account_page(const AccountRequest& request) {
+  auto page = try_fetch_account_page(request);
+  if (page && page->is_trimmed) {
+    return make_api_error(kNotRetained,
+                          "the trade journal no longer has the required events of account {}",
+                          request.account_id);
+  }
+  return page;
+}
+
+ApiResult<AccountPage> ClusterReader::try_fetch_account_page(const AccountRequest& request) {
   AccountFetcher fetcher{context_, selector_};
   AccountPage page;
   fetcher.start_query(request, [&](const AccountPage& result) {
@@ -333,11 +349,6 @@ ApiResult<AccountPage> ClusterReader::fetch_account_page(const AccountRequest& r
     fetcher.on_reply(datagram, now);
   };
   KESTREL_RETURN_IF_ERROR(run_exchange(kSequencerName, poll, MessageKind::kAccountReply, on_reply));
-  if (page.is_trimmed) {
-    return make_api_error(kNotRetained,
-                          "the trade journal no longer has the required events of account {}",
-                          request.account_id);
-  }
   return page;
 }
 

@@ -73,7 +73,10 @@ class ClusterReader {
   /// Visits the account's events in `range`, newest first. `range.last` is one of them, or 0.
   [[nodiscard]] ApiResult<> walk_chain(AccountId account_id, SequenceRange range,
                                        const ChainWalker::EventVisitor& visit_event);
+  /// Fails if no replica has the next event.
   [[nodiscard]] ApiResult<AccountPage> fetch_account_page(const AccountRequest& request);
+  /// As fetch_account_page, but then returns a page with `is_trimmed`.
+  [[nodiscard]] ApiResult<AccountPage> try_fetch_account_page(const AccountRequest& request);
 
  private:
   enum class Progress : std::uint8_t { kNone, kPartial, kComplete };

@@ -1,3 +1,4 @@
+#include "admin/account_history.h"
 #include "admin/call.h"
 #include "admin/handlers.h"
 #include "admin/trade_formatter.h"
@@ -22,13 +23,6 @@ ApiResult<Sequence> wait_for_events(Call& call, Sequence after) {
   KESTREL_RETURN_IF_ERROR(sequence);
   cache.set_last_sequence(*sequence);
   return should_wait && *sequence <= after ? Call::retry_later() : sequence;
-}
-
-Sequence get_oldest_sequence(const Genesis& genesis) {
-  const auto& last_sequences = genesis.previous_last_sequences;
-  return get_generation_range(last_sequences.empty() ? genesis.generation
-                                                     : get_generation(last_sequences.front()))
-      .after;
 }
 
 /// Returns the rest of the first generation that has sequences above `after`.

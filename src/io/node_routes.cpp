@@ -86,7 +86,8 @@ prometheus::ClientMetric::Histogram make_prometheus_histogram(const HistogramMet
   return result;
 }
 
-std::string format_prometheus_metrics(const ProcessLabels& labels, const Metrics& metrics) {
+std::string format_prometheus_metrics(const ProcessLabels& labels, const Metrics& metrics,
+                                      const std::filesystem::path& data_directory) {
   std::vector<prometheus::MetricFamily> families;
   const auto add_family = [&](const std::string& labeled_name, const char* help, MetricType type,
                               double value) {
@@ -122,6 +123,13 @@ std::string format_prometheus_metrics(const ProcessLabels& labels, const Metrics
   const NodeHealth health = assess_health(metrics, read_clocks().monotonic);
   add_family("healthy", "1 if GET /health succeeds", MetricType::kGauge, health.is_healthy);
   add_family("resident_bytes", "Resident memory", MetricType::kGauge, read_resident_bytes());
+  std::error_code error;
+  if (const auto space = std::filesystem::space(data_directory, error); !error) {
+    add_family("disk_free_bytes", "Space available to the data directory", MetricType::kGauge,
+               space.available);
+    add_family("disk_size_bytes", "Size of the data directory's file system", MetricType::kGauge,
+               space.capacity);
+  }
   add_family("state", "1, with the node's state as a label", MetricType::kGauge, 1);
   families.back().metric.front().label.push_back({"state", health.state});
   return prometheus::TextSerializer{}.Serialize(families);
@@ -142,7 +150,8 @@ Result<FaultRules> validate_sources(const Deployment& deployment, const FaultRul
 
 }  // namespace
 
-void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Metrics& metrics) {
+void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Metrics& metrics,
+                       const std::filesystem::path& data_directory) {
   const auto add_route = [&](const char* path, const auto& make_response) {
     router.add_route("GET", path, {.handler = make_response, .is_public = true});
   };
@@ -154,8 +163,8 @@ void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Me
   add_route("/status", [labels, &metrics](const ReceivedRequest&) {
     return make_json_response(200, make_status(labels, metrics));
   });
-  add_route("/metrics", [labels, &metrics](const ReceivedRequest&) {
-    return HttpResponse{.body = format_prometheus_metrics(labels, metrics),
+  add_route("/metrics", [labels, &metrics, data_directory](const ReceivedRequest&) {
+    return HttpResponse{.body = format_prometheus_metrics(labels, metrics, data_directory),
                         .headers = {{"Content-Type", "text/plain; version=0.0.4"}}};
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 
 #include "config/deployment.h"
@@ -18,7 +19,9 @@ struct ProcessLabels {
 };
 
 /// Adds GET /health, /status and /metrics. They never involve the event loop's thread.
-void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Metrics& metrics);
+/// /metrics reports the file system of `data_directory`, unless that is empty.
+void add_status_routes(HttpRouter& router, const ProcessLabels& labels, const Metrics& metrics,
+                       const std::filesystem::path& data_directory = {});
 
 /// Adds POST `path`, which needs the admin token. It answers 200, or 409 with the error of
 /// `action`.

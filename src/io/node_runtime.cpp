@@ -98,7 +98,7 @@ Result<> NodeRuntime::run(Node& node) {
   add_status_routes(
       get_http_router(),
       {format_node_name(node_config_.id), get_role_name(node_config_.id.role), node_config_.host},
-      metrics_);
+      metrics_, node_config_.data_directory);
   add_fault_route(get_http_router(), deployment_, *loop_, *transport_);
   add_action_route(get_http_router(), "/reload", [this] { return reload_peers(); });
   add_stall_route(get_http_router(), *loop_);

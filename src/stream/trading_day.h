@@ -7,6 +7,11 @@
 
 namespace kestrel {
 
+[[nodiscard]] inline bool is_day_start(const StreamEvent& event) {
+  return event.type == EventType::kMarketChanged &&
+         event.get_body<MarketState>().phase == MarketPhase::kOpen;
+}
+
 /// Where the current trading day starts in the stream.
 struct TradingDay {
   explicit TradingDay(const Genesis& genesis)
@@ -19,14 +24,17 @@ struct TradingDay {
     const auto market = event.get_body<MarketState>();
     if (market.day_number != day_number) {
       day_number = market.day_number;
-      start_sequence =
-          market.phase == MarketPhase::kOpen ? std::optional{event.sequence} : std::nullopt;
+      start_sequence = is_day_start(event) ? std::optional{event.sequence} : std::nullopt;
+      is_from_first_release = market.engine_count == 0;
     }
   }
 
   std::uint32_t day_number;
   /// The day's trades follow this. Unknown for a day that was closed in checkpoint format 1.
   std::optional<Sequence> start_sequence;
+  /// Version 0.1.0 started this day, so the engines' counts of its executions include earlier
+  /// days'.
+  bool is_from_first_release = false;
 };
 
 }  // namespace kestrel

@@ -159,8 +159,9 @@ struct AccountChange {
 };
 
 enum class AccountQuery : std::uint32_t {
-  kEvents,  // The account's events from the start of the range, oldest first.
-  kChange,  // Their sum from the end of the range, which is one of them, back to at most one reset.
+  kEvents,     // The account's events from the start of the range, oldest first.
+  kChange,     // Their sum from the end of the range, back to at most one reset.
+  kLastEvent,  // The newest of them.
 };
 
 /// MessageKind::kAccountRequest: a query of the journal's account index. The reply covers as much
@@ -173,11 +174,17 @@ struct AccountRequest {
   bool operator==(const AccountRequest&) const = default;
 };
 
-/// MessageKind::kAccountReply. Followed, for kEvents, by the account's events in `range`.
+/// MessageKind::kAccountReply. Followed, unless it is for kChange, by the account's events in
+/// `range`.
 struct AccountReply {
   AccountRequest request;
-  SequenceRange range;  // For kChange, `after` is the account's previous event.
+  SequenceRange
+      range;  // For kChange, `after` is the account's previous event, if it had any in `range`.
   AccountChange change;
+  // Of a final refusal: the end of the trimming or hole, and the first known day start after the
+  // refused event.
+  Sequence refused_end{};
+  Sequence next_day_start = kMaxSequence;
   RangeStatus status{};
   Flag is_last_part = true;
   std::array<std::uint8_t, 6> padding{};

@@ -37,6 +37,24 @@ tests:
           - exp_labels: {severity: critical, node: engine-0-0}
             exp_annotations: {summary: engine-0-0 has read corrupt data since it started}
 
+  - name: disks that are nearly full, filling fast and steady
+    interval: 30s
+    input_series:
+      - {series: 'kestrel_disk_free_bytes{node="sequencer-0"}', values: 900x20}
+      - {series: 'kestrel_disk_free_bytes{node="sequencer-1"}', values: 9000-50x20}
+      - {series: 'kestrel_disk_free_bytes{node="sequencer-2"}', values: 9000-1x20}
+      - {series: 'kestrel_disk_size_bytes{node="sequencer-0"}', values: 10000x20}
+      - {series: 'kestrel_disk_size_bytes{node="sequencer-1"}', values: 10000x20}
+      - {series: 'kestrel_disk_size_bytes{node="sequencer-2"}', values: 10000x20}
+    alert_rule_test:
+      - eval_time: 9m
+        alertname: KestrelDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: critical, node: sequencer-0}
+            exp_annotations: {summary: sequencer-0 has under 10% or under two hours of disk space left}
+          - exp_labels: {severity: critical, node: sequencer-1}
+            exp_annotations: {summary: sequencer-1 has under 10% or under two hours of disk space left}
+
   - name: one host loses its links to two others
     interval: 5s
     input_series:

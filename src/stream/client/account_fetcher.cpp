@@ -92,14 +92,21 @@ bool AccountFetcher::add_reply(QueryId query_id, Query& query, const AccountRepl
                                MonotonicTime now) {
   AccountPage& page = query.page;
   if (reply.range.is_empty()) {
+    if (is_final_refusal(reply.status)) {
+      page.refused_end = std::min(page.refused_end, reply.refused_end);
+      page.next_day_start = std::min(page.next_day_start, reply.next_day_start);
+    }
     if (query.attempt_count < kMaxRefusedAttemptCount) {
       requests_.add_request(query_id, now + kRetryDelay);
     } else if (is_final_refusal(reply.status)) {
-      page = {.is_trimmed = true};
+      page = {.is_trimmed = true,
+              .refused_end = page.refused_end,
+              .next_day_start = page.next_day_start};
     }
     return page.is_trimmed;
   }
-  if (query.request.query == AccountQuery::kChange) {
+  if (query.request.query != AccountQuery::kEvents) {
+    page.events = reply_events_;
     page.change = reply.change;
     page.unread_range.last = reply.range.after;
     return true;

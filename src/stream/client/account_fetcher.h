@@ -15,10 +15,13 @@ namespace kestrel {
 
 /// The answer to a part of an AccountRequest.
 struct AccountPage {
-  bool is_trimmed = false;     // No replica retains the next event. Nothing else is set.
+  bool is_trimmed = false;     // No replica has the next event. Only the last two fields are set.
   SequenceRange unread_range;  // What remains of the request's range.
   std::vector<StreamEvent> events;
   AccountChange change;
+  // The lowest that any replica reported; see AccountReply.
+  Sequence refused_end = kMaxSequence;
+  Sequence next_day_start = kMaxSequence;
 };
 
 /// Queries the account index of the sequencer replicas' journals, a page at a time.

@@ -77,8 +77,9 @@ void ExecutionLoader::replay_missed(std::uint64_t tag, AccountId account_id, Seq
     const auto [last_match_number, execution_count, day_count] = positions[index];
     const std::uint64_t seen_count = get_seen_count(cursor, index, get_cursor_generation());
     if (execution_count > seen_count) {
-      replay.engines[get_engine_id(last_match_number)] = {last_match_number,
-                                                          execution_count - seen_count};
+      replay.engines[get_engine_id(last_match_number)] = {
+          last_match_number, execution_count - seen_count,
+          day_count > 0 && !day_.is_from_first_release};
     }
   }
   const std::uint8_t generation = find_generation(cursor);
@@ -122,6 +123,7 @@ ExecutionLoader::Replay& ExecutionLoader::add_replay(ReplayId replay_id, Sequenc
   cancel_replay(replay_id.first, replay_id.second);
   ready_ids_.insert(replay_id);
   return replays_[replay_id] = {.chain_head = chain_head,
+                                .day_start = day_.start_sequence.value_or(Sequence{}),
                                 .after = get_base_sequence(genesis_),
                                 .walk_sequence = partition_.applied_sequence};
 }
@@ -145,6 +147,8 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
   for (; !replay.earlier_ranges.empty() && replay.earlier_ranges.front().is_empty();
        replay.earlier_ranges.pop_front()) {
     replay.skip_counts.clear();
+    replay.last_event_sequence = {};
+    replay.is_incomplete |= std::exchange(replay.has_skipped_events, false);
   }
   const SequenceRange range = replay.earlier_ranges.empty()
                                   ? SequenceRange{replay.after, partition_.applied_sequence}
@@ -169,7 +173,9 @@ bool ExecutionLoader::select_day(Replay& replay) const {
     return false;
   }
   const bool is_current = day_.day_number == std::exchange(replay.day_number, std::nullopt);
-  if (is_current && day_.start_sequence) {
+  replay.day_start = day_.start_sequence.value_or(Sequence{});
+  replay.has_inexact_counts = is_current && day_.is_from_first_release;
+  if (is_current && day_.start_sequence && !replay.has_inexact_counts) {
     add_earlier_ranges(replay, *day_.start_sequence);
     replay.after = std::max(replay.after, *day_.start_sequence);
   }
@@ -177,8 +183,9 @@ bool ExecutionLoader::select_day(Replay& replay) const {
   for (const auto& [engine_id, engine] : replay.engines) {
     count += engine.count;
   }
-  replay.needs_walk = count > 0 && replay.earlier_ranges.empty() &&
-                      (!is_current || !day_.start_sequence || count <= kMaxPageSize);
+  replay.needs_walk =
+      count > 0 && replay.earlier_ranges.empty() &&
+      (!is_current || !day_.start_sequence || replay.has_inexact_counts || count <= kMaxPageSize);
   return true;
 }
 
@@ -190,10 +197,11 @@ void ExecutionLoader::start_walk(ReplayId replay_id, Replay& replay) {
     return;
   }
   for (auto& [engine_id, engine] : replay.engines) {
-    engine = {engine.last_match_number, engine.count};
+    engine = {engine.last_match_number, engine.count, engine.is_of_day};
   }
   replay.reports.clear();
   replay.chain_head = std::max(replay.chain_head, chain_head);
+  replay.is_before_day = replay.chain_head <= replay.day_start;
   replay.walk_sequence = partition_.applied_sequence;
   replay.walk_id = walker_.start_walk(
       replay_id.second, {replay.after, replay.chain_head},
@@ -203,9 +211,22 @@ void ExecutionLoader::start_walk(ReplayId replay_id, Replay& replay) {
 
 /// Returns false once every engine has its count, or one engine's last match has proved absent.
 bool ExecutionLoader::count_report(Replay& replay, const StreamEvent& event) {
-  if (event.type != EventType::kTradeReport) {
-    return true;
+  if (event.type == EventType::kTradeReport && !add_walked_report(replay, event)) {
+    return false;
   }
+  // A reset separates two days with fills also where the day's start is unknown.
+  replay.is_before_day |= event.previous_sequence <= replay.day_start ||
+                          (replay.has_inexact_counts && event.type == EventType::kFilledReset);
+  const auto engines = std::views::values(replay.engines);
+  return std::ranges::none_of(
+             engines,
+             [&](const auto& engine) { return is_last_match_in_transit(replay, engine); }) &&
+         !std::ranges::all_of(engines,
+                              [&](const auto& engine) { return has_all_reports(replay, engine); });
+}
+
+/// Returns false if the report proves that its engine's last match is absent.
+bool ExecutionLoader::add_walked_report(Replay& replay, const StreamEvent& event) {
   const MatchNumber match_number = event.get_body<TradeReport>().match_number;
   const auto entry = replay.engines.find(get_engine_id(match_number));
   if (entry == replay.engines.end() || match_number > entry->second.last_match_number ||
@@ -214,29 +235,41 @@ bool ExecutionLoader::count_report(Replay& replay, const StreamEvent& event) {
   }
   EngineSelection& engine = entry->second;
   note_last_match(engine, event);
-  engine.after = event.sequence - 1;
-  ++engine.walked_count;
-  if (replay.reports.size() <= kMaxPageSize) {
-    replay.reports.push_back(event);
+  if (!replay.has_inexact_counts || !replay.is_before_day) {
+    engine.after = event.sequence - 1;
+    ++engine.walked_count;
+    if (replay.reports.size() <= kMaxPageSize) {
+      replay.reports.push_back(event);
+    }
   }
-  return has_last_match(engine, replay.walk_sequence) &&
-         std::ranges::any_of(replay.engines, [](const auto& other) {
-           return other.second.walked_count < other.second.count;
-         });
+  return has_last_match(engine, replay.walk_sequence);
+}
+
+bool ExecutionLoader::has_all_reports(const Replay& replay, const EngineSelection& engine) {
+  return engine.walked_count == engine.count ||
+         (replay.has_inexact_counts && replay.is_before_day &&
+          has_last_match(engine, replay.walk_sequence));
+}
+
+bool ExecutionLoader::is_last_match_in_transit(const Replay& replay,
+                                               const EngineSelection& engine) {
+  return engine.is_of_day && replay.is_before_day && !has_last_match(engine, replay.walk_sequence);
 }
 
 void ExecutionLoader::on_walk_completion(ReplayId replay_id, bool is_complete) {
   Replay& replay = replays_.at(replay_id);
   const auto engines = std::views::values(replay.engines);
-  if (is_complete && !std::ranges::all_of(engines, [&](const EngineSelection& engine) {
-        return has_last_match(engine, replay.walk_sequence);
+  if (std::ranges::any_of(engines, [&](const EngineSelection& engine) {
+        return is_complete ? !has_last_match(engine, replay.walk_sequence)
+                           : is_last_match_in_transit(replay, engine);
       })) {
     waiting_ids_.insert(replay_id);
-  } else if (std::ranges::any_of(engines, [](const EngineSelection& engine) {
-               return engine.walked_count < engine.count;
-             })) {
-    deliver_page(replay_id, {}, ReplayStatus::kUnavailable);
-  } else if (replay.reports.size() <= kMaxPageSize) {
+    return;
+  }
+  replay.is_incomplete = !std::ranges::all_of(
+      engines, [&](const auto& engine) { return has_all_reports(replay, engine); });
+  std::erase_if(replay.engines, [](const auto& entry) { return entry.second.walked_count == 0; });
+  if (replay.reports.size() <= kMaxPageSize) {
     const std::vector<StreamEvent> reports{replay.reports.rbegin(), replay.reports.rend()};
     deliver_page(replay_id, reports, ReplayStatus::kComplete);
   } else {
@@ -244,18 +277,25 @@ void ExecutionLoader::on_walk_completion(ReplayId replay_id, bool is_complete) {
     replay.reports = {};
     replay.after = std::ranges::min(engines, {}, &EngineSelection::after).after;
     for (EngineSelection& engine : engines) {
-      engine = {engine.last_match_number, engine.count, engine.after};
+      engine = {engine.last_match_number, engine.count, engine.is_of_day, engine.after};
     }
     ready_ids_.insert(replay_id);
   }
 }
 
 void ExecutionLoader::on_page(ReplayId replay_id, const AccountPage& page) {
-  if (page.is_trimmed) {
+  Replay& replay = replays_.at(replay_id);
+  if (page.is_trimmed && replay.earlier_ranges.empty()) {
     deliver_page(replay_id, {}, ReplayStatus::kUnavailable);
     return;
   }
-  Replay& replay = replays_.at(replay_id);
+  if (page.is_trimmed) {
+    replay.earlier_ranges.front().after = page.refused_end;
+    replay.has_skipped_events = true;
+    ready_ids_.insert(replay_id);
+    return;
+  }
+  check_chain(replay, page.events);
   std::vector<StreamEvent> reports;
   std::ranges::copy_if(page.events, std::back_inserter(reports),
                        [&](const StreamEvent& event) { return select_report(replay, event); });
@@ -273,6 +313,22 @@ void ExecutionLoader::on_page(ReplayId replay_id, const AccountPage& page) {
   } else {
     (page.unread_range.is_empty() ? waiting_ids_ : ready_ids_).insert(replay_id);
   }
+}
+
+/// The account's next event shows whether the skipped range had any of its events. If it had, a
+/// cursor's count no longer identifies the reports that the client has seen.
+void ExecutionLoader::check_chain(Replay& replay, EventSpan events) {
+  if (events.empty()) {
+    return;
+  }
+  if (std::exchange(replay.has_skipped_events, false) &&
+      events.front().previous_sequence != replay.last_event_sequence) {
+    replay.is_incomplete = true;
+    for (auto& [engine_id, skip_count] : replay.skip_counts) {
+      skip_count = skip_count > 0 ? UINT64_MAX : 0;
+    }
+  }
+  replay.last_event_sequence = events.back().sequence;
 }
 
 bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
@@ -295,8 +351,8 @@ bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
 void ExecutionLoader::deliver_page(ReplayId replay_id, EventSpan reports, ReplayStatus status) {
   if (status == ReplayStatus::kMore) {
     replays_.at(replay_id).is_paused = true;
-  } else {
-    replays_.erase(replay_id);
+  } else if (replays_.extract(replay_id).mapped().is_incomplete) {
+    status = ReplayStatus::kUnavailable;
   }
   listener_.on_execution_page(replay_id.first, replay_id.second, reports, status);
 }

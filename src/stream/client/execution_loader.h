@@ -32,7 +32,8 @@ struct ExecutionPosition {
                                          std::uint8_t generation);
 
 /// Replays an account's trade reports, oldest first and in pages, so that memory does not grow with
-/// their number. A replay waits for matches that have yet to reach the stream.
+/// their number. A replay waits for matches that have yet to reach the stream. If the journal lacks
+/// some reports, it still delivers those that it can identify.
 ///
 /// The start of a day is a sequence, from which the journal's account index reads forward. A cursor
 /// is a count, so the account's chain is first walked back that far; one page needs no second pass.
@@ -65,6 +66,7 @@ class ExecutionLoader {
   struct EngineSelection {
     MatchNumber last_match_number{};
     std::uint64_t count = 0;  // The newest this many. 0 selects none.
+    bool is_of_day = false;   // The last match is known to be of the current day.
     Sequence after{};         // The reports follow this.
     std::uint64_t walked_count = 0;
     Sequence last_match_sequence{};  // Of the newest report of the last match that was seen.
@@ -75,12 +77,18 @@ class ExecutionLoader {
     std::optional<std::uint32_t> day_number;  // Set until the stream has reached that day.
     bool needs_walk = false;
     bool is_paused = false;
+    bool is_incomplete = false;
+    Sequence day_start{};             // Of the current day, or 0.
+    bool has_inexact_counts = false;  // They include earlier days, so the day's start ends them.
+    bool is_before_day = false;       // The walk has visited every event of the current day.
     std::map<EngineId, EngineSelection> engines;
     std::deque<SequenceRange> earlier_ranges;       // Of earlier generations.
     std::map<EngineId, std::uint64_t> skip_counts;  // In the first of those.
-    Sequence after{};                               // This generation is replayed through this.
-    Sequence walk_sequence{};                       // The applied sequence at the walk's start.
-    std::vector<StreamEvent> reports;               // Of the walk, newest first, up to a page.
+    Sequence last_event_sequence{};    // Likewise: the account's newest event that was read.
+    bool has_skipped_events = false;   // Likewise: after that one.
+    Sequence after{};                  // This generation is replayed through this.
+    Sequence walk_sequence{};          // The applied sequence at the walk's start.
+    std::vector<StreamEvent> reports;  // Of the walk, newest first, up to a page.
     ChainWalker::WalkId walk_id;
     AccountFetcher::QueryId query_id;
   };
@@ -91,6 +99,10 @@ class ExecutionLoader {
   bool select_day(Replay& replay) const;
   void start_walk(ReplayId replay_id, Replay& replay);
   static bool count_report(Replay& replay, const StreamEvent& event);
+  static bool add_walked_report(Replay& replay, const StreamEvent& event);
+  static bool has_all_reports(const Replay& replay, const EngineSelection& engine);
+  static bool is_last_match_in_transit(const Replay& replay, const EngineSelection& engine);
+  static void check_chain(Replay& replay, EventSpan events);
   void on_walk_completion(ReplayId replay_id, bool is_complete);
   void on_page(ReplayId replay_id, const AccountPage& page);
   static bool select_report(Replay& replay, const StreamEvent& event);

@@ -10,7 +10,7 @@ namespace kestrel {
 enum class ReplayStatus : std::uint8_t {
   kMore,         // StreamSubscriber::continue_execution_replay asks for the next page.
   kComplete,     // This is the last page.
-  kUnavailable,  // No journal has the remaining reports.
+  kUnavailable,  // This is the last page, and some reports may be in no journal.
 };
 
 /// Receives the results of a StreamSubscriber, during its on_datagram and on_poll only. A callback

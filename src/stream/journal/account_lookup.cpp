@@ -66,6 +66,34 @@ const IndexEntry* find_usable_entry(const AccountEntries& index, SequenceRange r
   return is_usable ? &*entry : nullptr;
 }
 
+/// Moves the end of `unread_range`, which is not one of the account's readable events, towards the
+/// previous one. Returns false if an event is unreadable.
+bool skip_other_events(TradeJournalReader& reader, AccountLookup& lookup) {
+  Sequence& last = lookup.unread_range.last;
+  const AccountEntries* index = reader.find_entries(lookup.account_id, last);
+  if (index == nullptr) {
+    const EventSpan events = reader.find_events(last, 1);
+    const bool is_other = !events.empty() && events.front().account_id != lookup.account_id;
+    last = last - (is_other ? 1 : 0);
+    return is_other;
+  }
+  const auto entry = std::ranges::lower_bound(index->entries, last, {}, &IndexEntry::sequence);
+  if (entry == index->entries.end()) {
+    last = index->entries.empty() ? index->range.after : index->entries.back().sequence;
+    return true;
+  }
+  Sequence sequence = entry->sequence;
+  while (sequence >= last) {
+    const StreamEvent* event = find_event(reader, lookup.account_id, sequence);
+    if (event == nullptr) {
+      return false;
+    }
+    sequence = event->previous_sequence;
+  }
+  last = sequence;
+  return true;
+}
+
 }  // namespace
 
 void AccountLookup::read_events(TradeJournalReader& reader) {
@@ -95,10 +123,24 @@ void AccountLookup::read_change(TradeJournalReader& reader) {
       change = combine_changes(compute_change(*event), change);
       unread_range.last = event->previous_sequence;
       cost += std::min(last - unread_range.last, kCostPerBlock);
+    } else if (skip_other_events(reader, *this)) {
+      cost += kCostPerIndex;
     } else {
       has_read_error = true;
       return;
     }
+  }
+}
+
+void AccountLookup::read_last_event(TradeJournalReader& reader) {
+  for (std::size_t cost = 0; cost < kMaxCost && !unread_range.is_empty() && !has_read_error;
+       cost += kCostPerIndex) {
+    if (const StreamEvent* event = find_event(reader, account_id, unread_range.last)) {
+      events.push_back(*event);
+      unread_range.last = event->previous_sequence;
+      return;
+    }
+    has_read_error = !skip_other_events(reader, *this);
   }
 }
 

@@ -18,9 +18,11 @@ struct AccountLookup {
 
   /// Collects the account's events from the start of `unread_range`.
   void read_events(TradeJournalReader& reader);
-  /// Sums the account's events from the end of `unread_range`, which is one of them, backwards. It
+  /// Sums the account's events from the end of `unread_range` backwards. It
   /// stops once `change` has a reset.
   void read_change(TradeJournalReader& reader);
+  /// Collects the account's newest event in `unread_range`.
+  void read_last_event(TradeJournalReader& reader);
 };
 
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "storage/checksummed_file.h"
 
@@ -10,7 +11,9 @@ namespace kestrel {
 namespace {
 
 constexpr std::uint32_t kProgressVersion = 1;
-constexpr std::size_t kMaxRemovalCount = 16;  // In one call.
+constexpr const char* kDayStartsName = "trades.days";
+constexpr std::uint32_t kDayStartsVersion = 1;  // An array of Sequence.
+constexpr std::size_t kMaxRemovalCount = 16;    // In one call.
 
 JournalCatalog::Progress read_progress(DiskReader& disk) {
   const auto file = read_checksummed_file(disk, kJournalProgressName, kProgressVersion);
@@ -21,6 +24,18 @@ JournalCatalog::Progress read_progress(DiskReader& disk) {
     spdlog::warn("{} is unreadable: the scrub starts again", kJournalProgressName);
   }
   return {};
+}
+
+std::vector<Sequence> read_day_starts(DiskReader& disk) {
+  const auto file = read_checksummed_file(disk, kDayStartsName, kDayStartsVersion);
+  std::vector<Sequence> sequences;
+  return file && decode_array(file->payload, sequences) ? sequences : std::vector<Sequence>{};
+}
+
+Result<> store_day_starts(Disk& disk, std::span<const Sequence> sequences) {
+  return sequences.empty() ? Result<>{}
+                           : replace_checksummed_file(disk, kDayStartsName, kDayStartsVersion,
+                                                      std::as_bytes(sequences));
 }
 
 Sequence find_v1_start(const std::multimap<Sequence, std::string>& v1_files) {
@@ -43,6 +58,11 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
   layout_ = JournalLayout::from_names(names).value_or(layout_);
   progress_ = read_progress(disk);
   lost_ranges_ = LostRanges::load(disk);
+  std::ranges::copy_if(read_day_starts(disk), std::inserter(day_starts_, day_starts_.end()),
+                       [&](Sequence sequence) { return sequence <= get_generation_end(sequence); });
+  if (genesis_.day_start_sequence != Sequence{}) {
+    day_starts_.insert(genesis_.day_start_sequence);
+  }
   v1_reader_ = std::make_shared<V1JournalReader>(disk, names);
   v1_files_ = v1_reader_->get_files();
   const auto closed_sequences = layout_.find_files(names, JournalFileKind::kClosed);
@@ -164,6 +184,17 @@ void JournalCatalog::remove_lost_range(SequenceRange range) {
   }
 }
 
+void JournalCatalog::add_day_start(Sequence sequence) {
+  if (day_starts_.insert(sequence).second) {
+    save_progress();
+  }
+}
+
+Sequence JournalCatalog::find_next_day_start(Sequence sequence) const {
+  const auto next = day_starts_.upper_bound(sequence);
+  return next == day_starts_.end() ? kMaxSequence : *next;
+}
+
 void JournalCatalog::retry_failed_save() {
   if (has_save_failed_->exchange(false)) {
     save_progress();
@@ -243,6 +274,7 @@ Result<> JournalCatalog::store_progress(Disk& disk, const Progress& progress) {
 /// restart. A full disk accepts it only after one of them.
 void JournalCatalog::save_progress(std::vector<std::string> trimmed_names) {
   auto write_files = [&disk = disk_, progress = progress_, lost_ranges = lost_ranges_,
+                      day_starts = std::vector<Sequence>{day_starts_.begin(), day_starts_.end()},
                       names = std::move(trimmed_names), has_failed = has_save_failed_] {
     Result<> result = store_progress(disk, progress);
     for (const std::string& name : names) {
@@ -251,7 +283,7 @@ void JournalCatalog::save_progress(std::vector<std::string> trimmed_names) {
       }
       result = result ? result : store_progress(disk, progress);
     }
-    *has_failed = !result || !lost_ranges.store(disk);
+    *has_failed = !result || !lost_ranges.store(disk) || !store_day_starts(disk, day_starts);
   };
   disk_.run_task(std::move(write_files), DiskQueue::kBulk);
 }

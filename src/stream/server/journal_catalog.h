@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -55,7 +56,9 @@ class JournalCatalog {
   /// Returns the number of sequences that were not known to be lost.
   std::uint64_t add_lost_range(SequenceRange range);
   void remove_lost_range(SequenceRange range);
-  /// Repeats the last write of the progress and the lost ranges, if it has failed.
+  /// Records a market open. Only the newest one is in the replicated state.
+  void add_day_start(Sequence sequence);
+  /// Repeats the last write of the progress, the lost ranges and the day starts, if it has failed.
   void retry_failed_save();
   void invalidate_readers() { ++revision_; }
   void set_scrub_progress(Sequence verified_sequence, Sequence scrubbed_sequence);
@@ -64,6 +67,12 @@ class JournalCatalog {
   [[nodiscard]] const Progress& get_progress() const { return progress_; }
   [[nodiscard]] Sequence get_trimmed_sequence() const { return progress_.trimmed_sequence; }
   [[nodiscard]] const LostRanges& get_lost_ranges() const { return lost_ranges_; }
+  /// Returns the first recorded day start after `sequence`, or kMaxSequence.
+  [[nodiscard]] Sequence find_next_day_start(Sequence sequence) const;
+  /// Returns the newest recorded day start, or 0.
+  [[nodiscard]] Sequence get_last_day_start() const {
+    return day_starts_.empty() ? Sequence{} : *day_starts_.rbegin();
+  }
   /// Returns the sequence before the oldest file that has retained events, or kMaxSequence.
   [[nodiscard]] Sequence find_retained_start() const;
   /// Returns the sequence before the oldest file of format version 1, or 0.
@@ -96,6 +105,7 @@ class JournalCatalog {
   JournalLayout layout_;
   Progress progress_;
   LostRanges lost_ranges_;
+  std::set<Sequence> day_starts_;  // The scrub adds those that this replica did not apply.
   std::shared_ptr<std::atomic<bool>> has_save_failed_ = std::make_shared<std::atomic<bool>>();
   Sequence oldest_open_file_ = kMaxSequence;        // The sequence before its first.
   std::map<Sequence, std::uint64_t> closed_sizes_;  // By first sequence.

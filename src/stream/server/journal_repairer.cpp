@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "stream/trading_day.h"
+
 namespace kestrel {
 namespace {
 
@@ -187,6 +189,9 @@ void JournalRepairer::complete_scrub(MonotonicTime now) {
   if (scrub->is_damaged && (is_closed || range == store_.get_live_range())) {
     on_damage(std::min(scrub->unread_range.after + 1, scrub->unread_range.last));
   }
+  for (const Sequence sequence : scrub->day_starts) {
+    catalog_.add_day_start(sequence);
+  }
   if (!is_closed) {
     scrubbed_sequence = {};
     scrub_time_ = now + kScrubDelay;
@@ -211,6 +216,11 @@ void JournalRepairer::Scrub::run_step(DiskReader& disk, JournalLayout layout) {
   for (std::size_t count = 0; count < kScrubBlockCount && !is_damaged && !unread_range.is_empty();
        ++count) {
     is_damaged = !file->read_events(unread_range.after + 1, unread_range.get_count(), events);
+    for (const StreamEvent& event : is_damaged ? EventSpan{} : EventSpan{events}) {
+      if (is_day_start(event)) {
+        day_starts.push_back(event.sequence);
+      }
+    }
     unread_range.after = unread_range.after + (is_damaged ? 0 : events.size());
   }
   if (is_damaged || unread_range.is_empty()) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "stream/server/trade_store.h"
 
@@ -32,6 +33,7 @@ class JournalRepairer {
     JournalFileKind kind{};
     std::optional<JournalFile> file;
     bool is_damaged = false;
+    std::vector<Sequence> day_starts;
 
     void run_step(DiskReader& disk, JournalLayout layout);
   };

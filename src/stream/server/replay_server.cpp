@@ -154,7 +154,7 @@ void ReplayServer::read_journaled_range(NodeId destination, RangeHeader header,
 bool ReplayServer::read_account(NodeId source, Bytes payload, MonotonicTime now) {
   const auto request = consume_value<AccountRequest>(payload);
   if (!request || !payload.empty() || request->range.is_empty() ||
-      request->query > AccountQuery::kChange || request->account_id == kNoAccount) {
+      request->query > AccountQuery::kLastEvent || request->account_id == kNoAccount) {
     return false;
   }
   const auto lookup = std::make_shared<AccountLookup>(request->account_id, request->range);
@@ -168,8 +168,15 @@ bool ReplayServer::read_account(NodeId source, Bytes payload, MonotonicTime now)
     return true;
   }
   lookup->unread_range.last = std::min(request->range.last, end);
-  const auto run_lookup = [lookup, is_forward](TradeJournalReader& reader) {
-    return is_forward ? lookup->read_events(reader) : lookup->read_change(reader);
+  const auto run_lookup = [lookup, query = request->query](TradeJournalReader& reader) {
+    switch (query) {
+      case AccountQuery::kEvents:
+        return lookup->read_events(reader);
+      case AccountQuery::kChange:
+        return lookup->read_change(reader);
+      case AccountQuery::kLastEvent:
+        return lookup->read_last_event(reader);
+    }
   };
   reads_.add_read(source, {run_lookup, [=, this] { send_account_reply(source, *request, *lookup); },
                            now + ReplayQueue::kRequestTimeout});
@@ -187,6 +194,8 @@ void ReplayServer::send_account_reply(NodeId destination, const AccountRequest& 
     const Sequence unreadable_sequence = is_forward ? range.last + 1 : range.last;
     repairer_.on_read_error(unreadable_sequence);
     reply.status = get_refusal_status(unreadable_sequence);
+    reply.refused_end = find_final_refusal_end(unreadable_sequence).value_or(Sequence{});
+    reply.next_day_start = catalog_.find_next_day_start(unreadable_sequence);
     refusal_count_.add();
   }
   EventSpan events{lookup.events};
@@ -210,6 +219,14 @@ RangeStatus ReplayServer::get_refusal_status(Sequence sequence) const {
                                                          : RangeStatus::kUnavailable;
 }
 
+std::optional<Sequence> ReplayServer::find_final_refusal_end(Sequence sequence) const {
+  if (sequence <= catalog_.get_trimmed_sequence()) {
+    return catalog_.get_trimmed_sequence();
+  }
+  const auto range = catalog_.get_lost_ranges().find_range(sequence);
+  return range ? std::optional{range->last} : std::nullopt;
+}
+
 /// An earlier generation's files can have events after its end, which are void.
 bool ReplayServer::is_retained(Sequence sequence) const {
   return SequenceRange{catalog_.get_trimmed_sequence(), catalog_.get_generation_end(sequence)}
@@ -221,11 +238,7 @@ void ReplayServer::refuse_range(NodeId destination, RangeHeader header) {
     return;  // A peer would take two refusals for a loss.
   }
   header.status = get_refusal_status(header.range.after + 1);
-  if (header.status == RangeStatus::kTrimmed) {
-    header.range.last = catalog_.get_trimmed_sequence();
-  } else if (header.status == RangeStatus::kLost) {
-    header.range.last = catalog_.get_lost_ranges().find_range(header.range.after + 1)->last;
-  }
+  header.range.last = find_final_refusal_end(header.range.after + 1).value_or(header.range.last);
   send_range(destination, MessageKind::kRetransmitReply, header, {});
   refusal_count_.add();
 }

@@ -51,6 +51,8 @@ class ReplayServer {
   void send_account_reply(NodeId destination, const AccountRequest& request,
                           const AccountLookup& lookup);
   [[nodiscard]] RangeStatus get_refusal_status(Sequence sequence) const;
+  /// Returns the end of the trimming or the lost range that contains `sequence`.
+  [[nodiscard]] std::optional<Sequence> find_final_refusal_end(Sequence sequence) const;
   [[nodiscard]] bool is_retained(Sequence sequence) const;
   void refuse_range(NodeId destination, RangeHeader header);
   void refuse_queries(const HistoryTask& task);

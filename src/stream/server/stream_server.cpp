@@ -22,6 +22,9 @@ void StreamServer::append_events(EventSpan events) {
   for (const StreamEvent& event : events) {
     store_.append_event(event);
     state_.append_event(event);
+    if (is_day_start(event) && !get_divergence()) [[unlikely]] {
+      store_.get_catalog().add_day_start(event.sequence);
+    }
     // A long run of commands must not overwrite events in memory before they are sent.
     if (store_.is_at_batch_end()) [[unlikely]] {
       publisher_.send_backlog();
@@ -113,7 +116,11 @@ void StreamServer::on_status_request(const Datagram& datagram, MonotonicTime now
     publisher_.on_status_request(source, *request);
   }
   if (source.role == Role::kAccountService) {
-    const Sequence day_start = state_.get_trading_day().start_sequence.value_or(Sequence{});
+    // A replica that starts on a full disk cannot replay its log, so its state may be of an earlier
+    // day.
+    const Sequence day_start =
+        std::max(state_.get_trading_day().start_sequence.value_or(Sequence{}),
+                 store_.get_catalog().get_last_day_start());
     store_.set_trim_limit(std::min(subscribers_.get_released_sequence(), day_start));
   }
   // After a pause of this process, its role may have ended.

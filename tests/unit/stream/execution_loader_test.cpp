@@ -165,6 +165,101 @@ TEST_F(ExecutionLoaderTest, ReplaysContinueFromAnEarlierGeneration) {
   EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), day_reports);
 }
 
+TEST_F(ExecutionLoaderTest, DayOfTheFirstReleaseIgnoresCountsOfEarlierDays) {
+  std::uint64_t number = 0;
+  std::uint32_t day_number = 1;
+  commit_match(2, 1);
+  log_in(kAccount);
+  for (const MarketPhase phase : {MarketPhase::kOpen, MarketPhase::kClosed}) {
+    for (const std::uint64_t count : {3, 1000}) {
+      commit_event(make_event(EventType::kFilledReset, kAccount, FilledReset{}));
+      commit_event(
+          make_event(EventType::kMarketChanged, kNoAccount, MarketState{++day_number, phase}));
+      std::vector expected_reports = commit_matches(number + 1, number + count);
+      number += count + 1;
+      ASSERT_TRUE(run_until_current());
+      start_day_replay(day_number, {{make_match_number(0, number), number, number},
+                                    {make_match_number(1, number - 1), number, number},
+                                    {make_match_number(2, 1), 1, 1}});
+      EXPECT_FALSE(run_until_loaded());
+      expected_reports.push_back(commit_match(0, number));
+      ASSERT_TRUE(run_until_loaded());
+      EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), expected_reports);
+    }
+  }
+}
+
+class TrimmedExecutionTest : public ExecutionLoaderTest {
+ protected:
+  void SetUp() override {
+    config_.stream.journal_retention_bytes = 1;
+    config_.stream.ledger_checkpoint_event_count = 1000;
+    start_nodes();
+  }
+
+  /// Trims every event so far.
+  void trim_journals() {
+    const Sequence last_sequence = get_last_sequence();
+    for (std::uint32_t day_number = 2; day_number < 8; ++day_number) {
+      commit_trades(kOtherAccount, 1000);
+      commit_market_open(day_number);
+      run_for(200ms);
+    }
+    ASSERT_GT(
+        JournalCatalog::load_progress(endpoints_[make_sequencer_node(1)].disk).trimmed_sequence,
+        last_sequence);
+  }
+};
+
+TEST_F(TrimmedExecutionTest, WaitsForAMatchInTransit) {
+  commit_match(0, 1);
+  trim_journals();
+  log_in(kAccount);
+  start_load({{make_match_number(0, 2), 2, 1}}, {1});
+  EXPECT_FALSE(run_until_loaded());
+  const std::vector expected_reports{commit_match(0, 2)};
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+}
+
+TEST_F(TrimmedExecutionTest, DeliversTheRetainedReportsOfAnIncompleteReplay) {
+  commit_match(0, 1);
+  commit_match(2, 1);
+  trim_journals();
+  const std::vector expected_reports = commit_matches(2, 600);
+  log_in(kAccount);
+  start_load({{make_match_number(0, 600), 600, 599},
+              {make_match_number(1, 600), 599, 599},
+              {make_match_number(2, 1), 1, 0}});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
+}
+
+TEST_F(TrimmedExecutionTest, CursorOfAnEarlierGenerationNeedsOnlyTheAccountsOwnEvents) {
+  trim_journals();
+  commit_matches(1, 10);
+  const std::vector expected_reports = commit_matches(11, 20);
+  start_next_generation();
+  log_in(kAccount);
+  start_load({{}, {}}, {10, 10});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+}
+
+TEST_F(TrimmedExecutionTest, CursorInATrimmedGenerationRepeatsNoReport) {
+  commit_match(0, 1);
+  trim_journals();
+  commit_match(0, 2);
+  commit_match(0, 3);
+  std::vector expected_reports{commit_match(1, 1)};
+  start_next_generation();
+  expected_reports.push_back(commit_match(0, get_generation_base(1) + 1));
+  log_in(kAccount);
+  start_load({{make_match_number(0, get_generation_base(1) + 1), 1, 1}, {}}, {1, 0});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
+}
+
 TEST_F(ExecutionLoaderTest, CancelledLoadHasNoResult) {
   log_in(kAccount);
   start_load({{make_match_number(0, 1), 1}});

@@ -36,6 +36,9 @@ void RecordingGateway::on_execution_page(std::uint64_t tag, AccountId account_id
   if (status != ReplayStatus::kMore) {
     const auto all_reports = paged_reports.extract(tag).mapped();
     const bool is_complete = status == ReplayStatus::kComplete;
+    if (!is_complete) {
+      incomplete_reports[tag] = all_reports;
+    }
     EXPECT_TRUE(
         executions.emplace(tag, is_complete ? std::optional{all_reports} : std::nullopt).second);
   } else if (should_continue_replays) {
@@ -154,7 +157,8 @@ Sequence StreamFixture::commit_instrument(std::uint16_t id, bool is_halted) {
 }
 
 Sequence StreamFixture::commit_market_open(std::uint32_t day_number) {
-  return commit_event(make_event(EventType::kMarketChanged, kNoAccount, MarketState{day_number}));
+  return commit_event(make_event(EventType::kMarketChanged, kNoAccount,
+                                 MarketState{.day_number = day_number, .engine_count = 2}));
 }
 
 void StreamFixture::log_in(AccountId account_id) {

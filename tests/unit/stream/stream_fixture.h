@@ -35,7 +35,8 @@ class RecordingGateway final : public StreamListener {
   std::map<AccountId, AccountLedger> ledgers;  // Of the accounts that this gateway owns.
   std::vector<AccountLedger> loaded_ledgers;
   std::map<std::uint64_t, std::optional<std::vector<StreamEvent>>> executions;  // By tag.
-  std::map<std::uint64_t, std::vector<StreamEvent>> paged_reports;  // Of unfinished replays.
+  std::map<std::uint64_t, std::vector<StreamEvent>> paged_reports;       // Of unfinished replays.
+  std::map<std::uint64_t, std::vector<StreamEvent>> incomplete_reports;  // After kUnavailable.
   bool should_continue_replays = true;
 };
 

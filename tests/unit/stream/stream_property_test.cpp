@@ -75,7 +75,9 @@ TEST_F(MalformedDatagramTest, InvalidRequestsAreCountedAndNotAnswered) {
   expect_malformed(server, kStatusRequest, std::uint8_t{});
   expect_malformed(server, kAccountRequest, AccountRequest{});
   expect_malformed(server, kAccountRequest,
-                   AccountRequest{{.last = Sequence{1}}, kAccount, AccountQuery{2}});
+                   AccountRequest{{.last = Sequence{1}}, kAccount, AccountQuery{3}});
+  expect_malformed(server, kBarrierRequest, BarrierRequest{.requester = kGatewayNode});
+  expect_malformed(server, kBarrierReply, BarrierReply{.requester = kToolNode});
   expect_malformed(server, kReferenceRequest, ReferenceRequest{.after = Sequence{1}});
   expect_malformed(server, kHistoryRequest, HistoryHeader{}, ByteBuffer(1));
   expect_malformed(server, kHistoryRequest, HistoryHeader{},

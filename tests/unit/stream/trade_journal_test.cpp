@@ -611,6 +611,46 @@ TEST_F(TradeJournalTest, ReplayThroughAHoleIsUnavailableAndTheLossCountsOnce) {
   }
 }
 
+TEST_F(TradeJournalTest, ScrubRecordsTheDayStartsOfCopiedFiles) {
+  start_nodes();
+  commit_days(3);
+  erase_server(kReplicaIndex);
+  install_leader_checkpoint();
+  ASSERT_TRUE(run_until_synced());
+  run_scrub_pass();
+  servers_[kReplicaIndex].reset();
+  const JournalCatalog catalog{make_context(kReplicaNode), get_disk(), get_last_sequence() + 1};
+  EXPECT_EQ(catalog.find_next_day_start(Sequence{1}), Sequence{1001});
+  EXPECT_EQ(catalog.get_last_day_start(), Sequence{2001});
+}
+
+TEST_F(TradeJournalTest, BackwardLookupsStartAtAnySequence) {
+  start_nodes();
+  for (const std::size_t other_count : {3, 2000, 1, 700, 40}) {
+    commit_trades(kOtherAccount, other_count);
+    commit_trades(kAccount, 1 + random_() % 300);
+  }
+  commit_trades(kOtherAccount, 100);
+  ASSERT_TRUE(run_until_synced());
+  auto reader = TradeJournalReader::open(get_disk(), 0).value();
+  for (Sequence last{1}; last <= get_last_sequence(); last = last + 7) {
+    AccountLookup change_lookup{kAccount, {.last = last}};
+    AccountLookup event_lookup = change_lookup;
+    while (!change_lookup.unread_range.is_empty()) {
+      change_lookup.read_change(reader);
+      ASSERT_FALSE(change_lookup.has_read_error);
+    }
+    while (!event_lookup.unread_range.is_empty() && event_lookup.events.empty()) {
+      event_lookup.read_last_event(reader);
+      ASSERT_FALSE(event_lookup.has_read_error);
+    }
+    const AccountLedger ledger = compute_ledger(kAccount, last);
+    ASSERT_EQ(change_lookup.change.filled, ledger.filled);
+    ASSERT_EQ(event_lookup.events.empty() ? Sequence{} : event_lookup.events.front().sequence,
+              ledger.last_sequence);
+  }
+}
+
 TEST_F(TradeJournalTest, StalledJournalReadsDelayNeitherPublishingNorGapRepair) {
   start_nodes();
   commit_trades(kAccount, 20'000);

@@ -1,0 +1,146 @@
+"""Tests the trade journal's past: retention, full disks, holes and earlier generations."""
+
+import re
+
+import pytest
+
+from kestrel_client import format_price
+from kestrel_client.ouch import AccountQuery, Executed
+from support.cluster import kill_nodes
+from support.risk_desk import RiskDesk
+from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session, send_login
+from support.small_disk import SmallDisk
+from support.waiting import wait_for_value, wait_until
+
+SMALL_FILES = ("replication.segment_bytes=131072", "replication.checkpoint_interval_bytes=131072",
+               "stream.ledger_checkpoint_event_count=1000")
+FIRST_FILE_NAME = "trades.v2.n8192-00000000000000000001.segment"
+
+
+def generate_reports(cluster, count, account_id=LARGE_ACCOUNT_IDS[0]):
+    desk = RiskDesk(cluster)
+    after = desk.fetch_last_sequence()
+    open_session(cluster, account_id).generate_trade_reports(count)
+    wait_for_value(lambda: len(desk.export_trades("--after", after)), count)
+
+
+def roll_day(desk):
+    """Return the sequence of the close."""
+    desk.apply_action("day end")
+    sequence = desk.fetch_last_sequence()
+    desk.apply_action("day start")
+    return sequence
+
+
+def fetch_filled(desk, account_id, sequence):
+    return desk.fetch_json("account balance", account_id, "--sequence", sequence)["filled"]
+
+
+def start_generation(cluster):
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss")
+    cluster.start_nodes()
+
+
+def fetch_free_bytes(node):
+    text = node.send_request("GET", "/metrics")[1]
+    return float(re.search(r"^kestrel_disk_free_bytes\S* (\S+)", text, re.MULTILINE)[1])
+
+
+def test_past_balance_needs_no_event_before_its_day(start_exchange):
+    cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1",
+                             "stream.retention_event_count=256")
+    desk = RiskDesk(cluster)
+    desk.apply_action("account deposit", 1, 500)
+    generate_reports(cluster, 2, account_id=2)
+    generate_reports(cluster, 20_000)
+    first_close = roll_day(desk)
+    generate_reports(cluster, 2, account_id=1)
+    second_close = roll_day(desk)
+    wait_until(lambda: not list(cluster.directory.glob(f"data/sequencer-*/{FIRST_FILE_NAME}")))
+    assert fetch_filled(desk, 1, second_close) == format_price(2 * PRICE)
+    desk.expect_refusal("not_retained", "account balance", 2, "--sequence", first_close)
+
+
+def test_balance_and_history_reach_earlier_generations(start_exchange):
+    cluster = start_exchange(*SMALL_FILES)
+    desk = RiskDesk(cluster)
+    first_sequence = desk.apply_action("account deposit", 1, 500)["sequence"]
+    desk.apply_action("account create", 777)
+    generate_reports(cluster, 2, account_id=1)
+    first_close = roll_day(desk)
+    generate_reports(cluster, 4, account_id=1)
+    generate_reports(cluster, 10_000)
+    generation_end = desk.fetch_last_sequence()
+    start_generation(cluster)
+    generate_reports(cluster, 2, account_id=1)
+    second_close = roll_day(desk)
+    start_generation(cluster)
+
+    for sequence, count in [(first_sequence, 0), (first_close, 2), (generation_end, 4),
+                            (second_close, 6)]:
+        assert fetch_filled(desk, 1, sequence) == format_price(count * PRICE)
+    assert fetch_filled(desk, 777, first_close) == format_price(0)
+    desk.expect_refusal("unknown_account", "account balance", 777, "--sequence", first_sequence)
+    assert "void" in desk.expect_refusal("invalid_argument", "account balance", 1, "--sequence",
+                                         generation_end + 1000)
+    history = desk.fetch_json("account history", 1, "--limit", 100)
+    types = [event["type"] for event in history["events"]]
+    assert (history["trimmed"], types.count("trade_report"), types[-1]) == (False, 8, "deposit")
+
+
+@pytest.mark.parametrize("has_trimmed_event", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="stream-9: nothing records how many of an account's executions were trimmed",
+    strict=True))])
+def test_cursor_of_a_trimmed_generation_gets_the_retained_executions(start_exchange,
+                                                                     has_trimmed_event):
+    cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1")
+    if has_trimmed_event:
+        generate_reports(cluster, 2, account_id=1)
+    generate_reports(cluster, 20_000)
+    roll_day(RiskDesk(cluster))
+    wait_until(lambda: not list(cluster.directory.glob(f"data/sequencer-*/{FIRST_FILE_NAME}")))
+    generate_reports(cluster, 2, account_id=1)
+    session = open_session(cluster)
+    session.send_requests(AccountQuery(is_restated=True))
+    cursor = session.receive_report().execution_cursor
+    generate_reports(cluster, 4, account_id=1)
+    start_generation(cluster)
+
+    session = send_login(cluster)
+    session.expect_login()
+    session.send_requests(AccountQuery(is_restated=True, execution_cursor=cursor))
+    execution_count = 0
+    while isinstance(report := session.receive_report(), Executed):
+        execution_count += 1
+    assert (execution_count, report.is_history_unavailable) == (4, False)
+
+
+def test_export_names_a_range_that_every_replica_lost(start_exchange):
+    cluster = start_exchange(*SMALL_FILES, "stream.retention_event_count=256")
+    generate_reports(cluster, 20_000)
+    cluster.run_command("down")
+    for node in cluster.get_nodes("sequencer"):
+        (node.data_directory / FIRST_FILE_NAME).unlink()
+    cluster.start_nodes()
+    result = RiskDesk(cluster).run_command("trades export", expected_exit_code=1)
+    assert "has lost the sequences 1 to 8192" in result.stderr
+
+
+def test_retention_limit_frees_a_full_disk(init_exchange):
+    cluster = init_exchange(*SMALL_FILES)
+    node = cluster.nodes["sequencer-0"]
+    with SmallDisk(cluster, node.data_directory) as disk:
+        disk.start_nodes()
+        generate_reports(cluster, 40_000)
+        roll_day(RiskDesk(cluster))
+        generate_reports(cluster, 20_000)
+        old_free_bytes = fetch_free_bytes(node)
+        assert 0 < old_free_bytes < 64 << 20
+        kill_nodes([node])
+        disk.fill_free_space()
+        config_path = cluster.directory / "cluster.toml"
+        config_path.write_text(config_path.read_text().replace("journal_retention_bytes = 0",
+                                                               "journal_retention_bytes = 1"))
+        disk.start_nodes()
+        assert fetch_free_bytes(node) > 0
