@@ -31,14 +31,40 @@ void PendingWithdrawals::begin_withdrawal(PendingWithdrawal withdrawal, GatewayI
   if (!gateway || withdrawals_.size() >= kMaxWithdrawalCount) {
     return send_refusal(channels_, withdrawal.peer, request_id, kUnavailable);
   }
+  send_request(withdrawal, *gateway, /*is_forwarded=*/false);
+}
+
+bool PendingWithdrawals::try_forward(const PendingWithdrawal& withdrawal,
+                                     const WithdrawalDecision& decision) {
+  const AccountLedger ledger = *state_.find_ledger(decision.account_id);
+  if (ledger.is_killed ||
+      (ledger.epoch != decision.epoch && ledger.last_sequence != withdrawal.request_sequence)) {
+    return false;
+  }
+  const auto get_rank = [&](NodeId gateway) {
+    return std::pair{gateway <= withdrawal.gateway, gateway};
+  };
+  NodeId next_gateway = withdrawal.gateway;
+  for (const auto& [peer, channel] : channels_.get_channels()) {
+    if (peer.role == Role::kGateway && channel.state.is_open()) {
+      next_gateway = std::ranges::min(next_gateway, peer, {}, get_rank);
+    }
+  }
+  send_request(withdrawal, next_gateway, /*is_forwarded=*/true);
+  return true;
+}
+
+void PendingWithdrawals::send_request(PendingWithdrawal withdrawal, NodeId gateway,
+                                      bool is_forwarded) {
   const AccountLedger ledger = *state_.find_ledger(withdrawal.event.account_id);
-  withdrawal.gateway = *gateway;
+  withdrawal.gateway = gateway;
   withdrawal.request_sequence = ledger.last_sequence;
   withdrawals_.push_back(withdrawal);
-  channels_.send_message(*gateway,
-                         WithdrawalRequest{.account_id = ledger.account_id,
+  channels_.send_message(gateway,
+                         WithdrawalRequest{.is_forwarded = is_forwarded,
+                                           .account_id = ledger.account_id,
                                            .epoch = ledger.epoch,
-                                           .request_id = request_id,
+                                           .request_id = withdrawal.request.request_id,
                                            .amount = withdrawal.event.get_body<Transfer>().amount,
                                            .sequence = ledger.last_sequence});
 }
@@ -54,6 +80,10 @@ std::optional<PendingWithdrawal> PendingWithdrawals::on_decision(
     withdrawals_.erase(entry);
     if (decision.status != kUnavailable && is_current(withdrawal, decision)) {
       return withdrawal;
+    }
+    if (decision.status == kUnavailable && decision.should_forward &&
+        try_forward(withdrawal, decision)) {
+      return std::nullopt;
     }
     send_refusal(channels_, withdrawal.peer, decision.request_id, kUnavailable);
   }

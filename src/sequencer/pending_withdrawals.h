@@ -44,6 +44,9 @@ class PendingWithdrawals {
   void load_v1_state(Bytes& checkpoint);
 
  private:
+  void send_request(PendingWithdrawal withdrawal, NodeId gateway, bool is_forwarded);
+  /// Returns false if the account may have a session by now.
+  bool try_forward(const PendingWithdrawal& withdrawal, const WithdrawalDecision& decision);
   [[nodiscard]] std::optional<NodeId> select_gateway(GatewayId owner);
   [[nodiscard]] bool is_current(const PendingWithdrawal& withdrawal,
                                 const WithdrawalDecision& decision) const;

@@ -74,7 +74,8 @@ struct AcquireReply {
 /// account, with `epoch` as the expected epoch.
 struct WithdrawalRequest {
   MessageType type = MessageType::kWithdrawalRequest;
-  std::array<std::uint8_t, 3> padding{};
+  Flag is_forwarded = false;  // See WithdrawalDecision::should_forward.
+  std::array<std::uint8_t, 2> padding{};
   AccountId account_id{};
   Epoch epoch{};  // Never zero.
   RequestId request_id{};
@@ -88,7 +89,9 @@ struct WithdrawalRequest {
 struct WithdrawalDecision {
   MessageType type = MessageType::kWithdrawalDecision;
   RequestStatus status{};  // kOk (reserved), kInsufficientBalance or kUnavailable.
-  std::uint16_t padding = 0;
+  /// With kUnavailable: no session here has the account, so the next gateway is to try.
+  Flag should_forward = false;
+  std::uint8_t padding = 0;
   AccountId account_id{};
   Epoch epoch{};  // Under which the gateway decided.
   RequestId request_id{};

@@ -5,7 +5,7 @@ import re
 import pytest
 
 from kestrel_client import format_price
-from kestrel_client.ouch import AccountQuery, Executed
+from kestrel_client.messages import AccountQuery, Executed
 from support.cluster import kill_nodes
 from support.risk_desk import RiskDesk
 from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session, send_login

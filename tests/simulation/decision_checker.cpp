@@ -110,6 +110,9 @@ void DecisionChecker::check_stream_complete(const GapMonitor::Arrival& arrival,
   Environment& environment = truth_.environment;
   environment.checks.require(!monitor_.is_silent(now_), Check::kGapRefusal,
                              "a spend of account {} was approved during silence", account_id);
+  environment.checks.require(monitor_.is_confirmed(now_), Check::kGapRefusal,
+                             "a spend of account {} was approved without a recent status reply",
+                             account_id);
   const Sequence required_sequence = monitor_.get_required_sequence(arrival);
   environment.checks.require(
       monitor_.get_complete_sequence() >= required_sequence, Check::kGapRefusal,

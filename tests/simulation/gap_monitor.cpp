@@ -31,12 +31,12 @@ void GapMonitor::on_datagram(const Datagram& datagram, MonotonicTime now) {
   add_range({kind == kReferenceReply ? Sequence{} : range->after, range->last});
 }
 
-/// A current backup stands in for a leader that no longer answers.
+/// A current backup stands in for a leader that no longer answers in time.
 void GapMonitor::on_status_reply(const StatusReply& reply, MonotonicTime now) {
-  if (reply.is_leader) {
+  const MonotonicTime deadline = reply.request_time + silence_timeout_;
+  if (reply.is_leader && deadline >= now) {
     leader_reply_time_ = now;
   }
-  const MonotonicTime deadline = reply.request_time + silence_timeout_;
   if (reply.is_current_backup && now - leader_reply_time_ >= silence_timeout_ / 2 &&
       deadline > std::max(now, silence_deadline_)) {
     if (is_silent(now)) {
@@ -45,6 +45,7 @@ void GapMonitor::on_status_reply(const StatusReply& reply, MonotonicTime now) {
     silence_deadline_ = deadline;
   }
   if (reply.is_current_backup || reply.is_leader) {
+    confirmation_deadline_ = std::max(confirmation_deadline_, deadline);
     lower_resume_sequence(std::max(known_sequence_, reply.last_sequence));
   }
 }

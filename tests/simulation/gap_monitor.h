@@ -30,6 +30,8 @@ class GapMonitor {
   [[nodiscard]] Sequence get_complete_sequence() const { return complete_sequence_; }
   [[nodiscard]] bool has_gap() const { return complete_sequence_ < known_sequence_; }
   [[nodiscard]] bool is_silent(MonotonicTime now) const { return now >= silence_deadline_; }
+  /// Returns whether a replica has answered a request of the last silence timeout.
+  [[nodiscard]] bool is_confirmed(MonotonicTime now) const { return now < confirmation_deadline_; }
 
  private:
   std::optional<SequenceRange> decode_range(Bytes payload);
@@ -39,6 +41,7 @@ class GapMonitor {
 
   Duration silence_timeout_;
   MonotonicTime silence_deadline_;
+  MonotonicTime confirmation_deadline_;
   MonotonicTime leader_reply_time_;
   Sequence known_sequence_{};               // The highest in any live packet.
   std::vector<Sequence> resume_sequences_;  // Of the packet that ended each silence.

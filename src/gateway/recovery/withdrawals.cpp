@@ -1,6 +1,16 @@
 #include "gateway/recovery/withdrawals.h"
 
 namespace kestrel::gateway {
+namespace {
+
+/// A gateway that cannot activate an account within this part of login_timeout lets another try.
+constexpr int kForwardTimeoutDivisor = 10;
+
+bool can_forward(const WithdrawalRequest& request, const Account* account) {
+  return !request.is_forwarded && account != nullptr && account->get_client().sink == nullptr;
+}
+
+}  // namespace
 
 Withdrawals::Withdrawals(const AccountContext& context, const AccountTable& accounts,
                          ChannelClient& sequencer, Ownership& ownership)
@@ -72,12 +82,14 @@ bool Withdrawals::decide_request(const WaitingRequest& waiting) {
   if (!status) {
     return false;
   }
-  const WithdrawalDecision decision{.status = *status,
-                                    .account_id = request.account_id,
-                                    .epoch = account != nullptr ? account->get_epoch() : Epoch{},
-                                    .request_id = request.request_id,
-                                    .amount = request.amount,
-                                    .sequence = request.sequence};
+  const WithdrawalDecision decision{
+      .status = *status,
+      .should_forward = *status == RequestStatus::kUnavailable && can_forward(request, account),
+      .account_id = request.account_id,
+      .epoch = account != nullptr ? account->get_epoch() : Epoch{},
+      .request_id = request.request_id,
+      .amount = request.amount,
+      .sequence = request.sequence};
   if (decision.status == RequestStatus::kOk) {
     unanswered_decisions_.push_back(decision);
     reserved_count_.add();
@@ -97,7 +109,9 @@ std::optional<RequestStatus> Withdrawals::try_reserve(Account* account,
   if (account->get_state() != AccountState::kActive ||
       context_.stream.must_wait_for_stream(waiting.arrival_time) ||
       context_.stream.get_applied_sequence() < waiting.request.sequence) {
-    const bool has_timed_out = wait_duration >= context_.config.login_timeout;
+    const bool has_timed_out =
+        wait_duration >= context_.config.login_timeout /
+                             (can_forward(waiting.request, account) ? kForwardTimeoutDivisor : 1);
     return has_timed_out ? std::optional{RequestStatus::kUnavailable} : std::nullopt;
   }
   if (account->reserve_withdrawal({waiting.request.request_id, waiting.request.amount})) {

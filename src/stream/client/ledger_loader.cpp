@@ -10,6 +10,7 @@ namespace kestrel {
 namespace {
 
 constexpr Duration kNewerSnapshotDelay = 5ms;
+constexpr Duration kStaleSnapshotInterval = 200ms;
 constexpr std::uint32_t kMaxHistoryAttemptCount = 4 * kReplicaCount;
 constexpr std::size_t kMaxReplayCountPerStep = 512;
 
@@ -23,6 +24,7 @@ LedgerLoader::LedgerLoader(const NodeContext& context, const PartitionState& par
       listener_{listener},
       generation_{context.genesis.generation},
       service_count_{context.config.account_service_count},
+      max_fresh_lag_{context.config.stream.retention_event_count},
       preferred_service_index_{context.node_id.index},
       request_count_{context.metrics.add_counter("snapshot_requests_total",
                                                  "Account snapshots requested, with retries")},
@@ -62,7 +64,8 @@ void LedgerLoader::on_reply(const Datagram& datagram, MonotonicTime now) {
     return;
   }
   timer_.on_reply(header->request_time, now);
-  preferred_service_index_ = datagram.source.index;
+  preferred_service_index_ =
+      datagram.source.index + (get_lag(header->sequence) > max_fresh_lag_ ? 1 : 0);
   for (const AccountLedger& ledger : reply_ledgers_) {
     on_snapshot(ledger, header->sequence);
   }
@@ -110,14 +113,28 @@ void LedgerLoader::send_requests(MonotonicTime now, std::size_t max_count) {
   }
 }
 
-/// Any snapshot is exact at its sequence, so the reply to an earlier request serves as well.
+/// Any snapshot is exact at its sequence, so the reply to an earlier request serves as well. The
+/// replay onto a stale one can take long, so the other services are asked meanwhile.
 void LedgerLoader::on_snapshot(const AccountLedger& ledger, Sequence snapshot_sequence) {
   const AccountId account_id = ledger.account_id;
   if (!requests_.contains(account_id)) {
     return;
   }
-  requests_.remove_request(account_id);
   Load& load = loads_.at(account_id);
+  const std::uint64_t lag = get_lag(snapshot_sequence);
+  if (load.is_replaying && lag > get_lag(load.snapshot_sequence) / 2) {
+    requests_.add_request(account_id, poll_time_ + kStaleSnapshotInterval);
+    return;
+  }
+  if (std::exchange(load.is_replaying, true)) {
+    waiting_loads_.erase({load.min_sequence, account_id});
+    walker_.cancel_walk(load.walk_id);
+  }
+  if (lag > max_fresh_lag_ && service_count_ > 1 && !load.is_optional) {
+    requests_.add_request(account_id, poll_time_ + kNewerSnapshotDelay);
+  } else {
+    requests_.remove_request(account_id);
+  }
   if (ledger.last_sequence >= load.ledger.last_sequence) {
     load.ledger = ledger.epoch == Epoch{} ? make_ledger({account_id}, generation_) : ledger;
   }
@@ -149,6 +166,7 @@ void LedgerLoader::continue_replay(AccountId account_id) {
     // Nothing shows whether the account had events between the snapshot and the join.
     request_newer_snapshot(account_id);
   } else {
+    requests_.remove_request(account_id);
     listener_.on_ledger_loaded(loads_.extract(account_id).mapped().ledger);
   }
 }
@@ -199,6 +217,7 @@ void LedgerLoader::request_newer_snapshot(AccountId account_id) {
   if (loads_.at(account_id).is_optional) {
     loads_.erase(account_id);
   } else {
+    loads_.at(account_id).is_replaying = false;
     requests_.add_request(account_id, poll_time_ + kNewerSnapshotDelay);
   }
 }

@@ -36,11 +36,12 @@ class LedgerLoader {
 
  private:
   /// A load is in `queued_account_ids_`, then in `requests_`, then in `waiting_loads_`, then has a
-  /// walk.
+  /// walk. While it replays onto a stale snapshot, it is in `requests_` too.
   struct Load {
     Sequence min_sequence{};  // The replay waits for the stream to reach this.
     bool is_queued = true;
     bool is_optional = false;
+    bool is_replaying = false;
     Sequence snapshot_sequence{};
     AccountLedger ledger;
     ChainWalker::WalkId walk_id;
@@ -52,6 +53,9 @@ class LedgerLoader {
 
   void admit_loads(std::size_t max_count);
   void send_requests(MonotonicTime now, std::size_t max_count);
+  [[nodiscard]] std::uint64_t get_lag(Sequence snapshot_sequence) const {
+    return partition_.applied_sequence - std::min(snapshot_sequence, partition_.applied_sequence);
+  }
   void on_snapshot(const AccountLedger& ledger, Sequence snapshot_sequence);
   void continue_replay(AccountId account_id);
   bool replay_events(Load& load);
@@ -65,6 +69,7 @@ class LedgerLoader {
   StreamListener& listener_;
   std::uint8_t generation_;
   std::size_t service_count_;
+  std::uint64_t max_fresh_lag_;  // The later events of such a snapshot are in retention.
   std::size_t preferred_service_index_;
   std::unordered_map<AccountId, Load> loads_;
   /// Keeps a login storm out of the ordered containers below. Can name canceled loads.

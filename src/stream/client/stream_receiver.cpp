@@ -153,8 +153,10 @@ void StreamReceiver::on_live_packet(const Datagram& datagram, MonotonicTime now)
     on_announcement(range->last, now);
     return;
   }
-  // A delayed packet does not show that the stream is alive.
-  if (!is_pushed_ && range->last >= get_received_sequence()) {
+  // A reordered packet does not show that the stream is alive. A gateway's repair can overtake a
+  // slow stream, whose delay its confirmations bound.
+  if (!is_pushed_ && range->last >= (is_gateway_ ? published_sequence_ : get_received_sequence())) {
+    published_sequence_ = range->last;
     on_sign_of_life(datagram.source, now);
   }
   // A gateway refuses orders until the probe ends, but an account service would serve the result.
@@ -208,13 +210,14 @@ void StreamReceiver::on_status_reply(const Datagram& datagram, MonotonicTime now
   if (datagram.source == get_probed_replica()) {
     probe_round_trip_ = now - std::clamp(reply->request_time, now - kSubscriptionInterval, now);
   }
+  if (reply->request_time < now - config_.silence_timeout) {
+    return;  // A leader that is this slow must not keep a backup from standing in.
+  }
   if (reply->is_leader) {
     leader_contact_time_ = now;
     relay_source_.reset();
   }
-  const bool is_recent =
-      reply->request_time >= std::max(probe_start_time_, now - config_.silence_timeout);
-  if (!is_recent) {
+  if (reply->request_time < probe_start_time_) {
     return;
   }
   const bool is_interrupted = is_probing_ || is_silent(now);

@@ -102,6 +102,7 @@ class StreamReceiver {
   std::size_t step_index_ = 0;
   SequenceRange step_range_;  // Not applied yet.
   MonotonicTime step_time_;
+  Sequence published_sequence_{};  // The end of the newest live packet.
   StreamPosition position_;
   std::optional<StreamEnd> pending_end_;  // From a StatusReply.
   Sequence released_sequence_{};

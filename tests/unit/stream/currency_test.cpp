@@ -54,6 +54,27 @@ TEST_P(CurrencyTest, StaysCurrentWhileOnlyBackupsReceiveItsRequests) {
   EXPECT_FALSE(run_until([&] { return !is_current(); }, 1s));
 }
 
+TEST_P(CurrencyTest, SlowLinkFromTheLeaderLeavesTheStreamLive) {
+  backup_role_ = StreamRole::kCurrentBackup;
+  for (const int percentage : {60, 150, 1000}) {
+    get_extra_delay_ = [&](const Packet& packet) {
+      const bool is_slow =
+          packet.source == make_sequencer_node(0) && packet.destination == kGatewayNode;
+      return is_slow ? config_.stream.silence_timeout * percentage / 100 : Duration{};
+    };
+    for (const std::size_t count : {0, 1}) {
+      const auto is_not_live = [&] {
+        commit_trades(kAccount, count);
+        return !get_subscriber().is_live(now_);
+      };
+      for (const MonotonicTime end = now_ + 2s; now_ < end; run_for(1ms)) {
+        is_not_live();
+      }
+      EXPECT_FALSE(run_until(is_not_live, 500ms)) << percentage << " " << count;
+    }
+  }
+}
+
 TEST_P(CurrencyTest, GatewayDoesNotJoinAtOldPacketsAndALaggingReplica) {
   for (const std::uint8_t index : {1, 2}) {
     servers_[index].reset();

@@ -63,6 +63,21 @@ TEST_F(LedgerLoaderTest, UsesEitherAccountService) {
   log_in(kOtherAccount);
 }
 
+TEST_F(LedgerLoaderTest, LeavesAStaleServiceForACurrentOne) {
+  constexpr NodeId kStaleService = make_account_service_node(0);
+  start_nodes();
+  drop_packets(MessageKind::kStream, kStaleService);
+  commit_trades(kAccount, 50'000);
+  run_for(100ms);
+  latency_ = 1ms;
+  log_in(kAccount);
+  EXPECT_EQ(get_metric(kGatewayNode, "snapshot_replayed_events_total"), 0);
+  ASSERT_GT(get_metric(kStaleService, "snapshots_served_total"), 0);
+  const std::uint64_t served_count = get_metric(kStaleService, "snapshots_served_total");
+  log_in(kOtherAccount);
+  EXPECT_EQ(get_metric(kStaleService, "snapshots_served_total"), served_count);
+}
+
 TEST_F(LedgerLoaderTest, ReportsTheNewOwnerOfAnAccountThatMovedDuringTheLoad) {
   start_nodes();
   stop_stream_to_services();
