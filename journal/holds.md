@@ -1,5 +1,8 @@
 # Holds for an account at its limit
 
+A Replace no longer overtakes, and later releases no longer fund an earlier order: see [K10](bugs/K10.md) and
+[K20](bugs/K20.md). The figures below predate that.
+
 ## Problem
 
 An order that did not fit waited for every earlier request of its account, and all later orders waited behind it.

@@ -17,6 +17,8 @@ and replies without a change of owner. The gateway then loads ledger snapshots u
 engines have reserved, which proves that it has every trade. From there the login recovers like any other: executions,
 outcomes of resends, and a marker with a cursor. A Mass Cancel takes its usual path. A plain client's balance query no
 longer passes for an end marker if the account moves before its fence.
+The first version paired a newer snapshot with the old exposure until the last reply, which the simulator found:
+`KilledLoginTest.BalanceAfterAWithdrawalIsNotPairedWithOrdersInFlight`.
 
 Test: `KilledLoginTest`, of which eight tests failed without the fix, with the answers above; and
 `AccountQueryTest.PlainClientsBalanceQueryIsNoEndMarkerIfTheAccountMovesBeforeItsFence`. The simulator's plain client no

@@ -38,7 +38,7 @@ class AccountPort {
   /// Returns whether a session has to wait for answers before more of its input is read.
   [[nodiscard]] virtual bool is_window_exceeded(const PendingCounts& counts) const = 0;
 
-  /// Rejects the requests that have not been sent to an engine.
+  /// Rejects the Enters and Replaces that have not been sent to an engine. Reductions still apply.
   virtual void reject_held_requests(Account& account) = 0;
   /// Cancels every order, for cancel on disconnect.
   virtual void cancel_all_orders(Account& account) = 0;

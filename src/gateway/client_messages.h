@@ -75,9 +75,11 @@ struct ClientReport {
   OrderAttributes attributes;
 };
 
-/// A session's requests that engines have yet to answer.
+/// A session's requests that are held, or that engines have yet to answer.
 struct PendingCounts {
   std::uint32_t total = 0;
+  std::uint32_t held_count = 0;
+  MonotonicTime hold_progress_time;  // When a held request last got what it had waited for.
   std::array<std::uint32_t, kMaxEngineCount> by_engine{};
 
   void add_request(EngineId engine_id) {
@@ -87,6 +89,14 @@ struct PendingCounts {
   void remove_request(EngineId engine_id) {
     --total;
     --by_engine[to_underlying(engine_id)];
+  }
+  void add_held_request() {
+    ++total;
+    ++held_count;
+  }
+  void remove_held_request() {
+    --total;
+    --held_count;
   }
 };
 

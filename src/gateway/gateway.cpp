@@ -180,12 +180,12 @@ bool Gateway::is_window_exceeded(const gateway::PendingCounts& counts) const {
       return true;
     }
   }
-  return false;
+  return gateway::RequestWindow::is_hold_window_exceeded(counts, now_.monotonic);
 }
 
 void Gateway::reject_held_requests(Account& account) {
   accounts_.flush_requests();
-  account.reject_held_requests(RejectReason::kUnavailable);
+  account.abandon_held_orders();
 }
 
 void Gateway::cancel_all_orders(Account& account) {
@@ -271,7 +271,7 @@ void Gateway::on_control_event(const StreamEvent& event) {
   if (event.account_id == kNoAccount) {
     if (event.type == EventType::kMarketChanged) {
       const std::uint32_t day_number = context_.reference_data.get_market_state().day_number;
-      accounts_.visit_current([&](Account& account) {
+      accounts_.visit_all([&](Account& account) {
         account.start_day(day_number);
         accounts_.mark_changed(account);
       });

@@ -9,10 +9,9 @@ namespace {
 /// Above it, order ids must be consecutive, so that no single id exhausts the day's series.
 constexpr OrderId kMaxSparseOrderId{4'000'000'000};
 
-bool is_valid_order_id(OrderId order_id, OrderId highest_order_id) {
-  return order_id != OrderId{} && to_underlying(order_id) - 1 <=
-                                      to_underlying(std::max(kMaxSparseOrderId, highest_order_id));
-}
+/// A Mass Cancel waits for every fence reply, because any engine may have seen its id. This long
+/// after the first reply, it goes ahead at the engines that have replied.
+constexpr Duration kFenceReplyTimeout = 250ms;
 
 bool is_valid_replace(const ClientRequest& request, const Order& original) {
   return request.invalid_reason == RejectReason{} &&
@@ -34,7 +33,8 @@ Order make_replacement(const Order& original, const ClientRequest& request) {
                          original.attributes.capacity},
           .time_in_force = request.time_in_force,
           .may_take_liquidity = original.may_take_liquidity || is_more_aggressive ||
-                                request.time_in_force != TimeInForce::kDay};
+                                request.time_in_force != TimeInForce::kDay,
+          .is_pending_replacement = true};
 }
 
 }  // namespace
@@ -50,24 +50,48 @@ Account::Account(const AccountContext& context, HoldTotals& hold_totals, Account
       first_fence_replies_(context.engines.size()) {}
 
 void Account::submit_request(const ClientRequest& request) {
-  if (request.type >= RequestType::kCancel) {
-    submit_reduction(request);
-  } else if (has_held_requests_ ||
-             decide_request(request, context_.now.monotonic) != HoldReason::kNone) [[unlikely]] {
+  if (has_held_requests_ || decide_request(request, context_.now.monotonic) != HoldReason::kNone)
+      [[unlikely]] {
     hold_request(request);
+  }
+}
+
+inline bool Account::is_resend(const ClientRequest& request) const {
+  return request.type < RequestType::kCancel && request.order_id <= highest_order_id_ &&
+         request.order_id != OrderId{};
+}
+
+bool Account::is_valid_order_id(OrderId order_id) const {
+  return order_id != OrderId{} &&
+         to_underlying(order_id) - 1 <=
+             to_underlying(std::max(kMaxSparseOrderId, get_highest_sent_id()));
+}
+
+// Until the stream has started the day, the client has not been told to start a new series.
+void Account::use_order_id(OrderId order_id) {
+  if (!orders_.is_ahead_of_stream()) {
+    highest_order_id_ = order_id;
   }
 }
 
 inline Account::HoldReason Account::decide_request(const ClientRequest& request,
                                                    MonotonicTime arrival_time) {
-  if (request.order_id <= highest_order_id_ && request.order_id != OrderId{}) [[unlikely]] {
-    return HoldReason::kNone;  // OUCH ignores a resend.
+  if (request.type >= RequestType::kCancel) {
+    decide_reduction(request);
+    return HoldReason::kNone;
+  }
+  if (request.order_id <= get_highest_sent_id() && request.order_id != OrderId{}) [[unlikely]] {
+    // OUCH ignores a resend, but an ignored Replace leaves its id free.
+    return is_resend(request) ? HoldReason::kNone : HoldReason::kReleases;
   }
   if (request.type == RequestType::kUnsupported || request.order_id == OrderId{}) [[unlikely]] {
     return reject_request(request, request.invalid_reason);
   }
   if (request.type == RequestType::kMassCancel) [[unlikely]] {
     return decide_mass_cancel(request);
+  }
+  if (orders_.is_ahead_of_stream() && state_ != AccountState::kMoved) [[unlikely]] {
+    return reject_request(request, RejectReason::kStaleControl);  // It is of the previous day.
   }
   if (const HoldReason reason = check_readiness(arrival_time); reason != HoldReason::kNone)
       [[unlikely]] {
@@ -79,7 +103,7 @@ inline Account::HoldReason Account::decide_request(const ClientRequest& request,
                ? reject_request(request, RejectReason::kAccountKilled)
                : reason;
   }
-  if (!is_valid_order_id(request.order_id, highest_order_id_)) [[unlikely]] {
+  if (!is_valid_order_id(request.order_id)) [[unlikely]] {
     return reject_request(request, RejectReason::kInvalidOrderId);
   }
   return request.type == RequestType::kEnter ? decide_enter(request, arrival_time)
@@ -113,7 +137,8 @@ inline RejectReason Account::check_rules(const OrderTerms& terms,
   }
   const auto& pending_counts = get_client().sink->pending_counts.by_engine;
   return context_.get_engine(instrument.engine_id)
-                 .must_refuse_order(pending_counts[to_underlying(instrument.engine_id)])
+                     .must_refuse_order(pending_counts[to_underlying(instrument.engine_id)]) ||
+                 orders_.has_unsent_reductions(instrument.engine_id)
              ? RejectReason::kOverloaded
              : RejectReason{};
 }
@@ -126,9 +151,22 @@ inline bool Account::approve_spend(const ClientRequest& request, const Reservati
     return false;
   }
   exposure_.reserve(reservation.amount);
-  highest_order_id_ = request.order_id;
   context_.metrics.approved_count.add();
   return true;
+}
+
+inline Money Account::get_available_in_order() const {
+  return exposure_.get_available(ledger_) -
+         Money{static_cast<std::int64_t>(orders_.get_later_released().amount)};
+}
+
+inline std::int64_t Account::get_order_count_in_order() const {
+  return orders_.get_order_count() + orders_.get_later_released().order_count;
+}
+
+bool Account::may_get_release() const {
+  const std::optional<Usage> releasable = orders_.get_releasable();
+  return !releasable || releasable->amount > 0;
 }
 
 Account::HoldReason Account::decide_enter(const ClientRequest& request,
@@ -145,14 +183,17 @@ Account::HoldReason Account::decide_enter(const ClientRequest& request,
     return reject_request(request, reason);
   }
   const AccountLimits& limits = ledger_.limits;
-  const auto reservation =
-      compute_reservation(terms, compute_max_sell_price(*instrument, terms.quantity, limits),
-                          exposure_.get_available(ledger_));
+  const auto reservation = compute_reservation(
+      terms, compute_max_sell_price(*instrument, terms.quantity, limits), get_available_in_order());
   if (!reservation ||
-      (limits.max_open_orders != 0 && orders_.get_order_count() >= limits.max_open_orders)) {
-    return hold_or_reject(request, {compute_notional(terms.price, terms.quantity), 1}, true);
+      (limits.max_open_orders != 0 && get_order_count_in_order() >= limits.max_open_orders)) {
+    return hold_or_reject(request, {compute_notional(terms.price, terms.quantity), 1});
+  }
+  if (reservation->is_truncated && may_get_release()) {
+    return HoldReason::kReleases;  // They decide the highest price at which the sell executes.
   }
   if (approve_spend(request, *reservation, arrival_time)) {
+    highest_order_id_ = request.order_id;
     const Order order{.id = request.order_id,
                       .instrument_id = instrument->id,
                       .engine_id = instrument->engine_id,
@@ -182,96 +223,68 @@ Account::HoldReason Account::decide_replace(const ClientRequest& request,
   }
   const Order order = make_replacement(*original, request);
   const Instrument& instrument = *context_.reference_data.find_instrument(order.instrument_id);
-  if (const RejectReason reason =
-          check_rules({order.side, order.price, request.quantity}, instrument);
-      reason != RejectReason{}) {
-    return reject_request(request, reason);
-  }
+  const RejectReason reason = check_rules({order.side, order.price, request.quantity}, instrument);
   const OrderTerms old_terms{order.side, original->price, original->get_uncanceled_quantity()};
   const auto reservation = compute_replace_reservation(
       old_terms, {order.side, order.price, order.open_quantity},
       order.may_take_liquidity
           ? compute_max_sell_price(instrument, request.quantity, ledger_.limits)
           : order.price,
-      exposure_.get_available(ledger_));
-  if (!reservation) {
-    if (original->may_take_liquidity) {
-      return HoldReason::kReleases;  // Its executions decide what the replace requires.
+      get_available_in_order());
+  if (reason != RejectReason{} || !reservation || reservation->is_truncated) [[unlikely]] {
+    if (reason != RejectReason::kOverloaded && orders_.may_change_order(*original)) {
+      return HoldReason::kReleases;  // They decide whether it is ignored, and what it requires.
     }
-    // A later reduction of the original is in `required`, so it must not count twice.
-    const Money required = compute_notional(order.price, order.open_quantity) -
-                           compute_notional(old_terms.price, old_terms.quantity);
-    return hold_or_reject(request, {required, 0}, original->cancel_quantity == kMaxQuantity);
+    if (reason != RejectReason{}) {
+      return reject_request(request, reason);
+    }
+    if (!reservation) {
+      const Money required = compute_notional(order.price, order.open_quantity) -
+                             compute_notional(old_terms.price, old_terms.quantity);
+      return hold_or_reject(request, {required, 0});
+    }
+    if (may_get_release()) {
+      return HoldReason::kReleases;
+    }
   }
   if (approve_spend(request, *reservation, arrival_time)) {
     orders_.send_replace(order, *original, request.quantity, *reservation,
-                         ledger_.limits.self_trade_prevention, orders_.get_oldest_position());
+                         ledger_.limits.self_trade_prevention);
   }
   return HoldReason::kNone;
 }
 
 // The request does not fit now. It is rejected only if it cannot fit in request order: once every
 // earlier request has taken effect, and no later one has.
-Account::HoldReason Account::hold_or_reject(const ClientRequest& request, Usage required,
-                                            bool is_in_order) {
-  const std::optional<Usage> releasable = orders_.get_releasable(is_in_order);
-  if (required.amount > (ledger_.balance - ledger_.filled).units) {
-    return reject_request(request, RejectReason::kInsufficientBalance);
+Account::HoldReason Account::hold_or_reject(const ClientRequest& request, Usage required) {
+  const std::optional<Usage> releasable = orders_.get_releasable();
+  const std::int64_t max_count = required.order_count > 0 ? ledger_.limits.max_open_orders : 0;
+  const bool is_count_exceeded = max_count != 0 && get_order_count_in_order() >= max_count;
+  if (is_count_exceeded) {
+    // A taker may also fill the account's own orders.
+    const bool may_fit = !releasable || orders_.has_pending_takers() ||
+                         get_order_count_in_order() - releasable->order_count < max_count;
+    return may_fit ? HoldReason::kReleases : reject_request(request, RejectReason::kOpenOrderLimit);
   }
-  if (!releasable) {
-    return HoldReason::kReleases;
-  }
-  const std::int64_t max_count = ledger_.limits.max_open_orders;
-  if (max_count != 0 && required.order_count > 0 &&
-      orders_.get_order_count() - releasable->order_count >= max_count) {
-    return reject_request(request, RejectReason::kOpenOrderLimit);
-  }
-  if (required.amount > exposure_.get_available(ledger_).units + releasable->amount) {
+  if (required.amount > (ledger_.balance - ledger_.filled).units ||
+      (releasable && required.amount > get_available_in_order().units + releasable->amount)) {
     return reject_request(request, RejectReason::kInsufficientBalance);
   }
   return HoldReason::kReleases;
 }
 
-Account::HoldReason Account::decide_mass_cancel(const ClientRequest& request) {
-  if (state_ == AccountState::kMoved) {
-    return reject_request(request, RejectReason::kStaleEpoch);
+// Uses up a valid order id. A resend gets no answer.
+Account::HoldReason Account::reject_request(const ClientRequest& request, RejectReason reason) {
+  if (!is_valid_order_id(request.order_id)) {
+    send_reject(request, RejectReason::kInvalidOrderId);
+  } else if (request.order_id > get_highest_sent_id()) {
+    use_order_id(request.order_id);
+    send_reject(request, reason);
   }
-  if (unrestated_engines_.any() || orders_.is_ahead_of_stream()) {
-    return HoldReason::kLogin;  // It may yet prove to be a resend.
-  }
-  const auto filter = resolve_filter(request);
-  if (!filter || !is_valid_order_id(request.order_id, highest_order_id_)) {
-    return reject_request(request, filter ? RejectReason::kInvalidOrderId : filter.error());
-  }
-  highest_order_id_ = request.order_id;
-  orders_.start_mass_cancel(request, *filter);
   return HoldReason::kNone;
 }
 
-tl::expected<OrderFilter, RejectReason> Account::resolve_filter(
-    const ClientRequest& request) const {
-  if (request.invalid_reason != RejectReason{}) {
-    return tl::unexpected{request.invalid_reason};
-  }
-  if (!request.has_symbol) {
-    return OrderFilter{kNoInstrument, request.side};
-  }
-  const Instrument* const instrument = context_.reference_data.find_instrument(request.symbol);
-  if (instrument == nullptr) {
-    return tl::unexpected{RejectReason::kUnknownSymbol};
-  }
-  return OrderFilter{instrument->id, request.side};
-}
-
-// Uses up a valid order id. A resend gets no answer.
-Account::HoldReason Account::reject_request(const ClientRequest& request, RejectReason reason) {
-  if (!is_valid_order_id(request.order_id, highest_order_id_)) {
-    reason = RejectReason::kInvalidOrderId;
-  } else if (request.order_id <= highest_order_id_) {
-    return HoldReason::kNone;
-  } else if (!orders_.is_ahead_of_stream()) {
-    highest_order_id_ = request.order_id;
-  }
+void Account::send_reject(const ClientRequest& request, RejectReason reason) const {
   context_.metrics.rejected_count.add();
   context_.metrics.gap_reject_count.add(reason == RejectReason::kStreamGap ? 1 : 0);
   get_client().send_report({.type = ReportType::kRejected,
@@ -280,137 +293,124 @@ Account::HoldReason Account::reject_request(const ClientRequest& request, Reject
                             .order_id = request.order_id,
                             .reference = to_underlying(context_.stream.get_applied_sequence()),
                             .attributes = request.attributes});
-  return HoldReason::kNone;
-}
-
-inline void Account::submit_reduction(const ClientRequest& request) {
-  if (request.invalid_reason != RejectReason{}) [[unlikely]] {
-    return;
-  }
-  const Reduction reduction{request.order_id, request.quantity, orders_.get_arrival_position(),
-                            request.side};
-  if (orders_.reduce_order(reduction) || (state_ == AccountState::kActive && !has_held_requests_))
-      [[likely]] {
-    return;  // OUCH ignores the cancel of an order that is gone.
-  }
-  const bool follows_held_request =
-      request.order_id > highest_order_id_ && request.order_id <= holds_.get_highest_order_id();
-  if ((follows_held_request || unrestated_engines_.any()) &&
-      !holds_.defer_reduction(reduction, follows_held_request)) {
-    get_client().send_report({.type = ReportType::kAborted});  // OUCH cannot reject a cancel.
-  }
 }
 
 void Account::hold_request(const ClientRequest& request) {
-  apply_held_mass_cancel(request, orders_.get_arrival_position());
-  holds_.push_request({request, context_.now.monotonic, orders_.get_arrival_position()});
+  const RequestPosition position = orders_.get_arrival_position();
+  if (try_skip_hold(request, position)) {
+    return;
+  }
   orders_.on_request_held();
+  index_held_request(holds_.push_request({request, context_.now.monotonic, position}));
   has_held_requests_ = true;
+  get_client().sink->pending_counts.add_held_request();
   context_.metrics.hold_count.add();
-  send_reducing_replaces(request.original_order_id);
   if (holds_.is_full()) {
     retry_requests();
   }
 }
 
-// The orders that have been sent need not wait for a held mass cancel.
-void Account::apply_held_mass_cancel(const ClientRequest& request, RequestPosition position) {
-  if (request.type != RequestType::kMassCancel) {
-    return;
+bool Account::try_skip_hold(const ClientRequest& request, RequestPosition position) {
+  if (request.type < RequestType::kCancel) {
+    return is_resend(request);
   }
-  if (const auto filter = resolve_filter(request)) {
-    orders_.cancel_known_orders(*filter, request.order_id, position);
-  }
+  return conflicts_.find_first_reduction(request.order_id) == nullptr &&
+         try_early_reduction(request, position);
 }
 
-// Like a cancel, a replace that only reduces an order does not wait for held requests. Otherwise
-// each one would fund the next order only after a round trip of its own.
-void Account::send_reducing_replaces(OrderId order_id) {
-  for (HeldRequest* held = holds_.find_replace(order_id);
-       held != nullptr && !held->is_sent && try_overtake(*held);
-       held = holds_.find_replace(held->request.order_id)) {
-    held->is_sent = true;
-    apply_deferred_reductions(held->request.order_id);
+void Account::index_held_request(HeldRequest& held) {
+  if (held.request.type == RequestType::kMassCancel) {
+    start_early_mass_cancel(held);
   }
+  const Order* const original = held.request.type == RequestType::kReplace
+                                    ? find_restated_order(held.request.original_order_id)
+                                    : nullptr;
+  conflicts_.add_request(
+      held, original == nullptr ? std::nullopt : std::optional{get_book_side(*original)});
 }
 
-bool Account::try_overtake(const HeldRequest& held) {
-  const ClientRequest& request = held.request;
-  const Order* const original = orders_.find_order(request.original_order_id);
-  if (original == nullptr || !is_valid_replace(request, *original) ||
-      request.order_id <= highest_order_id_ || request.order_id > kMaxSparseOrderId ||
-      check_readiness(held.arrival_time) != HoldReason::kNone) {
-    return false;
-  }
-  const Order order = make_replacement(*original, request);
-  const Quantity old_quantity = original->get_uncanceled_quantity();
-  const bool is_reducing = !order.may_take_liquidity && old_quantity > 0 &&
-                           order.open_quantity <= old_quantity &&
-                           compute_notional(order.price, order.open_quantity) <=
-                               compute_notional(original->price, old_quantity);
-  if (!is_reducing ||
-      check_rules({order.side, order.price, request.quantity},
-                  *context_.reference_data.find_instrument(order.instrument_id)) !=
-          RejectReason{} ||
-      !rate_limiter_.try_acquire(ledger_.limits.max_messages_per_second, held.arrival_time)) {
-    return false;
-  }
-  context_.metrics.approved_count.add();
-  orders_.send_replace(order, *original, request.quantity, {order.price},
-                       ledger_.limits.self_trade_prevention, held.position);
-  return true;
-}
-
-void Account::apply_deferred_reductions(OrderId order_id) {
-  holds_.take_reductions(order_id,
-                         [this](const Reduction& reduction) { orders_.reduce_order(reduction); });
+void Account::reindex_held_requests() {
+  conflicts_.clear();
+  holds_.visit_requests([this](HeldRequest& held) {
+    held.is_done =
+        held.is_done || (!held.has_started && try_skip_hold(held.request, held.position));
+    if (!held.is_done) {
+      index_held_request(held);
+    }
+  });
 }
 
 void Account::retry_requests() {
   orders_.expire_withheld_rejects();
-  while (has_held_requests_) {
-    const auto& [request, arrival_time, position, is_sent] = holds_.get_requests().front();
-    const HoldReason hold_reason =
-        is_sent ? HoldReason::kNone : decide_request(request, arrival_time);
-    if (hold_reason != HoldReason::kNone) {
+  if (context_.now.monotonic >= overdue_time_ && unrestated_engines_.any() &&
+      !std::exchange(are_engines_overdue_, true)) [[unlikely]] {
+    reindex_held_requests();
+  }
+  for (bool is_first = true; has_held_requests_; is_first = false) {
+    const HeldRequest& held = holds_.get_requests().front();
+    if (const HoldReason hold_reason = decide_held_request(held);
+        hold_reason != HoldReason::kNone) {
       const auto reject_reason = check_expiry(hold_reason);
       if (!reject_reason) {
         return;
       }
       context_.metrics.expiry_count.add();
-      reject_request(request, *reject_reason);
+      reject_request(held.request, *reject_reason);
+    } else if (is_first) {
+      hold_progress_time_ = get_client().sink->pending_counts.hold_progress_time =
+          context_.now.monotonic;
     }
-    const OrderId order_id = request.order_id;
     pop_held_request();
-    send_reducing_replaces(order_id);
   }
+}
+
+Account::HoldReason Account::decide_held_request(const HeldRequest& held) {
+  if (held.is_done) {
+    return HoldReason::kNone;
+  }
+  if (held.is_abandoned) {
+    return reject_request(held.request, RejectReason::kUnavailable);
+  }
+  if (held.has_started && is_resend(held.request)) {
+    finish_or_defer_mass_cancel(held.request);
+    return HoldReason::kNone;
+  }
+  return decide_request(held.request, held.arrival_time);
+}
+
+void Account::abandon_held_orders() {
+  holds_.visit_requests(
+      [](HeldRequest& held) { held.is_abandoned = held.request.type <= RequestType::kReplace; });
+  retry_requests();
 }
 
 void Account::reject_held_requests(RejectReason reason) {
-  while (has_held_requests_) {
-    if (const HeldRequest& held = holds_.get_requests().front(); !held.is_sent) {
+  discard_deferred_reductions(reason);
+  conflicts_.clear();
+  holds_.visit_requests([&](HeldRequest& held) {
+    if (!std::exchange(held.is_done, true) && held.request.type < RequestType::kCancel) {
       reject_request(held.request, reason);
     }
+  });
+  while (has_held_requests_) {
     pop_held_request();
   }
-  holds_.clear_reductions();
 }
 
 void Account::pop_held_request() {
-  const OrderId order_id = holds_.get_requests().front().request.order_id;
-  if (holds_.get_requests().front().is_sent) {
-    highest_order_id_ = std::max(highest_order_id_, order_id);
-  }
-  // An ignored replace leaves its id, and so the reductions, to a later request.
-  if (order_id <= highest_order_id_ && unrestated_engines_.none()) {
-    apply_deferred_reductions(order_id);
+  const HeldRequest held = holds_.get_requests().front();
+  if (!held.is_done) {
+    conflicts_.remove_request(held);
   }
   holds_.pop_request();
   orders_.on_held_request_decided();
+  get_client().sink->pending_counts.remove_held_request();
   has_held_requests_ = !holds_.get_requests().empty();
-  if (!has_held_requests_ && unrestated_engines_.none()) {
-    holds_.clear_reductions();
+  if (!has_held_requests_) {
+    return conflicts_.clear();
   }
+  retry_reductions(held.request.order_id);
+  retry_reductions(held.request.original_order_id);
 }
 
 std::optional<RejectReason> Account::check_expiry(HoldReason reason) const {
@@ -419,7 +419,8 @@ std::optional<RejectReason> Account::check_expiry(HoldReason reason) const {
   const MonotonicTime arrival_time = holds_.get_requests().front().arrival_time;
   // Time spent logging in does not count towards the shorter timeouts.
   const MonotonicTime start_time = std::max(arrival_time, activation_time_);
-  MonotonicTime deadline = start_time + config.hold_timeout;
+  // A long queue is no reason to refuse, as long as it advances.
+  MonotonicTime deadline = std::max(start_time, hold_progress_time_) + config.hold_timeout;
   if (reason == HoldReason::kLogin) {
     deadline = arrival_time + config.login_timeout;
   } else if (reason == HoldReason::kStreamGap) {
@@ -437,7 +438,8 @@ std::optional<RejectReason> Account::check_expiry(HoldReason reason) const {
   return holds_.is_full() ? RejectReason::kOverloaded : RejectReason::kUnavailable;
 }
 
-void Account::on_response(EngineId engine_id, Epoch epoch, const EngineResponse& response) {
+void Account::on_response(Epoch epoch, const EngineResponse& response) {
+  const EngineId engine_id = response.engine_id;
   const OrderResponse& message = response.message;
   const bool is_stale = message.outcome == Outcome::kRejected &&
                         message.code == to_underlying(RejectReason::kStaleEpoch);
@@ -448,12 +450,7 @@ void Account::on_response(EngineId engine_id, Epoch epoch, const EngineResponse&
       exposure_.release(message.released);
     }
   }
-  if (response.request) {
-    get_client().sink->pending_counts.remove_request(engine_id);
-  }
-  if (orders_.on_response(response)) [[unlikely]] {
-    free_order_id(message.order_id, response.request->position);
-  }
+  highest_order_id_ = std::max(highest_order_id_, orders_.on_response(response));
   if (is_stale) [[unlikely]] {
     // The engine cannot tell a kill from a move. A later grant proves that it was no move.
     if (state_ == AccountState::kMoved) {
@@ -461,19 +458,6 @@ void Account::on_response(EngineId engine_id, Epoch epoch, const EngineResponse&
     } else if (state_ == AccountState::kKilled || epoch != get_epoch()) {
       orders_.send_withheld_rejects(RejectReason::kAccountKilled);
     }
-  }
-  if (has_held_requests_ && response.request) [[unlikely]] {
-    send_reducing_replaces(message.order_id);
-  }
-}
-
-// OUCH leaves the id of a replace free if the original order was gone.
-void Account::free_order_id(OrderId order_id, RequestPosition position) {
-  HeldRequest* const held = holds_.find_request(position);
-  if (held != nullptr && held->is_sent && held->request.order_id == order_id) {
-    held->request.order_id = {};
-  } else if (order_id == highest_order_id_) {
-    highest_order_id_ = OrderId{to_underlying(order_id) - 1};
   }
 }
 
@@ -505,6 +489,7 @@ void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply) {
   if (kill_fence_.add_reply(engine_id, reply) && unrestated_engines_[to_underlying(engine_id)]) {
     on_first_fence_reply(engine_id, reply);
   }
+  kill_fence_.copy_final_ledger(ledger_);
 }
 
 void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) {
@@ -516,15 +501,9 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) 
   }
   unrestated_engines_.reset(to_underlying(engine_id));
   first_fence_replies_[to_underlying(engine_id)] = reply;
-
-  holds_.visit_reductions([this](const Reduction& reduction) { orders_.reduce_order(reduction); });
-  RequestPosition position = orders_.get_oldest_position();
-  for (const HeldRequest& held : holds_.get_requests()) {
-    apply_held_mass_cancel(held.request, position++);
-  }
-  if (!has_held_requests_ && unrestated_engines_.none()) {
-    holds_.clear_reductions();
-  }
+  overdue_time_ = std::min(overdue_time_, context_.now.monotonic + kFenceReplyTimeout);
+  apply_deferred_reductions(engine_id);
+  reindex_held_requests();
 }
 
 void Account::on_ledger_loaded(const AccountLedger& ledger) {
@@ -534,9 +513,8 @@ void Account::on_ledger_loaded(const AccountLedger& ledger) {
 }
 
 void Account::on_killed_ledger_loaded(const AccountLedger& ledger) {
-  if (ledger.epoch == kill_fence_.get_epoch() && ledger.last_sequence >= ledger_.last_sequence) {
-    ledger_ = ledger;
-  }
+  kill_fence_.set_ledger(ledger);
+  kill_fence_.copy_final_ledger(ledger_);
 }
 
 // P1 and P2: no earlier owner can spend at any engine, and everything that it spent is counted.
@@ -597,6 +575,7 @@ void Account::deactivate(AccountState state) {
   has_ledger_ = false;
   if (state == AccountState::kMoved) {
     orders_.stop_reductions();
+    discard_deferred_reductions(RejectReason::kStaleEpoch);
     orders_.send_withheld_rejects(RejectReason::kStaleEpoch);
   } else if (state == AccountState::kKilled) {
     orders_.send_withheld_rejects(RejectReason::kAccountKilled);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "gateway/account/account_context.h"
+#include "gateway/account/conflict_index.h"
 #include "gateway/account/exposure.h"
 #include "gateway/account/hold_queue.h"
 #include "gateway/account/kill_fence.h"
@@ -30,8 +31,10 @@ struct HoldingTag;
 
 /// One account, as held for one session. It is the only class that approves a spend.
 ///
-/// It decides requests in arrival order, and holds those that it cannot decide yet. A hold delays
-/// no other account, and no cancel of an order that was already sent.
+/// Its requests have the outcomes that they would have had one at a time. It decides them in
+/// arrival order, and holds one while an unanswered earlier request could change its outcome. A
+/// hold delays no other account. Only a reduction goes ahead of held requests, and only as
+/// ConflictIndex allows.
 class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<HoldingTag> {
  public:
   Account(const AccountContext& context, HoldTotals& hold_totals, AccountId account_id,
@@ -42,13 +45,14 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   void submit_request(const ClientRequest& request);
   /// Decides as many held requests as possible, and rejects those that have timed out.
   void retry_requests();
-  void reject_held_requests(RejectReason reason);
+  /// Rejects the held Enters and Replaces, each in its turn. The held reductions still apply.
+  void abandon_held_orders();
   /// The account has held an epoch.
   void cancel_all_orders() { orders_.cancel_all_orders(); }
 
   // Input from engines. The account has held the epoch of each message.
 
-  void on_response(EngineId engine_id, Epoch epoch, const EngineResponse& response);
+  void on_response(Epoch epoch, const EngineResponse& response);
   void on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time);
   void on_fence_reply(EngineId engine_id, const FenceReply& reply);
   /// The account need not have held the epoch of `reply`.
@@ -82,6 +86,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
 
   /// Returns false, and reserves nothing, if `withdrawal` does not fit. The account is active.
   [[nodiscard]] bool reserve_withdrawal(const Transfer& withdrawal);
+  /// See OrderTracker::send_barriers.
+  void send_barriers() { orders_.send_barriers(); }
   /// Does nothing unless the withdrawal is reserved.
   void release_withdrawal(RequestId request_id);
 
@@ -114,7 +120,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   }
   /// Includes held requests.
   [[nodiscard]] OrderId get_highest_order_id() const {
-    return std::max(highest_order_id_, holds_.get_highest_order_id());
+    return std::max(get_highest_sent_id(), holds_.get_highest_order_id());
   }
 
   [[nodiscard]] AccountId get_id() const { return orders_.get_account_id(); }
@@ -158,32 +164,68 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
     kLogin,      // The grant, the fence replies or the ledger.
     kKillCheck,  // The sequencer's confirmation that the account is still killed.
     kStreamGap,  // Repair of the trade stream.
-    kReleases,   // The answers to earlier requests, which may release enough.
+    kReleases,   // The answers to earlier requests, which may change its outcome.
   };
 
   // A request that has to wait reserves nothing and gets no answer.
   HoldReason decide_request(const ClientRequest& request, MonotonicTime arrival_time);
   HoldReason decide_enter(const ClientRequest& request, MonotonicTime arrival_time);
   HoldReason decide_replace(const ClientRequest& request, MonotonicTime arrival_time);
-  HoldReason decide_mass_cancel(const ClientRequest& request);
-  HoldReason hold_or_reject(const ClientRequest& request, Usage required, bool is_in_order);
+  HoldReason hold_or_reject(const ClientRequest& request, Usage required);
   HoldReason reject_request(const ClientRequest& request, RejectReason reason);
+  void send_reject(const ClientRequest& request, RejectReason reason) const;
   [[nodiscard]] HoldReason check_readiness(MonotonicTime arrival_time) const;
   [[nodiscard]] RejectReason check_rules(const OrderTerms& terms,
                                          const Instrument& instrument) const;
   [[nodiscard]] bool approve_spend(const ClientRequest& request, const Reservation& reservation,
                                    MonotonicTime arrival_time);
+  /// Both leave out what later reductions have released.
+  [[nodiscard]] Money get_available_in_order() const;
+  [[nodiscard]] std::int64_t get_order_count_in_order() const;
+  [[nodiscard]] bool may_get_release() const;
+
+  /// Includes the unanswered Replaces, which an engine may yet ignore.
+  [[nodiscard]] OrderId get_highest_sent_id() const {
+    return std::max(highest_order_id_, orders_.get_highest_replacement_id());
+  }
+  [[nodiscard]] bool is_resend(const ClientRequest& request) const;
+  [[nodiscard]] bool is_valid_order_id(OrderId order_id) const;
+  void use_order_id(OrderId order_id);
+
+  // account_reductions.cpp defines this group.
+  void decide_reduction(const ClientRequest& request);
+  /// Returns false if the order is unknown.
+  bool apply_reduction(const ClientRequest& request, RequestPosition position);
+  void defer_reduction(const ClientRequest& request);
+  void apply_deferred_reductions(EngineId engine_id);
+  void discard_deferred_reductions(RejectReason reason);
+  /// No earlier reduction of the order is held. Returns false if this one has to wait.
+  [[nodiscard]] bool try_early_reduction(const ClientRequest& request, RequestPosition position);
+  void retry_reductions(OrderId order_id);
+  [[nodiscard]] bool has_conflict(const Order& order) const;
+  /// Returns null unless the order is open and its engine has replied to a fence.
+  [[nodiscard]] const Order* find_restated_order(OrderId order_id) const;
+  [[nodiscard]] BookSide get_book_side(const Order& order) const;
+  HoldReason decide_mass_cancel(const ClientRequest& request);
+  void finish_or_defer_mass_cancel(const ClientRequest& request);
+  /// Applies a valid Mass Cancel at `engines`. Returns whether every engine has had it.
+  bool continue_mass_cancel(const ClientRequest& request, EngineSet engines);
+  void start_early_mass_cancel(HeldRequest& held);
+  /// Returns the restated engines at which no earlier session has used `order_id` or a higher id.
+  [[nodiscard]] EngineSet select_mass_cancel_engines(OrderId order_id) const;
   [[nodiscard]] tl::expected<OrderFilter, RejectReason> resolve_filter(
       const ClientRequest& request) const;
 
-  void submit_reduction(const ClientRequest& request);
   void hold_request(const ClientRequest& request);
-  void apply_held_mass_cancel(const ClientRequest& request, RequestPosition position);
-  void send_reducing_replaces(OrderId order_id);
-  [[nodiscard]] bool try_overtake(const HeldRequest& held);
-  void apply_deferred_reductions(OrderId order_id);
+  /// Returns whether `request` needs no turn of its own: it is a resend, or was applied early.
+  [[nodiscard]] bool try_skip_hold(const ClientRequest& request, RequestPosition position);
+  void index_held_request(HeldRequest& held);
+  /// Repeats both for every held request, after more orders or ids have become known.
+  void reindex_held_requests();
+  HoldReason decide_held_request(const HeldRequest& held);
   void pop_held_request();
-  void free_order_id(OrderId order_id, RequestPosition position);
+  /// Rejects the held requests that use an id, and drops the others.
+  void reject_held_requests(RejectReason reason);
   /// Returns the reason with which to reject the oldest held request now, if any.
   [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason) const;
 
@@ -202,12 +244,16 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   alignas(64) AccountLedger ledger_;
 
   HoldQueue holds_;
+  ConflictIndex conflicts_{holds_};
   RateLimiter rate_limiter_;
   std::uint32_t day_number_;
   Epoch first_epoch_{};
   KillFence kill_fence_;
   MonotonicTime kill_confirmation_time_;
   MonotonicTime activation_time_;
+  MonotonicTime hold_progress_time_;  // See PendingCounts.
+  MonotonicTime overdue_time_ = MonotonicTime::max();
+  bool are_engines_overdue_ = false;  // See kFenceReplyTimeout.
   Sequence
       deactivation_sequence_{};   // The ledger was exact at it when the stream stopped applying.
   EngineSet unfenced_engines_;    // Have not replied to the fence of the current epoch.

@@ -91,9 +91,9 @@ void AccountTable::on_engine_messages(EngineId engine_id, ChannelClient::Deliver
     if (const Account* const account = find_current(message.account_id)) [[likely]] {
       account->prefetch_order_fields();
     }
-    responses_.push_back(
-        {engine_id,
-         {message, context_.get_engine(engine_id).take_pending_request(message), commit_time}});
+    responses_.push_back({engine_id, message,
+                          context_.get_engine(engine_id).take_pending_request(message),
+                          commit_time});
     if (responses_.size() == kPrefetchBatchSize) [[unlikely]] {
       apply_responses();
     }
@@ -101,18 +101,18 @@ void AccountTable::on_engine_messages(EngineId engine_id, ChannelClient::Deliver
 }
 
 void AccountTable::apply_responses() {
-  for (const auto& [engine_id, response] : responses_) {
+  for (const EngineResponse& response : responses_) {
     if (const Account* const account = find_current(response.message.account_id)) [[likely]] {
       account->get_orders().prefetch_order(response.message.order_id);
     }
   }
-  for (const auto& [engine_id, response] : responses_) {
-    apply_response(engine_id, response);
+  for (const EngineResponse& response : responses_) {
+    apply_response(response);
   }
   responses_.clear();
 }
 
-inline void AccountTable::apply_response(EngineId engine_id, const EngineResponse& response) {
+inline void AccountTable::apply_response(const EngineResponse& response) {
   const auto get_epoch = [&](const Account& account) {
     return response.request ? response.request->epoch
                             : response.message.epoch.expand(account.get_epoch());
@@ -123,7 +123,7 @@ inline void AccountTable::apply_response(EngineId engine_id, const EngineRespons
   if (account == nullptr) [[unlikely]] {
     return;
   }
-  account->on_response(engine_id, get_epoch(*account), response);
+  account->on_response(get_epoch(*account), response);
   if (account->has_held_requests() || account->is_epoch_stale() ||
       account->get_state() == AccountState::kMoved) [[unlikely]] {
     mark_changed(*account);

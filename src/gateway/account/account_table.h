@@ -67,6 +67,14 @@ class AccountTable {
     }
   }
 
+  /// Also visits the accounts that have moved. `visitor` must not add, retire or erase any.
+  void visit_all(auto&& visitor) const {
+    visit_current(visitor);
+    for (const auto& [account_id, account] : retired_) {
+      visitor(*account);
+    }
+  }
+
   /// Makes the next drain_changed continue whatever waits for `account`.
   void mark_changed(Account& account) { changed_.add(account); }
   void drain_changed(auto&& handler) { changed_.drain(handler); }
@@ -83,14 +91,9 @@ class AccountTable {
     ClientRequest request;
   };
 
-  struct BatchedResponse {
-    EngineId engine_id;
-    EngineResponse response;
-  };
-
   void submit_requests();
   void apply_responses();
-  void apply_response(EngineId engine_id, const EngineResponse& response);
+  void apply_response(const EngineResponse& response);
   void on_fence_message(EngineId engine_id, Bytes message, WallTime commit_time);
   /// `predicate` selects among the accounts of `account_id`, the current one first.
   [[nodiscard]] Account* find_account(AccountId account_id, const auto& predicate) const;
@@ -105,7 +108,7 @@ class AccountTable {
   std::size_t current_count_ = 0;
   std::multimap<AccountId, std::unique_ptr<Account>> retired_;
   boost::container::static_vector<BatchedRequest, kPrefetchBatchSize> requests_;
-  boost::container::static_vector<BatchedResponse, kPrefetchBatchSize> responses_;
+  boost::container::static_vector<EngineResponse, kPrefetchBatchSize> responses_;
 };
 
 }  // namespace kestrel::gateway

@@ -19,6 +19,9 @@ struct PendingRequest {
   Usage max_release;
   Epoch epoch{};
   RequestPosition position = 0;
+  OrderId taker_order_id{};        // Set if the request's order may execute on arrival.
+  bool may_cancel_orders = false;  // Other than its own, so `max_release` is no bound.
+  bool is_barrier = false;         // See OrderTracker::send_barriers.
 };
 
 /// The outbox to one engine. It stamps requests, and pairs them with their answers, which an engine
@@ -36,6 +39,16 @@ class EngineLink {
     channel_.send_message(request);
     push_and_grow(pending_requests_, pending);
     window_.on_request_sent(pending_requests_.size(), now_.monotonic);
+  }
+
+  /// Sends the reduction of an order that the engine has restated from a day that the stream has
+  /// yet to reach. The engine would refuse it under the usual stamp, as a request of the previous
+  /// day.
+  void send_ahead_of_stream(const auto& request, const PendingRequest& pending) {
+    const Sequence sequence = stamp_.sequence;
+    set_stamp_sequence(Sequence{UINT64_MAX});
+    send_request(request, pending);
+    set_stamp_sequence(sequence);
   }
 
   /// An engine restates the account's whole book for each fence. So if it `may_wait`, a fence waits

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "gateway/account/account_context.h"
 #include "stream/account_ledger.h"
 
@@ -41,13 +43,24 @@ class KillFence {
            ledger.consumed == net_reserved_;
   }
 
-  /// Returns 0 before send_requests.
-  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  /// `ledger` is a snapshot, which may predate the kill or the last trades.
+  void set_ledger(const AccountLedger& ledger) {
+    ledger_ = std::make_unique<AccountLedger>(ledger);
+  }
+
+  /// Copies the snapshot to `ledger` if it is final and newer. Until then, the account's exposure
+  /// belongs with its old ledger: it may count orders that a later withdrawal knew to be dead.
+  void copy_final_ledger(AccountLedger& ledger) const {
+    if (ledger_ && is_ledger_final(*ledger_) && ledger_->last_sequence >= ledger.last_sequence) {
+      ledger = *ledger_;
+    }
+  }
 
  private:
   Epoch epoch_{};
   EngineSet unanswered_engines_;
   MoneyCounter net_reserved_;
+  std::unique_ptr<AccountLedger> ledger_;
 };
 
 }  // namespace kestrel::gateway

@@ -22,10 +22,12 @@ struct alignas(64) Order {
   Quantity executed_quantity = 0;           // Of the whole replace chain.
   Quantity cancel_quantity = kMaxQuantity;  // The lowest open quantity that a reduction requested.
   OrderAttributes attributes;
-  std::uint32_t arrival_time_us = 0;  // Monotonic, modulo 2^32; only for the latency metric.
+  std::uint32_t arrival_time_us = 0;        // Monotonic, modulo 2^32; only for the latency metric.
+  std::uint32_t pending_replace_count = 0;  // Unanswered Replaces of this order.
   TimeInForce time_in_force = TimeInForce::kDay;
-  Side modified_side{};             // Of the newest Modify; Side{} for none.
-  bool may_take_liquidity = false;  // It is unanswered, and may execute on arrival.
+  Side modified_side{};                 // Of the newest Modify; Side{} for none.
+  bool may_take_liquidity = false;      // It is unanswered, and may execute on arrival.
+  bool is_pending_replacement = false;  // Its Replace is unanswered.
   bool is_of_previous_day = false;
   bool has_pending_reduction = false;
   bool has_unsent_reduction = false;  // To be sent when the pending one is answered.
@@ -38,6 +40,7 @@ struct alignas(64) Order {
     return modified_side == Side{} ? side : modified_side;
   }
 };
+static_assert(sizeof(Order) == 64);
 
 /// One account's orders by id. Insertion and erasure invalidate references to all of them.
 ///

@@ -6,6 +6,8 @@
 namespace kestrel::gateway {
 namespace {
 
+constexpr std::uint8_t kSellMask = 0xF & ~(1 << to_underlying(pack_side(Side::kBuy)));
+
 /// Side{} selects every side.
 std::uint8_t get_side_mask(Side side) {
   return side == Side{} ? 0xF : 1 << to_underlying(pack_side(side));
@@ -26,14 +28,28 @@ bool is_reduction(MessageType type) {
 
 }  // namespace
 
-inline void OrderTracker::send_request(EngineId engine_id, auto request, RequestPosition position,
-                                       Usage max_release) {
+inline void OrderTracker::send_request(EngineId engine_id, auto request, PendingRequest pending) {
   request.account_id = account_id_;
-  request.epoch = epoch_;
+  request.epoch = pending.epoch = epoch_;
   ++pending_count_;
   client_.sink->pending_counts.add_request(engine_id);
-  bound_.on_request_sent(position, max_release);
-  context_.get_engine(engine_id).send_request(request, {max_release, epoch_, position});
+  unbounded_count_ += pending.may_cancel_orders ? 1 : 0;
+  bound_.on_request_sent(pending.position, pending.max_release);
+  if (is_ahead_of_stream_) [[unlikely]] {
+    context_.get_engine(engine_id).send_ahead_of_stream(request, pending);
+  } else {
+    context_.get_engine(engine_id).send_request(request, pending);
+  }
+}
+
+inline PendingRequest OrderTracker::add_pending_order(const Order& order, Usage max_release,
+                                                      SelfTradePrevention mode) {
+  engine_counts_[to_underlying(order.engine_id)].taker_count += order.may_take_liquidity ? 1 : 0;
+  return {
+      .max_release = max_release,
+      .position = get_oldest_position(),
+      .taker_order_id = order.may_take_liquidity ? order.id : OrderId{},
+      .may_cancel_orders = order.may_take_liquidity && mode == SelfTradePrevention::kCancelOldest};
 }
 
 inline void OrderTracker::insert_order(const Order& order) {
@@ -49,6 +65,7 @@ inline void OrderTracker::erase_order(const Order& order) {
   previous_day_count_ -= order.is_of_previous_day ? 1 : 0;
   if (order.has_unsent_reduction) [[unlikely]] {
     --unbounded_count_;
+    --engine_counts_[to_underlying(order.engine_id)].unsent_count;
   }
   orders_.erase(order.id);
 }
@@ -65,13 +82,12 @@ void OrderTracker::send_enter(const Order& order, const Reservation& reservation
                             .is_immediate_or_cancel = order.time_in_force != TimeInForce::kDay,
                             .reserve_price = reservation.reserve_price,
                             .attributes = order.attributes},
-               get_oldest_position(), {reservation.amount, 1});
+               add_pending_order(order, {reservation.amount, 1}, mode));
   insert_order(order);
 }
 
 void OrderTracker::send_replace(const Order& order, const Order& original, Quantity chain_quantity,
-                                const Reservation& reservation, SelfTradePrevention mode,
-                                RequestPosition position) {
+                                const Reservation& reservation, SelfTradePrevention mode) {
   Usage max_release{compute_notional(original.price, original.get_uncanceled_quantity()), 2};
   // Each share of a passive replacement rests, or has executed at the original's price meanwhile.
   // After a reduction that share may be one that the reduction's own bound counts.
@@ -92,8 +108,10 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
                               .self_trade_prevention = mode,
                               .additional_reserved = reservation.amount,
                               .attributes = order.attributes},
-               position, max_release);
-  bound_.on_replacement_added(position);
+               add_pending_order(order, max_release, mode));
+  ++orders_.find(original.id)->pending_replace_count;
+  ++pending_replace_count_;
+  highest_replacement_id_ = order.id;
   insert_order(order);
 }
 
@@ -122,7 +140,10 @@ void OrderTracker::reduce_order(Order& order, const Reduction& reduction) {
   }
   order.cancel_quantity = std::min(old_quantity, reduction.quantity);
   if (reduction.quantity > 0 && order.has_pending_reduction &&
-      (order.has_unsent_reduction || context_.get_engine(order.engine_id).is_overloaded()))
+      (order.has_unsent_reduction ||
+       context_.get_engine(order.engine_id)
+           .must_refuse_order(
+               client_.sink->pending_counts.by_engine[to_underlying(order.engine_id)])))
       [[unlikely]] {
     postpone_reduction(order);
   } else if (order.has_unsent_reduction) [[unlikely]] {
@@ -133,12 +154,16 @@ void OrderTracker::reduce_order(Order& order, const Reduction& reduction) {
 }
 
 void OrderTracker::postpone_reduction(Order& order) {
-  unbounded_count_ += std::exchange(order.has_unsent_reduction, true) ? 0 : 1;
+  if (!std::exchange(order.has_unsent_reduction, true)) {
+    ++unbounded_count_;
+    ++engine_counts_[to_underlying(order.engine_id)].unsent_count;
+  }
 }
 
 void OrderTracker::send_merged_reduction(Order& order) {
   order.has_unsent_reduction = false;
   --unbounded_count_;
+  --engine_counts_[to_underlying(order.engine_id)].unsent_count;
   if (!are_reductions_stopped_ && !order.is_of_previous_day && order.open_quantity > 0) {
     const bool is_modify = order.cancel_quantity > 0 && order.get_final_side() != order.side;
     // The client may have sent its first part before any of the held requests.
@@ -158,23 +183,29 @@ inline void OrderTracker::send_reduction(Order& order, const Reduction& reductio
   if (reduction.side == Side{}) [[likely]] {
     const CancelRequest request{
         .reason = reduction.reason, .order_id = order.id, .quantity = quantity};
-    send_request(order.engine_id, request, reduction.position, max_release);
+    send_request(order.engine_id, request,
+                 {.max_release = max_release, .position = reduction.position});
   } else {
     const ModifyRequest request{.side = reduction.side, .order_id = order.id, .quantity = quantity};
-    send_request(order.engine_id, request, reduction.position, max_release);
+    send_request(order.engine_id, request,
+                 {.max_release = max_release, .position = reduction.position});
   }
 }
 
 void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter filter) {
-  EngineSet engines = find_matching_engines(filter);
+  // An engine with any sell must see the id, or a resend could select what a later Modify changes.
+  const bool has_sell_filter = filter.side != Side{} && !is_buy(filter.side);
+  EngineSet engines = find_matching_engines(
+      filter.instrument_id, has_sell_filter ? kSellMask : get_side_mask(filter.side));
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
-    // Mass cancels have no bound, so an overloaded engine gets individual cancels instead.
-    if (engines[index] && context_.engines[index].is_overloaded()) {
-      cancel_known_orders(filter, request.order_id, get_oldest_position());
+    // Mass cancels have no bound, so an overloaded engine gets individual cancels instead. So does
+    // one that is ahead of the stream, at which the id would be of the wrong day.
+    if (engines[index] && (context_.engines[index].is_overloaded() || is_ahead_of_stream_ ||
+                           engine_counts_[index].unsent_count > 0)) {
+      cancel_known_orders(filter, get_oldest_position(), [](const Order&) { return true; });
       engines.reset();
     }
   }
-  bound_.clear_overtaken();
   if (engines.none()) {
     confirm_mass_cancel(request);
     return;
@@ -189,9 +220,9 @@ void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter f
   mass_cancels_[request.order_id] = {request, engines.count()};
 }
 
-void OrderTracker::cancel_known_orders(OrderFilter filter, OrderId end_order_id,
-                                       RequestPosition position) {
-  if (find_matching_engines(filter).none()) {
+void OrderTracker::cancel_known_orders(OrderFilter filter, RequestPosition position,
+                                       const std::function<bool(const Order&)>& can_cancel) {
+  if (find_matching_engines(filter.instrument_id, get_side_mask(filter.side)).none()) {
     return;
   }
   side_masks_.clear();
@@ -199,7 +230,7 @@ void OrderTracker::cancel_known_orders(OrderFilter filter, OrderId end_order_id,
     const bool is_selected =
         (filter.instrument_id == kNoInstrument || filter.instrument_id == order.instrument_id) &&
         (filter.side == Side{} || filter.side == order.get_final_side());
-    if (is_selected && order.id < end_order_id && !order.is_of_previous_day) {
+    if (is_selected && !order.is_of_previous_day && can_cancel(order)) {
       reduce_order(order, {.position = position});
     }
     index_order(order);
@@ -210,27 +241,40 @@ void OrderTracker::cancel_all_orders() {
   for (EngineLink& engine : context_.engines) {
     engine.send_waiting_fence(account_id_);
   }
-  bound_.clear_overtaken();
   send_mass_cancel({.reason = CancelReason::kSystem}, context_.get_all_engines());
 }
 
 void OrderTracker::send_mass_cancel(const MassCancelRequest& request, EngineSet engines) {
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     if (engines[index]) {
-      ++unbounded_count_;
-      send_request(static_cast<EngineId>(index), request, get_oldest_position(), {});
+      send_request(static_cast<EngineId>(index), request,
+                   {.position = get_oldest_position(), .may_cancel_orders = true});
     }
   }
 }
 
-EngineSet OrderTracker::find_matching_engines(OrderFilter filter) {
+void OrderTracker::send_barriers() {
+  // No order is restated without a session.
+  EngineSet engines = client_.sink == nullptr ? context_.get_all_engines() : EngineSet{};
+  orders_.visit_entries([&](const Order& order) { engines.set(to_underlying(order.engine_id)); });
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    if (engines[index]) {
+      ++barrier_count_;
+      context_.engines[index].send_request(
+          CancelRequest{.epoch = epoch_, .account_id = account_id_},
+          {.epoch = epoch_, .is_barrier = true});
+    }
+  }
+}
+
+EngineSet OrderTracker::find_matching_engines(InstrumentId instrument_id, std::uint8_t side_mask) {
   if (!has_side_masks_) {
     build_side_masks();
   }
   EngineSet engines;
-  const auto [begin, end] = select_instruments(filter, side_masks_.size());
+  const auto [begin, end] = select_instruments({instrument_id}, side_masks_.size());
   for (std::size_t index = begin; index < end; ++index) {
-    if ((side_masks_[index] & get_side_mask(filter.side)) != 0) {
+    if ((side_masks_[index] & side_mask) != 0) {
       engines.set(to_underlying(context_.reference_data.get_instruments()[index].engine_id));
     }
   }
@@ -275,7 +319,6 @@ void OrderTracker::expire_withheld_rejects() {
 }
 
 void OrderTracker::on_mass_cancel_answered(const OrderResponse& response) {
-  --unbounded_count_;
   const auto entry = mass_cancels_.find(response.order_id);
   if (entry == mass_cancels_.end()) {
     return;
@@ -304,18 +347,27 @@ void OrderTracker::confirm_mass_cancel(const ClientRequest& request) const {
                        .symbol = request.symbol});
 }
 
-bool OrderTracker::on_response(const EngineResponse& response) {
+inline Order* OrderTracker::find_responding_order(const OrderResponse& response) {
+  Order* const order = orders_.find(response.order_id);
+  // Such a reduction was of an ignored Replace, whose id this one has reused.
+  return order != nullptr && order->is_pending_replacement &&
+                 is_reduction(response.completed_request)
+             ? nullptr
+             : order;
+}
+
+OrderId OrderTracker::on_response(const EngineResponse& response) {
   const OrderResponse& message = response.message;
-  const MessageType completed_type = message.completed_request;
   Usage released{message.released, 0};
-  bool is_id_free = false;
-  if (completed_type == MessageType::kMassCancelRequest) [[unlikely]] {
+  OrderId used_order_id{};
+  if (message.completed_request == MessageType::kMassCancelRequest) [[unlikely]] {
     if (response.request) {
       on_mass_cancel_answered(message);
     }
-  } else if (Order* const order = orders_.find(message.order_id)) {
-    is_id_free = response.request && completed_type == MessageType::kReplaceRequest &&
-                 message.outcome == Outcome::kIgnored && !order->is_of_previous_day;
+  } else if (Order* const order = find_responding_order(message)) {
+    if (order->is_pending_replacement && on_replace_answered(*order, message)) {
+      used_order_id = order->id;
+    }
     update_order(*order, response);
     if (order->open_quantity == 0) {
       released.order_count = 1;
@@ -323,16 +375,45 @@ bool OrderTracker::on_response(const EngineResponse& response) {
     }
     if (message.outcome == Outcome::kReplaced) {
       if (const Order* const original = orders_.find(message.original_order_id)) {
-        ++released.order_count;
         erase_order(*original);
       }
     }
   }
   if (response.request) {
-    --pending_count_;
-    bound_.on_request_answered(response.request->position, response.request->max_release, released);
+    on_request_answered(response, released);
   }
-  return is_id_free;
+  return used_order_id;
+}
+
+inline void OrderTracker::on_request_answered(const EngineResponse& response, Usage released) {
+  const PendingRequest& request = *response.request;
+  if (request.is_barrier) [[unlikely]] {
+    --barrier_count_;
+    return;
+  }
+  --pending_count_;
+  client_.sink->pending_counts.remove_request(response.engine_id);
+  unbounded_count_ -= request.may_cancel_orders ? 1 : 0;
+  bound_.on_request_answered(request.position, request.max_release, released);
+  if (request.taker_order_id != OrderId{}) {
+    --engine_counts_[to_underlying(response.engine_id)].taker_count;
+    // The last response may be for another order, which self-trade prevention has canceled.
+    if (Order* const taker = orders_.find(request.taker_order_id)) {
+      taker->may_take_liquidity = false;
+    }
+  }
+}
+
+// A replacement's first response is kReplaced, kRejected or kIgnored.
+inline bool OrderTracker::on_replace_answered(Order& order, const OrderResponse& response) {
+  order.is_pending_replacement = false;
+  if (Order* const original = orders_.find(response.original_order_id)) {
+    --original->pending_replace_count;
+  }
+  if (--pending_replace_count_ == 0) {
+    highest_replacement_id_ = {};
+  }
+  return response.outcome != Outcome::kIgnored && !order.is_of_previous_day;
 }
 
 inline ClientReport OrderTracker::describe_order(ReportType type, const Order& order,
@@ -394,14 +475,9 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
   if (has_report) {
     send_or_withhold_report(report);
   }
-  order.may_take_liquidity &= message.completed_request == MessageType{};
   if (is_reduction_answer) {
     order.has_pending_reduction = false;
-    if (message.outcome == Outcome::kRejected &&
-        message.code == to_underlying(RejectReason::kStaleControl)) [[unlikely]] {
-      postpone_reduction(order);
-    }
-    if (order.has_unsent_reduction && !is_ahead_of_stream_) [[unlikely]] {
+    if (order.has_unsent_reduction) [[unlikely]] {
       send_merged_reduction(order);
     }
   }
@@ -426,6 +502,7 @@ void OrderTracker::restate_order(EngineId engine_id, const OpenOrder& open_order
 }
 
 void OrderTracker::mark_previous_day_orders(EngineSet engines) {
+  highest_replacement_id_ = {};
   orders_.visit_entries([&](Order& order) {
     if (engines[to_underlying(order.engine_id)] && !std::exchange(order.is_of_previous_day, true)) {
       ++previous_day_count_;
@@ -433,21 +510,18 @@ void OrderTracker::mark_previous_day_orders(EngineSet engines) {
   });
 }
 
-void OrderTracker::set_ahead_of_stream(bool is_ahead) {
-  if (std::exchange(is_ahead_of_stream_, is_ahead) && !is_ahead) {
-    orders_.visit_entries([this](Order& order) {
-      if (order.has_unsent_reduction) {
-        send_merged_reduction(order);
-      }
-    });
-  }
+std::optional<Usage> OrderTracker::get_releasable() const {
+  return unbounded_count_ > 0 ? std::nullopt : std::optional{bound_.get_releasable()};
 }
 
-std::optional<Usage> OrderTracker::get_releasable(bool is_in_order) const {
-  if (unbounded_count_ > 0) {
-    return std::nullopt;
-  }
-  return is_in_order ? bound_.get_releasable_in_order() : bound_.get_releasable();
+bool OrderTracker::may_change_order(const Order& order) const {
+  return order.is_pending_replacement || order.pending_replace_count > 0 ||
+         engine_counts_[to_underlying(order.engine_id)].taker_count > 0 || !mass_cancels_.empty();
+}
+
+bool OrderTracker::has_pending_takers() const {
+  return std::ranges::any_of(engine_counts_,
+                             [](EngineCounts counts) { return counts.taker_count > 0; });
 }
 
 }  // namespace kestrel::gateway

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -30,6 +32,7 @@ struct OrderFilter {
 
 /// An engine's response, with what the gateway knows of it.
 struct EngineResponse {
+  EngineId engine_id{};
   OrderResponse message;
   std::optional<PendingRequest> request;  // Which it completes.
   WallTime commit_time;
@@ -38,12 +41,15 @@ struct EngineResponse {
 /// One account's orders: sends its requests to engines under its epoch, applies their responses,
 /// and reports those to the client. It makes no risk decision.
 ///
-/// It never refuses a reduction, yet an overloaded channel grows by at most two messages for each
-/// open order, because reductions that can have no further effect are dropped or merged.
+/// It never refuses a reduction. Yet once an overloaded engine refuses the session's orders, its
+/// channel grows by at most two messages for each open order, because reductions are merged.
 class OrderTracker {
  public:
   OrderTracker(const AccountContext& context, AccountId account_id, ClientAddress client)
-      : context_{context}, account_id_{account_id}, client_{client} {}
+      : context_{context},
+        account_id_{account_id},
+        client_{client},
+        engine_counts_(context.engines.size()) {}
 
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
   /// Ends all requests with an EpochTag, which must not follow a later fence of this gateway.
@@ -52,20 +58,26 @@ class OrderTracker {
   void send_enter(const Order& order, const Reservation& reservation, SelfTradePrevention mode);
   /// `chain_quantity` includes the executions of `original`.
   void send_replace(const Order& order, const Order& original, Quantity chain_quantity,
-                    const Reservation& reservation, SelfTradePrevention mode,
-                    RequestPosition position);
+                    const Reservation& reservation, SelfTradePrevention mode);
   /// Returns false if the order is unknown.
   bool reduce_order(const Reduction& reduction);
 
   /// Cancels at the engines that have a matching order, and answers the client after all of them.
   void start_mass_cancel(const ClientRequest& request, OrderFilter filter);
-  /// Cancels, one by one, the matching orders that precede `end_order_id`.
-  void cancel_known_orders(OrderFilter filter, OrderId end_order_id, RequestPosition position);
+  void confirm_mass_cancel(const ClientRequest& request) const;
+  /// Cancels, one by one, the orders that match `filter` and that `can_cancel` accepts.
+  void cancel_known_orders(OrderFilter filter, RequestPosition position,
+                           const std::function<bool(const Order&)>& can_cancel);
   /// Also cancels the orders that have not been restated.
   void cancel_all_orders();
 
-  /// Returns whether the response leaves the id of an ignored Replace free for another request.
-  bool on_response(const EngineResponse& response);
+  /// Sends a request without effect to each engine at which the account may have an order. Its
+  /// answer follows every release that the engine has made so far, for the risk desk too.
+  void send_barriers();
+  [[nodiscard]] bool has_pending_barriers() const { return barrier_count_ > 0; }
+
+  /// Returns the id of today's Replace that the response shows to be used up, or else 0.
+  OrderId on_response(const EngineResponse& response);
   void restate_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time);
 
   /// An engine answers kStaleEpoch after both a kill and a move, so on_response withholds such a
@@ -78,9 +90,8 @@ class OrderTracker {
   /// Marks the orders at `engines`, whose last responses are in flight, as yesterday's.
   void mark_previous_day_orders(EngineSet engines);
 
-  /// An engine that has started a day refuses every request until the gateway's stream has too. The
-  /// reductions that it refused are sent again then.
-  void set_ahead_of_stream(bool is_ahead);
+  /// `is_ahead` if an engine has started a day that the gateway's stream has yet to reach.
+  void set_ahead_of_stream(bool is_ahead) { is_ahead_of_stream_ = is_ahead; }
   [[nodiscard]] bool is_ahead_of_stream() const { return is_ahead_of_stream_; }
 
   /// Returns null unless the order is today's.
@@ -91,8 +102,19 @@ class OrderTracker {
   void prefetch_order(OrderId order_id) const { orders_.prefetch(order_id); }
 
   /// Returns the most that can still be released for the oldest undecided request, or std::nullopt
-  /// if there is no bound. Unless `is_in_order`, it ignores what later requests have released.
-  [[nodiscard]] std::optional<Usage> get_releasable(bool is_in_order) const;
+  /// if there is no bound.
+  [[nodiscard]] std::optional<Usage> get_releasable() const;
+  [[nodiscard]] Usage get_later_released() const { return bound_.get_later_released(); }
+  /// Returns whether unanswered requests may close `order` or execute against it.
+  [[nodiscard]] bool may_change_order(const Order& order) const;
+  /// Returns whether an unanswered order may execute against the account's own orders.
+  [[nodiscard]] bool has_pending_takers() const;
+  /// No Enter or Replace may overtake them.
+  [[nodiscard]] bool has_unsent_reductions(EngineId engine_id) const {
+    return engine_counts_[to_underlying(engine_id)].unsent_count > 0;
+  }
+  /// Returns a bound of the ids of today's unanswered Replaces. An engine may yet leave them free.
+  [[nodiscard]] OrderId get_highest_replacement_id() const { return highest_replacement_id_; }
   void on_request_held() { bound_.on_request_held(); }
   void on_held_request_decided() { bound_.on_oldest_request_decided(); }
   [[nodiscard]] RequestPosition get_arrival_position() const {
@@ -113,7 +135,19 @@ class OrderTracker {
     std::size_t unanswered_count = 0;
   };
 
-  void send_request(EngineId engine_id, auto request, RequestPosition position, Usage max_release);
+  struct EngineCounts {
+    std::uint32_t taker_count = 0;   // Unanswered orders that may execute on arrival.
+    std::uint32_t unsent_count = 0;  // Orders with an unsent reduction.
+  };
+
+  void send_request(EngineId engine_id, auto request, PendingRequest pending);
+  /// Also counts the order if it is a taker.
+  [[nodiscard]] PendingRequest add_pending_order(const Order& order, Usage max_release,
+                                                 SelfTradePrevention mode);
+  [[nodiscard]] Order* find_responding_order(const OrderResponse& response);
+  void on_request_answered(const EngineResponse& response, Usage released);
+  /// Returns whether the Replace has used up its id today.
+  bool on_replace_answered(Order& order, const OrderResponse& response);
   void insert_order(const Order& order);
   void erase_order(const Order& order);
   void reduce_order(Order& order, const Reduction& reduction);
@@ -122,12 +156,11 @@ class OrderTracker {
   void send_merged_reduction(Order& order);
 
   void send_mass_cancel(const MassCancelRequest& request, EngineSet engines);
-  /// Returns the engines that may have an uncanceled order that matches `filter`.
-  EngineSet find_matching_engines(OrderFilter filter);
+  /// Returns the engines that may have such an uncanceled order. kNoInstrument selects all.
+  EngineSet find_matching_engines(InstrumentId instrument_id, std::uint8_t side_mask);
   void build_side_masks();
   void index_order(const Order& order);
   void on_mass_cancel_answered(const OrderResponse& response);
-  void confirm_mass_cancel(const ClientRequest& request) const;
   void send_or_withhold_report(ClientReport& report);
 
   void update_order(Order& order, const EngineResponse& response);
@@ -145,7 +178,12 @@ class OrderTracker {
   bool are_reductions_stopped_ = false;
   bool is_ahead_of_stream_ = false;
   ReleaseBound bound_;
-  std::uint32_t unbounded_count_ = 0;  // Unanswered mass cancels and unsent reductions.
+  /// Unanswered requests that may cancel other orders, and unsent reductions.
+  std::uint32_t unbounded_count_ = 0;
+  std::uint32_t pending_replace_count_ = 0;
+  OrderId highest_replacement_id_{};
+  std::uint32_t barrier_count_ = 0;
+  boost::container::small_vector<EngineCounts, 8> engine_counts_;  // Indexed by EngineId.
   /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that
   /// has sent a mass cancel or has had a large book maintains it.
   std::vector<std::uint8_t> side_masks_;

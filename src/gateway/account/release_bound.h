@@ -37,19 +37,15 @@ struct Usage {
     amount -= other.amount;
     order_count -= other.order_count;
   }
-  friend Usage operator-(Usage left, Usage right) {
-    left -= right;
-    return left;
-  }
 };
 
 /// A request's position in its account's request order: the number of requests that were held
 /// before it arrived, modulo 2^32.
 using RequestPosition = std::uint32_t;
 
-/// Bounds what can still be released for the oldest undecided request of an account, in request
-/// order: what earlier unanswered requests may release, less what later requests have released by
-/// overtaking it. See journal/holds.md.
+/// Separates an account's releases at its oldest undecided request: what earlier unanswered
+/// requests may still release for it, and what later reductions have released by overtaking it.
+/// See journal/holds.md.
 class ReleaseBound {
  public:
   /// Returns the position of a request that arrives now.
@@ -61,61 +57,56 @@ class ReleaseBound {
 
   void on_request_held() {
     ++held_count_;
-    push_and_grow(overtaken_by_position_, Usage{});
+    push_and_grow(later_releases_, LaterRelease{});
   }
 
+  /// The reductions that directly followed it precede the next held request.
   void on_oldest_request_decided() {
-    overtaken_ -= overtaken_by_position_.front();
-    overtaken_by_position_.pop_front();
+    releasable_ += later_releases_.front().releasable;
+    later_released_ -= later_releases_.front().released;
+    later_releases_.pop_front();
     ++oldest_position_;
     --held_count_;
-    earlier_position_count_ -= earlier_position_count_ > 0 ? 1 : 0;
   }
 
-  /// An unanswered later request is in both sums, so it counts once the oldest request follows it.
   void on_request_sent(RequestPosition position, Usage max_release) {
-    releasable_ += max_release;
-    add_overtaken(position, max_release);
+    LaterRelease* const later = find_later_release(position);
+    (later == nullptr ? releasable_ : later->releasable) += max_release;
   }
 
   void on_request_answered(RequestPosition position, Usage max_release, Usage released) {
-    releasable_ -= max_release;
-    add_overtaken(position, released - max_release);
-  }
-
-  /// Treats every request so far as earlier. A mass cancel needs it, because it would have released
-  /// what the cancels that overtook it did.
-  void clear_overtaken() {
-    std::ranges::fill(overtaken_by_position_.begin() + earlier_position_count_,
-                      overtaken_by_position_.end(), Usage{});
-    overtaken_ = {};
-    earlier_position_count_ = held_count_;
-  }
-
-  /// Returns the most that all unanswered requests can release.
-  [[nodiscard]] Usage get_releasable() const { return releasable_; }
-  /// Returns the bound. It is negative if later requests have released more than earlier ones can.
-  [[nodiscard]] Usage get_releasable_in_order() const { return releasable_ - overtaken_; }
-
-  /// Counts a replacement, which is an order of its own until its Replace is answered.
-  void on_replacement_added(RequestPosition position) { add_overtaken(position, {{}, -1}); }
-
- private:
-  void add_overtaken(RequestPosition position, Usage usage) {
-    const std::uint32_t index = position - oldest_position_ - 1;
-    if (index < held_count_ && index >= earlier_position_count_) [[unlikely]] {
-      overtaken_by_position_[index] += usage;
-      overtaken_ += usage;
+    if (LaterRelease* const later = find_later_release(position)) [[unlikely]] {
+      later->releasable -= max_release;
+      later->released += released;
+      later_released_ += released;
+    } else {
+      releasable_ -= max_release;
     }
   }
 
+  /// Returns the most that the earlier unanswered requests can release.
+  [[nodiscard]] Usage get_releasable() const { return releasable_; }
+  /// Returns what the later requests have released. The oldest undecided one must not use it.
+  [[nodiscard]] Usage get_later_released() const { return later_released_; }
+
+ private:
+  struct LaterRelease {
+    Usage releasable;
+    Usage released;
+  };
+
+  /// Returns null if no held request precedes `position`.
+  [[nodiscard]] LaterRelease* find_later_release(RequestPosition position) {
+    const std::uint32_t index = position - oldest_position_ - 1;
+    return index < held_count_ ? &later_releases_[index] : nullptr;
+  }
+
   Usage releasable_;
+  Usage later_released_;  // The sum over `later_releases_`.
   RequestPosition oldest_position_ = 0;
   std::uint32_t held_count_ = 0;
-  std::uint32_t earlier_position_count_ = 0;  // Leading elements that clear_overtaken has cleared.
-  Usage overtaken_;                           // The sum of `overtaken_by_position_`.
-  /// For each held request, the share of the requests that arrived between it and the next.
-  boost::circular_buffer<Usage> overtaken_by_position_;
+  /// For each held request, the share of the reductions between it and the next.
+  boost::circular_buffer<LaterRelease> later_releases_;
 };
 
 }  // namespace kestrel::gateway

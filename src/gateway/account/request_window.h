@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "core/time.h"
+#include "gateway/client_messages.h"
 
 namespace kestrel::gateway {
 
@@ -43,7 +44,16 @@ class RequestWindow {
            now - progress_time_ < kStallTimeout;
   }
 
+  /// Returns whether a session has to wait for its held requests. An account at its limit can send
+  /// faster than its releases return. Holds that do not advance must not delay its cancels.
+  [[nodiscard]] static bool is_hold_window_exceeded(const PendingCounts& counts,
+                                                    MonotonicTime now) {
+    return counts.held_count > kMaxHeldCount && now - counts.hold_progress_time < kStallTimeout;
+  }
+
  private:
+  static constexpr std::uint32_t kMaxHeldCount = 1024;
+
   std::size_t sample_distance_ = 0;  // The answers through that of the timed request.
   MonotonicTime sample_start_time_;
   MonotonicTime progress_time_;

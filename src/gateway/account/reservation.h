@@ -9,8 +9,9 @@
 namespace kestrel {
 
 struct Reservation {
-  Price reserve_price{};  // An engine never executes the order above it.
-  Money amount;           // To add to the exposure.
+  Price reserve_price{};      // An engine never executes the order above it.
+  Money amount;               // To add to the exposure.
+  bool is_truncated = false;  // With more available, `reserve_price` or `amount` would be higher.
 };
 
 /// Returns the highest price at which a sell of `quantity` may execute: that of the highest resting
@@ -34,10 +35,11 @@ struct Reservation {
     return std::nullopt;
   }
   Price price = is_buy(terms.side) ? terms.price : std::max(terms.price, max_sell_price);
-  if (compute_notional(price, terms.quantity) > available) {
+  const bool is_truncated = compute_notional(price, terms.quantity) > available;
+  if (is_truncated) {
     price = static_cast<Price>(available.units / terms.quantity);
   }
-  return Reservation{price, compute_notional(price, terms.quantity)};
+  return Reservation{price, compute_notional(price, terms.quantity), is_truncated};
 }
 
 /// As compute_reservation, for a replace: `amount` is in addition to what `original` has reserved.
@@ -57,7 +59,8 @@ struct Reservation {
       replacement.quantity - std::min(replacement.quantity, original.quantity);
   const Money peak_shortfall =
       std::max(total->amount - reusable, compute_notional(total->reserve_price, added_quantity));
-  return Reservation{total->reserve_price, std::min(peak_shortfall, spendable)};
+  return Reservation{total->reserve_price, std::min(peak_shortfall, spendable),
+                     total->is_truncated || peak_shortfall > spendable};
 }
 
 }  // namespace kestrel

@@ -25,15 +25,18 @@ Withdrawals::Withdrawals(const AccountContext& context, const AccountTable& acco
 
 void Withdrawals::on_request(const WithdrawalRequest& request) {
   acquire_if_unowned(request);
-  const WaitingRequest waiting{request, context_.now.monotonic};
+  WaitingRequest waiting{request, context_.now.monotonic};
   if (!decide_request(waiting)) {
     waiting_requests_.push_back(waiting);
   }
 }
 
 void Withdrawals::decide_requests() {
-  std::erase_if(waiting_requests_,
-                [this](const WaitingRequest& waiting) { return decide_request(waiting); });
+  for (WaitingRequest& waiting : std::exchange(waiting_requests_, {})) {
+    if (!decide_request(waiting)) {
+      waiting_requests_.push_back(waiting);
+    }
+  }
   release_accounts_due_by(context_.now.monotonic);
 }
 
@@ -75,7 +78,7 @@ void Withdrawals::acquire_if_unowned(const WithdrawalRequest& request) {
                                         request.epoch);
 }
 
-bool Withdrawals::decide_request(const WaitingRequest& waiting) {
+bool Withdrawals::decide_request(WaitingRequest& waiting) {
   const WithdrawalRequest& request = waiting.request;
   Account* const account = accounts_.find_current(request.account_id);
   const std::optional<RequestStatus> status = try_reserve(account, waiting);
@@ -101,25 +104,33 @@ bool Withdrawals::decide_request(const WaitingRequest& waiting) {
 }
 
 std::optional<RequestStatus> Withdrawals::try_reserve(Account* account,
-                                                      const WaitingRequest& waiting) const {
+                                                      WaitingRequest& waiting) const {
   if (account == nullptr || account->was_killed_at(waiting.arrival_time)) {
     return RequestStatus::kUnavailable;
   }
-  const Duration wait_duration = context_.now.monotonic - waiting.arrival_time;
+  const bool has_timed_out =
+      context_.now.monotonic - waiting.arrival_time >=
+      context_.config.login_timeout /
+          (can_forward(waiting.request, account) ? kForwardTimeoutDivisor : 1);
+  const auto wait_status =
+      has_timed_out ? std::optional{RequestStatus::kUnavailable} : std::nullopt;
   if (account->get_state() != AccountState::kActive ||
       context_.stream.must_wait_for_stream(waiting.arrival_time) ||
       context_.stream.get_applied_sequence() < waiting.request.sequence) {
-    const bool has_timed_out =
-        wait_duration >= context_.config.login_timeout /
-                             (can_forward(waiting.request, account) ? kForwardTimeoutDivisor : 1);
-    return has_timed_out ? std::optional{RequestStatus::kUnavailable} : std::nullopt;
+    return wait_status;
   }
   if (account->reserve_withdrawal({waiting.request.request_id, waiting.request.amount})) {
     return RequestStatus::kOk;
   }
-  const bool may_get_release =
-      account->get_orders().has_pending_requests() && wait_duration < context_.config.hold_timeout;
-  return may_get_release ? std::nullopt : std::optional{RequestStatus::kInsufficientBalance};
+  if (waiting.request.amount > account->get_ledger().balance - account->get_ledger().filled) {
+    return RequestStatus::kInsufficientBalance;
+  }
+  // A refusal is final, and the releases of a confirmed cancel, band or close may be in transit.
+  if (!std::exchange(waiting.has_sent_barriers, true)) {
+    account->send_barriers();
+  }
+  return account->get_orders().has_pending_barriers() ? wait_status
+                                                      : RequestStatus::kInsufficientBalance;
 }
 
 void Withdrawals::release_accounts_due_by(MonotonicTime time) {

@@ -32,6 +32,7 @@ class Withdrawals {
   struct WaitingRequest {
     WithdrawalRequest request;
     MonotonicTime arrival_time;
+    bool has_sent_barriers = false;
   };
 
   struct SessionlessAccount {
@@ -41,9 +42,9 @@ class Withdrawals {
 
   void acquire_if_unowned(const WithdrawalRequest& request);
   /// Returns false if the request has to wait.
-  bool decide_request(const WaitingRequest& waiting);
+  bool decide_request(WaitingRequest& waiting);
   [[nodiscard]] std::optional<RequestStatus> try_reserve(Account* account,
-                                                         const WaitingRequest& waiting) const;
+                                                         WaitingRequest& waiting) const;
   void release_accounts_due_by(MonotonicTime time);
 
   const AccountContext& context_;

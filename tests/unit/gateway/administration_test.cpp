@@ -81,6 +81,20 @@ TEST_F(WithdrawalTest, WaitsForAnEarlierDeposit) {
   EXPECT_EQ(get_cluster().get_admin_status(request_id), RequestStatus::kOk);
 }
 
+TEST_F(WithdrawalTest, WaitsForTheReleasesOfAConfirmedMassCancel) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 6));
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kEngine && destination == kGateway0;
+  });
+  change_account(EventType::kMassCancelOrdered, MassCancelOrder{});
+  const RequestId request_id = get_cluster().send_admin_request(make_withdrawal(1000));
+  get_cluster().run_for(2 * config.gateway.hold_timeout);
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(20ms);
+  EXPECT_EQ(get_cluster().get_admin_status(request_id), RequestStatus::kOk);
+}
+
 TEST_F(WithdrawalTest, AcquiresUnownedAccountAndCountsItsOrders) {
   config.gateway.resume_timeout = 10ms;
   TestClient client = start_session();

@@ -100,17 +100,29 @@ TEST_F(DayRollTest, NoRequestCrossesTheRoll) {
               ElementsAre("rejected 1 stale_control", "accepted 1 4", "canceled 1 1 U"));
 }
 
-TEST_F(DayRollTest, GatewayThatLagsBehindTheRollCancelsRestatedOrdersOnceItHasCaughtUp) {
+TEST_F(DayRollTest, GatewayThatLagsBehindTheRollCancelsRestatedOrdersAndUsesUpNoId) {
   start_session("LARGE", 1);
   get_cluster().set_delay_filter(select_stream(kGateway1));
   roll_day();
   start_session().execute_requests(make_buy(1, 1), make_buy(2, 1));
   TestClient client = connect_client(make_login("TRADER"), 1);
-  client.receive_packets();
-  EXPECT_THAT(client.execute_requests(make_cancel(1)), IsEmpty());
+  client.execute_requests(ouch::AccountQuery{.is_restated = true});
+  EXPECT_THAT(
+      client.execute_requests(make_cancel(1), make_buy(500, 1), ouch::MassCancel{OrderId{501}}),
+      UnorderedElementsAre("canceled 1 1 U", "rejected 500 stale_control", "canceled 2 1 U",
+                           "mass canceled 501"));
   get_cluster().set_delay_filter({});
-  EXPECT_THAT(client.receive_packets(), ElementsAre("event E", "event S", "canceled 1 1 U"));
+  EXPECT_THAT(client.receive_packets(), ElementsAre("event E", "event S", "next 3"));
   EXPECT_THAT(client.execute_requests(make_buy(2, 1), make_buy(3, 1)), ElementsAre("accepted 3 1"));
+}
+
+TEST_F(DayRollTest, MovedAccountStartsANewSeriesOfIds) {
+  TestClient broker = start_session("BROKER");
+  broker.execute_requests(make_buy(50, 0));
+  start_session("TRADER", 1);
+  roll_day();
+  EXPECT_THAT(broker.execute_requests(make_buy(1, 1)),
+              ElementsAre("event E", "event S", "rejected 1 stale_epoch"));
 }
 
 TEST_F(DayRollTest, SessionCannotResumeFromBeforeTheRoll) {

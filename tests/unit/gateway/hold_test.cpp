@@ -81,7 +81,7 @@ TEST_F(HoldTest, OrderThatCannotFitIsRejectedWithoutWaitingForAPassiveReplace) {
               ElementsAre("rejected 3 insufficient_balance"));
 }
 
-TEST_F(HoldTest, OnlyAReplaceThatReducesItsOrderOvertakesAHeldOrder) {
+TEST_F(HoldTest, NoReplaceOvertakesAHeldOrder) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 4), make_buy(2, 3, 100, kEngine1Symbol),
                           make_buy(3, 3, 100, kEngine1Symbol));
@@ -89,10 +89,11 @@ TEST_F(HoldTest, OnlyAReplaceThatReducesItsOrderOvertakesAHeldOrder) {
   EXPECT_THAT(client.execute_requests(make_cancel(1), make_buy(4, 4, 100, kEngine1Symbol),
                                       make_replace(2, 5, 1, 102), make_replace(3, 6, 2, 98),
                                       make_replace(3, 6, 1)),
-              ElementsAre("replaced 3>6 2"));
+              IsEmpty());
   get_cluster().set_delay_filter({});
-  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{}),
-              ElementsAre("next 7", "canceled 1 4 U", "accepted 4 4", "replaced 2>5 1"));
+  EXPECT_THAT(
+      client.execute_requests(ouch::AccountQuery{}),
+      ElementsAre("next 7", "canceled 1 4 U", "accepted 4 4", "replaced 2>5 1", "replaced 3>6 2"));
 }
 
 TEST_F(HoldTest, MassCancelFundsALaterOrderAlthoughACancelOvertookIt) {

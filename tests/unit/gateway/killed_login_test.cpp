@@ -101,6 +101,21 @@ TEST_F(KilledLoginTest, LoggedInAccountIsAnsweredWhileAnEngineIsUnreachable) {
               ElementsAre("rejected 1 account_killed", "balance 1000 reserved 0 filled 0"));
 }
 
+TEST_F(KilledLoginTest, BalanceAfterAWithdrawalIsNotPairedWithOrdersInFlight) {
+  TestClient client = start_session();
+  client.execute_requests(kBalanceQuery);
+  get_cluster().set_delay_filter([](NodeId source, NodeId /*destination*/, MessageKind kind) {
+    return source == kGateway0 && kind == MessageKind::kChannel;
+  });
+  client.send_requests(make_buy(1, 5));
+  change_account(EventType::kAccountKilled, EpochChange{});
+  change_account(EventType::kWithdrawal, Transfer{.amount = Money{1000}});
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  client.receive_packets();
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000 reserved 500 filled 0"));
+}
+
 TEST_F(KilledLoginTest, OrderThatRacesAKillAndItsReinstatementGetsAccountKilled) {
   TestClient client = start_session();
   get_cluster().set_delay_filter(select_stream(kGateway0));

@@ -53,12 +53,13 @@ TEST_F(TakeoverTest, DelayedFenceBlocksOrdersButNotCancelsAtOtherEngines) {
   const ouch::MassCancel mass_cancel{.order_id = OrderId{4}, .symbol = kEngine0Symbol};
   EXPECT_THAT(client.execute_requests(make_cancel(1), make_cancel(3), mass_cancel, make_buy(5, 1),
                                       ouch::AccountQuery{.is_restated = true}),
-              UnorderedElementsAre("login 1", "event S", "open 1 1", "open 2 1", "canceled 1 1 U",
-                                   "canceled 2 1 U"));
-  EXPECT_THAT(client.receive_packets(config.gateway.login_timeout),
-              ElementsAre("rejected 4 unavailable", "rejected 5 unavailable"));
+              UnorderedElementsAre("login 1", "event S", "open 1 1", "open 2 1", "canceled 1 1 U"));
+  EXPECT_THAT(client.receive_packets(250ms), ElementsAre("canceled 2 1 U"));
+  EXPECT_THAT(client.receive_packets(config.gateway.login_timeout - 250ms),
+              ElementsAre("rejected 5 unavailable"));
   get_cluster().set_drop_filter({});
-  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("open 3 1", "next 6", "canceled 3 1 U"));
+  EXPECT_THAT(client.receive_packets(100ms),
+              ElementsAre("open 3 1", "mass canceled 4", "next 6", "canceled 3 1 U"));
 }
 
 TEST_F(TakeoverTest, RepeatedLoginsHaveOneRestatementOutstanding) {

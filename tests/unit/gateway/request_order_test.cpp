@@ -1,0 +1,241 @@
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using testing::Contains;
+
+ouch::ModifyOrder make_modify(std::uint32_t order_id, Side side, Quantity quantity) {
+  return {OrderId{order_id}, side, quantity};
+}
+
+ouch::MassCancel make_mass_cancel(std::uint32_t order_id, std::optional<Side> side = std::nullopt) {
+  return {.order_id = OrderId{order_id}, .side_filter = side};
+}
+
+ouch::EnterOrder make_immediate_buy(std::uint32_t order_id, Quantity quantity) {
+  ouch::EnterOrder order = make_buy(order_id, quantity);
+  order.time_in_force = TimeInForce::kImmediateOrCancel;
+  return order;
+}
+
+class RequestOrderTest : public GatewayTest {
+ protected:
+  void delay_engine(std::uint16_t engine_index) {
+    get_cluster().set_delay_filter(select_engine_requests(kGateway0, engine_index));
+  }
+
+  Packets release_engine(TestClient& client, Duration duration = 20ms) {
+    get_cluster().set_delay_filter({});
+    return client.receive_packets(duration);
+  }
+
+  /// Delays engine 0, and gives it a backlog of another account.
+  void overload_engine() {
+    TestClient flooder = start_session("LARGE");
+    delay_engine(0);
+    for (std::uint32_t order_id = 1; order_id <= 10'000; ++order_id) {
+      flooder.send_requests(make_buy(order_id, 1, 90));
+    }
+    get_cluster().run_for(2 * config.gateway.overload_timeout);
+  }
+
+  /// Starts a session at gateway 0 whose requests precede its fence replies.
+  TestClient start_login() { return connect_client(make_login("TRADER")); }
+};
+
+TEST_F(RequestOrderTest, ReductionWaitsForAHeldOrderThatCrossesItsOrder) {
+  genesis.accounts[0].balance = Money{2000};
+  TestClient client = start_session();
+  client.execute_requests(make_sell(1, 10), make_buy(2, 10, 100, kEngine1Symbol));
+  EXPECT_THAT(
+      client.execute_requests(make_cancel(2), make_buy(3, 10), make_cancel(1, 1)),
+      ElementsAre("canceled 2 10 U", "accepted 3 10", "executed 1 10@100", "executed 3 10@100"));
+}
+
+TEST_F(RequestOrderTest, ReplaceDoesNotTakeThePriorityOfAHeldOrder) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
+  client.execute_requests(make_cancel(2), make_buy(3, 5), make_replace(1, 4, 4));
+  start_session("LARGE").execute_requests(make_sell(1, 1));
+  EXPECT_THAT(client.receive_packets(), ElementsAre("executed 3 1@100"));
+}
+
+TEST_F(RequestOrderTest, LaterCancelDoesNotFundAnEarlierOrder) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 9, 100, kEngine1Symbol));
+  delay_engine(0);
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1), make_buy(3, 1), make_cancel(1)),
+              ElementsAre("canceled 1 9 U"));
+  EXPECT_THAT(release_engine(client),
+              ElementsAre("accepted 2 1", "rejected 3 insufficient_balance"));
+}
+
+TEST_F(RequestOrderTest, CancelWaitsForAHeldReplaceOfItsOrder) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
+  EXPECT_THAT(client.execute_requests(make_cancel(2), make_replace(1, 3, 10), make_cancel(1)),
+              ElementsAre("canceled 2 5 U", "replaced 1>3 10"));
+}
+
+TEST_F(RequestOrderTest, ModifyDoesNotOvertakeAMassCancel) {
+  EXPECT_THAT(
+      start_login().execute_requests(make_sell(1, 1), make_mass_cancel(2, Side::kSell),
+                                     make_modify(1, Side::kSellShort, 1)),
+      ElementsAre("login 1", "event S", "accepted 1 1", "canceled 1 1 U", "mass canceled 2"));
+}
+
+TEST_F(RequestOrderTest, ModifyDuringALoginIsAppliedOnce) {
+  start_session().execute_requests(make_sell(1, 1));
+  delay_engine(1);
+  TestClient client = start_login();
+  client.execute_requests(make_modify(1, Side::kSellShort, 1));
+  EXPECT_THAT(client.execute_requests(make_modify(1, Side::kSellShortExempt, 1)),
+              ElementsAre("modified 1 E 1"));
+  EXPECT_THAT(release_engine(client), IsEmpty());
+}
+
+TEST_F(RequestOrderTest, MassCancelWithAUsedOrInvalidIdCancelsNothing) {
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1, 100, kEngine1Symbol));
+  delay_engine(1);
+  TestClient client = start_login();
+  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{.is_restated = true}, make_mass_cancel(2),
+                                      make_mass_cancel(4'200'000'000)),
+              ElementsAre("login 1", "event S", "open 1 1"));
+  EXPECT_THAT(release_engine(client),
+              UnorderedElementsAre("open 2 1", "rejected 4200000000 invalid_order_id", "next 3"));
+}
+
+TEST_F(RequestOrderTest, ResentMassCancelDoesNotSelectAnOrderThatWasModifiedAfterIt) {
+  const auto send_requests = [](TestClient client) {
+    return client.execute_requests(make_mass_cancel(2, Side::kSellShort),
+                                   make_modify(1, Side::kSellShort, 1));
+  };
+  TestClient first = start_session();
+  first.execute_requests(make_sell(1, 1));
+  send_requests(first);
+  EXPECT_THAT(send_requests(start_login()), Contains(StartsWith("canceled")).Times(0));
+}
+
+TEST_F(RequestOrderTest, IgnoredReplaceLeavesItsIdAndTheLowerOnesFree) {
+  TestClient client = start_session();
+  EXPECT_THAT(client.execute_requests(make_immediate_buy(1, 1), make_replace(1, 100, 1),
+                                      make_buy(2, 1), make_buy(100, 2), make_cancel(100)),
+              ElementsAre("accepted 1 1", "canceled 1 1 I", "accepted 2 1", "accepted 100 2",
+                          "canceled 100 2 U"));
+}
+
+TEST_F(RequestOrderTest, AnswerToTheCancelOfAnIgnoredReplaceDoesNotAnswerTheReuseOfItsId) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol));
+  client.send_requests(make_immediate_buy(2, 1), make_replace(2, 3, 2));
+  get_cluster().run_for(100us);
+  client.send_requests(make_cancel(3), make_replace(1, 3, 4));
+  delay_engine(1);
+  client.receive_packets();
+  EXPECT_THAT(release_engine(client), ElementsAre("replaced 1>3 4"));
+  EXPECT_THAT(client.execute_requests(make_buy(3, 1), make_cancel(3)),
+              ElementsAre("canceled 3 4 U"));
+}
+
+TEST_F(RequestOrderTest, SellReservesWhatAnEarlierCancelReleases) {
+  start_session("LARGE").execute_requests(make_buy(1, 10));
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol));
+  EXPECT_THAT(client.execute_requests(make_cancel(1), make_sell(2, 10, 90)),
+              ElementsAre("canceled 1 1 U", "accepted 2 10", "executed 2 10@100"));
+}
+
+TEST_F(RequestOrderTest, ReplaceReservesTheSurplusOfItsUnansweredOriginal) {
+  genesis.accounts[0].balance = Money{10'000};
+  start_session("LARGE").execute_requests(make_buy(1, 50, 98));
+  EXPECT_THAT(start_session().execute_requests(make_sell(1, 100, 98), make_replace(1, 2, 102, 96)),
+              ElementsAre("accepted 1 100", "executed 1 50@98", "replaced 1>2 52"));
+}
+
+TEST_F(RequestOrderTest, OrderWaitsForASelfTradeCancel) {
+  genesis.accounts[0].limits.self_trade_prevention = SelfTradePrevention::kCancelOldest;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 7));
+  EXPECT_THAT(client.execute_requests(make_sell(2, 1), make_buy(3, 7, 100, kEngine1Symbol)),
+              ElementsAre("accepted 2 1", "canceled 1 7 Q", "accepted 3 7"));
+  EXPECT_THAT(client.execute_requests(make_replace(2, 4, 30)),
+              ElementsAre("rejected 4 insufficient_balance"));
+}
+
+TEST_F(RequestOrderTest, ReplaceThatCannotFitIsRejectedAtOnceAfterASelfTradeCancel) {
+  genesis.accounts[0].limits.self_trade_prevention = SelfTradePrevention::kCancelOldest;
+  TestClient client = start_session();
+  client.execute_requests(make_sell(1, 1), make_buy(2, 1));
+  EXPECT_THAT(client.execute_requests(make_replace(2, 3, 30)),
+              ElementsAre("rejected 3 insufficient_balance"));
+}
+
+TEST_F(RequestOrderTest, OverloadKeepsReductionsAheadOfLaterOrders) {
+  genesis.accounts[0].balance = Money{10'000};
+  TestClient client = start_session();
+  client.execute_requests(make_sell(1, 10));
+  overload_engine();
+  client.execute_requests(make_cancel(1, 9), make_modify(1, Side::kSellShort, 3), make_buy(2, 9));
+  EXPECT_THAT(release_engine(client, 300ms),
+              ElementsAre("canceled 1 1 U", "modified 1 T 3", "accepted 2 9", "executed 1 3@100",
+                          "executed 2 3@100"));
+}
+
+TEST_F(RequestOrderTest, OrderIsRefusedWhileItsAccountHasMergedReductions) {
+  genesis.accounts[0].balance = Money{1'000'000};
+  TestClient client = start_session();
+  client.execute_requests(make_sell(1, 1000));
+  overload_engine();
+  for (Quantity quantity = 999; quantity > 0; --quantity) {
+    client.send_requests(make_cancel(1, quantity));
+  }
+  EXPECT_THAT(client.execute_requests(make_buy(2, 9)), ElementsAre("rejected 2 overloaded"));
+  EXPECT_LT(release_engine(client, 300ms).size(), 200);
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000000 reserved 100 filled 0"));
+}
+
+TEST_F(RequestOrderTest, NoReplacementSurvivesAnEarlierMassCancelInAnOverload) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
+  overload_engine();
+  client.execute_requests(make_cancel(2), make_cancel(1, 4), make_buy(3, 5, 100, kEngine1Symbol),
+                          make_buy(4, 1), make_mass_cancel(5), make_replace(3, 6, 4));
+  release_engine(client, 300ms);
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000 reserved 0 filled 0"));
+}
+
+TEST_F(RequestOrderTest, DisconnectDuringALoginRejectsOrdersButKeepsCancels) {
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1, 100, kEngine1Symbol));
+  delay_engine(1);
+  TestClient client = start_login();
+  client.execute_requests(make_buy(3, 1), make_cancel(2),
+                          ouch::MassCancel{.order_id = OrderId{4}, .symbol = kEngine0Symbol},
+                          make_buy(5, 1));
+  client.disconnect();
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(20ms);
+  EXPECT_THAT(start_session().execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000 reserved 0 filled 0"));
+}
+
+// Each order needs the release of the one before it, so each takes a round trip.
+TEST_F(RequestOrderTest, QueueThatAdvancesDoesNotTimeOutAndPausesItsSession) {
+  constexpr std::uint32_t kOrderCount = 6000;
+  config.gateway.hold_timeout = 50ms;
+  TestClient client = start_session();
+  for (std::uint32_t order_id = 1; order_id <= kOrderCount; ++order_id) {
+    client.send_requests(make_immediate_buy(order_id, 10));
+  }
+  Packets packets = client.receive_packets(5ms);
+  client.send_requests(make_cancel(0));
+  EXPECT_TRUE(client.get_socket().is_paused);
+  std::ranges::copy(client.receive_packets(kOrderCount * 400us), std::back_inserter(packets));
+  EXPECT_EQ(std::ranges::count_if(packets, testing::Matches(StartsWith("accepted"))), kOrderCount);
+  EXPECT_FALSE(client.get_socket().is_paused);
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
