@@ -108,6 +108,7 @@ bool ChannelClient::on_ack(const Segment& segment, MonotonicTime now) {
   // A group that has restarted may have a lower reading than its previous leader had.
   const bool is_same_view = std::exchange(log_time_view_, ack.view) == ack.view;
   log_time_ = is_same_view ? std::max(log_time_, ack.log_time) : ack.log_time;
+  is_group_stalled_ = ack.is_stalled;
   state.update_seen_position(ack.own_position);
   if (is_own_session) {
     state.outbound.confirm_messages(ack.received_count);

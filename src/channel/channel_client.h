@@ -73,7 +73,9 @@ class ChannelClient {
 
   [[nodiscard]] bool is_open() const { return end_->state.is_open(); }
   /// False once the group has not answered, or has committed nothing that was sent, for a second.
-  [[nodiscard]] bool is_answering() const { return is_open() && end_->sender.is_peer_answering(); }
+  [[nodiscard]] bool is_answering() const {
+    return is_open() && !is_group_stalled_ && end_->sender.is_peer_answering();
+  }
   /// Returns the newest reading of the group's log clock, which arrives with every ack.
   [[nodiscard]] LogTime get_log_time() const { return log_time_; }
   [[nodiscard]] std::size_t get_unconfirmed_bytes() const {
@@ -113,6 +115,7 @@ class ChannelClient {
   NodeId group_;
   std::uint64_t nonce_;  // Of the session that is open or being opened.
   std::uint64_t log_time_view_ = 0;
+  bool is_group_stalled_ = false;  // An idle channel cannot tell by its own progress.
   LogTime log_time_;
 
   WallTime commit_time_;  // Of the newest delivered message.

@@ -55,7 +55,8 @@ struct Probe {
 /// From a receiver, and never logged. Followed by the replication::Gaps to resend.
 struct Ack {
   SegmentType type = SegmentType::kAck;
-  std::array<std::uint8_t, 3> padding{};
+  Flag is_stalled = false;  // The group has entries to apply, and has applied none for a second.
+  std::array<std::uint8_t, 2> padding{};
   std::uint32_t session = 0;
   std::uint64_t nonce = 0;           // Of the session; 0 if it is closed.
   std::uint64_t probe_number = 0;    // Of the probe that this answers, or 0.

@@ -198,6 +198,10 @@ void GroupInput::run_tick(ClockReading now) {
       get_peer(group);
     }
   }
+  const std::uint64_t applied_index = host_.replica.get_applied_index();
+  const bool has_applied = std::exchange(applied_index_, applied_index) != applied_index;
+  const bool is_stalled = !has_applied && host_.replica.has_unapplied_entries();
+  stalled_duration_ = is_stalled ? stalled_duration_ + config_.heartbeat_interval : 0s;
   const Duration elapsed = measure_connected_time();
   gateway_count_ = 0;
   for (auto& [node_id, channel] : host_.channels.get_channels()) {
@@ -291,7 +295,10 @@ void GroupInput::announce_state(Peer& peer, MonotonicTime now) {
 }
 
 Ack GroupInput::make_ack(const Peer& peer, MonotonicTime now) const {
-  return {.view = view_,
+  const bool is_stalled = stalled_duration_ >= kChannelStallTimeout &&
+                          host_.replica.get_applied_index() == applied_index_;
+  return {.is_stalled = is_stalled,
+          .view = view_,
           .log_time = host_.replica.get_log_time({.monotonic = now}),
           .own_position = host_.get_position(peer.channel)};
 }

@@ -104,6 +104,8 @@ class GroupInput {
   bool is_verified_;
   bool is_verification_logged_ = false;
   Duration unverified_duration_{};
+  std::uint64_t applied_index_ = 0;  // As of the last tick.
+  Duration stalled_duration_{};
   LogTime confirmed_time_;             // As of the last tick.
   Duration uncounted_time_{};          // By which confirmed_time_ is ahead of the ticks.
   std::uint64_t unapplied_count_ = 0;  // The gateways' proposed messages.

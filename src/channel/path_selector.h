@@ -12,6 +12,8 @@ namespace kestrel {
 /// How long a sender waits for progress before it probes, unless the round trip is longer. Earlier
 /// probes from every peer, each on every path, would keep a slow group overloaded.
 inline constexpr Duration kProbeInterval = 8ms;
+/// A peer that makes no progress for this long counts as unavailable.
+inline constexpr Duration kChannelStallTimeout = 1s;
 
 /// Returns the next multiple of `interval`, so that all of an idle node's channels wake it once.
 [[nodiscard]] inline MonotonicTime get_next_tick(MonotonicTime now, Duration interval) {
@@ -32,7 +34,7 @@ class PathSelector {
     return std::min(retry_deadline_, heartbeat_deadline_);
   }
   [[nodiscard]] std::uint64_t get_probe_number() const { return probe_number_; }
-  [[nodiscard]] bool is_peer_answering() const { return stalled_duration_ < kStallTimeout; }
+  [[nodiscard]] bool is_peer_answering() const { return stalled_duration_ < kChannelStallTimeout; }
 
   /// Numbers and sends `probe`: on every path, unless the direct one has answered the last probe.
   void send_probe(Probe probe, MonotonicTime now);
@@ -50,7 +52,6 @@ class PathSelector {
   [[nodiscard]] bool on_ack(const Path& path, const Ack& ack, MonotonicTime now);
 
  private:
-  static constexpr Duration kStallTimeout = 1s;
   static constexpr std::size_t kTimedProbeCount = 16;
 
   void measure_round_trip(std::uint64_t number, MonotonicTime now);

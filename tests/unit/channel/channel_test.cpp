@@ -292,6 +292,22 @@ TEST_P(ChannelScenarioTest, KnownBugTimestampsOfTwoGatewaysFollowTheLogAcrossARe
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(first.commit_times[0], second.commit_times[0]), "commit_times");
 }
 
+/// A gateway that alone lacked the group would close its sessions.
+TEST_P(ChannelScenarioTest, GroupThatCommitsNothingIsUnavailableToIdleClientsToo) {
+  network_.config.replication.durability = Durability::kFsync;
+  TestClient& busy = start_cluster();
+  const TestClient& idle = connect_client(make_gateway_node(GatewayId{4}));
+  for (const bool is_stalled : {true, false}) {
+    for (auto& [node_id, disk] : network_.disks) {
+      disk.set_manual_completion(is_stalled);
+    }
+    busy.channel->send_message(AcquireRequest{});
+    network_.run_for(1500ms);
+    EXPECT_EQ(busy.channel->is_answering(), !is_stalled);
+    EXPECT_EQ(idle.channel->is_answering(), !is_stalled);
+  }
+}
+
 TEST_P(ChannelScenarioTest, PauseOfTheGroupIsNotTheClientsSilence) {
   TestClient& client = start_cluster();
   network_.now.monotonic += 1min;
