@@ -29,6 +29,12 @@ class ConnectionTransport {
   /// Returns the client's IPv4 address, or 0 if it has none.
   [[nodiscard]] virtual std::uint32_t get_peer_address(ConnectionId /*connection_id*/) { return 0; }
 
+  /// During on_data, returns how long those bytes waited to be read, or 0 if that is unknown.
+  [[nodiscard]] virtual Duration get_input_age(ConnectionId /*connection_id*/) { return {}; }
+
+  /// Returns true if on_disconnect is known to follow the connection's remaining input.
+  [[nodiscard]] virtual bool has_peer_closed(ConnectionId /*connection_id*/) { return false; }
+
   /// Closes the connection. No further event is delivered for it.
   virtual void close(ConnectionId connection_id) = 0;
 };

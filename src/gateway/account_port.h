@@ -26,6 +26,8 @@ class AccountPort {
   /// Takes the account from any other session. The result is valid until close_account.
   virtual Account& open_account(AccountId account_id, ClientAddress client,
                                 bool cancel_on_disconnect) = 0;
+  /// See Ownership::backdate_login.
+  virtual void backdate_login(const Account& account, MonotonicTime time, Sequence sequence) = 0;
   virtual void close_account(Account& account) = 0;
 
   virtual void submit_request(Account& account, const ClientRequest& request) = 0;
@@ -34,6 +36,7 @@ class AccountPort {
   virtual void replay_day(Account& account, Client& client) = 0;
   virtual void continue_replay(Account& account) = 0;
 
+  [[nodiscard]] virtual bool has_stream_gap() const = 0;
   [[nodiscard]] virtual bool is_active(const Account& account) const = 0;
   /// Returns whether a session has to wait for answers before more of its input is read.
   [[nodiscard]] virtual bool is_window_exceeded(const PendingCounts& counts) const = 0;

@@ -42,8 +42,8 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
       reconciler_{context_, accounts_, stream_, ownership_},
       queries_{context_, stream_},
       withdrawals_{context_, accounts_, sequencer_, ownership_},
-      sessions_{node, now_, stream_.get_reference_data(), connection_transport, *this},
       health_{node_, sequencer_, engines_},
+      sessions_{node, now_, stream_, health_, connection_transport, *this},
       risk_check_timer_{node.metrics, OrderStage::kRiskCheck},
       channel_reset_count_{node.metrics.add_counter("gateway_channel_resets_total",
                                                     "Channels that a replica group closed")},
@@ -67,6 +67,9 @@ void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
   } else if (datagram.kind == MessageKind::kExposureReply) [[unlikely]] {
     health_.on_peer_reply(datagram, now.monotonic);
   } else {
+    if (datagram.kind == MessageKind::kSnapshotReply) [[unlikely]] {
+      health_.on_snapshot_reply(now.monotonic);
+    }
     stream_.on_datagram(datagram, now.monotonic);
     update_stream_status();
   }
@@ -82,6 +85,7 @@ void Gateway::on_poll(ClockReading now) {
 
   stream_.on_poll(now.monotonic);
   update_stream_status();
+  sessions_.decide_logins();
   accounts_.drain_changed([this](Account& account) { on_account_changed(account); });
   if (accounts_.has_holding_accounts() && now.monotonic >= hold_timer_deadline_) {
     const auto slice_count = (now.monotonic - hold_timer_deadline_) / kHoldTimerInterval + 1;
@@ -105,9 +109,10 @@ bool Gateway::has_deferred_work() const {
   const auto has_deferred_sends = [](const EngineLink& engine) {
     return engine.get_channel().has_deferred_work();
   };
-  return sessions_.has_dirty_sessions() || accounts_.has_changed_accounts() ||
-         sessions_.get_next_deadline() <= now_.monotonic || sequencer_.has_deferred_work() ||
-         stream_.has_deferred_work() || std::ranges::any_of(engines_, has_deferred_sends);
+  return sessions_.has_dirty_sessions() || sessions_.has_due_logins() ||
+         accounts_.has_changed_accounts() || sessions_.get_next_deadline() <= now_.monotonic ||
+         sequencer_.has_deferred_work() || stream_.has_deferred_work() ||
+         std::ranges::any_of(engines_, has_deferred_sends);
 }
 
 MonotonicTime Gateway::get_next_deadline(MonotonicTime now) const {
@@ -288,6 +293,7 @@ void Gateway::on_control_event(const StreamEvent& event) {
 }
 
 void Gateway::on_stream_reset() {
+  sessions_.on_stream_reset();
   accounts_.visit_current([this](Account& account) {
     if (account.has_ledger()) {
       ownership_.reacquire_account(account);
@@ -328,9 +334,6 @@ void Gateway::update_stream_status() {
                         accounts_.retry_holding_accounts();
                         withdrawals_.decide_requests();
                       });
-  if (stream_.is_ready()) {
-    sessions_.start_accepting_logins();
-  }
 }
 
 // Engines refuse an order whose stamp precedes its account's newest control or the market open.
@@ -350,6 +353,7 @@ void Gateway::run_periodic_tasks() {
   const Duration delay = std::min(now_.monotonic - periodic_task_time_, kIdleTaskDelay);
   periodic_task_time_ = now_.monotonic + kPeriodicTaskInterval;
   health_.run_timers(now_.monotonic);
+  sessions_.sample_stream_position();
   sessions_.set_isolated(health_.is_isolated());
   ownership_.run_timers();
   withdrawals_.decide_requests();

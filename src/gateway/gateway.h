@@ -56,12 +56,16 @@ class Gateway final : public Node,
 
   Account& open_account(AccountId account_id, gateway::ClientAddress client,
                         bool cancel_on_disconnect) override;
+  void backdate_login(const Account& account, MonotonicTime time, Sequence sequence) override {
+    ownership_.backdate_login(account, time, sequence);
+  }
   void close_account(Account& account) override;
   void submit_request(Account& account, const gateway::ClientRequest& request) override;
   void submit_query(Account& account, gateway::Client& client,
                     const ouch::AccountQuery& query) override;
   void replay_day(Account& account, gateway::Client& client) override;
   void continue_replay(Account& account) override { accounts_.mark_changed(account); }
+  bool has_stream_gap() const override { return gaps_.get_gap_start_time().has_value(); }
   bool is_active(const Account& account) const override {
     return account.get_state() == gateway::AccountState::kActive;
   }
@@ -100,8 +104,8 @@ class Gateway final : public Node,
   gateway::Reconciler reconciler_;
   gateway::AccountQueries queries_;
   gateway::Withdrawals withdrawals_;
-  gateway::SessionServer sessions_;
   gateway::HealthMonitor health_;
+  gateway::SessionServer sessions_;
   MonotonicTime hold_timer_deadline_;
   MonotonicTime periodic_task_time_;
   bool has_started_ = false;  // It has joined the stream and opened every channel once.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "wire/exposure_messages.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel::gateway {
 namespace {
@@ -62,6 +63,13 @@ void HealthMonitor::run_timers(MonotonicTime now) {
     } while (peer_index_ == node_.node_id.index);
     node_.transport.send(make_gateway_node(static_cast<GatewayId>(peer_index_)),
                          MessageKind::kExposureRequest, to_bytes(ExposureRequest{}), {});
+  }
+}
+
+void HealthMonitor::probe_account_services(MonotonicTime now) {
+  for (std::size_t index = 0; index < node_.config.account_service_count; ++index) {
+    node_.transport.send(make_account_service_node(index), MessageKind::kSnapshotRequest,
+                         to_bytes(SnapshotRequest{now}), {});
   }
 }
 

@@ -22,6 +22,15 @@ class HealthMonitor {
   /// Asks one other gateway for its status if a group is silent. Call it every few milliseconds.
   void run_timers(MonotonicTime now);
 
+  /// Asks each account service for a reply, for can_complete_login.
+  void probe_account_services(MonotonicTime now);
+  void on_snapshot_reply(MonotonicTime now) { snapshot_reply_time_ = now; }
+  /// Returns whether every group answers, and an account service has since `probe_time`.
+  [[nodiscard]] bool can_complete_login(MonotonicTime probe_time) const {
+    return snapshot_reply_time_ >= probe_time && find_unavailable_state() == nullptr;
+  }
+  [[nodiscard]] bool is_sequencer_answering() const { return sequencer_.is_answering(); }
+
   /// Returns the state that names the first group that does not answer, or null if all do.
   [[nodiscard]] const char* find_unavailable_state() const;
   /// Returns whether no group reaches this gateway, or another gateway has a group that it lacks.
@@ -34,6 +43,7 @@ class HealthMonitor {
   Duration silence_timeout_;
   std::optional<Duration> silence_;  // Of all groups. Absent until the first datagram.
   MonotonicTime last_time_;
+  MonotonicTime snapshot_reply_time_;
   std::size_t peer_index_ = 0;  // Of the last request.
   /// The start of the period in which this gateway has lacked a group, and others have had all.
   std::optional<MonotonicTime> peer_service_start_time_;

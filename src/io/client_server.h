@@ -27,6 +27,12 @@ class ClientServer final : public ConnectionTransport {
   std::uint32_t get_peer_address(ConnectionId connection_id) override {
     return get_server(connection_id).get_peer_address(connection_id);
   }
+  Duration get_input_age(ConnectionId connection_id) override {
+    return get_server(connection_id).get_input_age(connection_id);
+  }
+  bool has_peer_closed(ConnectionId connection_id) override {
+    return get_server(connection_id).has_peer_closed(connection_id);
+  }
   void close(ConnectionId connection_id) override {
     get_server(connection_id).close(connection_id);
   }

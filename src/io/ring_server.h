@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/connection.h"
+#include "core/ids.h"
 #include "core/ring_connection.h"
 #include "io/batch_status.h"
 #include "io/epoll.h"
@@ -28,6 +29,9 @@ class RingServer final : public ConnectionTransport {
 
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override;
+  [[nodiscard]] bool has_peer_closed(ConnectionId connection_id) override {
+    return is_input_shut_down(connections_[to_underlying(connection_id)].socket);
+  }
   void close(ConnectionId connection_id) override;
 
   /// Returns whether a connection has input.

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <array>
@@ -112,6 +113,11 @@ std::optional<std::size_t> read_socket(const FileDescriptor& socket, MutableByte
 
 std::optional<std::size_t> write_socket(const FileDescriptor& socket, Bytes bytes) {
   return to_transferred_size(::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+}
+
+bool is_input_shut_down(const FileDescriptor& socket) {
+  pollfd entry{socket.get(), POLLRDHUP, 0};
+  return ::poll(&entry, 1, 0) > 0;
 }
 
 std::size_t raise_descriptor_limit() {

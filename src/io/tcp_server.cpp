@@ -223,6 +223,7 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
   } else if (*size > 0 && is_open) {
     socket_wait_timer_.add_item(receive_time, *size);
     socket_wait_timer_.finish_batch(now.wall);
+    input_age_ = now.wall - std::min(receive_time, now.wall);
     handler.on_data(connection_id, Bytes{read_buffer_}.first(*size), now);
   }
   return size.value_or(0);
@@ -234,6 +235,10 @@ std::uint32_t TcpServer::get_peer_address(ConnectionId connection_id) {
   ::getpeername(get_open_connection(connection_id).socket.get(),
                 reinterpret_cast<sockaddr*>(&address), &size);
   return ntohl(address.sin_addr.s_addr);
+}
+
+bool TcpServer::has_peer_closed(ConnectionId connection_id) {
+  return is_input_shut_down(get_open_connection(connection_id).socket);
 }
 
 TcpServer::Connection& TcpServer::get_open_connection(ConnectionId connection_id) {

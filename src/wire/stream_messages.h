@@ -146,6 +146,7 @@ struct BarrierRequest {
 struct BarrierReply {
   MonotonicTime request_time;
   Sequence last_sequence{};  // No event that was committed before the request is above this.
+  Sequence last_reference_sequence{};  // Likewise, of the reference events; 0 if there is none.
   NodeId requester;
   std::array<std::uint8_t, 4> padding{};
 };

@@ -102,6 +102,12 @@ void Session::start() {
   open_accounts();
 }
 
+void Session::backdate_login(MonotonicTime time, Sequence sequence) {
+  for (const Slot& slot : slots_) {
+    context_.accounts.backdate_login(*slot.account, time, sequence);
+  }
+}
+
 void Session::reject_request(const auto& request, RejectReason reason) {
   ouch::Rejected report{.timestamp = ouch::to_timestamp(context_.now.wall),
                         .reason = reason,
@@ -128,7 +134,10 @@ void Session::dispatch_request(const Request& request) {
   if (request.account_index >= slots_.size()) [[unlikely]] {
     open_accounts();
     if (request.account_index >= slots_.size()) {
-      return reject_request(request, RejectReason::kAccountNotAuthorized);
+      // The account's binding may be among the missing events.
+      return reject_request(request, context_.accounts.has_stream_gap()
+                                         ? RejectReason::kStreamGap
+                                         : RejectReason::kAccountNotAuthorized);
     }
   }
   Slot& slot = slots_[request.account_index];
@@ -258,8 +267,8 @@ inline void Session::encode_report(const ClientReport& report) {
       return request_close(SessionState::kAborted);
     case ReportType::kOvertaken:
       // That login's end marker declared this session's requests dead. A client with a cursor
-      // normally sends none before its own marker.
-      if (mode_ != RecoveryMode::kCursor || report.code != 0) {
+      // normally sends none before its own marker, and a disconnect has left only the cancels.
+      if (connection_id && (mode_ != RecoveryMode::kCursor || report.code != 0)) {
         abort("the account changed while this login was delayed");
       }
       return;

@@ -10,6 +10,7 @@
 #include "gateway/session/plain_recovery.h"
 #include "gateway/session/report_log.h"
 #include "gateway/work_list.h"
+#include "stream/client/barrier_client.h"
 #include "stream/reference_data.h"
 #include "wire/soup.h"
 
@@ -49,6 +50,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
 
   /// Reports the market's phase, and takes the login's accounts.
   void start();
+  /// Directly after start: the login arrived at `time`, with the stream applied through `sequence`.
+  void backdate_login(MonotonicTime time, Sequence sequence);
   /// `message` is one OUCH request. An error closes the connection.
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
   void on_heartbeat() {
@@ -94,6 +97,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   const soup::SessionName name;
   const Username username;
   MonotonicTime resume_deadline;  // Applies while there is no connection.
+  ReadBarrier login_barrier;      // Of the newest login or resume.
 
  private:
   struct Slot {

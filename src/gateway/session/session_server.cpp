@@ -4,19 +4,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cctype>
-#include <string>
 #include <utility>
 
-#include "core/password.h"
 #include "gateway/account/request_window.h"
 
 namespace kestrel::gateway {
 namespace {
 
-constexpr std::size_t kMaxEarlyInputBytes = 4 << 10;
 constexpr std::size_t kMaxTimersPerPoll = 16;
-constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal digits.
 // Limits the logins that a drain causes elsewhere to 10,000 accounts a second.
 constexpr Duration kDrainIntervalPerAccount = 100us;
 // A timer that is later than this shows a pause of the process.
@@ -29,20 +24,15 @@ constexpr std::size_t kMaxSkippedSessionsPerFlush = 32;
 constexpr Duration kMemoryCheckInterval = 1ms;
 constexpr std::size_t kSmallBacklogBytes = 2 << 10;  // Ending its session would free nothing.
 
-std::string format_address(std::uint32_t address) {
-  return address == 0 ? "this host"
-                      : fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 0xFF,
-                                    address >> 8 & 0xFF, address & 0xFF);
-}
-
 }  // namespace
 
 SessionServer::SessionServer(const NodeContext& node, const ClockReading& now,
-                             const ReferenceData& reference_data, ConnectionTransport& transport,
-                             AccountPort& accounts)
+                             StreamSubscriber& stream, HealthMonitor& health,
+                             ConnectionTransport& transport, AccountPort& accounts)
     : config_{node.config},
       now_{now},
-      reference_data_{reference_data},
+      stream_{stream},
+      health_{health},
       transport_{transport},
       accounts_{accounts},
       session_number_{node.nonce * 0x9E37'79B9'7F4A'7C15 >> 24},  // Fibonacci hash.
@@ -73,14 +63,6 @@ void SessionServer::on_data(ConnectionId connection_id, Bytes bytes) {
   Connection& connection = *find_connection(connection_id);
   if (connection.session != nullptr) [[likely]] {
     connection.receive_time = now_.monotonic;
-  } else if (!can_check_login(connection)) {
-    append_bytes(connection.early_input, bytes);
-    if (is_accepting_logins_ && connection.login_delay == LoginDelay::kNone) {
-      close_with_error(connection, "too many failed logins from this address");
-    } else if (connection.early_input.size() > kMaxEarlyInputBytes) {
-      close_with_error(connection, "too much data before Login Accepted");
-    }
-    return;
   }
   bool is_open = true;
   const auto result = connection.reader.read_packets(
@@ -96,21 +78,6 @@ void SessionServer::on_data(ConnectionId connection_id, Bytes bytes) {
   }
 }
 
-bool SessionServer::can_check_login(Connection& connection) {
-  if (!is_accepting_logins_ || connection.login_delay == LoginDelay::kWaiting) {
-    return false;
-  }
-  LoginThrottle::Entry& throttle = login_throttle_.get_entry(connection.peer_address);
-  if (connection.login_delay == LoginDelay::kElapsed || !throttle.is_throttled(now_.monotonic)) {
-    return true;
-  }
-  if (throttle.begin_wait()) {
-    connection.login_delay = LoginDelay::kWaiting;
-    schedule_timer(connection, now_.monotonic + LoginThrottle::kCheckDelay);
-  }
-  return false;
-}
-
 void SessionServer::on_writable(ConnectionId connection_id) {
   Connection& connection = *find_connection(connection_id);
   connection.is_blocked = false;
@@ -121,17 +88,6 @@ void SessionServer::on_writable(ConnectionId connection_id) {
 
 void SessionServer::on_disconnect(ConnectionId connection_id) {
   erase_connection(*find_connection(connection_id));
-}
-
-void SessionServer::start_accepting_logins() {
-  if (std::exchange(is_accepting_logins_, true)) {
-    return;
-  }
-  for (const auto& connection : connections_) {
-    if (connection) {
-      on_data(connection->id, std::exchange(connection->early_input, {}));
-    }
-  }
 }
 
 void SessionServer::set_isolated(bool is_isolated) {
@@ -154,12 +110,8 @@ void SessionServer::abort_sessions() {
 }
 
 void SessionServer::on_reference_event(const StreamEvent& event) {
-  if (event.type == EventType::kCredentialChanged && !event.get_body<Credential>().is_enabled) {
-    for (auto& [name, session] : sessions_) {
-      if (session.username == event.get_body<Credential>().username) {
-        session.on_login_disabled();
-      }
-    }
+  if (event.type == EventType::kCredentialChanged) {
+    on_credential_changed(event);
   } else if (event.type == EventType::kMarketChanged) {
     for (auto& [name, session] : sessions_) {
       const MarketPhase phase = event.get_body<MarketState>().phase;
@@ -189,16 +141,18 @@ void SessionServer::run_due_timers() {
     }
   }
   expire_sessions();
+  decide_delayed_logins();
   if (is_draining_) [[unlikely]] {
     drain_next_session();
   }
   // While a session exists, a near deadline lets the next call measure a pause.
   constexpr MonotonicTime kNever = MonotonicTime::max();
-  next_deadline_ =
-      std::max(now, std::min({timers_.empty() ? kNever : timers_.top().first,
-                              resume_deadlines_.empty() ? kNever : resume_deadlines_.front().first,
-                              has_sessions() ? now + kMaxHeartbeatInterval : kNever,
-                              is_draining_ && has_sessions() ? drain_time_ : kNever}));
+  next_deadline_ = std::max(
+      now, std::min({timers_.empty() ? kNever : timers_.top().first,
+                     resume_deadlines_.empty() ? kNever : resume_deadlines_.front().first,
+                     delayed_logins_.empty() ? kNever : *delayed_logins_.front().check_time,
+                     has_sessions() ? now + kMaxHeartbeatInterval : kNever,
+                     is_draining_ && has_sessions() ? drain_time_ : kNever}));
 }
 
 // What a client sent meanwhile may still be unread, or the whole host may have been paused.
@@ -276,6 +230,10 @@ bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet
     const auto result = connection.session->on_request(packet.payload);
     return result || close_with_error(connection, ouch::get_error_message(result.error()));
   }
+  if (connection.pending_login) {
+    queue_early_packet(**connection.pending_login, packet);
+    return true;
+  }
   if (packet.type == kLoginRequest && !is_logged_in) {
     return on_login_request(connection, packet.payload);
   }
@@ -292,104 +250,6 @@ bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet
   return close_with_error(connection, fmt::format("unexpected packet type {:#04x} {} login",
                                                   static_cast<std::uint8_t>(packet.type),
                                                   is_logged_in ? "after" : "before"));
-}
-
-bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
-  const auto request = soup::decode_login_request(payload);
-  if (!request) {
-    return close_with_error(connection, soup::get_error_message(request.error()));
-  }
-  if (is_draining_ || is_isolated_) {
-    close_connection(connection);  // Login Rejected would not make a client try another gateway.
-    return false;
-  }
-  const Login* const login = authenticate_client(connection, *request);
-  if (login == nullptr) {
-    return reject_login(connection, soup::LoginRejectReason::kNotAuthorized);
-  }
-  if (request->session_name != soup::kBlankSessionName) {
-    return resume_session(connection, *request, *login);
-  }
-  start_session(connection, *login);
-  return true;
-}
-
-bool SessionServer::resume_session(Connection& connection, const soup::LoginRequest& request,
-                                   const Login& login) {
-  const auto entry = sessions_.find(request.session_name);
-  if (entry == sessions_.end() || entry->second.username != login.credential.username) {
-    return reject_login(connection, soup::LoginRejectReason::kSessionUnavailable);
-  }
-  Session& session = entry->second;
-  const std::uint64_t sequence_number = request.sequence_number != 0
-                                            ? request.sequence_number
-                                            : session.reports.get_next_sequence_number();
-  if (!session.can_resume_at(sequence_number) || !session.reports.seek_to(sequence_number)) {
-    return reject_login(connection, soup::LoginRejectReason::kSessionUnavailable);
-  }
-  if (Connection* const previous = find_connection(session.connection_id)) {
-    previous->session = nullptr;
-    close_connection(*previous);
-  }
-  resume_count_.add();
-  session.on_resume();
-  attach_session(connection, session, sequence_number);
-  return true;
-}
-
-bool SessionServer::reject_login(Connection& connection, soup::LoginRejectReason reason) {
-  login_reject_count_.add();
-  soup::append_login_rejected(connection.control_output, reason);
-  close_connection(connection);
-  return false;
-}
-
-const Login* SessionServer::authenticate_client(const Connection& connection,
-                                                const soup::LoginRequest& request) {
-  Username username{};
-  std::ranges::transform(request.username, username.begin(),
-                         [](unsigned char character) { return std::toupper(character); });
-  const Login* const login = reference_data_.find_login(username);
-  const bool is_authentic =
-      login != nullptr &&
-      verify_password(config_.password_key, login->credential, request.password);
-  if (is_authentic && login->credential.is_enabled) {
-    return login;
-  }
-  if (!is_authentic) {
-    login_throttle_.get_entry(connection.peer_address).record_failure(now_.monotonic);
-  }
-  // An unknown username may be a mistyped password.
-  spdlog::warn("login {} from {} failed: {}", login != nullptr ? trim_text(username) : "(unknown)",
-               format_address(connection.peer_address),
-               is_authentic ? "it is disabled" : "wrong username or password");
-  return nullptr;
-}
-
-void SessionServer::start_session(Connection& connection, const Login& login) {
-  soup::SessionName name{};
-  fmt::format_to(name.data(), "{:010X}", ++session_number_ & kSessionNumberMask);
-  const SessionContext context{now_,           reference_data_,
-                               accounts_,      dirty_sessions_,
-                               report_memory_, config_.gateway.resume_window_bytes};
-  const auto [entry, is_new] = sessions_.try_emplace(name, context, name, login.credential);
-  KESTREL_ASSERT(is_new, "session number {} is in use", session_number_);
-  session_count_.set(sessions_.size());
-
-  Session& session = entry->second;
-  attach_session(connection, session, session.reports.get_next_sequence_number());
-  session.start();
-}
-
-void SessionServer::attach_session(Connection& connection, Session& session,
-                                   std::uint64_t sequence_number) {
-  connection.session = &session;
-  connection.receive_time = now_.monotonic;
-  soup::append_login_accepted(connection.control_output, {session.name, sequence_number});
-  session.connection_id = connection.id;
-  session.mark_dirty();
-  spdlog::info("login {} from {} has session {} at sequence number {}", trim_text(session.username),
-               format_address(connection.peer_address), trim_text(session.name), sequence_number);
 }
 
 bool SessionServer::close_with_error(Connection& connection, std::string_view message) {
@@ -441,15 +301,6 @@ void SessionServer::end_session(Session& session) {
   session_count_.set(sessions_.size());
 }
 
-bool SessionServer::end_login_delay(Connection& connection) {
-  if (connection.login_delay != LoginDelay::kWaiting) {
-    return false;
-  }
-  connection.login_delay = LoginDelay::kElapsed;
-  login_throttle_.get_entry(connection.peer_address).end_wait();
-  return true;
-}
-
 void SessionServer::on_timer(Connection& connection) {
   const MonotonicTime now = now_.monotonic;
   const Duration interval = get_heartbeat_interval(connection);
@@ -457,11 +308,14 @@ void SessionServer::on_timer(Connection& connection) {
     connection.receive_time = now;
   }
   if (now - connection.receive_time >= config_.gateway.client_timeout) {
-    close_with_error(connection, "client_timeout expired");
+    close_with_error(connection,
+                     connection.pending_login
+                         ? "client_timeout expired before the gateway could confirm the credentials"
+                         : "client_timeout expired");
   } else if (connection.session == nullptr || connection.is_blocked) {
     schedule_timer(connection, now + interval);
-    if (end_login_delay(connection)) {
-      on_data(connection.id, std::exchange(connection.early_input, {}));
+    if (connection.pending_login) {
+      admit_resume_during_outage(*connection.pending_login);
     }
   } else {
     if (now - connection.send_time >= interval) {
@@ -561,17 +415,22 @@ void SessionServer::close_connection(Connection& connection) {
 
 void SessionServer::erase_connection(Connection& connection) {
   Session* const session = connection.session;
-  end_login_delay(connection);
-  connections_[to_underlying(connection.id)].reset();
-  if (session == nullptr) {
-    return;
+  if (connection.pending_login) {
+    abandon_login(*connection.pending_login);
   }
-  session->connection_id.reset();
-  session->resume_deadline = now_.monotonic + config_.gateway.resume_timeout;
-  resume_deadlines_.emplace_back(session->resume_deadline, session->name);
-  next_deadline_ = std::min(next_deadline_, session->resume_deadline);
-  session->mark_dirty();
-  session->on_disconnect();
+  connections_[to_underlying(connection.id)].reset();
+  if (session != nullptr) {
+    detach_session(*session);
+  }
+}
+
+void SessionServer::detach_session(Session& session) {
+  session.connection_id.reset();
+  session.resume_deadline = now_.monotonic + config_.gateway.resume_timeout;
+  resume_deadlines_.emplace_back(session.resume_deadline, session.name);
+  next_deadline_ = std::min(next_deadline_, session.resume_deadline);
+  session.mark_dirty();
+  session.on_disconnect();
 }
 
 SessionServer::Connection* SessionServer::find_connection(

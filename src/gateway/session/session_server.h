@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <queue>
@@ -9,27 +10,41 @@
 
 #include "core/connection.h"
 #include "core/node_context.h"
+#include "gateway/health_monitor.h"
+#include "gateway/session/login_history.h"
 #include "gateway/session/session.h"
 #include "io/login_throttle.h"
-#include "stream/reference_data.h"
+#include "stream/client/stream_subscriber.h"
 
 namespace kestrel::gateway {
 
-/// The SoupBinTCP server: authentication, resume, heartbeats, timeouts and flow control.
+/// The SoupBinTCP server: authentication, resume, heartbeats, timeouts and flow control. Logins are
+/// in session_server_login.cpp.
 class SessionServer {
  public:
   /// `now` is the time of the event that is being handled.
-  SessionServer(const NodeContext& node, const ClockReading& now,
-                const ReferenceData& reference_data, ConnectionTransport& transport,
-                AccountPort& accounts);
+  SessionServer(const NodeContext& node, const ClockReading& now, StreamSubscriber& stream,
+                HealthMonitor& health, ConnectionTransport& transport, AccountPort& accounts);
 
   void on_connect(ConnectionId connection_id);
   void on_data(ConnectionId connection_id, Bytes bytes);
   void on_writable(ConnectionId connection_id);
   void on_disconnect(ConnectionId connection_id);
 
-  /// Input is buffered until this call, because the credentials are not known before it.
-  void start_accepting_logins();
+  /// Decides a bounded share of the logins whose read barrier has passed.
+  void decide_logins() {
+    if (has_due_logins()) [[unlikely]] {
+      decide_due_logins();
+    }
+  }
+  [[nodiscard]] bool has_due_logins() const {
+    return !waiting_logins_.empty() &&
+           stream_.has_passed_read_barrier(waiting_logins_.front().barrier);
+  }
+  /// Call it every few milliseconds.
+  void sample_stream_position() {
+    positions_.add_sample({now_.monotonic, stream_.get_applied_sequence()});
+  }
   /// While draining, a login closes its connection and sessions are ended one at a time, so
   /// that their clients move to other gateways.
   void set_draining(bool is_draining);
@@ -40,6 +55,8 @@ class SessionServer {
   [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
   /// Ends the sessions of a disabled login, and reports the market's close and open.
   void on_reference_event(const StreamEvent& event);
+  /// The reference events that follow are the newest of a skipped range.
+  void on_stream_reset() { rejoin_sequence_ = stream_.get_applied_sequence(); }
 
   /// Runs a bounded share of the timers that are due.
   void run_timers() {
@@ -64,40 +81,69 @@ class SessionServer {
   struct HeartbeatTag;
   struct PausedTag;
 
-  enum class LoginDelay : std::uint8_t { kNone, kWaiting, kElapsed };
+  struct Connection;
+
+  /// A Login Request. It waits for its read barrier in `waiting_logins_`, so that it is decided
+  /// with every credential committed before it, and then possibly in `delayed_logins_`.
+  struct PendingLogin {
+    soup::LoginRequest request;
+    Connection* connection = nullptr;  // Null after a disconnect.
+    std::uint32_t peer_address = 0;
+    ReadBarrier barrier;
+    AppliedPosition arrival;
+    ByteBuffer early_packets;                 // They followed the request.
+    bool has_cancel = false;                  // Among `early_packets`.
+    bool has_throttle_slot = false;           // See LoginThrottle::Entry::begin_wait.
+    std::optional<MonotonicTime> check_time;  // Set in `delayed_logins_`.
+  };
+  using LoginIterator = std::list<PendingLogin>::iterator;
 
   struct Connection : ListHook<HeartbeatTag>, ListHook<PausedTag> {
     [[nodiscard]] bool is_paused() const { return ListHook<PausedTag>::is_linked(); }
 
     ConnectionId id{};
     bool is_blocked = false;  // Waiting for on_writable.
-    LoginDelay login_delay = LoginDelay::kNone;
     Session* session = nullptr;
     MonotonicTime receive_time;
     MonotonicTime send_time;
     soup::PacketReader reader;
     ByteBuffer control_output;  // Unsequenced packets; they precede the session's backlog.
-    ByteBuffer early_input;
+    std::optional<LoginIterator> pending_login;
     MonotonicTime timer_deadline;  // Identifies the connection's entry in `timers_`.
     std::uint32_t peer_address = 0;
   };
 
   using Timer = std::pair<MonotonicTime, ConnectionId>;
 
-  /// Returns false if the input has to wait for credentials, or for the login throttle.
-  [[nodiscard]] bool can_check_login(Connection& connection);
   // Functions that take a connection and return bool return false if they destroyed it.
   bool on_packet(Connection& connection, const soup::Packet& packet);
-  bool on_login_request(Connection& connection, Bytes payload);
-  bool resume_session(Connection& connection, const soup::LoginRequest& request,
-                      const Login& login);
-  bool reject_login(Connection& connection, soup::LoginRejectReason reason);
   bool close_with_error(Connection& connection, std::string_view message);
 
-  [[nodiscard]] const Login* authenticate_client(const Connection& connection,
-                                                 const soup::LoginRequest& request);
-  void start_session(Connection& connection, const Login& login);
-  void attach_session(Connection& connection, Session& session, std::uint64_t sequence_number);
+  bool on_login_request(Connection& connection, Bytes payload);
+  void queue_early_packet(PendingLogin& login, const soup::Packet& packet);
+  void decide_due_logins();
+  void decide_delayed_logins();
+  /// Lets a resume proceed without its barrier while no barrier can pass.
+  void admit_resume_during_outage(LoginIterator login);
+  /// Decides `login` now, unless it has to be delayed.
+  void admit_login(LoginIterator login);
+  [[nodiscard]] bool is_unanswerable_probe(const PendingLogin& login) const;
+  void delay_login(LoginIterator login);
+  void decide_login(LoginIterator entry);
+  /// Keeps `login` only for the sake of its cancels.
+  void abandon_login(LoginIterator login);
+  PendingLogin remove_login(LoginIterator login);
+  void run_abandoned_login(const PendingLogin& login, const Login& credentials);
+  [[nodiscard]] const Login* authenticate_client(const PendingLogin& login);
+  void reject_login(Connection& connection, soup::LoginRejectReason reason);
+  /// Returns the requested session, with its backlog at the requested number, or a new one. Returns
+  /// null if the request cannot be served.
+  Session* select_session(const PendingLogin& login, const Login& credentials);
+  /// Starts the session unless `login` resumes it.
+  void start_session(Session& session, const PendingLogin& login);
+  void attach_session(Connection& connection, Session& session, const soup::LoginRequest& request);
+  void on_credential_changed(const StreamEvent& event);
+
   void flush_connections();
   void flush_session(Session& session);
   void end_largest_session();
@@ -105,8 +151,6 @@ class SessionServer {
 
   void run_due_timers();
   void skip_own_pause(Duration duration);
-  /// Returns whether the connection was waiting.
-  bool end_login_delay(Connection& connection);
   void on_timer(Connection& connection);
   void send_heartbeat(Connection& connection);
   [[nodiscard]] Duration get_heartbeat_interval(const Connection& connection) const;
@@ -121,14 +165,15 @@ class SessionServer {
   void append_last_packet(Connection& connection, std::string_view message);
   void close_connection(Connection& connection);
   void erase_connection(Connection& connection);
+  void detach_session(Session& session);
   [[nodiscard]] Connection* find_connection(std::optional<ConnectionId> connection_id) const;
 
   const ClusterConfig& config_;
   const ClockReading& now_;
-  const ReferenceData& reference_data_;
+  StreamSubscriber& stream_;
+  HealthMonitor& health_;
   ConnectionTransport& transport_;
   AccountPort& accounts_;
-  bool is_accepting_logins_ = false;
   bool is_draining_ = false;
   bool is_isolated_ = false;
   MonotonicTime next_deadline_ = MonotonicTime::max();  // No timer is due before it.
@@ -143,7 +188,13 @@ class SessionServer {
   std::vector<std::unique_ptr<Connection>> connections_;  // Indexed by ConnectionId.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   std::deque<std::pair<MonotonicTime, soup::SessionName>> resume_deadlines_;
+  std::list<PendingLogin> waiting_logins_;  // Ordered by barrier.
+  std::list<PendingLogin> delayed_logins_;  // Ordered by check_time.
+  std::size_t abandoned_login_count_ = 0;   // Of both lists.
+  Sequence rejoin_sequence_{};
+  AppliedPositions positions_;
   LoginThrottle login_throttle_;
+  FailedLogins failed_logins_;
 
   Metric& session_count_;
   Metric& login_reject_count_;

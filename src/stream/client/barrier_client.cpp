@@ -26,7 +26,7 @@ void BarrierClient::on_reply(const Datagram& datagram, MonotonicTime now) {
     return;
   }
   timer_.on_reply(reply->request_time, now);
-  pending_end_ = {reply->request_time, reply->last_sequence, now + kTransitTimeout};
+  pending_end_ = {reply->request_time, reply->last_reference_sequence, now + kTransitTimeout};
   attempt_count_ = 0;
   retry_time_ = {};
 }

@@ -7,7 +7,8 @@
 
 namespace kestrel {
 
-/// Passes once the subscriber has applied every event that was committed before it was requested.
+/// Passes once the subscriber has applied every reference event that was committed before it was
+/// requested.
 struct ReadBarrier {
   MonotonicTime min_request_time;  // Of a BarrierRequest whose reply covers it.
 

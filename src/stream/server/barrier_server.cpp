@@ -35,7 +35,7 @@ bool BarrierServer::on_reply(const Datagram& datagram) {
   return true;
 }
 
-void BarrierServer::on_poll(bool is_leader, LogProgress progress, Sequence last_sequence) {
+void BarrierServer::on_poll(bool is_leader, LogProgress progress, const StreamState& state) {
   for (auto entry = requests_.rbegin(); entry != requests_.rend() && !entry->required_index;
        ++entry) {
     entry->required_index = progress.last_index;
@@ -46,7 +46,8 @@ void BarrierServer::on_poll(bool is_leader, LogProgress progress, Sequence last_
       return;
     }
     if (is_leader) {
-      const BarrierReply reply{request.request_time, last_sequence, request.requester};
+      const BarrierReply reply{request.request_time, state.get_last_sequence(),
+                               state.get_last_reference_sequence(), request.requester};
       transport_.send(source, MessageKind::kBarrierReply, to_bytes(reply), {});
     } else if (source.role != Role::kSequencer) {
       forward_request(request);

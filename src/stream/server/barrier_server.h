@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/node_context.h"
+#include "stream/server/stream_state.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
@@ -25,7 +26,7 @@ class BarrierServer {
   [[nodiscard]] bool on_request(const Datagram& datagram);
   [[nodiscard]] bool on_reply(const Datagram& datagram);
   /// `is_leader` must have been determined after the arrival of every request so far.
-  void on_poll(bool is_leader, LogProgress progress, Sequence last_sequence);
+  void on_poll(bool is_leader, LogProgress progress, const StreamState& state);
 
  private:
   struct PendingRequest {

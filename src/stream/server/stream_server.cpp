@@ -66,7 +66,7 @@ void StreamServer::on_poll(MonotonicTime now, StreamRole role, LogProgress progr
   poll_time_ = now;
   subscribers_.on_poll(now);
   publisher_.on_poll(now, role == StreamRole::kLeader);
-  barrier_server_.on_poll(role == StreamRole::kLeader, progress, get_last_sequence());
+  barrier_server_.on_poll(role == StreamRole::kLeader, progress, state_);
   replay_server_.on_poll(now);
   store_.on_poll(now);
   quorum_.on_poll(now);

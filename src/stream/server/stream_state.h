@@ -36,6 +36,9 @@ class StreamState {
   }
 
   [[nodiscard]] Sequence get_last_sequence() const { return last_event_.sequence; }
+  [[nodiscard]] Sequence get_last_reference_sequence() const {
+    return reference_events_.empty() ? Sequence{} : reference_events_.rbegin()->first;
+  }
   /// Only its sequence is set until the first append, and after load_v1_state.
   [[nodiscard]] const StreamEvent& get_last_event() const { return last_event_; }
   [[nodiscard]] const TradingDay& get_trading_day() const { return trading_day_; }

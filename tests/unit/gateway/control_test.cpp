@@ -102,11 +102,17 @@ TEST_F(DayRollTest, NoRequestCrossesTheRoll) {
 
 TEST_F(DayRollTest, GatewayThatLagsBehindTheRollCancelsRestatedOrdersAndUsesUpNoId) {
   start_session("LARGE", 1);
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway1 && destination.role == Role::kSequencer &&
+           kind == MessageKind::kChannel;
+  });
+  TestClient client = start_session("TRADER", 1);  // A login after the roll would wait for it.
+  client.send_requests(ouch::AccountQuery{.is_restated = true});
   get_cluster().set_delay_filter(select_stream(kGateway1));
   roll_day();
   start_session().execute_requests(make_buy(1, 1), make_buy(2, 1));
-  TestClient client = connect_client(make_login("TRADER"), 1);
-  client.execute_requests(ouch::AccountQuery{.is_restated = true});
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("open 1 1", "open 2 1"));
   EXPECT_THAT(
       client.execute_requests(make_cancel(1), make_buy(500, 1), ouch::MassCancel{OrderId{501}}),
       UnorderedElementsAre("canceled 1 1 U", "rejected 500 stale_control", "canceled 2 1 U",

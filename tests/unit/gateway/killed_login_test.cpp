@@ -40,8 +40,8 @@ TEST_F(KilledLoginTest, ResendGetsTheOutcomeOfItsOrder) {
   change_account(EventType::kAccountKilled, EpochChange{});
   EXPECT_THAT(connect_client(make_login("TRADER"), 1)
                   .execute_requests(make_buy(1, 2), make_buy(2, 3), make_buy(3, 1)),
-              ElementsAre("login 1", "event S", "missed 1 2@100", "missed 2 1@100",
-                          "canceled 2 2 Z", "rejected 3 account_killed"));
+              ElementsAre("login 1", "event S", "rejected 3 account_killed", "missed 1 2@100",
+                          "missed 2 1@100", "canceled 2 2 Z"));
 }
 
 TEST_F(KilledLoginTest, GetsACursorAndContinuesAfterReinstatement) {

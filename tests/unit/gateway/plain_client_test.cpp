@@ -135,8 +135,9 @@ TEST_F(PlainClientTest, ReplayAdvancesOnlyAsTheClientReads) {
 
 TEST_F(PlainClientTest, OrderOfAnAbandonedLoginStaysDead) {
   for (const bool is_disconnect_lost : {false, true}) {
-    get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
-      return source == kGateway0 && destination.role == Role::kSequencer;
+    get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
+      return source == kGateway0 && destination.role == Role::kSequencer &&
+             kind != MessageKind::kBarrierRequest;
     });
     TestClient abandoned = start_session();
     abandoned.send_requests(make_buy(1, 1));

@@ -154,8 +154,9 @@ TEST_F(TakeoverTest, EngineChannelResetDiscardsTheSession) {
 TEST_F(TakeoverTest, SequencerChannelResetClosesOnlySessionsWithGrantsInDoubt) {
   config.channel.timeout = 300ms;
   TestClient active = start_session("LARGE");
-  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind) {
-    return source == kGateway0 && destination.role == Role::kSequencer;
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway0 && destination.role == Role::kSequencer &&
+           kind != MessageKind::kBarrierRequest;
   });
   TestClient acquiring = start_session();
   get_cluster().run_for(2 * config.channel.timeout);

@@ -20,6 +20,7 @@ struct TestSocket {
   ByteBuffer received;  // Written by the gateway and not yet read by the client.
   std::size_t capacity = SIZE_MAX;
   std::size_t write_count = 0;
+  Duration input_age{};
   bool is_recording = true;  // Otherwise written bytes are discarded.
   bool is_paused = false;
   bool is_closed = false;
@@ -29,6 +30,9 @@ struct TestSockets final : ConnectionTransport {
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override {
     sockets.at(to_underlying(connection_id)).is_paused = is_paused;
+  }
+  Duration get_input_age(ConnectionId connection_id) override {
+    return sockets.at(to_underlying(connection_id)).input_age;
   }
   void close(ConnectionId connection_id) override;
 

@@ -101,6 +101,15 @@ TEST_P(CurrencyTest, BarrierFetchesLostEvents) {
   EXPECT_EQ(get_subscriber().get_applied_sequence(), get_last_sequence());
 }
 
+TEST_P(CurrencyTest, BarrierPassesInAGapWithoutReferenceEvents) {
+  should_drop_ = [](const Packet& packet) {
+    return packet.kind == MessageKind::kStream || packet.kind == MessageKind::kRetransmitReply;
+  };
+  commit_trades(kAccount, 1);
+  ASSERT_TRUE(run_until_passed(get_subscriber().request_read_barrier()));
+  EXPECT_LT(get_subscriber().get_applied_sequence(), get_last_sequence());
+}
+
 TEST_P(CurrencyTest, BarrierIgnoresTheReplyToAnEarlierRequest) {
   drop_packets(MessageKind::kStream, kGatewayNode);
   get_extra_delay_ = [](const Packet& packet) {

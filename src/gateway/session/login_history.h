@@ -1,0 +1,59 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/circular_buffer.hpp>
+#include <boost/container_hash/hash.hpp>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "core/ids.h"
+#include "core/time.h"
+#include "wire/soup.h"
+
+// What a SessionServer remembers in order to decide later logins.
+
+namespace kestrel::gateway {
+
+/// The stream was applied through `sequence` at `time`.
+struct AppliedPosition {
+  MonotonicTime time;
+  Sequence sequence{};
+};
+
+/// The newest samples of a gateway's stream position.
+class AppliedPositions {
+ public:
+  void add_sample(AppliedPosition sample) { samples_.push_back(sample); }
+
+  /// Returns a sequence that had been applied at `time`; 0 if no sample is that old.
+  [[nodiscard]] Sequence find_sequence(MonotonicTime time) const {
+    const auto next = std::ranges::upper_bound(samples_, time, {}, &AppliedPosition::time);
+    return next == samples_.begin() ? Sequence{} : std::prev(next)->sequence;
+  }
+
+ private:
+  boost::circular_buffer<AppliedPosition> samples_{256};
+};
+
+/// Recently rejected pairs of username and password. A pair replaces the one with the same hash.
+class FailedLogins {
+ public:
+  void add_request(const soup::LoginRequest& request) {
+    entries_[get_index(request)].emplace(request.username, request.password);
+  }
+  [[nodiscard]] bool has_request(const soup::LoginRequest& request) const {
+    return entries_[get_index(request)] == Entry{request.username, request.password};
+  }
+
+ private:
+  using Entry = std::pair<Username, Password>;
+
+  [[nodiscard]] std::size_t get_index(const soup::LoginRequest& request) const {
+    return boost::hash<Entry>{}({request.username, request.password}) % entries_.size();
+  }
+
+  std::vector<std::optional<Entry>> entries_{16'381};
+};
+
+}  // namespace kestrel::gateway

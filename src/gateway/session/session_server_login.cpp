@@ -1,0 +1,320 @@
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cctype>
+#include <string>
+#include <utility>
+
+#include "core/password.h"
+#include "gateway/session/session_server.h"
+
+// How a SessionServer turns a Login Request into a session.
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr std::size_t kMaxEarlyPacketBytes = 4 << 10;  // Above it, the connection is not read.
+constexpr std::size_t kMaxLoginsPerPoll = 16;
+constexpr std::size_t kMaxAbandonedLoginCount = 1024;
+constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal digits.
+// Input that is younger counts as having arrived at the current stream position.
+constexpr Duration kMaxCurrentInputAge = 50ms;
+// The client libraries request this session before they leave a working one for this gateway.
+constexpr soup::SessionName kProbeSessionName = *pad_text<soup::SessionName>("PROBE");
+
+std::string format_address(std::uint32_t address) {
+  return address == 0 ? "this host"
+                      : fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 0xFF,
+                                    address >> 8 & 0xFF, address & 0xFF);
+}
+
+bool is_cancel(const soup::Packet& packet) {
+  if (packet.type != soup::PacketType::kUnsequencedData) {
+    return false;
+  }
+  const auto request = ouch::decode_request(packet.payload);
+  return request && (std::holds_alternative<ouch::CancelOrder>(*request) ||
+                     std::holds_alternative<ouch::ModifyOrder>(*request) ||
+                     std::holds_alternative<ouch::MassCancel>(*request));
+}
+
+}  // namespace
+
+bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
+  auto request = soup::decode_login_request(payload);
+  if (!request) {
+    return close_with_error(connection, soup::get_error_message(request.error()));
+  }
+  if (is_draining_ || is_isolated_) {
+    close_connection(connection);  // Login Rejected would not make a client try another gateway.
+    return false;
+  }
+  std::ranges::transform(request->username, request->username.begin(),
+                         [](unsigned char character) { return std::toupper(character); });
+  AppliedPosition arrival{now_.monotonic, stream_.get_applied_sequence()};
+  if (const Duration age = transport_.get_input_age(connection.id); age > kMaxCurrentInputAge) {
+    arrival = {now_.monotonic - age, positions_.find_sequence(now_.monotonic - age)};
+  }
+  if (request->session_name == kProbeSessionName) {
+    health_.probe_account_services(now_.monotonic);
+  }
+  connection.pending_login = waiting_logins_.insert(
+      waiting_logins_.end(),
+      {*request, &connection, connection.peer_address, stream_.request_read_barrier(), arrival});
+  return true;
+}
+
+void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& packet) {
+  const bool was_paused = login.early_packets.size() > kMaxEarlyPacketBytes;
+  soup::append_packet(login.early_packets, packet.type, packet.payload);
+  login.has_cancel = login.has_cancel || is_cancel(packet);
+  if (!was_paused && login.early_packets.size() > kMaxEarlyPacketBytes) {
+    transport_.set_reading_paused(login.connection->id, true);
+  }
+}
+
+void SessionServer::decide_due_logins() {
+  for (std::size_t count = 0; count < kMaxLoginsPerPoll && has_due_logins(); ++count) {
+    admit_login(waiting_logins_.begin());
+  }
+}
+
+void SessionServer::decide_delayed_logins() {
+  while (!delayed_logins_.empty() && *delayed_logins_.front().check_time <= now_.monotonic) {
+    const auto login = delayed_logins_.begin();
+    // A repeated guess reveals nothing, so stale clients leave the slots to the others.
+    if (login->has_throttle_slot || failed_logins_.has_request(login->request)) {
+      decide_login(login);
+    } else {
+      delay_login(login);
+    }
+  }
+}
+
+// Logged-in accounts can cancel without the sequencer. The resumed session gains nothing that it
+// would have lacked without its disconnect, and on_credential_changed completes the check.
+void SessionServer::admit_resume_during_outage(LoginIterator login) {
+  if (!login->check_time && !health_.is_sequencer_answering() &&
+      sessions_.contains(login->request.session_name)) {
+    admit_login(login);
+  }
+}
+
+void SessionServer::admit_login(LoginIterator login) {
+  if (is_unanswerable_probe(*login) ||
+      login_throttle_.get_entry(login->peer_address).is_throttled(now_.monotonic)) {
+    delay_login(login);
+  } else {
+    decide_login(login);
+  }
+}
+
+bool SessionServer::is_unanswerable_probe(const PendingLogin& login) const {
+  return login.request.session_name == kProbeSessionName &&
+         (accounts_.has_stream_gap() || !health_.can_complete_login(login.arrival.time));
+}
+
+void SessionServer::delay_login(LoginIterator login) {
+  delayed_logins_.splice(delayed_logins_.end(),
+                         login->check_time ? delayed_logins_ : waiting_logins_, login);
+  login->check_time = now_.monotonic + LoginThrottle::kCheckDelay;
+  if (!login->has_throttle_slot && !failed_logins_.has_request(login->request)) {
+    login->has_throttle_slot = login_throttle_.get_entry(login->peer_address).begin_wait();
+  }
+  next_deadline_ = std::min(next_deadline_, *login->check_time);
+}
+
+void SessionServer::decide_login(LoginIterator entry) {
+  const bool is_paused = entry->early_packets.size() > kMaxEarlyPacketBytes;
+  if (entry->connection != nullptr && !is_paused &&
+      transport_.has_peer_closed(entry->connection->id)) {
+    // Its remaining input and its disconnect come first.
+    waiting_logins_.splice(waiting_logins_.end(),
+                           entry->check_time ? delayed_logins_ : waiting_logins_, entry);
+    entry->check_time.reset();
+    entry->barrier = stream_.request_read_barrier();
+    return;
+  }
+  const PendingLogin login = remove_login(entry);
+  Connection* const connection = login.connection;
+  const bool can_serve = !is_draining_ && !is_isolated_ && !is_unanswerable_probe(login);
+  const Login* const credentials = can_serve ? authenticate_client(login) : nullptr;
+  if (connection == nullptr) {
+    if (credentials != nullptr) {
+      run_abandoned_login(login, *credentials);
+    }
+    return;
+  }
+  if (credentials == nullptr) {
+    return can_serve && stream_.has_passed_read_barrier(login.barrier)
+               ? reject_login(*connection, soup::LoginRejectReason::kNotAuthorized)
+               : close_connection(*connection);
+  }
+  Session* const session = select_session(login, *credentials);
+  if (session == nullptr) {
+    return reject_login(*connection, soup::LoginRejectReason::kSessionUnavailable);
+  }
+  attach_session(*connection, *session, login.request);
+  start_session(*session, login);
+  if (is_paused) {
+    transport_.set_reading_paused(connection->id, false);
+  }
+  Bytes packets = login.early_packets;
+  while (const auto packet = soup::PacketReader::consume_packet(packets)) {
+    if (!on_packet(*connection, *packet)) {
+      return;
+    }
+  }
+}
+
+// The client may have logged in elsewhere, and this login would take the accounts from that one.
+void SessionServer::abandon_login(LoginIterator login) {
+  if (login->has_cancel && abandoned_login_count_ < kMaxAbandonedLoginCount) {
+    login->connection = nullptr;
+    ++abandoned_login_count_;
+  } else {
+    remove_login(login);
+  }
+}
+
+SessionServer::PendingLogin SessionServer::remove_login(LoginIterator login) {
+  PendingLogin result = std::move(*login);
+  (result.check_time ? delayed_logins_ : waiting_logins_).erase(login);
+  if (result.has_throttle_slot) {
+    login_throttle_.get_entry(result.peer_address).end_wait();
+  }
+  if (result.connection != nullptr) {
+    result.connection->pending_login.reset();
+  } else {
+    --abandoned_login_count_;
+  }
+  return result;
+}
+
+void SessionServer::run_abandoned_login(const PendingLogin& login, const Login& credentials) {
+  const auto entry = sessions_.find(login.request.session_name);
+  if (now_.monotonic - login.arrival.time >= config_.gateway.client_timeout ||
+      (entry != sessions_.end() && entry->second.connection_id)) {
+    return;  // A later connection resends the cancels that it still means.
+  }
+  Session* const session = select_session(login, credentials);
+  if (session == nullptr) {
+    return;
+  }
+  start_session(*session, login);
+  Bytes packets = login.early_packets;
+  while (const auto packet = soup::PacketReader::consume_packet(packets)) {
+    if (packet->type == soup::PacketType::kLogoutRequest ||
+        (packet->type == soup::PacketType::kUnsequencedData &&
+         !session->on_request(packet->payload))) {
+      break;
+    }
+  }
+  detach_session(*session);
+}
+
+const Login* SessionServer::authenticate_client(const PendingLogin& login) {
+  const soup::LoginRequest& request = login.request;
+  const Login* const credentials = stream_.get_reference_data().find_login(request.username);
+  const bool is_authentic =
+      credentials != nullptr &&
+      verify_password(config_.password_key, credentials->credential, request.password);
+  if (is_authentic && credentials->credential.is_enabled) {
+    return credentials;
+  }
+  if (!is_authentic) {
+    login_throttle_.get_entry(login.peer_address).record_failure(now_.monotonic);
+    failed_logins_.add_request(request);
+  }
+  // An unknown username may be a mistyped password.
+  spdlog::warn("login {} from {} failed: {}",
+               credentials != nullptr ? trim_text(request.username) : "(unknown)",
+               format_address(login.peer_address),
+               is_authentic ? "it is disabled" : "wrong username or password");
+  return nullptr;
+}
+
+void SessionServer::reject_login(Connection& connection, soup::LoginRejectReason reason) {
+  login_reject_count_.add();
+  soup::append_login_rejected(connection.control_output, reason);
+  close_connection(connection);
+}
+
+Session* SessionServer::select_session(const PendingLogin& login, const Login& credentials) {
+  const soup::LoginRequest& request = login.request;
+  if (request.session_name == soup::kBlankSessionName) {
+    soup::SessionName name{};
+    fmt::format_to(name.data(), "{:010X}", ++session_number_ & kSessionNumberMask);
+    const SessionContext context{now_,           stream_.get_reference_data(),
+                                 accounts_,      dirty_sessions_,
+                                 report_memory_, config_.gateway.resume_window_bytes};
+    const auto [entry, is_new] = sessions_.try_emplace(name, context, name, credentials.credential);
+    KESTREL_ASSERT(is_new, "session number {} is in use", session_number_);
+    session_count_.set(sessions_.size());
+    return &entry->second;
+  }
+  const auto entry = sessions_.find(request.session_name);
+  if (entry == sessions_.end() || entry->second.username != request.username) {
+    return nullptr;
+  }
+  Session& session = entry->second;
+  const std::uint64_t sequence_number = request.sequence_number != 0
+                                            ? request.sequence_number
+                                            : session.reports.get_next_sequence_number();
+  return session.can_resume_at(sequence_number) && session.reports.seek_to(sequence_number)
+             ? &session
+             : nullptr;
+}
+
+void SessionServer::start_session(Session& session, const PendingLogin& login) {
+  session.login_barrier = login.barrier;
+  if (login.request.session_name != soup::kBlankSessionName) {
+    resume_count_.add();
+    return session.on_resume();
+  }
+  session.start();
+  // A client that sent requests before Login Accepted may since have been told that they are dead.
+  if (login.connection != nullptr && !login.early_packets.empty()) {
+    session.backdate_login(login.arrival.time, login.arrival.sequence);
+  }
+}
+
+void SessionServer::attach_session(Connection& connection, Session& session,
+                                   const soup::LoginRequest& request) {
+  if (Connection* const previous = find_connection(session.connection_id)) {
+    previous->session = nullptr;
+    close_connection(*previous);
+    session.on_disconnect();
+  }
+  const std::uint64_t sequence_number =
+      request.session_name != soup::kBlankSessionName && request.sequence_number != 0
+          ? request.sequence_number
+          : session.reports.get_next_sequence_number();
+  connection.session = &session;
+  connection.receive_time = now_.monotonic;
+  soup::append_login_accepted(connection.control_output, {session.name, sequence_number});
+  session.connection_id = connection.id;
+  session.mark_dirty();
+  spdlog::info("login {} from {} has session {} at sequence number {}", trim_text(session.username),
+               format_address(connection.peer_address), trim_text(session.name), sequence_number);
+}
+
+// A rejoin gets only a login's newest change, which may follow its disabling.
+void SessionServer::on_credential_changed(const StreamEvent& event) {
+  const auto credential = event.get_body<Credential>();
+  for (auto& [name, session] : sessions_) {
+    if (session.username != credential.username) {
+      continue;
+    }
+    if (!credential.is_enabled) {
+      session.on_login_disabled();
+    } else if (event.sequence <= rejoin_sequence_ ||
+               !stream_.has_passed_read_barrier(session.login_barrier)) {
+      session.on_login_disabled();
+      session.abort("the login changed while the gateway lacked the trade stream");
+    }
+  }
+}
+
+}  // namespace kestrel::gateway

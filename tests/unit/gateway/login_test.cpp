@@ -1,0 +1,209 @@
+#include "core/password.h"
+#include "io/login_throttle.h"
+#include "unit/gateway/gateway_fixture.h"
+#include "wire/stream_messages.h"
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr Password kNewPassword = *pad_text<Password>("NEW");
+constexpr ouch::AccountQuery kRestatedQuery{.is_restated = true};
+
+class LoginTest : public GatewayTest {
+ protected:
+  void reset_password() {
+    Credential credential = make_credential("TRADER");
+    credential.password_hash =
+        hash_password(config.password_key, credential.username, kNewPassword);
+    change_reference_data(EventType::kCredentialChanged, credential);
+  }
+
+  void delay_input_from(Role role) {
+    get_cluster().set_delay_filter([=](NodeId source, NodeId destination, MessageKind /*kind*/) {
+      return source.role == role && destination == kGateway0;
+    });
+  }
+
+  /// Delays the sequencer's datagrams to both gateways, so that neither is isolated.
+  void start_sequencer_outage() {
+    get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+      return source.role == Role::kSequencer && destination.role == Role::kGateway;
+    });
+  }
+
+  static soup::LoginRequest make_resume(soup::SessionName session_name) {
+    soup::LoginRequest request = make_login("TRADER");
+    request.session_name = session_name;
+    request.sequence_number = 0;
+    return request;
+  }
+};
+
+TEST_F(LoginTest, WaitsForTheCredentialsThatWereCommittedBeforeIt) {
+  const soup::SessionName session_name = start_session().get_session_name();
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  reset_password();
+  Credential disabled = make_credential("LARGE");
+  disabled.is_enabled = false;
+  change_reference_data(EventType::kCredentialChanged, disabled);
+
+  std::array rejected_clients{connect_client(make_login("TRADER")),
+                              connect_client(make_resume(session_name)),
+                              connect_client(make_login("LARGE"))};
+  TestClient accepted_client = connect_client({*pad_text<Username>("TRADER"), kNewPassword});
+  EXPECT_THAT(accepted_client.receive_packets(500ms), IsEmpty());
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(accepted_client.receive_packets(500ms), ElementsAre("login 1", "event S"));
+  for (TestClient& client : rejected_clients) {
+    EXPECT_THAT(client.receive_packets(), ElementsAre("JA", "closed"));
+  }
+}
+
+TEST_F(LoginTest, ResumeThatClosesTheOlderConnectionCancelsOnDisconnect) {
+  TestClient first = start_session("COD");
+  first.execute_requests(make_buy(1, 1));
+  soup::LoginRequest request = make_resume(first.get_session_name());
+  request.username = *pad_text<Username>("COD");
+  EXPECT_THAT(connect_client(request).receive_packets(), ElementsAre("login 3", "canceled 1 1 Z"));
+}
+
+TEST_F(LoginTest, UnconfirmedLoginTimesOutWithoutLoginRejected) {
+  config.gateway.client_timeout = 500ms;
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  reset_password();
+  EXPECT_THAT(connect_client(make_login("TRADER")).receive_packets(1s),
+              ElementsAre(testing::HasSubstr("credentials"), "closed"));
+}
+
+TEST_F(LoginTest, ResumeWithoutSequencerCanCancelAndEndsIfItsPasswordWasReset) {
+  TestClient first = start_session();
+  first.execute_requests(make_buy(1, 1));
+  start_sequencer_outage();
+  reset_password();
+  get_cluster().run_for(1500ms);
+  TestClient second = connect_client(make_resume(first.get_session_name()));
+  second.send_requests(make_cancel(1));
+  EXPECT_THAT(second.receive_packets(200ms), ElementsAre("login 3", "canceled 1 1 U"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(second.receive_packets(200ms), ElementsAre(StartsWith("+the login"), "closed"));
+}
+
+TEST_F(LoginTest, RejoinClosesTheSessionsOfALoginThatChangedInTheGap) {
+  TestClient changed_client = start_session();
+  TestClient other_client = start_session("LARGE");
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  for (const bool is_enabled : {false, true}) {
+    Credential credential = make_credential("TRADER");
+    credential.is_enabled = is_enabled;
+    change_reference_data(EventType::kCredentialChanged, credential);
+  }
+  get_cluster().set_drop_filter({});
+  get_cluster().set_payload_editor([](MessageKind kind, ByteBuffer& payload) {
+    if (kind == MessageKind::kRetransmitReply) {
+      auto reply = load_value<RangeHeader>(payload);
+      reply.status = RangeStatus::kTrimmed;
+      payload.clear();
+      append_bytes(payload, to_bytes(reply));
+    }
+  });
+  const Packets packets = changed_client.receive_packets(1s);
+  ASSERT_EQ(get_metric("stream_resets_total"), 1);
+  EXPECT_THAT(packets, ElementsAre(StartsWith("+the login"), "closed"));
+  EXPECT_THAT(other_client.receive_packets(), IsEmpty());
+}
+
+TEST_F(LoginTest, UnknownAccountIndexIsNotFinalDuringAStreamGap) {
+  TestClient client = start_session();
+  ouch::EnterOrder order = make_buy(1, 1);
+  order.account_index = 1;
+  EXPECT_THAT(client.execute_requests(order), ElementsAre("rejected 1 account_not_authorized"));
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  change_reference_data(EventType::kCredentialChanged, make_credential("OTHER"));
+  get_cluster().run_for(500ms);
+  EXPECT_THAT(client.execute_requests(order), ElementsAre("rejected 1 stream_gap"));
+}
+
+TEST_F(LoginTest, ClosedConnectionTakesNoAccount) {
+  TestClient owner = start_session("TRADER", 1);
+  TestClient abandoned = connect_client(make_login("TRADER"));
+  abandoned.send_requests(make_buy(1, 1));
+  abandoned.disconnect();
+  EXPECT_THAT(owner.receive_packets(200ms), IsEmpty());
+}
+
+TEST_F(LoginTest, CancelOfAClosedConnectionTakesEffect) {
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1), make_sell(3, 1, 110));
+  TestClient client = connect_client(make_login("TRADER"));
+  client.send_requests(make_cancel(1), make_buy(4, 1),
+                       ouch::MassCancel{.order_id = OrderId{5}, .side_filter = Side::kSell});
+  client.disconnect();
+  get_cluster().run_for(100ms);
+  EXPECT_THAT(connect_client(make_login("TRADER"), 1).receive_packets(),
+              ElementsAre("login 1", "event S", "open 2 1"));
+}
+
+TEST_F(LoginTest, OrderBehindALateLoginStaysDead) {
+  TestClient abandoned{get_cluster(), 0};
+  get_cluster().run_for(60ms);
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
+  get_cluster().run_for(100ms);
+  abandoned.get_socket().input_age = 200ms;
+  abandoned.send_login(make_login("TRADER"));
+  abandoned.send_requests(make_buy(1, 1));
+  get_cluster().run_for(50ms);
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
+}
+
+TEST_F(LoginTest, LargeInputBehindALoginPausesTheConnection) {
+  TestClient client = connect_client(make_login("LARGE"));
+  std::uint32_t order_count = 0;
+  while (!client.get_socket().is_paused && order_count < 1000) {
+    client.send_requests(make_buy(++order_count, 1));
+  }
+  EXPECT_LT(order_count, 1000);
+  EXPECT_THAT(client.receive_packets(),
+              testing::Contains(StartsWith("accepted")).Times(order_count));
+  EXPECT_FALSE(client.get_socket().is_paused);
+}
+
+TEST_F(LoginTest, ProbeIsAnsweredOnlyIfALoginCouldComplete) {
+  const soup::LoginRequest probe = make_resume(*pad_text<soup::SessionName>("PROBE"));
+  for (const Role role : {Role::kSequencer, Role::kAccountService, Role::kEngine}) {
+    EXPECT_THAT(connect_client(probe).receive_packets(500ms), ElementsAre("JS", "closed"));
+    delay_input_from(role);
+    get_cluster().run_for(1200ms);
+    EXPECT_THAT(connect_client(probe).receive_packets(500ms),
+                testing::Not(testing::Contains("JS")));
+    get_cluster().set_delay_filter({});
+    get_cluster().run_for(500ms);
+  }
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  get_cluster().run_for(500ms);
+  EXPECT_THAT(connect_client(probe).receive_packets(500ms), ElementsAre("closed"));
+}
+
+TEST_F(LoginTest, ThrottleBoundsGuessesAndNeverRefusesTheRightPassword) {
+  const auto connect_clients = [&](int count) {
+    std::vector<TestClient> clients;
+    for (int index = 0; index < count; ++index) {
+      clients.push_back(connect_client(
+          {*pad_text<Username>("TRADER"), *pad_text<Password>(std::to_string(index))}));
+    }
+    return clients;
+  };
+  constexpr int kGuessCount = 100;
+  connect_clients(kGuessCount);
+  TestClient client = connect_client(make_login("TRADER"));
+  EXPECT_THAT(client.receive_packets(LoginThrottle::kCheckDelay + 50ms), IsEmpty());
+  EXPECT_EQ(get_metric("gateway_login_rejects_total"),
+            LoginThrottle::kBurstCount + LoginThrottle::kMaxWaitingCount);
+  EXPECT_THAT(client.receive_packets(2s), ElementsAre("login 1", "event S"));
+
+  connect_clients(kGuessCount);  // Repeated guesses reveal nothing, so they delay no other login.
+  EXPECT_THAT(
+      connect_client(make_login("TRADER")).receive_packets(LoginThrottle::kCheckDelay + 50ms),
+      ElementsAre("login 1", "event S"));
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
