@@ -1,5 +1,6 @@
 """Tests the trade journal's past: retention, full disks, holes and earlier generations."""
 
+import pathlib
 import re
 
 import pytest
@@ -127,7 +128,8 @@ def test_export_names_a_range_that_every_replica_lost(start_exchange):
     assert "has lost the sequences 1 to 8192" in result.stderr
 
 
-def test_retention_limit_frees_a_full_disk(init_exchange):
+@pytest.mark.parametrize("has_day_starts", [True, False])
+def test_retention_limit_frees_a_full_disk(init_exchange, has_day_starts):
     cluster = init_exchange(*SMALL_FILES)
     node = cluster.nodes["sequencer-0"]
     with SmallDisk(cluster, node.data_directory) as disk:
@@ -135,8 +137,14 @@ def test_retention_limit_frees_a_full_disk(init_exchange):
         generate_reports(cluster, 40_000)
         roll_day(RiskDesk(cluster))
         generate_reports(cluster, 20_000)
-        old_free_bytes = fetch_free_bytes(node)
-        assert 0 < old_free_bytes < 64 << 20
+        assert 0 < fetch_free_bytes(node) < 64 << 20
+        directory = pathlib.Path(f"/proc/{node.read_pid()}/root{node.data_directory}")
+        wait_until((directory / "trades.days").exists)
+        if not has_day_starts:  # Only a checkpoint then has the day's start.
+            checkpoint_count = node.fetch_metric("replication_checkpoints_total")
+            while node.fetch_metric("replication_checkpoints_total") < checkpoint_count + 2:
+                generate_reports(cluster, 4000)
+            (directory / "trades.days").unlink()
         kill_nodes([node])
         disk.fill_free_space()
         config_path = cluster.directory / "cluster.toml"

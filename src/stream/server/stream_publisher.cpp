@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t kPartitionBurstEventCount = 512;
 // A poll sends the events that are new, and this many of a backlog.
 constexpr std::size_t kMaxBacklogCountPerPoll = 4096;
+// Current subscribers get nothing new while a new leader repeats events, so one that is further
+// behind than this repairs its gap by itself.
+constexpr std::uint64_t kMaxRepeatedEventCount = 1 << 16;
 
 }  // namespace
 
@@ -33,7 +36,8 @@ StreamPublisher::StreamPublisher(const NodeContext& context, const TradeStore& s
 
 void StreamPublisher::on_status_request(NodeId source, const StatusRequest& request) {
   const SequenceRange recent_range = store_.get_recent_range();
-  if (awaited_subscribers_.erase(source) > 0 && request.known_sequence >= recent_range.after) {
+  if (awaited_subscribers_.erase(source) > 0 && request.known_sequence >= recent_range.after &&
+      request.known_sequence + kMaxRepeatedEventCount >= recent_range.last) {
     sent_sequence_ = std::min(sent_sequence_, request.known_sequence);
   }
   if (source.role == Role::kGateway) {

@@ -12,8 +12,8 @@ namespace kestrel {
 /// Sends the live trade stream. A full datagram leaves at once, a partly filled one when the link
 /// is ready, and a heartbeat after heartbeat_interval.
 ///
-/// A new leader first asks the subscribers what they have, and publishes from the lowest answer:
-/// one copy of what its predecessor did not send costs less than a repair for each gateway.
+/// A new leader first asks the subscribers what they have, and publishes from the lowest recent
+/// answer: one copy of what its predecessor did not send costs less than a repair for each gateway.
 class StreamPublisher {
  public:
   /// How long a new leader waits for the subscribers' answers.

@@ -36,6 +36,21 @@ TEST_P(PublisherTest, NewLeaderPublishesWhatItsPredecessorDidNotInBoundedSteps) 
   expect_exact_ledgers();
 }
 
+TEST_P(PublisherTest, NewLeaderDoesNotDelayTheStreamForASubscriberThatIsFarBehind) {
+  constexpr NodeId kLaggingGateway = make_gateway_node(GatewayId{1});
+  drop_packets(MessageKind::kStream, kLaggingGateway);
+  drop_packets(MessageKind::kRetransmitReply, kLaggingGateway);
+  commit_trades(kAccount, 150'000);
+  run_for(10ms);
+  ASSERT_EQ(gateways_[0]->subscriber.get_applied_sequence(), get_last_sequence());
+  servers_[0].reset();
+  leader_index_ = 1;
+  run_for(4 * latency_);
+  const Sequence sequence = commit_grant(kAccount, 0);
+  EXPECT_TRUE(run_until([&] { return gateways_[0]->subscriber.get_applied_sequence() == sequence; },
+                        10 * latency_));
+}
+
 TEST_P(PublisherTest, UnconfirmedLeaderLetsTheStreamFallSilent) {
   leader_index_ = kReplicaCount;
   run_for(config_.stream.silence_timeout + 1ms);
