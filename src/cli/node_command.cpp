@@ -7,6 +7,7 @@
 
 #include "accounts/account_service.h"
 #include "admin/admin_process.h"
+#include "cluster/generation_record.h"
 #include "cluster/storage_routes.h"
 #include "config/genesis_file.h"
 #include "engine/engine_node.h"
@@ -34,6 +35,11 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   const auto node = std::make_unique<NodeType>(runtime.get_context(), **disk);
   if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
+    const unsigned generation = runtime.get_context().genesis.generation;
+    if (const auto result = record_generation(runtime.get_deployment(), generation); !result) {
+      spdlog::warn("a restore will need --generation {}: {}", generation + 1,
+                   result.error().message);
+    }
   }
   return runtime.run(*node);
 }

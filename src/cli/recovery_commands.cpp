@@ -2,6 +2,7 @@
 
 #include "cli/cluster_command.h"
 #include "cluster/backup.h"
+#include "cluster/journal_carryover.h"
 #include "cluster/new_generation.h"
 #include "cluster/voided_executions.h"
 #include "config/genesis_file.h"
@@ -17,35 +18,53 @@ struct GenerationOptions {
   bool accepts_data_loss = false;
   std::vector<fs::path> source_directories;
   fs::path genesis_path;
+  unsigned min_generation = 0;
 };
 
 struct Sources {
-  std::vector<fs::path> sequencer_directories;
+  GenerationSources generation;
   EngineDirectories engine_directories;
 };
 
-/// A directory that is named after an engine replica is an engine's. This host's are always read.
-Sources classify_sources(const LocalCluster& cluster, std::span<const fs::path> directories) {
-  Sources sources;
-  for (const fs::path& directory : directories) {
+/// A directory that is named after an engine replica or admin node is that node's. Those of this
+/// host are always read.
+Sources classify_sources(const LocalCluster& cluster, const GenerationOptions& options) {
+  Sources sources{{.min_generation = options.min_generation}};
+  const auto add_directory = [&](NodeId node_id, const fs::path& directory) {
+    if (node_id.role == Role::kEngine) {
+      sources.engine_directories.emplace(static_cast<EngineId>(node_id.index), directory);
+    } else if (node_id.role == Role::kAdmin) {
+      sources.generation.audit_directories.push_back(directory);
+    }
+    return node_id.role == Role::kEngine || node_id.role == Role::kAdmin;
+  };
+  for (const fs::path& directory : options.source_directories) {
     const auto node_id = parse_configured_name((directory / "").parent_path().stem());
-    if (node_id && node_id->role == Role::kEngine) {
-      sources.engine_directories.emplace(static_cast<EngineId>(node_id->index), directory);
-    } else {
-      sources.sequencer_directories.push_back(directory);
+    if (!node_id || !add_directory(*node_id, directory)) {
+      sources.generation.sequencer_directories.push_back(directory);
     }
   }
   for (const NodeId node_id : cluster.get_local_nodes()) {
-    if (node_id.role == Role::kEngine) {
-      sources.engine_directories.emplace(
-          static_cast<EngineId>(node_id.index),
-          cluster.get_deployment().find_node(node_id)->data_directory);
-    }
+    add_directory(node_id, cluster.get_deployment().find_node(node_id)->data_directory);
   }
   return sources;
 }
 
-void print_losses(const SurvivingState& state, const VoidedExecutions& voided) {
+void print_warnings(std::span<const std::string> warnings) {
+  for (const std::string& warning : warnings) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
+}
+
+void add_generation_option(CLI::App& command, unsigned& min_generation) {
+  command
+      .add_option("--generation", min_generation,
+                  "Lowest generation to start; by default, above those that this host has run")
+      ->check(CLI::Range(1, UINT8_MAX));
+}
+
+void print_losses(const SurvivingState& state, std::span<const SequenceRange> holes,
+                  const VoidedExecutions& voided) {
   for (const auto& [directory, position, sequence] : state.sources) {
     fmt::print("{}: log through view {} index {}, trade journal through sequence {}\n",
                directory.string(), position.view, position.index, sequence);
@@ -53,9 +72,14 @@ void print_losses(const SurvivingState& state, const VoidedExecutions& voided) {
   fmt::print(
       "The stream survives through sequence {}. Later events and all open orders are lost.\n",
       state.last_sequence);
+  for (const SequenceRange& hole : holes) {
+    fmt::print("No source has the events {} to {}. Balances include them, but exports will not.\n",
+               hole.after + 1, hole.last);
+  }
   for (const std::string& summary : voided.summaries) {
     fmt::print("{}\n", summary);
   }
+  print_warnings(describe_unidentified_actions(state));
 }
 
 Result<> check_consent(const GenerationOptions& options, const Genesis& next_genesis) {
@@ -70,12 +94,14 @@ Result<> derive_generation(const LocalCluster& cluster, const GenerationOptions&
   const Deployment& deployment = cluster.get_deployment();
   const auto genesis = load_genesis(deployment);
   KESTREL_RETURN_IF_ERROR(genesis);
-  const Sources sources = classify_sources(cluster, options.source_directories);
-  const auto state = plan_generation(cluster, *genesis, sources.sequencer_directories);
+  const Sources sources = classify_sources(cluster, options);
+  const auto state = plan_generation(cluster, *genesis, sources.generation);
   KESTREL_RETURN_IF_ERROR(state);
+  const auto holes = find_journal_holes(*state);
+  KESTREL_RETURN_IF_ERROR(holes);
   const VoidedExecutions voided =
       find_voided_executions(deployment.cluster, *genesis, *state, sources.engine_directories);
-  print_losses(*state, voided);
+  print_losses(*state, *holes, voided);
   KESTREL_RETURN_IF_ERROR(check_consent(options, state->next_genesis));
 
   const fs::path voided_path =
@@ -113,19 +139,23 @@ void add_generation_command(CLI::App& parent) {
                    "Without it, only report what survives");
   auto* sources =
       command
-          .add_option("--source", options->source_directories,
-                      "A sequencer's or an engine's data directory, or a copy; repeatable")
+          .add_option(
+              "--source", options->source_directories,
+              "A sequencer's, engine's or admin node's data directory, or a copy; repeatable")
           ->allow_extra_args(false);
   command
       .add_option("--genesis", options->genesis_path, "Install the genesis that another host made")
       ->excludes(sources);
+  add_generation_option(command, options->min_generation);
 }
 
 void add_backup_command(CLI::App& parent) {
   const auto directory = std::make_shared<fs::path>();
   const auto run_backup = [directory](const LocalCluster& cluster) {
-    return create_backup(cluster, *directory).map([&](Sequence sequence) {
-      fmt::print("{} holds the stream through sequence {}.\n", directory->string(), sequence);
+    return create_backup(cluster, *directory).map([&](const BackupSummary& summary) {
+      print_warnings(summary.warnings);
+      fmt::print("{} holds the stream through sequence {}.\n", directory->string(),
+                 summary.last_sequence);
     });
   };
   add_control_command(parent, "backup", "Copy the exchange's records, also while it runs",
@@ -139,6 +169,7 @@ void add_restore_command(CLI::App& parent) {
     fs::path directory;
     fs::path backup_directory;
     LaunchOptions launch;
+    unsigned min_generation = 0;
   };
   const auto options = std::make_shared<RestoreOptions>();
   auto& command =
@@ -148,11 +179,15 @@ void add_restore_command(CLI::App& parent) {
       ->required();
   command.add_option("--host", options->launch.host,
                      "Host name; default: by this machine's addresses");
+  add_generation_option(command, options->min_generation);
   set_action(command, [options] {
-    return restore_backup(options->backup_directory, options->directory, options->launch)
-        .map([&](Sequence sequence) {
+    return restore_backup(options->backup_directory, options->directory, options->launch,
+                          options->min_generation)
+        .map([&](const BackupSummary& summary) {
+          print_warnings(summary.warnings);
           fmt::print("{} continues after sequence {}. Later events and all open orders are void.\n",
-                     options->directory.string(), sequence);
+                     options->directory.string(), summary.last_sequence);
+          fmt::print("It starts generation {}.\n", summary.next_generation);
         });
   });
 }

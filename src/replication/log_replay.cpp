@@ -11,6 +11,8 @@ using namespace replication;
 
 namespace {
 
+using IndexPredicate = std::function<bool(std::uint64_t)>;
+
 void apply_entry(StateMachine& state_machine, const LogCursor& previous, const LogCursor& cursor,
                  const StoredEntry& entry) {
   if (entry.is_command()) {
@@ -25,7 +27,7 @@ void apply_entry(StateMachine& state_machine, const LogCursor& previous, const L
 
 /// Returns the end of the entries after `checkpoint`, and applies them if there is a state machine.
 Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
-                             StateMachine* state_machine) {
+                             StateMachine* state_machine, const IndexPredicate& should_apply) {
   auto scanner = LogScanner::open(disk, checkpoint.index);
   KESTREL_RETURN_IF_ERROR(scanner);
   LogCursor end = checkpoint;
@@ -44,6 +46,9 @@ Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
       if (cursor.index <= checkpoint.index) {
         continue;
       }
+      if (should_apply && !should_apply(cursor.index)) {
+        return end;
+      }
       if (state_machine != nullptr) {
         apply_entry(*state_machine, end, cursor, *entry);
       }
@@ -53,31 +58,33 @@ Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
   return end;
 }
 
-Result<LogCursor> follow_stored_state(DiskReader& disk, StateMachine* state_machine) {
+Result<LogCursor> follow_stored_state(DiskReader& disk, StateMachine* state_machine,
+                                      const IndexPredicate& should_apply) {
   auto checkpoint = read_newest_checkpoint(disk, kStateCheckpointName, kCheckpointVersions);
   KESTREL_RETURN_IF_ERROR(checkpoint);
   if (!*checkpoint) {
-    return follow_log(disk, {}, state_machine);
+    return follow_log(disk, {}, state_machine, should_apply);
   }
   const auto image = CheckpointImage::from_file(std::move(**checkpoint));
   if (state_machine != nullptr) {
     image.load_into(*state_machine);
   }
-  return follow_log(disk, image.get_cursor(), state_machine);
+  return follow_log(disk, image.get_cursor(), state_machine, should_apply);
 }
 
 }  // namespace
 
 Result<LogCursor> find_last_stored_cursor(DiskReader& disk) {
-  return follow_stored_state(disk, nullptr);
+  return follow_stored_state(disk, nullptr, {});
 }
 
 Result<LogPosition> find_last_stored_position(DiskReader& disk) {
   return find_last_stored_cursor(disk).map(&LogCursor::get_position);
 }
 
-Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine) {
-  return follow_stored_state(disk, &state_machine).map([&](const LogCursor& end) {
+Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine,
+                           const IndexPredicate& should_apply) {
+  return follow_stored_state(disk, &state_machine, should_apply).map([&](const LogCursor& end) {
     if (end.is_v1()) {
       state_machine.upgrade_state();
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "replication/log_entry.h"
 #include "storage/disk.h"
 
@@ -11,7 +13,10 @@ namespace kestrel {
 [[nodiscard]] Result<LogCursor> find_last_stored_cursor(DiskReader& disk);
 [[nodiscard]] Result<LogPosition> find_last_stored_position(DiskReader& disk);
 
-/// Leaves `state_machine` in the current format, with no unfinished command.
-[[nodiscard]] Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine);
+/// Leaves `state_machine` in the current format, with no unfinished command. If `should_apply` is
+/// set, the replay ends before the first index that it refuses.
+[[nodiscard]] Result<> replay_stored_log(
+    DiskReader& disk, StateMachine& state_machine,
+    const std::function<bool(std::uint64_t)>& should_apply = {});
 
 }  // namespace kestrel

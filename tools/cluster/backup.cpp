@@ -1,19 +1,19 @@
 #include "cluster/backup.h"
 
-#include <algorithm>
-#include <map>
-#include <thread>
+#include <fmt/format.h>
 
-#include "admin/audit_mirror.h"
+#include <algorithm>
+#include <set>
+
+#include "cluster/audit_files.h"
+#include "cluster/backup_manifest.h"
 #include "cluster/new_generation.h"
+#include "cluster/replica_copy.h"
 #include "config/credentials.h"
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
-#include "storage/posix_disk.h"
-#include "stream/journal/trade_journal_reader.h"
-#include "stream/server/journal_catalog.h"
 
 // File system errors are exceptions here, whose messages name the paths.
 
@@ -24,263 +24,211 @@ namespace fs = std::filesystem;
 
 constexpr const char* kSecretsName = "secrets.toml";
 constexpr const char* kGenesisName = "genesis.bin";
-constexpr const char* kSequencerName = "sequencer";
 constexpr const char* kAuditName = "audit";
 
 /// Operators may delete that file once its passwords are distributed.
 void copy_credentials(const fs::path& source, const fs::path& destination) {
   if (fs::exists(source / kCredentialsFileName)) {
-    fs::copy_file(source / kCredentialsFileName, destination / kCredentialsFileName);
+    fs::copy_file(source / kCredentialsFileName, destination / kCredentialsFileName,
+                  fs::copy_options::skip_existing);
   }
 }
 
-/// Of two copies of an audit file, the shorter is a prefix of the longer.
-void merge_audit_files(const fs::path& source, const fs::path& destination) {
-  fs::create_directories(destination);
-  for (const fs::path& path : fs::directory_iterator{source}) {
-    const fs::path copy_path = destination / path.filename();
-    if (path.extension() == ".jsonl" &&
-        (!fs::exists(copy_path) || fs::file_size(copy_path) < fs::file_size(path))) {
-      fs::copy_file(path, copy_path, fs::copy_options::overwrite_existing);
-    }
+BackupSummary make_summary(const SurvivingState& state,
+                           std::span<const SequenceRange> lost_ranges) {
+  BackupSummary summary{state.last_sequence, state.next_genesis.generation};
+  for (const SequenceRange& range : lost_ranges) {
+    summary.warnings.push_back(fmt::format(
+        "the cluster had lost the events {} to {} before the backup", range.after + 1, range.last));
   }
+  return summary;
 }
 
-Result<> copy_audit_record(const LocalCluster& cluster, const fs::path& destination) {
+Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& directory) {
   const Deployment& deployment = cluster.get_deployment();
-  std::vector<NodeConfig> nodes = deployment.nodes;
-  std::erase_if(nodes, [](const NodeConfig& node) { return node.id.role != Role::kAdmin; });
-  bool has_copy = nodes.empty();
-  for (const NodeConfig& node : nodes) {
-    if (cluster.is_local_node(node.id) && fs::exists(node.data_directory)) {
-      merge_audit_files(node.data_directory, destination);
-      has_copy = true;
-    }
+  const auto genesis = load_genesis(deployment);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  KESTREL_RETURN_IF_ERROR(write_marked_config(deployment.config_path, directory));
+  fs::copy_file(deployment.secrets_path, directory / kSecretsName);
+  fs::copy_file(deployment.genesis_path, directory / kGenesisName);
+  copy_credentials(deployment.get_directory(), directory);
+  const auto copy = copy_sequencer_replica(cluster, *genesis, directory / kBackupSequencerName);
+  KESTREL_RETURN_IF_ERROR(copy);
+  BackupSummary summary = make_summary(copy->state, copy->lost_ranges);
+  // Copied last, so that it has an attempt for every action in the backup.
+  const auto unread_names = copy_audit_record(cluster, copy->state.next_genesis.completed_requests,
+                                              directory / kAuditName);
+  KESTREL_RETURN_IF_ERROR(unread_names);
+  for (const std::string& name : *unread_names) {
+    summary.warnings.push_back(fmt::format(
+        "cannot read {}; the audit record has every applied action, but may lack refused ones",
+        name));
   }
-  const auto store = admin::AuditStore::open(destination, "");
-  KESTREL_RETURN_IF_ERROR(store);
-  for (const NodeConfig& node : nodes) {
-    has_copy = admin::copy_audit_files(deployment, node, **store) || has_copy;
-  }
-  return has_copy ? Result<>{} : make_error("no admin node is on this host or answers");
+  KESTREL_RETURN_IF_ERROR(write_manifest(directory, summary.last_sequence));
+  KESTREL_RETURN_IF_ERROR(sync_file_system(directory));
+  return summary;
 }
 
-/// Keeps a copy of a directory whose files are being appended to, renamed and removed.
-class DirectoryMirror {
- public:
-  DirectoryMirror(fs::path source, fs::path destination)
-      : source_{std::move(source)}, destination_{std::move(destination)} {
-    fs::create_directory(destination_);
-  }
-
-  /// Copies the files that have changed. The result may be inconsistent, so the caller verifies it.
-  void copy_changes() {
-    std::map<fs::path, Version> versions;
-    for (const fs::directory_entry& entry : fs::directory_iterator{source_}) {
-      try {
-        const fs::path name = entry.path().filename();
-        const Version version{entry.file_size(), entry.last_write_time()};
-        if (versions_[name] != version) {
-          fs::copy_file(entry, destination_ / name, fs::copy_options::overwrite_existing);
-        }
-        versions[name] = version;
-      } catch (const fs::filesystem_error& error) {
-        if (error.code() != std::errc::no_such_file_or_directory) {
-          throw;
-        }
-      }
-    }
-    for (const auto& [name, version] : std::exchange(versions_, versions)) {
-      if (!versions.contains(name)) {
-        fs::remove(destination_ / name);
-      }
+/// Paths outside the new cluster directory can be those of a cluster that still exists.
+Result<> check_paths_are_unused(const LocalCluster& cluster) {
+  const Deployment& deployment = cluster.get_deployment();
+  for (const fs::path& path : {deployment.genesis_path, deployment.secrets_path}) {
+    if (fs::exists(path)) {
+      return make_error("{} already exists; move it aside if its cluster is given up",
+                        path.string());
     }
   }
-
- private:
-  using Version = std::pair<std::uintmax_t, fs::file_time_type>;
-
-  fs::path source_;
-  fs::path destination_;
-  std::map<fs::path, Version> versions_;
-};
-
-/// Reads every event that was not trimmed, so that a hole or a bad checksum fails the backup.
-Result<> verify_journals(DiskReader& disk, const SurvivingState& state) {
-  auto reader = TradeJournalReader::open(disk, get_generation(state.last_sequence));
-  KESTREL_RETURN_IF_ERROR(reader);
-  const Sequence trimmed_sequence = JournalCatalog::load_progress(disk).trimmed_sequence;
-  for (const Sequence last : state.next_genesis.previous_last_sequences) {
-    Sequence after = std::max(trimmed_sequence, get_generation_range(get_generation(last)).after);
-    while (after < last) {
-      if (const EventSpan events = reader->find_events(after + 1); !events.empty()) {
-        after = events.back().sequence;
-      } else if (std::ranges::binary_search(state.unjournaled_events, after + 1, {},
-                                            &StreamEvent::sequence)) {
-        after = after + 1;
-      } else {
-        return make_error("the trade journal lacks sequence {}", after + 1);
-      }
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    const fs::path& directory = deployment.find_node(node_id)->data_directory;
+    if (node_id.role != Role::kAdmin && !list_data_files(directory).empty()) {
+      return make_error("{} already has data; move it aside if its cluster is given up",
+                        directory.string());
     }
   }
   return {};
 }
 
-Result<Sequence> verify_copy(const Deployment& deployment, const Genesis& genesis,
-                             const fs::path& directory, Sequence min_sequence) {
-  const auto state = recover_surviving_state(deployment.cluster, genesis, {&directory, 1});
-  KESTREL_RETURN_IF_ERROR(state);
-  if (state->last_sequence < min_sequence) {
-    return make_error("it ends at sequence {}, but {} is committed", state->last_sequence,
-                      min_sequence);
+/// Returns the hosts that have a node of `role`.
+std::set<std::string> list_hosts(const Deployment& deployment, Role role) {
+  std::set<std::string> hosts;
+  for (const NodeConfig& node : deployment.nodes) {
+    if (node.id.role == role) {
+      hosts.insert(node.host);
+    }
   }
-  const auto disk = open_posix_disk_reader(directory);
-  KESTREL_RETURN_IF_ERROR(disk);
-  KESTREL_RETURN_IF_ERROR(verify_journals(**disk, *state));
-  return state->last_sequence;
+  return hosts;
 }
 
-Result<Sequence> copy_replica(const Deployment& deployment, const Genesis& genesis,
-                              const fs::path& source, const fs::path& destination,
-                              Sequence min_sequence) {
-  constexpr int kMaxAttemptCount = 20;
-  constexpr Duration kRetryInterval = 250ms;
-  DirectoryMirror mirror{source, destination};
-  for (int attempt = 1;; ++attempt) {
-    mirror.copy_changes();
-    auto sequence = verify_copy(deployment, genesis, destination, min_sequence);
-    if (sequence) {
-      return sequence;
-    }
-    if (attempt == kMaxAttemptCount) {
-      return make_error("cannot copy {}: {}", source.string(), sequence.error().message);
-    }
-    std::this_thread::sleep_for(kRetryInterval);
-  }
-}
-
-struct ReplicaChoice {
-  fs::path directory;
-  Sequence min_sequence{};  // The newest that any running replica reports as committed.
-};
-
-/// Prefers a healthy replica. Of stopped ones, it takes the one that holds the most.
-Result<ReplicaChoice> choose_replica(const LocalCluster& cluster, const Genesis& genesis) {
+/// One admin node suffices, because the others copy its files.
+Result<> restore_audit_record(const LocalCluster& cluster, const fs::path& source,
+                              BackupSummary& summary) {
   const Deployment& deployment = cluster.get_deployment();
-  ReplicaChoice choice;
-  std::vector<fs::path> stopped_directories;
-  for (NodeStatus& status : cluster.fetch_statuses()) {
-    if (status.node_id.role != Role::kSequencer) {
-      continue;
-    }
-    choice.min_sequence =
-        std::max(choice.min_sequence, Sequence{status.metrics["stream_last_sequence"]});
-    const fs::path& directory = deployment.find_node(status.node_id)->data_directory;
-    if (cluster.is_local_node(status.node_id) && status.is_healthy) {
-      choice.directory = directory;
-    } else if (status.state == "stopped") {
-      stopped_directories.push_back(directory);
+  bool is_restored = list_audit_files(source).empty();
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    if (node_id.role == Role::kAdmin) {
+      const std::array sources{source, deployment.find_node(node_id)->data_directory};
+      KESTREL_RETURN_IF_ERROR(merge_audit_files(sources, sources.back()));
+      is_restored = true;
     }
   }
-  if (!choice.directory.empty()) {
-    return choice;
+  if (is_restored) {
+    return {};
   }
-  for (const fs::path& directory : stopped_directories) {
-    const auto state = recover_surviving_state(deployment.cluster, genesis, {&directory, 1});
-    if (state && state->last_sequence >= choice.min_sequence) {
-      choice = {directory, state->last_sequence};
-    }
+  std::vector<std::string> hosts;
+  std::ranges::set_intersection(list_hosts(deployment, Role::kAdmin),
+                                list_hosts(deployment, Role::kSequencer),
+                                std::back_inserter(hosts));
+  if (!hosts.empty()) {
+    return make_error("this host has no admin node for the audit record; restore on {}",
+                      fmt::join(hosts, " or "));
   }
-  if (choice.directory.empty()) {
-    return make_error("this host has no sequencer replica that is healthy, or stopped and current");
-  }
-  return choice;
+  summary.warnings.push_back(
+      fmt::format("no sequencer host has an admin node, so the audit record is not restored yet: "
+                  "copy the files "
+                  "in {} to an admin node's data directory before it starts",
+                  source.string()));
+  return {};
 }
 
-Result<Sequence> fill_backup(const LocalCluster& cluster, const fs::path& directory) {
-  const Deployment& deployment = cluster.get_deployment();
-  const auto genesis = load_genesis(deployment);
-  KESTREL_RETURN_IF_ERROR(genesis);
-  const auto replica = choose_replica(cluster, *genesis);
-  KESTREL_RETURN_IF_ERROR(replica);
-  fs::copy_file(deployment.config_path, directory / kConfigFileName);
-  fs::copy_file(deployment.secrets_path, directory / kSecretsName);
-  fs::copy_file(deployment.genesis_path, directory / kGenesisName);
-  copy_credentials(deployment.get_directory(), directory);
-  auto sequence = copy_replica(deployment, *genesis, replica->directory, directory / kSequencerName,
-                               replica->min_sequence);
-  KESTREL_RETURN_IF_ERROR(sequence);
-  // Copied last, so that it has an attempt for every action in the backup.
-  KESTREL_RETURN_IF_ERROR(copy_audit_record(cluster, directory / kAuditName));
-  KESTREL_RETURN_IF_ERROR(sync_file_system(directory));
-  return sequence;
-}
-
-Result<Sequence> fill_cluster_directory(const fs::path& backup_directory, const fs::path& directory,
-                                        const LaunchOptions& options) {
-  fs::copy_file(backup_directory / kConfigFileName, directory / kConfigFileName);
+Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
+                                             const fs::path& directory,
+                                             const LaunchOptions& options,
+                                             unsigned min_generation) {
+  const auto describe_damage = [&](const Error& error) {
+    return Error{fmt::format("cannot restore {}: {}", backup_directory.string(), error.message)};
+  };
+  const auto expected_sequence = verify_manifest(backup_directory).map_error(describe_damage);
+  KESTREL_RETURN_IF_ERROR(expected_sequence);
+  KESTREL_RETURN_IF_ERROR(read_original_config(backup_directory).and_then([&](const auto& text) {
+    return replace_whole_file(directory / kConfigFileName, text, kPublicFileMode);
+  }));
   const auto cluster = load_layout(directory).and_then(
       [&](Deployment layout) { return LocalCluster::open(std::move(layout), options); });
   KESTREL_RETURN_IF_ERROR(cluster);
   const Deployment& deployment = cluster->get_deployment();
+  KESTREL_RETURN_IF_ERROR(check_paths_are_unused(*cluster));
   const auto genesis =
       load_genesis(backup_directory / kGenesisName, deployment.cluster.engine_count);
   KESTREL_RETURN_IF_ERROR(genesis);
-  const auto state = plan_generation(*cluster, *genesis, {backup_directory / kSequencerName});
+  const auto state =
+      plan_generation(*cluster, *genesis,
+                      {.sequencer_directories = {backup_directory / kBackupSequencerName},
+                       .audit_directories = {backup_directory / kAuditName},
+                       .min_generation = min_generation,
+                       .is_backup = true});
   KESTREL_RETURN_IF_ERROR(state);
-  fs::copy_file(backup_directory / kSecretsName, deployment.secrets_path);
-  copy_credentials(backup_directory, directory);
-  for (const NodeId node_id : cluster->get_local_nodes()) {
-    if (node_id.role == Role::kAdmin) {
-      merge_audit_files(backup_directory / kAuditName,
-                        deployment.find_node(node_id)->data_directory);
-    }
+  if (expected_sequence->value_or(state->last_sequence) != state->last_sequence) {
+    return make_error("{} ends at sequence {}, but its manifest has {}", backup_directory.string(),
+                      state->last_sequence, **expected_sequence);
   }
+  // Only a backup of version 1 gets here without its log.
+  if (state->sources.front().log_position.index == 0 &&
+      state->readable_sequence < state->sources.front().journal_sequence) {
+    return make_error("cannot restore {}: it has no log, and the trade journal lacks sequence {}",
+                      backup_directory.string(), state->readable_sequence + 1);
+  }
+  const auto lost_ranges = verify_journals(*state).map_error(describe_damage);
+  KESTREL_RETURN_IF_ERROR(lost_ranges);
+  BackupSummary summary = make_summary(*state, *lost_ranges);
+  std::ranges::copy(describe_unidentified_actions(*state), std::back_inserter(summary.warnings));
+  KESTREL_RETURN_IF_ERROR(restore_audit_record(*cluster, backup_directory / kAuditName, summary));
+  fs::copy_file(backup_directory / kSecretsName, deployment.secrets_path);
+  fs::permissions(deployment.secrets_path, kPrivateFileMode);
+  copy_credentials(backup_directory, directory);
   KESTREL_RETURN_IF_ERROR(sync_file_system(directory));
   KESTREL_RETURN_IF_ERROR(start_generation(*cluster, *state));
-  return state->last_sequence;
+  return summary;
 }
 
-/// Calls `fill_directory` on the new `directory`, and removes that unless the call succeeds.
-Result<Sequence> create_directory_with(const fs::path& directory,
-                                       const std::function<Result<Sequence>()>& fill_directory) {
-  if (fs::exists(directory)) {
-    return make_error("{} already exists", directory.string());
-  }
+/// Calls `fill_directory` on `directory`. If that fails, removes the directory if it is new, and
+/// otherwise the files that would make it a cluster directory.
+Result<BackupSummary> create_directory_with(
+    const fs::path& directory, const std::function<Result<BackupSummary>()>& fill_directory) {
+  const bool is_new = !fs::exists(directory);
   KESTREL_RETURN_IF_ERROR(create_durable_directories(directory));
-  Result<Sequence> result;
+  Result<BackupSummary> result;
   try {
     fs::permissions(directory, fs::perms::owner_all);
     result = fill_directory();
   } catch (const fs::filesystem_error& error) {
     result = make_error("{}", error.what());
   }
-  if (!result) {
+  if (!result && is_new) {
     fs::remove_all(directory);
+  } else if (!result) {
+    std::ranges::for_each(list_data_files(directory),
+                          [](const fs::path& path) { fs::remove(path); });
   }
   return result;
 }
 
 }  // namespace
 
-Result<Sequence> create_backup(const LocalCluster& cluster, const fs::path& backup_directory) {
+Result<BackupSummary> create_backup(const LocalCluster& cluster, const fs::path& backup_directory) {
   const fs::path path = fs::absolute(backup_directory / "").parent_path();
-  if (fs::exists(path)) {
-    return make_error("{} already exists", path.string());
-  }
   const fs::path partial_path = path.string() + ".partial";
-  auto sequence =
+  for (const fs::path& new_path : {path, partial_path}) {
+    if (fs::exists(new_path)) {
+      return make_error("{} already exists", new_path.string());
+    }
+  }
+  auto summary =
       create_directory_with(partial_path, [&] { return fill_backup(cluster, partial_path); });
-  KESTREL_RETURN_IF_ERROR(sequence);
+  KESTREL_RETURN_IF_ERROR(summary);
   fs::rename(partial_path, path);
   KESTREL_RETURN_IF_ERROR(sync_parent_directory(path));
-  return sequence;
+  return summary;
 }
 
-Result<Sequence> restore_backup(const fs::path& backup_directory, const fs::path& directory,
-                                const LaunchOptions& options) {
-  return create_directory_with(
-      directory, [&] { return fill_cluster_directory(backup_directory, directory, options); });
+Result<BackupSummary> restore_backup(const fs::path& backup_directory, const fs::path& directory,
+                                     const LaunchOptions& options, unsigned min_generation) {
+  // Directories, mount points and links may be prepared, so that each node is on its own disk.
+  if (const auto files = list_data_files(directory); !files.empty()) {
+    return make_error("{} already exists", files.front().string());
+  }
+  return create_directory_with(directory, [&] {
+    return fill_cluster_directory(backup_directory, directory, options, min_generation);
+  });
 }
 
 }  // namespace kestrel

@@ -6,19 +6,26 @@
 #include "core/ids.h"
 
 // A backup is a directory with the cluster's config, keys and genesis, one sequencer replica's
-// files in sequencer/, and the audit record in audit/.
+// files in sequencer/, the audit record in audit/, and a manifest.
 
 namespace kestrel {
 
-/// Copies from this host, whose nodes may be running, and verifies the copy. Returns the last
-/// sequence that it holds. `backup_directory` appears only once it is complete and durable.
-[[nodiscard]] Result<Sequence> create_backup(const LocalCluster& cluster,
-                                             const std::filesystem::path& backup_directory);
+struct BackupSummary {
+  Sequence last_sequence{};
+  std::uint8_t next_generation = 0;  // Of a restore.
+  std::vector<std::string> warnings;
+};
 
-/// Creates a cluster in `directory` whose next generation continues from the backup. Returns the
-/// last sequence that it keeps.
-[[nodiscard]] Result<Sequence> restore_backup(const std::filesystem::path& backup_directory,
-                                              const std::filesystem::path& directory,
-                                              const LaunchOptions& options);
+/// Copies from this host, whose nodes may be running, and verifies the copy. `backup_directory`
+/// appears only once it is complete and durable.
+[[nodiscard]] Result<BackupSummary> create_backup(const LocalCluster& cluster,
+                                                  const std::filesystem::path& backup_directory);
+
+/// Verifies the backup, and creates a cluster in `directory` that continues from it, in a
+/// generation of at least `min_generation`. It replaces no other cluster's data.
+[[nodiscard]] Result<BackupSummary> restore_backup(const std::filesystem::path& backup_directory,
+                                                   const std::filesystem::path& directory,
+                                                   const LaunchOptions& options,
+                                                   unsigned min_generation);
 
 }  // namespace kestrel

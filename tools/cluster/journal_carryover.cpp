@@ -5,26 +5,42 @@
 #include "config/whole_file.h"
 #include "storage/posix_disk.h"
 #include "stream/journal/trade_journal_writer.h"
+#include "stream/server/journal_catalog.h"
 
 namespace kestrel {
 namespace {
 
 namespace fs = std::filesystem;
 
+/// Returns whether `name` is a closed file with every event of `range`, and has no damage.
+bool is_whole_file(DiskReader& disk, const std::string& name, SequenceRange range) {
+  const auto handle = disk.open_file(name);
+  if (!handle) {
+    return false;
+  }
+  JournalFile file{*handle, range};
+  std::vector<StreamEvent> events;
+  while (!range.is_empty() && file.read_events(range.after + 1, SIZE_MAX, events)) {
+    range.after = events.back().sequence;
+  }
+  return range.is_empty() && file.has_intact_header() && file.has_intact_trailer();
+}
+
+SequenceRange get_generation_prefix(Sequence last) {
+  return {get_generation_range(get_generation(last)).after, last};
+}
+
 /// The surviving events, from any source.
 class JournalSources {
  public:
-  explicit JournalSources(const SurvivingState& state) : log_events_{state.unjournaled_events} {}
-
-  Result<> add_directory(const fs::path& directory) {
-    auto disk = open_posix_disk_reader(directory);
-    KESTREL_RETURN_IF_ERROR(disk);
-    const auto names = (*disk)->list_files();
-    KESTREL_RETURN_IF_ERROR(names);
-    layout_ = layout_ ? layout_ : JournalLayout::from_names(*names);
-    directories_.push_back(directory);
-    disks_.push_back(std::move(*disk));
-    return {};
+  /// Prefers the source at `first_index`, and then the following ones.
+  static Result<JournalSources> open(const SurvivingState& state, std::size_t first_index = 0) {
+    JournalSources sources{state};
+    for (std::size_t count = 0; count < state.sources.size(); ++count) {
+      KESTREL_RETURN_IF_ERROR(sources.add_directory(
+          state.sources[(first_index + count) % state.sources.size()].directory));
+    }
+    return sources;
   }
 
   /// Returns the sequence before the first event that any source has of `range`'s generation.
@@ -44,18 +60,22 @@ class JournalSources {
 
   [[nodiscard]] const std::optional<JournalLayout>& get_layout() const { return layout_; }
 
-  [[nodiscard]] std::optional<fs::path> find_file(const std::string& name) const {
-    for (const fs::path& directory : directories_) {
-      if (fs::exists(directory / name)) {
-        return directory / name;
+  /// Returns the highest sequence through which a source was trimmed on purpose.
+  [[nodiscard]] Sequence get_trimmed_sequence() const { return trimmed_sequence_; }
+
+  [[nodiscard]] std::optional<fs::path> find_whole_file(const std::string& name,
+                                                        SequenceRange range) const {
+    for (std::size_t index = 0; index < disks_.size(); ++index) {
+      if (is_whole_file(*disks_[index], name, range)) {
+        return directories_[index] / name;
       }
     }
     return std::nullopt;
   }
 
-  /// Writes the closed file of `range`, with a hole wherever no source has the events.
+  /// Writes the file that starts with `range`, with a hole wherever no source has the events.
   Result<> write_file(SequenceRange range, TradeJournalWriter& writer) {
-    KESTREL_RETURN_IF_ERROR(writer.start_file(range.last));
+    KESTREL_RETURN_IF_ERROR(writer.start_file(range.after + 1));
     while (writer.get_last_sequence() < range.last) {
       const Sequence first = writer.get_last_sequence() + 1;
       const EventSpan events = find_events(first, range.last - writer.get_last_sequence());
@@ -63,10 +83,41 @@ class JournalSources {
                                   ? writer.skip_through(std::min(range.last, find_hole_end(first)))
                                   : writer.append_events(events));
     }
-    return writer.close_file();
+    return {};
+  }
+
+  /// Reads `range`, a generation's prefix, and appends the parts that no source has or trimmed.
+  Result<> find_holes(SequenceRange range, std::vector<SequenceRange>& holes) {
+    KESTREL_RETURN_IF_ERROR(open_generation(range));
+    for (Sequence after = std::max(range.after, trimmed_sequence_); after < range.last;) {
+      if (const EventSpan events = find_events(after + 1, range.last - after); !events.empty()) {
+        after = events.back().sequence;
+        continue;
+      }
+      if (holes.empty() || holes.back().last != after) {
+        holes.push_back({after, after});
+      }
+      after = holes.back().last = std::min(range.last, find_hole_end(after + 1));
+    }
+    return {};
   }
 
  private:
+  explicit JournalSources(const SurvivingState& state) : log_events_{state.unjournaled_events} {}
+
+  Result<> add_directory(const fs::path& directory) {
+    auto disk = open_posix_disk_reader(directory);
+    KESTREL_RETURN_IF_ERROR(disk);
+    const auto names = (*disk)->list_files();
+    KESTREL_RETURN_IF_ERROR(names);
+    layout_ = layout_ ? layout_ : JournalLayout::from_names(*names);
+    trimmed_sequence_ =
+        std::max(trimmed_sequence_, JournalCatalog::load_progress(**disk).trimmed_sequence);
+    directories_.push_back(directory);
+    disks_.push_back(std::move(*disk));
+    return {};
+  }
+
   [[nodiscard]] EventSpan::iterator find_log_event(Sequence min_sequence) const {
     return std::ranges::lower_bound(log_events_, min_sequence, {}, &StreamEvent::sequence);
   }
@@ -97,16 +148,20 @@ class JournalSources {
 
   EventSpan log_events_;
   std::optional<JournalLayout> layout_;
+  Sequence trimmed_sequence_{};
   std::vector<fs::path> directories_;
   std::vector<std::unique_ptr<DiskReader>> disks_;
   std::vector<TradeJournalReader> readers_;
 };
 
-/// Journals can have terabytes, and trading is down meanwhile. No file is changed in place.
-Result<> link_file(const fs::path& source, const fs::path& directory) {
+/// Journals can have terabytes, so a replica's own file is linked. Any other is copied: through a
+/// link, one bad block would damage several replicas, or a backup as well.
+Result<> transfer_file(const fs::path& source, const fs::path& own_directory,
+                       const fs::path& directory) {
   std::error_code error;
-  fs::create_hard_link(source, directory / source.filename(), error);
-  if (error == std::errc::cross_device_link) {
+  if (fs::equivalent(source.parent_path(), own_directory, error)) {
+    fs::create_hard_link(source, directory / source.filename(), error);
+  } else {
     fs::copy_file(source, directory / source.filename(), error);
   }
   return error ? make_error("cannot copy {} to {}: {}", source.string(), directory.string(),
@@ -115,43 +170,94 @@ Result<> link_file(const fs::path& source, const fs::path& directory) {
 }
 
 Result<> write_journals(JournalSources& sources, JournalLayout layout, const Genesis& next_genesis,
-                        const fs::path& directory) {
+                        const fs::path& own_directory, const fs::path& directory) {
   const auto disk = open_posix_disk(directory, directory / "marker");
   KESTREL_RETURN_IF_ERROR(disk);
   TradeJournalWriter writer{**disk, layout};
+  Sequence trimmed_sequence = sources.get_trimmed_sequence();
   for (const Sequence last : next_genesis.previous_last_sequences) {
-    const auto first_after =
-        sources.open_generation({get_generation_range(get_generation(last)).after, last});
+    const auto first_after = sources.open_generation(get_generation_prefix(last));
     KESTREL_RETURN_IF_ERROR(first_after);
     for (Sequence after = *first_after; after < last;) {
+      trimmed_sequence = std::min(trimmed_sequence, after);  // What one source has is kept.
       const SequenceRange range = layout.get_file_range(after + 1);
-      const auto path = sources.find_file(layout.format_name(range.last, JournalFileKind::kClosed));
-      KESTREL_RETURN_IF_ERROR(
-          path && range.last <= last
-              ? link_file(*path, directory)
-              : sources.write_file({range.after, std::min(range.last, last)}, writer));
+      const std::string name = layout.format_name(range.last, JournalFileKind::kClosed);
+      if (const auto path =
+              range.last <= last ? sources.find_whole_file(name, range) : std::nullopt) {
+        KESTREL_RETURN_IF_ERROR(transfer_file(*path, own_directory, directory));
+      } else {
+        KESTREL_RETURN_IF_ERROR(
+            sources.write_file({range.after, std::min(range.last, last)}, writer));
+        KESTREL_RETURN_IF_ERROR(writer.close_file());
+      }
       after = range.last;
     }
   }
-  // It says how far the journal was trimmed on purpose.
-  const auto progress_path = sources.find_file(kJournalProgressName);
-  return progress_path ? link_file(*progress_path, directory) : Result<>{};
+  return JournalCatalog::store_progress(**disk, {trimmed_sequence});
 }
 
 }  // namespace
 
-Result<> carry_over_journals(const ClusterConfig& config, const SurvivingState& state,
-                             std::size_t source_index, const fs::path& directory) {
-  JournalSources sources{state};
-  for (std::size_t count = 0; count < state.sources.size(); ++count) {
-    KESTREL_RETURN_IF_ERROR(sources.add_directory(
-        state.sources[(source_index + count) % state.sources.size()].directory));
+Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state) {
+  auto sources = JournalSources::open(state);
+  KESTREL_RETURN_IF_ERROR(sources);
+  std::vector<SequenceRange> holes;
+  for (const Sequence last : state.next_genesis.previous_last_sequences) {
+    KESTREL_RETURN_IF_ERROR(sources->find_holes(get_generation_prefix(last), holes));
   }
-  const JournalLayout layout = sources.get_layout().value_or(
+  return holes;
+}
+
+Result<> carry_over_journals(const ClusterConfig& config, const SurvivingState& state,
+                             const fs::path& own_directory, const fs::path& directory) {
+  const auto own_source = std::ranges::find_if(state.sources, [&](const SourceSummary& source) {
+    std::error_code ignored_error;  // `own_directory` may be lost.
+    return fs::equivalent(source.directory, own_directory, ignored_error);
+  });
+  auto sources = JournalSources::open(state, own_source - state.sources.begin());
+  KESTREL_RETURN_IF_ERROR(sources);
+  const JournalLayout layout = sources->get_layout().value_or(
       JournalLayout::from_segment_size(config.replication.segment_bytes));
-  KESTREL_RETURN_IF_ERROR(write_journals(sources, layout, state.next_genesis, directory));
-  fs::remove(directory / "marker");
+  KESTREL_RETURN_IF_ERROR(
+      write_journals(*sources, layout, state.next_genesis, own_directory, directory));
   return sync_file_system(directory);
+}
+
+Result<> cut_journal_at_log_end(const SurvivingState& state) {
+  const auto& [directory, log_position, journal_sequence] = state.sources.front();
+  if (journal_sequence <= state.log_sequence) {
+    return {};
+  }
+  auto sources = JournalSources::open(state);
+  KESTREL_RETURN_IF_ERROR(sources);
+  if (!sources->get_layout()) {
+    return make_error("the trade journal of format 1 is ahead of the log");
+  }
+  const JournalLayout layout = *sources->get_layout();
+  const Sequence after = layout.get_file_range(state.log_sequence + 1).after;
+  const fs::path staging_path = directory / "cut";
+  {
+    const auto disk = open_posix_disk(staging_path, staging_path / "marker");
+    KESTREL_RETURN_IF_ERROR(disk);
+    TradeJournalWriter writer{**disk, layout};
+    KESTREL_RETURN_IF_ERROR(sources->open_generation(get_generation_prefix(state.log_sequence)));
+    KESTREL_RETURN_IF_ERROR(sources->write_file({after, state.log_sequence}, writer));
+    KESTREL_RETURN_IF_ERROR(writer.sync());
+  }
+  const auto names = open_posix_disk_reader(directory).and_then(
+      [](const auto& disk) { return disk->list_files(); });
+  KESTREL_RETURN_IF_ERROR(names);
+  for (const auto kind :
+       {JournalFileKind::kClosed, JournalFileKind::kOpen, JournalFileKind::kTail}) {
+    for (const Sequence first : layout.find_files(*names, kind)) {
+      if (first > after) {
+        fs::remove(directory / layout.format_name(first, kind));
+      }
+    }
+  }
+  fs::copy(staging_path, directory);
+  fs::remove_all(staging_path);
+  return {};
 }
 
 }  // namespace kestrel

@@ -303,7 +303,7 @@ Result<> LocalCluster::restart_crashed_replicas() const {
     const NodeConfig& node = *deployment_.find_node(node_id);
     // A start without the files that the marker continues, as on an unmounted disk, gains nothing.
     if (is_replicated(node_id.role) && fs::exists(node.marker_path) &&
-        (has_replica_state(node) || !is_marker_needed(node))) {
+        (find_stored_node_id(node.data_directory) || !is_marker_needed(node))) {
       KESTREL_RETURN_IF_ERROR(start_node(node_id));
       std::ignore = signal_node(node_id, SIGCONT);  // wait_for_nodes reports an exit.
       replicas.push_back(node_id);

@@ -1,7 +1,16 @@
 #include "cluster/new_generation.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <set>
+
+#include "cluster/audit_files.h"
+#include "cluster/generation_record.h"
 #include "cluster/journal_carryover.h"
+#include "cluster/stored_replica.h"
 #include "config/genesis_file.h"
+#include "config/whole_file.h"
 #include "core/directory.h"
 
 namespace kestrel {
@@ -19,6 +28,24 @@ Result<> check_cluster_is_stopped(const LocalCluster& cluster) {
   return {};
 }
 
+/// In `replicated` mode, a crashed replica's marker has committed entries that its files lack.
+Result<> check_markers_are_empty(const LocalCluster& cluster) {
+  const Deployment& deployment = cluster.get_deployment();
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    const NodeConfig& node = *deployment.find_node(node_id);
+    if (deployment.cluster.replication.durability == Durability::kReplicated &&
+        is_replicated(node_id.role) && find_stored_node_id(node.data_directory) &&
+        is_marker_needed(node)) {
+      return make_error(
+          "{} has crashed, and its marker has the end of its log; `kestrel cluster down` stores "
+          "that, "
+          "and `down --force` discards it",
+          format_node_name(node_id));
+    }
+  }
+  return {};
+}
+
 /// The genesis file is absent only after an interrupted installation.
 Result<> check_is_successor(const fs::path& genesis_path, unsigned next_generation) {
   if (!fs::exists(genesis_path) && fs::exists(get_archive_path(genesis_path, next_generation)) &&
@@ -27,29 +54,60 @@ Result<> check_is_successor(const fs::path& genesis_path, unsigned next_generati
   }
   const auto genesis = load_genesis(genesis_path, kMaxEngineCount);
   KESTREL_RETURN_IF_ERROR(genesis);
-  if (genesis->generation + 1U != next_generation) {
+  if (genesis->generation >= next_generation) {
     return make_error("{} is generation {}, which generation {} does not follow",
                       genesis_path.string(), genesis->generation, next_generation);
   }
   return {};
 }
 
+/// A mount point cannot be renamed, and a link's replacement would be on another disk. Such a data
+/// directory stays, and has its archives and its staged successor as subdirectories.
+bool is_fixed_directory(const fs::path& path) {
+  struct statx attributes{};
+  return fs::is_directory(path) && (fs::is_symlink((path / "").parent_path()) ||
+                                    (::statx(AT_FDCWD, path.c_str(), 0, 0, &attributes) == 0 &&
+                                     (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0));
+}
+
+fs::path get_generation_path(const fs::path& path, unsigned generation) {
+  return is_fixed_directory(path) ? path / fmt::format("generation-{}", generation)
+                                  : get_archive_path(path, generation);
+}
+
 /// The genesis comes first, because no node starts without it. Admin nodes keep their audit files.
 std::vector<fs::path> list_paths_to_archive(const LocalCluster& cluster) {
   const Deployment& deployment = cluster.get_deployment();
-  std::vector<fs::path> paths{deployment.genesis_path};
+  std::vector<fs::path> paths;
+  if (fs::exists(deployment.genesis_path)) {
+    paths.push_back(deployment.genesis_path);
+  }
   for (const NodeId node_id : cluster.get_local_nodes()) {
-    if (node_id.role != Role::kAdmin) {
-      paths.push_back(deployment.find_node(node_id)->data_directory);
+    const fs::path& directory = deployment.find_node(node_id)->data_directory;
+    if (node_id.role != Role::kAdmin && fs::exists(directory) &&
+        !(is_fixed_directory(directory) ? list_data_files(directory).empty()
+                                        : fs::is_empty(directory))) {
+      paths.push_back(directory);
     }
   }
-  std::erase_if(paths, [](const fs::path& path) { return !fs::exists(path); });
   return paths;
 }
 
 /// Returns where the next generation's version of `path` waits for its installation.
 fs::path get_staging_path(const fs::path& path, unsigned generation) {
-  return get_archive_path(path, generation) += ".new";
+  return get_generation_path(path, generation) += ".new";
+}
+
+/// A link to a disk that is not mounted would be replaced by a directory on another disk.
+Result<> check_links_resolve(const LocalCluster& cluster) {
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    const fs::path path =
+        (cluster.get_deployment().find_node(node_id)->data_directory / "").parent_path();
+    if (fs::is_symlink(path) && !fs::exists(path)) {
+      return make_error("the target of the symbolic link {} is missing", path.string());
+    }
+  }
+  return {};
 }
 
 std::vector<fs::path> list_sequencer_directories(const LocalCluster& cluster) {
@@ -72,38 +130,104 @@ Result<> rename_durably(const fs::path& source, const fs::path& destination) {
   return sync_parent_directory((destination / "").parent_path());
 }
 
+/// Moves the files of `source`, and replaces none. An interrupted call can be repeated.
+Result<> move_files(const fs::path& source, const fs::path& destination) {
+  KESTREL_RETURN_IF_ERROR(create_durable_directories(destination));
+  for (const fs::path& path : list_data_files(source)) {
+    const fs::path new_path = destination / path.filename();
+    if (::renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, new_path.c_str(), RENAME_NOREPLACE) != 0) {
+      return make_errno_error("cannot rename {} to {}", path.string(), new_path.string());
+    }
+  }
+  return sync_file_system(destination);
+}
+
+Result<> install_staged_directory(const fs::path& staging_path, const fs::path& directory) {
+  if (!is_fixed_directory(directory)) {
+    return rename_durably(staging_path, directory);
+  }
+  return move_files(staging_path, directory).map([&] { fs::remove(staging_path); });
+}
+
 /// The staged genesis marks the end of the archiving, so a repetition archives nothing new.
 Result<> replace_directories(const LocalCluster& cluster, const Genesis& next_genesis) {
   const unsigned generation = next_genesis.generation;
   const fs::path& genesis_path = cluster.get_deployment().genesis_path;
   if (!fs::exists(get_staging_path(genesis_path, generation))) {
     for (const fs::path& path : list_paths_to_archive(cluster)) {
-      KESTREL_RETURN_IF_ERROR(rename_durably(path, get_archive_path(path, generation - 1)));
+      const auto move_path = is_fixed_directory(path) ? move_files : rename_durably;
+      KESTREL_RETURN_IF_ERROR(move_path(path, get_generation_path(path, generation - 1)));
     }
     KESTREL_RETURN_IF_ERROR(
         write_genesis(get_staging_path(genesis_path, generation), next_genesis));
   }
   for (const fs::path& directory : list_sequencer_directories(cluster)) {
     if (fs::exists(get_staging_path(directory, generation))) {
-      KESTREL_RETURN_IF_ERROR(rename_durably(get_staging_path(directory, generation), directory));
+      KESTREL_RETURN_IF_ERROR(
+          install_staged_directory(get_staging_path(directory, generation), directory));
     }
   }
   return rename_durably(get_staging_path(genesis_path, generation), genesis_path);
 }
 
+/// Returns whether the most recent of these logs is the one that an election would choose. A
+/// backup's copy is too old to vote.
+bool has_quorum(std::span<const fs::path> directories) {
+  std::set<NodeId> node_ids;
+  for (const fs::path& directory : directories) {
+    if (const auto node_id = find_stored_node_id(directory);
+        node_id && (directory / "").parent_path().filename() != kBackupSequencerName) {
+      node_ids.insert(*node_id);
+    }
+  }
+  return node_ids.size() >= kReplicaCount - 1;
+}
+
+/// A skipped generation counts as one without events, so every sequence of it is void.
+Result<> skip_generations(Genesis& genesis, unsigned min_generation) {
+  if (min_generation > UINT8_MAX) {
+    return make_error("generation {} is the last, and has been used", UINT8_MAX);
+  }
+  for (; genesis.generation < min_generation; ++genesis.generation) {
+    genesis.previous_last_sequences.push_back(get_generation_range(genesis.generation).after);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesis& genesis,
-                                       std::vector<fs::path> source_directories) {
+                                       GenerationSources sources) {
   KESTREL_RETURN_IF_ERROR(check_cluster_is_stopped(cluster));
+  KESTREL_RETURN_IF_ERROR(check_markers_are_empty(cluster));
   const Deployment& deployment = cluster.get_deployment();
-  if (source_directories.empty()) {
+  const auto highest_generation = read_highest_generation(deployment);
+  KESTREL_RETURN_IF_ERROR(highest_generation);
+  if (sources.sequencer_directories.empty()) {
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-      source_directories.push_back(
+      sources.sequencer_directories.push_back(
           deployment.find_node(make_sequencer_node(index))->data_directory);
     }
   }
-  return recover_surviving_state(deployment.cluster, genesis, source_directories);
+  auto state =
+      recover_surviving_state(deployment.cluster, genesis, sources.sequencer_directories,
+                              {read_audited_requests(sources.audit_directories),
+                               sources.is_backup || has_quorum(sources.sequencer_directories)});
+  KESTREL_RETURN_IF_ERROR(state);
+  KESTREL_RETURN_IF_ERROR(skip_generations(
+      state->next_genesis, std::max(sources.min_generation, *highest_generation + 1)));
+  return state;
+}
+
+std::vector<std::string> describe_unidentified_actions(const SurvivingState& state) {
+  std::vector<std::string> descriptions;
+  for (const Sequence sequence : state.unidentified_sequences) {
+    descriptions.push_back(fmt::format(
+        "the action at sequence {} survives, but no log or audit record here has its request id; a "
+        "retry would apply it again",
+        sequence));
+  }
+  return descriptions;
 }
 
 Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state) {
@@ -113,10 +237,12 @@ Result<> start_generation(const LocalCluster& cluster, const SurvivingState& sta
   if (directories.empty()) {
     return make_error("this host has no sequencer replica that could keep the trade journal");
   }
-  for (std::size_t index = 0; index < directories.size(); ++index) {
-    const fs::path staging_path = get_staging_path(directories[index], generation);
+  KESTREL_RETURN_IF_ERROR(check_links_resolve(cluster));
+  for (const fs::path& directory : directories) {
+    const fs::path staging_path = get_staging_path(directory, generation);
     fs::remove_all(staging_path);  // Only an interrupted call leaves one.
-    KESTREL_RETURN_IF_ERROR(carry_over_journals(deployment.cluster, state, index, staging_path));
+    KESTREL_RETURN_IF_ERROR(
+        carry_over_journals(deployment.cluster, state, directory, staging_path));
   }
   KESTREL_RETURN_IF_ERROR(
       write_genesis(get_archive_path(deployment.genesis_path, generation), state.next_genesis));
@@ -127,6 +253,7 @@ Result<> install_generation(const LocalCluster& cluster, const Genesis& next_gen
   const fs::path& genesis_path = cluster.get_deployment().genesis_path;
   const unsigned generation = next_genesis.generation;
   KESTREL_RETURN_IF_ERROR(check_is_successor(genesis_path, generation));
+  KESTREL_RETURN_IF_ERROR(check_links_resolve(cluster));
   // Other hosts may already run the new generation.
   for (const NodeStatus& status : cluster.fetch_statuses()) {
     if (status.pid && cluster.is_local_node(status.node_id)) {
@@ -139,6 +266,15 @@ Result<> install_generation(const LocalCluster& cluster, const Genesis& next_gen
                       get_archive_path(genesis_path, generation).string());
   }
   return {};
+}
+
+std::vector<fs::path> list_data_files(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  if (fs::exists(directory)) {
+    paths.assign(fs::directory_iterator{directory}, {});
+  }
+  std::erase_if(paths, [](const fs::path& path) { return fs::is_directory(path); });
+  return paths;
 }
 
 fs::path get_archive_path(const fs::path& path, unsigned generation) {

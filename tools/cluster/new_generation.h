@@ -5,11 +5,23 @@
 
 namespace kestrel {
 
-/// Reads `source_directories`, or those of all three sequencer replicas if it is empty. Fails if
-/// any node of the cluster is running. Changes nothing.
-[[nodiscard]] Result<SurvivingState> plan_generation(
-    const LocalCluster& cluster, const Genesis& genesis,
-    std::vector<std::filesystem::path> source_directories);
+inline constexpr const char* kBackupSequencerName = "sequencer";
+
+struct GenerationSources {
+  std::vector<std::filesystem::path> sequencer_directories;  // If empty, all three replicas'.
+  std::vector<std::filesystem::path> audit_directories;
+  unsigned min_generation = 0;
+  bool is_backup = false;  // The only sequencer directory is a backup's, whose whole log counts.
+};
+
+/// Derives a generation above every one that this host has run. Fails if any node of the cluster is
+/// running. Changes nothing.
+[[nodiscard]] Result<SurvivingState> plan_generation(const LocalCluster& cluster,
+                                                     const Genesis& genesis,
+                                                     GenerationSources sources);
+
+/// Returns a warning for each of `state.unidentified_sequences`.
+[[nodiscard]] std::vector<std::string> describe_unidentified_actions(const SurvivingState& state);
 
 /// Gives this host's sequencer replicas the surviving trade journals, and calls install_generation.
 /// The replicas of other hosts copy them once they run.
@@ -18,6 +30,10 @@ namespace kestrel {
 /// Archives the current genesis and this host's data directories, and installs `next_genesis`.
 /// Nothing is deleted. If it is interrupted, no node can start until it has been repeated.
 [[nodiscard]] Result<> install_generation(const LocalCluster& cluster, const Genesis& next_genesis);
+
+/// Returns the entries of `directory` that are no directories, or none if it is missing.
+[[nodiscard]] std::vector<std::filesystem::path> list_data_files(
+    const std::filesystem::path& directory);
 
 /// Returns `path` with the suffix ".generation-N".
 [[nodiscard]] std::filesystem::path get_archive_path(const std::filesystem::path& path,

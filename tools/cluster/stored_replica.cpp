@@ -30,8 +30,9 @@ Result<> check_genesis_id(std::uint64_t stored_id, const Genesis& genesis) {
 
 }  // namespace
 
-bool has_replica_state(const NodeConfig& node) {
-  return find_record(node.data_directory).has_value();
+std::optional<NodeId> find_stored_node_id(const std::filesystem::path& directory) {
+  const auto record = find_record(directory);
+  return record ? std::optional{record->node_id} : std::nullopt;
 }
 
 bool is_marker_needed(const NodeConfig& node) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "config/deployment.h"
 #include "core/reference_data.h"
@@ -11,8 +12,8 @@
 
 namespace kestrel {
 
-/// Returns whether the data directory has a readable replica.state.
-[[nodiscard]] bool has_replica_state(const NodeConfig& node);
+/// Returns the replica that `directory` belongs to, if it has a readable replica.state.
+[[nodiscard]] std::optional<NodeId> find_stored_node_id(const std::filesystem::path& directory);
 
 /// Returns whether the marker is the only proof that the replica has every entry that it has
 /// acknowledged, because the data directory has no record of a clean stop.

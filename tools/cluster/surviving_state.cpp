@@ -1,8 +1,9 @@
 #include "cluster/surviving_state.h"
 
-#include <xxhash.h>
+#include <ranges>
 
 #include "channel/service_machine.h"
+#include "cluster/stored_replica.h"
 #include "replication/log_replay.h"
 #include "sequencer/sequencer.h"
 #include "storage/posix_disk.h"
@@ -94,13 +95,13 @@ Result<> check_generation(DiskReader& disk, std::uint8_t generation) {
   return {};
 }
 
-Result<Source> open_source(const std::filesystem::path& directory, std::uint8_t generation) {
+Result<Source> open_source(const std::filesystem::path& directory, const Genesis& genesis) {
   auto disk = open_posix_disk_reader(directory);
   KESTREL_RETURN_IF_ERROR(disk);
-  KESTREL_RETURN_IF_ERROR(check_generation(**disk, generation));
-  const auto log_position = find_last_stored_position(**disk);
+  KESTREL_RETURN_IF_ERROR(check_generation(**disk, genesis.generation));
+  const auto log_position = read_log_position(**disk, genesis);
   KESTREL_RETURN_IF_ERROR(log_position);
-  auto trades = TradeJournalReader::open(**disk, generation);
+  auto trades = TradeJournalReader::open(**disk, genesis.generation);
   KESTREL_RETURN_IF_ERROR(trades);
   Source source{{.directory = directory, .journal_sequence = trades->get_last_sequence()},
                 std::move(*disk),
@@ -117,23 +118,6 @@ std::optional<StreamEvent> find_journaled_event(std::span<Source> sources, Seque
     }
   }
   return std::nullopt;
-}
-
-/// Of the requests whose log entries are lost, only a transfer would change the state if repeated.
-void record_transfer(const StreamEvent& event, RequestLog& requests) {
-  if (!is_transfer(event)) {
-    return;
-  }
-  const auto [request_id, amount, request_id_high] = event.get_body<Transfer>();
-  const AdminRequest request{
-      .request_id = request_id,
-      .event = make_event(event.type, event.account_id, Transfer{.amount = amount})};
-  const Bytes hashed_bytes = get_hashed_bytes(request);
-  requests.add_request({.request_id = request_id,
-                        .request_hash = XXH3_64bits(hashed_bytes.data(), hashed_bytes.size()),
-                        .sequence = event.sequence,
-                        .is_transfer = true,
-                        .request_id_high = request_id_high});
 }
 
 /// No order survives, so no reservation does, and a day that was closing is closed.
@@ -166,7 +150,8 @@ Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
   return genesis;
 }
 
-Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Source> sources) {
+Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Source> sources,
+                                     const RecoveryOptions& options) {
   SurvivingState result;
   std::optional<Sequence> first_sequence;
   std::optional<Sequence> conflict_sequence;
@@ -187,7 +172,17 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   ServiceMachine machine{context, channels, service};
   Source& newest = *std::ranges::max_element(
       sources, {}, [](const Source& source) { return source.summary.log_position; });
-  KESTREL_RETURN_IF_ERROR(replay_stored_log(*newest.disk, machine));
+  const auto log_end = find_last_stored_cursor(*newest.disk);
+  KESTREL_RETURN_IF_ERROR(log_end);
+  const Sequence journal_end =
+      std::ranges::max(sources | std::views::transform([](const Source& source) {
+                         return source.summary.journal_sequence;
+                       }));
+  const auto should_apply = [&](std::uint64_t index) {
+    return options.keeps_unconfirmed_entries || index <= log_end->context.commit_index ||
+           service.get_sequencer().get_state().get_last_sequence() < journal_end;
+  };
+  KESTREL_RETURN_IF_ERROR(replay_stored_log(*newest.disk, machine, should_apply));
   if (conflict_sequence) {
     return make_error("the log in {} contradicts the committed event {}; choose sources without it",
                       newest.summary.directory.string(), *conflict_sequence);
@@ -195,10 +190,15 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
 
   ExchangeState state = service.get_sequencer().get_state();
   RequestLog requests = service.get_sequencer().get_request_log();
-  while (const auto event = find_journaled_event(sources, state.get_last_sequence() + 1)) {
-    state.publish_event(*event);  // Also passes it to `service`.
-    record_transfer(*event, requests);
+  result.log_sequence = state.get_last_sequence();
+  JournalTail tail{state, requests,
+                   options.audited_requests};  // `state` passes its events to `service`.
+  result.readable_sequence = result.log_sequence;
+  while (const auto event = find_journaled_event(sources, result.readable_sequence + 1)) {
+    tail.add_event(*event);
+    result.readable_sequence = event->sequence;
   }
+  result.unidentified_sequences = tail.get_unidentified_sequences();
   result.last_sequence = state.get_last_sequence();
   result.checkpoint_sequence = first_sequence ? *first_sequence - 1 : result.last_sequence;
   std::ranges::transform(sources, std::back_inserter(result.sources), &Source::summary);
@@ -224,14 +224,15 @@ void record_match_numbers(std::span<const StreamEvent> events, MatchNumbers& mat
 }
 
 Result<SurvivingState> recover_surviving_state(const ClusterConfig& config, const Genesis& genesis,
-                                               std::span<const std::filesystem::path> directories) {
+                                               std::span<const std::filesystem::path> directories,
+                                               const RecoveryOptions& options) {
   KESTREL_ASSERT(!directories.empty(), "generation {} has no source", genesis.generation);
   if (genesis.generation == UINT8_MAX) {
     return make_error("generation {} is the last", genesis.generation);
   }
   std::vector<Source> sources;
   for (const std::filesystem::path& directory : directories) {
-    auto source = open_source(directory, genesis.generation);
+    auto source = open_source(directory, genesis);
     if (!source) {
       return make_error("cannot use {}: {}; name the usable directories with --source",
                         directory.string(), source.error().message);
@@ -240,7 +241,8 @@ Result<SurvivingState> recover_surviving_state(const ClusterConfig& config, cons
   }
   DiscardingTransport transport;
   Metrics metrics;
-  return merge_sources({make_sequencer_node(), 1, config, genesis, transport, metrics}, sources);
+  return merge_sources({make_sequencer_node(), 1, config, genesis, transport, metrics}, sources,
+                       options);
 }
 
 }  // namespace kestrel

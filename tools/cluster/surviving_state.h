@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/journal_tail.h"
 #include "core/cluster_config.h"
 #include "core/reference_data.h"
 #include "core/result.h"
@@ -24,11 +25,21 @@ using MatchNumbers = std::map<EngineId, MatchNumber>;
 
 struct SurvivingState {
   Genesis next_genesis;
-  Sequence last_sequence{};  // `next_genesis` reflects exactly the events through it.
+  Sequence last_sequence{};      // `next_genesis` reflects exactly the events through it.
+  Sequence log_sequence{};       // Later events came from trade journals alone.
+  Sequence readable_sequence{};  // The sources have every later event through it.
+  std::vector<Sequence> unidentified_sequences;  // See JournalTail.
   std::vector<SourceSummary> sources;
   std::vector<StreamEvent> unjournaled_events;  // Those that only the log had, ascending.
   Sequence checkpoint_sequence{};               // At which the replay started.
   MatchNumbers last_match_numbers;              // Of the events after `checkpoint_sequence`.
+};
+
+struct RecoveryOptions {
+  AuditedRequests audited_requests;
+  /// Whether to apply the log's last entries also if no source shows that they were committed. A
+  /// deposed leader's can have the sequences of other events, which the group did commit.
+  bool keeps_unconfirmed_entries = true;
 };
 
 /// For a state machine that is only replayed.
@@ -42,9 +53,9 @@ void record_match_numbers(std::span<const StreamEvent> events, MatchNumbers& mat
 
 /// Rebuilds the stream's newest state from the data directories of stopped sequencer replicas, and
 /// writes nothing. It replays the most recent log onto that replica's checkpoint, as an election
-/// would, and continues with any later events in the trade journals.
+/// would, and continues with any later whole commands in the trade journals.
 [[nodiscard]] Result<SurvivingState> recover_surviving_state(
     const ClusterConfig& config, const Genesis& genesis,
-    std::span<const std::filesystem::path> directories);
+    std::span<const std::filesystem::path> directories, const RecoveryOptions& options = {});
 
 }  // namespace kestrel

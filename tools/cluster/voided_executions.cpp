@@ -5,6 +5,7 @@
 
 #include "admin/trade_formatter.h"
 #include "channel/service_machine.h"
+#include "cluster/stored_replica.h"
 #include "engine/engine.h"
 #include "replication/log_replay.h"
 #include "storage/posix_disk.h"
@@ -82,8 +83,8 @@ Result<EngineLog> read_newest_log(const NodeContext& context,
   auto [entry, end] = directories.equal_range(static_cast<EngineId>(context.node_id.index));
   for (; entry != end; ++entry) {
     auto disk = open_posix_disk_reader(entry->second);
-    const auto position =
-        disk.and_then([](const auto& reader) { return find_last_stored_position(*reader); });
+    const auto position = disk.and_then(
+        [&](const auto& reader) { return read_log_position(*reader, context.genesis); });
     if (position && newest_position < *position) {
       newest_disk = std::move(disk);
       newest_position = *position;

@@ -4,6 +4,7 @@
 
 #include "stream/journal/trade_journal_reader.h"
 #include "stream/send_array.h"
+#include "stream/server/journal_catalog.h"
 
 namespace kestrel {
 namespace {
@@ -83,6 +84,12 @@ Result<Json> summarize_generation(DiskReader& disk, std::uint8_t generation, boo
   KESTREL_RETURN_IF_ERROR(reader);
   const SequenceRange range{reader->get_first_sequence() - 1, reader->get_last_sequence()};
   if (should_verify) {
+    const Sequence expected_after = std::max(get_generation_range(generation).after,
+                                             JournalCatalog::load_progress(disk).trimmed_sequence);
+    if (range.after > expected_after) {
+      return make_error("the events {} to {} are missing, and were not trimmed", expected_after + 1,
+                        range.after);
+    }
     KESTREL_RETURN_IF_ERROR(
         visit_events(*reader, range, [](const StreamEvent&) { return Result<>{}; }));
   }

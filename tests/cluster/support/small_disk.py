@@ -33,10 +33,15 @@ class SmallDisk:
     def __exit__(self, *_):
         self._process.communicate()
 
-    def start_nodes(self):
+    def run_command(self, subcommand, *options):
+        """Run a `kestrel cluster` command that sees this disk."""
         user_options = ["--user", "--preserve-credentials"] if NEEDS_USER_NAMESPACE else []
         subprocess.check_call(["nsenter", f"--target={self._process.pid}", *user_options, "--mount",
-                               "--root", "--wd", KESTREL, "cluster", "up", self._cluster.directory])
+                               "--root", "--wd", KESTREL, "cluster", subcommand,
+                               self._cluster.directory, *options])
+
+    def start_nodes(self):
+        self.run_command("up")
 
     def fill_free_space(self):
         with open(self._filler_path, "wb", buffering=0) as file, pytest.raises(OSError) as error:

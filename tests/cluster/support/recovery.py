@@ -1,0 +1,45 @@
+"""Steps that the tests of backups and new generations share."""
+
+import re
+
+from .cluster import run_kestrel
+from .session import PRICE, open_session
+
+SMALL_JOURNALS = ["replication.segment_bytes=131072", "replication.checkpoint_interval_bytes=32768"]
+
+
+def trade_and_wait(cluster, report_count, account_id=1):
+    """Make the account's first `report_count` trade reports, and wait until they are sequenced."""
+    session = open_session(cluster, account_id)
+    session.generate_trade_reports(report_count)
+    session.wait_for_exposure(filled=report_count * PRICE)
+
+
+def expect_failure(*arguments):
+    """Return the error output of a `kestrel cluster` command."""
+    return run_kestrel("cluster", *arguments, expected_exit_code=1).stderr
+
+
+def parse_sequence(output):
+    return int(re.search(r"(?:stream|survives) through sequence (\d+)", output)[1])
+
+
+def restore_backup(cluster, backup, *options):
+    """Follow the runbook on a cluster of one host."""
+    cluster.run_command("down")
+    old_count = len(list(cluster.directory.parent.glob("old-*")))
+    cluster.directory.rename(cluster.directory.with_name(f"old-{old_count}"))
+    cluster.run_command("restore", backup, *options)
+    cluster.start_nodes()
+
+
+def start_new_generation(cluster, *options):
+    output = cluster.run_command("new-generation", "--accept-data-loss", *options)
+    cluster.start_nodes()
+    return output
+
+
+def corrupt_file(path, offset=200):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(b'"\xff corruption')

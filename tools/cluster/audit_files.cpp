@@ -1,0 +1,192 @@
+#include "cluster/audit_files.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <thread>
+
+#include "admin/audit_mirror.h"
+#include "config/whole_file.h"
+#include "core/directory.h"
+
+namespace kestrel {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_valid_line(std::string_view line) { return Json::accept(line); }
+
+/// One copy of an audit file. A line has the same offset in every copy.
+class FileCopy {
+ public:
+  explicit FileCopy(const fs::path& path) : path_{path}, stream_{path, std::ios::binary} {}
+
+  [[nodiscard]] const fs::path& get_path() const { return path_; }
+
+  /// Returns std::nullopt if no whole line starts at `offset`. A failed read gives an empty line.
+  std::optional<std::string> read_line(std::uint64_t offset) {
+    if (offset != offset_ || !stream_) {
+      stream_.clear();
+      stream_.seekg(static_cast<std::streamoff>(offset));
+    }
+    std::string line;
+    std::getline(stream_, line);
+    offset_ = offset + line.size() + 1;
+    return stream_.eof() ? std::nullopt : std::optional{stream_ ? line : std::string{}};
+  }
+
+ private:
+  fs::path path_;
+  std::ifstream stream_;
+  std::uint64_t offset_ = 0;
+};
+
+/// Returns std::nullopt at the end of the longest copy.
+Result<std::optional<std::string>> select_line(std::span<FileCopy> copies, std::uint64_t offset) {
+  std::optional<std::string> selected_line;
+  const FileCopy* corrupt_copy = nullptr;
+  for (FileCopy& copy : copies) {
+    auto line = copy.read_line(offset);
+    if (!line || line == selected_line) {
+      continue;
+    }
+    if (!is_valid_line(*line)) {
+      corrupt_copy = &copy;
+    } else if (selected_line) {
+      return make_error("the copies of the audit file {} differ at byte {}",
+                        copy.get_path().filename().string(), offset);
+    } else {
+      selected_line = std::move(line);
+    }
+  }
+  if (!selected_line && corrupt_copy != nullptr) {
+    return make_error("no copy of the audit file {} has an intact line at byte {}",
+                      corrupt_copy->get_path().filename().string(), offset);
+  }
+  return selected_line;
+}
+
+Result<> merge_copies(std::span<FileCopy> copies, const fs::path& path) {
+  const fs::path partial_path = path.string() + ".partial";
+  std::ofstream output{partial_path, std::ios::binary};
+  fs::permissions(partial_path, kPrivateFileMode);
+  for (std::uint64_t offset = 0;;) {
+    const auto line = select_line(copies, offset);
+    KESTREL_RETURN_IF_ERROR(line);
+    if (!*line) {
+      break;
+    }
+    output << **line << '\n';
+    offset += (*line)->size() + 1;
+  }
+  if (output.close(); !output) {
+    return make_errno_error("cannot write {}", partial_path.string());
+  }
+  KESTREL_RETURN_IF_ERROR(sync_file_system(path.parent_path()));
+  fs::rename(partial_path, path);
+  return {};
+}
+
+/// Brings `directory` up to date with the files of `node`.
+Result<> copy_node_files(const LocalCluster& cluster, const NodeConfig& node,
+                         const fs::path& directory) {
+  const bool is_on_this_host = cluster.is_local_node(node.id) && fs::exists(node.data_directory);
+  fs::create_directories(directory);
+  if (is_on_this_host) {
+    for (const fs::path& path : list_audit_files(node.data_directory)) {
+      fs::copy_file(path, directory / path.filename(), fs::copy_options::overwrite_existing);
+    }
+  }
+  const auto store = admin::AuditStore::open(directory, "");
+  KESTREL_RETURN_IF_ERROR(store);
+  const auto result = admin::copy_audit_files(cluster.get_deployment(), node, **store);
+  return is_on_this_host ? Result<>{} : result;
+}
+
+Result<> check_has_outcomes(const fs::path& directory, std::span<const CompletedRequest> requests) {
+  const AuditedRequests audited_requests = read_audited_requests({&directory, 1});
+  for (const CompletedRequest& request : requests) {
+    if (request.sequence != Sequence{} && !audited_requests.contains(request.sequence)) {
+      return make_error("no other has the audit record of the action at sequence {}",
+                        request.sequence);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> merge_audit_files(std::span<const fs::path> sources, const fs::path& destination) {
+  KESTREL_RETURN_IF_ERROR(create_durable_directories(destination));
+  std::map<fs::path, std::vector<fs::path>> paths_by_name;
+  for (const fs::path& source : sources) {
+    for (const fs::path& path : list_audit_files(source)) {
+      paths_by_name[path.filename()].push_back(path);
+    }
+  }
+  for (const auto& [name, paths] : paths_by_name) {
+    std::vector<FileCopy> copies{paths.begin(), paths.end()};
+    KESTREL_RETURN_IF_ERROR(merge_copies(copies, destination / name));
+  }
+  return sync_file_system(destination);
+}
+
+Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
+                                                   std::span<const CompletedRequest> requests,
+                                                   const fs::path& destination) {
+  constexpr int kMaxAttemptCount = 8;  // The newest actions' outcomes may still be on their way.
+  constexpr Duration kRetryInterval = 250ms;
+  const fs::path staging_path = destination / "copies";
+  for (int attempt = 1;; ++attempt) {
+    std::vector<fs::path> sources;
+    std::vector<std::string> unread_names;
+    for (const NodeConfig& node : cluster.get_deployment().nodes) {
+      const std::string name = format_node_name(node.id);
+      if (node.id.role == Role::kAdmin &&
+          !copy_node_files(cluster, node, sources.emplace_back(staging_path / name))) {
+        unread_names.push_back(name);
+      }
+    }
+    KESTREL_RETURN_IF_ERROR(merge_audit_files(sources, destination));
+    const auto result =
+        unread_names.empty() ? Result<>{} : check_has_outcomes(destination, requests);
+    if (result) {
+      fs::remove_all(staging_path);
+      return unread_names;
+    }
+    if (attempt == kMaxAttemptCount) {
+      return make_error("cannot read the admin node {}, and {}", fmt::join(unread_names, " or "),
+                        result.error().message);
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+AuditedRequests read_audited_requests(std::span<const fs::path> directories) {
+  AuditedRequests requests;
+  for (const fs::path& directory : directories) {
+    for (const fs::path& path : list_audit_files(directory)) {
+      std::ifstream stream{path, std::ios::binary};
+      for (std::string line; std::getline(stream, line);) {
+        Json record = is_valid_line(line) ? Json::parse(line) : Json{};
+        if (record["sequence"].is_number_unsigned() && record["request_id"].is_string()) {
+          requests.emplace(Sequence{record["sequence"].get<std::uint64_t>()}, record["request_id"]);
+        }
+      }
+    }
+  }
+  return requests;
+}
+
+std::vector<fs::path> list_audit_files(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  if (fs::exists(directory)) {
+    paths.assign(fs::directory_iterator{directory}, {});
+  }
+  std::erase_if(paths, [](const fs::path& path) { return path.extension() != ".jsonl"; });
+  return paths;
+}
+
+}  // namespace kestrel
