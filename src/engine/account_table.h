@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <span>
 
@@ -71,14 +72,29 @@ struct alignas(64) EngineAccount {
 };
 static_assert(sizeof(EngineAccount) == 64);
 
-/// The rest of an account, which only fences and the sequencer's commands change.
+/// The rest of an account, which no order changes.
 struct AccountControl {
+  void set_refill_duration(std::uint32_t milliseconds, LogTime time) {
+    refill_time_ms = std::max(
+        1U, to_wrapping_milliseconds(time) + std::min(milliseconds, kMaxRefillMilliseconds));
+  }
+  [[nodiscard]] std::uint32_t get_refill_milliseconds(LogTime time) const {
+    const std::uint32_t milliseconds = refill_time_ms - to_wrapping_milliseconds(time);
+    return refill_time_ms != 0 && milliseconds <= kMaxRefillMilliseconds ? milliseconds : 0;
+  }
+  [[nodiscard]] static std::uint32_t to_wrapping_milliseconds(LogTime time) {
+    return static_cast<std::uint32_t>(time.time_since_epoch() / 1ms);
+  }
+
+  static constexpr std::uint32_t kMaxRefillMilliseconds = 1000;
+
   Epoch epoch{};
   Sequence control_sequence{};                // Of the account's newest control.
   std::uint64_t earlier_execution_count = 0;  // Before this trading day.
   MoneyCounter carried_counter;
   Flag cancel_on_disconnect = false;
-  std::array<std::uint8_t, 7> padding{};
+  std::array<std::uint8_t, 3> padding{};
+  std::uint32_t refill_time_ms = 0;  // See RateLimitUpdate. Log time, modulo 2^32; 0 for none.
 };
 
 /// The accounts of the genesis, followed by the others in the order of their first message.

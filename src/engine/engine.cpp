@@ -249,6 +249,18 @@ void Engine::on_gateway_message(GatewayId gateway_id, Bytes message) {
     admit_request(gateway_id, load_value<MassCancelRequest>(message));
   } else if (type == MessageType::kFenceRequest) {
     on_fence(gateway_id, load_value<FenceRequest>(message));
+  } else if (type == MessageType::kRateLimitUpdate) {
+    on_rate_limit_update(gateway_id, load_value<RateLimitUpdate>(message));
+  } else if (type == MessageType::kDayRequest) {
+    channels_.send_message(make_gateway_node(gateway_id),
+                           DayReply{.day_number = market_.get_day_number()});
+  }
+}
+
+void Engine::on_rate_limit_update(GatewayId gateway_id, const RateLimitUpdate& update) {
+  const AccountIndex index = get_account_index(update.account_id);
+  if (is_from_owner({gateway_id, index, accounts_[index]}, update)) {
+    accounts_.get_control(index).set_refill_duration(update.refill_milliseconds, command_time_.log);
   }
 }
 

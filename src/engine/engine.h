@@ -65,6 +65,7 @@ class Engine final : public Service {
   void on_gateway_message(GatewayId gateway_id, Bytes message);
   void on_rare_message(GatewayId gateway_id, Bytes message);
   void on_fence(GatewayId gateway_id, const FenceRequest& request);
+  void on_rate_limit_update(GatewayId gateway_id, const RateLimitUpdate& update);
   void admit_request(GatewayId gateway_id, const auto& request);
   [[nodiscard]] bool is_from_owner(const Origin& origin, const auto& request) const;
 

@@ -83,6 +83,7 @@ void FenceHandler::send_fence_reply(GatewayId gateway_id, AccountIndex account_i
                  .day_number = market_.get_day_number(),
                  .day_execution_count = account.execution_count - control.earlier_execution_count,
                  .recent_request_count = account.recent_requests.estimate_recent_count(time),
+                 .refill_milliseconds = control.get_refill_milliseconds(time),
                  .buy_counter = account.side_counters[1],
                  .sell_counter = account.side_counters[0],
                  .carried_counter = control.carried_counter});

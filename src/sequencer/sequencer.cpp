@@ -160,7 +160,9 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
     }
   } else {
     suspended_owners_.on_grant(request.account_id);
-    const EpochChange change{Epoch{to_underlying(ledger->epoch) + 1}, ledger->owner};
+    const EpochChange change{.epoch = Epoch{to_underlying(ledger->epoch) + 1},
+                             .previous_owner = ledger->owner,
+                             .is_sessionless = request.is_sessionless};
     StreamEvent event = make_event(EventType::kEpochGranted, request.account_id, change);
     event.owner = gateway_id;
     reply.status = RequestStatus::kOk;

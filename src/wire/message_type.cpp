@@ -19,6 +19,7 @@ constinit const std::array<std::uint8_t, 256> kMessageSizes =
     make_size_table<EnterRequest, ReplaceRequest, CancelRequest, MassCancelRequest, FenceRequest,
                     OrderResponse, OpenOrder, FenceReply, Trade, CommandApplied, EngineCommand,
                     AcquireRequest, WithdrawalDecision, AcquireReply, WithdrawalRequest,
-                    AdminRequest, AdminReply, Stamp, ModifyRequest>();
+                    AdminRequest, AdminReply, Stamp, ModifyRequest, RateLimitUpdate, DayRequest,
+                    DayReply>();
 
 }  // namespace kestrel

@@ -38,6 +38,10 @@ enum class MessageType : std::uint8_t {
   // Gateway to engine.
   kStamp,
   kModifyRequest,
+  kRateLimitUpdate,
+  kDayRequest,
+  // Engine to gateway.
+  kDayReply,
 };
 
 extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.

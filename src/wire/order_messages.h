@@ -162,6 +162,29 @@ struct FenceRequest {
   Epoch epoch{};
 };
 
+/// Accompanies each Enter and Replace of an account with a message rate limit, so that the engine
+/// can pass the state of the token bucket to the next owner. It gets no response.
+struct RateLimitUpdate {
+  MessageType type = MessageType::kRateLimitUpdate;
+  std::uint8_t padding = 0;
+  EpochTag epoch;
+  AccountId account_id{};
+  std::uint32_t refill_milliseconds = 0;  // Until the bucket is full again.
+  std::uint32_t tail_padding = 0;
+};
+
+/// The stream can announce a market open before an engine has applied it.
+struct DayRequest {
+  MessageType type = MessageType::kDayRequest;
+  std::array<std::uint8_t, 7> padding{};
+};
+
+struct DayReply {
+  MessageType type = MessageType::kDayReply;
+  std::array<std::uint8_t, 3> padding{};
+  std::uint32_t day_number = 0;  // Of the newest market open that the engine has applied.
+};
+
 /// Each comment names the OrderResponse fields that the outcome sets.
 enum class Outcome : std::uint8_t {
   kAccepted,  // quantity; reference is the order reference number.
@@ -232,9 +255,11 @@ struct FenceReply {
   MatchNumber last_match_number{};    // Of the newest of them; 0 for none.
   OrderId highest_order_id{};         // Of the day `day_number`.
   std::uint32_t day_number = 0;
-  std::uint64_t day_execution_count = 0;   // That day's share of `execution_count`.
-  std::uint32_t recent_request_count = 0;  // Enters and Replaces of about the last second.
-  std::uint32_t tail_padding = 0;
+  std::uint64_t day_execution_count = 0;  // That day's share of `execution_count`.
+  /// Enters and Replaces of about the last second. No gateway reads it, but it is part of the
+  /// output that stored logs replay to.
+  std::uint32_t recent_request_count = 0;
+  std::uint32_t refill_milliseconds = 0;  // What remains of the newest RateLimitUpdate's.
   /// For net exposure: what one side has reserved, less what it has released, less the value that
   /// the other side has executed. The day's exposure is `buy_counter` - `carried_counter` for buys,
   /// and `sell_counter` + `carried_counter` for sells.

@@ -52,7 +52,8 @@ struct CommandApplied {
 
 struct AcquireRequest {
   MessageType type = MessageType::kAcquireRequest;
-  std::array<std::uint8_t, 3> padding{};
+  Flag is_sessionless = false;  // For a withdrawal.
+  std::array<std::uint8_t, 2> padding{};
   AccountId account_id{};
   Epoch expected_epoch{};  // If non-zero, grant only if no later session has the account.
   std::uint64_t tag = 0;   // Echoed.

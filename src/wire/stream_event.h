@@ -51,7 +51,8 @@ struct EpochChange {
   Epoch epoch{};
   GatewayId previous_owner = kNoGateway;
   Flag is_confirmation_due = false;  // A kKillConfirmed will follow this kill.
-  std::array<std::uint8_t, 5> padding{};
+  Flag is_sessionless = false;       // The grant is for a withdrawal, not for a login.
+  std::array<std::uint8_t, 4> padding{};
 };
 
 struct FilledReset {

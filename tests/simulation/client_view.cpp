@@ -107,9 +107,9 @@ void ClientView::on_balance(const ouch::AccountQueryResponse& report) {
     return;
   }
   ++truth_.environment.coverage["sim_balance_answers"];
-  const Balance& answer =
-      last_balance_.emplace(Balance{query_time, report.epoch.value(), report.balance->units,
-                                    report.reserved->units, report.filled->units});
+  const Balance& answer = last_balance_.emplace(
+      Balance{query_time, report.epoch.value_or(Epoch{}), report.balance->units,
+              report.reserved->units, report.filled->units});
   truth_.check_amounts("a balance answer", account_id_, *report.stream_sequence, *report.balance,
                        *report.filled);
 

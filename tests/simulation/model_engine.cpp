@@ -54,6 +54,9 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
       return admit_request<MassCancelRequest>(gateway_id, message);
     case MessageType::kFenceRequest:
       return on_fence(gateway_id, load_value<FenceRequest>(message));
+    case MessageType::kRateLimitUpdate:
+    case MessageType::kDayRequest:
+      return;
     case MessageType::kEngineCommand:
       return on_command(load_value<EngineCommand>(message).event);
     default:

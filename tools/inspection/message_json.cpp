@@ -90,6 +90,13 @@ Json describe_fields(const FenceRequest& request) {
                                  {{"cancel_on_disconnect", bool{request.cancel_on_disconnect}}});
 }
 
+Json describe_fields(const RateLimitUpdate& update) {
+  return describe_fenced_request("rate_limit_update", update,
+                                 {{"refill_milliseconds", update.refill_milliseconds}});
+}
+
+Json describe_fields(const DayRequest& /*request*/) { return {{"type", "day_request"}}; }
+
 Json describe_fields(const Trade& trade) {
   return {{"type", "trade"},
           {"match_number", std::to_string(to_underlying(trade.match_number))},
@@ -147,8 +154,9 @@ Json describe_one_of(Bytes message) {
 
 Json describe_message(Bytes message) {
   return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, ModifyRequest, Stamp,
-                         MassCancelRequest, FenceRequest, Trade, CommandApplied, EngineCommand,
-                         AcquireRequest, WithdrawalDecision, AdminRequest>(message);
+                         RateLimitUpdate, DayRequest, MassCancelRequest, FenceRequest, Trade,
+                         CommandApplied, EngineCommand, AcquireRequest, WithdrawalDecision,
+                         AdminRequest>(message);
 }
 
 Json describe_v1_message(Bytes message) {

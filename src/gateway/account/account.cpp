@@ -13,6 +13,11 @@ constexpr OrderId kMaxSparseOrderId{4'000'000'000};
 /// after the first reply, it goes ahead at the engines that have replied.
 constexpr Duration kFenceReplyTimeout = 250ms;
 
+bool can_follow_order_id(OrderId order_id, OrderId highest_order_id) {
+  return order_id != OrderId{} && to_underlying(order_id) - 1 <=
+                                      to_underlying(std::max(kMaxSparseOrderId, highest_order_id));
+}
+
 bool is_valid_replace(const ClientRequest& request, const Order& original) {
   return request.invalid_reason == RejectReason{} &&
          (request.side == Side{} || request.side == original.get_final_side());
@@ -62,9 +67,7 @@ inline bool Account::is_resend(const ClientRequest& request) const {
 }
 
 bool Account::is_valid_order_id(OrderId order_id) const {
-  return order_id != OrderId{} &&
-         to_underlying(order_id) - 1 <=
-             to_underlying(std::max(kMaxSparseOrderId, get_highest_sent_id()));
+  return can_follow_order_id(order_id, get_highest_sent_id());
 }
 
 // Until the stream has started the day, the client has not been told to start a new series.
@@ -145,10 +148,18 @@ inline RejectReason Account::check_rules(const OrderTerms& terms,
 
 // P1: the exposure includes an order before any engine can see it.
 inline bool Account::approve_spend(const ClientRequest& request, const Reservation& reservation,
-                                   MonotonicTime arrival_time) {
+                                   EngineId engine_id, MonotonicTime arrival_time) {
   if (!rate_limiter_.try_acquire(ledger_.limits.max_messages_per_second, arrival_time)) {
     reject_request(request, RejectReason::kMessageRateLimit);
     return false;
+  }
+  if (ledger_.limits.max_messages_per_second != 0) [[unlikely]] {
+    const auto refill_duration = std::chrono::ceil<std::chrono::milliseconds>(
+        rate_limiter_.get_refill_duration(context_.now.monotonic));
+    context_.get_engine(engine_id).send_rate_limit_update(
+        {.epoch = get_epoch(),
+         .account_id = get_id(),
+         .refill_milliseconds = static_cast<std::uint32_t>(refill_duration.count())});
   }
   exposure_.reserve(reservation.amount);
   context_.metrics.approved_count.add();
@@ -182,6 +193,10 @@ Account::HoldReason Account::decide_enter(const ClientRequest& request,
   if (const RejectReason reason = check_rules(terms, *instrument); reason != RejectReason{}) {
     return reject_request(request, reason);
   }
+  if (!context_.get_engine(instrument->engine_id)
+           .confirm_day(context_.reference_data.get_market_state().day_number)) [[unlikely]] {
+    return HoldReason::kMarketOpen;
+  }
   const AccountLimits& limits = ledger_.limits;
   const auto reservation = compute_reservation(
       terms, compute_max_sell_price(*instrument, terms.quantity, limits), get_available_in_order());
@@ -192,7 +207,7 @@ Account::HoldReason Account::decide_enter(const ClientRequest& request,
   if (reservation->is_truncated && may_get_release()) {
     return HoldReason::kReleases;  // They decide the highest price at which the sell executes.
   }
-  if (approve_spend(request, *reservation, arrival_time)) {
+  if (approve_spend(request, *reservation, instrument->engine_id, arrival_time)) {
     highest_order_id_ = request.order_id;
     const Order order{.id = request.order_id,
                       .instrument_id = instrument->id,
@@ -247,7 +262,7 @@ Account::HoldReason Account::decide_replace(const ClientRequest& request,
       return HoldReason::kReleases;
     }
   }
-  if (approve_spend(request, *reservation, arrival_time)) {
+  if (approve_spend(request, *reservation, order.engine_id, arrival_time)) {
     orders_.send_replace(order, *original, request.quantity, *reservation,
                          ledger_.limits.self_trade_prevention);
   }
@@ -299,6 +314,10 @@ void Account::hold_request(const ClientRequest& request) {
   const RequestPosition position = orders_.get_arrival_position();
   if (try_skip_hold(request, position)) {
     return;
+  }
+  if (request.type < RequestType::kCancel &&
+      can_follow_order_id(request.order_id, get_highest_order_id())) {
+    holds_.add_order_id(request.order_id);
   }
   orders_.on_request_held();
   index_held_request(holds_.push_request({request, context_.now.monotonic, position}));
@@ -501,6 +520,7 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) 
   }
   unrestated_engines_.reset(to_underlying(engine_id));
   first_fence_replies_[to_underlying(engine_id)] = reply;
+  rate_limiter_.take_over_bucket(reply.refill_milliseconds * 1ms, context_.now.monotonic);
   overdue_time_ = std::min(overdue_time_, context_.now.monotonic + kFenceReplyTimeout);
   apply_deferred_reductions(engine_id);
   reindex_held_requests();
@@ -521,14 +541,6 @@ void Account::on_killed_ledger_loaded(const AccountLedger& ledger) {
 void Account::activate_if_complete() {
   if (state_ != AccountState::kFencing || unfenced_engines_.any() || !has_ledger_) {
     return;
-  }
-  if (activation_time_ == MonotonicTime{}) {
-    std::uint64_t request_count = 0;
-    for (const FenceReply& reply : first_fence_replies_) {
-      request_count += reply.recent_request_count;
-    }
-    rate_limiter_.deduct_messages(request_count, ledger_.limits.max_messages_per_second,
-                                  context_.now.monotonic);
   }
   state_ = AccountState::kActive;
   activation_time_ = context_.now.monotonic;

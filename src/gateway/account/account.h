@@ -160,11 +160,12 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
  private:
   /// What a request has to wait for before it can be decided.
   enum class HoldReason : std::uint8_t {
-    kNone,       // The request was sent, rejected or ignored.
-    kLogin,      // The grant, the fence replies or the ledger.
-    kKillCheck,  // The sequencer's confirmation that the account is still killed.
-    kStreamGap,  // Repair of the trade stream.
-    kReleases,   // The answers to earlier requests, which may change its outcome.
+    kNone,        // The request was sent, rejected or ignored.
+    kLogin,       // The grant, the fence replies or the ledger.
+    kKillCheck,   // The sequencer's confirmation that the account is still killed.
+    kStreamGap,   // Repair of the trade stream.
+    kMarketOpen,  // The engine's confirmation that it has started the day.
+    kReleases,    // The answers to earlier requests, which may change its outcome.
   };
 
   // A request that has to wait reserves nothing and gets no answer.
@@ -178,7 +179,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   [[nodiscard]] RejectReason check_rules(const OrderTerms& terms,
                                          const Instrument& instrument) const;
   [[nodiscard]] bool approve_spend(const ClientRequest& request, const Reservation& reservation,
-                                   MonotonicTime arrival_time);
+                                   EngineId engine_id, MonotonicTime arrival_time);
   /// Both leave out what later reductions have released.
   [[nodiscard]] Money get_available_in_order() const;
   [[nodiscard]] std::int64_t get_order_count_in_order() const;

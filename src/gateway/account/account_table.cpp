@@ -84,7 +84,7 @@ void AccountTable::on_engine_messages(EngineId engine_id, ChannelClient::Deliver
     const WallTime commit_time = delivery.commit_times.get_commit_time(bytes);
     if (get_message_type(bytes) != MessageType::kOrderResponse) [[unlikely]] {
       flush_responses();
-      on_fence_message(engine_id, bytes, commit_time);
+      on_rare_message(engine_id, bytes, commit_time);
       continue;
     }
     const auto message = load_value<OrderResponse>(bytes);
@@ -130,15 +130,17 @@ inline void AccountTable::apply_response(const EngineResponse& response) {
   }
 }
 
-void AccountTable::on_fence_message(EngineId engine_id, Bytes message, WallTime commit_time) {
+void AccountTable::on_rare_message(EngineId engine_id, Bytes message, WallTime commit_time) {
   if (get_message_type(message) == MessageType::kOpenOrder) {
     const auto order = load_value<OpenOrder>(message);
     if (Account* const account = find_by_epoch(order.account_id, order.epoch)) {
       account->on_open_order(engine_id, order, commit_time);
     }
+  } else if (get_message_type(message) == MessageType::kDayReply) {
+    context_.get_engine(engine_id).on_day_reply(load_value<DayReply>(message).day_number);
   } else if (get_message_type(message) == MessageType::kFenceReply) {
     const auto reply = load_value<FenceReply>(message);
-    context_.get_engine(engine_id).on_fence_answered(reply.account_id);
+    context_.get_engine(engine_id).on_fence_reply(reply);
     Account* const account = reply.is_kill ? find_current(reply.account_id)
                                            : find_by_epoch(reply.account_id, reply.epoch);
     if (account == nullptr) {

@@ -94,7 +94,7 @@ class AccountTable {
   void submit_requests();
   void apply_responses();
   void apply_response(const EngineResponse& response);
-  void on_fence_message(EngineId engine_id, Bytes message, WallTime commit_time);
+  void on_rare_message(EngineId engine_id, Bytes message, WallTime commit_time);
   /// `predicate` selects among the accounts of `account_id`, the current one first.
   [[nodiscard]] Account* find_account(AccountId account_id, const auto& predicate) const;
 

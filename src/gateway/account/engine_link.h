@@ -4,6 +4,7 @@
 #include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <utility>
 
 #include "channel/channel_client.h"
 #include "gateway/account/release_bound.h"
@@ -51,6 +52,20 @@ class EngineLink {
     set_stamp_sequence(sequence);
   }
 
+  void send_rate_limit_update(const RateLimitUpdate& update) { channel_.send_message(update); }
+
+  /// Returns whether the engine is known to have started day `day_number`. If not, it is asked.
+  [[nodiscard]] bool confirm_day(std::uint32_t day_number) {
+    if (day_number_ < day_number && !std::exchange(is_day_requested_, true)) [[unlikely]] {
+      channel_.send_message(DayRequest{});
+    }
+    return day_number_ >= day_number;
+  }
+  void on_day_reply(std::uint32_t day_number) {
+    day_number_ = day_number;
+    is_day_requested_ = false;
+  }
+
   /// An engine restates the account's whole book for each fence. So if it `may_wait`, a fence waits
   /// for the answer to the account's previous one, and a later fence replaces it meanwhile.
   void send_fence(const FenceRequest& request, bool may_wait) {
@@ -67,6 +82,11 @@ class EngineLink {
       channel_.send_message(*entry->second.waiting);
       entry->second = {entry->second.unanswered_count + 1};
     }
+  }
+
+  void on_fence_reply(const FenceReply& reply) {
+    day_number_ = reply.day_number;
+    on_fence_answered(reply.account_id);
   }
 
   void on_fence_answered(AccountId account_id) {
@@ -108,6 +128,7 @@ class EngineLink {
       pending_requests_.clear();
       window_ = {};
       fences_.clear();
+      is_day_requested_ = false;
       is_stamp_queued_ = false;
     }
     const LogTime log_time = channel_.get_log_time();
@@ -141,6 +162,8 @@ class EngineLink {
   };
 
   bool is_stamp_queued_ = false;
+  bool is_day_requested_ = false;
+  std::uint32_t day_number_ = 0;
   Stamp stamp_;
   const ClockReading& now_;
   RequestWindow window_;

@@ -66,9 +66,6 @@ class HoldQueue {
 
   HeldRequest& push_request(const HeldRequest& held) {
     push_and_grow(requests_, held);
-    if (held.request.type < RequestType::kCancel) {
-      highest_order_id_ = std::max(highest_order_id_, held.request.order_id);
-    }
     ++totals_.request_count;
     return requests_.back();
   }
@@ -97,7 +94,9 @@ class HoldQueue {
     return totals_.request_count >= kMaxHeldRequests ||
            requests_.size() >= kMaxHeldRequestsPerAccount;
   }
-  /// Covers the requests that were held since the queue was last empty.
+  /// A held request will use up `order_id`.
+  void add_order_id(OrderId order_id) { highest_order_id_ = std::max(highest_order_id_, order_id); }
+  /// Covers the ids that were added since the queue was last empty.
   [[nodiscard]] OrderId get_highest_order_id() const { return highest_order_id_; }
 
   /// Returns false if there is no room.

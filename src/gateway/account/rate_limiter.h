@@ -15,6 +15,7 @@ class RateLimiter {
     if (messages_per_second == 0) {
       return true;
     }
+    now = std::max(now, takeover_time_);
     const MonotonicTime full_time = std::max(full_time_, now) + Duration{1s} / messages_per_second;
     if (full_time > now + 1s) {
       return false;
@@ -23,17 +24,23 @@ class RateLimiter {
     return true;
   }
 
-  /// Ensures that the bucket lacks at least the tokens of `message_count` messages.
-  void deduct_messages(std::uint64_t message_count, std::uint32_t messages_per_second,
-                       MonotonicTime now) {
-    if (messages_per_second != 0) {
-      const std::int64_t count = std::min<std::uint64_t>(message_count, messages_per_second);
-      full_time_ = std::max(full_time_, now + count * (Duration{1s} / messages_per_second));
+  /// Returns the time from `now` until the bucket is full.
+  [[nodiscard]] Duration get_refill_duration(MonotonicTime now) const {
+    return std::max(full_time_, now) - now;
+  }
+
+  /// Continues the bucket of an earlier session, which is full `refill_duration` after `now`. A
+  /// request that arrived before `now` follows that session's, so it counts as arriving then.
+  void take_over_bucket(Duration refill_duration, MonotonicTime now) {
+    if (refill_duration > Duration{}) {
+      full_time_ = std::max(full_time_, now + refill_duration);
+      takeover_time_ = now;
     }
   }
 
  private:
   MonotonicTime full_time_;
+  MonotonicTime takeover_time_;
 };
 
 }  // namespace kestrel

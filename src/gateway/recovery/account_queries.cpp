@@ -66,7 +66,8 @@ void add_balance(const Account& account, ouch::AccountQueryResponse& response) {
     response.balance = ledger.balance;
     response.filled = ledger.filled;
     response.stream_sequence = account.get_ledger_sequence();
-    response.epoch = ledger.epoch;
+    // An epoch identifies one session, and every login during a kill would share the kill's.
+    response.epoch = account.get_epoch() == Epoch{} ? std::nullopt : std::optional{ledger.epoch};
   }
 }
 
@@ -259,7 +260,9 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
       .is_history_unavailable = is_history_unavailable};
   if (request.is_restated && account.can_replay_executions()) {
     response.execution_cursor = make_fence_cursor(account, stream_.get_cursor_generation());
-    response.epoch = account.get_ledger().epoch;
+  }
+  if (request.is_restated && account.get_state() == AccountState::kActive) {
+    response.epoch = account.get_epoch();
   }
   if (request.is_restated || request.is_balance_query) {
     response.trading_day = get_day_number();
@@ -267,7 +270,8 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   if (request.is_balance_query) {
     add_balance(account, response);
   }
-  if (account.get_state() == AccountState::kMoved && queue.day_replay != DayReplay::kNone) {
+  if (account.get_state() == AccountState::kMoved && queue.day_replay != DayReplay::kNone &&
+      !request.is_balance_query) {
     reject_query(account, RejectReason::kStaleEpoch);  // An answer would pass for an end marker.
   } else {
     queue.client->on_query_answer(response);

@@ -35,6 +35,7 @@ Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
   claims_[account_id] = {.expected_epoch = expected_epoch,
                          .login_sequence = stream_.get_applied_sequence(),
                          .login_time = context_.now.monotonic,
+                         .is_sessionless = client.sink == nullptr,
                          .cancel_on_disconnect = cancel_on_disconnect};
   send_acquire_request(account_id);
   return accounts_.add_account(account_id, client);
@@ -77,8 +78,17 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
   } else if (reply.status == RequestStatus::kAccountKilled) {
     on_kill_confirmed(account, claim, reply.epoch);
   } else {
-    deactivate_account(account, AccountState::kMoved);
+    on_account_lost(account, claim.was_channel_closed);
   }
+}
+
+// The sequencer gives a withdrawal to another gateway once the owner's channel has closed. End of
+// Session would then tell the client that another login has its account, and stop it for good.
+void Ownership::on_account_lost(Account& account, bool may_be_withdrawal) {
+  if (may_be_withdrawal && account.get_client().sink != nullptr) {
+    account.get_client().send_report({.type = ReportType::kAborted});
+  }
+  deactivate_account(account, AccountState::kMoved);
 }
 
 void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
@@ -88,6 +98,7 @@ void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& gra
     account.get_client().send_report(
         {.type = ReportType::kOvertaken, .code = account.has_held_requests()});
   }
+  claim.was_channel_closed = false;
   account.start_epoch(grant.epoch, claim.cancel_on_disconnect);
   stream_.load_ledger(grant.account_id, grant.grant_sequence);
   if (std::exchange(claim.has_disconnected, false)) {
@@ -118,9 +129,9 @@ void Ownership::on_ledger_loaded(Account& account, const AccountLedger& ledger) 
   }
   if (ledger.epoch != account.get_epoch()) {
     // A killed account's probe reveals any move before the kill.
-    deactivate_account(account,
-                       ledger.owner == kNoGateway ? AccountState::kKilled : AccountState::kMoved);
-    return;
+    return ledger.owner == kNoGateway
+               ? deactivate_account(account, AccountState::kKilled)
+               : on_account_lost(account, claims_.at(account.get_id()).was_channel_closed);
   }
   account.on_ledger_loaded(ledger);
   accounts_.mark_changed(account);
@@ -137,14 +148,18 @@ void Ownership::on_epoch_event(Account& account, const StreamEvent& event) {
   const bool is_kill = event.type == EventType::kAccountKilled;
   const bool prevents_own_grant = !is_kill && epoch == get_next_epoch(claim.expected_epoch) &&
                                   make_gateway_node(event.owner) != node_id_;
-  if (claim.tag == 0 || prevents_own_grant) {
-    deactivate_account(account, is_kill ? AccountState::kKilled : AccountState::kMoved);
+  if (claim.tag == 0 && is_kill) {
+    deactivate_account(account, AccountState::kKilled);
+  } else if (claim.tag == 0 || prevents_own_grant) {
+    on_account_lost(account, event.get_body<EpochChange>().is_sessionless);
   }
 }
 
 void Ownership::on_sequencer_reset() {
   accounts_.visit_current([this](Account& account) {
-    if (claims_.at(account.get_id()).tag != 0) {
+    Claim& claim = claims_.at(account.get_id());
+    claim.was_channel_closed = true;
+    if (claim.tag != 0) {
       // The grant is in doubt, and a repeated request could take the account from a later owner.
       account.get_client().send_report({.type = ReportType::kAborted});
     } else if (account.has_withdrawals()) {
@@ -197,8 +212,10 @@ void Ownership::send_acquire_request(AccountId account_id) {
   claim.tag = ++acquire_count_;
   claim.send_time = context_.now.monotonic;
   claim.probe_time = MonotonicTime::max();
-  sequencer_.send_message(AcquireRequest{
-      .account_id = account_id, .expected_epoch = claim.expected_epoch, .tag = claim.tag});
+  sequencer_.send_message(AcquireRequest{.is_sessionless = claim.is_sessionless,
+                                         .account_id = account_id,
+                                         .expected_epoch = claim.expected_epoch,
+                                         .tag = claim.tag});
 }
 
 void Ownership::send_delayed_cancel(const DelayedCancel& cancel) {

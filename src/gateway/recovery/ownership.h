@@ -60,8 +60,10 @@ class Ownership {
     MonotonicTime login_time;
     MonotonicTime send_time;
     MonotonicTime probe_time = MonotonicTime::max();  // Identifies its entry in `kill_probes_`.
+    bool is_sessionless = false;
     bool cancel_on_disconnect = false;
-    bool has_disconnected = false;  // Before the first grant.
+    bool has_disconnected = false;    // Before the first grant.
+    bool was_channel_closed = false;  // The sequencer's, since the last grant.
     bool is_loading_killed_ledger = false;
   };
 
@@ -73,6 +75,7 @@ class Ownership {
 
   void send_acquire_request(AccountId account_id);
   void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
+  void on_account_lost(Account& account, bool may_be_withdrawal);
   void on_kill_confirmed(Account& account, Claim& claim, Epoch epoch);
   void send_delayed_cancel(const DelayedCancel& cancel);
   void deactivate_account(Account& account, AccountState state);

@@ -65,13 +65,12 @@ TEST_F(AccountQueryTest, ShortReplaysWaitForTheClientToRead) {
   EXPECT_EQ(client.receive_packets(200ms).size(), kQueryCount * (2 * kMatchCount + 1));
 }
 
-TEST_F(AccountQueryTest, PlainClientsBalanceQueryIsNoEndMarkerIfTheAccountMovesBeforeItsFence) {
-  start_session().execute_requests(make_buy(1, 1));
-  get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
-  TestClient client = start_session("TRADER", 1);
-  client.send_requests(kBalanceQuery);
-  connect_client(make_login("TRADER")).receive_packets();
-  EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 0 stale_epoch", "Z", "closed"));
+TEST_F(AccountQueryTest, HeldRequestWithAnInvalidIdDoesNotRaiseTheNextId) {
+  TestClient client = start_session();
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 10), make_buy(2, 1), make_buy(UINT32_MAX, 1),
+                                      ouch::AccountQuery{}),
+              ElementsAre("next 3"));
 }
 
 }  // namespace

@@ -108,6 +108,36 @@ TEST_F(WithdrawalTest, AcquiresUnownedAccountAndCountsItsOrders) {
   EXPECT_EQ(get_metric("gateway_accounts"), 0);
 }
 
+// End of Session would tell the client that another login has its account.
+TEST_F(WithdrawalTest, ThatTakesTheAccountOfALiveSessionClosesItWithoutEndOfSession) {
+  config.channel.timeout = 300ms;
+  start_session().execute_requests(make_buy(1, 1));
+  for (const bool has_stream : {true, false}) {
+    TestClient client = connect_client(make_login("TRADER"));
+    client.receive_packets();
+    get_cluster().set_drop_filter([=](NodeId source, NodeId destination, MessageKind kind) {
+      return kind == MessageKind::kChannel &&
+             ((source == kGateway0 && destination.role == Role::kSequencer) ||
+              (destination == kGateway0 && source.role == Role::kSequencer));
+    });
+    get_cluster().run_for(2 * config.channel.timeout);
+    if (!has_stream) {
+      get_cluster().set_delay_filter(select_stream(kGateway0));
+    }
+    EXPECT_EQ(execute_admin_request(make_withdrawal(1)), RequestStatus::kOk);
+    get_cluster().set_drop_filter({});
+    if (!has_stream) {
+      get_cluster().run_for(200ms);
+      client.send_requests(make_cancel(1));
+    }
+    const Packets packets = client.receive_packets(100ms);
+    EXPECT_THAT(packets,
+                testing::AllOf(testing::Contains("closed"), testing::Not(testing::Contains("Z"))));
+    get_cluster().set_delay_filter({});
+    get_cluster().run_for(200ms);
+  }
+}
+
 TEST_F(WithdrawalTest, DoesNotDisableCancelOnDisconnectOfADeadOwner) {
   TestClient client = start_session("COD");
   client.execute_requests(make_buy(1, 6));

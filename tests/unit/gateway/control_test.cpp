@@ -57,6 +57,41 @@ TEST_F(ControlTest, MoveToAnotherGatewayDoesNotRefillTheMessageRateBucket) {
               ElementsAre("rejected 4 message_rate_limit", "accepted 3 1"));
 }
 
+TEST_F(ControlTest, OrdersThatWaitForALoginHaveTheWholeBurst) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 2});
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 1));
+  TestClient client = start_session();
+  client.send_requests(make_buy(1, 1), make_buy(2, 1), make_buy(3, 1));
+  client.receive_packets(1500ms);
+  client.send_requests(make_buy(4, 1));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(),
+              UnorderedElementsAre("accepted 1 1", "accepted 2 1", "rejected 3 message_rate_limit",
+                                   "accepted 4 1"));
+}
+
+TEST_F(ControlTest, NewLoginHasExactlyTheTokensThatHaveRefilled) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 10});
+  std::uint32_t order_id = 0;
+  const auto count_accepted_orders = [&](std::uint16_t gateway_index) {
+    TestClient client = start_session("TRADER", gateway_index);
+    for (int count = 0; count < 12; ++count) {
+      ouch::EnterOrder order =
+          make_buy(++order_id, 1, 90, count % 2 == 0 ? kEngine0Symbol : kEngine1Symbol);
+      order.time_in_force = TimeInForce::kImmediateOrCancel;
+      client.send_requests(order);
+    }
+    return std::ranges::count_if(client.receive_packets(),
+                                 testing::Matches(StartsWith("accepted")));
+  };
+  for (std::uint16_t round = 0; round < 4; ++round) {
+    EXPECT_EQ(count_accepted_orders(0), 10);
+    get_cluster().run_for(310ms);
+    EXPECT_EQ(count_accepted_orders(round % 2), 3);
+    get_cluster().run_for(1s);
+  }
+}
+
 TEST_F(ControlTest, StreamSequenceDoesNotDecreaseWhenAnEngineReportsAKill) {
   TestClient client = start_session();
   start_session("LARGE").execute_requests(make_buy(1, 1), make_sell(2, 1));
@@ -120,6 +155,21 @@ TEST_F(DayRollTest, GatewayThatLagsBehindTheRollCancelsRestatedOrdersAndUsesUpNo
   get_cluster().set_delay_filter({});
   EXPECT_THAT(client.receive_packets(), ElementsAre("event E", "event S", "next 3"));
   EXPECT_THAT(client.execute_requests(make_buy(2, 1), make_buy(3, 1)), ElementsAre("accepted 3 1"));
+}
+
+TEST_F(DayRollTest, OrderAfterTheStartOfDayWaitsUntilItsEngineHasOpened) {
+  TestClient client = start_session();
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kSequencer && destination.role == Role::kEngine &&
+           destination.index == 0;
+  });
+  execute_admin_request(
+      make_event(EventType::kMarketChanged, kNoAccount, MarketState{.phase = MarketPhase::kOpen}));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol), make_buy(2, 1)),
+              ElementsAre("event E", "event S", "accepted 1 1"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("accepted 2 1"));
 }
 
 TEST_F(DayRollTest, MovedAccountStartsANewSeriesOfIds) {

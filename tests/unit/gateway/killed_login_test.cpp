@@ -29,6 +29,7 @@ TEST_F(KilledLoginTest, GetsItsExecutionsAndAnUnusedOrderId) {
   EXPECT_FALSE(client.get_last_report<ouch::AccountQueryResponse>().is_history_unavailable);
   EXPECT_THAT(client.execute_requests(kBalanceQuery),
               ElementsAre("balance 1000 reserved 0 filled 200"));
+  EXPECT_EQ(client.get_last_report<ouch::AccountQueryResponse>().epoch, std::nullopt);
   change_account(EventType::kAccountReinstated, EpochChange{});
   EXPECT_THAT(client.execute_requests(make_buy(3, 8), make_buy(4, 1)),
               ElementsAre("accepted 3 8", "rejected 4 insufficient_balance"));

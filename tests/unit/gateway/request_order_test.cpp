@@ -130,7 +130,10 @@ TEST_F(RequestOrderTest, AnswerToTheCancelOfAnIgnoredReplaceDoesNotAnswerTheReus
   client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol));
   client.send_requests(make_immediate_buy(2, 1), make_replace(2, 3, 2));
   get_cluster().run_for(100us);
-  client.send_requests(make_cancel(3), make_replace(1, 3, 4));
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source == kGateway0 && destination.role == Role::kEngine;
+  });
+  client.execute_requests(make_cancel(3), make_replace(1, 3, 4));
   delay_engine(1);
   client.receive_packets();
   EXPECT_THAT(release_engine(client), ElementsAre("replaced 1>3 4"));
