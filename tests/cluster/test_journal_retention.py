@@ -25,6 +25,30 @@ def generate_reports(cluster, count, account_id=LARGE_ACCOUNT_IDS[0]):
     wait_for_value(lambda: len(desk.export_trades("--after", after)), count)
 
 
+def advance_checkpoints(cluster):
+    """Trade until every replica and account service has two checkpoints past the present end."""
+    last_sequence = RiskDesk(cluster).fetch_last_sequence()
+    counters = []
+    for prefix, sequence_name, counter_name in [
+            ("sequencer", "stream_last_sequence", "replication_checkpoints_total"),
+            ("account-service", "stream_applied_sequence", "ledger_checkpoints_total")]:
+        for node in cluster.get_nodes(prefix):
+            node.wait_for_metric(sequence_name, last_sequence)
+            counters.append((node, counter_name, node.fetch_metric(counter_name) + 3))
+
+    def has_checkpoints():
+        generate_reports(cluster, 2000)
+        return all(node.fetch_metric(name) >= count for node, name, count in counters)
+
+    wait_until(has_checkpoints)
+
+
+def trim_first_file(cluster):
+    advance_checkpoints(cluster)
+    pattern = "data/sequencer-*/" + FIRST_FILE_NAME.replace(".segment", ".*")
+    wait_until(lambda: not list(cluster.directory.glob(pattern)))
+
+
 def roll_day(desk):
     """Return the sequence of the close."""
     desk.apply_action("day end")
@@ -58,7 +82,7 @@ def test_past_balance_needs_no_event_before_its_day(start_exchange):
     first_close = roll_day(desk)
     generate_reports(cluster, 2, account_id=1)
     second_close = roll_day(desk)
-    wait_until(lambda: not list(cluster.directory.glob(f"data/sequencer-*/{FIRST_FILE_NAME}")))
+    trim_first_file(cluster)
     assert fetch_filled(desk, 1, second_close) == format_price(2 * PRICE)
     desk.expect_refusal("not_retained", "account balance", 2, "--sequence", first_close)
 
@@ -100,7 +124,7 @@ def test_cursor_of_a_trimmed_generation_gets_the_retained_executions(start_excha
         generate_reports(cluster, 2, account_id=1)
     generate_reports(cluster, 20_000)
     roll_day(RiskDesk(cluster))
-    wait_until(lambda: not list(cluster.directory.glob(f"data/sequencer-*/{FIRST_FILE_NAME}")))
+    trim_first_file(cluster)
     generate_reports(cluster, 2, account_id=1)
     session = open_session(cluster)
     session.send_requests(AccountQuery(is_restated=True))
@@ -120,6 +144,7 @@ def test_cursor_of_a_trimmed_generation_gets_the_retained_executions(start_excha
 def test_export_names_a_range_that_every_replica_lost(start_exchange):
     cluster = start_exchange(*SMALL_FILES, "stream.retention_event_count=256")
     generate_reports(cluster, 20_000)
+    advance_checkpoints(cluster)
     cluster.run_command("down")
     for node in cluster.get_nodes("sequencer"):
         (node.data_directory / FIRST_FILE_NAME).unlink()
@@ -136,14 +161,11 @@ def test_retention_limit_frees_a_full_disk(init_exchange, has_day_starts):
         disk.start_nodes()
         generate_reports(cluster, 40_000)
         roll_day(RiskDesk(cluster))
-        generate_reports(cluster, 20_000)
+        advance_checkpoints(cluster)
         assert 0 < fetch_free_bytes(node) < 64 << 20
         directory = pathlib.Path(f"/proc/{node.read_pid()}/root{node.data_directory}")
         wait_until((directory / "trades.days").exists)
         if not has_day_starts:  # Only a checkpoint then has the day's start.
-            checkpoint_count = node.fetch_metric("replication_checkpoints_total")
-            while node.fetch_metric("replication_checkpoints_total") < checkpoint_count + 2:
-                generate_reports(cluster, 4000)
             (directory / "trades.days").unlink()
         kill_nodes([node])
         disk.fill_free_space()
