@@ -21,29 +21,39 @@ ApiResult<Json> submit_transfer(Call& call, EventType type) {
   return submit_event(call, make_event(type, call.get_account_id(), Transfer{.amount = amount}));
 }
 
-/// Returns kNoInstrument if the call has no symbol.
-ApiResult<InstrumentId> resolve_symbol(Call& call) {
-  InstrumentId instrument_id = kNoInstrument;
-  const auto symbol = call.find_value<Symbol>("symbol");
-  if (!symbol) {
-    return instrument_id;
-  }
-  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
-    if (const Instrument* instrument = data.find_instrument(*symbol)) {
-      instrument_id = instrument->id;
-    }
-  }));
-  if (instrument_id == kNoInstrument) {
-    return make_api_error(kUnknownInstrument, "instrument {} does not exist", trim_text(*symbol));
-  }
-  return instrument_id;
-}
+/// The body of a kSymbolRestricted that the sequencer refuses, and so stores as the outcome of the
+/// request id. The other fields tell it from different requests with that id.
+struct UnknownSymbolRequest {
+  SymbolRestriction restriction{kNoInstrument, false};
+  Symbol symbol{};
+  EventType type{};
+  Flag is_restricted = false;
+};
 
-ApiResult<Json> set_restriction(Call& call, bool is_restricted) {
-  return resolve_symbol(call).and_then([&](InstrumentId instrument_id) {
-    return submit_event(call, make_event(EventType::kSymbolRestricted, call.get_account_id(),
-                                         SymbolRestriction{instrument_id, is_restricted}));
-  });
+/// `type` is kSymbolRestricted or kMassCancelOrdered.
+ApiResult<Json> submit_symbol_event(Call& call, EventType type, bool is_restricted = false) {
+  const auto symbol = call.get_value<Symbol>("symbol");
+  // The instrument may have been added after an earlier attempt, or before a concurrent one.
+  const bool should_resolve = call.select_variant(3) != 1;
+  InstrumentId instrument_id = kNoInstrument;
+  if (should_resolve) {
+    KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+      if (const Instrument* instrument = data.find_instrument(symbol)) {
+        instrument_id = instrument->id;
+      }
+    }));
+  }
+  const AccountId account_id = call.get_account_id();
+  if (instrument_id == kNoInstrument) {
+    const UnknownSymbolRequest body{.symbol = symbol, .type = type, .is_restricted = is_restricted};
+    return call.submit_request(
+        {.event = make_event(EventType::kSymbolRestricted, account_id, body)},
+        fmt::format("account {}, instrument {}", account_id, trim_text(symbol)));
+  }
+  return submit_event(
+      call, type == EventType::kSymbolRestricted
+                ? make_event(type, account_id, SymbolRestriction{instrument_id, is_restricted})
+                : make_event(type, account_id, MassCancelOrder{instrument_id}));
 }
 
 }  // namespace
@@ -108,9 +118,13 @@ ApiResult<Json> set_limits(Call& call) {
                       kept);
 }
 
-ApiResult<Json> restrict_symbol(Call& call) { return set_restriction(call, true); }
+ApiResult<Json> restrict_symbol(Call& call) {
+  return submit_symbol_event(call, EventType::kSymbolRestricted, true);
+}
 
-ApiResult<Json> unrestrict_symbol(Call& call) { return set_restriction(call, false); }
+ApiResult<Json> unrestrict_symbol(Call& call) {
+  return submit_symbol_event(call, EventType::kSymbolRestricted, false);
+}
 
 ApiResult<Json> kill_account(Call& call) {
   return submit_event(call,
@@ -123,10 +137,11 @@ ApiResult<Json> reinstate_account(Call& call) {
 }
 
 ApiResult<Json> cancel_orders(Call& call) {
-  return resolve_symbol(call).and_then([&](InstrumentId instrument_id) {
-    return submit_event(call, make_event(EventType::kMassCancelOrdered, call.get_account_id(),
-                                         MassCancelOrder{instrument_id}));
-  });
+  if (call.find_value<Symbol>("symbol")) {
+    return submit_symbol_event(call, EventType::kMassCancelOrdered);
+  }
+  return submit_event(
+      call, make_event(EventType::kMassCancelOrdered, call.get_account_id(), MassCancelOrder{}));
 }
 
 }  // namespace kestrel::admin

@@ -2,34 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/audit_record.h"
+
 namespace kestrel::admin {
 namespace {
 
 constexpr Duration kAuditTimeout = 2s;
 constexpr Duration kKillSwitchAuditTimeout = 100ms;
 constexpr Duration kMaxRetryInterval = 160ms;
-constexpr std::size_t kMaxErrorBytes = 8192;
-
-void add_outcome(Json& record, const ApiResult<Json>& result) {
-  if (result) {
-    record["outcome"] = result->at("duplicate").get<bool>() ? "duplicate" : "applied";
-    record["sequence"] = result->at("sequence");
-  } else {
-    record["outcome"] = result.error().kind.http_status >= 500 ? "unknown" : "refused";
-    record["error"] = result.error().message.substr(0, kMaxErrorBytes);
-  }
-}
-
-Json add_late_outcome(Json record, const AdminReply& reply) {
-  record["error"] = nullptr;
-  if (reply.status == RequestStatus::kOk) {
-    add_outcome(record,
-                Json{{"duplicate", bool{reply.is_duplicate}}, {"sequence", reply.sequence}});
-  } else {
-    add_outcome(record, make_api_error(kInvalidArgument, "{}", describe_status(reply.status)));
-  }
-  return record;
-}
 
 tl::unexpected<ApiError> make_audit_error(const Error& cause) {
   return make_api_error(kUnavailable, "cannot record the action: {}", cause.message);
@@ -55,6 +35,11 @@ bool ActionAttempt::record_attempt() {
   }
   run_handler();
   if (result_) {
+    key_ = make_request_key(call_->get_value<std::string>("request_id"));
+    if (endpoint_.is_kill_switch()) {
+      key_.date = {};  // A kill is never refused as expired, so its id must never expire.
+    }
+    set_attempt_identity(record_, key_, submission_.batch);
     append_record(&ActionAttempt::check_attempt_record);
   } else {
     record_outcome();
@@ -68,7 +53,6 @@ bool ActionAttempt::check_attempt_record() {
     return false;
   }
   if (*status || endpoint_.is_kill_switch()) {
-    key_ = make_request_key(call_->get_value<std::string>("request_id"));
     deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
     step_ = &ActionAttempt::check_reply;
     send_submission();
@@ -83,7 +67,15 @@ bool ActionAttempt::check_reply() {
   const std::optional<AdminReply> reply = reply_->get_reply();
   if (reply && reply->status == RequestStatus::kOk) {
     (*result_)["sequence"] = reply->sequence;
-    (*result_)["duplicate"] = bool{reply->is_duplicate};
+    (*result_)["duplicate"] = reply->refused_index != key_.attempt_id;
+  } else if (reply && reply->status == RequestStatus::kRequestIdConflict &&
+             submission_.has_next_variant) {
+    run_handler();
+    if (result_) {
+      set_attempt_identity(record_, key_, submission_.batch);
+      send_submission();
+      return false;
+    }
   } else if (reply && reply->status != RequestStatus::kUnavailable) {
     result_ = tl::unexpected{submission_.describe_refusal(*reply)};
   } else if (has_timed_out()) {
@@ -132,14 +124,6 @@ void ActionAttempt::send_submission() {
 void ActionAttempt::record_outcome() {
   add_outcome(record_, result_);
   append_record(&ActionAttempt::check_outcome_record);
-  if (reply_ && record_["outcome"] == "unknown") {
-    reply_->set_handler(
-        [&audit = audit_, number = record_number_, record = record_](const AdminReply& reply) {
-          if (reply.status != RequestStatus::kUnavailable) {
-            audit.append_record(number, add_late_outcome(record, reply));
-          }
-        });
-  }
 }
 
 void ActionAttempt::append_record(Step next_step) {

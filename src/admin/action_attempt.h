@@ -49,7 +49,7 @@ class ActionAttempt {
   ApiResult<Json> result_;
   RequestKey key_;
   Submission submission_;
-  std::shared_ptr<LateReply> reply_;  // To the newest transmission.
+  std::shared_ptr<PendingReply> reply_;  // To the newest transmission.
   MonotonicTime retry_time_;
   Duration retry_interval_ = 20ms;
 };

@@ -47,13 +47,9 @@ void AdminNode::submit_batch(const RequestKey& key, std::span<const AdminRequest
     request.is_resent = true;
     send_batch(key, batch);
   }
-  if (constexpr std::size_t kMaxTimedOutCount = 16; request.attempts.size() > kMaxTimedOutCount) {
-    std::erase_if(request.attempts,
-                  [&](const Attempt& attempt) { return attempt.deadline < poll_time_; });
-  }
-  request.attempts.push_back(
-      {request.attempts.empty() ? MonotonicTime::max() : poll_time_ + kSubmitTimeout,
-       std::move(on_reply)});
+  std::erase_if(request.attempts,
+                [&](const Attempt& attempt) { return attempt.deadline < poll_time_; });
+  request.attempts.push_back({poll_time_ + 2 * kSubmitTimeout, std::move(on_reply)});
 }
 
 std::optional<AdminReply> AdminNode::find_unconfirmed_reply(RequestId request_id) const {
@@ -102,6 +98,8 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
     request.request_id = key.id;
     request.request_id_high = key.id_high;
     request.request_date = key.date;
+    request.is_date_recent = key.is_date_recent;
+    request.attempt_id = key.attempt_id;
     request.engine_count = engine_count_;
     request.is_continued = --remaining_count > 0;
     channel_.send_message(request);
@@ -129,11 +127,10 @@ void AdminNode::record_reply(const AdminReply& reply) {
   }
 }
 
-void AdminNode::answer_attempts(PendingRequest& request, AdminReply reply) {
+void AdminNode::answer_attempts(PendingRequest& request, const AdminReply& reply) {
   refusal_count_.add(reply.status == RequestStatus::kOk || request.attempts.empty() ? 0 : 1);
   for (const Attempt& attempt : std::exchange(request.attempts, {})) {
     attempt.on_reply(reply);
-    reply.is_duplicate = true;  // The audit record shows one attempt as applied.
   }
 }
 

@@ -27,8 +27,8 @@ class AdminNode final : public Node {
   explicit AdminNode(const NodeContext& context);
 
   /// Sends `batch` as one atomic request, and calls `on_reply` once. After kUnavailable the caller
-  /// retries with the same id, because an earlier attempt may have applied. A repeat of a pending
-  /// id may be dropped after kSubmitTimeout.
+  /// retries with the same id, because an earlier attempt may have applied. `on_reply` may be
+  /// dropped after kSubmitTimeout.
   void submit_batch(const RequestKey& key, std::span<const AdminRequest> batch,
                     ReplyHandler on_reply);
   /// Returns the newest kUnconfirmed reply to a request that awaits its final reply.
@@ -63,7 +63,7 @@ class AdminNode final : public Node {
   [[nodiscard]] bool has_capacity(const AdminRequest& request) const;
   void send_batch(const RequestKey& key, std::span<const AdminRequest> batch);
   void record_reply(const AdminReply& reply);
-  void answer_attempts(PendingRequest& request, AdminReply reply);
+  void answer_attempts(PendingRequest& request, const AdminReply& reply);
   void fail_request(RequestId request_id);
   void fail_pending_requests();
 

@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include "admin/api_server.h"
+#include "admin/outcome_resolver.h"
 
 namespace kestrel::admin {
 namespace {
@@ -40,12 +41,14 @@ Result<> run_admin_node(NodeRuntime& runtime) {
   AdminNode node{context};
   ClusterAccess cluster{runtime.get_deployment(), context.genesis, runtime.get_event_loop(), node};
   AuditMirror audit{**store, cluster, context.node_id, node.get_audit_failure_gauge()};
+  OutcomeResolver resolver{audit, cluster, context.node_id};
   ApiServer api{cluster, audit, context.node_id};
   api.add_routes(runtime.get_http_router());
   audit.add_routes(runtime.get_http_router());
   runtime.get_http_router().add_route("GET", "/", {.handler = serve_console, .is_public = true});
   KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
     audit.start_threads();
+    resolver.start_thread();
     return Result<>{};
   }));
   return runtime.run(node);

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include <set>
+
 #include "admin/action_attempt.h"
+#include "admin/audit_record.h"
 #include "admin/call.h"
 #include "admin/handlers.h"
 #include "admin/request_id.h"
@@ -29,6 +32,9 @@ ApiResult<Json> read_query_values(const ReceivedRequest& request) {
     if (!values.emplace(name, value).second) {
       return make_api_error(kInvalidArgument, "parameter \"{}\" appears twice", name);
     }
+    if (const auto status = check_request_id_encoding(value); name == "request_id" && !status) {
+      return make_api_error(kInvalidArgument, "{}", status.error().message);
+    }
   }
   return values;
 }
@@ -41,13 +47,20 @@ ApiResult<Json> read_body_values(const ReceivedRequest& request) {
   // Copying and serializing JSON recurses, so nesting is bounded too.
   constexpr int kMaxDepth = 2;
   bool is_valid = true;
-  const auto check_depth = [&](int depth, Json::parse_event_t, Json&) {
+  std::multiset<std::string> names;
+  const auto check_element = [&](int depth, Json::parse_event_t event, Json& element) {
+    if (event == Json::parse_event_t::key) {
+      names.insert(element.get<std::string>());
+    }
     is_valid = is_valid && depth <= kMaxDepth;
     return is_valid;
   };
-  Json values = Json::parse(request.body.empty() ? "{}" : request.body, check_depth, false);
+  Json values = Json::parse(request.body.empty() ? "{}" : request.body, check_element, false);
   if (!is_valid || !values.is_object()) {
     return make_api_error(kInvalidArgument, "the body is not a flat JSON object");
+  }
+  if (const auto name = std::ranges::adjacent_find(names); name != names.end()) {
+    return make_api_error(kInvalidArgument, "parameter \"{}\" appears twice", *name);
   }
   return values;
 }
@@ -93,6 +106,7 @@ void add_arguments(Json& record, const Json& values) {
   if (const Json& request_id = record["request_id"]; request_id.is_string()) {
     record["request_key"] = format_request_key(make_request_key(request_id.get<std::string>()).id);
   }
+  remove_secret_request_id(record);
 }
 
 std::string compute_sha256(std::string_view text) {
@@ -152,7 +166,9 @@ void ApiServer::add_routes(HttpRouter& router) {
 HttpRoute ApiServer::make_route(const Endpoint& endpoint) {
   if (endpoint.kind == EndpointKind::kQuery) {
     return {.handler = std::bind_front(&ApiServer::serve_query, this, std::cref(endpoint)),
-            .pool = &kQueryPool};
+            .pool = &kQueryPool,
+            .on_unauthorized =
+                std::bind_front(&ApiServer::record_unauthorized_action, this, std::cref(endpoint))};
   }
   return {.handler = std::bind_front(&ApiServer::serve_action, this, std::cref(endpoint)),
           .pool = endpoint.is_kill_switch() ? &kKillSwitchPool : &kActionPool,
@@ -189,11 +205,14 @@ HttpResponse ApiServer::serve_action(const Endpoint& endpoint, const ReceivedReq
           .resume = [attempt] { return make_response(attempt->poll_result()); }};
 }
 
-// At most one a second, so that a caller without the token cannot fill the disk quickly.
+// At most one action and one query a second, so that a caller without the token cannot fill the
+// disk quickly.
 void ApiServer::record_unauthorized_action(const Endpoint& endpoint,
                                            const ReceivedRequest& request) {
   const std::int64_t second = read_clocks().monotonic.time_since_epoch() / 1s;
-  if (std::exchange(unauthorized_second_, second) != second && audit_.check_local_disk()) {
+  std::int64_t& last_second =
+      endpoint.kind == EndpointKind::kQuery ? unauthorized_query_second_ : unauthorized_second_;
+  if (std::exchange(last_second, second) != second && audit_.check_local_disk()) {
     Json record = make_audit_record(endpoint, request, node_id_);
     record["outcome"] = "unauthorized";
     audit_.append_record(audit_.get_store().allocate_number(), std::move(record));

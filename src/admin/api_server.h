@@ -29,6 +29,7 @@ class ApiServer {
   AuditMirror& audit_;
   NodeId node_id_;
   std::int64_t unauthorized_second_ = 0;  // Monotonic time of the last such record.
+  std::int64_t unauthorized_query_second_ = 0;
 };
 
 }  // namespace kestrel::admin

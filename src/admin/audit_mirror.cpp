@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "admin/arguments.h"
@@ -16,6 +17,7 @@ constexpr WorkerPool kPeerPool{4};
 constexpr std::size_t kMaxLinesBytes = 2 << 20;
 constexpr Duration kPollInterval = 2s;
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kRepairInterval = 10s;
 constexpr Duration kStallTimeout = 2s;
 constexpr Duration kPeerTimeout = 1s;
 
@@ -56,12 +58,20 @@ Result<> copy_audit_files(const Deployment& deployment, const NodeConfig& peer, 
   return {};
 }
 
+AuditMirror::~AuditMirror() {
+  threads_.clear();
+  if (const auto result = store_.sync_before_exit(); !result) {
+    spdlog::error("cannot write the last audit records: {}", result.error().message);
+  }
+}
+
 void AuditMirror::add_routes(HttpRouter& router) {
   const auto get_sizes = [this](const ReceivedRequest&) {
     return make_json_response(200, store_.get_file_sizes());
   };
   const auto read_lines = [this](const ReceivedRequest& request) {
     auto lines = store_.read_lines(request.get_query_value("file"), parse_offset(request));
+    needs_repair_ = needs_repair_ || !lines;
     return lines ? HttpResponse{200, std::move(*lines), {{"Content-Type", "application/jsonl"}}}
                  : make_error_response(404, lines.error().message);
   };
@@ -81,7 +91,7 @@ void AuditMirror::start_threads() {
     keep_copy_current(local_, [this] { return store_.sync_own_file(); }, stop_token);
   });
   threads_.emplace_back([this](const std::stop_token& stop_token) {
-    keep_copy_current(peer_, [this] { return copy_to_any_peer(); }, stop_token);
+    keep_copy_current(peer_, [this] { return copy_to_peers(); }, stop_token);
   });
   threads_.emplace_back([this](const std::stop_token& stop_token) { poll_peers(stop_token); });
 }
@@ -135,6 +145,27 @@ std::vector<std::string> AuditMirror::copy_from_peers() {
   return failed_names;
 }
 
+void AuditMirror::repair_files(const std::stop_token& stop_token) {
+  needs_repair_ = false;
+  for (const auto& [file_name, size] : store_.get_file_sizes()) {
+    for (std::uint64_t offset = 0; offset < size && !stop_token.stop_requested();) {
+      auto lines = store_.read_lines(file_name, offset);
+      if (!lines) {
+        spdlog::warn("repairing the audit record: {}", lines.error().message);
+        lines = repair_lines(file_name, offset).and_then([&, name = file_name] {
+          return store_.read_lines(name, offset);
+        });
+      }
+      if (!lines) {
+        spdlog::error("cannot repair {}: {}", file_name, lines.error().message);
+        needs_repair_ = true;
+        break;
+      }
+      offset += lines->size();
+    }
+  }
+}
+
 Result<> AuditMirror::Destination::check_has_synced(std::uint64_t size, const char* name) const {
   if (synced_size >= size) {
     return {};
@@ -167,8 +198,14 @@ void AuditMirror::keep_copy_current(Destination& destination,
 }
 
 void AuditMirror::poll_peers(const std::stop_token& stop_token) {
+  std::ignore = store_.reserve_space();  // A failing disk shows at the first record.
+  MonotonicTime repair_time;
   while (!stop_token.stop_requested()) {
     copy_from_peers();
+    if (needs_repair_ && read_clocks().monotonic >= repair_time) {
+      repair_files(stop_token);
+      repair_time = read_clocks().monotonic + kRepairInterval;
+    }
     std::unique_lock lock{mutex_};
     condition_.wait_for(lock, stop_token, kPollInterval, [] { return false; });
     std::ignore = assess_local_disk();
@@ -189,13 +226,29 @@ Result<> AuditMirror::assess_local_disk() {
   return result;
 }
 
-Result<> AuditMirror::copy_to_any_peer() {
+Result<> AuditMirror::repair_lines(const std::string& file_name, std::uint64_t offset) {
   const auto deployment = cluster_.load_current_deployment();
-  const auto peers = list_peers(*deployment);
+  for (const NodeConfig* peer : list_peers(*deployment)) {
+    if (const auto lines = send_node_request(
+            *deployment, *peer, {"GET", format_lines_target(file_name, offset)}, kPeerTimeout)) {
+      return store_.repair_lines(file_name, offset, *lines);
+    }
+  }
+  return make_error("no other admin node supplies the line at offset {}", offset);
+}
+
+// Every peer gets each record before the caller's answer, so that it orders its next one after it.
+Result<> AuditMirror::copy_to_peers() {
+  const auto deployment = cluster_.load_current_deployment();
+  std::vector<std::future<Result<>>> copies;
+  for (const NodeConfig* peer : list_peers(*deployment)) {
+    copies.push_back(
+        std::async(std::launch::async, [&, peer] { return copy_to_peer(*deployment, *peer); }));
+  }
   Result<> result = make_error("the cluster has no other admin node");
-  for (std::size_t count = 0; count < peers.size() && !result; ++count) {
-    result = copy_to_peer(*deployment, *peers[peer_index_ % peers.size()]);
-    peer_index_ += result ? 0 : 1;
+  for (std::future<Result<>>& copy : copies) {
+    const Result<> peer_result = copy.get();
+    result = result ? result : peer_result;
   }
   return result;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -15,18 +16,22 @@ namespace kestrel::admin {
 [[nodiscard]] Result<> copy_audit_files(const Deployment& deployment, const NodeConfig& peer,
                                         AuditStore& store);
 
-/// Makes this node's audit records durable on its own disk and on a peer's, independently, and
-/// copies the other admin nodes' files. No caller waits for a disk.
+/// Makes this node's audit records durable on its own disk and on its peers', independently, and
+/// copies and repairs files from the other admin nodes. No caller waits for a disk.
 class AuditMirror {
  public:
   struct Copies {
-    int count = 0;              // Of the two disks, those that have synced the record.
+    int count = 0;              // Of this node and any peer, those that have synced it.
     std::string error_message;  // Of the others.
   };
 
   /// Sets `failure_gauge` while the local disk fails or stalls.
   AuditMirror(AuditStore& store, ClusterAccess& cluster, NodeId node_id, Metric& failure_gauge)
       : store_{store}, cluster_{cluster}, node_id_{node_id}, failure_gauge_{failure_gauge} {}
+  AuditMirror(const AuditMirror&) = delete;
+  AuditMirror& operator=(const AuditMirror&) = delete;
+  /// Writes the records that are only in memory.
+  ~AuditMirror();
 
   /// Adds the routes through which peers read and append.
   void add_routes(HttpRouter& router);
@@ -43,6 +48,8 @@ class AuditMirror {
 
   /// Copies what is missing. Returns the names of the peers for which that failed.
   std::vector<std::string> copy_from_peers();
+  /// Reads every file, and replaces corrupt lines with those of a peer.
+  void repair_files(const std::stop_token& stop_token = {});
 
   [[nodiscard]] AuditStore& get_store() const { return store_; }
 
@@ -62,14 +69,15 @@ class AuditMirror {
   void poll_peers(const std::stop_token& stop_token);
   /// Requires `mutex_`.
   Result<> assess_local_disk();
-  Result<> copy_to_any_peer();
+  Result<> repair_lines(const std::string& file_name, std::uint64_t offset);
+  Result<> copy_to_peers();
   Result<> copy_to_peer(const Deployment& deployment, const NodeConfig& peer);
   [[nodiscard]] std::vector<const NodeConfig*> list_peers(const Deployment& deployment) const;
 
   AuditStore& store_;
   ClusterAccess& cluster_;
   const NodeId node_id_;
-  std::size_t peer_index_ = 0;  // Of the peer that took the last copy.
+  std::atomic<bool> needs_repair_ = true;  // No call of repair_files has left every file intact.
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable_any condition_;

@@ -1,16 +1,65 @@
 #include "admin/audit_store.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+#include <xxhash.h>
+
 #include <algorithm>
 #include <set>
 
 #include "admin/arguments.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
+#include "core/file_descriptor.h"
 
 namespace kestrel::admin {
 namespace {
 
 constexpr std::uint64_t kChunkSize = 1 << 20;  // Far above the size of one line.
+
+constexpr const char* kReserveFileName = "reserved-space";
+constexpr std::size_t kReserveSize = 256 << 10;
+
+/// Returns what follows `prefix`, which is a record without its closing brace.
+std::string format_checksum(std::string_view prefix) {
+  return fmt::format(R"(,"checksum":"{:016x}"}})", XXH3_64bits(prefix.data(), prefix.size()));
+}
+
+/// A line of an earlier version has no checksum. `line` has no newline.
+bool has_valid_end(std::string_view line) {
+  static const std::size_t kSuffixSize = format_checksum("").size();
+  return (line.size() > kSuffixSize &&
+          line.ends_with(format_checksum(line.substr(0, line.size() - kSuffixSize)))) ||
+         line.ends_with(R"("version":1})") || line.ends_with(R"("version":2})");
+}
+
+/// Returns the size of the whole, valid lines at the start of `text`.
+std::size_t measure_valid_lines(std::string_view text) {
+  std::size_t size = 0;
+  for (std::size_t end = text.find('\n');
+       end != std::string_view::npos && AuditStore::is_valid_line(text.substr(size, end - size));
+       end = text.find('\n', size)) {
+    size = end + 1;
+  }
+  return size;
+}
+
+/// Keeps one record of each attempt: its last known outcome, or else its last. `records` are in
+/// order.
+void remove_superseded_records(std::vector<Json>& records) {
+  std::map<Json, std::size_t> kept_indexes;
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (const auto attempt = records[index].find("attempt"); attempt != records[index].end()) {
+      std::size_t& kept_index = kept_indexes.try_emplace(*attempt, index).first->second;
+      if (kept_index != index) {
+        const bool is_superseded =
+            records[index]["outcome"] != "unknown" || records[kept_index]["outcome"] == "unknown";
+        records[is_superseded ? std::exchange(kept_index, index) : index] = nullptr;
+      }
+    }
+  }
+  std::erase(records, nullptr);
+}
 
 bool is_audit_file_name(const std::string& name) {
   return name.ends_with(".jsonl") && std::ranges::all_of(name, [](unsigned char byte) {
@@ -45,6 +94,11 @@ bool matches_filter(const Json& record, const Json& filter) {
 
 }  // namespace
 
+bool AuditStore::is_valid_line(std::string_view line) {
+  line.remove_suffix(line.ends_with('\n') ? 1 : 0);
+  return has_valid_end(line) && Json::accept(line);
+}
+
 Result<std::unique_ptr<AuditStore>> AuditStore::open(const std::filesystem::path& directory,
                                                      std::string own_file_name) {
   std::unique_ptr<AuditStore> store{new AuditStore{directory, std::move(own_file_name)}};
@@ -73,10 +127,13 @@ std::uint64_t AuditStore::append_record(std::uint64_t number, Json record) {
     last_order_.first = std::max(last_order_.first, sequence.get<std::uint64_t>());
   }
   ++last_order_.second;
+  record.erase("checksum");
   record["order"] = last_order_;
   record["number"] = number;
   record["version"] = kFormatVersion;
-  unsynced_lines_ += format_json(record) + "\n";
+  std::string prefix = format_json(record);
+  prefix.pop_back();
+  unsynced_lines_ += prefix + format_checksum(prefix) + "\n";
   return file_sizes_[own_file_name_] = synced_size_ + unsynced_lines_.size();
 }
 
@@ -92,6 +149,23 @@ Result<> AuditStore::sync_own_file() {
   return {};
 }
 
+Result<> AuditStore::reserve_space() const {
+  std::error_code error;
+  return std::filesystem::exists(directory_ / kReserveFileName, error)
+             ? Result<>{}
+             : replace_whole_file(directory_ / kReserveFileName, std::string(kReserveSize, '\0'),
+                                  kPrivateFileMode);
+}
+
+Result<> AuditStore::sync_before_exit() {
+  if (get_file_sizes()[own_file_name_] == synced_size_ || sync_own_file()) {
+    return {};
+  }
+  std::error_code error;
+  std::filesystem::remove(directory_ / kReserveFileName, error);
+  return sync_own_file();
+}
+
 Result<std::vector<Json>> AuditStore::read_records(const Json& filter, std::size_t limit) const {
   std::vector<Json> records;
   for (const auto& file : get_file_sizes()) {
@@ -100,9 +174,10 @@ Result<std::vector<Json>> AuditStore::read_records(const Json& filter, std::size
   std::ranges::sort(records, {}, [](const Json& record) {
     return std::pair{get_order(record), record.at("time").get<std::string_view>()};
   });
+  remove_superseded_records(records);
   records.erase(records.begin(), records.end() - std::min(records.size(), limit));
   for (Json& record : records) {
-    for (const char* key : {"order", "number", "version"}) {
+    for (const char* key : {"order", "number", "version", "checksum", "attempt", "request_hash"}) {
       record.erase(key);
     }
   }
@@ -120,14 +195,21 @@ Result<std::string> AuditStore::read_lines(const std::string& file_name,
   if (offset >= size) {
     return make_error("audit file \"{}\" has no line at offset {}", file_name, offset);
   }
-  return read_range(file_name, offset, std::min(size, offset + kChunkSize))
-      .map([](const std::string& text) { return text.substr(0, text.rfind('\n') + 1); });
+  auto text = read_range(file_name, offset, std::min(size, offset + kChunkSize));
+  KESTREL_RETURN_IF_ERROR(text);
+  text->resize(measure_valid_lines(*text));
+  if (text->empty()) {
+    return make_error("{} has a corrupt line at offset {}", (directory_ / file_name).native(),
+                      offset);
+  }
+  return text;
 }
 
 Result<> AuditStore::copy_lines(const std::string& file_name, std::uint64_t offset,
                                 std::string_view lines) {
-  if (!is_audit_file_name(file_name) || file_name == own_file_name_ || !lines.ends_with('\n')) {
-    return make_error("\"{}\" is not whole lines of another process's audit file", file_name);
+  if (!is_audit_file_name(file_name) || file_name == own_file_name_ || lines.empty() ||
+      measure_valid_lines(lines) != lines.size()) {
+    return make_error("\"{}\" is not intact lines of another process's audit file", file_name);
   }
   const std::lock_guard lock{copy_mutex_};
   if (get_file_sizes()[file_name] == offset) {
@@ -135,6 +217,21 @@ Result<> AuditStore::copy_lines(const std::string& file_name, std::uint64_t offs
     record_copy(file_name, offset + lines.size(), lines);
   }
   return {};
+}
+
+Result<> AuditStore::repair_lines(const std::string& file_name, std::uint64_t offset,
+                                  std::string_view lines) {
+  const std::lock_guard copy_lock{copy_mutex_};
+  std::unique_lock lock{mutex_};
+  const std::uint64_t size = file_name == own_file_name_ ? synced_size_ : file_sizes_.at(file_name);
+  lock.unlock();
+  lines = lines.substr(0, std::min(measure_valid_lines(lines), size - std::min(size, offset)));
+  const std::filesystem::path path = directory_ / file_name;
+  const FileDescriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kPrivateFileMode)};
+  const bool is_written = ::pwrite(file.get(), lines.data(), lines.size(),
+                                   static_cast<off_t>(offset)) == std::ssize(lines) &&
+                          ::fsync(file.get()) == 0;
+  return is_written ? Result<>{} : make_errno_error("cannot repair {}", path.native());
 }
 
 AuditStore::Order AuditStore::get_order(const Json& record) {
@@ -160,8 +257,8 @@ Result<> AuditStore::recover_file(const std::filesystem::directory_entry& entry)
 // The order rises within a file, so the last line has the highest.
 void AuditStore::record_copy(const std::string& file_name, std::uint64_t size,
                              std::string_view last_lines) {
-  const Order order =
-      get_order(Json::parse(last_lines.substr(find_last_line(last_lines)), nullptr, false));
+  const std::string_view line = last_lines.substr(find_last_line(last_lines));
+  const Order order = is_valid_line(line) ? get_order(Json::parse(line)) : Order{};
   const std::lock_guard lock{mutex_};
   file_sizes_[file_name] = size;
   last_order_ = std::max(last_order_, order);
@@ -222,11 +319,11 @@ Result<> AuditStore::collect_records(const FileSizes::value_type& file, const Js
   std::set<std::uint64_t> numbers;
   bool is_valid = true;
   KESTREL_RETURN_IF_ERROR(visit_lines_backward(file.first, file.second, [&](std::string_view line) {
-    if (line.find(required_text) != std::string_view::npos ||
-        line.find("\"account_ids\":") != std::string_view::npos) {
+    is_valid = has_valid_end(line.substr(0, line.size() - 1));
+    if (is_valid && (line.find(required_text) != std::string_view::npos ||
+                     line.find("\"account_ids\":") != std::string_view::npos)) {
       Json record = Json::parse(line, nullptr, false);
-      is_valid =
-          record.is_object() && (record["version"] == 1 || record["version"] == kFormatVersion);
+      is_valid = record.is_object() && record["version"] <= kFormatVersion;
       if (is_valid && matches_filter(record, filter) &&
           numbers.insert(record.at("number").get<std::uint64_t>()).second) {
         records.push_back(std::move(record));
@@ -235,7 +332,7 @@ Result<> AuditStore::collect_records(const FileSizes::value_type& file, const Js
     return is_valid && numbers.size() < limit;
   }));
   if (!is_valid) {
-    return make_error("{} has a line that is not an audit record of version 1 to {}",
+    return make_error("{} has a line that is corrupt, or not an audit record of version 1 to {}",
                       (directory_ / file.first).native(), kFormatVersion);
   }
   return {};

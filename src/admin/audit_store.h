@@ -20,7 +20,11 @@ class AuditStore {
   using FileSizes = std::map<std::string, std::uint64_t>;
 
   /// Version 2 added "order". Records of version 1 come first, and are ordered by time.
-  static constexpr int kFormatVersion = 2;
+  /// Version 3 ends each line with its "checksum", and identifies an "attempt" across files.
+  static constexpr int kFormatVersion = 3;
+
+  /// Returns whether `line`, with or without its newline, is an intact record of a known version.
+  [[nodiscard]] static bool is_valid_line(std::string_view line);
 
   /// Creates `directory` if necessary, and removes any torn last line.
   [[nodiscard]] static Result<std::unique_ptr<AuditStore>> open(
@@ -29,10 +33,15 @@ class AuditStore {
   /// Returns a number that identifies one attempt within this process's file.
   [[nodiscard]] std::uint64_t allocate_number();
   /// Appends `record` in memory, and returns the file's new size. It supersedes any earlier record
-  /// with the same `number`. Never waits for the disk.
+  /// with the same `number`, and in any file an unknown outcome of its "attempt". Never waits for
+  /// the disk.
   std::uint64_t append_record(std::uint64_t number, Json record);
   /// Makes the appended records durable. For one thread at a time.
   [[nodiscard]] Result<> sync_own_file();
+  /// Allocates disk space for sync_before_exit.
+  [[nodiscard]] Result<> reserve_space() const;
+  /// As sync_own_file, but gives up the reserved space if that fails.
+  [[nodiscard]] Result<> sync_before_exit();
 
   /// Returns the newest `limit` records whose top-level fields include `filter`, oldest first.
   /// A filter's "account_id" also matches an element of the argument "account_ids".
@@ -41,12 +50,15 @@ class AuditStore {
   [[nodiscard]] const std::string& get_own_file_name() const { return own_file_name_; }
   /// Sizes cover whole lines, which are durable except in this process's own file.
   [[nodiscard]] FileSizes get_file_sizes() const;
-  /// Returns whole lines from `offset`, about 1 MiB at most.
+  /// Returns intact lines from `offset`, about 1 MiB at most. Fails if the first is corrupt.
   [[nodiscard]] Result<std::string> read_lines(const std::string& file_name,
                                                std::uint64_t offset) const;
   /// Durably appends another node's `lines`. Does nothing unless the local copy ends at `offset`.
   [[nodiscard]] Result<> copy_lines(const std::string& file_name, std::uint64_t offset,
                                     std::string_view lines);
+  /// Durably overwrites what the local copy has from `offset` on with another node's `lines`.
+  [[nodiscard]] Result<> repair_lines(const std::string& file_name, std::uint64_t offset,
+                                      std::string_view lines);
 
  private:
   using LineVisitor = std::function<bool(std::string_view line)>;  // Returns whether to continue.

@@ -54,7 +54,8 @@ ApiResult<Json> Call::submit_batch(std::vector<AdminRequest> batch,
         kInvalidArgument, "{}: the limit is {} changes in one import; split the file",
         format_subject(kMaxAdminBatchSize, batch[kMaxAdminBatchSize]), kMaxAdminBatchSize);
   }
-  submission_ = {std::move(batch), std::move(format_subject)};
+  submission_.batch = std::move(batch);
+  submission_.format_subject = std::move(format_subject);
   return Json{{"request_id", get_value<std::string>("request_id")},
               {"sequence", nullptr},
               {"duplicate", nullptr}};

@@ -15,6 +15,7 @@ struct Submission {
 
   std::vector<AdminRequest> batch;
   SubjectFormatter format_subject;  // It outlives the handler.
+  bool has_next_variant = false;    // See Call::select_variant.
 
   [[nodiscard]] ApiError describe_refusal(const AdminReply& reply) const;
 };
@@ -47,7 +48,14 @@ class Call : public Arguments {
                                              Submission::SubjectFormatter format_subject);
   [[nodiscard]] ApiResult<Json> submit_request(const AdminRequest& request,
                                                const std::string& subject);
-  [[nodiscard]] Submission take_submission() { return std::move(submission_); }
+  /// For a batch that depends on more than the arguments, and so can differ from the one with which
+  /// an earlier attempt used the request id. Returns 0 in the handler's first run. After each
+  /// kRequestIdConflict it runs again and gets the next index, up to `variant_count` - 1.
+  [[nodiscard]] std::size_t select_variant(std::size_t variant_count) {
+    submission_.has_next_variant = variant_index_ + 1 < variant_count;
+    return variant_index_++;
+  }
+  [[nodiscard]] Submission take_submission() { return std::exchange(submission_, {}); }
 
   /// Returns the stream's newest sequence, which this call's reads then have to reflect.
   [[nodiscard]] ApiResult<Sequence> begin_read();
@@ -75,6 +83,7 @@ class Call : public Arguments {
   ClusterAccess& cluster_;
   AuditMirror& audit_;
   Submission submission_;
+  std::size_t variant_index_ = 0;
   std::shared_ptr<ClusterReader> reader_;
 };
 

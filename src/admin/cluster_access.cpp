@@ -59,14 +59,14 @@ ApiResult<std::shared_ptr<ClusterReader>> ClusterAccess::acquire_reader() {
   return std::shared_ptr<ClusterReader>{reader.release(), release_reader};
 }
 
-std::shared_ptr<LateReply> ClusterAccess::submit_batch(const RequestKey& key,
-                                                       std::span<const AdminRequest> batch) {
-  auto reply = std::make_shared<LateReply>();
-  if (!loop_.execute_task(
-          [&] { node_.submit_batch(key, batch, std::bind_front(&LateReply::set_reply, reply)); })) {
-    reply->set_reply({.status = RequestStatus::kUnavailable});
+std::shared_ptr<PendingReply> ClusterAccess::submit_batch(const RequestKey& key,
+                                                          std::span<const AdminRequest> batch) {
+  auto result = std::make_shared<PendingReply>();
+  const auto set_reply = [result](const AdminReply& reply) { result->set_reply(reply); };
+  if (!loop_.execute_task([&] { node_.submit_batch(key, batch, set_reply); })) {
+    set_reply({.status = RequestStatus::kUnavailable});
   }
-  return reply;
+  return result;
 }
 
 ApiError ClusterAccess::describe_timeout(RequestId request_id) {

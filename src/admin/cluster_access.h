@@ -4,7 +4,6 @@
 
 #include "admin/admin_node.h"
 #include "admin/cluster_reader.h"
-#include "admin/late_reply.h"
 #include "admin/stream_end_cache.h"
 #include "stream/reference_data.h"
 
@@ -13,6 +12,23 @@ class EventLoop;
 }
 
 namespace kestrel::admin {
+
+/// Passes a reply from the event loop to the HTTP thread that polls for it.
+class PendingReply {
+ public:
+  void set_reply(const AdminReply& reply) {
+    const std::lock_guard lock{mutex_};
+    reply_ = reply;
+  }
+  [[nodiscard]] std::optional<AdminReply> get_reply() {
+    const std::lock_guard lock{mutex_};
+    return reply_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::optional<AdminReply> reply_;
+};
 
 /// Connects HTTP threads to the cluster. All methods are thread-safe.
 class ClusterAccess {
@@ -24,8 +40,8 @@ class ClusterAccess {
   [[nodiscard]] ApiResult<std::shared_ptr<ClusterReader>> acquire_reader();
 
   /// Does not wait. The result gets the sequencer's final reply, or kUnavailable.
-  [[nodiscard]] std::shared_ptr<LateReply> submit_batch(const RequestKey& key,
-                                                        std::span<const AdminRequest> batch);
+  [[nodiscard]] std::shared_ptr<PendingReply> submit_batch(const RequestKey& key,
+                                                           std::span<const AdminRequest> batch);
   /// Says what a request without a final reply is waiting for.
   [[nodiscard]] ApiError describe_timeout(RequestId request_id);
 

@@ -352,6 +352,26 @@ ApiResult<AccountPage> ClusterReader::try_fetch_account_page(const AccountReques
   return page;
 }
 
+std::map<RequestId, CompletedRequest> ClusterReader::fetch_outcomes(
+    std::span<const OutcomeRequest> requests) {
+  constexpr Duration kOutcomeTimeout = 100ms;
+  for (const OutcomeRequest& request : requests) {
+    send_to_sequencers(MessageKind::kOutcomeRequest, to_bytes(request));
+  }
+  std::map<RequestId, CompletedRequest> outcomes;
+  const auto poll = [&, deadline = read_clocks().monotonic + kOutcomeTimeout](MonotonicTime now) {
+    progress_ = now < deadline ? Progress::kPartial : Progress::kComplete;
+  };
+  const auto on_reply = [&](Datagram datagram, MonotonicTime) {
+    if (const auto outcome = consume_value<CompletedRequest>(datagram.payload)) {
+      outcomes.emplace(outcome->request_id, *outcome);
+    }
+  };
+  // It cannot fail: `poll` has its own deadline.
+  std::ignore = run_exchange(kSequencerName, poll, MessageKind::kOutcomeReply, on_reply);
+  return outcomes;
+}
+
 void ClusterReader::send_to_sequencers(MessageKind kind, Bytes request) {
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     endpoint_->send(make_sequencer_node(index), kind, request, {});

@@ -10,6 +10,7 @@
 #include "stream/client/ledger_transfer.h"
 #include "stream/client/reference_loader.h"
 #include "wire/exposure_messages.h"
+#include "wire/sequencer_messages.h"
 
 namespace kestrel::admin {
 
@@ -77,6 +78,10 @@ class ClusterReader {
   [[nodiscard]] ApiResult<AccountPage> fetch_account_page(const AccountRequest& request);
   /// As fetch_account_page, but then returns a page with `is_trimmed`.
   [[nodiscard]] ApiResult<AccountPage> try_fetch_account_page(const AccountRequest& request);
+
+  /// Returns the final outcomes that the sequencer reports within a short time.
+  [[nodiscard]] std::map<RequestId, CompletedRequest> fetch_outcomes(
+      std::span<const OutcomeRequest> requests);
 
  private:
   enum class Progress : std::uint8_t { kNone, kPartial, kComplete };

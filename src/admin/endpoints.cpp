@@ -145,8 +145,16 @@ std::vector<Endpoint> make_instrument_endpoints() {
 
 std::vector<Endpoint> make_day_endpoints() {
   return {
-      {"end", "Close the market and expire all orders", kAction, end_day},
-      {"start", "Reset filled amounts and open the next day", kAction, start_day},
+      {"end",
+       "Close the market and expire all orders",
+       kAction,
+       end_day,
+       {{"day_number", std::uint32_t{}, "Refuse unless this is the current day"}}},
+      {"start",
+       "Reset filled amounts and open the next day",
+       kAction,
+       start_day,
+       {{"day_number", std::uint32_t{}, "Refuse unless this is the next day"}}},
       {"show", "Show the day number and market phase", kQuery, show_day},
   };
 }

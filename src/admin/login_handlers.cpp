@@ -8,12 +8,13 @@ namespace kestrel::admin {
 namespace {
 
 /// A keyed hash of the request id, so that a retry at any admin node returns the same password.
-Password derive_password(const Call& call, const Username& username) {
+Password derive_password(Call& call, const Username& username) {
   const Deployment& deployment = call.get_cluster().get_initial_deployment();
   const SecretKey& key = deployment.cluster.password_key;
-  const std::string input =
-      fmt::format("password {} {} {}", deployment.admin_token, trim_text(username),
-                  call.get_value<std::string>("request_id"));
+  // Earlier releases included the admin token, which can change between two attempts.
+  const std::string token = call.select_variant(2) == 0 ? "" : deployment.admin_token;
+  const std::string input = fmt::format("password {} {} {}", token, trim_text(username),
+                                        call.get_value<std::string>("request_id"));
   SecretKey hash{};
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(input.data()),
                      input.size(), key.data(), key.size());

@@ -12,6 +12,21 @@ std::size_t get_engine_count(const Call& call) {
   return call.get_cluster().get_initial_deployment().cluster.engine_count;
 }
 
+/// Returns the engine count for default assignments. An earlier attempt may have had fewer engines.
+std::size_t select_default_engine_count(Call& call) {
+  return get_engine_count(call) - call.select_variant(get_engine_count(call));
+}
+
+/// The sequencer refuses an absent engine, because a refusal here would not outlast its addition.
+std::optional<std::string> describe_absent_engine(const AdminRequest& request,
+                                                  std::size_t engine_count) {
+  const std::size_t index = to_underlying(request.event.get_body<Instrument>().engine_id);
+  if (index < engine_count) {
+    return std::nullopt;
+  }
+  return fmt::format("{} is not from 0 to {}", index, engine_count - 1);
+}
+
 AdminRequest make_request(InstrumentChange change, const Instrument& instrument) {
   return {.instrument_change = change,
           .event = make_event(EventType::kInstrumentChanged, kNoAccount, instrument)};
@@ -25,14 +40,22 @@ ApiResult<Json> submit_change(Call& call, InstrumentChange change, Instrument in
     return make_api_error(kInvalidArgument, "lower_band {} is above upper_band {}",
                           format_price(instrument.lower_band), format_price(instrument.upper_band));
   }
-  return call.submit_request(make_request(change, instrument),
-                             fmt::format("instrument {}", trim_text(instrument.symbol)));
+  const AdminRequest request = make_request(change, instrument);
+  const auto problem = describe_absent_engine(request, get_engine_count(call));
+  return call.submit_request(request, fmt::format("instrument {}{}", trim_text(instrument.symbol),
+                                                  problem ? ", engine " + *problem : ""));
 }
 
-ApiResult<Json> submit_phase(Call& call, MarketPhase phase, const char* subject) {
+ApiResult<Json> submit_phase(Call& call, MarketPhase phase, const std::string& subject) {
+  const auto day_number = call.find_value<std::uint32_t>("day_number");
+  MarketState market{.phase = phase};
+  market.day_number = day_number.value_or(market.day_number);
   return call.submit_request(
-      {.event = make_event(EventType::kMarketChanged, kNoAccount, MarketState{.phase = phase})},
-      subject);
+      {.has_day_number = day_number.has_value(),
+       .event = make_event(EventType::kMarketChanged, kNoAccount, market)},
+      day_number ? fmt::format("day {} is not the {} day, or {}", *day_number,
+                               phase == MarketPhase::kOpen ? "next" : "current", subject)
+                 : subject);
 }
 
 }  // namespace
@@ -45,13 +68,13 @@ ApiResult<Json> add_instrument(Call& call) {
     return make_api_error(kInvalidArgument, "tick_size {} is above reference_price {}",
                           format_price(tick_size), format_price(reference_price));
   }
-  // The default depends on the request alone, so that a retry is an exact duplicate.
-  const std::size_t engine_count = get_engine_count(call);
-  const auto engine_index = call.find_value<std::uint32_t>("engine").value_or(
-      XXH3_64bits(symbol.data(), symbol.size()) % engine_count);
-  if (engine_index >= engine_count) {
+  const auto chosen_index = call.find_value<std::uint32_t>("engine");
+  const std::size_t engine_index =
+      chosen_index ? *chosen_index
+                   : XXH3_64bits(symbol.data(), symbol.size()) % select_default_engine_count(call);
+  if (engine_index >= kMaxEngineCount) {
     return make_api_error(kInvalidArgument, "engine: {} is not from 0 to {}", engine_index,
-                          engine_count - 1);
+                          get_engine_count(call) - 1);
   }
   Instrument instrument = make_banded_instrument(symbol, tick_size, reference_price);
   instrument.engine_id = static_cast<EngineId>(engine_index);
@@ -60,8 +83,8 @@ ApiResult<Json> add_instrument(Call& call) {
 
 ApiResult<Json> import_instruments(Call& call) {
   ImportFile file{call};
-  const auto instruments =
-      load_instruments(file.get_source(), get_engine_count(call), file.make_row_recorder());
+  const auto instruments = load_instruments(file.get_source(), select_default_engine_count(call),
+                                            file.make_row_recorder(), kMaxEngineCount);
   if (!instruments) {
     return make_api_error(kInvalidArgument, "{}", instruments.error().message);
   }
@@ -73,9 +96,13 @@ ApiResult<Json> import_instruments(Call& call) {
   for (const Instrument& instrument : *instruments) {
     batch.push_back(make_request(InstrumentChange::kAdd, instrument));
   }
-  auto result = call.submit_batch(std::move(batch), [file](std::size_t index, const AdminRequest&) {
-    return file.format_location(index, "symbol");
-  });
+  const auto format_subject = [file, engine_count = get_engine_count(call)](
+                                  std::size_t index, const AdminRequest& request) {
+    const auto problem = describe_absent_engine(request, engine_count);
+    return problem ? file.format_location(index, "engine") + ": " + *problem
+                   : file.format_location(index, "symbol");
+  };
+  auto result = call.submit_batch(std::move(batch), format_subject);
   KESTREL_RETURN_IF_ERROR(result);
   (*result)["row_count"] = instruments->size();
   return result;

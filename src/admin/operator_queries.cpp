@@ -3,6 +3,7 @@
 #include "admin/audit_mirror.h"
 #include "admin/call.h"
 #include "admin/handlers.h"
+#include "admin/request_id.h"
 #include "io/http_client.h"
 
 namespace kestrel::admin {
@@ -40,13 +41,17 @@ ApiResult<Json> list_audit_records(Call& call) {
   }
   Json filter = Json::object();
   if (const auto request_id = call.find_value<std::string>("request_id")) {
-    filter["request_id"] = *request_id;
+    filter["request_key"] = format_request_key(make_request_key(*request_id).id);
   }
   if (const auto account_id = call.find_value<AccountId>("account_id")) {
     filter["account_id"] = *account_id;
   }
   const std::vector<std::string> unreachable_names = call.get_audit().copy_from_peers();
   auto records = call.get_audit().get_store().read_records(filter, limit);
+  if (!records) {
+    call.get_audit().repair_files();
+    records = call.get_audit().get_store().read_records(filter, limit);
+  }
   if (!records) {
     return make_api_error(kUnavailable, "{}", records.error().message);
   }

@@ -10,7 +10,9 @@
 #include <regex>
 #include <span>
 
+#include "admin/event_json.h"
 #include "core/bytes.h"
+#include "core/completed_request.h"
 #include "core/password.h"
 
 namespace kestrel::admin {
@@ -36,13 +38,23 @@ std::string generate_request_id() {
                      fmt::join(std::span{random_bytes}.first(16), ""));
 }
 
+Result<> check_request_id_encoding(const std::string& request_id) {
+  const std::string quoted_id = format_json(request_id);
+  return Json::parse(quoted_id) == request_id
+             ? Result<>{}
+             : make_error("request_id: {} is not UTF-8", quoted_id);
+}
+
 RequestKey make_request_key(std::string_view request_id) {
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(),
                      reinterpret_cast<const unsigned char*>(request_id.data()), request_id.size(),
                      nullptr, 0);
+  const Date date = parse_date(request_id);
   return {RequestId{XXH3_64bits(request_id.data(), request_id.size())},
-          load_value<std::uint64_t>(to_bytes(hash)), parse_date(request_id)};
+          load_value<std::uint64_t>(to_bytes(hash)), date,
+          to_underlying(date) + kRequestLifetimeDays >= to_underlying(get_date(read_clocks().wall)),
+          1 + randombytes_uniform(UINT32_MAX)};
 }
 
 }  // namespace kestrel::admin

@@ -6,6 +6,7 @@
 
 #include "core/date.h"
 #include "core/ids.h"
+#include "core/result.h"
 
 namespace kestrel::admin {
 
@@ -14,11 +15,17 @@ struct RequestKey {
   RequestId id{};             // Also the `request_key` of journals and audit records.
   std::uint64_t id_high = 0;  // An independent hash of the same text.
   Date date{};                // Only of an id in the form of generate_request_id.
+  bool is_date_recent = false;
+  std::uint32_t attempt_id = 0;  // Random and non-zero.
 };
 
 /// Returns "auto-YYYYMMDD-" and 32 random hexadecimal digits. The console makes the same form.
 [[nodiscard]] std::string generate_request_id();
 
+/// Fails unless `request_id` is UTF-8. JSON would replace other bytes, and so merge different ids.
+[[nodiscard]] Result<> check_request_id_encoding(const std::string& request_id);
+
+/// Each call gives another `attempt_id`.
 [[nodiscard]] RequestKey make_request_key(std::string_view request_id);
 
 }  // namespace kestrel::admin

@@ -2,6 +2,9 @@
 
 #include <pwd.h>
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+
 #include "admin/request_id.h"
 #include "admin/trade_download.h"
 #include "config/whole_file.h"
@@ -22,20 +25,36 @@ struct CommandOptions {
 };
 
 void add_client_options(CLI::App& command, admin::ClientOptions& options) {
-  command.add_option("--config", options.config_path, "cluster.toml, or its directory")
-      ->envname("KESTREL_CONFIG");
+  command.add_option("--config", options.config_path,
+                     "cluster.toml, or its directory (default: KESTREL_CONFIG)");
   command
       .add_option("--url", options.urls,
-                  "Admin nodes, separated by commas; the token is in KESTREL_ADMIN_TOKEN")
-      ->envname("KESTREL_ADMIN_URL")
+                  "Admin nodes, separated by commas (default: KESTREL_ADMIN_URL); the token is in "
+                  "KESTREL_ADMIN_TOKEN")
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_option("--timeout", options.timeout_seconds, "Seconds for which to retry")
       ->capture_default_str()
       ->check(CLI::Range(0.1, 86'400.0));
-  if (const char* token = std::getenv("KESTREL_ADMIN_TOKEN")) {
-    options.token = token;
+}
+
+std::string get_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+/// --config selects the cluster by itself, because the variables may name another.
+Result<ApiClient> create_client(admin::ClientOptions options) {
+  if (options.config_path.empty()) {
+    options.config_path = get_variable("KESTREL_CONFIG");
+    options.token = get_variable("KESTREL_ADMIN_TOKEN");
+    if (const std::string urls = get_variable("KESTREL_ADMIN_URL");
+        options.urls.empty() && !urls.empty()) {
+      boost::split(options.urls, urls, boost::is_any_of(","), boost::token_compress_on);
+      std::erase(options.urls, "");
+    }
   }
+  return ApiClient::create(std::move(options));
 }
 
 /// A required parameter is positional. Any other is an option, with hyphens for underscores.
@@ -87,7 +106,7 @@ Result<> print_response(const HttpResponse& response, bool is_json) {
 }
 
 Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
-  auto client = ApiClient::create(options.client);
+  auto client = create_client(options.client);
   KESTREL_RETURN_IF_ERROR(client);
   Json values = options.values;
   if (std::holds_alternative<Endpoint::PageHandler>(endpoint.handler)) {
@@ -97,6 +116,7 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
   KESTREL_RETURN_IF_ERROR(upload);
   if (endpoint.kind != EndpointKind::kQuery) {
     add_action_defaults(values);
+    KESTREL_RETURN_IF_ERROR(admin::check_request_id_encoding(values["request_id"]));
   }
   const auto response = client->call_endpoint(endpoint, values, *upload);
   if (endpoint.kind == EndpointKind::kQuery || (response && response->status != 200)) {
@@ -143,7 +163,7 @@ void add_console_command(CLI::App& app) {
       *app.add_subcommand("console", "Print the web console's address, with the admin token");
   add_client_options(command, *options);
   set_action(command, [options] {
-    return ApiClient::create(*options)
+    return create_client(*options)
         .and_then([](ApiClient client) { return client.find_console_url(); })
         .map([](const std::string& url) { fmt::print("{}\n", url); });
   });

@@ -150,7 +150,8 @@ Result<> read_bands(const CsvRow& row, Price reference_price, Instrument& instru
   return {};
 }
 
-Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::size_t engine_count) {
+Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::size_t engine_count,
+                                   std::size_t engine_limit) {
   const auto symbol = read_symbol(row);
   KESTREL_RETURN_IF_ERROR(symbol);
   if (index == to_underlying(kNoInstrument)) {
@@ -165,7 +166,7 @@ Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::si
   instrument.engine_id = static_cast<EngineId>(index % engine_count);
   KESTREL_RETURN_IF_ERROR(read_bands(row, reference_price, instrument));
   KESTREL_RETURN_IF_ERROR(
-      read_optional_integer(row, kEngine, engine_count - 1, instrument.engine_id));
+      read_optional_integer(row, kEngine, engine_limit - 1, instrument.engine_id));
   return instrument;
 }
 
@@ -194,11 +195,13 @@ Result<std::vector<GenesisAccount>> load_accounts(const CsvSource& source,
 }
 
 Result<std::vector<Instrument>> load_instruments(const CsvSource& source, std::size_t engine_count,
-                                                 const CsvRowHandler& on_valid_row) {
+                                                 const CsvRowHandler& on_valid_row,
+                                                 std::optional<std::size_t> engine_limit) {
   std::vector<Instrument> instruments;
   RowNumbers<Symbol> rows_by_symbol;
   const auto read_row = [&](const CsvRow& row) -> Result<> {
-    const auto instrument = read_instrument(row, instruments.size(), engine_count);
+    const auto instrument =
+        read_instrument(row, instruments.size(), engine_count, engine_limit.value_or(engine_count));
     KESTREL_RETURN_IF_ERROR(instrument);
     instruments.push_back(*instrument);
     KESTREL_RETURN_IF_ERROR(check_unique(row, kSymbol, instrument->symbol, rows_by_symbol));

@@ -21,8 +21,10 @@ inline constexpr std::array<std::string_view, 3> kSelfTradeModes{"off", "cancel_
     const CsvSource& source, const CsvRowHandler& on_valid_row = {});
 
 /// Reads instruments.csv. Ids follow file order; rows without an engine are assigned round-robin.
+/// A row can name an engine below `engine_limit`, which defaults to `engine_count`.
 [[nodiscard]] Result<std::vector<Instrument>> load_instruments(
-    const CsvSource& source, std::size_t engine_count, const CsvRowHandler& on_valid_row = {});
+    const CsvSource& source, std::size_t engine_count, const CsvRowHandler& on_valid_row = {},
+    std::optional<std::size_t> engine_limit = {});
 
 [[nodiscard]] Result<Symbol> parse_symbol(std::string_view text);
 

@@ -35,13 +35,16 @@ enum class RequestStatus : std::uint8_t {
 
 using EngineMask = std::uint64_t;  // Bit i stands for engine i.
 
+/// How long the outcome of a generated request id is kept at least.
+inline constexpr int kRequestLifetimeDays = 30;
+
 /// The final outcome of an administrative request.
 struct CompletedRequest {
   RequestId request_id{};
   std::uint64_t request_hash = 0;  // Distinguishes a duplicate from a reuse of the id.
   Sequence sequence{};
-  EngineMask engine_mask = 0;  // The engines to which its events were forwarded.
-  std::uint32_t refused_index = 0;
+  EngineMask engine_mask = 0;       // The engines to which its events were forwarded.
+  std::uint32_t refused_index = 0;  // With kOk, the AdminRequest::attempt_id that applied.
   RequestStatus status = RequestStatus::kOk;
   Flag is_transfer = false;  // A deposit or a withdrawal.
   Date request_date{};       // Of a generated id. An id without a date never expires.

@@ -34,6 +34,8 @@ enum class MessageKind : std::uint8_t {
   kExposureReply,
   kBarrierRequest,  // The end of the committed stream, from the sequencer's leader.
   kBarrierReply,
+  kOutcomeRequest,  // The stored outcome of an administrative request, from a sequencer replica.
+  kOutcomeReply,
 };
 
 struct Datagram {

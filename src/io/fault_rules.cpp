@@ -17,8 +17,8 @@ constexpr auto kKindNames = std::to_array<std::string_view>(
      "reference_reply",  "snapshot_request", "snapshot_reply",   "ledger_transfer",
      "journal_status",   "crash_hint",       "status_request",   "status_reply",
      "account_request",  "account_reply",    "exposure_request", "exposure_reply",
-     "barrier_request",  "barrier_reply"});
-static_assert(kKindNames.size() == to_underlying(MessageKind::kBarrierReply) + 1U);
+     "barrier_request",  "barrier_reply",    "outcome_request",  "outcome_reply"});
+static_assert(kKindNames.size() == to_underlying(MessageKind::kOutcomeReply) + 1U);
 
 struct NumericField {
   const char* name;

@@ -4,14 +4,25 @@
 #include <httplib.h>
 #include <strings.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 namespace kestrel {
 
 QueryParameters HttpRequest::parse_query() const {
   QueryParameters parameters;
   if (const std::size_t offset = target.find('?'); offset != std::string::npos) {
-    httplib::detail::parse_query_text(target.substr(offset + 1), parameters);
+    // The library's parser takes only what follows the last "=" of a pair.
+    std::istringstream query{target.substr(offset + 1)};
+    for (std::string pair; std::getline(query, pair, '&');) {
+      const std::size_t name_size = std::min(pair.find('='), pair.size());
+      if (!pair.empty()) {
+        parameters.emplace(
+            httplib::detail::decode_url(pair.substr(0, name_size), true),
+            httplib::detail::decode_url(pair.substr(std::min(name_size + 1, pair.size())), true));
+      }
+    }
   }
   return parameters;
 }

@@ -41,6 +41,7 @@ void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTi
     return;
   }
   const CompletedRequest outcome{.request_id = request.request_id,
+                                 .refused_index = request.attempt_id,
                                  .is_transfer = is_transfer(request.event),
                                  .request_date = get_expiry_date(request, time),
                                  .request_id_high = request.request_id_high};
@@ -83,6 +84,14 @@ void AdminProcessor::close_market() {
     CompletedRequest outcome;
     actions_.commit_event(outcome, *event);
   }
+}
+
+const CompletedRequest* AdminProcessor::find_confirmed_outcome(OutcomeRequest request) const {
+  const CompletedRequest* outcome = request_log_.find_request(
+      {.request_id = request.request_id, .request_id_high = request.request_id_high});
+  return outcome != nullptr && commands_.is_confirmed(outcome->sequence, outcome->engine_mask)
+             ? outcome
+             : nullptr;
 }
 
 std::size_t AdminProcessor::get_state_size() const {
@@ -149,8 +158,7 @@ void AdminProcessor::check_part(std::size_t index) {
                                    ? active_->dry_run->try_request(active_->batch[index])
                                    : kInvalidArgument;
   if (status != kOk) {
-    active_->outcome.refused_index = static_cast<std::uint32_t>(index);
-    complete_active_request(status);
+    complete_active_request(status, index);
   } else if (index + 1 == active_->batch.size()) {
     begin_phase(&AdminProcessor::apply_part);
   }
@@ -236,7 +244,7 @@ RequestStatus AdminProcessor::check_admission() const {
   if (event.type == EventType::kAccountReinstated && !actions_.are_kills_confirmed()) {
     return kUnavailable;
   }
-  return request_log_.check_new_id(active_->outcome);
+  return request_log_.check_new_id(active_->outcome, active_->batch[0].is_date_recent);
 }
 
 void AdminProcessor::begin_withdrawal(const StreamEvent& event) {
@@ -258,14 +266,20 @@ void AdminProcessor::begin_withdrawal(const StreamEvent& event) {
   complete_active_request(kOk);
 }
 
-void AdminProcessor::complete_request(NodeId peer, const CompletedRequest& request) {
-  request_log_.add_request(request);
+// Until here, `request.refused_index` is the attempt id.
+void AdminProcessor::complete_request(NodeId peer, CompletedRequest request,
+                                      std::size_t refused_index) {
+  const bool has_attempt_id = request.refused_index != 0;
+  if (request.status != kOk) {
+    request.refused_index = static_cast<std::uint32_t>(refused_index);
+  }
+  request_log_.add_request(request, has_attempt_id);
   commands_.reply_when_applied(peer, request, false);
 }
 
-void AdminProcessor::complete_active_request(RequestStatus status) {
+void AdminProcessor::complete_active_request(RequestStatus status, std::size_t refused_index) {
   active_->outcome.status = status;
-  complete_request(active_->peer, active_->outcome);
+  complete_request(active_->peer, active_->outcome, refused_index);
   end_active_request();
 }
 

@@ -33,6 +33,8 @@ class AdminProcessor {
   void close_market();
 
   [[nodiscard]] const RequestLog& get_request_log() const { return request_log_; }
+  /// Returns null unless the id has an outcome that no engine has yet to apply.
+  [[nodiscard]] const CompletedRequest* find_confirmed_outcome(OutcomeRequest request) const;
   [[nodiscard]] std::size_t get_state_size() const;
 
   void save_state(CheckpointWriter& checkpoint) const;
@@ -66,8 +68,8 @@ class AdminProcessor {
   [[nodiscard]] bool answer_duplicate(NodeId peer, const CompletedRequest& request);
   [[nodiscard]] RequestStatus check_admission() const;
   void begin_withdrawal(const StreamEvent& event);
-  void complete_request(NodeId peer, const CompletedRequest& request);
-  void complete_active_request(RequestStatus status);
+  void complete_request(NodeId peer, CompletedRequest request, std::size_t refused_index = 0);
+  void complete_active_request(RequestStatus status, std::size_t refused_index = 0);
   void refuse_active_request(RequestStatus status);
   void end_active_request();
 

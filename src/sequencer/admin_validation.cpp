@@ -178,7 +178,7 @@ RequestStatus complete_binding(StreamEvent& event, const ExchangeState& state) {
   return login->account_ids.size() < kMaxAccountsPerLogin ? kOk : kCapacityExceeded;
 }
 
-RequestStatus complete_market_change(StreamEvent& event, std::uint8_t engine_count,
+RequestStatus complete_market_change(StreamEvent& event, const AdminRequest& request,
                                      const ExchangeState& state) {
   const MarketPhase phase = event.get_body<MarketState>().phase;
   MarketState market = state.get_market();
@@ -187,8 +187,11 @@ RequestStatus complete_market_change(StreamEvent& event, std::uint8_t engine_cou
       return kSequencesExhausted;
     }
     ++market.day_number;
-    market.engine_count = std::max(market.engine_count, engine_count);
+    market.engine_count = std::max(market.engine_count, request.engine_count);
   } else if (phase != MarketPhase::kClosing || market.phase != MarketPhase::kOpen) {
+    return kWrongMarketPhase;
+  }
+  if (request.has_day_number && market.day_number != event.get_body<MarketState>().day_number) {
     return kWrongMarketPhase;
   }
   market.phase = phase;
@@ -209,7 +212,7 @@ RequestStatus complete_event(StreamEvent& event, const AdminRequest& request,
     case EventType::kAccountBound:
       return complete_binding(event, state);
     case EventType::kMarketChanged:
-      return complete_market_change(event, request.engine_count, state);
+      return complete_market_change(event, request, state);
     default:
       return kInvalidArgument;
   }

@@ -22,9 +22,9 @@ class EngineCommands {
   void send_due_replies(NodeId engine);
   void reply_when_applied(NodeId peer, const CompletedRequest& request, bool is_duplicate);
 
-  /// Returns whether every engine has applied its commands through `sequence`.
-  [[nodiscard]] bool is_confirmed(Sequence sequence) const {
-    return select_unconfirmed_engines(sequence, ~EngineMask{0}) == 0;
+  /// Returns whether each of `engines` has applied its commands through `sequence`.
+  [[nodiscard]] bool is_confirmed(Sequence sequence, EngineMask engines = ~EngineMask{0}) const {
+    return select_unconfirmed_engines(sequence, engines) == 0;
   }
 
   void save_state(CheckpointWriter& checkpoint) const;

@@ -37,10 +37,14 @@ const CompletedRequest* RequestLog::find_request(const CompletedRequest& request
                             : &chosen_requests_[location->index];
 }
 
-RequestStatus RequestLog::check_new_id(const CompletedRequest& request) const {
+RequestStatus RequestLog::check_new_id(const CompletedRequest& request, bool is_date_recent) const {
+  const Date current_date =
+      is_date_recent || dated_slots_.size() == 0
+          ? newest_date_
+          : std::max(newest_date_, dated_slots_[newest_index_].request.request_date);
   const bool may_have_been_dropped =
       request.request_date != Date{}
-          ? is_expired(request.request_date, newest_date_)
+          ? is_expired(request.request_date, current_date)
           : request.is_transfer && is_in_transfer_filter(request.request_id);
   if (may_have_been_dropped) {
     return RequestStatus::kRequestIdExpired;
@@ -49,25 +53,31 @@ RequestStatus RequestLog::check_new_id(const CompletedRequest& request) const {
                                                    : RequestStatus::kRequestTableFull;
 }
 
-void RequestLog::add_request(const CompletedRequest& request) {
+void RequestLog::add_request(const CompletedRequest& request, bool keeps_min_count) {
   if (find_request(request) != nullptr || count_occupied_slots(request) >= 2 * capacity_) {
     return;
   }
   if (request.request_date != Date{}) {
-    return add_dated_request(request);
+    return add_dated_request(request, keeps_min_count);
   }
   index_request(request, chosen_requests_.size());
   chosen_requests_.push_back(request);
 }
 
-void RequestLog::copy_to_genesis(Genesis& genesis) const {
+void RequestLog::copy_to_genesis(Genesis& genesis, Date today) const {
   std::ranges::copy(chosen_requests_.get_view(), std::back_inserter(genesis.completed_requests));
   std::uint64_t index = newest_index_;
   for (std::size_t count = 0; count < dated_slots_.size(); ++count) {
     index = dated_slots_[index].next_index;
-    if (!is_expired(dated_slots_[index].request.request_date, newest_date_)) {
-      genesis.completed_requests.push_back(dated_slots_[index].request);
+    CompletedRequest request = dated_slots_[index].request;
+    if (is_expired(request.request_date, newest_date_)) {
+      continue;
     }
+    // The date of a clock that was ahead would expire the ids of today in the next generation.
+    if (request.request_date > today && newest_date_ <= today) {
+      request.request_date = {};
+    }
+    genesis.completed_requests.push_back(request);
   }
   std::ranges::copy(filter_words_.get_view(), std::back_inserter(genesis.expired_transfer_filter));
 }
@@ -133,11 +143,17 @@ bool RequestLog::is_in_transfer_filter(RequestId request_id) const {
          std::ranges::all_of(std::views::iota(std::uint64_t{0}, kHashCount), is_bit_set);
 }
 
-void RequestLog::add_dated_request(const CompletedRequest& request) {
-  newest_date_ = std::max(newest_date_, request.request_date);
-  if (const auto index = find_reusable_slot(newest_date_)) {
+void RequestLog::add_dated_request(const CompletedRequest& request, bool keeps_min_count) {
+  if (!keeps_min_count) {
+    newest_date_ = std::max(newest_date_, request.request_date);
+  }
+  const bool may_drop =
+      !keeps_min_count || dated_slots_.size() >= std::min(kMinDatedCount, capacity_);
+  if (const auto index = find_reusable_slot(request.request_date); index && may_drop) {
     newest_index_ = *index;
     const CompletedRequest expired = std::exchange(dated_slots_[*index].request, request);
+    newest_date_ = std::max(
+        newest_date_, static_cast<Date>(to_underlying(expired.request_date) + kLifetimeDays + 1));
     locations_.erase({expired.request_id, expired.request_id_high});
   } else {
     const std::uint64_t new_index = dated_slots_.size();

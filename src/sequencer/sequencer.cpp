@@ -42,6 +42,15 @@ void Sequencer::load_v1_state(Bytes& checkpoint) {
   send_market_data_to_engines();
 }
 
+void Sequencer::answer_outcome_request(const Datagram& datagram, Transport& transport) const {
+  Bytes payload = datagram.payload;
+  const auto request = consume_value<OutcomeRequest>(payload);
+  if (const CompletedRequest* outcome =
+          request ? admin_.find_confirmed_outcome(*request) : nullptr) {
+    transport.send(datagram.source, MessageKind::kOutcomeReply, to_bytes(*outcome), {});
+  }
+}
+
 // Leaves in `messages` those that follow an unfinished request.
 void Sequencer::apply_messages(Bytes& messages) {
   const bool is_from_engine = command_peer_.role == Role::kEngine;

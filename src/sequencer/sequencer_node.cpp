@@ -6,6 +6,7 @@ namespace kestrel {
 
 SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
     : config_{context.config},
+      transport_{context.transport},
       sequencer_{context, channels_,
                  [this](EventSpan events) {
                    stream_server_->append_events(events);
@@ -21,6 +22,8 @@ void SequencerNode::on_datagram(const Datagram& datagram, ClockReading now) {
   if (datagram.kind == MessageKind::kReplication || datagram.kind == MessageKind::kChannel ||
       datagram.kind == MessageKind::kCrashHint) {
     host_.on_datagram(datagram, now);
+  } else if (datagram.kind == MessageKind::kOutcomeRequest && get_replica().is_serving()) {
+    sequencer_.answer_outcome_request(datagram, transport_);
   } else if (!has_failed()) {
     stream_server_->on_datagram(datagram, now.monotonic);
   }

@@ -53,6 +53,7 @@ class SequencerNode final : public Node, private Service {
   bool is_backfilling() const override { return stream_server_->is_backfilling(); }
 
   const ClusterConfig& config_;
+  Transport& transport_;
   ChannelTable channels_;
   std::optional<StreamServer> stream_server_;  // Not set if the replica refuses the directory.
   Sequencer sequencer_;

@@ -133,16 +133,19 @@ struct AdminRequest {
   MessageType type = MessageType::kAdminRequest;
   InstrumentChange instrument_change{};
   KeptFields kept_fields;
-  Flag is_new_login = false;  // kCredentialChanged fails if the login exists.
-  Flag is_continued = false;  // The next request belongs to the same batch.
-  std::array<std::uint8_t, 3> padding{};
+  Flag is_new_login = false;    // kCredentialChanged fails if the login exists.
+  Flag is_continued = false;    // The next request belongs to the same batch.
+  Flag has_day_number = false;  // kMarketChanged fails unless it ends or starts that day.
+  std::array<std::uint8_t, 2> padding{};
   RequestId request_id{};
   StreamEvent event;
   // CompletedRequest::request_hash covers only the fields above, as it did in the first release.
   std::uint64_t request_id_high = 0;  // See CompletedRequest.
   Date request_date{};
   std::uint8_t engine_count = 0;  // In the sender's config. A market open adds the new engines.
-  std::array<std::uint8_t, 5> tail_padding{};
+  Flag is_date_recent = false;    // By the sender's clock, `request_date` has not expired.
+  /// Tells the attempt that applied from its repeats. 0 in the logs of earlier releases.
+  std::uint32_t attempt_id = 0;
 };
 
 /// Returns the part of `request` that tells a duplicate from another request with the same id.
@@ -157,10 +160,17 @@ struct AdminReply {
   RequestStatus status{};
   Flag is_duplicate = false;
   std::uint8_t padding = 0;
-  std::uint32_t refused_index = 0;  // Within the batch.
+  std::uint32_t refused_index = 0;  // Within the batch. With kOk, see CompletedRequest.
   RequestId request_id{};
   Sequence sequence{};
   EngineMask unconfirmed_engines = 0;
+};
+
+/// MessageKind::kOutcomeRequest. A replica that has the final outcome of the id, confirmed by the
+/// engines, answers with MessageKind::kOutcomeReply: the CompletedRequest.
+struct OutcomeRequest {
+  RequestId request_id{};
+  std::uint64_t request_id_high = 0;
 };
 
 }  // namespace kestrel

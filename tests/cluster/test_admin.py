@@ -210,7 +210,8 @@ def test_http_api_requires_the_token_and_exact_arguments(cluster, desk):
     assert node.send_request("POST", path, json.dumps(deposit), token="wrong")[0] == 401
     for target in ["/api/v1/trades/export", "/internal/v1/audit-sizes", "/internal/v1/audit-lines"]:
         assert node.send_request("GET", target, token="wrong")[0] == 401
-    assert [record["outcome"] for record in desk.fetch_audit_records()] == ["unauthorized"]
+    assert [(record["action"], record["outcome"]) for record in desk.fetch_audit_records()] == [
+        ("account deposit", "unauthorized"), ("trades export", "unauthorized")]
 
     for body, message in [
         (json.dumps(deposit | {"amount": 1.5}), "send a decimal string"),

@@ -117,9 +117,9 @@ def test_action_that_commits_as_its_admin_node_crashes_applies_once(cluster, des
         assert json.loads(process.stdout.read())["duplicate"]
     cluster.start_nodes()
     assert desk.fetch_json("account show 1")["balance"] == "1000005.0000"
-    assert [(record["node"], record["operator"], record["outcome"])
-            for record in desk.fetch_audit_records()] == [
-        ("admin-0", "ada", "unknown"), ("admin-1", "ada", "duplicate")]
+    wait_for_value(lambda: sorted((record["node"], record["operator"], record["outcome"])
+                                  for record in desk.fetch_audit_records()),
+                   [("admin-0", "ada", "applied"), ("admin-1", "ada", "duplicate")])
 
 
 def test_unknown_outcome_names_the_request_id_that_resolves_it(cluster, desk):

@@ -48,10 +48,10 @@ TEST_F(AdminNodeTest, RepeatsOfAPendingIdUseNoCapacityAndExpire) {
   submit_request(2, EventType::kAccountKilled);
   EXPECT_THAT(statuses_, ElementsAre());
 
-  node_.on_poll({.monotonic = MonotonicTime{2 * AdminNode::kSubmitTimeout}});
+  node_.on_poll({.monotonic = MonotonicTime{3 * AdminNode::kSubmitTimeout}});
   submit_request(1, EventType::kAccountKilled);
   node_.on_stop();
-  EXPECT_EQ(statuses_.size(), 3U);  // The first and the last attempt of id 1, and that of id 2.
+  EXPECT_EQ(statuses_.size(), 2U);  // The last attempt of id 1, and that of id 2.
 }
 
 }  // namespace

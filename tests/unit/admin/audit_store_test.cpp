@@ -76,6 +76,29 @@ TEST_F(AuditStoreTest, CorruptLineIsAnErrorAndNotAnOmission) {
   EXPECT_FALSE(open_store("a", "b.jsonl")->read_records(Json::object(), 10));
 }
 
+TEST_F(AuditStoreTest, EveryFlippedBitInvalidatesALine) {
+  const auto store = open_store("a", "a.jsonl");
+  store->append_record(1, {{"time", "1"}, {"outcome", "applied"}});
+  const std::string line = store->read_lines("a.jsonl", 0).value();
+  EXPECT_TRUE(AuditStore::is_valid_line(line));
+  for (std::size_t bit = 0; bit < 8 * line.size(); ++bit) {
+    std::string corrupt_line = line;
+    corrupt_line[bit / 8] = static_cast<char>(line[bit / 8] ^ (1 << (bit % 8)));
+    EXPECT_FALSE(AuditStore::is_valid_line(corrupt_line)) << corrupt_line;
+    EXPECT_FALSE(store->copy_lines("b.jsonl", 0, corrupt_line)) << corrupt_line;
+  }
+}
+
+TEST_F(AuditStoreTest, KnownOutcomeInAnyFileSupersedesAnUnknownOne) {
+  const auto first = open_store("a", "a.jsonl");
+  const auto second = open_store("b", "b.jsonl");
+  second->append_record(1, {{"time", "1"}, {"attempt", {7}}, {"outcome", "applied"}});
+  copy_own_file(*second, *first);
+  first->append_record(1, {{"time", "1"}, {"attempt", {7}}, {"outcome", "unknown"}});
+  first->append_record(2, {{"time", "2"}, {"attempt", {8}}, {"outcome", "refused"}});
+  EXPECT_THAT(read_outcomes(*first), ElementsAre("applied", "refused"));
+}
+
 TEST_F(AuditStoreTest, CopiesSeveralChunksAndIgnoresRepeatedOnes) {
   const auto source = open_store("a", "a.jsonl");
   const auto copy = open_store("b", "b.jsonl");

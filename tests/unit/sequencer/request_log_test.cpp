@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <utility>
 #include <vector>
 
 namespace kestrel {
@@ -43,6 +44,29 @@ TEST(RequestLogTest, FrozenFilterRefusesOnlyTransfersWithChosenIds) {
   EXPECT_EQ(log.check_new_id({.is_transfer = true}), kRequestIdExpired);
   EXPECT_EQ(log.check_new_id({.is_transfer = true, .request_date = Date{1}}), kOk);
   EXPECT_EQ(log.check_new_id({}), kOk);
+}
+
+TEST(RequestLogTest, ClockThatWasAheadNeitherDropsNorExpiresCurrentIds) {
+  RequestLog log{{}};
+  log.add_request(make_request(1, 100), true);
+  log.add_request(make_request(2, 140), true);
+  EXPECT_EQ(log.check_new_id(make_request(3, 100)), kRequestIdExpired);  // By the sender's clock.
+  Genesis genesis;
+  log.copy_to_genesis(genesis, Date{100});
+  const RequestLog next_log{genesis};
+  for (const RequestLog* each_log : {&std::as_const(log), &next_log}) {
+    EXPECT_NE(each_log->find_request(make_request(1, 100)), nullptr);
+    EXPECT_NE(each_log->find_request(make_request(2, 140)), nullptr);
+    EXPECT_EQ(each_log->check_new_id(make_request(3, 100), true), kOk);
+  }
+}
+
+TEST(RequestLogTest, DroppedIdIsExpiredWhateverTheSendersClockSays) {
+  RequestLog log{{}, 1};
+  log.add_request(make_request(1, 100), true);
+  log.add_request(make_request(2, 140), true);
+  EXPECT_EQ(log.find_request(make_request(1, 100)), nullptr);
+  EXPECT_EQ(log.check_new_id(make_request(1, 100), true), kRequestIdExpired);
 }
 
 TEST(RequestLogTest, EveryUsedIdIsFoundOrExpiredAndTheStateStopsGrowing) {

@@ -199,6 +199,32 @@ TEST_F(SequencerTest, ExpiredIdIsRefusedUnlessItIsAKill) {
   EXPECT_TRUE(get_ledger().is_killed);
 }
 
+TEST_F(SequencerTest, RecentIdIsAcceptedAfterARequestUnderAClockThatWasAhead) {
+  const auto send_dated_request = [&](std::uint32_t id, int age_days) {
+    send_message(kAdmin, AdminRequest{.request_id = RequestId{id},
+                                      .event = make_event(EventType::kDeposit, kAccount,
+                                                          Transfer{.amount = Money{1}}),
+                                      .request_date = Date(to_underlying(kToday) - age_days),
+                                      .is_date_recent = true,
+                                      .attempt_id = id});
+    return take_reply().status;
+  };
+  EXPECT_EQ(send_dated_request(1, 0), RequestStatus::kOk);
+  EXPECT_EQ(send_dated_request(2, 40), RequestStatus::kOk);
+}
+
+TEST_F(SequencerTest, ReplyNamesTheAttemptThatApplied) {
+  for (const auto& [amount, expected_index] : {std::pair{1U, 11U}, {0U, 0U}}) {
+    for (const std::uint32_t attempt_id : {11, 12}) {
+      send_message(kAdmin, AdminRequest{.request_id = RequestId{amount},
+                                        .event = make_event(EventType::kDeposit, kAccount,
+                                                            Transfer{.amount = Money{amount}}),
+                                        .attempt_id = attempt_id});
+      EXPECT_EQ(take_reply().refused_index, expected_index);
+    }
+  }
+}
+
 TEST_F(SequencerTest, RefusesAmountsOutOfRange) {
   for (const std::int64_t units : {std::int64_t{0}, std::int64_t{-1}, INT64_MAX}) {
     send_transfer(units, EventType::kDeposit, Money{units});

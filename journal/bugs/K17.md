@@ -1,0 +1,22 @@
+# K17: the audit record could lack an action or its outcome
+
+Status: partly fixed
+
+Found by: a model tester.
+
+Symptom: An applied deposit stayed `unknown` after its admin node crashed. With both admin disks full, a
+confirmed kill had no record even after a clean stop.
+
+Cause: Only the process that had sent an attempt could learn its outcome, and unsynced records were dropped at
+exit.
+
+Fix: Every admin node looks up the unknown attempts of all files at the sequencer, and appends their outcomes.
+It also reserves 256 KiB, which it releases to write its last records at a clean stop. A kill must not wait
+for a disk, so its record is still lost if no admin disk takes it and the node crashes; the kill itself is in
+the account's history.
+
+Test: `test_outcome_is_recorded_after_its_admin_node_crashed` and
+`test_clean_stop_records_a_kill_on_a_full_disk` in tests/cluster/test_audit_record.py.
+`test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_crashes` is expected to fail.
+
+Cost: Audit format 3, two datagram kinds, and two background reads of the audit files at each start.

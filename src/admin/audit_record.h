@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "admin/api_result.h"
+#include "admin/event_json.h"
+#include "admin/request_id.h"
+#include "wire/sequencer_messages.h"
+
+namespace kestrel::admin {
+
+/// What the audit record of an attempt keeps, so that any admin node can look up its outcome.
+struct AttemptIdentity {
+  OutcomeRequest request;
+  std::uint64_t request_hash = 0;  // As in CompletedRequest.
+  std::uint32_t attempt_id = 0;
+};
+
+void set_attempt_identity(Json& record, const RequestKey& key, std::span<const AdminRequest> batch);
+/// Returns std::nullopt for an attempt that was never sent, and for a record of an earlier release.
+[[nodiscard]] std::optional<AttemptIdentity> find_attempt_identity(const Json& record);
+
+/// A `result` that is no error has "sequence" and "duplicate".
+void add_outcome(Json& record, const ApiResult<Json>& result);
+
+/// A repeat of an action that sets a password returns it, so only its "request_key" is recorded.
+void remove_secret_request_id(Json& record);
+
+}  // namespace kestrel::admin

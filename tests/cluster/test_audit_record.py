@@ -1,0 +1,114 @@
+"""Tests that the audit record is true, complete and in order."""
+
+import json
+import pathlib
+import re
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cluster import kill_nodes, run_kestrel
+from support.risk_desk import RiskDesk
+from support.small_disk import SmallDisk
+from support.waiting import wait_for_value, wait_until
+
+
+def send_transfer(node, action, amount, request_id):
+    body = json.dumps({"account_id": 1, "amount": amount, "request_id": request_id})
+    status, text = node.send_request("POST", f"/api/v1/account/{action}", body)
+    return status, json.loads(text)
+
+
+def wait_for_log_entry(cluster, pattern):
+    directory = cluster.find_leader("sequencer").data_directory
+    wait_until(lambda: re.search(pattern, run_kestrel("journal", "log", directory).stdout), pattern)
+
+
+def list_outcomes(desk):
+    return [record["outcome"] for record in desk.fetch_audit_records()]
+
+
+def test_attempt_that_is_resent_after_a_channel_reset_counts_as_applied(start_exchange):
+    cluster = start_exchange("channel.timeout=2s")
+    desk = RiskDesk(cluster)
+    admin = cluster.nodes["admin-0"]
+    admin.set_fault_rules({"kinds": ["channel"], "drop": 1})
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(send_transfer, admin, "deposit", "5", "wire")
+        cluster.gateways[0].wait_for_metric("stream_applied_sequence")
+        cluster.set_fault_rules("sequencer", {"sources": [admin.name], "drop": 1})
+        wait_for_log_entry(cluster, f"close.*{admin.name}|{admin.name}.*close")
+        cluster.set_fault_rules("sequencer")
+        admin.set_fault_rules()
+        assert not reply.result()[1].get("duplicate")
+    wait_for_value(lambda: list_outcomes(desk), ["applied"])
+
+
+@pytest.mark.parametrize("amount, expected_outcome",
+                         [("5", "applied"), ("100000000000000", "refused")])
+def test_outcome_is_recorded_after_its_admin_node_crashed(start_exchange, amount, expected_outcome):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    admin = cluster.nodes["admin-0"]
+    admin.set_fault_rules({"kinds": ["channel"], "drop": 1})
+    with ThreadPoolExecutor() as executor:
+        executor.submit(send_transfer, admin, "deposit", amount, "wire")
+        wait_for_log_entry(cluster, "type=admin_request")
+        admin.kill()
+    cluster.start_nodes()
+    wait_for_value(lambda: list_outcomes(desk), [expected_outcome])
+
+
+def test_three_admin_nodes_list_sequential_actions_in_order(start_exchange):
+    cluster = start_exchange(options=["--admins", 3])
+    for index in range(18):
+        action, amount = [("deposit", "5"), ("withdraw", "9999999")][index % 2]
+        send_transfer(cluster.nodes[f"admin-{-index % 3}"], action, amount, str(index))
+    records = RiskDesk(cluster).fetch_audit_records()
+    assert [int(record["request_id"]) for record in records] == list(range(18))
+
+
+def test_corrupt_line_is_repaired_from_a_peer(start_exchange):
+    cluster = start_exchange(options=["--admins", 2])
+    desk = RiskDesk(cluster)
+    desk.run_command("account deposit 1 5000")
+    first, second = cluster.get_nodes("admin")
+    path, = first.data_directory.glob("*.jsonl")
+    text = path.read_text()
+    wait_for_value((second.data_directory / path.name).read_text, text)
+    with open(path, "r+") as file:
+        file.write(text.replace('"5000"', '"1000"'))
+    record, = desk.fetch_audit_records()
+    assert record["arguments"]["amount"] == "5000"
+    wait_for_value(path.read_text, text)
+
+
+def test_clean_stop_records_a_kill_on_a_full_disk(init_exchange):
+    cluster = init_exchange(options=["--admins", 1])
+    desk = RiskDesk(cluster)
+    admin = cluster.nodes["admin-0"]
+    with SmallDisk(cluster, admin.data_directory) as disk:
+        disk.start_nodes()
+        directory = pathlib.Path(f"/proc/{admin.read_pid()}/root{admin.data_directory}")
+        wait_until((directory / "reserved-space").exists)
+        disk.fill_free_space()
+        desk.run_command("account kill 1")
+        kill_nodes([admin], signal.SIGTERM)
+        disk.release_space()
+        disk.start_nodes()
+        assert "applied" in list_outcomes(desk)
+
+
+@pytest.mark.xfail(reason="K17: a kill proceeds without a disk, and its record is lost in a crash",
+                   strict=True)
+def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_crashes(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    for node in cluster.get_nodes("admin"):
+        shutil.rmtree(node.data_directory)
+    desk.run_command("account kill 1")
+    kill_nodes(cluster.get_nodes("admin"))
+    cluster.start_nodes()
+    assert "applied" in list_outcomes(desk)
