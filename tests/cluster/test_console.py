@@ -228,3 +228,86 @@ def test_console_fails_over_and_reports_the_loss_of_every_admin_node(cluster, co
     console.wait_for_text("#account-totals.stale", "Balance")
     cluster.start_nodes()
     wait_until(lambda: not console.read_text("#connection-error"))
+
+
+def test_dialog_does_not_end_a_later_day_than_it_names(cluster, console):
+    desk = RiskDesk(cluster)
+    console.find_element("[href='#market']").click()
+    console.wait_for_text("#instruments", r"SYM000\s+trading")
+    console.open_dialog("#day-control button")
+    desk.run_command("day end")
+    console.wait_for_text("#instruments", r"SYM000\s+closed")
+    desk.run_command("day start")
+    console.find_element("[name=reason]").send_keys("test\n")
+    console.wait_for_text("#action-result", "End day 1: refused")
+    assert desk.fetch_json("day show")["phase"] == "open"
+
+
+def test_unconfirmed_kills_leave_connections_for_further_requests(cluster, console):
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    console.browser.execute_script("""
+        const fetchResponse = fetch;
+        let openCount = 0;
+        window.maxOpenCount = 0;
+        window.fetch = (url, options) => {
+          if (options.method !== "POST" || !url.startsWith(location.origin)) {
+            return fetchResponse(url, options);
+          }
+          maxOpenCount = Math.max(maxOpenCount, ++openCount);
+          return fetchResponse(url, options).finally(() => --openCount);
+        };""")
+    for account_id in range(1, 9):
+        console.open_account(account_id)
+        console.send_action("#kill")
+    console.find_element(".brand").click()
+    console.wait_for_text("#killed-accounts", r"8\s+kill not yet confirmed")
+    assert 0 < console.browser.execute_script("return maxOpenCount") <= 3
+    cluster.start_nodes()
+    console.open_account(1)
+    console.wait_for_text("#action-result", "Kill account 1: confirmed")
+
+
+def test_refusal_follows_to_another_page_and_a_shown_confirmation_does_not(cluster, console):
+    console.open_account(3)
+    console.confirm_action("#deposit", amount="1,000.50")
+    console.wait_for_text("#account-totals", r"Balance\s+1,001,000.50")
+    console.open_account(4)
+    console.open_account(3)
+    assert not console.read_text("#action-result")
+
+    cluster.gateways[0].set_fault_rules({"kinds": ["channel"], "drop": 1})
+    console.send_action("#withdraw", amount="2000000")
+    console.open_account(4)
+    cluster.gateways[0].set_fault_rules()
+    console.wait_for_text("#action-result", r"\d\d:\d\d:\d\d UTC Withdraw from account 3: refused")
+    console.open_account(3)
+    console.open_dialog("#withdraw")
+    assert console.find_element("[name=amount]").get_property("value") == "2000000"
+    console.browser.execute_script(
+        "document.querySelector('#dismiss').dispatchEvent(new MouseEvent('click', {detail: 2}))")
+    assert console.read_text("#confirmation-title")
+
+
+def test_figures_are_dimmed_while_their_refresh_has_no_answer(console):
+    console.open_account(3)
+    console.wait_for_text("#account-totals:not(.stale)", "Balance")
+    console.browser.execute_script("window.fetch = () => new Promise(() => {})")
+    console.wait_for_text("#account-totals.stale", "Balance")
+
+
+def test_retried_action_is_listed_with_its_first_time_and_all_attempts(cluster, console):
+    desk = RiskDesk(cluster)
+    body = '{"account_id": 3, "amount": "1", "request_id": "wire"}'
+    for _ in range(45):
+        assert cluster.nodes["admin-0"].send_request("POST", "/api/v1/account/deposit",
+                                                     body)[0] == 200
+    console.wait_for_text("#actions", "account deposit.*applied.*45 attempts")
+    listed_time = console.browser.execute_script(
+        "return document.querySelector('#actions time').title")
+    assert listed_time == desk.fetch_audit_records()[0]["time"]
+
+
+def test_sign_out_works_without_the_node_that_served_the_page(cluster, console):
+    cluster.nodes["admin-0"].kill()
+    console.find_element("#sign-out").click()
+    console.wait_for_text("#login", "Sign in")

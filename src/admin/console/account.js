@@ -175,7 +175,7 @@ const makeAccountPolls = (accountId) => [
   {
     intervalMs: 2000,
     elementIds: ["account-actions"],
-    fetchData: () => fetchQuery("audit/list", {account_id: accountId, limit: AUDIT_FETCH_COUNT}),
-    renderData: ({records}) => renderInto("account-actions", makeAuditTable(records)),
+    fetchData: () => fetchAuditRows({account_id: accountId}),
+    renderData: (records) => renderInto("account-actions", makeAuditTable(records)),
   },
 ];

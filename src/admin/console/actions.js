@@ -3,24 +3,37 @@
 const MAX_REASON_BYTES = 200;
 const SLOW_ACTION_MS = 1000;
 
-// Each has the `pageKey` of the page that started it, and is shown only there.
+// Each has the `pageKey` of the page that started it. Only a failure is also shown on other pages.
 let actionStatuses = [];
 let currentPageKey = "";
+// The title and values of the last action, if it was refused.
+let refusedAction = null;
+
+const isStatusShown = ({pageKey, className}) => pageKey === currentPageKey || className === "error";
 
 function renderActionStatuses() {
-  const statuses = actionStatuses.filter(({pageKey}) => pageKey === currentPageKey);
-  renderInto("action-result",
-    ...statuses.map(({text, className}) => makeElement("p", {class: className}, text)));
+  renderInto("action-result", ...actionStatuses.filter(isStatusShown).map(
+    ({text, className}) => makeElement("p", {class: className}, text)));
+}
+
+// A confirmation that has been shown would contradict a later change on the next visit.
+function selectActionPage(pageKey) {
+  actionStatuses = actionStatuses.filter(
+    (status) => status.className !== "ok" || !isStatusShown(status));
+  currentPageKey = pageKey;
+  renderActionStatuses();
 }
 
 async function runAction({path, title, values}) {
   const status = {pageKey: currentPageKey, isPending: true};
   const setStatus = (text, className) => {
-    Object.assign(status, {text: `${title}: ${text}`, className});
+    const time = new Date().toISOString().slice(11, 19);
+    Object.assign(status, {text: `${time} UTC ${title}: ${text}`, className});
     renderActionStatuses();
   };
-  actionStatuses = actionStatuses.filter((other) => other.isPending || other.pageKey !== status.pageKey);
+  actionStatuses = actionStatuses.filter((other) => other.isPending || !isStatusShown(other));
   actionStatuses.push(status);
+  refusedAction = null;
   setStatus("sent…", "muted");
   const slowTimer = setTimeout(() => setStatus("not yet confirmed…", "warning"), SLOW_ACTION_MS);
   let retryCount = 0;
@@ -34,6 +47,7 @@ async function runAction({path, title, values}) {
     // Without the token, a retry says nothing about the attempts before it.
     const isUnknown = retryCount > 0 && isTokenRefusal(error);
     setStatus(`${isUnknown ? "outcome unknown" : "refused"}: ${error.message}`, "error");
+    refusedAction = isUnknown ? null : {title, values};
   }
   clearTimeout(slowTimer);
   status.isPending = false;
@@ -55,6 +69,10 @@ function validateReason(input) {
   input.setCustomValidity(byteCount > 0 && byteCount <= MAX_REASON_BYTES ? "" : message);
 }
 
+// Accepts amounts as the page prints them. "1,000" could be a decimal, so the node refuses it.
+const removeGrouping = (text) =>
+  /^\d{1,3}((,\d{3})+\.\d+|(,\d{3}){2,})$/.test(text) ? text.replaceAll(",", "") : text;
+
 // `action` has a path, title and description, fixed `values`, and the `fields` to ask for.
 function confirmAction({fields = [], ...action}) {
   const dialog = getElement("confirmation");
@@ -63,15 +81,26 @@ function confirmAction({fields = [], ...action}) {
   getElement("confirmation-text").textContent = action.description;
   getElement("confirmation-fields").replaceChildren(...fields.map(makeField));
   getElement("confirm").textContent = action.title;
-  getElement("dismiss").onclick = () => dialog.close();
+  getElement("dismiss").onclick = ({detail: clickCount}) => {
+    // The second click of a double click on the opening button can land here.
+    if (clickCount < 2) {
+      dialog.close();
+    }
+  };
   form.reset();
+  if (refusedAction?.title === action.title) {
+    for (const {name} of [...fields, {name: "reason"}]) {
+      form.elements[name].value = refusedAction.values[name] ?? "";
+    }
+  }
   validateReason(form.reason);
   form.reason.oninput = () => validateReason(form.reason);
   form.onkeydown = (event) => !(event.key === "Enter" && event.repeat);
   form.onsubmit = (event) => {
     event.preventDefault();
     dialog.close();
-    const entries = [...new FormData(form)].map(([name, value]) => [name, value.trim()]);
+    const entries = [...new FormData(form)].map(([name, value]) =>
+      [name, ["reason", "symbol"].includes(name) ? value.trim() : removeGrouping(value.trim())]);
     const values = Object.fromEntries(entries.filter(([, value]) => value !== ""));
     runAction({...action, values: {...action.values, ...values}});
   };

@@ -6,6 +6,9 @@ const QUERY_TIMEOUT_MS = 8000;
 // After this long without an answer, the next node gets the request too.
 const HEDGE_DELAY_MS = 2000;
 const KILL_SWITCH_HEDGE_DELAY_MS = 400;
+// A browser opens six connections to a host, which unconfirmed actions must not use up.
+const MAX_OPEN_ACTION_COUNT = 2;
+const MIN_OPEN_ACTION_MS = 2500;
 
 const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
@@ -36,8 +39,7 @@ async function callNode(url, target, options) {
   return {status: response.status, body};
 }
 
-async function callApi(target, options, timeoutMs, hedgeDelayMs) {
-  const controller = new AbortController();
+async function callApi(target, options, timeoutMs, hedgeDelayMs, controller = new AbortController()) {
   let previousTurn = Promise.resolve();
   const attempts = adminUrls.map((url) => {
     const turn = previousTurn;
@@ -49,7 +51,7 @@ async function callApi(target, options, timeoutMs, hedgeDelayMs) {
   });
   const {status, body} = await Promise.any(attempts).catch(({errors}) => {
     throw errors.find((error) => error instanceof ServerError) ??
-      new Error("no admin node is responding");
+      new Error(controller.signal.aborted ? "no answer yet" : "no admin node is responding");
   });
   controller.abort();
   if (status !== 200) {
@@ -68,14 +70,33 @@ function generateRequestId() {
   return `auto-${date}-${Array.from(words, (word) => word.toString(16).padStart(16, "0")).join("")}`;
 }
 
+// The attempts in flight, oldest first.
+let openActions = [];
+
+// Makes room by aborting the oldest attempt, which its node completes nevertheless. A first attempt
+// never waits for that.
+async function callAction(path, body, isRetry) {
+  const isFull = () => openActions.length >= MAX_OPEN_ACTION_COUNT;
+  while (isRetry && isFull() && performance.now() - openActions[0].startTime < MIN_OPEN_ACTION_MS) {
+    await sleep(100 * Math.random());
+  }
+  if (isFull()) {
+    openActions.shift().controller.abort();
+  }
+  const action = {controller: new AbortController(), startTime: performance.now()};
+  openActions.push(action);
+  const hedgeDelayMs = path.endsWith("/kill") ? KILL_SWITCH_HEDGE_DELAY_MS : HEDGE_DELAY_MS;
+  return callApi(path, {method: "POST", body}, ACTION_TIMEOUT_MS, hedgeDelayMs, action.controller)
+    .finally(() => openActions = openActions.filter((other) => other !== action));
+}
+
 // Repeats the action until it is applied or refused, and calls `onRetry` with each failure. Every
 // attempt has the same request id, so the action applies once.
 async function sendAction(path, values, onRetry) {
   const body = JSON.stringify({...values, request_id: generateRequestId(), operator: "console"});
-  const hedgeDelayMs = path.endsWith("/kill") ? KILL_SWITCH_HEDGE_DELAY_MS : HEDGE_DELAY_MS;
-  while (true) {
+  for (let isRetry = false; ; isRetry = true) {
     try {
-      return await callApi(path, {method: "POST", body}, ACTION_TIMEOUT_MS, hedgeDelayMs);
+      return await callAction(path, body, isRetry);
     } catch (error) {
       if (error instanceof RefusalError) {
         throw error;

@@ -32,7 +32,13 @@ function patchChildren(parent, newNodes) {
   [...parent.childNodes].slice(newNodes.length).forEach((node) => node.remove());
 }
 
-const renderInto = (id, ...nodes) => patchChildren(getElement(id), nodes);
+const renderedIds = new Set();
+
+function renderInto(id, ...nodes) {
+  renderedIds.add(id);
+  patchChildren(getElement(id), nodes);
+}
+
 const makeText = (text, className = "") => makeElement("span", {class: className}, text);
 const makeBadge = (text, className) => makeText(text, `badge ${className}`);
 const makeAccountLink = (id) => id === null ? "" : makeElement("a", {href: `#account=${id}`}, id);
@@ -95,19 +101,35 @@ function formatLatency(microseconds) {
   return `${Number((microseconds / divisor).toPrecision(3))} ${unit}`;
 }
 
-const AUDIT_FETCH_COUNT = 40;
+const AUDIT_FETCH_COUNTS = [200, 2000];
 const AUDIT_ROW_COUNT = 12;
 const OUTCOME_RANKS = {applied: 3, duplicate: 2, refused: 1};
 
-// Retries of one request become one row, which shows its most conclusive outcome.
+// Retries of one request become one row, which has its most conclusive outcome and its first time.
 function mergeAttempts(records) {
-  const getKey = (record) => record.request_id === null ? record :
-    JSON.stringify([record.request_id, record.action, record.account_id, record.arguments]);
+  const getKey = (record) => record.request_key === null ? record :
+    JSON.stringify([record.request_key, record.action, record.account_id, record.arguments]);
   const getRank = ({outcome}) => OUTCOME_RANKS[outcome] ?? 0;
   return [...Map.groupBy(records.toReversed(), getKey).values()].map((attempts) => ({
     ...attempts.toSorted((left, right) => getRank(right) - getRank(left))[0],
+    time: attempts.map(({time}) => time).sort()[0],
     attemptCount: attempts.length,
   }));
+}
+
+// Fetches more records if retries fill the first ones, or a repeat's original is not among them.
+async function fetchAuditRows(filter = {}) {
+  let rows;
+  for (const limit of AUDIT_FETCH_COUNTS) {
+    const {records} = await fetchQuery("audit/list", {...filter, limit});
+    const mergedRows = mergeAttempts(records);
+    rows = mergedRows.slice(0, AUDIT_ROW_COUNT);
+    if (records.length < limit ||
+        (mergedRows.length > rows.length && rows.every(({outcome}) => outcome !== "duplicate"))) {
+      break;
+    }
+  }
+  return rows;
 }
 
 function formatAuditDetails({arguments: values, error, attemptCount}) {
@@ -119,7 +141,7 @@ function formatAuditDetails({arguments: values, error, attemptCount}) {
 
 function makeAuditTable(records) {
   const classNames = {applied: "ok", duplicate: "ok", unknown: "warning"};
-  const rows = mergeAttempts(records).slice(0, AUDIT_ROW_COUNT).map((record) => [
+  const rows = records.map((record) => [
     makeElement("time", {title: record.time}, record.time.slice(0, 19).replace("T", " ")),
     record.action,
     makeAccountLink(record.account_id),

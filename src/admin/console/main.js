@@ -1,5 +1,9 @@
 // Routing by URL fragment, sign-in and polling.
 
+// A figure is dimmed once its refresh is this much overdue.
+const STALE_DELAY_MS = 1500;
+
+const staleTimers = new Map();  // By element id. They continue while another page is shown.
 let pageController = new AbortController();
 const pollErrors = new Map();
 
@@ -29,6 +33,15 @@ function renderPollErrors() {
   banner.textContent = `Cannot update: ${[...new Set(pollErrors.values())].join("; ")}`;
 }
 
+function setFreshness({elementIds, intervalMs}, isFresh) {
+  for (const id of elementIds) {
+    const {classList} = getElement(id);
+    classList.toggle("stale", !isFresh);
+    clearTimeout(staleTimers.get(id));
+    staleTimers.set(id, setTimeout(() => classList.add("stale"), intervalMs + STALE_DELAY_MS));
+  }
+}
+
 async function refreshPoll(poll, signal) {
   const {data, error} = await poll.fetchData().then((data) => ({data}), (error) => ({error}));
   if (signal.aborted) {
@@ -40,7 +53,7 @@ async function refreshPoll(poll, signal) {
     showPage();
     return;
   }
-  poll.elementIds.forEach((id) => getElement(id).classList.toggle("stale", Boolean(error)));
+  setFreshness(poll, !error);
   if (error) {
     pollErrors.set(poll, error.message);
     poll.renderError?.(error);
@@ -59,8 +72,7 @@ async function runPoll(poll, signal) {
 }
 
 function selectPage(pageId, polls, pageKey = pageId) {
-  currentPageKey = pageKey;
-  renderActionStatuses();
+  selectActionPage(pageKey);
   pageController.abort();
   pageController = new AbortController();
   pollErrors.clear();
@@ -102,10 +114,19 @@ getElement("search").onsubmit = (event) => {
   location.hash = `account=${event.target.account.value}`;
   event.target.reset();
 };
-// The reload discards everything that the page has fetched.
+// A reload would fail if the node that served the page is down.
 getElement("sign-out").onclick = () => {
+  const hasPendingAction = actionStatuses.some(({isPending}) => isPending);
+  if (hasPendingAction && !confirm("An action is not yet confirmed. Sign out and stop its retries?")) {
+    return;
+  }
   sessionStorage.removeItem("token");
-  location.reload();
+  getElement("login-error").textContent = "";
+  actionStatuses = [];
+  refusedAction = null;
+  instruments = [];
+  renderedIds.forEach((id) => renderInto(id));
+  showPage();
 };
 addEventListener("hashchange", showPage);
 showPage();

@@ -3,13 +3,20 @@
 const MAX_INSTRUMENT_ROWS = 100;
 
 let instruments = [];
+let marketPhase = null;
 
 function renderDayControl({day_number: dayNumber, phase}) {
+  marketPhase = phase;
   const action = phase === "open"
-    ? {path: "day/end", title: `End day ${dayNumber}`, description: "Every open order expires."}
-    : {path: "day/start", title: "Start the next day", description: "Filled amounts restart at 0."};
+    ? {path: "day/end", title: `End day ${dayNumber}`, description: "Every open order expires.",
+      values: {day_number: dayNumber}}
+    : {path: "day/start", title: `Start day ${dayNumber + 1}`,
+      description: "Filled amounts restart at 0.", values: {day_number: dayNumber + 1}};
   renderInto("day-control", makeActionButton(action.title, action));
 }
+
+const makePhaseBadge = () =>
+  marketPhase === "open" ? makeBadge("trading", "ok") : makeBadge(marketPhase ?? NO_VALUE, "muted");
 
 function makeInstrumentRow({symbol, halted, engine}, prices) {
   const haltAction = halted
@@ -23,7 +30,7 @@ function makeInstrumentRow({symbol, halted, engine}, prices) {
   };
   return [
     symbol,
-    halted ? makeBadge("halted", "error") : makeBadge("trading", "ok"),
+    halted ? makeBadge("halted", "error") : makePhaseBadge(),
     engine,
     ...prices,
     makeText([

@@ -212,7 +212,7 @@ const OVERVIEW_POLLS = [
   {
     intervalMs: 2000,
     elementIds: ["actions"],
-    fetchData: () => fetchQuery("audit/list", {limit: AUDIT_FETCH_COUNT}),
-    renderData: ({records}) => renderInto("actions", makeAuditTable(records)),
+    fetchData: fetchAuditRows,
+    renderData: (records) => renderInto("actions", makeAuditTable(records)),
   },
 ];
