@@ -56,6 +56,7 @@ enum class RejectReason : std::uint16_t {
   kInvalidOrderId = 0x10B,  // UserRefNum is 0.
   kExpired = 0x10C,         // The engine did not log the order within its deadline.
   kStaleControl = 0x10D,    // The order was checked before a newer control or market open.
+  kOutcomeUnknown = 0x10E,  // The resend of an order that is not live, but may have executed.
 };
 
 [[nodiscard]] constexpr bool is_buy(Side side) { return side == Side::kBuy; }

@@ -348,6 +348,7 @@ void Engine::replace_order(const Origin& origin, OrderIndex index, const Replace
   origin.account.reserve_amount(is_buy(order.side), request.additional_reserved);
   orders_.unlink_order(index);
   order.open_quantity = quantity;
+  order.reports_chain = request.reports_chain && order.executed_quantity > 0;
   order.order_id = request.order_id;
   order.price = request.price;
   order.order_reference = ++last_order_reference_;

@@ -78,16 +78,21 @@ void Matcher::execute_match(Order& maker, const Taker& taker) {
   const Quantity quantity = std::min(maker.open_quantity, taker.order.open_quantity);
   const Price price = maker.price;
   MessageQueue& trades = *channels_.prepare_queue(make_sequencer_node());  // A group's is open.
-  new (trades.allocate_message<Trade>())
-      Trade{.maker_side = maker.side,
-            .taker_side = taker.order.side,
-            .instrument_id = maker.instrument_id,
-            .match_number = MatchNumber{++last_match_number_},
-            .time = taker.time,
-            .quantity = quantity,
-            .price = price,
-            .maker = {maker_account.account_id, maker.order_id, price},
-            .taker = {taker.account.account_id, taker.order.order_id, price}};
+  const auto make_party = [&](const EngineAccount& account, const Order& order) {
+    return TradeParty{account.account_id, order.order_id,
+                      order.reports_chain ? Price{order.executed_quantity + quantity} : price};
+  };
+  new (trades.allocate_message<Trade>()) Trade{.maker_side = maker.side,
+                                               .taker_side = taker.order.side,
+                                               .has_maker_chain = maker.reports_chain,
+                                               .has_taker_chain = taker.order.reports_chain,
+                                               .instrument_id = maker.instrument_id,
+                                               .match_number = MatchNumber{++last_match_number_},
+                                               .time = taker.time,
+                                               .quantity = quantity,
+                                               .price = price,
+                                               .maker = make_party(maker_account, maker),
+                                               .taker = make_party(taker.account, taker.order)};
   record_execution(maker_account, maker, price, quantity, price, Liquidity::kAdded);
   record_execution(taker.account, taker.order, taker.reserve_price, quantity, price,
                    Liquidity::kRemoved);

@@ -19,7 +19,7 @@ struct Order {
   Price price{};
   InstrumentId instrument_id{};
   Side side{};
-  std::uint8_t padding = 0;
+  Flag reports_chain = false;  // It has inherited executions; see TradeReport::chain_quantity.
   /// Also its time priority. In a free slot, it is the index of the next free one.
   std::uint64_t order_reference = 0;
   OrderAttributes attributes;

@@ -38,6 +38,10 @@ class AccountPort {
 
   [[nodiscard]] virtual bool has_stream_gap() const = 0;
   [[nodiscard]] virtual bool is_active(const Account& account) const = 0;
+  [[nodiscard]] virtual bool has_previous_day_orders(const Account& account) const = 0;
+  /// Returns whether the only engine that could have `request` has confirmed that it does not.
+  [[nodiscard]] virtual bool is_new_request(const Account& account,
+                                            const ClientRequest& request) const = 0;
   /// Returns whether a session has to wait for answers before more of its input is read.
   [[nodiscard]] virtual bool is_window_exceeded(const PendingCounts& counts) const = 0;
 

@@ -43,6 +43,7 @@ enum class ReportType : std::uint8_t {
   kReplaced,      // The order's terms; reference; original_order_id.
   kModified,      // side; quantity now open.
   kExecuted,      // quantity, price; reference is the match number; code is the Liquidity.
+                  // If restated, executed_quantity is TradeReport::chain_quantity.
   kCanceled,      // quantity removed; code is the CancelReason.
   kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
   kMassCanceled,  // side, symbol and firm of the request.

@@ -179,6 +179,23 @@ void Gateway::replay_day(Account& account, gateway::Client& client) {
   queries_.replay_day(account, client);
 }
 
+bool Gateway::is_new_request(const Account& account, const gateway::ClientRequest& request) const {
+  std::optional<EngineId> engine_id;
+  if (request.type == gateway::RequestType::kEnter) {
+    const Instrument* const instrument = context_.reference_data.find_instrument(request.symbol);
+    engine_id = instrument != nullptr ? std::optional{instrument->engine_id} : std::nullopt;
+  } else if (const auto* const original =
+                 account.get_orders().find_order(request.original_order_id)) {
+    engine_id = original->engine_id;
+  }
+  if (!engine_id) {
+    return false;
+  }
+  const FenceReply& reply = account.get_first_fence_replies()[to_underlying(*engine_id)];
+  return reply.epoch != Epoch{} && request.order_id > reply.highest_order_id &&
+         reply.day_number == context_.reference_data.get_market_state().day_number;
+}
+
 bool Gateway::is_window_exceeded(const gateway::PendingCounts& counts) const {
   for (std::size_t index = 0; index < engines_.size(); ++index) {
     if (engines_[index].get_window().is_exceeded(counts.by_engine[index], now_.monotonic)) {

@@ -69,6 +69,11 @@ class Gateway final : public Node,
   bool is_active(const Account& account) const override {
     return account.get_state() == gateway::AccountState::kActive;
   }
+  bool has_previous_day_orders(const Account& account) const override {
+    return account.get_state() != gateway::AccountState::kMoved &&
+           account.get_orders().has_previous_day_orders();
+  }
+  bool is_new_request(const Account& account, const gateway::ClientRequest& request) const override;
   bool is_window_exceeded(const gateway::PendingCounts& counts) const override;
   void reject_held_requests(Account& account) override;
   void cancel_all_orders(Account& account) override;

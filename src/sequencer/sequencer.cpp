@@ -114,19 +114,23 @@ void Sequencer::on_trade(const Trade& trade) {
                                                          const TradeParty& party, Side side,
                                                          Liquidity liquidity) {
   state_.get_ledgers().prefetch_account(party.account_id);
+  const bool has_chain =
+      liquidity == Liquidity::kAdded ? trade.has_maker_chain : trade.has_taker_chain;
   // Constructed in place: each copy of a struct that was just written stalls on store forwarding.
   StreamEvent& event = reports_.emplace_back();
   event.account_id = party.account_id;
   event.type = EventType::kTradeReport;
-  new (event.body.data()) TradeReport{.match_number = trade.match_number,
-                                      .time = trade.time,
-                                      .order_id = party.order_id,
-                                      .quantity = trade.quantity,
-                                      .price = trade.price,
-                                      .reserve_price = party.reserve_price,
-                                      .instrument_id = trade.instrument_id,
-                                      .side = side,
-                                      .liquidity = liquidity};
+  new (event.body.data())
+      TradeReport{.match_number = trade.match_number,
+                  .time = trade.time,
+                  .order_id = party.order_id,
+                  .quantity = trade.quantity,
+                  .price = trade.price,
+                  .reserve_price = has_chain ? trade.price : party.reserve_price,
+                  .instrument_id = trade.instrument_id,
+                  .side = side,
+                  .liquidity = liquidity,
+                  .chain_quantity = has_chain ? to_underlying(party.reserve_price) : 0};
 }
 
 void Sequencer::publish_reports() {

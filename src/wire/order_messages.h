@@ -111,7 +111,8 @@ struct ReplaceRequest {
   Price price{};
   Price reserve_price{};
   SelfTradePrevention self_trade_prevention{};
-  std::array<std::uint8_t, 3> padding{};
+  Flag reports_chain = false;  // See TradeReport::chain_quantity. Older logs have false.
+  std::array<std::uint8_t, 2> padding{};
   Money additional_reserved;
   OrderAttributes attributes;
 };

@@ -144,6 +144,8 @@ const char* get_reject_reason_name(RejectReason reason) {
       return "expired";
     case RejectReason::kStaleControl:
       return "stale_control";
+    case RejectReason::kOutcomeUnknown:
+      return "outcome_unknown";
   }
   return "unknown";
 }

@@ -15,6 +15,8 @@ namespace kestrel {
 struct TradeParty {
   AccountId account_id{};
   OrderId order_id{};
+  /// If Trade has the party's chain flag, this holds TradeReport::chain_quantity instead, and the
+  /// reserve price is the trade's price.
   Price reserve_price{};
 };
 
@@ -22,7 +24,9 @@ struct Trade {
   MessageType type = MessageType::kTrade;
   Side maker_side{};
   Side taker_side{};
-  std::array<std::uint8_t, 3> padding{};
+  Flag has_maker_chain = false;
+  Flag has_taker_chain = false;
+  std::uint8_t padding = 0;
   InstrumentId instrument_id{};
   MatchNumber match_number{};
   WallTime time;

@@ -44,7 +44,9 @@ struct TradeReport {
   InstrumentId instrument_id{};
   Side side{};
   Liquidity liquidity{};
-  std::uint32_t padding = 0;
+  /// The executed total of the order's replace chain after this trade, if an earlier order of the
+  /// chain has executed. Otherwise 0, also for a Replace without `reports_chain`.
+  Quantity chain_quantity = 0;
 };
 
 struct EpochChange {

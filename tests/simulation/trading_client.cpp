@@ -178,7 +178,10 @@ void TradingClient::on_executed(const ouch::Executed& report) {
 void TradingClient::on_rejected(const ouch::Rejected& report) {
   const char* const reason = ouch::get_reject_reason_name(report.reason);
   ++environment_.coverage[fmt::format("sim_rejects_{}", reason)];
-  trace_event(reason, report.account_index, report.order_id).on_request_closed(report.order_id);
+  ClientView& view = trace_event(reason, report.account_index, report.order_id);
+  if (report.order_id != OrderId{} || report.reason != RejectReason::kStaleEpoch) {
+    view.on_request_closed(report.order_id);  // Otherwise it reports the account's move.
+  }
   if (report.reason == RejectReason::kStaleEpoch) {
     schedule_login();
   }

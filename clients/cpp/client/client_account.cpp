@@ -230,8 +230,7 @@ void ClientAccount::apply_report(const ouch::Executed& report) {
 }
 
 void ClientAccount::apply_report(const ouch::Rejected& report) {
-  if (report.order_id == OrderId{} && report.reason != RejectReason::kStaleEpoch &&
-      pending_balance_query_count_ > 0) {
+  if (report.order_id == OrderId{} && pending_balance_query_count_ > 0) {
     --pending_balance_query_count_;  // A query has no order id.
   }
   if (is_resolved(report.order_id)) {

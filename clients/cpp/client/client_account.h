@@ -66,12 +66,16 @@ class alignas(64) ClientAccount {
   [[nodiscard]] bool is_recovered() const { return state_ == State::kActive; }
   /// An unanswered query has no id, so it cannot be resent: a second answer would restate
   /// executions twice, or be taken for the answer to a later balance query. Nor may a request
-  /// be resent into a later trading day.
+  /// be resent into a later trading day, or in an order that changes its outcome.
   [[nodiscard]] bool is_resumable() const {
-    return is_recovered() && pending_balance_query_count_ == 0 && !has_previous_day_requests_;
+    return is_recovered() && pending_balance_query_count_ == 0 && !has_previous_day_requests_ &&
+           !orders_.has_order_dependent_requests();
   }
   [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
-  /// An unfenced account is killed or has moved, so no wait gives its cancels an effect.
+  /// The gateway has reported that another session has the account.
+  [[nodiscard]] bool is_moved() const { return is_moved_; }
+  void mark_moved() { is_moved_ = true; }
+  /// An unfenced account has moved, so no wait gives its cancels an effect.
   [[nodiscard]] bool has_pending_reductions() const {
     return !is_unfenced() && (!deferred_mass_cancels_.empty() || orders_.has_pending_reductions());
   }
@@ -148,6 +152,7 @@ class alignas(64) ClientAccount {
   std::size_t pending_balance_query_count_ = 0;
   std::uint32_t trading_day_ = 0;  // Of the table's orders; 0 if unknown.
   bool has_previous_day_requests_ = false;
+  bool is_moved_ = false;
   bool has_unsent_reductions_ = false;                   // Submitted since the last end marker.
   std::vector<ouch::MassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
   std::unique_ptr<Restatement> restatement_;

@@ -63,6 +63,7 @@ void ClientAccount::on_session_start(bool must_cancel_orders) {
   }
   state_ = State::kRecovering;
   has_previous_day_requests_ = false;
+  is_moved_ = false;
   restatement_ = std::make_unique<Restatement>();
   writer_.append_request(ouch::AccountQuery{.account_index = account_index_,
                                             .is_restated = true,

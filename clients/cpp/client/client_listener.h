@@ -53,6 +53,7 @@ class ClientListener {
   /// `is_restated` marks an execution that the previous session missed. Unless it
   /// `is_of_current_day`, its order id is of an earlier trading day.
   virtual void on_executed(const ouch::Executed& /*report*/) {}
+  /// With order id 0 and kStaleEpoch: another login has taken this account, but not all.
   virtual void on_rejected(const ouch::Rejected& /*report*/) {}
   virtual void on_mass_cancel_received(const ouch::MassCancelResponse& /*report*/) {}
   /// Answers query_balance. The amounts are absent if the gateway does not own the account.

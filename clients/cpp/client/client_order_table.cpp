@@ -85,6 +85,18 @@ bool ClientOrderTable::has_pending_reductions() const {
   return is_found;
 }
 
+bool ClientOrderTable::has_order_dependent_requests() const {
+  bool has_side_change = false;
+  bool has_dependent_request = false;
+  entries_.visit_entries([&](const Entry& entry) {
+    const ClientOrder& order = pool_.orders[entry.pool_index];
+    has_side_change |= order.get_final_side() != order.terms.side || order.has_overlapping_modifies;
+    has_dependent_request |= order.state == ClientOrder::State::kPendingReplace ||
+                             order.state == ClientOrder::State::kPendingMassCancel;
+  });
+  return has_side_change && has_dependent_request;
+}
+
 ClientOrder& ClientOrderTable::get_order(OrderId order_id) {
   ClientOrder* const order = find_order(order_id);
   KESTREL_ASSERT(order != nullptr, "order {} is not in the table", order_id);

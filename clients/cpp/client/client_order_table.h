@@ -78,6 +78,9 @@ class ClientOrderTable {
   /// Counts numbered requests without a reply, and cancels that have yet to take effect.
   [[nodiscard]] std::size_t count_unanswered_requests() const;
   [[nodiscard]] bool has_pending_reductions() const;
+  /// Returns whether a side change is pending beside a Replace or Mass Cancel, whose outcome
+  /// depends on which came first.
+  [[nodiscard]] bool has_order_dependent_requests() const;
 
  private:
   struct Entry {

@@ -234,6 +234,12 @@ void ClientSession::on_report(const Report& report, MonotonicTime now) {
                    "the login has fewer accounts than account_count");
       return;
     }
+    if (report.order_id == OrderId{} && report.reason == RejectReason::kStaleEpoch) {
+      return on_account_moved(report, now);
+    }
+    if (report.order_id == OrderId{} && !account.is_ready()) {
+      return fail_over("the gateway rejected the query for a restatement", now);
+    }
   }
   if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
     has_cancel_on_disconnect_ = report.has_cancel_on_disconnect;

@@ -146,6 +146,7 @@ class ClientSession {
   void stop_session(ClientStopReason reason, std::string_view cause);
   void record_abandoned_login(MonotonicTime now);
   bool reclaim_accounts(MonotonicTime now);
+  void on_account_moved(const ouch::Rejected& report, MonotonicTime now);
 
   ClientSessionConfig config_;
   ClientTransport& transport_;

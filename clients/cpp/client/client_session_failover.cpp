@@ -203,4 +203,17 @@ bool ClientSession::reclaim_accounts(MonotonicTime now) {
   return true;
 }
 
+/// The gateway sends no End of Session while the login has an account left, even an unused one.
+void ClientSession::on_account_moved(const ouch::Rejected& report, MonotonicTime now) {
+  if (reclaim_accounts(now)) {
+    return;
+  }
+  accounts_[report.account_index].mark_moved();
+  if (std::ranges::all_of(accounts_, &ClientAccount::is_moved)) {
+    stop_session(ClientStopReason::kSessionEnded, "another login has taken the accounts");
+  } else {
+    listener_.on_rejected(report);
+  }
+}
+
 }  // namespace kestrel

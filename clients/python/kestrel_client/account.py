@@ -11,7 +11,6 @@ from .messages import (
     ExecutionCursor, MassCancel, Modified, ModifyOrder, Rejected, ReplaceOrder, Report, Request,
 )
 from .order_table import Order, OrderTable, make_restated_order
-from .values import RejectReason
 
 _ENGINE_ID_SHIFT = 56  # The top byte of a match number is the engine id.
 _MAX_QUANTITY = 999_999
@@ -36,6 +35,7 @@ class Account:
         self.execution_cursor: ExecutionCursor | None = None
         self.is_ready = False
         self.is_unfenced = False
+        self.is_moved = False  # The gateway has reported that another session has the account.
         self.has_cancel_on_disconnect = False
         self._index = account_index
         self._send_request = send_request
@@ -49,9 +49,10 @@ class Account:
         self._has_previous_day_requests = False
 
     def is_resumable(self) -> bool:
-        """A resume resends requests. A query has no id, and no request may change its day."""
+        """A resume resends requests. A query has no id; a resend must keep its outcome."""
         return (self.is_ready and not self.is_unfenced and self._pending_balance_query_count == 0
-                and not self._has_previous_day_requests)
+                and not self._has_previous_day_requests
+                and not self._table.has_order_dependent_requests())
 
     def can_move_without_loss(self) -> bool:
         """Return whether a move would neither cancel an order nor leave a request in doubt."""
@@ -60,7 +61,7 @@ class Account:
                             for order in self._table.orders.values()))
 
     def has_pending_reductions(self) -> bool:
-        """An unfenced account is killed or has moved, so no wait gives its cancels an effect."""
+        """An unfenced account has moved, so no wait gives its cancels an effect."""
         return not self.is_unfenced and (
             bool(self._deferred_mass_cancels)
             or any(map(Order.has_pending_reduction, self._table.orders.values())))
@@ -127,6 +128,7 @@ class Account:
             for order in self._table.orders.values():
                 order.cancel_quantity = 0
         self._restatement = _Restatement()
+        self.is_moved = False
         self._has_previous_day_requests = False
         self._send_request(AccountQuery(
             is_restated=True, execution_cursor=self.execution_cursor, account_index=self._index))
@@ -195,8 +197,7 @@ class Account:
             self._send_request(CancelOrder(order_id, quantity, account_index=self._index))
 
     def _apply_report(self, report: Report) -> None:
-        is_query_reject = (isinstance(report, Rejected) and report.order_id == 0
-                           and report.reason != RejectReason.STALE_EPOCH)
+        is_query_reject = isinstance(report, Rejected) and report.order_id == 0
         if isinstance(report, AccountQueryResponse) or is_query_reject:
             if self._pending_balance_query_count == 0:
                 return
@@ -214,7 +215,7 @@ class Account:
         self._table.apply_report(report)
 
     def _is_resolved(self, order_id: int) -> bool:
-        return 0 < order_id < self.next_order_id and order_id not in self._table.orders
+        return order_id < self.next_order_id and order_id not in self._table.orders
 
     def _on_restated_order(self, report: Accepted) -> None:
         """Cancel at once: the end marker waits for every engine, and one may be down."""

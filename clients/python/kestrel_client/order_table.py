@@ -56,6 +56,14 @@ class OrderTable:
         self._account_index = account_index
         self._emit_event = emit_event
 
+    def has_order_dependent_requests(self) -> bool:
+        """Return whether a side change is pending beside a Replace or a Mass Cancel."""
+        orders = self.orders.values()
+        return (any(order.modified_side not in ("", order.side) or order.has_overlapping_modifies
+                    for order in orders)
+                and any(isinstance(order.pending_request, (ReplaceOrder, MassCancel))
+                        for order in orders))
+
     def insert_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> None:
         if isinstance(request, EnterOrder):
             order = Order(request.symbol, request.side, request.quantity, 0, request.price,

@@ -215,9 +215,26 @@ class Session:
         if isinstance(report, Rejected) and report.reason == RejectReason.ACCOUNT_NOT_AUTHORIZED:
             self._stop_session(StopReason.NOT_AUTHORIZED)  # No end marker will follow.
             return
+        if isinstance(report, Rejected) and report.order_id == 0:
+            if report.reason == RejectReason.STALE_EPOCH:
+                self._on_account_moved(report)
+                return
+            if not account.is_ready:
+                self._fail_over("the gateway rejected the query for a restatement")
+                return
         account.on_report(report)
         if isinstance(report, Rejected) and report.reason == RejectReason.STALE_EPOCH:
             self._reclaim_accounts()
+
+    def _on_account_moved(self, report: Rejected) -> None:
+        """No End of Session follows while the login has an account left, even an unused one."""
+        if self._reclaim_accounts():
+            return
+        self.accounts[report.account_index].is_moved = True
+        if all(account.is_moved for account in self.accounts):
+            self._stop_session(StopReason.SESSION_ENDED)
+        else:
+            self.events.append(report)
 
     def _on_disconnect(self, cause: str) -> None:
         if self._is_connection_stable():

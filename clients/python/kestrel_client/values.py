@@ -51,6 +51,7 @@ class RejectReason(IntEnum):
     INVALID_ORDER_ID = 0x10B
     EXPIRED = 0x10C
     STALE_CONTROL = 0x10D
+    OUTCOME_UNKNOWN = 0x10E
 
 
 def parse_price(amount: str | Decimal) -> int:

@@ -156,3 +156,11 @@ def test_new_session_completes_cancel_on_disconnect():
     recorded.start_session()
     recorded.account.on_report(restated_order)
     assert recorded.requests == [CancelOrder(1)]
+
+
+def test_mass_cancel_is_not_resent_across_a_pending_side_change():
+    account = RecordedAccount().account
+    account.cancel_orders(MassCancel(side_filter="T"))
+    assert account.is_resumable()
+    account.reduce_order(ModifyOrder(1, "T", 9))
+    assert not account.is_resumable()

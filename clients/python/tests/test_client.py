@@ -250,3 +250,14 @@ def test_wait_whose_condition_holds_still_runs_the_session(client, exchange):
     while exchange.connection is connection:
         assert time.monotonic() < deadline, "the client did not reconnect"
         client.wait_until_ready(30)
+
+
+def test_stops_once_every_account_that_it_uses_has_moved(addresses, exchange):
+    with Client(addresses, "USER", PASSWORD, account_count=2, config=CONFIG) as client:
+        with exchange.lock:
+            exchange.send_report(Rejected(0, RejectReason.STALE_EPOCH, account_index=1))
+        client.wait_for_event(Rejected, account_index=1)
+        open_order(client)
+        with exchange.lock:
+            exchange.send_report(Rejected(0, RejectReason.STALE_EPOCH))
+        assert client.wait_for_event(Stopped).reason is StopReason.SESSION_ENDED

@@ -106,6 +106,7 @@ void OrderTracker::send_replace(const Order& order, const Order& original, Quant
                               .price = order.price,
                               .reserve_price = reservation.reserve_price,
                               .self_trade_prevention = mode,
+                              .reports_chain = true,
                               .additional_reserved = reservation.amount,
                               .attributes = order.attributes},
                add_pending_order(order, max_release, mode));

@@ -54,6 +54,7 @@ ClientReport make_restated_execution(const StreamEvent& event, const TradingDay&
           .time = report.time,
           .order_id = report.order_id,
           .quantity = report.quantity,
+          .executed_quantity = report.chain_quantity,
           .price = report.price,
           .reference = to_underlying(report.match_number)};
 }

@@ -6,16 +6,22 @@
 namespace kestrel::gateway {
 
 void PlainRecovery::on_request(const ClientRequest& request, WallTime now) {
+  const Resend resend{request, find_executions(request.order_id)};
   if (is_finished_) {
-    answer_resend(request, now);
+    answer_resend(resend, now);
   } else {
-    requests_.emplace(request.order_id, request);
+    resends_.emplace(request.order_id, resend);
   }
+}
+
+const ClientRequest* PlainRecovery::find_unfenced_request(OrderId order_id) const {
+  const auto entry = resends_.find(order_id);
+  return highest_order_id_ || entry == resends_.end() ? nullptr : &entry->second.request;
 }
 
 bool PlainRecovery::withhold_report(const ClientReport& report) {
   if (report.type == ReportType::kExecuted && report.is_restated) {
-    add_execution(report.order_id, report.quantity);
+    add_execution(report);
     return false;
   }
   if (report.is_restated) {
@@ -27,7 +33,7 @@ bool PlainRecovery::withhold_report(const ClientReport& report) {
     return true;
   }
   if (report.type == ReportType::kRejected || report.type == ReportType::kMassCanceled) {
-    requests_.erase(report.order_id);
+    resends_.erase(report.order_id);
   }
   return false;
 }
@@ -51,7 +57,7 @@ bool PlainRecovery::must_withhold(const ClientReport& report) {
 
 void PlainRecovery::on_fenced(OrderId highest_order_id) {
   highest_order_id_ = highest_order_id;
-  requests_.erase(requests_.upper_bound(highest_order_id), requests_.end());
+  resends_.erase(resends_.upper_bound(highest_order_id), resends_.end());
   std::erase_if(withheld_reports_, [&](const ClientReport& report) {
     const bool is_reject = report.type == ReportType::kRejected;
     if (is_reject && report.order_id > highest_order_id) {
@@ -68,8 +74,8 @@ void PlainRecovery::finish_replay(bool is_complete, WallTime now) {
   if (!is_complete) {
     forgotten_order_id_ = OrderId{UINT32_MAX};
   }
-  for (const auto& [order_id, request] : std::exchange(requests_, {})) {
-    answer_resend(request, now);
+  for (const auto& [order_id, resend] : std::exchange(resends_, {})) {
+    answer_resend(is_complete ? resend : Resend{resend.request}, now);
   }
 }
 
@@ -82,7 +88,7 @@ void PlainRecovery::suspend_replay() {
   for (const ClientReport& report : std::exchange(withheld_reports_, {})) {
     due_reports_.push_back(report);
     if (report.type == ReportType::kRejected) {
-      requests_.erase(report.order_id);
+      resends_.erase(report.order_id);
     }
   }
   withheld_ids_ = {};
@@ -91,49 +97,68 @@ void PlainRecovery::suspend_replay() {
 }
 
 void PlainRecovery::on_day_start() {
-  requests_.clear();
+  resends_.clear();
   if (highest_order_id_) {
     highest_order_id_ = OrderId{};
     answered_ids_ = {};
+    answer_count_ = 0;
     executed_orders_.clear();
   }
 }
 
-void PlainRecovery::add_execution(OrderId order_id, Quantity quantity) {
+void PlainRecovery::add_execution(const ClientReport& report) {
   has_replayed_executions_ = true;
-  if (order_id <= forgotten_order_id_) {
+  if (const auto entry = resends_.find(report.order_id);
+      entry != resends_.end() && entry->second.executions) {
+    entry->second.executions->add_execution(report);
+  }
+  if (report.order_id <= forgotten_order_id_) {
     return;
   }
-  auto order = std::ranges::lower_bound(executed_orders_, order_id, {}, &ExecutedOrder::id);
-  if (order == executed_orders_.end() || order->id != order_id) {
-    order = executed_orders_.insert(order, {order_id});
+  auto order = std::ranges::lower_bound(executed_orders_, report.order_id, {}, &ExecutedOrder::id);
+  if (order == executed_orders_.end() || order->id != report.order_id) {
+    order = executed_orders_.insert(order, {report.order_id});
   }
-  order->quantity += quantity;
+  order->add_execution(report);
   if (executed_orders_.size() > kMaxEntryCount) {
     forgotten_order_id_ = executed_orders_.front().id;
     executed_orders_.pop_front();
   }
 }
 
-Quantity PlainRecovery::find_executed_quantity(OrderId order_id) const {
+std::optional<PlainRecovery::ExecutedOrder> PlainRecovery::find_executions(OrderId order_id) const {
+  if (order_id <= forgotten_order_id_) {
+    return std::nullopt;
+  }
   const auto order = std::ranges::lower_bound(executed_orders_, order_id, {}, &ExecutedOrder::id);
-  return order != executed_orders_.end() && order->id == order_id ? order->quantity : 0;
+  return order != executed_orders_.end() && order->id == order_id ? *order
+                                                                  : ExecutedOrder{order_id};
 }
 
 // A live order's answer was its restatement, and a filled order's was its executions.
-void PlainRecovery::answer_resend(const ClientRequest& request, WallTime now) {
-  if (request.order_id <= forgotten_order_id_ || !answered_ids_.insert(request.order_id).second) {
+void PlainRecovery::answer_resend(const Resend& resend, WallTime now) {
+  const auto& [request, executions] = resend;
+  if (!answered_ids_.insert(request.order_id).second) {
     return;
   }
-  const Quantity own_quantity = find_executed_quantity(request.order_id);
-  const Quantity chain_quantity = own_quantity + find_executed_quantity(request.original_order_id);
-  if (own_quantity == 0) {
+  ++answer_count_;
+  if (!executions || executions->quantity == 0) {
     due_reports_.push_back({.type = ReportType::kRejected,
-                            .code = to_underlying(RejectReason::kInvalidOrderId),
+                            .code = to_underlying(executions ? RejectReason::kInvalidOrderId
+                                                             : RejectReason::kOutcomeUnknown),
                             .time = now,
                             .order_id = request.order_id,
                             .attributes = request.attributes});
-  } else if (chain_quantity < request.quantity) {
+    return;
+  }
+  // The executions of a Replace from an older log have no chain quantity.
+  const ExecutedOrder original =
+      find_executions(request.original_order_id).value_or(ExecutedOrder{});
+  const Quantity chain_quantity =
+      request.type == RequestType::kReplace
+          ? std::max(executions->chain_quantity, executions->quantity + original.quantity)
+          : executions->quantity;
+  if (chain_quantity < request.quantity) {
     due_reports_.push_back({.type = ReportType::kCanceled,
                             .code = static_cast<std::uint16_t>(CancelReason::kSystem),
                             .time = now,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/deque.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
@@ -17,7 +18,7 @@ namespace kestrel::gateway {
 /// if they came first. Afterwards it answers the requests whose ids an earlier session used.
 class PlainRecovery {
  public:
-  /// Bounds the withheld live reports, the unanswered requests and the executed orders.
+  /// Bounds the withheld live reports, the resends and the executed orders.
   static constexpr std::size_t kMaxEntryCount = 1 << 16;
 
   /// Takes a request that uses up its id. The account still decides it, and ignores a resend.
@@ -25,9 +26,14 @@ class PlainRecovery {
   /// Takes each report of an order until finish_replay. Returns false if it is to be sent now.
   [[nodiscard]] bool withhold_report(const ClientReport& report);
 
+  /// Returns a request that waits for the fence, or null.
+  [[nodiscard]] const ClientRequest* find_unfenced_request(OrderId order_id) const;
+  /// The request is no resend, and has its answer.
+  void erase_request(OrderId order_id) { resends_.erase(order_id); }
+
   /// Earlier sessions have used today's ids through `highest_order_id`.
   void on_fenced(OrderId highest_order_id);
-  /// Releases the withheld reports. Unless the replay `is_complete`, resends get no answer.
+  /// Releases the withheld reports. Unless the replay `is_complete`, resends get kOutcomeUnknown.
   void finish_replay(bool is_complete, WallTime now);
   /// Drops the withheld rejects, whose requests may be resends.
   void discard_rejects();
@@ -47,26 +53,40 @@ class PlainRecovery {
   [[nodiscard]] bool has_withheld_reports() const { return !withheld_reports_.empty(); }
   [[nodiscard]] bool is_overflowing() const {
     return withheld_reports_.size() > restated_count_ + kMaxEntryCount ||
-           requests_.size() > kMaxEntryCount;
+           resends_.size() > kMaxEntryCount || answer_count_ > kMaxEntryCount;
   }
 
  private:
   struct ExecutedOrder {
     OrderId id{};
     Quantity quantity = 0;
+    Quantity chain_quantity = 0;  // 0 unless an execution had it.
+
+    void add_execution(const ClientReport& report) {
+      quantity += report.quantity;
+      chain_quantity = std::max(chain_quantity, report.executed_quantity);
+    }
+  };
+
+  /// It counts its own executions, so that no number of later orders displaces them.
+  struct Resend {
+    ClientRequest request;
+    std::optional<ExecutedOrder> executions;  // Absent if some are unknown.
   };
 
   bool must_withhold(const ClientReport& report);
-  void add_execution(OrderId order_id, Quantity quantity);
-  [[nodiscard]] Quantity find_executed_quantity(OrderId order_id) const;
-  void answer_resend(const ClientRequest& request, WallTime now);
+  void add_execution(const ClientReport& report);
+  /// Returns std::nullopt if the order's executions are unknown.
+  [[nodiscard]] std::optional<ExecutedOrder> find_executions(OrderId order_id) const;
+  void answer_resend(const Resend& resend, WallTime now);
 
   std::optional<OrderId> highest_order_id_;
   OrderId forgotten_order_id_{};  // The executions of this and lower ids are unknown.
   bool is_finished_ = false;
   bool has_replayed_executions_ = false;
-  std::size_t restated_count_ = 0;             // Of `withheld_reports_`.
-  std::map<OrderId, ClientRequest> requests_;  // Possible resends that precede finish_replay.
+  std::size_t restated_count_ = 0;     // Of `withheld_reports_`.
+  std::size_t answer_count_ = 0;       // The resends in `answered_ids_`.
+  std::map<OrderId, Resend> resends_;  // Possible ones that precede finish_replay.
   boost::unordered_flat_set<OrderId> answered_ids_;
   boost::unordered_flat_set<OrderId> withheld_ids_;
   bool has_withheld_execution_ = false;

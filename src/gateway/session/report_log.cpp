@@ -11,6 +11,25 @@ constexpr std::size_t kMaxBlockBytes = 64 << 10;
 
 }  // namespace
 
+void ReportMemory::divide_history(std::vector<std::size_t> history_sizes,
+                                  std::size_t charged_bytes) {
+  std::size_t free_bytes =
+      std::min(history_limit_bytes,
+               backlog_limit_bytes - std::min(backlog_limit_bytes, charged_bytes)) /
+      4 * 3;
+  std::ranges::sort(history_sizes);
+  std::size_t log_count = history_sizes.size();
+  for (const std::size_t size : history_sizes) {
+    if (size > free_bytes / log_count) {
+      history_share_bytes = free_bytes / log_count;
+      return;
+    }
+    free_bytes -= size;
+    --log_count;
+  }
+  history_share_bytes = SIZE_MAX;
+}
+
 ReportLog::ReportLog(std::size_t window_bytes, ReportMemory& memory)
     : window_bytes_{window_bytes}, memory_{memory} {
   blocks_.emplace_back(kMinBlockBytes);
@@ -89,9 +108,11 @@ std::size_t ReportLog::choose_block_capacity() const {
 }
 
 bool ReportLog::should_discard_oldest_block() const {
+  // The last condition bounds the growth between two divisions.
   return send_block_ != blocks_.begin() &&
          (allocated_bytes_ - blocks_.front().capacity >= window_bytes_ ||
-          memory_.allocated_bytes > memory_.history_limit_bytes);
+          get_history_size() - blocks_.front().size >= memory_.history_share_bytes ||
+          memory_.allocated_bytes > memory_.history_limit_bytes / 2 * 3 + memory_.restated_bytes);
 }
 
 Bytes ReportLog::get_packets(const Block& block) const {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <list>
 #include <memory>
+#include <vector>
 
 #include "core/bytes.h"
 #include "wire/ouch.h"
@@ -13,14 +14,21 @@ namespace kestrel::gateway {
 
 /// The memory of all of a gateway's report logs.
 struct ReportMemory {
-  std::size_t history_limit_bytes = 48 << 20;  // Above it, logs discard sent reports early.
+  std::size_t history_limit_bytes = 48 << 20;  // Above it, the largest histories are trimmed.
   std::size_t backlog_limit_bytes = 96 << 20;  // Above it, the largest backlog ends its session.
+  std::size_t history_share_bytes = SIZE_MAX;  // What each log keeps of its sent reports.
   std::size_t allocated_bytes = 0;
   std::size_t restated_bytes = 0;  // Unsent. The books and one page an account bound them.
 
   [[nodiscard]] bool is_exhausted() const {
     return allocated_bytes > backlog_limit_bytes + restated_bytes;
   }
+  [[nodiscard]] bool is_history_above_limit() const {
+    return allocated_bytes > history_limit_bytes + restated_bytes;
+  }
+  /// Sets the highest share at which logs with these histories and backlogs are well within both
+  /// limits.
+  void divide_history(std::vector<std::size_t> history_sizes, std::size_t charged_bytes);
 };
 
 /// The encoded sequenced packets of one session: first those already sent, which a client can
@@ -79,6 +87,10 @@ class ReportLog {
   /// packet is retained or is the next to be appended.
   [[nodiscard]] bool seek_to(std::uint64_t sequence_number);
 
+  /// Applies a lower ReportMemory::history_share_bytes.
+  void trim_history() { discard_sent_blocks(); }
+
+  [[nodiscard]] std::size_t get_history_size() const { return allocated_bytes_ - backlog_bytes_; }
   [[nodiscard]] std::uint64_t get_next_sequence_number() const { return next_sequence_number_; }
   [[nodiscard]] bool has_backlog() const { return backlog_bytes_ > 0; }
   [[nodiscard]] std::size_t get_backlog_size() const { return backlog_bytes_; }

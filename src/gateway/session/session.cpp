@@ -150,6 +150,9 @@ void Session::dispatch_request(const Request& request) {
       slot.recovery->on_request(converted, context_.now.wall);
       flush_recovery(slot);
     }
+    if (slot.is_move_due && converted.type >= RequestType::kCancel) [[unlikely]] {
+      report_move(slot);
+    }
     context_.accounts.submit_request(*slot.account, converted);
   }
 }
@@ -170,6 +173,16 @@ ouch::DecodeResult<> Session::on_request(Bytes message) {
     return {};
   }
   return ouch::decode_request(message, [this](const auto& request) { dispatch_request(request); });
+}
+
+void Session::on_heartbeat() {
+  may_have_unread_resends_ = false;
+  select_mode(RecoveryMode::kPlain);
+  for (Slot& slot : slots_) {
+    if (slot.is_move_due && state == SessionState::kOpen) {
+      report_move(slot);
+    }
+  }
 }
 
 // The client may have logged in elsewhere, and been told there that its requests are dead. A
@@ -194,11 +207,9 @@ void Session::on_login_disabled() {
 }
 
 void Session::on_market_changed(MarketPhase phase) {
+  report_day_start();
   if (phase == MarketPhase::kOpen) {
-    day_start_sequence_number_ = reports.get_next_sequence_number();
-    if (!connection_id) {
-      request_close(SessionState::kAborted);  // A resume at the next report would skip the event.
-    } else if (may_have_unread_resends_) {
+    if (connection_id && may_have_unread_resends_) {
       abort("the trading day changed directly after a resume");
     }
     for (Slot& slot : slots_) {
@@ -209,8 +220,29 @@ void Session::on_market_changed(MarketPhase phase) {
         flush_recovery(slot);
       }
     }
+    is_day_start_due_ = true;
+    try_report_day_start();
+  } else {
+    report_market_phase(phase);
   }
-  report_market_phase(phase);
+}
+
+void Session::try_report_day_start() {
+  if (std::ranges::none_of(slots_, [this](const Slot& slot) {
+        return context_.accounts.has_previous_day_orders(*slot.account);
+      })) {
+    report_day_start();
+  }
+}
+
+void Session::report_day_start() {
+  if (std::exchange(is_day_start_due_, false)) {
+    day_start_sequence_number_ = reports.get_next_sequence_number();
+    report_market_phase(MarketPhase::kOpen);
+    if (!connection_id) {
+      request_close(SessionState::kAborted);  // A resume at the next report would skip the event.
+    }
+  }
 }
 
 void Session::report_market_phase(MarketPhase phase) {
@@ -280,6 +312,9 @@ inline void Session::encode_report(const ClientReport& report) {
 
 void Session::on_query_answer(ouch::AccountQueryResponse answer) {
   answer.has_cancel_on_disconnect = cancel_on_disconnect_ && answer.trading_day != 0;
+  if (answer.trading_day != 0) {
+    report_day_start();  // A client counts the days from its last answer.
+  }
   // The restatement of an aborted session may be incomplete, so it must get no end marker.
   if (state != SessionState::kAborted) {
     send_report(answer);
@@ -322,9 +357,22 @@ void Session::open_accounts() {
 }
 
 void Session::on_account_moved(std::size_t account_index) {
-  slots_[account_index].is_moved = true;
+  Slot& slot = slots_[account_index];
+  if (!std::exchange(slot.is_moved, true)) {
+    slot.is_move_due = true;
+  }
   if (std::ranges::all_of(slots_, &Slot::is_moved)) {
     request_close(SessionState::kEnding);
+  }
+}
+
+// It waits for a heartbeat or a cancel, because End of Session normally follows a move at once.
+void Session::report_move(Slot& slot) {
+  slot.is_move_due = false;
+  if (mode_ == RecoveryMode::kCursor) {
+    reject_request(
+        ouch::AccountQuery{.account_index = static_cast<std::uint8_t>(&slot - slots_.data())},
+        RejectReason::kStaleEpoch);
   }
 }
 
@@ -351,6 +399,13 @@ bool Session::withhold_report(const ClientReport& report) {
     on_replay_report(slot, report);
     return false;
   }
+  if (report.type == ReportType::kRejected) {
+    const ClientRequest* const request = slot.recovery->find_unfenced_request(report.order_id);
+    if (request != nullptr && context_.accounts.is_new_request(*slot.account, *request)) {
+      slot.recovery->erase_request(report.order_id);  // Another engine may be down for long.
+      return false;
+    }
+  }
   const bool is_withheld = slot.recovery->withhold_report(report);
   flush_recovery(slot);
   return is_withheld;
@@ -376,7 +431,7 @@ void Session::flush_recovery(Slot& slot) {
     encode_report(report);
   }
   if (slot.recovery->is_overflowing()) {
-    abort("more than 65536 requests or reports of one account wait for its restatement");
+    abort("more than 65536 resends, or reports that wait for a restatement, are of one account");
   }
 }
 

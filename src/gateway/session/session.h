@@ -54,13 +54,13 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void backdate_login(MonotonicTime time, Sequence sequence);
   /// `message` is one OUCH request. An error closes the connection.
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
-  void on_heartbeat() {
-    may_have_unread_resends_ = false;
-    select_mode(RecoveryMode::kPlain);
-  }
+  void on_heartbeat();
   void on_resume() { may_have_unread_resends_ = true; }
-  /// Continues the replays that wait for the client to read.
+  /// Continues the replays that wait for the client to read, and a postponed start of day.
   void on_output_written() {
+    if (is_day_start_due_) [[unlikely]] {
+      try_report_day_start();
+    }
     if (!waiting_indexes_.empty()) [[unlikely]] {
       continue_replays();
     }
@@ -69,7 +69,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void on_login_disabled();
   /// A client resends its unanswered requests after a resume, so it must have seen the day start.
   [[nodiscard]] bool can_resume_at(std::uint64_t sequence_number) const {
-    return state == SessionState::kOpen && sequence_number > day_start_sequence_number_;
+    return state == SessionState::kOpen && !is_day_start_due_ &&
+           sequence_number > day_start_sequence_number_;
   }
   void on_market_changed(MarketPhase phase);
   /// Must precede the destruction.
@@ -104,6 +105,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
     Account* account = nullptr;
     OrderId max_resent_id{};  // A copy of the recovery's, for the order path.
     bool is_moved = false;
+    bool is_move_due = false;                 // A client with a cursor has yet to be told.
     std::unique_ptr<PlainRecovery> recovery;  // Null for a client with a cursor.
   };
 
@@ -115,7 +117,12 @@ class Session final : public Client, public ListHook<DirtyTag> {
   /// Takes the accounts of the login that this session does not have yet.
   void open_accounts();
   void on_account_moved(std::size_t account_index);
+  void report_move(Slot& slot);
   void report_market_phase(MarketPhase phase);
+  /// Waits for the last reports of the previous day, whose order ids the event frees.
+  void try_report_day_start();
+  /// Does nothing unless the event is due.
+  void report_day_start();
 
   /// Does nothing unless the mode is undecided.
   void select_mode(RecoveryMode mode);
@@ -132,7 +139,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
   RecoveryMode mode_ = RecoveryMode::kUndecided;
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
-  std::uint16_t recovering_count_ = 0;    // Slots whose recovery is unfinished.
+  bool is_day_start_due_ = false;
+  std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
   SessionContext context_;
   std::vector<Slot> slots_;                      // Indexed by UserRefIdx.
   std::vector<std::uint8_t> waiting_indexes_;    // Of the replays that wait for output capacity.

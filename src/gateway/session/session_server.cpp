@@ -22,6 +22,8 @@ constexpr Duration kMaxHeartbeatInterval = 900ms;
 constexpr Duration kHeartbeatIntervalPerSession = 500us;
 constexpr std::size_t kMaxSkippedSessionsPerFlush = 32;
 constexpr Duration kMemoryCheckInterval = 1ms;
+constexpr Duration kHistoryDivisionInterval = 10ms;  // While the histories exceed their limit.
+constexpr Duration kHistoryShareLifetime = 1s;
 constexpr std::size_t kSmallBacklogBytes = 2 << 10;  // Ending its session would free nothing.
 
 }  // namespace
@@ -205,8 +207,28 @@ void SessionServer::flush_connections() {
       transport_.set_reading_paused(connection.id, false);
     }
   });
+  if (const Duration age = now_.monotonic - history_division_time_;
+      report_memory_.is_history_above_limit() ? age >= kHistoryDivisionInterval
+                                              : report_memory_.history_share_bytes != SIZE_MAX &&
+                                                    age >= kHistoryShareLifetime) [[unlikely]] {
+    divide_history();
+  }
   if (report_memory_.is_exhausted()) [[unlikely]] {
     end_largest_session();
+  }
+}
+
+void SessionServer::divide_history() {
+  history_division_time_ = now_.monotonic;
+  std::vector<std::size_t> history_sizes;
+  std::size_t charged_bytes = 0;
+  for (const auto& [name, session] : sessions_) {
+    history_sizes.push_back(session.reports.get_history_size());
+    charged_bytes += session.reports.get_charged_size();
+  }
+  report_memory_.divide_history(std::move(history_sizes), charged_bytes);
+  for (auto& [name, session] : sessions_) {
+    session.reports.trim_history();
   }
 }
 

@@ -146,6 +146,7 @@ class SessionServer {
 
   void flush_connections();
   void flush_session(Session& session);
+  void divide_history();
   void end_largest_session();
   void end_session(Session& session);
 
@@ -178,6 +179,7 @@ class SessionServer {
   bool is_isolated_ = false;
   MonotonicTime next_deadline_ = MonotonicTime::max();  // No timer is due before it.
   MonotonicTime memory_check_time_;
+  MonotonicTime history_division_time_;
   MonotonicTime drain_time_;  // Of the next session.
   std::uint64_t session_number_;
   ReportMemory report_memory_;

@@ -265,5 +265,26 @@ TEST_F(RecoveryTest, NewSessionCompletesCancelOnDisconnect) {
   EXPECT_EQ(take_requests(), Requests{ouch::CancelOrder{order_id}});
 }
 
+TEST_F(RecoveryTest, MassCancelIsNotResentAcrossAPendingSideChange) {
+  complete_login();
+  const OrderId order_id = session_.enter_order({.side = Side::kSell, .quantity = 100}).value();
+  receive_report(ouch::Accepted{.order_id = order_id, .quantity = 100});
+  ASSERT_TRUE(session_.cancel_orders({.side_filter = Side::kSellShort}));
+  const ouch::ModifyOrder modify{order_id, Side::kSellShort, 100};
+  ASSERT_TRUE(session_.modify_order(modify));
+  drop_connection();
+  EXPECT_EQ(transport_.login->session_name, soup::kBlankSessionName);
+  accept_login();
+  take_requests();
+  restate_order(order_id, 100, Side::kSell);
+  EXPECT_EQ(take_requests(), Requests{modify});
+}
+
+TEST_F(RecoveryTest, StopsOnceEveryAccountThatItUsesHasMoved) {
+  complete_login();
+  receive_report(ouch::Rejected{.reason = RejectReason::kStaleEpoch});
+  EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -129,10 +129,10 @@ TEST_F(DayRollTest, NoRequestCrossesTheRoll) {
   client.send_requests(make_buy(1, 10), make_buy(2, 10, 100, kEngine1Symbol));
   roll_day();
   EXPECT_THAT(client.execute_requests(make_buy(1, 4, 100, kEngine1Symbol), make_cancel(1, 3)),
-              ElementsAre("rejected 2 market_closed", "event E", "event S"));
+              ElementsAre("rejected 2 market_closed", "event E"));
   get_cluster().set_delay_filter({});
   EXPECT_THAT(client.receive_packets(),
-              ElementsAre("rejected 1 stale_control", "accepted 1 4", "canceled 1 1 U"));
+              ElementsAre("rejected 1 stale_control", "event S", "accepted 1 4", "canceled 1 1 U"));
 }
 
 TEST_F(DayRollTest, GatewayThatLagsBehindTheRollCancelsRestatedOrdersAndUsesUpNoId) {

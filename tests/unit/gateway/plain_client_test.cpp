@@ -56,6 +56,59 @@ TEST_F(PlainClientTest, EachResendGetsItsOutcomeOnceAndIsNotRouted) {
               ElementsAre("accepted 5 1", "executed 5 1@100"));
 }
 
+TEST_F(PlainClientTest, ResentReplaceCountsTheExecutionsOfItsWholeChain) {
+  TestClient seller = start_session("LARGE");
+  std::uint32_t sell_id = 0;
+  for (const auto& [first_id, last_quantity] : {std::pair{1U, 2U}, {4U, 1U}}) {
+    TestClient buyer = connect_client(make_login("TRADER"));
+    buyer.execute_requests(make_buy(first_id, 4));
+    seller.execute_requests(make_sell(++sell_id, 2));
+    const ouch::ReplaceOrder request = make_replace(first_id + 1, first_id + 2, 4);
+    buyer.execute_requests(make_replace(first_id, first_id + 1, 4), request);
+    seller.execute_requests(make_sell(++sell_id, last_quantity));
+    buyer.execute_requests(make_cancel(first_id + 2));
+
+    TestClient client = start_session("TRADER", 1);
+    client.execute_requests(ouch::AccountQuery{});
+    EXPECT_EQ(client.execute_requests(request),
+              last_quantity == 2 ? Packets{} : Packets{"canceled 6 1 Z"});
+  }
+}
+
+TEST_F(PlainClientTest, ManyDistinctResendsEndTheSession) {
+  start_session().execute_requests(make_buy(3'000'000'000, 1));
+  TestClient client = connect_client(make_login("TRADER"));
+  client.execute_requests(ouch::AccountQuery{});
+  for (std::uint32_t order_id = 1; order_id <= PlainRecovery::kMaxEntryCount + 1; ++order_id) {
+    client.send_requests(make_buy(order_id, 1));
+  }
+  const Packets packets = client.receive_packets();
+  EXPECT_EQ(packets.back(), "closed");
+}
+
+TEST_F(PlainClientTest, OrderForAFencedEngineIsRejectedWhileAnotherEngineIsDown) {
+  config.gateway.login_timeout = 50ms;
+  start_session().execute_requests(make_buy(1, 1, 100, kEngine1Symbol), make_cancel(1));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
+  TestClient client = start_session("TRADER", 1);
+  client.send_requests(make_buy(1, 1, 100, kEngine1Symbol), make_buy(2, 1, 100, kEngine1Symbol));
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("rejected 2 unavailable"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 1 invalid_order_id"));
+}
+
+TEST_F(PlainClientTest, ReportsOfThePreviousDayPrecedeTheStartOfDay) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kEngine && destination == kGateway0;
+  });
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("event E", "canceled 1 1 T", "event S"));
+}
+
 TEST_F(PlainClientTest, TimeoutDoesNotRejectTheResendOfALiveOrder) {
   config.gateway.login_timeout = 50ms;
   start_session().execute_requests(make_buy(1, 1));
@@ -190,6 +243,30 @@ TEST(PlainRecoveryTest, LiveExecutionDoesNotOvertakeAWithheldOne) {
 
   recovery.suspend_replay();
   EXPECT_FALSE(is_execution_withheld(2));
+}
+
+TEST(PlainRecoveryTest, EveryResendGetsAnOutcomeHoweverManyLaterOrdersHaveExecuted) {
+  PlainRecovery recovery;
+  const auto resend_order = [&](std::uint32_t order_id) {
+    recovery.on_request({.order_id = OrderId{order_id}, .quantity = 10}, {});
+  };
+  constexpr std::uint32_t kOrderCount = PlainRecovery::kMaxEntryCount + 2;
+  resend_order(1);
+  recovery.on_fenced(OrderId{kOrderCount});
+  for (std::uint32_t index = 0; index <= kOrderCount; ++index) {
+    ASSERT_FALSE(recovery.withhold_report({.type = ReportType::kExecuted,
+                                           .is_restated = true,
+                                           .order_id = OrderId{index % kOrderCount + 1},
+                                           .quantity = 2}));
+  }
+  recovery.finish_replay(/*is_complete=*/true, {});
+  resend_order(2);
+  const std::vector<ClientReport> reports = recovery.take_reports();
+  ASSERT_EQ(reports.size(), 2);
+  EXPECT_EQ(reports[0].type, ReportType::kCanceled);
+  EXPECT_EQ(reports[0].quantity, 6);
+  EXPECT_STREQ(ouch::get_reject_reason_name(static_cast<RejectReason>(reports[1].code)),
+               "outcome_unknown");
 }
 
 }  // namespace

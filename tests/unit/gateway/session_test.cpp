@@ -110,5 +110,51 @@ TEST_F(SessionTest, CancelOnDisconnectCancelsOpenAndHeldOrders) {
               ElementsAre("login 2", "rejected 2 unavailable", "accepted 1 10", "canceled 1 10 Z"));
 }
 
+TEST_F(SessionTest, CursorClientLearnsThatOneOfItsAccountsHasMoved) {
+  ByteBuffer heartbeat;
+  soup::append_packet(heartbeat, soup::PacketType::kClientHeartbeat);
+  for (const bool sends_cancel : {false, true}) {
+    TestClient client = start_session("BROKER");
+    client.execute_requests(ouch::AccountQuery{.is_restated = true});
+    start_session("TRADER", 1);
+    if (sends_cancel) {
+      client.send_requests(make_cancel(1));
+    } else {
+      client.send_bytes(heartbeat);
+    }
+    EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 0 stale_epoch"));
+    client.send_bytes(heartbeat);
+    EXPECT_THAT(client.receive_packets(), IsEmpty());
+  }
+}
+
+TEST_F(SessionTest, IdleHistoriesDoNotShrinkTheResumeWindowOfOthers) {
+  const auto generate_reports = [](TestClient& client, std::size_t byte_count) {
+    ByteBuffer requests;
+    for (int count = 0; count < 1000; ++count) {
+      ouch::append_packet(requests, ouch::AccountQuery{.account_index = 9});
+    }
+    for (std::size_t size = 0; size < byte_count;) {
+      client.send_bytes(requests);
+      size += 1000 * ouch::kMaxPacketSize<ouch::Rejected> / 2;
+      client.receive_packets(100us);
+    }
+  };
+  std::vector<TestClient> idle_clients;
+  for (std::uint32_t index = 0; index < 14; ++index) {
+    const std::string username = std::to_string(index);
+    genesis.accounts.push_back({AccountId{10 + index}, Money{1}});
+    genesis.logins.push_back({make_credential(username), {AccountId{10 + index}}});
+  }
+  for (std::uint32_t index = 0; index < 14; ++index) {
+    idle_clients.push_back(start_session(std::to_string(index)));
+    idle_clients.back().get_socket().is_recording = false;
+    generate_reports(idle_clients.back(), config.gateway.resume_window_bytes);
+  }
+  TestClient client = start_session();
+  generate_reports(client, 1 << 20);
+  EXPECT_EQ(connect_client(make_resume(client, 2)).receive_packets().front(), "login 2");
+}
+
 }  // namespace
 }  // namespace kestrel::gateway

@@ -1,0 +1,20 @@
+# leads-1: after an abandoned login took one of a login's accounts, its cancels and executions were lost silently
+
+Status: fixed.
+
+Found by: a model tester.
+
+Symptom: A client's cancel got no reply and its order executed unreported, while the account still counted as ready.
+
+Cause: The abandoned login took only some accounts, so no End of Session followed, and a moved account's cancel has no
+reply.
+
+Fix: The gateway drops abandoned logins, and decides the others with current bindings. It also tells a client with a
+cursor of each moved account, by a Rejected `stale_epoch` with UserRefNum 0 after the next heartbeat or cancel. The
+libraries then take the account back from their own abandoned login, stop if every account in use has moved, or deliver
+the reject.
+
+Test: `SessionTest.CursorClientLearnsThatOneOfItsAccountsHasMoved`, which got no report,
+`RecoveryTest.StopsOnceEveryAccountThatItUsesHasMoved` and its Python twin.
+
+Cost: One new unsolicited report, for clients with a cursor.
