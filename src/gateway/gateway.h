@@ -49,7 +49,6 @@ class Gateway final : public Node,
   // These let the simulator read each request in the call that queues it on a channel.
   [[nodiscard]] const ChannelClient& get_sequencer_channel() const { return sequencer_; }
   [[nodiscard]] std::span<const gateway::EngineLink> get_engines() const { return engines_; }
-  [[nodiscard]] Sequence get_applied_sequence() const { return gaps_.get_applied_sequence(); }
 
  private:
   using Account = gateway::Account;

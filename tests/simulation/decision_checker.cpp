@@ -51,10 +51,7 @@ void DecisionChecker::check_order_approval(const auto& message,
 }
 
 void DecisionChecker::on_datagram(const Datagram& datagram) {
-  const Sequence complete_sequence = monitor_.get_complete_sequence();
-  const bool had_gap = monitor_.has_gap() || monitor_.is_silent(now_);
   monitor_.on_datagram(datagram, now_);
-  has_repaired_gap_ |= had_gap && monitor_.get_complete_sequence() > complete_sequence;
 }
 
 void DecisionChecker::on_client_request(const ouch::Request& request,
@@ -118,12 +115,8 @@ void DecisionChecker::check_stream_complete(const GapMonitor::Arrival& arrival,
       monitor_.get_complete_sequence() >= required_sequence, Check::kGapRefusal,
       "a spend of account {} was approved with the stream through {}; {} was known at its arrival",
       account_id, monitor_.get_complete_sequence(), required_sequence);
-  if (monitor_.has_gap()) {
-    environment.checks.require(has_repaired_gap_, Check::kGapRefusal,
-                               "a spend of account {} was approved during a gap, without a repair",
-                               account_id);
-    ++environment.coverage["sim_approvals_during_later_gap"];
-  }
+  environment.checks.require(!monitor_.has_gap(), Check::kGapRefusal,
+                             "a spend of account {} was approved during a gap", account_id);
 }
 
 LimitChecker::Decision DecisionChecker::make_decision(const OrderRequest& request) const {

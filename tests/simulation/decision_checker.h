@@ -21,11 +21,6 @@ class DecisionChecker {
   void set_time(MonotonicTime now) { now_ = now; }
 
   void on_datagram(const Datagram& datagram);
-  /// The gateway has applied more of the stream. It may have discarded an earlier copy of those
-  /// events, so its repair can come later than the monitor's.
-  void on_stream_advanced() { has_repaired_gap_ |= monitor_.has_gap(); }
-  /// Call after the poll that follows a batch of datagrams.
-  void end_datagram_batch() { has_repaired_gap_ = false; }
   /// `account_ids` belongs to the connection's login.
   void on_client_request(const ouch::Request& request, std::span<const AccountId> account_ids);
   void on_sequencer_message(Bytes message);
@@ -49,7 +44,6 @@ class DecisionChecker {
   GapMonitor monitor_;
   LimitChecker limits_{truth_};
   MonotonicTime now_;
-  bool has_repaired_gap_ = false;  // In the current batch of datagrams.
   /// Of the newest approval of each id. Until it commits, the truth may have an earlier day's
   /// order.
   std::map<std::tuple<AccountId, Epoch, OrderId>, std::optional<InstrumentId>>

@@ -33,11 +33,7 @@ void ObservedGateway::on_datagram(const Datagram& datagram, ClockReading now) {
   }
   checker_.set_time(now.monotonic);
   checker_.on_datagram(datagram);
-  const Sequence applied_sequence = gateway_.get_applied_sequence();
   gateway_.on_datagram(datagram, now);
-  if (gateway_.get_applied_sequence() > applied_sequence) {
-    checker_.on_stream_advanced();
-  }
   for (Bytes messages = channel_taps_.front().take_received_messages(datagram);
        !messages.empty();) {
     checker_.on_sequencer_message(consume_message(messages));
@@ -51,7 +47,6 @@ void ObservedGateway::on_poll(ClockReading now) {
   if (std::exchange(has_datagram_batch_, false)) {
     gateway_.on_poll(now);
     on_flush(now);
-    checker_.end_datagram_batch();
   }
   listener_.deliver_events(*this, now);
   gateway_.on_poll(now);

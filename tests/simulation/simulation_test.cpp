@@ -49,7 +49,7 @@ constexpr const char* kRequiredCounters[] = {
     "sim_acceptances_after_control",
     "sim_admin_duplicates",
     "sim_approvals_at_quantity_limit",
-    "sim_approvals_during_later_gap",
+    "sim_kills_applied_by_fences",
     "sim_approvals_under_rate_limit",
     "sim_cancels_with_reason_K",
     "sim_datagrams_corrupted",

@@ -96,8 +96,7 @@ inline Account::HoldReason Account::decide_request(const ClientRequest& request,
   if (orders_.is_ahead_of_stream() && state_ != AccountState::kMoved) [[unlikely]] {
     return reject_request(request, RejectReason::kStaleControl);  // It is of the previous day.
   }
-  if (const HoldReason reason = check_readiness(arrival_time); reason != HoldReason::kNone)
-      [[unlikely]] {
+  if (const HoldReason reason = check_readiness(); reason != HoldReason::kNone) [[unlikely]] {
     if (state_ == AccountState::kMoved) {
       return reject_request(request, RejectReason::kStaleEpoch);
     }
@@ -114,12 +113,12 @@ inline Account::HoldReason Account::decide_request(const ClientRequest& request,
 }
 
 // P2 and P5: nothing is approved before the takeover is complete, or while events may be missing.
-inline Account::HoldReason Account::check_readiness(MonotonicTime arrival_time) const {
+inline Account::HoldReason Account::check_readiness() const {
   if (state_ != AccountState::kActive) [[unlikely]] {
     return state_ == AccountState::kKilled && unrestated_engines_.none() ? HoldReason::kKillCheck
                                                                          : HoldReason::kLogin;
   }
-  if (context_.stream.must_wait_for_stream(arrival_time)) [[unlikely]] {
+  if (context_.stream.must_wait_for_stream()) [[unlikely]] {
     return HoldReason::kStreamGap;
   }
   // The last reports of yesterday's orders precede any reuse of their ids.

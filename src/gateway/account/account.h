@@ -175,7 +175,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   HoldReason hold_or_reject(const ClientRequest& request, Usage required);
   HoldReason reject_request(const ClientRequest& request, RejectReason reason);
   void send_reject(const ClientRequest& request, RejectReason reason) const;
-  [[nodiscard]] HoldReason check_readiness(MonotonicTime arrival_time) const;
+  [[nodiscard]] HoldReason check_readiness() const;
   [[nodiscard]] RejectReason check_rules(const OrderTerms& terms,
                                          const Instrument& instrument) const;
   [[nodiscard]] bool approve_spend(const ClientRequest& request, const Reservation& reservation,

@@ -1,16 +1,13 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
 #include <optional>
-#include <utility>
 
 #include "core/ids.h"
 #include "core/time.h"
 
 namespace kestrel::gateway {
 
-/// Records when the gateway learned of each event that it has yet to apply. Under steady loss gaps
-/// overlap, so a request waits only for those that were known when it arrived.
+/// Records since when the gateway has lacked events. Gaps that overlap count as one.
 class GapTracker {
  public:
   struct StreamStatus {
@@ -19,26 +16,19 @@ class GapTracker {
     bool is_live = false;  // Otherwise events may exist beyond `known_sequence`.
   };
 
-  /// Calls `on_repair` if the oldest gap has closed.
+  /// Calls `on_repair` if the last gap has closed. The next datagram may reveal another.
   void update_status(StreamStatus status, MonotonicTime now, auto&& on_repair) {
     applied_sequence_ = status.applied_sequence;
-    if (!gap_start_time_ && status.is_live && status.known_sequence <= applied_sequence_)
-        [[likely]] {
-      return;
-    }
-    const auto old_start_time = std::exchange(gap_start_time_, update_gaps(status, now));
-    if (old_start_time && old_start_time != gap_start_time_) {
-      has_just_repaired_gap_ = true;
+    if (!status.is_live || status.known_sequence > applied_sequence_) [[unlikely]] {
+      gap_start_time_ = gap_start_time_.value_or(now);
+    } else if (gap_start_time_) [[unlikely]] {
+      gap_start_time_.reset();
       on_repair();
-      has_just_repaired_gap_ = false;
     }
   }
 
-  /// P5: while a gap is open, a spend is decided only in the step that repairs an earlier gap, and
-  /// only if it arrived before every open gap was known.
-  [[nodiscard]] bool must_wait_for_stream(MonotonicTime arrival_time) const {
-    return gap_start_time_ && (!has_just_repaired_gap_ || arrival_time >= *gap_start_time_);
-  }
+  /// P5: no spend is decided while any gap is open.
+  [[nodiscard]] bool must_wait_for_stream() const { return gap_start_time_.has_value(); }
 
   /// Returns the time since which some event has been, or may have been, missing.
   [[nodiscard]] std::optional<MonotonicTime> get_gap_start_time() const { return gap_start_time_; }
@@ -46,40 +36,8 @@ class GapTracker {
   [[nodiscard]] Sequence get_applied_sequence() const { return applied_sequence_; }
 
  private:
-  static constexpr std::size_t kCapacity = 4096;
-
-  struct Gap {
-    Sequence last_sequence{};
-    MonotonicTime start_time;
-  };
-
-  /// Returns the start time of the oldest open gap.
-  std::optional<MonotonicTime> update_gaps(StreamStatus status, MonotonicTime now) {
-    if (!std::exchange(is_live_, status.is_live)) {
-      gaps_.erase_end(gaps_.size() - 1);  // After silence, every request waits for every event.
-      gaps_.back().last_sequence = status.known_sequence;
-    } else if (!is_live_ || status.known_sequence > status.applied_sequence) {
-      record_gap({status.known_sequence, now});
-    }
-    while (is_live_ && !gaps_.empty() && gaps_.front().last_sequence <= status.applied_sequence) {
-      gaps_.pop_front();
-    }
-    return gaps_.empty() ? std::nullopt : std::optional{gaps_.front().start_time};
-  }
-
-  void record_gap(Gap gap) {
-    if (gaps_.full()) {
-      gaps_.back().last_sequence = gap.last_sequence;  // The earlier time only prolongs holds.
-    } else if (gaps_.empty() || gap.last_sequence > gaps_.back().last_sequence) {
-      gaps_.push_back(gap);
-    }
-  }
-
   std::optional<MonotonicTime> gap_start_time_;
   Sequence applied_sequence_{};
-  bool has_just_repaired_gap_ = false;
-  bool is_live_ = true;
-  boost::circular_buffer<Gap> gaps_{kCapacity};  // Not empty unless `is_live_`.
 };
 
 }  // namespace kestrel::gateway

@@ -114,8 +114,7 @@ std::optional<RequestStatus> Withdrawals::try_reserve(Account* account,
           (can_forward(waiting.request, account) ? kForwardTimeoutDivisor : 1);
   const auto wait_status =
       has_timed_out ? std::optional{RequestStatus::kUnavailable} : std::nullopt;
-  if (account->get_state() != AccountState::kActive ||
-      context_.stream.must_wait_for_stream(waiting.arrival_time) ||
+  if (account->get_state() != AccountState::kActive || context_.stream.must_wait_for_stream() ||
       context_.stream.get_applied_sequence() < waiting.request.sequence) {
     return wait_status;
   }

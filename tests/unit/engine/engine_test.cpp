@@ -222,6 +222,27 @@ TEST_F(EngineTest, FenceReplyEstimatesTheRequestsOfTheLastSecond) {
   EXPECT_EQ(fence_account(0).recent_request_count, 0U);
 }
 
+TEST_F(EngineTest, KillFenceCancelsOrdersOnlyOfEarlierEpochsAndGrantsNothing) {
+  const FenceRequest kill_fence{.is_kill = true, .epoch = Epoch{3}};
+  send_message(make_order(0, 1, Side::kBuy, 1, 100));
+  for (int count = 0; count < 2; ++count) {
+    send_message(kill_fence, kGatewayB);
+    const FenceReply reply = harness_.take_messages<FenceReply>(kGatewayB).at(0);
+    EXPECT_TRUE(reply.is_kill);
+    EXPECT_EQ(reply.highest_order_id, OrderId{1});
+  }
+  EnterRequest order = make_order(0, 2, Side::kBuy, 1, 100);
+  order.epoch = kill_fence.epoch;
+  send_message(order, kGatewayB);
+  EXPECT_EQ(harness_.metrics.get_value("engine_open_orders"), 0U);
+
+  send_message(FenceRequest{.epoch = Epoch{4}});
+  order.epoch = Epoch{4};
+  send_message(order);
+  send_message(kill_fence, kGatewayB);
+  EXPECT_EQ(harness_.metrics.get_value("engine_open_orders"), 1U);
+}
+
 TEST_F(EngineTest, SessionlessFenceRestatesNoOrder) {
   send_message(make_order(0, 1, Side::kBuy, 4, 100));
   send_message(FenceRequest{.is_sessionless = true, .epoch = Epoch{3}}, kGatewayB);

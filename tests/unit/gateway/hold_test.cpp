@@ -136,7 +136,7 @@ TEST_F(HoldTest, OrderHeldByGapIsDecidedOnTheRepairedLedger) {
   EXPECT_THAT(client.receive_packets(100ms), ElementsAre("accepted 1 1", "accepted 2 19"));
 }
 
-TEST_F(HoldTest, OrderWaitsForExactlyTheGapsThatWereKnownWhenItArrived) {
+TEST_F(HoldTest, OrderAlsoWaitsForAGapThatOpensAfterItsArrival) {
   TestClient client = start_session();
   const auto select_repairs = [](NodeId, NodeId, MessageKind kind) {
     return kind == MessageKind::kRetransmitReply;
@@ -160,9 +160,9 @@ TEST_F(HoldTest, OrderWaitsForExactlyTheGapsThatWereKnownWhenItArrived) {
   get_cluster().set_drop_filter({});
   get_cluster().set_delay_filter({});  // Delivers the first gap's repair.
   get_cluster().set_drop_filter(select_repairs);
-  EXPECT_THAT(client.receive_packets(), ElementsAre("accepted 1 15"));
+  EXPECT_THAT(client.receive_packets(), IsEmpty());
   EXPECT_THAT(client.receive_packets(config.gateway.gap_timeout),
-              ElementsAre("rejected 2 stream_gap"));
+              ElementsAre("rejected 1 stream_gap", "rejected 2 stream_gap"));
 }
 
 TEST_F(HoldTest, SilentStreamRefusesOrdersButNotCancels) {
