@@ -188,8 +188,8 @@ Result<> skip_generations(Genesis& genesis, unsigned min_generation) {
   if (min_generation > UINT8_MAX) {
     return make_error("generation {} is the last, and has been used", UINT8_MAX);
   }
-  for (; genesis.generation < min_generation; ++genesis.generation) {
-    genesis.previous_last_sequences.push_back(get_generation_range(genesis.generation).after);
+  while (genesis.generation < min_generation) {
+    genesis.previous_last_sequences.push_back(get_generation_range(genesis.generation++).after);
   }
   return {};
 }
@@ -221,6 +221,7 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
 
 std::vector<std::string> describe_unidentified_actions(const SurvivingState& state) {
   std::vector<std::string> descriptions;
+  descriptions.reserve(state.unidentified_sequences.size());
   for (const Sequence sequence : state.unidentified_sequences) {
     descriptions.push_back(fmt::format(
         "the action at sequence {} survives, but no log or audit record here has its request id; a "

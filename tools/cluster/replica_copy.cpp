@@ -8,6 +8,7 @@
 #include "cluster/journal_carryover.h"
 #include "cluster/storage_routes.h"
 #include "cluster/stored_replica.h"
+#include "replication/committed_log_reader.h"
 #include "storage/posix_disk.h"
 #include "stream/journal/journal_layout.h"
 #include "stream/server/lost_ranges.h"
@@ -203,9 +204,12 @@ class ReplicaCopier {
 
   Result<> copy_log() {
     mirror_.copy_changes(FileGroup::kLog);
-    const auto position = open_posix_disk_reader(destination_).and_then([&](const auto& disk) {
-      return read_log_position(*disk, genesis_);
-    });
+    const auto disk = open_posix_disk_reader(destination_);
+    KESTREL_RETURN_IF_ERROR(disk);
+    if (choice_.is_running) {  // A half-written end would later look like corruption.
+      KESTREL_RETURN_IF_ERROR(summarize_log(**disk, true));
+    }
+    const auto position = read_log_position(**disk, genesis_);
     KESTREL_RETURN_IF_ERROR(position);
     if (*position < choice_.min_position) {
       return make_error("its log ends at view {} index {}, but another reaches view {} index {}",
