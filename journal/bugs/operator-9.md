@@ -17,3 +17,5 @@ Test: `test_no_order_of_restores_and_new_generations_repeats_a_number` in tests/
 It fails without the fix.
 
 Cost: One file beside the cluster directory.
+
+Open: `test_second_restore_on_a_new_machine_repeats_no_number` shows the remainder, and is expected to fail.

@@ -85,7 +85,7 @@ def test_backup_takes_each_audit_line_from_an_intact_copy(start_exchange, tmp_pa
                                    key=lambda path: (path.stat().st_size, path.name))
                                for node in cluster.get_nodes("admin"))
     corrupt_file(first_path, 20)
-    corrupt_file(second_path, second_path.stat().st_size - 50)
+    second_path.write_bytes(second_path.read_bytes().replace(b'"5000"', b'"1000"'))
     cluster.run_command("backup", tmp_path / "backup")
     corrupt_file(second_path, 20)
     assert "intact line at byte 0" in expect_failure("backup", cluster.directory, tmp_path / "bad")
@@ -96,7 +96,7 @@ def test_backup_takes_each_audit_line_from_an_intact_copy(start_exchange, tmp_pa
 def test_backup_needs_the_admin_node_that_alone_has_a_record(start_exchange, tmp_path):
     cluster = start_exchange()
     cluster.nodes["admin-0"].kill()
-    RiskDesk(cluster).run_command("account deposit 1 100")
+    RiskDesk(cluster).run_command("login reset-password U00001")
     cluster.nodes["admin-1"].kill()
     cluster.nodes["admin-1"].data_directory.rename(tmp_path / "disk")
     assert "admin node admin-1" in expect_failure("backup", cluster.directory, tmp_path / "backup")
@@ -221,3 +221,16 @@ def test_no_order_of_restores_and_new_generations_repeats_a_number(start_exchang
     assert "is void" in result.stderr
     cluster.run_command("backup", tmp_path / "later")
     assert json.loads((tmp_path / "later/manifest.json").read_text())["last_sequence"] >> 48 == 9
+
+
+@pytest.mark.xfail(reason="K13: a new machine has no record of the generations", strict=True)
+def test_second_restore_on_a_new_machine_repeats_no_number(start_exchange, tmp_path):
+    cluster = start_exchange()
+    cluster.run_command("backup", tmp_path / "backup")
+    sequences = set()
+    for _ in range(2):
+        for path in tmp_path.glob("*.generation"):
+            path.unlink()
+        restore_backup(cluster, tmp_path / "backup")
+        sequences.add(RiskDesk(cluster).fetch_json("account deposit 1 1")["sequence"])
+    assert len(sequences) == 2

@@ -75,13 +75,15 @@ def test_actions_that_only_the_journal_has_do_not_apply_again(start_exchange):
     commands = [f"{action} --request-id id-{index}" for index, action in enumerate(actions)]
     results = [desk.fetch_json(command) for command in commands]
     halt = "instrument halt SYM000 --request-id halt"
-    for command in [halt, "instrument resume SYM000", "account kill 1"]:
+    reset = "login reset-password U00003 --request-id reset"
+    for command in [halt, reset, "instrument resume SYM000", "account kill 1"]:
         desk.run_command(command)
     stop_and_remove(cluster, "log-*")
     start_new_generation(cluster)
     for command, result in zip(commands, results):
         assert desk.fetch_json(command) == result | {"duplicate": True}
-    desk.expect_refusal("request_id_conflict", halt)
+    for command in [halt, reset]:
+        desk.expect_refusal("request_id_conflict", command)
     assert desk.fetch_json("account show 1")["killed"]
     open_session(cluster, 2).enter_order(1)
 

@@ -16,7 +16,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_valid_line(std::string_view line) { return Json::accept(line); }
+/// The record of an action that returns a password has only the first half of the key.
+std::optional<admin::RequestKey> parse_request_key(Json& record) {
+  if (record["request_id"].is_string()) {
+    return admin::make_request_key(record["request_id"].get<std::string>());
+  }
+  if (record["request_key"].is_string()) {
+    return admin::RequestKey{
+        RequestId{std::stoull(record["request_key"].get<std::string>(), nullptr, 16)}};
+  }
+  return std::nullopt;
+}
 
 /// One copy of an audit file. A line has the same offset in every copy.
 class FileCopy {
@@ -52,7 +62,7 @@ Result<std::optional<std::string>> select_line(std::span<FileCopy> copies, std::
     if (!line || line == selected_line) {
       continue;
     }
-    if (!is_valid_line(*line)) {
+    if (!admin::AuditStore::is_valid_line(*line)) {
       corrupt_copy = &copy;
     } else if (selected_line) {
       return make_error("the copies of the audit file {} differ at byte {}",
@@ -170,9 +180,10 @@ AuditedRequests read_audited_requests(std::span<const fs::path> directories) {
     for (const fs::path& path : list_audit_files(directory)) {
       std::ifstream stream{path, std::ios::binary};
       for (std::string line; std::getline(stream, line);) {
-        Json record = is_valid_line(line) ? Json::parse(line) : Json{};
-        if (record["sequence"].is_number_unsigned() && record["request_id"].is_string()) {
-          requests.emplace(Sequence{record["sequence"].get<std::uint64_t>()}, record["request_id"]);
+        Json record = admin::AuditStore::is_valid_line(line) ? Json::parse(line) : Json{};
+        if (const auto key = parse_request_key(record);
+            key && record["sequence"].is_number_unsigned()) {
+          requests.emplace(Sequence{record["sequence"].get<std::uint64_t>()}, *key);
         }
       }
     }

@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include "admin/request_id.h"
 #include "wire/sequencer_messages.h"
 #include "wire/stream_messages.h"
 
@@ -91,7 +90,7 @@ void JournalTail::record_request(const StreamEvent& event) {
     key = {transfer.request_id, transfer.request_id_high};
   } else if (const auto entry = audited_requests_.find(event.sequence);
              entry != audited_requests_.end()) {
-    key = admin::make_request_key(entry->second);
+    key = entry->second;
   } else {
     unidentified_sequences_.push_back(event.sequence);
     return;

@@ -1,16 +1,16 @@
 #pragma once
 
 #include <map>
-#include <string>
 #include <vector>
 
+#include "admin/request_id.h"
 #include "sequencer/exchange_state.h"
 #include "sequencer/request_log.h"
 
 namespace kestrel {
 
 /// The request ids of the audit record, by the sequence of each action's last event.
-using AuditedRequests = std::map<Sequence, std::string>;
+using AuditedRequests = std::map<Sequence, admin::RequestKey>;
 
 /// Applies events that only a trade journal has, in whole commands. A journal can end at any event,
 /// and marks neither the end of a command nor, except for transfers, its request id.
