@@ -13,6 +13,10 @@ constexpr OrderId kMaxSparseOrderId{4'000'000'000};
 /// after the first reply, it goes ahead at the engines that have replied.
 constexpr Duration kFenceReplyTimeout = 250ms;
 
+/// An outage must not keep a live order from being reduced. The requests that such a reduction
+/// waits for time out this soon, which gives the outcomes of a shorter timeout.
+constexpr Duration kBlockedReductionTimeout = 50ms;
+
 bool can_follow_order_id(OrderId order_id, OrderId highest_order_id) {
   return order_id != OrderId{} && to_underlying(order_id) - 1 <=
                                       to_underlying(std::max(kMaxSparseOrderId, highest_order_id));
@@ -431,7 +435,7 @@ void Account::pop_held_request() {
   retry_reductions(held.request.original_order_id);
 }
 
-std::optional<RejectReason> Account::check_expiry(HoldReason reason) const {
+std::optional<RejectReason> Account::check_expiry(HoldReason reason) {
   const GatewayConfig& config = context_.config;
   const auto gap_start_time = context_.stream.get_gap_start_time();
   const MonotonicTime arrival_time = holds_.get_requests().front().arrival_time;
@@ -443,6 +447,13 @@ std::optional<RejectReason> Account::check_expiry(HoldReason reason) const {
     deadline = arrival_time + config.login_timeout;
   } else if (reason == HoldReason::kStreamGap) {
     deadline = std::max(start_time, *gap_start_time) + config.gap_timeout;
+  }
+  const auto blocking_time = holds_.find_blocking_time();
+  if (blocking_time && reason != HoldReason::kReleases && reason != HoldReason::kKillCheck &&
+      holds_.get_requests().front().request.type != RequestType::kMassCancel) {
+    deadline =
+        std::min(deadline, std::max(*blocking_time, gap_start_time.value_or(*blocking_time)) +
+                               kBlockedReductionTimeout);
   }
   if (context_.now.monotonic < deadline && !holds_.is_full()) {
     return std::nullopt;
@@ -507,7 +518,7 @@ void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply) {
   if (kill_fence_.add_reply(engine_id, reply) && unrestated_engines_[to_underlying(engine_id)]) {
     on_first_fence_reply(engine_id, reply);
   }
-  kill_fence_.copy_final_ledger(ledger_);
+  adopt_final_ledger();
 }
 
 void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) {
@@ -533,7 +544,18 @@ void Account::on_ledger_loaded(const AccountLedger& ledger) {
 
 void Account::on_killed_ledger_loaded(const AccountLedger& ledger) {
   kill_fence_.set_ledger(ledger);
-  kill_fence_.copy_final_ledger(ledger_);
+  adopt_final_ledger();
+}
+
+// Nothing is reserved then. The exposure says so too, because a repeated kill restarts the fence.
+void Account::adopt_final_ledger() {
+  const AccountLedger* const ledger = kill_fence_.find_final_ledger();
+  if (ledger != nullptr && ledger->last_sequence >= ledger_.last_sequence) {
+    ledger_ = *ledger;
+    exposure_ = {};
+    exposure_.add_fence_reply(ledger_.consumed);
+    withdrawals_.clear();
+  }
 }
 
 // P1 and P2: no earlier owner can spend at any engine, and everything that it spent is counted.
@@ -601,7 +623,7 @@ void Account::confirm_kill(Epoch epoch, MonotonicTime time) {
 }
 
 bool Account::reserve_withdrawal(const Transfer& withdrawal) {
-  if (withdrawal.amount > exposure_.get_available(ledger_)) {
+  if (withdrawal.amount > get_available_in_order()) {
     return false;
   }
   exposure_.reserve_withdrawal(withdrawal.amount);

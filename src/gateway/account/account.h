@@ -84,8 +84,11 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   /// The account was killed under `epoch` at `time` or later.
   void confirm_kill(Epoch epoch, MonotonicTime time);
 
-  /// Returns false, and reserves nothing, if `withdrawal` does not fit. The account is active.
+  /// Returns false, and reserves nothing, unless `withdrawal` fits ahead of the held requests. The
+  /// account is active.
   [[nodiscard]] bool reserve_withdrawal(const Transfer& withdrawal);
+  /// Includes what reductions have released by overtaking the held requests.
+  [[nodiscard]] Money get_available() const { return exposure_.get_available(ledger_); }
   /// See OrderTracker::send_barriers.
   void send_barriers() { orders_.send_barriers(); }
   /// Does nothing unless the withdrawal is reserved.
@@ -228,9 +231,10 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   /// Rejects the held requests that use an id, and drops the others.
   void reject_held_requests(RejectReason reason);
   /// Returns the reason with which to reject the oldest held request now, if any.
-  [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason) const;
+  [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason);
 
   void on_first_fence_reply(EngineId engine_id, const FenceReply& reply);
+  void adopt_final_ledger();
   void activate_if_complete();
 
   // An order touches the first cache line, two of `orders_` and one of `ledger_`.

@@ -54,7 +54,11 @@ bool Account::try_early_reduction(const ClientRequest& request, RequestPosition 
   if (order == nullptr) {
     return unrestated_engines_.none() && !conflicts_.is_order_named(request.order_id);
   }
-  return !has_conflict(*order) && apply_reduction(request, position);
+  if (has_conflict(*order) && order->get_uncanceled_quantity() > 0) {
+    holds_.add_blocked_reduction(position, context_.now.monotonic);
+    return false;
+  }
+  return apply_reduction(request, position);
 }
 
 void Account::retry_reductions(OrderId order_id) {
@@ -132,8 +136,15 @@ void Account::start_early_mass_cancel(HeldRequest& held) {
   held.has_started = true;
   const EngineSet engines = select_mass_cancel_engines(request.order_id);
   orders_.cancel_known_orders(*filter, held.position, [&](const Order& order) {
-    return engines[to_underlying(order.engine_id)] && !has_conflict(order) &&
-           conflicts_.find_first_reduction(order.id) == nullptr;
+    if (!engines[to_underlying(order.engine_id)] || order.get_uncanceled_quantity() == 0) {
+      return false;
+    }
+    const bool is_blocked =
+        has_conflict(order) || conflicts_.find_first_reduction(order.id) != nullptr;
+    if (is_blocked) {
+      holds_.add_blocked_reduction(held.position, context_.now.monotonic);
+    }
+    return !is_blocked;
   });
 }
 

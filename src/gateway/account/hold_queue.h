@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/circular_buffer.hpp>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -75,6 +76,7 @@ class HoldQueue {
     --totals_.request_count;
     if (requests_.empty()) {
       highest_order_id_ = {};
+      blocked_reductions_.set_capacity(0);
       if (requests_.capacity() > kMaxIdleCapacity) {
         requests_.set_capacity(kMaxIdleCapacity);
       }
@@ -98,6 +100,24 @@ class HoldQueue {
   void add_order_id(OrderId order_id) { highest_order_id_ = std::max(highest_order_id_, order_id); }
   /// Covers the ids that were added since the queue was last empty.
   [[nodiscard]] OrderId get_highest_order_id() const { return highest_order_id_; }
+
+  /// The reduction at `position`, which may have yet to be pushed, leaves a live order open while
+  /// it waits for earlier requests.
+  void add_blocked_reduction(RequestPosition position, MonotonicTime now) {
+    if (blocked_reductions_.empty() || blocked_reductions_.back().position != position) {
+      push_and_grow(blocked_reductions_, {position, now});
+    }
+  }
+  /// Returns since when such a reduction has waited. The queue is not empty.
+  [[nodiscard]] std::optional<MonotonicTime> find_blocking_time() {
+    for (; !blocked_reductions_.empty(); blocked_reductions_.pop_front()) {
+      const std::size_t index = blocked_reductions_.front().position - requests_.front().position;
+      if (index < requests_.size() && !requests_[index].is_done) {
+        return blocked_reductions_.front().time;
+      }
+    }
+    return std::nullopt;
+  }
 
   /// Returns false if there is no room.
   [[nodiscard]] bool defer_reduction(const ClientRequest& request) {
@@ -127,10 +147,16 @@ class HoldQueue {
   static constexpr std::size_t kMaxDeferredCount = 2 * kMaxHeldRequests;
   static constexpr std::size_t kGuaranteedDeferredCount = 16;
 
+  struct BlockedReduction {
+    RequestPosition position = 0;
+    MonotonicTime time;
+  };
+
   HoldTotals& totals_;
   boost::circular_buffer<HeldRequest> requests_;
   OrderId highest_order_id_{};
   std::vector<ClientRequest> deferred_reductions_;
+  boost::circular_buffer<BlockedReduction> blocked_reductions_;  // Oldest first; may be stale.
 };
 
 }  // namespace kestrel::gateway

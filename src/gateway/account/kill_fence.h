@@ -48,12 +48,10 @@ class KillFence {
     ledger_ = std::make_unique<AccountLedger>(ledger);
   }
 
-  /// Copies the snapshot to `ledger` if it is final and newer. Until then, the account's exposure
-  /// belongs with its old ledger: it may count orders that a later withdrawal knew to be dead.
-  void copy_final_ledger(AccountLedger& ledger) const {
-    if (ledger_ && is_ledger_final(*ledger_) && ledger_->last_sequence >= ledger.last_sequence) {
-      ledger = *ledger_;
-    }
+  /// Returns the snapshot if it is final, or else null. Until then, the account's exposure belongs
+  /// with its old ledger: it may count orders that a later withdrawal knew to be dead.
+  [[nodiscard]] const AccountLedger* find_final_ledger() const {
+    return ledger_ && is_ledger_final(*ledger_) ? ledger_.get() : nullptr;
   }
 
  private:

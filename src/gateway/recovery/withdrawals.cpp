@@ -124,6 +124,9 @@ std::optional<RequestStatus> Withdrawals::try_reserve(Account* account,
   if (waiting.request.amount > account->get_ledger().balance - account->get_ledger().filled) {
     return RequestStatus::kInsufficientBalance;
   }
+  if (waiting.request.amount <= account->get_available()) {
+    return wait_status;  // It needs the release of a reduction that follows a held request.
+  }
   // A refusal is final, and the releases of a confirmed cancel, band or close may be in transit.
   if (!std::exchange(waiting.has_sent_barriers, true)) {
     account->send_barriers();

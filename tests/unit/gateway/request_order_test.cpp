@@ -78,6 +78,42 @@ TEST_F(RequestOrderTest, CancelWaitsForAHeldReplaceOfItsOrder) {
               ElementsAre("canceled 2 5 U", "replaced 1>3 10"));
 }
 
+TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutALogin) {
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1));
+  delay_engine(1);
+  TestClient client = start_login();
+  client.execute_requests(ouch::AccountQuery{.is_restated = true});
+  client.send_requests(make_replace(1, 3, 2), make_cancel(1), make_replace(2, 4, 2),
+                       make_mass_cancel(5), make_buy(6, 1), make_cancel(6));
+  EXPECT_THAT(client.receive_packets(60ms),
+              ElementsAre("rejected 3 unavailable", "canceled 1 1 U"));
+  EXPECT_THAT(client.receive_packets(250ms),
+              ElementsAre("rejected 4 unavailable", "canceled 2 1 U"));
+  EXPECT_THAT(release_engine(client),
+              UnorderedElementsAre("mass canceled 5", "next 7", "accepted 6 1", "canceled 6 1 U"));
+}
+
+TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutAGap) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  get_cluster().run_for(config.stream.silence_timeout);
+  client.send_requests(make_sell(2, 1), make_cancel(1), make_buy(3, 1));
+  EXPECT_THAT(client.receive_packets(60ms), ElementsAre("rejected 2 stream_gap", "canceled 1 1 U"));
+}
+
+TEST_F(RequestOrderTest, WithdrawalOfWhatALaterCancelReleasedLeavesAHeldOrderItsShare) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
+  delay_engine(1);
+  client.execute_requests(make_cancel(2), make_buy(3, 5), make_cancel(1));
+  const RequestId request_id = get_cluster().send_admin_request(
+      make_event(EventType::kWithdrawal, kAccountId, Transfer{.amount = Money{500}}));
+  client.receive_packets();
+  EXPECT_THAT(release_engine(client), ElementsAre("canceled 2 5 U", "accepted 3 5"));
+  EXPECT_EQ(get_cluster().get_admin_status(request_id), RequestStatus::kOk);
+}
+
 TEST_F(RequestOrderTest, ModifyDoesNotOvertakeAMassCancel) {
   EXPECT_THAT(
       start_login().execute_requests(make_sell(1, 1), make_mass_cancel(2, Side::kSell),
