@@ -8,10 +8,10 @@ Symptom: If a leader crashes while a backup's disk stalls, orders wait until tha
 
 Cause: Both voters sync the view before they vote.
 
-Fix: None is possible without losing safety. With the leader down, both are needed, and a vote that is not on disk can
-be forgotten in a power loss, after which the replica could follow the old leader again. [Syncing a bound in
-advance](../replica-roles.md#the-view-sync) was rejected, because it blocks groups that recover today. The record's
-other two delays are matters of speed, and were not measured again.
+Fix: None is possible without losing safety. With the leader down, both are needed. If they voted without a sync and
+both lost power, no disk would show that a later view had committed, and the group would restart from the old leader's
+log. [Syncing a bound in advance](../replica-roles.md#the-view-sync) was rejected, because it blocks groups that recover
+today. The record's other two delays are matters of speed, and were not measured again.
 
 Test: `SlowLeaderTest.KnownBugElectionDoesNotWaitForAStalledDisk`, expected to fail.
 

@@ -11,8 +11,9 @@ time. Orders in transit would then get `expired`.
 Cause: Only heartbeats carried the log time.
 
 Fix: Election messages carry it too. The candidate assumes that the peer read it as early as possible, so a delayed
-message cannot extend a deadline. Adopting the reading as current was rejected for that reason.
+message cannot extend a deadline. Adopting the reading as current was rejected for that reason. The first version caused
+[replicas-1](replicas-1.md).
 
 Test: `ClockTest.RestartedReplicaThatLeadsContinuesItsPeersLogTime` failed without the fix.
 
-Cost: A status message grows by 8 bytes, in protocol version 3.
+Cost: A status message grows by 32 bytes, in protocol version 3.

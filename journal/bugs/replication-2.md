@@ -9,8 +9,8 @@ Symptom: Replicas that had started without their directories truncated the resto
 Cause: The start without a directory reset the marker's cursor, and the next start applied it to another directory's
 log.
 
-Fix: That of [replication-9](replication-9.md). In `replicated` mode after a crash, the start without a directory still
-discards the marker's unsynced entries. On two replicas that equals two lost disks, and the group stays `blocked`.
+Fix: That of [replication-9](replication-9.md). It was incomplete: see [replicas-3](replicas-3.md) and
+[replicas-4](replicas-4.md).
 
 Test: `MarkerTest.DirectoriesThatAreRestoredAfterAStartWithoutThemKeepEveryCommit` failed without the fix.
 

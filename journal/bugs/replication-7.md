@@ -8,8 +8,8 @@ Symptom: With `prefer_first_replica` and syncs of 1.5 s, the group changed view 
 
 Cause: Replica 0 was offered the role, could not sync its view in time, and had no backoff.
 
-Fix: A replica whose last log sync took over `leader_timeout` reports that it cannot lead. A candidate that times out
-before its view is synced starts the backoff.
+Fix: With that setting, a replica 0 whose last log sync took over `leader_timeout` reports that it cannot lead. A
+candidate that times out before its view is synced starts the backoff.
 
 Test: `HandoverTest.IdleReplicaWhoseSyncsOutlastAnElectionIsNotOfferedTheRole` failed with the backoff alone.
 

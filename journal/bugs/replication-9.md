@@ -10,9 +10,9 @@ voted as intact.
 Cause: Nothing tied a marker to the directory's latest use: `log_id` never changed, and `LogStore::scan` applied any
 marker's cursor.
 
-Fix: `log_id` becomes the process's nonce whenever the replica is a voter. The marker also stores that nonce, so a crash
-between the writes of the file and the marker costs nothing. Any other marker is only evidence of a loss, and is
-discarded after that evidence is on disk.
+Fix: The low half of `log_id` changes with each process that votes. The marker also stores that next id, so a crash
+between the writes of the file and the marker costs nothing. An older marker of the same directory is only evidence of a
+loss, and is discarded after that evidence is on disk.
 
 Two designs failed on paper. A new id at every start would make a correct marker useless after one start with the wrong
 path. A new id only after a recovery lets the marker of a process that never voted erase what an intact process acked

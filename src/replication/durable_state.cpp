@@ -12,7 +12,8 @@ namespace {
 constexpr const char* kFileName = "replica.state";
 constexpr VersionRange kVersions{1, kReplicationFormatVersion};
 constexpr Duration kRetryInterval = 100ms;
-/// A marker has the nonce of its process after the record.
+constexpr std::uint64_t kDirectoryIdMask = 0xFFFF'FFFF'0000'0000;
+/// After the record, a marker has the `log_id` that its process stores once it votes.
 constexpr std::size_t kMarkerRecordSize = sizeof(DurableState::Record) + sizeof(std::uint64_t);
 
 }  // namespace
@@ -92,10 +93,22 @@ bool DurableState::has_current_marker() const {
           loaded_file_->log_id == load_value<std::uint64_t>(bytes.subspan(sizeof(Record))));
 }
 
+bool DurableState::has_foreign_marker() const {
+  const auto marker = read_marker();
+  return marker &&
+         (!loaded_file_ || ((loaded_file_->log_id ^ marker->log_id) & kDirectoryIdMask) != 0);
+}
+
+std::uint64_t DurableState::get_voter_log_id() const {
+  return (record_.log_id & kDirectoryIdMask) | (group_.node.nonce & ~kDirectoryIdMask);
+}
+
 void DurableState::assess_log(LogPosition last_position, std::optional<LogPosition> marked_position,
                               bool is_log_corrupt) {
   const Record file = loaded_file_.value_or(Record{.log_id = group_.node.nonce});
-  const std::optional<Record> marker = read_marker();
+  // Another directory's views and indexes may belong to another history.
+  const std::optional<Record> marker =
+      loaded_file_ && has_foreign_marker() ? std::nullopt : read_marker();
   is_marker_obsolete_ = !has_current_marker();
   Record expected = marker && (!is_marker_obsolete_ || !loaded_file_) ? *marker : file;
   if (is_marker_obsolete_ && expected.integrity == Integrity::kSynced && expected.last_index > 0) {
@@ -195,7 +208,7 @@ void DurableState::update_record() {
     const bool is_fsync = group_.is_fsync();
     record_.integrity = is_fsync ? Integrity::kSynced : Integrity::kUnsynced;
     record_.voter_view = record_.view;
-    record_.log_id = group_.node.nonce;
+    record_.log_id = get_voter_log_id();
     record_.last_view = 0;
     record_.last_index = 0;
   }
@@ -206,7 +219,7 @@ void DurableState::write_marker() {
   record.integrity = integrity_;
   ByteBuffer bytes;
   append_value(bytes, record);
-  append_value(bytes, group_.node.nonce);
+  append_value(bytes, get_voter_log_id());
   marker_.write_record(bytes);
 }
 

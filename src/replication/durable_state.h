@@ -17,8 +17,8 @@ class DurableState {
  public:
   /// The content of both the file and the marker. Format 1 ends before `genesis_id`.
   struct Record {
-    /// The nonce of the last process that voted with this directory, or else of the first that used
-    /// it. A marker with another id does not describe the directory's log.
+    /// The high half is fixed when the directory is first used, and the low half changes with each
+    /// process that votes. A marker with another id does not describe the directory's log.
     std::uint64_t log_id = 0;
     std::uint64_t view = 0;
     std::uint64_t voter_view = 0;
@@ -51,6 +51,8 @@ class DurableState {
   /// since the marker's. Any other marker is evidence of a loss at most, and must not change the
   /// log.
   [[nodiscard]] bool has_current_marker() const;
+  /// Returns whether the marker was written with another directory, or the directory is empty.
+  [[nodiscard]] bool has_foreign_marker() const;
   /// Determines the integrity of a log that ends at `last_position`, and should end at
   /// `marked_position` or later.
   void assess_log(LogPosition last_position, std::optional<LogPosition> marked_position,
@@ -86,6 +88,7 @@ class DurableState {
   }
   [[nodiscard]] Result<> check_owner(const std::optional<Record>& file) const;
   [[nodiscard]] std::optional<Record> read_marker() const;
+  [[nodiscard]] std::uint64_t get_voter_log_id() const;
   void update_record();
   void write_marker();
   void start_write();

@@ -21,14 +21,15 @@ bool is_owner_role(ReplicaRole role) {
 void Election::on_status(std::uint8_t peer_index, const Status& status) {
   Peer& peer = peers_[peer_index];
   peer.nonce = status.nonce;
+  peer.send_time = status.send_time;
   if (!check_peer_history(peer_index, status)) {
     return;
   }
   adopt_view(status.view);
   if (status.echoed_nonce == group_.node.nonce) {
     peer.status = status;
-    if (status.log_time != LogTime{} && first_status_time_) {
-      group_.clock.on_peer_time(status.log_time, *first_status_time_);
+    if (status.log_time_view != 0) {
+      group_.clock.add_upper_bound(status.log_time_view, status.log_time, status.echoed_send_time);
     }
     if (!status.is_request) {
       peer.reply_expiry_time = group_.active_time + timeout_.get_duration();
@@ -156,16 +157,18 @@ Status Election::make_status() const {
           .view = state_.get_view(),
           .nonce = group_.node.nonce,
           .voter_view = state_.get_voter_view(),
-          .log_time = group_.clock.is_known() ? group_.get_log_time() : LogTime{},
+          .send_time = group_.now.monotonic,
+          .log_time_view = group_.clock.get_bounded_view(),
+          .log_time = group_.clock.get_bounded_time(group_.now.monotonic),
           .last_position = log_.get_last_position(),
           .commit_position = log_.get_position(log_.get_commit_index())};
 }
 
 void Election::send_status(std::uint8_t peer_index, bool is_request) {
-  first_status_time_ = first_status_time_.value_or(group_.now.monotonic);
   Status status = make_status();
   status.is_request = is_request;
   status.echoed_nonce = peers_[peer_index].nonce;
+  status.echoed_send_time = peers_[peer_index].send_time;
   group_.send_message(peer_index, status);
 }
 

@@ -40,6 +40,7 @@ class Election {
  private:
   struct Peer {
     std::uint64_t nonce = 0;
+    MonotonicTime send_time;       // Of the last status, on the peer's clock.
     std::optional<Status> status;  // Sent after this process started.
     bool is_foreign = false;       // Its committed entries differ from this replica's.
     Duration reply_expiry_time{};  // Until then, the link counts as working in both directions.
@@ -75,8 +76,7 @@ class Election {
   Duration contact_time_{};  // Of the last message that sustains `role_`.
   Duration next_status_time_{};
   Duration crash_hint_expiry_time_{};  // Until then, the leader's queued messages are no contact.
-  std::optional<MonotonicTime> first_status_time_;  // Peers learn this nonce no earlier.
-  bool has_timed_out_ = false;                      // Since the last contact.
+  bool has_timed_out_ = false;         // Since the last contact.
   bool was_synced_ = true;
   bool is_blocked_ = false;
   /// The leader's last position at some time after this process started, in the current view.

@@ -28,7 +28,8 @@ EntryWriter::EntryWriter(GroupContext& group, ReplicatedLog& log, const Applier&
       clock_difference_{get_clock_difference()},
       context_offset_{log.get_tail().offset},
       last_command_index_{log.get_last_index()} {
-  group.clock.start_leading(log.get_tail().get_time().log, group.now.monotonic);
+  group.clock.start_leading(view, log.get_last_position().view, log.get_tail().get_time().log,
+                            group.now.monotonic);
   // Entries of earlier views commit only together with one of this view.
   append_context(group.replica_index);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "core/time.h"
 
@@ -12,8 +13,8 @@ class GroupClock {
  public:
   /// A leader appends an entry at least this often, so no reading is far ahead of the log.
   static constexpr Duration kMaxUnloggedTime = 1min;
-  /// Stands for the unknown time for which a whole group was down. It exceeds every deadline that
-  /// was derived from an earlier reading.
+  /// Stands for an unknown time, such as that for which a whole group was down. It exceeds every
+  /// deadline that was derived from an earlier reading.
   static constexpr Duration kUnknownDowntime = 1h;
 
   [[nodiscard]] LogTime get_time(MonotonicTime now) const {
@@ -24,31 +25,47 @@ class GroupClock {
     offset_ = std::max(offset_, time.time_since_epoch() - now.time_since_epoch());
   }
 
-  /// A peer read `time` at some instant after `earliest_time`. The result is never behind its
-  /// clock.
-  void on_peer_time(LogTime time, MonotonicTime earliest_time) {
-    if (peer_offset_ == kUnknownOffset) {
-      peer_offset_ = time.time_since_epoch() - earliest_time.time_since_epoch();
+  /// The clock of the leader of `view` read at most `time` at `earliest_time`. That takes a round
+  /// trip to show, because a leader's timestamp can be delayed for any time.
+  void add_upper_bound(std::uint64_t view, LogTime time, MonotonicTime earliest_time) {
+    const Duration offset = time.time_since_epoch() - earliest_time.time_since_epoch();
+    if (view > bounded_view_ || (view == bounded_view_ && offset < max_offset_)) {
+      bounded_view_ = view;
+      max_offset_ = offset;
     }
   }
 
-  void start_leading(LogTime last_entry_time, MonotonicTime now) {
-    if (!is_known()) {
-      // A peer that is behind the log has missed a jump.
-      const LogTime peer_time{now.time_since_epoch() + peer_offset_};
-      last_entry_time =
-          peer_time >= last_entry_time ? peer_time : last_entry_time + kUnknownDowntime;
-    }
-    on_leader_time(last_entry_time, now);
+  /// Returns the newest view with an upper bound, or 0.
+  [[nodiscard]] std::uint64_t get_bounded_view() const { return bounded_view_; }
+  /// Returns a reading that is not behind that view's leader. Requires such a view.
+  [[nodiscard]] LogTime get_bounded_time(MonotonicTime now) const {
+    return LogTime{now.time_since_epoch() +
+                   (max_offset_ > offset_ + kLagTolerance ? max_offset_ : offset_)};
+  }
+  /// Returns the earliest instant at which this clock can have read `time`.
+  [[nodiscard]] MonotonicTime find_earliest_instant(LogTime time) const {
+    return MonotonicTime{time.time_since_epoch() - offset_};
   }
 
-  [[nodiscard]] bool is_known() const { return offset_ != kUnknownOffset; }
+  /// Moves past the clock of every leader that has served: those of `last_entry_view` and before.
+  void start_leading(std::uint64_t view, std::uint64_t last_entry_view, LogTime last_entry_time,
+                     MonotonicTime now) {
+    if (bounded_view_ > 0 && bounded_view_ >= last_entry_view) {
+      on_leader_time(std::max(last_entry_time, get_bounded_time(now)), now);
+    } else {
+      on_leader_time(std::max(last_entry_time, get_time(now)) + kUnknownDowntime, now);
+    }
+    add_upper_bound(view, get_time(now), now);
+  }
 
  private:
   static constexpr Duration kUnknownOffset = Duration::min() / 2;
+  /// A bound is ahead by up to a heartbeat interval, which an ordinary election must not add.
+  static constexpr Duration kLagTolerance = 50ms;
 
   Duration offset_ = kUnknownOffset;
-  Duration peer_offset_ = kUnknownOffset;
+  std::uint64_t bounded_view_ = 0;
+  Duration max_offset_ = kUnknownOffset;
 };
 
 }  // namespace kestrel::replication

@@ -188,22 +188,40 @@ void LogStore::trim_prefix(std::uint64_t index) {
 }
 
 void LogStore::check_marker() {
+  if (marker_operation_) {
+    if (disk_.is_complete(*marker_operation_)) {
+      finish_marker_recreation();
+    }
+    return;
+  }
   if (group_.now.monotonic < next_marker_check_time_) {
     return;
   }
   next_marker_check_time_ = group_.now.monotonic + kMarkerCheckInterval;
-  if (!marker_.get_mapping()->is_unlinked()) {
-    return;
+  const MarkerPointer& mapping = marker_.get_mapping();
+  if (mapping && marker_.read_unsynced_range() && mapping->is_unlinked()) {
+    // The allocation takes milliseconds, and this queue never waits for a write or a sync.
+    marker_operation_ =
+        disk_.run_task([&disk = disk_, result = new_marker_,
+                        size = mapping->get_bytes().size()] { *result = disk.map_marker(size); },
+                       DiskQueue::kRead);
   }
-  auto mapping = disk_.map_marker(marker_.get_mapping()->get_bytes().size());
-  if (!mapping) {
-    marker_error_ = mapping.error();
+}
+
+void LogStore::finish_marker_recreation() {
+  marker_operation_.reset();
+  if (!*new_marker_) {
+    marker_error_ = new_marker_->error();
     return;
   }
   marker_error_.reset();
   spdlog::warn("{}: recreated the marker, whose file was removed", group_.name);
+  move_marker(std::exchange(**new_marker_, nullptr));
+}
+
+void LogStore::move_marker(MarkerPointer mapping) {
   // Unmapping takes milliseconds, so another thread does it.
-  disk_.run_task([previous = marker_.move_to(std::move(*mapping))] {}, DiskQueue::kBulk);
+  disk_.run_task([previous = marker_.move_to(std::move(mapping))] {}, DiskQueue::kBulk);
   ring_start_offset_ = synced_.offset;
 }
 

@@ -54,10 +54,12 @@ class LogStore {
   /// Collects and starts writes. Entries through `urgent_index` are synced without delay.
   void poll(std::uint64_t urgent_index);
   [[nodiscard]] Result<> sync_and_wait();
-  /// Recreates the marker if its file was removed. It never waits for the disk, because the marker
+  /// Recreates the marker if its file was removed. It never waits for a write, because the marker
   /// matters most while that fails or hangs. Call it at least once in kMarkerCheckInterval.
   void check_marker();
   static constexpr Duration kMarkerCheckInterval = 250ms;
+  /// Continues the ring in `mapping`.
+  void move_marker(MarkerPointer mapping);
 
   /// Returns how long the last sync took, or the one in progress if that is longer.
   [[nodiscard]] Duration get_sync_duration() const {
@@ -99,6 +101,7 @@ class LogStore {
                                                Recovery& recovery) const;
   void start_write(bool should_sync);
   void finish_write();
+  void finish_marker_recreation();
   void wait_for_write();
 
   GroupContext& group_;
@@ -119,6 +122,8 @@ class LogStore {
   std::optional<DiskOperation> operation_;
   LogCursor task_end_;
   std::optional<Error> write_error_;
+  std::shared_ptr<Result<MarkerPointer>> new_marker_ = std::make_shared<Result<MarkerPointer>>();
+  std::optional<DiskOperation> marker_operation_;  // Fills `new_marker_`.
   std::optional<Error> marker_error_;
   Duration write_start_time_{};
   Duration sync_duration_{};

@@ -4,6 +4,20 @@
 #include <utility>
 
 namespace kestrel::replication {
+namespace {
+
+class PrivateMapping final : public MarkerMapping {
+ public:
+  explicit PrivateMapping(std::size_t size) : bytes_(size) {}
+
+  MutableBytes get_bytes() override { return bytes_; }
+  bool is_unlinked() override { return false; }
+
+ private:
+  ByteBuffer bytes_;
+};
+
+}  // namespace
 
 Result<> Marker::open(std::size_t capacity) {
   static_assert(sizeof(Header) <= kMarkerHeaderSize && offsetof(Header, v1_records) == 64);
@@ -37,6 +51,12 @@ void Marker::restart_ring(const LogCursor& start) {
   capacity_ = configured_capacity_;
   header_->capacity = capacity_;
   header_->version = kReplicationFormatVersion;
+}
+
+MarkerPointer Marker::detach_file() {
+  MarkerPointer file = mapping_;
+  attach_mapping(std::make_shared<PrivateMapping>(file->get_bytes().size()));
+  return file;
 }
 
 MarkerPointer Marker::move_to(MarkerPointer mapping) {

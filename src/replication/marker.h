@@ -32,6 +32,9 @@ class Marker {
   void restart_ring(const LogCursor& start);
   /// Makes the marker read as missing, until restart_ring.
   void invalidate() { header_->version = 0; }
+  /// Leaves the file unchanged from now on, and continues as a missing marker in private memory.
+  /// Returns the file's mapping.
+  [[nodiscard]] MarkerPointer detach_file();
   /// Continues in the file of `mapping`. Returns the previous mapping.
   MarkerPointer move_to(MarkerPointer mapping);
   [[nodiscard]] const MarkerPointer& get_mapping() const { return mapping_; }

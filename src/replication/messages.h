@@ -168,7 +168,10 @@ struct Status {
   std::uint64_t nonce = 0;
   std::uint64_t echoed_nonce = 0;  // Proves that this was sent after the recipient started.
   std::uint64_t voter_view = 0;    // The highest view in which the sender may have acknowledged.
-  LogTime log_time;                // 0 until the sender has led or followed a leader.
+  MonotonicTime send_time;
+  MonotonicTime echoed_send_time;   // Of the status with `echoed_nonce`.
+  std::uint64_t log_time_view = 0;  // If not 0, `log_time` is not behind this view's leader.
+  LogTime log_time;
   LogPosition last_position;
   LogPosition commit_position;  // Shows whether two replicas share a history.
 };

@@ -235,9 +235,7 @@ void Replica::run_poll(ClockReading now) {
   if (has_ended_) [[unlikely]] {
     needs_poll_ = false;
     timer_time_ = now.monotonic + LogStore::kMarkerCheckInterval;
-    if (is_open_) {
-      log_.check_marker();
-    }
+    log_.check_marker();
     return;
   }
   // New entries go out before anything else is done, so that the peers work in parallel.
@@ -333,7 +331,10 @@ Readiness Replica::assess_readiness() const {
       is_serving_ && (applier_.is_command_unfinished() ||
                       applier_.get_unapplied_bytes() < kMaxResponderBacklogBytes);
   // A candidate syncs its view while the group has no leader, and the backups wait one timeout.
-  const bool can_sync_view = log_.get_store().get_sync_duration() < group_.config.leader_timeout;
+  // Only the preferred replica is offered the role while the leader is fit.
+  const bool is_preferred = group_.replica_index == 0 && group_.config.prefer_first_replica;
+  const bool can_sync_view =
+      !is_preferred || log_.get_store().get_sync_duration() < group_.config.leader_timeout;
   return {can_respond, can_respond && can_sync_view &&
                            !state_machine_.get_application().is_backfilling() &&
                            group_.active_time >= group_.backoff_end_time};
@@ -364,6 +365,7 @@ void Replica::open_storage() {
   }
   if (const Result<> result = log_.finish_recovery(); !result) {
     startup_error_ = result.error();
+    log_.check_marker();
     timer_time_ = group_.now.monotonic + kStartupRetryInterval;
     return;
   }

@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <iterator>
+#include <utility>
 
 namespace kestrel::replication {
 namespace {
@@ -42,8 +43,19 @@ Result<> ReplicatedLog::run_pending_scan() {
                   corruption->message);
   }
   state_.assess_log(get_last_position(), recovery->marked_position, corruption.has_value());
+  // The marker may hold acknowledged entries of a directory that is missing by mistake.
+  if (state_.has_foreign_marker()) {
+    foreign_marker_ = marker_.detach_file();
+  }
   pending_scan_.reset();
   return {};
+}
+
+void ReplicatedLog::poll() {
+  if (foreign_marker_ && state_.is_voter()) [[unlikely]] {
+    store_.move_marker(std::exchange(foreign_marker_, nullptr));
+  }
+  store_.poll(get_urgent_sync_index());
 }
 
 Result<> ReplicatedLog::finish_recovery() {

@@ -26,7 +26,7 @@ class ReplicatedLog {
   /// Records the result, and only then removes invalid entries. Blocks. May be repeated.
   [[nodiscard]] Result<> finish_recovery();
   /// Starts and collects writes.
-  void poll() { store_.poll(get_urgent_sync_index()); }
+  void poll();
   /// What remains of poll once the replica has left its group for good.
   void check_marker() { store_.check_marker(); }
   /// Returns whether a commit or a reply waits for this replica's disk.
@@ -124,6 +124,7 @@ class ReplicatedLog {
   DurableState& state_;
   LogStore store_;
   std::optional<PendingScan> pending_scan_;
+  MarkerPointer foreign_marker_;  // Stays unchanged until this replica is a voter.
   bool has_import_write_failed_ = false;
   std::vector<LogPosition> view_starts_{LogPosition{}};
   std::uint64_t base_index_ = 0;

@@ -46,6 +46,42 @@ TEST_F(ClockTest, RestartedReplicaThatLeadsContinuesItsPeersLogTime) {
   EXPECT_LT(abs(get_log_time(1) - (start_time + 1s)), 20ms);
 }
 
+/// Replica 2 misses a jump of the log time while it is paused, and then reads old heartbeats.
+TEST_F(ClockTest, NewLeaderIsNeverBehindTheLastOneAfterItsPeerMissedAJump) {
+  for (const bool keeps_queued_datagrams : {false, true}) {
+    for (const bool restarts_a_peer : {false, true}) {
+      SimulatedGroup group;
+      group.start_missing_replicas();
+      group.run_for(1s);
+      group.proposal_probability = 0;
+      group.run_for(100ms);
+      group.hosts[2].is_paused = true;
+      group.kill_replica(0);
+      group.kill_replica(1);
+      group.start_replica(1);
+      group.run_for(3s);
+      group.start_replica(0);
+      group.run_for(4s);
+      const std::uint8_t leader_index = group.get_replica(0).get_leader_index();
+      const LogTime last_time =
+          group.get_replica(leader_index).get_log_time(group.read_clocks(leader_index));
+      group.kill_replica(leader_index);
+      if (restarts_a_peer) {
+        group.kill_replica(1 - leader_index);
+        group.start_replica(1 - leader_index);
+      }
+      auto& inbox = group.hosts[2].inbox;
+      inbox.erase(std::next(inbox.begin(), keeps_queued_datagrams ? std::ssize(inbox) / 2 : 0),
+                  inbox.end());
+      group.hosts[2].is_paused = false;
+      group.proposal_probability = 0.5;
+      group.run_for(1s);
+      ASSERT_TRUE(group.run_until_commit(1s));
+      EXPECT_GE(group.get_chain(2).get_last_time().log - 900ms, last_time);
+    }
+  }
+}
+
 TEST_F(ClockTest, RestartedGroupIsPastEveryEarlierReading) {
   proposal_probability = 0;
   run_for(3s);

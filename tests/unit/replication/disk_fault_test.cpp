@@ -92,11 +92,33 @@ TEST_F(DiskFaultTest, RemovedMarkersAreRecreatedWhileTheDiskFailsOrHangsOrTheRep
   for (Host& host : hosts) {
     host.disk.erase_marker();
   }
-  run_for(600ms);
+  run_for(300ms);
+  while (hosts[1].disk.complete_next_operation(DiskQueue::kRead)) {
+  }
+  run_for(300ms);
   kill_all_replicas();
   hosts[0].disk.set_sync_failure(false);
   hosts[1].is_disk_stalled = false;
   expect_restart_without_recovery();
+}
+
+TEST_F(DiskFaultTest, RemovedMarkerIsRecreatedDuringAStartOnAFailingDisk) {
+  kill_replica(2);
+  hosts[2].disk.set_sync_failure(true);
+  start_replica(2);
+  run_for(200ms);
+  hosts[2].disk.erase_marker();
+  run_for(900ms);
+  kill_replica(2);
+  hosts[2].disk.set_sync_failure(false);
+  expect_restart_without_recovery();
+}
+
+TEST_F(DiskFaultTest, EventLoopDoesNotAllocateARemovedMarker) {
+  hosts[0].is_disk_stalled = true;
+  hosts[0].disk.erase_marker();
+  run_for(300ms);
+  EXPECT_EQ(hosts[0].disk.map_marker(1).value()->get_bytes().size(), 1);
 }
 
 TEST_F(DiskFaultTest, EntriesThatOnlyTheMarkersHoldSurviveACrash) {

@@ -146,6 +146,18 @@ TEST_F(SlowLeaderTest, LeaderThatLosesMostOfItsInputHandsOver) {
   EXPECT_EQ(get_total("elections_won"), 2);
 }
 
+TEST_F(SlowLeaderTest, LossyLeaderAlsoHandsOverToBackupsWithSlowSyncs) {
+  hosts[0].input_loss_probability = 0.9;
+  for (int round = 0; round < 100 && get_state(0) == "leader"; ++round) {
+    for (const std::uint8_t index : {1, 2}) {
+      hosts[index].is_disk_stalled = true;
+      hosts[index].disk.complete_all_operations();
+    }
+    run_for(config.replication.leader_timeout + 10ms);
+  }
+  EXPECT_NE(get_state(0), "leader");
+}
+
 TEST_F(SlowLeaderTest, LeaderStaysAfterABriefLossOfAllItsInput) {
   for (int round = 0; round < 10; ++round) {
     hosts[0].input_loss_probability = 1;

@@ -15,6 +15,26 @@ class MarkerTest : public RunningGroupTest, public testing::WithParamInterface<b
     config.replication.durability = GetParam() ? Durability::kReplicated : Durability::kFsync;
   }
 
+  /// Runs `while_missing` between the removal and the return of the data directories.
+  void remove_directories_temporarily(const std::function<void()>& while_missing) {
+    std::array<MemoryDisk::Image, kReplicaCount> images;
+    for (const std::uint8_t index : {0, 1, 2}) {
+      images[index] = hosts[index].disk.copy_image();
+      hosts[index].disk.erase_files();
+    }
+    while_missing();
+    for (const std::uint8_t index : {0, 1, 2}) {
+      hosts[index].disk.restore_image(images[index]);
+    }
+  }
+
+  void expect_blocked_start() {
+    start_missing_replicas();
+    run_for(500ms);
+    EXPECT_THAT(get_states(), Each("blocked"));
+    end_all_processes();
+  }
+
   void end_all_processes() {
     for (const std::uint8_t index : {0, 1, 2}) {
       if (GetParam()) {
@@ -65,18 +85,36 @@ TEST_P(MarkerTest, MarkerOfAProcessThatNeverVotedErasesNoLaterCommit) {
 
 TEST_P(MarkerTest, DirectoriesThatAreRestoredAfterAStartWithoutThemKeepEveryCommit) {
   end_all_processes();
-  std::array<MemoryDisk::Image, kReplicaCount> images;
-  for (const std::uint8_t index : {0, 1, 2}) {
-    images[index] = hosts[index].disk.copy_image();
-    hosts[index].disk.erase_files();
-  }
-  start_missing_replicas();
-  run_for(500ms);
-  ASSERT_THAT(get_states(), Each("blocked"));
+  remove_directories_temporarily([this] { expect_blocked_start(); });
+  expect_restart();
+}
+
+TEST_P(MarkerTest, StartsWithoutDirectoriesKeepEntriesThatOnlyTheMarkersHold) {
   end_all_processes();
+  config.replication.durability = Durability::kReplicated;
+  expect_restart();
   for (const std::uint8_t index : {0, 1, 2}) {
-    hosts[index].disk.restore_image(images[index]);
+    kill_replica(index);
   }
+  remove_directories_temporarily([this] {
+    expect_blocked_start();
+    expect_blocked_start();
+  });
+  expect_restart();
+}
+
+TEST_P(MarkerTest, MarkersOfAnEmptyGroupWithLaterViewsDoNotDamageTheRealLogs) {
+  exchange_markers();
+  proposal_probability = 0;
+  remove_directories_temporarily([this] {
+    for (int round = 0; round < 3; ++round) {
+      start_missing_replicas();
+      run_for(500ms);
+      EXPECT_THAT(get_states(), testing::Contains("leader"));
+      end_all_processes();
+    }
+  });
+  proposal_probability = 0.5;
   expect_restart();
 }
 
