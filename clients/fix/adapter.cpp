@@ -14,25 +14,21 @@ constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 }  // namespace
 
 void Adapter::on_connect(ConnectionId connection_id, ClockReading /*now*/) {
-  connections_.try_emplace(connection_id, context_, get_peer_address_(connection_id));
+  sockets_[connection_id] = &connections_.emplace_back(context_, get_peer_address_(connection_id));
 }
 
 void Adapter::on_data(ConnectionId connection_id, Bytes bytes, ClockReading /*now*/) {
-  connections_.at(connection_id).on_data(bytes);
+  sockets_.at(connection_id)->on_data(bytes);
 }
 
 void Adapter::on_disconnect(ConnectionId connection_id, ClockReading /*now*/) {
-  if (Session* session = connections_.at(connection_id).get_session()) {
-    spdlog::info("login {} disconnected", session->get_username());
-    session->save_state();
-  }
-  connections_.erase(connection_id);
+  sockets_.extract(connection_id).mapped()->on_disconnect();
 }
 
 void Adapter::wait_for_event(int server_descriptor) {
   std::vector<pollfd> entries{{server_descriptor, POLLIN}};
   Duration timeout = kTimerInterval;
-  for (auto& [connection_id, connection] : connections_) {
+  for (Connection& connection : connections_) {
     timeout = connection.has_pending_work() ? 0ms : timeout;
     if (const Session* session = connection.get_session()) {
       entries.push_back(session->get_poll_entry());
@@ -41,27 +37,33 @@ void Adapter::wait_for_event(int server_descriptor) {
   ::poll(entries.data(), entries.size(), timeout / 1ms);  // A failure is an early return.
   const ClockReading previous_time = std::exchange(context_.now, read_clocks());
   if (context_.now.monotonic - previous_time.monotonic >= kMinPause) {
-    for (auto& [connection_id, connection] : connections_) {
+    for (Connection& connection : connections_) {
       connection.on_adapter_pause();
     }
   }
 }
 
 Result<> Adapter::finish_round() {
-  for (auto& [connection_id, connection] : connections_) {
+  for (Connection& connection : connections_) {
     poll_connection(connection);
   }
   KESTREL_RETURN_IF_ERROR(context_.database.commit());
-  for (auto& [connection_id, connection] : connections_) {
-    flush_connection(connection_id, connection);
+  for (Connection& connection : connections_) {
+    if (Session* session = connection.get_session()) {
+      session->flush_gateway_output();
+    }
   }
-  std::erase_if(connections_, [](const auto& entry) { return entry.second.is_closed(); });
+  for (const auto& [connection_id, connection] : sockets_) {
+    flush_socket(connection_id, *connection);
+  }
+  std::erase_if(sockets_, [](const auto& entry) { return entry.second->is_closed(); });
+  connections_.remove_if([](const Connection& connection) { return connection.is_finished(); });
   update_metrics();
   return {};
 }
 
 void Adapter::close_connections(const std::string& reason) {
-  for (auto& [connection_id, connection] : connections_) {
+  for (Connection& connection : connections_) {
     connection.close(reason);
   }
 }
@@ -71,9 +73,9 @@ void Adapter::poll_connection(Connection& connection) {
     start_session(connection, *credentials);
   }
   Session* const session = connection.get_session();
-  if (session != nullptr && !connection.is_closed()) {
+  if (session != nullptr && !connection.is_finished()) {
     session->poll_gateway();
-    if (session->is_authenticated() && session->get_engine() == nullptr) {
+    if (session->is_authenticated() && connection.is_authenticating()) {
       activate_session(connection);
     }
   }
@@ -83,49 +85,63 @@ void Adapter::poll_connection(Connection& connection) {
   }
 }
 
+/// A login at a gateway takes the account, so it must not start for a Logon that will be refused.
+/// Logons with different passwords do not wait for each other: a wrong one cannot block a login.
 void Adapter::start_session(Connection& connection, const LogonCredentials& credentials) {
-  if (std::ranges::any_of(find_connections(trim_text(credentials.username)),
-                          [](Connection* other) { return other->get_engine() != nullptr; })) {
-    connection.close(kAlreadyLoggedOn);
-  } else if (logon_throttle_.start_attempt(connection.get_address(), credentials.username,
-                                           context_.now.monotonic)) {
-    connection.start_session();
+  const std::vector<Connection*> others = find_connections(trim_text(credentials.username));
+  for (Connection* other : others) {
+    if (other->get_engine() != nullptr && !other->is_closed()) {
+      return connection.close(kAlreadyLoggedOn);
+    }
+    if (other->get_engine() != nullptr ||
+        (other->is_authenticating() && other->has_password(credentials.password))) {
+      return connection.postpone_logon("another connection of the login is in progress");
+    }
+  }
+  if (!logon_throttle_.start_attempt(connection.get_address(), credentials.username,
+                                     context_.now.monotonic)) {
+    return connection.postpone_logon("too many failed logons");
+  }
+  connection.start_session();
+  for (Connection* other : others) {
+    if (!connection.is_closed() && other->has_password(credentials.password)) {
+      other->discard_session();  // Its failover could take the account back.
+    }
   }
 }
 
-/// Unauthenticated logons do not exclude each other, so a wrong password cannot block a login. The
-/// first to be authenticated closes the others, whose copies of the stored state become stale.
+/// The first logon to be authenticated ends the others, whose copies of the stored state become
+/// stale.
 void Adapter::activate_session(Connection& connection) {
   Session& session = *connection.get_session();
   logon_throttle_.record_success(connection.get_address(),
                                  pad_text<Username>(session.get_username()).value());
   for (Connection* other : find_connections(session.get_username())) {
-    if (other->get_session() != &session) {
+    if (other != &connection) {
       other->close(kAlreadyLoggedOn);
+      other->discard_session();
     }
   }
-  session.start_engine();
+  connection.start_engine();
   spdlog::info("login {} is authenticated", session.get_username());
 }
 
-void Adapter::flush_connection(ConnectionId connection_id, Connection& connection) {
-  Session* const session = connection.get_session();
-  if (session != nullptr) {
-    session->flush_gateway_output();
-  }
-  if (std::string& output = connection.get_output(); !output.empty()) {
-    output.erase(0, transport_.write(connection_id, std::as_bytes(std::span{output})));
+void Adapter::flush_socket(ConnectionId connection_id, Connection& connection) {
+  if (const std::string& output = connection.get_output(); !output.empty()) {
+    connection.on_output_written(transport_.write(connection_id, std::as_bytes(std::span{output})));
   }
   if (connection.is_closed()) {
     transport_.close(connection_id);
+  } else if (const auto is_paused = connection.update_reading_pause()) {
+    transport_.set_reading_paused(connection_id, *is_paused);
   }
 }
 
 void Adapter::update_metrics() {
   std::size_t session_count = 0;
   std::size_t unready_count = 0;
-  for (auto& [connection_id, connection] : connections_) {
-    if (connection.get_engine() != nullptr) {
+  for (Connection& connection : connections_) {
+    if (connection.get_engine() != nullptr && !connection.is_closed()) {
       ++session_count;
       unready_count += connection.get_session()->is_ready() ? 0 : 1;
     }
@@ -136,7 +152,7 @@ void Adapter::update_metrics() {
 
 std::vector<Connection*> Adapter::find_connections(std::string_view username) {
   std::vector<Connection*> matches;
-  for (auto& [connection_id, connection] : connections_) {
+  for (Connection& connection : connections_) {
     const Session* session = connection.get_session();
     if (session != nullptr && session->get_username() == username) {
       matches.push_back(&connection);

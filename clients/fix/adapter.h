@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <map>
 
 #include "core/connection.h"
@@ -34,7 +35,7 @@ class Adapter final : public ConnectionHandler {
   void poll_connection(Connection& connection);
   void start_session(Connection& connection, const LogonCredentials& credentials);
   void activate_session(Connection& connection);
-  void flush_connection(ConnectionId connection_id, Connection& connection);
+  void flush_socket(ConnectionId connection_id, Connection& connection);
   void update_metrics();
   std::vector<Connection*> find_connections(std::string_view username);
 
@@ -42,7 +43,8 @@ class Adapter final : public ConnectionHandler {
   ConnectionTransport& transport_;
   AddressLookup get_peer_address_;
   LogonThrottle logon_throttle_;
-  std::map<ConnectionId, Connection> connections_;
+  std::list<Connection> connections_;  // Each may outlive its socket, whose id is reused.
+  std::map<ConnectionId, Connection*> sockets_;
 };
 
 }  // namespace kestrel::fix

@@ -7,50 +7,69 @@ namespace {
 
 constexpr Duration kLogonTimeout = 8s;  // Below QuickFIX's default LogonTimeout of 10 s.
 constexpr Duration kHoldTimeout = 5s;
-constexpr std::size_t kMaxMessageSize = 4 << 10;
-constexpr std::size_t kMaxInputSize = 16 << 20;
-constexpr std::size_t kOutputPauseSize = 4 << 20;
+constexpr Duration kDrainTimeout = 30s;
+constexpr std::ptrdiff_t kMaxInputSize = 16 << 20;
+// Reports pause first, so that a slow reader's heartbeats and cancels are still processed.
+constexpr std::size_t kReportPauseSize = 4 << 20;
+constexpr std::size_t kRequestPauseSize = 8 << 20;
 constexpr int kMaxMessagesPerPoll = 256;
+constexpr int kMaxSilentIntervalCount = 3;
 
 }  // namespace
 
 Connection::Connection(AdapterContext& context, std::uint32_t address)
     : context_{context},
       address_{address},
-      logon_deadline_{context.now.monotonic + kLogonTimeout},
-      hold_deadline_{context.now.monotonic + kHoldTimeout} {}
+      connect_time_{context.now.wall},
+      logon_deadline_{context.now.monotonic + kLogonTimeout} {}
 
 void Connection::on_data(Bytes bytes) {
-  std::vector<std::string> messages;
-  if (!framer_.split_messages({reinterpret_cast<const char*>(bytes.data()), bytes.size()},
-                              messages)) {
-    close("BodyLength (9) is malformed");
+  last_transfer_time_ = context_.now.monotonic;
+  std::vector<InboundMessage> messages;
+  const Result<> result =
+      framer_.split_messages({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, messages);
+  for (InboundMessage& message : messages) {
+    message.arrival_time = context_.now.wall;
+    input_.push_message(std::move(message));
   }
-  unframed_size_ = messages.empty() ? unframed_size_ + bytes.size() : 0;
-  std::size_t largest_size = unframed_size_;
-  for (std::string& text : messages) {
-    largest_size = std::max(largest_size, text.size());
-    input_size_ += text.size();
-    input_.push_back(std::move(text));
-  }
-  if (largest_size > kMaxMessageSize) {
-    close(fmt::format("a message exceeds {} bytes", kMaxMessageSize));
-  } else if (input_size_ > kMaxInputSize) {
-    close(fmt::format("unprocessed input exceeds {} bytes", kMaxInputSize));
+  if (!result) {
+    close(result.error().message);
+  } else if (!session_ && (input_.is_empty() ? framer_.has_oversized_message()
+                                             : input_.get_first_message().is_truncated)) {
+    close(fmt::format("the first message exceeds {} bytes", kMaxMessageSize));
   }
 }
 
+void Connection::on_output_written(std::size_t size) {
+  output_.erase(0, size);
+  last_transfer_time_ = size > 0 ? context_.now.monotonic : last_transfer_time_;
+}
+
+void Connection::on_disconnect() {
+  if (session_) {
+    spdlog::info("login {} disconnected", session_->get_username());
+  }
+  is_closed_ = true;
+}
+
+std::optional<bool> Connection::update_reading_pause() {
+  const bool is_full = input_.get_byte_count() >= kMaxInputSize;
+  return std::exchange(is_reading_paused_, is_full) == is_full ? std::nullopt
+                                                               : std::optional{is_full};
+}
+
 std::optional<LogonCredentials> Connection::read_logon() {
-  if (session_ || is_closed() || input_.empty()) {
+  if (session_ || is_closed() || input_.is_empty()) {
     return std::nullopt;
   }
   if (credentials_) {
     return credentials_;
   }
-  const Message logon = parse_message(input_.front());
+  const std::string& text = input_.get_first_message().text;
+  const Message logon = parse_message(text);
   client_comp_id_ = get_field(logon, Tag::kSenderCompId, client_comp_id_);
   is_reset_requested_ = get_field(logon, Tag::kResetSeqNumFlag) == "Y" && !client_comp_id_.empty();
-  const Result<LogonCredentials> credentials = parse_logon(input_.front());
+  const Result<LogonCredentials> credentials = parse_logon(text);
   if (!credentials) {
     close(credentials.error().message);
     return std::nullopt;
@@ -60,77 +79,151 @@ std::optional<LogonCredentials> Connection::read_logon() {
 }
 
 void Connection::start_session() {
-  session_ = std::make_unique<Session>(context_, credentials_.value(), output_);
+  session_ = std::make_unique<Session>(context_, credentials_.value(), connect_time_, output_);
+  const int expected_number = session_->get_next_inbound_number();
+  if (const int number = credentials_->sequence_number.value_or(expected_number);
+      number < expected_number) {
+    close(fmt::format("MsgSeqNum too low, expecting {} but received {}", expected_number, number));
+  }
+}
+
+void Connection::start_engine() {
+  is_activated_ = true;
+  recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
+  session_->start_engine();
+}
+
+void Connection::discard_session() {
+  KESTREL_ASSERT(is_closed(), "the connection of {} is open", client_comp_id_);
+  is_closed_ = true;
+  is_drained_ = true;
+  session_.reset();
 }
 
 void Connection::on_poll() {
   has_pending_work_ = false;
-  if (is_closed()) {
-    return;
+  if (!is_closed()) {
+    serve_client();
   }
+  if (is_closed() && !is_finished()) {
+    drain_cancels();
+  }
+}
+
+void Connection::serve_client() {
   if (const auto reason = session_ ? session_->get_stop_reason() : std::nullopt) {
     close(get_stop_message(*reason));
   } else if (SessionEngine* engine = get_engine()) {
     process_input(*engine);
   } else if (context_.now.monotonic >= logon_deadline_) {
-    const char* cause = credentials_ ? "too many failed logons: no attempt" : "no Logon";
+    const std::string cause =
+        credentials_ ? fmt::format("{}: no attempt", logon_delay_cause_) : "no Logon";
     close(fmt::format("{} within {} s", session_ ? "no gateway answered" : cause,
                       kLogonTimeout / 1s));
   }
 }
 
 void Connection::on_adapter_pause() {
+  last_transfer_time_ = context_.now.monotonic;
   logon_deadline_ = context_.now.monotonic + kLogonTimeout;
-  hold_deadline_ = context_.now.monotonic + kHoldTimeout;
-  timer_start_time_ = hold_deadline_;
+  recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
+  timer_start_time_ = recovery_deadline_;
 }
 
+/// Requests keep their order, so a cancel also ends the wait of those before it.
 bool Connection::must_hold_requests() const {
-  return session_->is_catching_up() ||
-         (!session_->is_ready() && context_.now.monotonic < hold_deadline_);
+  const OrderTracker& tracker = session_->get_tracker();
+  if (tracker.has_mass_cancel()) {
+    return true;
+  }
+  if (!tracker.is_current()) {
+    return context_.now.monotonic < recovery_deadline_ ||
+           (tracker.is_ready() && !input_.has_cancel());
+  }
+  return tracker.get_event_count() > 0 && !input_.has_cancel() &&
+         (context_.now.monotonic < backlog_deadline_ || output_.size() >= kReportPauseSize);
 }
 
 void Connection::process_input(SessionEngine& engine) {
-  if (session_->is_ready()) {
-    hold_deadline_ = context_.now.monotonic + kHoldTimeout;
-  }
-  const auto can_send = [&] { return !is_closed() && output_.size() < kOutputPauseSize; };
-  if (engine.is_logged_on() && can_send()) {
+  const OrderTracker& tracker = session_->get_tracker();
+  const auto can_report = [&] { return !is_closed() && output_.size() < kReportPauseSize; };
+  if (engine.is_logged_on() && tracker.has_mass_cancel()) {
+    session_->process_mass_cancel_slice();
+  } else if (engine.is_logged_on() && can_report()) {
     engine.is_resending() ? engine.resend_next_slice() : session_->process_slice();
   }
-  const auto can_read = [&] { return can_send() && !engine.is_resending() && !input_.empty(); };
-  const auto is_held = [&] { return must_hold_requests() && !is_session_message(input_.front()); };
-  for (int count = 0; count < kMaxMessagesPerPoll && can_read() && !is_held(); ++count) {
-    engine.on_message(input_.front());
-    input_size_ -= input_.front().size();
-    input_.pop_front();
-    held_count_ -= held_count_ > 0 ? 1 : 0;
+  if (tracker.is_current()) {
+    recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
-  const bool is_holding = can_read() && is_held();
-  // The engine reads the clock itself, so it would also see a pause within this round.
-  const MonotonicTime now = std::chrono::steady_clock::now();
-  if (is_holding || now < timer_start_time_ || now - context_.now.monotonic >= kMinPause) {
-    keep_session_alive(engine);
-  } else {
-    engine.on_poll();
+  if (!tracker.is_current() || tracker.get_event_count() == 0) {
+    backlog_deadline_ = context_.now.monotonic + kHoldTimeout;
+  }
+  const auto can_process = [&] {
+    return !is_closed() && !input_.is_empty() && output_.size() < kRequestPauseSize &&
+           !engine.is_resending() &&
+           (!must_hold_requests() || is_session_message(input_.get_first_message().text));
+  };
+  for (int count = 0; count < kMaxMessagesPerPoll && can_process(); ++count) {
+    input_.process_message(engine);
   }
   if (!engine.is_logged_on()) {
     close("the Logon was rejected by the session layer");
-  }
-  has_pending_work_ = can_send() && (engine.is_resending() || session_->has_pending_work() ||
-                                     (can_read() && !is_holding));
-}
-
-/// The client's heartbeats wait behind a held request or in the socket, so the engine's timeouts
-/// must not run.
-void Connection::keep_session_alive(SessionEngine& engine) {
-  if (!engine.is_logged_on()) {
     return;
   }
-  for (; held_count_ < input_.size(); ++held_count_) {
-    engine.on_held_message(input_[held_count_]);
+  run_timers(engine, /*is_holding=*/!input_.is_empty() && !can_process());
+  has_pending_work_ = can_process() || tracker.has_mass_cancel() ||
+                      (can_report() && (engine.is_resending() || session_->has_pending_work()));
+}
+
+/// The engine's timeouts must not run while the client's heartbeats wait behind a held message or
+/// in the socket.
+void Connection::run_timers(SessionEngine& engine, bool is_holding) {
+  // The engine reads the clock itself, so it would also see a pause within this round.
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  const Duration silence_timeout = kMaxSilentIntervalCount * engine.get_heartbeat_interval();
+  if (!is_holding && now >= timer_start_time_ && now - context_.now.monotonic < kMinPause) {
+    engine.on_poll();
+  } else if (output_.size() >= kReportPauseSize &&
+             context_.now.monotonic - last_transfer_time_ >= silence_timeout) {
+    close(fmt::format("the client has neither read nor written for {} s", silence_timeout / 1s));
+  } else {
+    input_.hold_messages(engine);
+    engine.send_due_heartbeat();
   }
-  engine.send_due_heartbeat();
+}
+
+/// Applies no report: the client may reset its sequence numbers, and so delete the stored messages,
+/// before it could receive one. The next session reports the outcomes instead.
+void Connection::drain_cancels() {
+  drain_deadline_ = drain_deadline_.value_or(context_.now.monotonic + kDrainTimeout);
+  if (session_->get_stop_reason() || session_->get_tracker().has_cancel_on_disconnect()) {
+    session_->stop_engine();
+    is_drained_ = true;
+    return;
+  }
+  if (SessionEngine* engine = get_engine()) {
+    const OrderTracker& tracker = session_->get_tracker();
+    const auto has_cancel = [&] { return engine->is_logged_on() && input_.has_cancel(); };
+    for (int count = 0; count < kMaxMessagesPerPoll && has_cancel() && !tracker.has_mass_cancel();
+         ++count) {
+      engine->abandon_resend();
+      input_.process_message(*engine);
+      output_.clear();  // Only the loss of the socket leaves the engine logged on.
+    }
+    session_->process_mass_cancel_slice();
+    has_pending_work_ = has_cancel() || tracker.has_mass_cancel();
+    if (has_pending_work_) {
+      return;
+    }
+    session_->stop_engine();
+  }
+  is_drained_ = !session_->has_pending_cancels();
+  if (!is_drained_ && context_.now.monotonic >= *drain_deadline_) {
+    spdlog::warn(
+        "login {} has cancels that no engine confirmed within {} s; its next logon repeats them",
+        session_->get_username(), kDrainTimeout / 1s);
+    is_drained_ = true;
+  }
 }
 
 void Connection::close(const std::string& reason) {
@@ -139,7 +232,7 @@ void Connection::close(const std::string& reason) {
   }
   is_closed_ = true;
   if (SessionEngine* engine = get_engine()) {
-    engine->send_logout(reason);
+    engine->end_session(reason);
     return;
   }
   spdlog::info("refusing the logon of {:.16}: {:.200}", client_comp_id_, reason);

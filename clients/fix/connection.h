@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
-
+#include "fix/input_queue.h"
+#include "fix/message_framer.h"
 #include "fix/session.h"
 
 namespace kestrel::fix {
@@ -11,55 +11,82 @@ inline constexpr Duration kMinPause = 1s;
 
 /// One FIX client's byte stream: framing, limits, the wait for authentication, and the hold of
 /// input during a failover. A held message has used no sequence number, so a crash cannot lose it.
+/// After it has closed, its OUCH session continues until the client's cancels have taken effect.
 class Connection {
  public:
   Connection(AdapterContext& context, std::uint32_t address);
 
   void on_data(Bytes bytes);
+  void on_output_written(std::size_t size);
+  void on_disconnect();
 
   /// Returns the credentials of the first message, until a session starts. Closes the connection
   /// if that message is invalid.
   [[nodiscard]] std::optional<LogonCredentials> read_logon();
+  /// `cause` is reported if the logon times out.
+  void postpone_logon(const char* cause) { logon_delay_cause_ = cause; }
+  /// Closes the connection instead if the Logon's MsgSeqNum is too low.
   void start_session();
+  /// See Session::start_engine.
+  void start_engine();
   /// Processes input and runs timers.
   void on_poll();
   /// The adapter itself has not run for a while. Restarts the timeouts.
   void on_adapter_pause();
   /// Logs `reason` and sends it in a Logout where that is safe. A second call has no effect.
   void close(const std::string& reason);
+  /// Leaves the pending cancels of a closed connection to the login's next session.
+  void discard_session();
+  /// Returns whether to stop reading the socket, if that has changed since the last call.
+  [[nodiscard]] std::optional<bool> update_reading_pause();
 
   [[nodiscard]] bool is_closed() const {
     return is_closed_ || (session_ && session_->is_disconnected());
+  }
+  /// Returns whether the connection may be destroyed after the round's commit.
+  [[nodiscard]] bool is_finished() const { return is_closed() && (!is_activated_ || is_drained_); }
+  [[nodiscard]] bool is_authenticating() const {
+    return session_ && !is_activated_ && !is_closed();
+  }
+  [[nodiscard]] bool has_password(const Password& password) const {
+    return credentials_ && credentials_->password == password;
   }
   /// Returns whether the next on_poll has work that does not wait for an event.
   [[nodiscard]] bool has_pending_work() const { return has_pending_work_; }
   [[nodiscard]] std::uint32_t get_address() const { return address_; }
   [[nodiscard]] Session* get_session() { return session_.get(); }
   [[nodiscard]] SessionEngine* get_engine() { return session_ ? session_->get_engine() : nullptr; }
-  [[nodiscard]] std::string& get_output() { return output_; }
+  [[nodiscard]] const std::string& get_output() const { return output_; }
 
  private:
+  void serve_client();
   void process_input(SessionEngine& engine);
+  void run_timers(SessionEngine& engine, bool is_holding);
+  void drain_cancels();
   [[nodiscard]] bool must_hold_requests() const;
-  void keep_session_alive(SessionEngine& engine);
 
   AdapterContext& context_;
   std::uint32_t address_;
+  WallTime connect_time_;
   MessageFramer framer_;
-  std::size_t unframed_size_ = 0;  // Bytes since the last read that completed a message.
-  std::deque<std::string> input_;
-  std::size_t input_size_ = 0;
-  std::size_t held_count_ = 0;  // The leading messages of input_ that the engine has seen as held.
+  InputQueue input_;
   std::string output_;
   std::string client_comp_id_ = "UNKNOWN";
+  const char* logon_delay_cause_ = "";
   MonotonicTime logon_deadline_;
-  MonotonicTime hold_deadline_;
-  MonotonicTime timer_start_time_;  // The engine's timeouts do not run before this.
+  MonotonicTime recovery_deadline_;   // Until this, requests wait for a recovery.
+  MonotonicTime backlog_deadline_;    // Until this, requests wait for queued reports.
+  MonotonicTime timer_start_time_;    // The engine's timeouts do not run before this.
+  MonotonicTime last_transfer_time_;  // When the client last sent or accepted bytes.
+  std::optional<MonotonicTime> drain_deadline_;
   std::optional<LogonCredentials> credentials_;
   std::unique_ptr<Session> session_;
   bool has_pending_work_ = false;
   bool is_reset_requested_ = false;
+  bool is_reading_paused_ = false;
+  bool is_activated_ = false;  // The engine has been started.
   bool is_closed_ = false;
+  bool is_drained_ = false;
 };
 
 }  // namespace kestrel::fix

@@ -9,11 +9,12 @@
 namespace kestrel::fix {
 namespace {
 
-constexpr int kSchemaVersion = 2;
+constexpr int kSchemaVersion = 3;
 
-// The columns after `username` in `logins` and `orders` are those of the visit functions in
-// login_store.cpp. The `order_key` of a mass cancel's request is 0.
-constexpr const char* kSchema = R"(
+// A new file is created in version 2 and then converted. The columns after `username` in `logins`
+// and `orders` are those of the visit functions in login_store.cpp. The `order_key` of a request
+// without an order is 0.
+constexpr const char* kVersion2Schema = R"(
   CREATE TABLE logins (
     username PRIMARY KEY, execution_cursor, next_outbound, next_inbound, next_order_id,
     last_serial_number, trading_day, day_index, day_start_time, unknown_order_day_index,
@@ -63,6 +64,23 @@ constexpr const char* kConvertVersion1Tables = R"(
   DROP TABLE old_requests;
 )";
 
+constexpr const char* kConvertVersion2Tables = R"(
+  ALTER TABLE logins ADD generation DEFAULT -1;
+  ALTER TABLE logins ADD first_order_id_of_day DEFAULT 1;
+  ALTER TABLE orders ADD trading_day DEFAULT 0;
+  ALTER TABLE orders ADD generation DEFAULT -1;
+  ALTER TABLE orders ADD ouch_client_order_id DEFAULT '';
+  UPDATE orders SET trading_day = logins.trading_day FROM logins
+    WHERE open_quantity > 0 AND orders.username = logins.username
+    AND orders.day_index = logins.day_index;
+  CREATE INDEX pending_cancels ON orders (username) WHERE open_quantity > 0
+    AND (cancel_client_order_id != '' OR is_mass_canceled OR new_order_id = order_id);
+  ALTER TABLE requests ADD reject_code DEFAULT 0;
+  ALTER TABLE requests ADD reject_text DEFAULT '';
+  CREATE TABLE unconfirmed_reports (
+    username, serial_number, fields, PRIMARY KEY (username, serial_number)) WITHOUT ROWID;
+)";
+
 constexpr char kFieldDelimiter = '\x01';
 
 }  // namespace
@@ -87,10 +105,11 @@ Database::Database(const std::filesystem::path& path, Durability durability)
   connection_.exec(durability == Durability::kFsync ? "PRAGMA synchronous = FULL"
                                                     : "PRAGMA synchronous = NORMAL");
   const int version = connection_.execAndGet("PRAGMA user_version").getInt();
-  if (version == 0 || version == 1) {
-    connection_.exec(fmt::format("BEGIN; {} {} {} PRAGMA user_version = {}; COMMIT",
-                                 version == 1 ? kRenameVersion1Tables : "", kSchema,
-                                 version == 1 ? kConvertVersion1Tables : "", kSchemaVersion));
+  if (version >= 0 && version < kSchemaVersion) {
+    connection_.exec(fmt::format(
+        "BEGIN; {} {} {} {} PRAGMA user_version = {}; COMMIT",
+        version == 1 ? kRenameVersion1Tables : "", version <= 1 ? kVersion2Schema : "",
+        version == 1 ? kConvertVersion1Tables : "", kConvertVersion2Tables, kSchemaVersion));
   } else if (version != kSchemaVersion) {
     throw std::runtime_error{
         fmt::format("schema version is {}; expected {}", version, kSchemaVersion)};

@@ -23,7 +23,7 @@ void visit_order_columns(auto& order, const auto& visitor) {
           terms.order_id, terms.client_order_id, terms.quantity, terms.price, terms.time_in_force,
           terms.echoed_fields, terms.request_time, new_terms.order_id, new_terms.client_order_id,
           new_terms.quantity, new_terms.price, new_terms.time_in_force, new_terms.echoed_fields,
-          new_terms.request_time);
+          new_terms.request_time, order.trading_day, order.generation, order.ouch_client_order_id);
 }
 
 /// Calls `visitor` with the fields of `state` after its cursor, in the schema's order.
@@ -31,7 +31,8 @@ void visit_login_columns(auto& state, const auto& visitor) {
   visitor(state.sequence_numbers.next_outbound, state.sequence_numbers.next_inbound,
           state.next_order_id, state.last_serial_number, state.trading_day, state.day_index,
           state.day_start_time, state.unknown_order_day_index, state.mass_cancel.report,
-          state.mass_cancel.last_order_key, state.mass_cancel.order_count);
+          state.mass_cancel.last_order_key, state.mass_cancel.order_count, state.generation,
+          state.first_order_id_of_day);
 }
 
 std::optional<Order> get_first_order(std::vector<Order> orders) {
@@ -40,8 +41,8 @@ std::optional<Order> get_first_order(std::vector<Order> orders) {
 
 }  // namespace
 
-LoginStore::LoginStore(Database& database, std::string username, const WallTime& now)
-    : database_{database}, username_{std::move(username)}, now_{now} {
+LoginStore::LoginStore(Database& database, std::string username, WallTime now)
+    : database_{database}, username_{std::move(username)} {
   const auto read_login = [&](SQLite::Statement& row) {
     std::string cursor;
     visit_login_columns(state_,
@@ -54,6 +55,7 @@ LoginStore::LoginStore(Database& database, std::string username, const WallTime&
   // Identifiers must not repeat after the file is lost or replaced by an old copy.
   state_.last_serial_number =
       std::max<std::uint64_t>(state_.last_serial_number, now.time_since_epoch() / 1us);
+  initial_serial_number_ = state_.last_serial_number;
   saved_state_ = state_;
 }
 
@@ -65,8 +67,8 @@ void LoginStore::save_state() {
   const auto& cursor = state_.execution_cursor;
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
   visit_login_columns(state_, [&](const auto&... fields) {
-    database_.execute_statement("REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?)", username_,
-                                cursor_bytes, fields...);
+    database_.execute_statement("REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
+                                username_, cursor_bytes, fields...);
   });
 }
 
@@ -75,13 +77,13 @@ void LoginStore::save_message(int sequence_number, const std::string& text) {
                               text);
 }
 
-std::vector<std::string> LoginStore::load_messages(int first_number, int last_number) {
-  std::vector<std::string> messages;
+std::map<int, std::string> LoginStore::load_messages(int first_number, int last_number) {
+  std::map<int, std::string> messages;
   database_.query_rows(
-      "SELECT text FROM messages WHERE username = ? AND sequence_number BETWEEN ? AND ? "
-      "ORDER BY sequence_number",
-      [&](SQLite::Statement& row) { read_columns(row, messages.emplace_back()); }, username_,
-      first_number, last_number);
+      "SELECT text, sequence_number FROM messages "
+      "WHERE username = ? AND sequence_number BETWEEN ? AND ?",
+      [&](SQLite::Statement& row) { read_columns(row, messages[row.getColumn(1).getInt()]); },
+      username_, first_number, last_number);
   return messages;
 }
 
@@ -128,17 +130,23 @@ std::vector<Order> LoginStore::query_orders(const char* sql, const auto&... para
 std::optional<StoredRequest> LoginStore::find_request(const std::string& client_order_id) {
   std::optional<std::int64_t> day_index;
   std::uint64_t order_key = 0;
+  OrderRejection rejection{};
   database_.query_rows(
-      "SELECT day_index, order_key FROM requests WHERE username = ? AND client_order_id = ?",
-      [&](SQLite::Statement& row) { read_columns(row, day_index.emplace(), order_key); }, username_,
-      client_order_id);
+      "SELECT day_index, order_key, reject_code, reject_text FROM requests "
+      "WHERE username = ? AND client_order_id = ?",
+      [&](SQLite::Statement& row) {
+        read_columns(row, day_index.emplace(), order_key, rejection.code, rejection.text);
+      },
+      username_, client_order_id);
   if (!day_index) {
     return std::nullopt;
   }
   std::optional<Order> order = get_first_order(
       query_orders("SELECT * FROM orders WHERE username = ? AND order_key = ?", order_key));
   const bool is_in_scope = day_index == state_.day_index || (order && order->is_open());
-  return StoredRequest{std::move(order), is_in_scope};
+  return StoredRequest{std::move(order),
+                       rejection.text.empty() ? std::nullopt : std::optional{rejection},
+                       is_in_scope};
 }
 
 std::optional<Order> LoginStore::find_open_order(OrderId order_id) {
@@ -157,10 +165,23 @@ std::vector<Order> LoginStore::load_open_orders(std::uint64_t key, std::size_t m
       key, max_count);
 }
 
+bool LoginStore::has_pending_cancels() {
+  bool has_row = false;
+  database_.query_rows(
+      "SELECT 1 FROM orders INDEXED BY pending_cancels WHERE username = ? AND open_quantity > 0 "
+      "AND (cancel_client_order_id != '' OR is_mass_canceled OR new_order_id = order_id) LIMIT 1",
+      [&](SQLite::Statement&) { has_row = true; }, username_);
+  return has_row;
+}
+
 Order LoginStore::create_order(const ouch::EnterOrder& entry, OrderTerms terms) {
-  return {.key = ++state_.last_serial_number,
+  const std::uint64_t key = ++state_.last_serial_number;
+  return {.key = key,
           .day_index = state_.day_index,
+          .trading_day = state_.trading_day,
+          .generation = state_.generation,
           .fix_order_id = fmt::format("{}-{}", username_, entry.order_id),
+          .ouch_client_order_id = make_ouch_client_order_id(key),
           .symbol = std::string{trim_text(entry.symbol)},
           .side = entry.side,
           .capacity = entry.capacity,
@@ -171,36 +192,102 @@ Order LoginStore::create_order(const ouch::EnterOrder& entry, OrderTerms terms) 
 void LoginStore::save_order(const Order& order) {
   visit_order_columns(order, [&](const auto&... fields) {
     database_.execute_statement(
-        "REPLACE INTO orders VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
+        "REPLACE INTO orders VALUES "
+        "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
         username_, fields...);
   });
 }
 
 void LoginStore::save_request(const std::string& client_order_id, std::uint64_t order_key) {
-  database_.execute_statement("REPLACE INTO requests VALUES (?, ?, ?, ?)", username_,
+  database_.execute_statement("REPLACE INTO requests VALUES (?, ?, ?, ?, 0, '')", username_,
                               client_order_id, state_.day_index, order_key);
 }
 
-void LoginStore::set_trading_day(std::uint32_t trading_day, OrderId next_order_id) {
-  // Without a stored day, a roll shows only in the engines' having forgotten the login's ids.
-  const bool is_new_day = state_.trading_day == 0
-                              ? next_order_id == OrderId{1} && state_.next_order_id > OrderId{1}
-                              : trading_day > state_.trading_day;
-  is_day_known_ = true;
-  state_.trading_day = std::max(state_.trading_day, trading_day);
-  if (is_new_day) {
-    ++state_.day_index;
-    state_.day_start_time = now_;
-    may_have_expired_rows_ = true;
+void LoginStore::save_rejection(const std::string& client_order_id,
+                                const OrderRejection& rejection) {
+  const int age = rejection.code == OrderRejectCode::kStaleOrder ? 1 : 0;
+  database_.execute_statement("REPLACE INTO requests VALUES (?, ?, ?, 0, ?, ?)", username_,
+                              client_order_id, state_.day_index - age, rejection.code,
+                              rejection.text);
+}
+
+void LoginStore::save_unconfirmed_report(const Message& report) {
+  database_.execute_statement("INSERT INTO unconfirmed_reports VALUES (?, ?, ?)", username_,
+                              ++state_.last_serial_number, report);
+}
+
+std::vector<Message> LoginStore::load_unconfirmed_reports(std::size_t max_count) {
+  std::vector<Message> reports;
+  database_.query_rows(
+      "SELECT serial_number, fields FROM unconfirmed_reports WHERE username = ? "
+      "AND serial_number > ? AND serial_number <= ? ORDER BY serial_number LIMIT ?",
+      [&](SQLite::Statement& row) {
+        read_columns(row, loaded_serial_number_, reports.emplace_back());
+      },
+      username_, loaded_serial_number_, initial_serial_number_, max_count);
+  return reports;
+}
+
+void LoginStore::delete_unconfirmed_reports() {
+  database_.execute_statement("DELETE FROM unconfirmed_reports WHERE username = ?", username_);
+}
+
+bool LoginStore::is_new_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
+                            const DayOrigin& origin) const {
+  if (state_.trading_day == 0) {
+    // Without a stored day, a roll may show only in the engines' having forgotten the login's ids.
+    return origin.was_start_observed ||
+           (!origin.has_new_cursor_generation && next_order_id == OrderId{1} &&
+            state_.next_order_id > OrderId{1});
   }
+  // A restore lowers the number, so that a later day can have one that the login has seen.
+  const bool is_new_generation = state_.generation == kUnknownGeneration
+                                     ? origin.has_new_cursor_generation
+                                     : origin.generation != state_.generation;
+  return trading_day > state_.trading_day || (is_new_generation && origin.was_start_observed);
+}
+
+void LoginStore::set_trading_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
+                                 const DayOrigin& origin) {
+  if (is_new_day(trading_day, next_order_id, origin)) {
+    if (state_.trading_day == 0) {  // The conversion has guessed this roll for some of the rows.
+      database_.execute_statement(
+          "UPDATE orders SET day_index = 1 WHERE username = ? AND day_index = 0", username_);
+      database_.execute_statement(
+          "UPDATE requests SET day_index = 1 WHERE username = ? AND day_index = 0", username_);
+    }
+    ++state_.day_index;
+    state_.day_start_time = origin.start_time;
+    state_.first_order_id_of_day = state_.next_order_id;
+    may_have_expired_rows_ = true;
+  } else if (origin.has_new_cursor_generation) {
+    state_.first_order_id_of_day = state_.next_order_id;  // The engines have forgotten all ids.
+  }
+  is_day_known_ = true;
+  state_.trading_day = trading_day;
+  state_.generation = origin.generation;
+  if (next_order_id > OrderId{1} && next_order_id <= state_.first_order_id_of_day) {
+    record_unknown_order();
+  }
+  if (next_order_id > state_.next_order_id) {
+    skip_used_order_ids(*next_order_id);
+  }
+}
+
+void LoginStore::assign_current_day(Order& order) const {
+  const int offset = is_day_known_ ? 0 : 1;
+  order.day_index = state_.day_index + offset;
+  order.trading_day = state_.trading_day + offset;
+  order.generation = state_.generation;
 }
 
 void LoginStore::skip_used_order_ids(OrderId next_order_id) {
   if (next_order_id > state_.next_order_id) {
     state_.next_order_id = next_order_id;
-    state_.unknown_order_day_index = state_.day_index;
+    record_unknown_order();
   } else if (state_.next_order_id > kRestartOrderId && next_order_id < kMaxRestartedOrderId) {
     state_.next_order_id = next_order_id;
+    state_.first_order_id_of_day = next_order_id;
   }
 }
 

@@ -6,27 +6,36 @@
 #include "fix/database.h"
 #include "fix/engine/session_engine.h"
 #include "fix/order.h"
+#include "fix/request_parser.h"
 #include "wire/ouch_messages.h"
 
 namespace kestrel::fix {
 
 /// The latest use of a ClOrdID, on this trading day or the login's previous one.
 struct StoredRequest {
-  std::optional<Order> order;  // Absent for a mass cancel.
+  std::optional<Order> order;  // Absent for a mass cancel, and for a refusal without an order.
+  std::optional<OrderRejection> rejection;  // Of a NewOrderSingle that the adapter refused.
   /// FIX requires a ClOrdID to be unique within a trading day, and while its order is open.
   bool is_in_scope = false;
+};
+
+/// What a gateway's answer says about the current trading day, besides its number.
+struct DayOrigin {
+  int generation = kUnknownGeneration;
+  bool has_new_cursor_generation = false;  // Compared with the stored cursor.
+  bool was_start_observed = false;         // By a gateway of this generation.
+  WallTime start_time;                     // No earlier than the day's start.
 };
 
 /// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every
 /// method does a bounded amount of work.
 class LoginStore final : public SessionStore {
  public:
-  /// `now` refers to the caller's current time.
-  LoginStore(Database& database, std::string username, const WallTime& now);
+  LoginStore(Database& database, std::string username, WallTime now);
 
   SequenceNumbers& get_sequence_numbers() override { return state_.sequence_numbers; }
   void save_message(int sequence_number, const std::string& text) override;
-  std::vector<std::string> load_messages(int first_number, int last_number) override;
+  std::map<int, std::string> load_messages(int first_number, int last_number) override;
   void reset_session() override;
 
   [[nodiscard]] std::optional<StoredRequest> find_request(const std::string& client_order_id);
@@ -36,24 +45,40 @@ class LoginStore final : public SessionStore {
   /// Returns the first `max_count` open orders with a key above `key`.
   [[nodiscard]] std::vector<Order> load_open_orders(std::uint64_t key, std::size_t max_count);
 
-  /// Returns a new order, which is not yet saved.
+  /// Returns whether an open order has a pending cancel or reduction.
+  [[nodiscard]] bool has_pending_cancels();
+
+  /// Returns a new order of this adapter, which is not yet saved.
   [[nodiscard]] Order create_order(const ouch::EnterOrder& entry, OrderTerms terms);
   void save_order(const Order& order);
   void save_request(const std::string& client_order_id, std::uint64_t order_key);
+  /// Records a NewOrderSingle that the adapter has refused. A stale one is of an earlier day.
+  void save_rejection(const std::string& client_order_id, const OrderRejection& rejection);
 
-  /// Takes the exchange's day number and the account's next UserRefNum according to the engines.
-  void set_trading_day(std::uint32_t trading_day, OrderId next_order_id);
+  // Copies of the reports that a client may have discarded unread. See Session::send_report.
+  void save_unconfirmed_report(const Message& report);
+  /// Returns the next `max_count` of those that earlier connections saved.
+  [[nodiscard]] std::vector<Message> load_unconfirmed_reports(std::size_t max_count);
+  void delete_unconfirmed_reports();
+
+  /// Takes the exchange's day number, and the account's next UserRefNum at a fence if there is one.
+  void set_trading_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
+                       const DayOrigin& origin = {});
+  /// Records that `order` has been live on the current day, or on the one that has just started.
+  void assign_current_day(Order& order) const;
+  [[nodiscard]] std::uint32_t get_trading_day() const { return state_.trading_day; }
+  [[nodiscard]] int get_generation() const { return state_.generation; }
   /// After this, the trading day is unknown until set_trading_day.
   void on_start_of_day() { is_day_known_ = false; }
-  [[nodiscard]] bool is_day_known() const { return is_day_known_; }
   /// Counts, from 1, the trading days that this login has seen.
   [[nodiscard]] std::int64_t get_day_index() const { return state_.day_index; }
-  /// Returns when the login learned of the last day roll, or WallTime{}.
+  /// Returns the earliest time at which the current day is known to have started, or WallTime{}.
   [[nodiscard]] WallTime get_day_start_time() const { return state_.day_start_time; }
 
   /// Takes the account's next id according to the engines. If it is above the stored one, they have
   /// orders that are not stored: the file was lost or is old, or the login was used through OUCH.
   void skip_used_order_ids(OrderId next_order_id);
+  void record_unknown_order() { state_.unknown_order_day_index = state_.day_index; }
   /// Stays true until the next trading day.
   [[nodiscard]] bool has_unknown_orders() const {
     return state_.unknown_order_day_index == state_.day_index;
@@ -87,17 +112,22 @@ class LoginStore final : public SessionStore {
     WallTime day_start_time;
     std::int64_t unknown_order_day_index = 0;
     MassCancel mass_cancel;  // Its report is empty unless one is in progress.
+    int generation = kUnknownGeneration;
+    OrderId first_order_id_of_day{1};  // The adapter has used no lower one today.
 
     bool operator==(const State&) const = default;
   };
 
+  [[nodiscard]] bool is_new_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
+                                const DayOrigin& origin) const;
   std::vector<Order> query_orders(const char* sql, const auto&... parameters);
 
   Database& database_;
   std::string username_;
-  const WallTime& now_;
   State state_;
   State saved_state_;
+  std::uint64_t initial_serial_number_ = 0;  // Earlier connections used no higher one.
+  std::uint64_t loaded_serial_number_ = 0;   // Of the last unconfirmed report loaded.
   bool is_day_known_ = true;
   bool may_have_expired_rows_ = true;
 };

@@ -47,7 +47,11 @@ Result<LogonCredentials> parse_logon(const std::string& text) {
   if (!password) {
     return make_error("Password (554) exceeds {} characters", sizeof(Password));
   }
-  return LogonCredentials{*username, *password};
+  LogonCredentials credentials{*username, *password};
+  if (get_field(message, Tag::kResetSeqNumFlag) != "Y") {
+    credentials.sequence_number = std::stoi(message.at(Tag::kMsgSeqNum));
+  }
+  return credentials;
 }
 
 bool LogonThrottle::start_attempt(std::uint32_t address, const Username& username,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -14,6 +15,7 @@ namespace kestrel::fix {
 struct LogonCredentials {
   Username username;
   Password password;
+  std::optional<int> sequence_number;  // Absent with ResetSeqNumFlag.
 };
 
 /// Validates the first message of a connection. A gateway verifies the credentials.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <optional>
@@ -39,20 +41,29 @@ struct OrderTerms {
   WallTime request_time;  // When the adapter sent the request; WallTime{} if unknown.
 
   bool operator==(const OrderTerms&) const = default;
+
+  [[nodiscard]] std::optional<WallTime> get_request_time() const {
+    return request_time == WallTime{} ? std::nullopt : std::optional{request_time};
+  }
 };
+
+inline constexpr int kUnknownGeneration = -1;
 
 /// An order and its replacements. At most one OrderCancelRequest or replace is pending.
 struct Order {
-  std::uint64_t key = 0;       // Rises through a login's orders, and is never reused.
-  std::int64_t day_index = 0;  // LoginStore::get_day_index when it was last known to be live.
+  std::uint64_t key = 0;          // Rises through a login's orders, and is never reused.
+  std::int64_t day_index = 0;     // LoginStore::get_day_index when it was last known to be live.
+  std::uint32_t trading_day = 0;  // The exchange's number of that day; 0 if unknown.
+  int generation = kUnknownGeneration;  // Of the cluster. A new one forgets all UserRefNums.
   std::string fix_order_id;
+  std::string ouch_client_order_id;  // Padded. Empty for an order from database version 1 or 2.
   OrderStatus status = OrderStatus::kPendingNew;  // Never kPendingCancel or kPendingReplace.
   std::string symbol;
   Side side = Side::kBuy;
   char capacity = 0;  // 0 for an order from database version 1.
   Quantity open_quantity = 0;
   Quantity executed_quantity = 0;
-  // The executions behind AvgPx. They are all executions unless history was unavailable.
+  // The executions whose prices are known.
   Quantity reported_quantity = 0;
   Money reported_notional;
   std::string cancel_client_order_id;  // Empty unless an OrderCancelRequest is pending.
@@ -79,6 +90,16 @@ struct Order {
     return std::nullopt;
   }
 
+  /// Returns whether the OUCH order `entry` may be this one, with `candidate_terms`. Another client
+  /// of the account may have used the same UserRefNum.
+  [[nodiscard]] bool matches_entry(const OrderTerms& candidate_terms,
+                                   const ouch::EnterOrder& entry) const {
+    const std::string_view entry_id{entry.client_order_id.data(), entry.client_order_id.size()};
+    return symbol == trim_text(entry.symbol) && is_buy(side) == is_buy(entry.side) &&
+           candidate_terms.price == static_cast<Price>(entry.price) &&
+           (ouch_client_order_id.empty() || ouch_client_order_id == entry_id);
+  }
+
   /// Also derives the status, so set `executed_quantity` and `terms` first.
   void set_open_quantity(Quantity quantity) {
     open_quantity = quantity;
@@ -89,6 +110,11 @@ struct Order {
     }
   }
 };
+
+/// Returns the OUCH ClOrdID with which the adapter enters the order with `key`.
+[[nodiscard]] inline std::string make_ouch_client_order_id(std::uint64_t key) {
+  return fmt::format("{:014X}", key);
+}
 
 [[nodiscard]] inline OrderTerms make_terms(const ouch::EnterOrder& entry,
                                            const std::string& client_order_id) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <span>
 #include <variant>
 
 #include "client/client_listener.h"
@@ -21,17 +22,29 @@ class OrderTracker final : public ClientListener {
     virtual ~Output() = default;
 
     virtual void send_report(const Message& report) = 0;
-    /// May be lost: the tracker repeats it in the next gateway session.
-    virtual void send_cancel(OrderId order_id, Quantity open_quantity) = 0;
+    /// May be lost: the tracker repeats it in the next gateway session. The stored `order` may be
+    /// behind the book, where its UserRefNum may by now be that of another order.
+    virtual void send_cancel(const Order& order, Quantity open_quantity) = 0;
   };
 
-  /// `now` refers to the caller's current time.
-  OrderTracker(LoginStore& store, const WallTime& now, Output& output)
-      : store_{store}, now_{now}, output_{output} {}
+  /// `now` refers to the caller's current time. No request arrived before `connect_time`.
+  OrderTracker(LoginStore& store, const WallTime& now, Output& output,
+               WallTime connect_time = WallTime::max())
+      : store_{store}, now_{now}, output_{output}, first_recovery_time_{connect_time} {}
 
   /// Applies a bounded part of the queued reports, or of the stored mass cancel.
   void process_slice();
-  [[nodiscard]] bool has_pending_work() const;
+  [[nodiscard]] bool has_pending_work() const { return !events_.empty() || has_mass_cancel(); }
+  [[nodiscard]] std::size_t get_event_count() const { return events_.size(); }
+  /// No request may be processed until the stored mass cancel has marked its orders.
+  [[nodiscard]] bool has_mass_cancel() const { return !store_.get_mass_cancel().report.empty(); }
+  /// Returns whether the gateway has said all that is needed to become current.
+  [[nodiscard]] bool is_ready() const { return is_ready_ && !is_awaiting_day_; }
+  /// Returns whether the store has the current day, and lags the book only by live reports.
+  [[nodiscard]] bool is_current() const { return is_ready() && barrier_count_ == 0; }
+  /// While this is true, the caller must have a balance query outstanding.
+  [[nodiscard]] bool is_awaiting_day() const { return is_awaiting_day_; }
+  [[nodiscard]] bool has_cancel_on_disconnect() const { return has_cancel_on_disconnect_; }
 
   /// Sends the answer to a request that the adapter decides itself.
   void send_answer(Message message);
@@ -40,8 +53,10 @@ class OrderTracker final : public ClientListener {
 
   /// A new OUCH session has started. Reports are buffered until on_account_ready.
   void start_recovery() { recovery_ = Recovery{}; }
-  /// Precedes on_account_ready.
-  void set_fence_cursor(const ouch::ExecutionCursor& cursor);
+  /// Takes an end marker, before on_account_ready, or the answer to a balance query.
+  void on_query_answer(const ouch::AccountQueryResponse& answer);
+  /// Repeats the pending cancels of restated orders, without waiting for every engine's.
+  void repeat_cancels(std::span<const OrderId> restated_order_ids);
 
   void on_accepted(const ouch::Accepted& report) override { receive_report(report); }
   void on_replaced(const ouch::Replaced& report) override { receive_report(report); }
@@ -54,26 +69,47 @@ class OrderTracker final : public ClientListener {
   void on_connection_closed(std::size_t gateway_index, std::string_view cause) override;
 
  private:
-  /// The comparison of the stored orders with the book at a new session's fence.
+  static constexpr std::size_t kSliceSize = 512;
+
+  /// What a new session restates, to be compared with the stored orders.
   struct Reconciliation {
+    ouch::AccountQueryResponse end_marker;
+    WallTime receive_time;
+    std::deque<ouch::Executed> missed_executions;    // Those not yet applied.
     std::map<OrderId, OrderResolution> open_orders;  // Those not yet matched.
-    std::optional<ouch::ExecutionCursor> cursor;
+    /// The quantity and notional of today's missed executions that no stored order explains.
+    std::map<OrderId, std::pair<Quantity, Money>> unknown_executions;
+    bool is_market_closed = false;
     bool is_history_unavailable = false;
+    bool is_started = false;
+    OrderId first_unused_order_id{};  // By this login, on any day.
     std::uint64_t last_order_key = 0;
   };
 
-  using Event = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
-                             ouch::Rejected, std::unique_ptr<Reconciliation>>;
+  /// The answer to the balance query that follows a start of day.
+  struct DayNumber {
+    std::uint32_t trading_day = 0;
+    WallTime start_time;
+  };
+
+  using Event =
+      std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed, ouch::Rejected,
+                   ouch::SystemEvent, DayNumber, std::unique_ptr<Reconciliation>>;
 
   struct Recovery {
-    std::vector<ouch::Executed> missed_executions;
     Reconciliation reconciliation;
     std::vector<Event> live_reports;
   };
 
   void receive_report(Event report);
+  // Each returns false if the event needs another slice.
   template <typename Report>
-  void process_report(const Report& report);
+  bool process_event(const Report& report);
+  bool process_event(const ouch::Executed& report);
+  bool process_event(const ouch::SystemEvent& report);
+  bool process_event(const DayNumber& day);
+  bool process_event(const std::unique_ptr<Reconciliation>& event);
+  void process_execution(std::optional<Order> order, const ouch::Executed& report);
   void apply_report(Order& order, const ouch::Accepted& report);
   void apply_report(Order& order, const ouch::Replaced& report);
   void apply_report(Order& order, const ouch::Canceled& report);
@@ -91,16 +127,20 @@ class OrderTracker final : public ClientListener {
   void advance_pending_request(Order& order);
   void send_report(Message report, std::optional<WallTime> time);
   [[nodiscard]] bool has_day_ended(const Order& order) const;
-  /// The current day has an order with the UserRefNum of `order`. Returns false if that must be
-  /// another client's, because `order` was accepted on an earlier day.
-  [[nodiscard]] bool adopt_into_current_day(Order& order) const;
 
-  /// Returns true once `reconciliation` is complete.
-  bool reconcile_slice(Reconciliation& reconciliation);
+  // These and the Reconciliation's process_event are in order_tracker_recovery.cpp.
+  void start_reconciliation(Reconciliation& reconciliation);
+  void process_missed_execution(const ouch::Executed& report, Reconciliation& reconciliation);
+  /// Returns false if an order of today with the UserRefNum of `order` must be another one.
+  [[nodiscard]] bool may_be_of_current_day(const Order& order) const;
+  [[nodiscard]] bool is_restated_order(const Order& order, const OrderTerms& terms,
+                                       const OrderResolution& resolution) const;
+  [[nodiscard]] bool is_execution_of_order(const Order& order, const ouch::Executed& report,
+                                           const Reconciliation& reconciliation) const;
   void reconcile_order(Order& order, Reconciliation& reconciliation);
   void reconcile_open_order(Order& order, const OrderResolution& resolution);
   void reconcile_closed_order(Order& order, bool is_history_unavailable);
-  void import_order(const OrderResolution& resolution);
+  void import_order(const OrderResolution& resolution, Reconciliation& reconciliation);
 
   void apply_mass_cancel_slice(MassCancel& mass_cancel);
 
@@ -111,7 +151,15 @@ class OrderTracker final : public ClientListener {
   std::optional<WallTime> event_time_;  // Of the event being applied; absent if it was not seen.
   std::optional<Recovery> recovery_;
   bool is_market_closed_ = false;
-  bool is_ready_ = false;  // Limits the log to one line for each outage.
+  WallTime
+      first_recovery_time_;     // Bounds a day's start in the first recovery; then WallTime::max().
+  WallTime start_of_day_time_;  // When the last live start of day arrived.
+  std::size_t barrier_count_ = 0;  // Of the DayNumber and Reconciliation entries in events_.
+  /// The filters of the mass cancels since the tracker was last current, for orders yet to import.
+  std::vector<Message> import_filters_;
+  bool is_ready_ = false;
+  bool is_awaiting_day_ = false;
+  bool has_cancel_on_disconnect_ = false;
 };
 
 }  // namespace kestrel::fix

@@ -17,11 +17,11 @@ OrderStatus get_reported_status(const Order& order) {
                                                         : order.status;
 }
 
-/// Rounds half up to eight decimal places.
+/// Rounds half up to eight decimal places. Returns 0 unless every execution's price is known.
 std::string format_average_price(const Order& order) {
   constexpr std::int64_t kScale = 100'000'000;
   const std::int64_t quantity = order.reported_quantity;
-  if (quantity == 0) {
+  if (quantity == 0 || quantity != order.executed_quantity) {
     return "0";
   }
   const auto notional = static_cast<__int128>(order.reported_notional.units);
@@ -149,12 +149,17 @@ Message make_mass_cancel_reject(const Message& request, const MassCancelRejectio
   return report;
 }
 
-Message make_news(const std::string& headline, const std::string& text) {
-  // Fields are written in tag order, so Text directly follows its group's count.
-  return {{Tag::kMsgType, message_type::kNews},
-          {Tag::kLinesOfText, "1"},
-          {Tag::kText, text},
-          {Tag::kHeadline, headline}};
+Message make_unavailable_reject(const Message& request) {
+  constexpr const char* kApplicationNotAvailable = "4";
+  Message reject = reverse_route(request);
+  reject.insert(
+      {{Tag::kMsgType, message_type::kBusinessMessageReject},
+       {Tag::kRefSeqNum, request.at(Tag::kMsgSeqNum)},
+       {Tag::kRefMsgType, request.at(Tag::kMsgType)},
+       {Tag::kBusinessRejectRefId, request.at(Tag::kClOrdId)},
+       {Tag::kBusinessRejectReason, kApplicationNotAvailable},
+       {Tag::kText, "unavailable: the order's status is unknown until the recovery ends"}});
+  return reject;
 }
 
 std::string format_timestamp(WallTime time) {

@@ -65,7 +65,8 @@ void copy_fields(const Message& source, std::initializer_list<Tag> tags, Message
 [[nodiscard]] Message make_mass_cancel_reject(const Message& request,
                                               const MassCancelRejection& rejection);
 
-[[nodiscard]] Message make_news(const std::string& headline, const std::string& text);
+/// Refuses `request`, which needs an Order Status, without stating one.
+[[nodiscard]] Message make_unavailable_reject(const Message& request);
 
 [[nodiscard]] std::string format_timestamp(WallTime time);
 [[nodiscard]] const char* get_cancel_reason_name(CancelReason reason);

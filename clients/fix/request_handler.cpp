@@ -6,6 +6,9 @@ namespace kestrel::fix {
 namespace {
 
 constexpr std::size_t kMaxGatewayOutputSize = 4 << 20;
+constexpr std::size_t kMaxEventCount = 1 << 18;
+constexpr const char* kStaleText =
+    "stale_order: the request was first sent before this trading day began";
 constexpr const char* kDuplicateText = "ClOrdID (11) is already used";
 constexpr const char* kPossibleDuplicate =
     "possible_duplicate: the account has orders that this adapter has not stored";
@@ -17,10 +20,19 @@ bool is_resend(const Message& request) {
 
 /// Returns whether `request` is a resend that was first sent in a second before that of `time`.
 bool was_first_sent_before(const Message& request, WallTime time) {
-  const std::string first_time =
-      get_field(request, Tag::kOrigSendingTime, get_field(request, Tag::kTransactTime));
-  const std::string bound = format_timestamp(time);
-  return is_resend(request) && !first_time.empty() && first_time < bound.substr(0, bound.find('.'));
+  const std::string text = format_timestamp(time);
+  const std::string bound = text.substr(0, text.find('.'));
+  // With PossResend, OrigSendingTime is that of the application's resend, not of the request.
+  const bool is_application_resend = get_field(request, Tag::kPossResend) == "Y";
+  const bool has_sending_time = request.contains(Tag::kOrigSendingTime);
+  return is_resend(request) && (get_field(request, Tag::kOrigSendingTime, bound) < bound ||
+                                ((is_application_resend || !has_sending_time) &&
+                                 get_field(request, Tag::kTransactTime, bound) < bound));
+}
+
+bool has_symbol_and_side(const Message& request, const Order& order) {
+  return request.at(Tag::kSymbol) == order.symbol &&
+         request.at(Tag::kSide) == format_side(order.side);
 }
 
 auto make_rejection(CancelRejectCode code, std::string text) {
@@ -30,6 +42,10 @@ auto make_rejection(CancelRejectCode code, std::string text) {
 OrderRejection convert_submit_error(SubmitError error) {
   return convert_reject_reason(error == SubmitError::kInvalidOrderId ? RejectReason::kInvalidOrderId
                                                                      : RejectReason::kUnavailable);
+}
+
+ClientOrderId get_ouch_client_order_id(const Order& order) {
+  return pad_text<ClientOrderId>(order.ouch_client_order_id).value_or(ouch::kBlankClientOrderId);
 }
 
 bool has_order_id(const Message& request, const Order& order) {
@@ -56,17 +72,17 @@ tl::expected<void, CancelRejection> check_amendment(const Message& request,
     return make_rejection(kOther, fmt::format("OrigClOrdID (41) is not the current ClOrdID '{}'",
                                               order->terms.client_order_id));
   }
-  const std::string side = format_side(order->side);
-  if (request.at(Tag::kSymbol) != order->symbol || request.at(Tag::kSide) != side) {
-    return make_rejection(
-        kOther, fmt::format("the order has Symbol (55) {} and Side (54) {}", order->symbol, side));
+  if (!has_symbol_and_side(request, *order)) {
+    return make_rejection(kOther, fmt::format("the order has Symbol (55) {} and Side (54) {}",
+                                              order->symbol, format_side(order->side)));
   }
   return {};
 }
 
 }  // namespace
 
-void RequestHandler::on_request(const Message& request) {
+void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
+  arrival_time_ = arrival_time;
   if (client_.is_account_ready(0)) {
     store_.skip_used_order_ids(client_.get_next_order_id(0));
   }
@@ -74,9 +90,20 @@ void RequestHandler::on_request(const Message& request) {
   const std::optional<StoredRequest> earlier = store_.find_request(request.at(Tag::kClOrdId));
   const std::optional<Order> order = earlier ? earlier->order : std::nullopt;
   const bool is_repeated = earlier && get_field(request, Tag::kPossResend) == "Y";
-  if (type == message_type::kOrderStatusRequest ||
-      (is_repeated && order && type != message_type::kOrderMassCancelRequest)) {
-    answer_status_request(request, order);
+  const bool is_rejected_order =
+      earlier && earlier->rejection && type == message_type::kNewOrderSingle;
+  if (type == message_type::kOrderStatusRequest) {
+    // The client may be asking about a lost order of today that reuses the ClOrdID.
+    const bool is_other_order =
+        order && !earlier->is_in_scope && !has_symbol_and_side(request, *order);
+    answer_status_request(request, earlier && !is_other_order ? *earlier : StoredRequest{});
+  } else if (is_repeated && is_rejected_order &&
+             earlier->rejection->code == OrderRejectCode::kDuplicateOrder) {
+    // An Order Status of Rejected would deny the original order, which may be live.
+    tracker_.send_answer(make_order_reject(request, *earlier->rejection));
+  } else if (is_repeated &&
+             (is_rejected_order || (order && type != message_type::kOrderMassCancelRequest))) {
+    answer_status_request(request, *earlier);
   } else if (is_repeated || (earlier && earlier->is_in_scope)) {
     answer_duplicate(request, order);
   } else if (type == message_type::kNewOrderSingle) {
@@ -89,14 +116,23 @@ void RequestHandler::on_request(const Message& request) {
 }
 
 void RequestHandler::answer_status_request(const Message& request,
-                                           const std::optional<Order>& order) {
+                                           const StoredRequest& stored_request) {
+  const std::optional<Order>& order = stored_request.order;
+  if (order && order->is_open() && !tracker_.is_current()) {
+    tracker_.send_answer(make_unavailable_reject(request));
+    return;
+  }
   Message report;
   if (order && has_order_id(request, *order)) {
     report = make_execution_report(*order, ExecType::kOrderStatus);
   } else {
-    report = make_order_reject(request, {OrderRejectCode::kUnknownOrder,
-                                         "no order has this ClOrdID (11) and OrderID (37)"});
+    report = make_order_reject(request, stored_request.rejection.value_or(OrderRejection{
+                                            OrderRejectCode::kUnknownOrder,
+                                            "no order has this ClOrdID (11) and OrderID (37)"}));
     report[Tag::kExecType] = format_enum(ExecType::kOrderStatus);
+  }
+  if (order && !stored_request.is_in_scope) {
+    report.emplace(Tag::kText, "previous_day: the ClOrdID has not been used on this trading day");
   }
   copy_fields(request, {Tag::kOrdStatusReqId}, report);
   tracker_.send_answer(std::move(report));
@@ -120,13 +156,21 @@ void RequestHandler::answer_duplicate(const Message& request, const std::optiona
   }
 }
 
+bool RequestHandler::may_be_duplicate(const Message& request) const {
+  return store_.has_unknown_orders() && is_resend(request);
+}
+
+bool RequestHandler::is_stale(const Message& request) const {
+  const WallTime start_time = store_.get_day_start_time();
+  return arrival_time_ < start_time || was_first_sent_before(request, start_time);
+}
+
 tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_order(const Message& request) {
-  if (was_first_sent_before(request, store_.get_day_start_time())) {
-    return tl::unexpected{OrderRejection{
-        OrderRejectCode::kStaleOrder,
-        "stale_order: the request was first sent before this session's trading day began"}};
+  if (is_stale(request)) {
+    return tl::unexpected{OrderRejection{OrderRejectCode::kStaleOrder, kStaleText}};
   }
-  if (client_.get_output_size() >= kMaxGatewayOutputSize) {
+  if (client_.get_output_size() >= kMaxGatewayOutputSize ||
+      tracker_.get_event_count() >= kMaxEventCount) {
     return tl::unexpected{convert_reject_reason(RejectReason::kOverloaded)};
   }
   return parse_order(request, expected_values_).map([&](ouch::EnterOrder entry) {
@@ -147,35 +191,53 @@ std::optional<Order> RequestHandler::find_original_order(const Message& request)
   return store_.find_request(request.at(Tag::kOrigClOrdId)).value_or(StoredRequest{}).order;
 }
 
+tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_new_order(
+    const Message& request) {
+  if (may_be_duplicate(request) && !is_stale(request)) {
+    return tl::unexpected{OrderRejection{OrderRejectCode::kDuplicateOrder, kPossibleDuplicate}};
+  }
+  return check_order(request);
+}
+
 void RequestHandler::enter_order(const Message& request) {
-  if (store_.has_unknown_orders() && is_resend(request)) {
-    tracker_.send_answer(
-        make_order_reject(request, {OrderRejectCode::kDuplicateOrder, kPossibleDuplicate}));
-    return;
-  }
-  const auto entry = check_order(request);
-  const auto result = entry.and_then([&](const ouch::EnterOrder& fields) {
-    return client_.enter_order(fields).map_error(convert_submit_error);
-  });
+  const auto result = check_new_order(request).and_then(
+      [&](const ouch::EnterOrder& entry) { return submit_order(request, entry); });
   if (!result) {
+    store_.save_rejection(request.at(Tag::kClOrdId), result.error());
     tracker_.send_answer(make_order_reject(request, result.error()));
-    return;
   }
+}
+
+tl::expected<void, OrderRejection> RequestHandler::submit_order(const Message& request,
+                                                                ouch::EnterOrder entry) {
+  if (!tracker_.is_current()) {
+    return tl::unexpected{convert_reject_reason(RejectReason::kUnavailable)};
+  }
+  const Order order = store_.create_order(entry, make_request_terms(request, entry));
+  entry.client_order_id = get_ouch_client_order_id(order);
+  KESTREL_RETURN_IF_ERROR(client_.enter_order(entry).map_error(convert_submit_error));
   store_.advance_order_id();
-  const Order order = store_.create_order(*entry, make_request_terms(request, *entry));
   store_.save_order(order);
   store_.save_request(order.terms.client_order_id, order.key);
+  return {};
 }
 
 void RequestHandler::amend_order(const Message& request) {
   std::optional<Order> order = find_original_order(request);
   AmendResult result = check_amendment(request, order);
-  if (result && request.at(Tag::kMsgType) == message_type::kOrderCancelRequest) {
-    order->cancel_client_order_id = request.at(Tag::kClOrdId);
-  } else if (result) {
+  const bool is_cancel = request.at(Tag::kMsgType) == message_type::kOrderCancelRequest;
+  if (result && !is_cancel) {
     result = replace_order(request, *order);
+  } else if (result && get_field(request, Tag::kPossResend) == "Y" && is_stale(request)) {
+    // Today's order may reuse the OrigClOrdID. Any other cancel precedes that order in sequence.
+    result = make_rejection(CancelRejectCode::kOther, kStaleText);
+  } else if (result) {
+    order->cancel_client_order_id = request.at(Tag::kClOrdId);
   }
   if (!result) {
+    if (!is_cancel && order && order->is_open() && !is_stale(request)) {
+      store_.save_request(request.at(Tag::kClOrdId), order->key);
+    }
     tracker_.send_answer(
         make_cancel_reject(request, select_echoed_fields(request), order, result.error()));
     return;
@@ -195,12 +257,26 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
                           fmt::format("the order has OrderCapacity (528) {}", order.capacity));
   }
   OrderTerms terms = make_request_terms(request, *entry);
-  if (terms.price == order.terms.price && terms.time_in_force == order.terms.time_in_force &&
-      terms.quantity <= order.terms.quantity) {
+  const bool is_reduction = terms.price == order.terms.price &&
+                            terms.time_in_force == order.terms.time_in_force &&
+                            terms.quantity <= order.terms.quantity;
+  // A replace that changes nothing is confirmed from the store alone.
+  if (!tracker_.is_current() &&
+      (!is_reduction || terms.quantity >= order.executed_quantity + order.open_quantity)) {
+    return make_rejection(CancelRejectCode::kOther,
+                          convert_reject_reason(RejectReason::kUnavailable).text);
+  }
+  if (is_reduction) {
     terms.order_id = order.terms.order_id;  // See Order::has_pending_reduction.
   } else if (const auto result =
-                 client_.replace_order({order.terms.order_id, entry->order_id, entry->quantity,
-                                        entry->price, entry->time_in_force})) {
+                 client_.replace_order({.original_order_id = order.terms.order_id,
+                                        .order_id = entry->order_id,
+                                        .quantity = entry->quantity,
+                                        .price = entry->price,
+                                        .time_in_force = entry->time_in_force,
+                                        .client_order_id = get_ouch_client_order_id(order)});
+             result || result.error() == SubmitError::kUnknownOrder) {
+    // If the order has closed, the queued report of that will reject the replace.
     store_.advance_order_id();
   } else {
     return make_rejection(CancelRejectCode::kOther, convert_submit_error(result.error()).text);
@@ -214,6 +290,12 @@ void RequestHandler::start_mass_cancel(const Message& request) {
     tracker_.send_answer(make_mass_cancel_reject(request, result.error()));
     return;
   }
+  if (is_stale(request) || may_be_duplicate(request)) {  // It would cancel later orders.
+    tracker_.send_answer(make_mass_cancel_reject(
+        request,
+        {MassCancelRejectCode::kOther, is_stale(request) ? kStaleText : kPossibleDuplicate}));
+    return;
+  }
   store_.save_request(request.at(Tag::kClOrdId), 0);
   store_.get_mass_cancel() = {make_mass_cancel_report(request, store_.allocate_identifier())};
   submit_mass_cancel(store_.get_mass_cancel().report);
@@ -224,9 +306,10 @@ void RequestHandler::start_mass_cancel(const Message& request) {
 void RequestHandler::submit_mass_cancel(const Message& filter) {
   const Symbol symbol = pad_text<Symbol>(get_field(filter, Tag::kSymbol)).value();
   const auto submit_request = [&](std::optional<Side> side) {
-    if (client_.is_account_ready(0) &&
-        client_.cancel_orders(
-            {.order_id = store_.get_next_order_id(), .symbol = symbol, .side_filter = side})) {
+    // During a recovery, the library uses no id and cancels each order as it is restated.
+    const auto order_id = client_.cancel_orders(
+        {.order_id = store_.get_next_order_id(), .symbol = symbol, .side_filter = side});
+    if (order_id.value_or(OrderId{}) != OrderId{}) {
       store_.advance_order_id();
     }
   };

@@ -8,7 +8,8 @@
 namespace kestrel::fix {
 
 /// Validates one login's FIX requests, stores them, and submits them as OUCH requests. A request
-/// that it refuses leaves the stored orders and identifiers as they were.
+/// that it refuses leaves the stored orders as they were. A refused order or replace uses its
+/// ClOrdID.
 class RequestHandler {
  public:
   /// `now` refers to the caller's current time. `currency` is that of all prices.
@@ -21,22 +22,28 @@ class RequestHandler {
         expected_values_{store.get_username(), currency} {}
 
   /// `request` satisfies the contract of SessionListener::on_fix_request.
-  void on_request(const Message& request);
+  void on_request(const Message& request, WallTime arrival_time);
 
  private:
   using AmendResult = tl::expected<void, CancelRejection>;
 
-  void answer_status_request(const Message& request, const std::optional<Order>& order);
+  void answer_status_request(const Message& request, const StoredRequest& stored_request);
   void answer_duplicate(const Message& request, const std::optional<Order>& order);
   void enter_order(const Message& request);
+  tl::expected<void, OrderRejection> submit_order(const Message& request, ouch::EnterOrder entry);
   /// Handles a cancel or a replace.
   void amend_order(const Message& request);
   AmendResult replace_order(const Message& request, Order& order);
   void start_mass_cancel(const Message& request);
   void submit_mass_cancel(const Message& filter);
 
+  [[nodiscard]] bool may_be_duplicate(const Message& request) const;
+  /// Returns whether `request` was first sent before the current trading day began.
+  [[nodiscard]] bool is_stale(const Message& request) const;
   /// Returns the OUCH fields of a NewOrderSingle or replace that may be submitted now.
   [[nodiscard]] tl::expected<ouch::EnterOrder, OrderRejection> check_order(const Message& request);
+  [[nodiscard]] tl::expected<ouch::EnterOrder, OrderRejection> check_new_order(
+      const Message& request);
   [[nodiscard]] OrderTerms make_request_terms(const Message& request,
                                               const ouch::EnterOrder& entry) const;
   [[nodiscard]] std::optional<Order> find_original_order(const Message& request);
@@ -46,6 +53,7 @@ class RequestHandler {
   ClientSession& client_;
   const WallTime& now_;
   ExpectedValues expected_values_;
+  WallTime arrival_time_;  // Of the request in progress.
 };
 
 }  // namespace kestrel::fix

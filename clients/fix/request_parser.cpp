@@ -228,6 +228,11 @@ bool matches_side_filter(Side side, const Message& filter) {
   return code == format_side(side) || (code == format_side(Side::kSell) && !is_buy(side));
 }
 
+bool matches_filter(const Order& order, const Message& filter) {
+  return get_field(filter, Tag::kSymbol, order.symbol) == order.symbol &&
+         matches_side_filter(order.side, filter);
+}
+
 std::string format_side(Side side) {
   const auto* side_code = std::ranges::find(kSideCodes, side, &SideCode::second);
   KESTREL_ASSERT(side_code != std::end(kSideCodes), "side {} was not validated", side);

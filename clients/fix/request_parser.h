@@ -56,6 +56,8 @@ struct ExpectedValues {
 /// In a mass cancel, Side 2 stands for the side of the market, and so includes short sales.
 [[nodiscard]] bool matches_side_filter(Side side, const Message& filter);
 
+[[nodiscard]] bool matches_filter(const Order& order, const Message& filter);
+
 /// Returns the value of Side (54).
 [[nodiscard]] std::string format_side(Side side);
 

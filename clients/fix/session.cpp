@@ -10,20 +10,23 @@ namespace kestrel::fix {
 namespace {
 
 constexpr std::size_t kReadSize = 64 << 10;
+constexpr std::size_t kSliceSize = 512;
 constexpr int kMaxLoggedRefusalsPerSecond = 100;
 
 bool is_refusal(const Message& report) {
   return report.contains(Tag::kOrdRejReason) || report.contains(Tag::kCxlRejReason) ||
-         report.contains(Tag::kMassCancelRejectReason);
+         report.contains(Tag::kMassCancelRejectReason) ||
+         report.contains(Tag::kBusinessRejectReason);
 }
 
 }  // namespace
 
-Session::Session(AdapterContext& context, const LogonCredentials& credentials, std::string& output)
+Session::Session(AdapterContext& context, const LogonCredentials& credentials,
+                 WallTime connect_time, std::string& output)
     : context_{context},
       output_{output},
       store_{context.database, std::string{trim_text(credentials.username)}, context.now.wall},
-      tracker_{store_, context.now.wall, *this},
+      tracker_{store_, context.now.wall, *this, connect_time},
       socket_{context.gateway_addresses},
       client_{
           {.username = credentials.username,
@@ -47,23 +50,60 @@ void Session::poll_gateway() {
   } else if (!input->empty()) {
     client_.on_data(*input, std::chrono::steady_clock::now());
   }
-  if (!store_.is_day_known() && !is_day_requested_) {
+  tracker_.repeat_cancels(std::exchange(restated_order_ids_, {}));
+  if (tracker_.is_awaiting_day() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance().has_value();
   }
   client_.on_poll(context_.now.monotonic);
 }
 
 void Session::process_slice() {
+  if (is_repeating_reports_) {
+    repeat_unconfirmed_reports();
+  }
+  if (is_repeating_reports_) {
+    return;
+  }
   tracker_.process_slice();
   if (store_.may_have_expired_rows()) {
     store_.delete_expired_rows();
   }
 }
 
-void Session::save_state() {
-  if (engine_) {
-    store_.save_state();
+void Session::process_mass_cancel_slice() {
+  if (tracker_.has_mass_cancel()) {
+    tracker_.process_slice();
   }
+}
+
+void Session::repeat_unconfirmed_reports() {
+  std::vector<Message> reports = store_.load_unconfirmed_reports(kSliceSize);
+  is_repeating_reports_ = reports.size() == kSliceSize;
+  for (Message& report : reports) {
+    report.emplace(Tag::kPossResend, "Y");
+    get_engine()->send_message(report);
+  }
+}
+
+bool Session::has_pending_cancels() {
+  return client_.has_pending_reductions() ||
+         (!client_.is_account_ready(0) && store_.has_pending_cancels());
+}
+
+void Session::save_state() {
+  if (!engine_) {
+    return;
+  }
+  if (may_have_unconfirmed_reports_ && !is_repeating_reports_ && !engine_->has_logon_gap()) {
+    may_have_unconfirmed_reports_ = false;
+    store_.delete_unconfirmed_reports();
+  }
+  store_.save_state();
+}
+
+void Session::stop_engine() {
+  save_state();
+  engine_.reset();
 }
 
 void Session::flush_gateway_output() {
@@ -72,9 +112,9 @@ void Session::flush_gateway_output() {
   is_flushing_ = false;
 }
 
-void Session::on_fix_request(const Message& request) {
+void Session::on_fix_request(const Message& request, WallTime arrival_time) {
   context_.request_count.add();
-  request_handler_.on_request(request);
+  request_handler_.on_request(request, arrival_time);
 }
 
 void Session::on_fix_refusal(const std::string& cause) {
@@ -86,6 +126,11 @@ void Session::on_fix_refusal(const std::string& cause) {
   if (++logged_refusal_count_ <= kMaxLoggedRefusalsPerSecond) {
     spdlog::info("login {}: {:.300}", get_username(), cause);
   }
+}
+
+void Session::on_fix_message_lost(int sequence_number) {
+  spdlog::error("the stored message {} of login {} is corrupt or missing", sequence_number,
+                get_username());
 }
 
 void Session::on_fix_disconnect(const std::string& cause) {
@@ -102,32 +147,48 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
   }
 }
 
-/// The client library passes on neither an end marker nor its trading day.
+/// The client library passes on no end marker, and no restated order before it.
 void Session::on_report(Bytes message) {
   // The library handles a message that cannot be decoded.
   std::ignore = ouch::decode_report(message, [this]<typename Report>(const Report& report) {
     if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
       is_day_requested_ = false;
-      store_.set_trading_day(report.trading_day, report.next_order_id);
-      if (report.execution_cursor) {
-        tracker_.set_fence_cursor(*report.execution_cursor);
+      tracker_.on_query_answer(report);
+    } else if constexpr (std::is_same_v<Report, ouch::Rejected>) {
+      is_day_requested_ &= report.order_id != OrderId{};  // A query has no order id.
+    } else if constexpr (std::is_same_v<Report, ouch::Accepted>) {
+      if (report.is_restated) {
+        restated_order_ids_.push_back(report.order_id);
       }
     }
   });
 }
 
-void Session::send_cancel(OrderId order_id, Quantity open_quantity) {
-  // The library refuses only a cancel of an order that the next recovery will restate.
-  std::ignore = client_.cancel_order({.order_id = order_id, .quantity = open_quantity});
+/// The library's orders are those of the book. It keeps a cancel pending across failovers.
+void Session::send_cancel(const Order& order, Quantity open_quantity) {
+  for (const OrderTerms* terms : {&order.terms, &order.new_terms}) {
+    const ClientOrder* const live_order = client_.get_orders(0).find_order(terms->order_id);
+    if (live_order != nullptr && order.matches_entry(*terms, live_order->terms) &&
+        open_quantity < std::min(live_order->cancel_quantity, live_order->open_quantity)) {
+      // It refuses only if the session has stopped.
+      std::ignore = client_.cancel_order({.order_id = terms->order_id, .quantity = open_quantity});
+    }
+  }
 }
 
+/// After the state was lost or replaced by an old copy, the client refuses or skips the first
+/// messages, whose numbers it has seen. So they are repeated until a connection is in sequence.
 void Session::send_report(const Message& report) {
-  // Reports follow the recovery query, which is flushed after the engine has started.
-  KESTREL_ASSERT(engine_, "login {} has a report before its logon", get_username());
+  KESTREL_ASSERT(engine_, "login {} has a report without a FIX session", get_username());
   context_.report_count.add();
   if (is_refusal(report)) {
-    on_fix_refusal(fmt::format("ClOrdID {:.64} was refused: {}", report.at(Tag::kClOrdId),
-                               report.at(Tag::kText)));
+    on_fix_refusal(
+        fmt::format("ClOrdID {:.64} was refused: {}",
+                    get_field(report, Tag::kClOrdId, get_field(report, Tag::kBusinessRejectRefId)),
+                    report.at(Tag::kText)));
+  }
+  if (engine_->has_logon_gap() && store_.has_unknown_orders()) {
+    store_.save_unconfirmed_report(report);
   }
   engine_->send_message(report);
 }

@@ -11,18 +11,22 @@ namespace kestrel::fix {
 class Session final : SessionListener, OrderTracker::Output, ClientTransport, ClientTap {
  public:
   /// Appends FIX output to `output`.
-  Session(AdapterContext& context, const LogonCredentials& credentials, std::string& output);
+  Session(AdapterContext& context, const LogonCredentials& credentials, WallTime connect_time,
+          std::string& output);
 
   /// Call once, if `is_authenticated` and no other Session of this login has an engine.
   void start_engine() {
     engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
   }
+  /// Saves the state for the last time. Only the OUCH session continues.
+  void stop_engine();
   [[nodiscard]] SessionEngine* get_engine() { return engine_ ? &*engine_ : nullptr; }
 
   /// Reads from the gateway and runs the OUCH session's timers.
   void poll_gateway();
   /// Runs one slice of the work on stored orders. Requires an engine that has logged on.
   void process_slice();
+  void process_mass_cancel_slice();
   /// Must precede each commit.
   void save_state();
   /// Must directly follow a commit.
@@ -30,14 +34,14 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
 
   [[nodiscard]] const std::string& get_username() const { return store_.get_username(); }
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
-  [[nodiscard]] bool is_ready() const {
-    return client_.is_account_ready(0) && store_.is_day_known();
-  }
-  /// While this is true, the stored orders are behind the gateway's reports and requests must wait.
-  [[nodiscard]] bool is_catching_up() const { return tracker_.has_pending_work(); }
+  [[nodiscard]] bool is_ready() const { return tracker_.is_ready(); }
+  [[nodiscard]] const OrderTracker& get_tracker() const { return tracker_; }
+  [[nodiscard]] int get_next_inbound_number() { return store_.get_sequence_numbers().next_inbound; }
   [[nodiscard]] bool has_pending_work() const {
-    return is_catching_up() || store_.may_have_expired_rows();
+    return is_repeating_reports_ || tracker_.has_pending_work() || store_.may_have_expired_rows();
   }
+  /// Returns whether a cancel or reduction may have yet to take effect at its engine.
+  [[nodiscard]] bool has_pending_cancels();
   [[nodiscard]] bool is_disconnected() const { return is_disconnected_; }
   [[nodiscard]] auto get_stop_reason() const { return client_.get_stop_reason(); }
   [[nodiscard]] pollfd get_poll_entry() const {
@@ -45,13 +49,15 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   }
 
  private:
-  void on_fix_request(const Message& request) override;
+  void on_fix_request(const Message& request, WallTime arrival_time) override;
   void on_fix_output(const std::string& text) override { output_ += text; }
   void on_fix_refusal(const std::string& cause) override;
+  void on_fix_message_lost(int sequence_number) override;
   void on_fix_disconnect(const std::string& cause) override;
 
+  void repeat_unconfirmed_reports();
   void send_report(const Message& report) override;
-  void send_cancel(OrderId order_id, Quantity open_quantity) override;
+  void send_cancel(const Order& order, Quantity open_quantity) override;
 
   void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
   std::size_t write(Bytes bytes) override { return is_flushing_ ? socket_.write(bytes) : 0; }
@@ -71,6 +77,9 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   ClientSession client_;
   RequestHandler request_handler_;
   std::optional<SessionEngine> engine_;
+  std::vector<OrderId> restated_order_ids_;  // Of the current read from the gateway.
+  bool is_repeating_reports_ = true;         // The unconfirmed ones of earlier connections.
+  bool may_have_unconfirmed_reports_ = true;
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;

@@ -43,6 +43,7 @@ enum class ReportType : std::uint8_t {
   kReplaced,      // The order's terms; reference; original_order_id.
   kModified,      // side; quantity now open.
   kExecuted,      // quantity, price; reference is the match number; code is the Liquidity.
+                  // If restated from a cursor, also side, symbol and execution_day.
                   // If restated, executed_quantity is TradeReport::chain_quantity.
   kCanceled,      // quantity removed; code is the CancelReason.
   kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
@@ -72,6 +73,7 @@ struct ClientReport {
   Price price{};
   PaddedText<4> firm{};
   Symbol symbol{};
+  std::uint32_t execution_day = 0;  // See ouch::Executed.
   std::uint64_t reference = 0;
   OrderAttributes attributes;
 };

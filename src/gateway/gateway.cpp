@@ -292,6 +292,7 @@ void Gateway::on_control_event(const StreamEvent& event) {
   accounts_.flush_responses();
   if (event.account_id == kNoAccount) {
     if (event.type == EventType::kMarketChanged) {
+      queries_.on_market_changed(event);
       const std::uint32_t day_number = context_.reference_data.get_market_state().day_number;
       accounts_.visit_all([&](Account& account) {
         account.start_day(day_number);

@@ -69,6 +69,9 @@ enum class OptionTag : std::uint8_t {
   kTradingDay = 110,
   kCurrentDay = 111,
   kCancelOnDisconnect = 112,
+  kSymbol = 120,
+  kExecutionTime = 121,
+  kDayStartTime = 122,
 };
 
 [[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
@@ -247,6 +250,11 @@ struct Executed {
   std::uint8_t account_index = 0;
   bool is_restated = false;
   bool is_of_current_day = false;  // Only if `is_restated`. Another day may reuse `order_id`.
+  // These identify the order of an execution that was restated from a cursor.
+  std::optional<Side> order_side;
+  std::optional<Symbol> order_symbol;
+  std::uint32_t execution_day = 0;   // Of an earlier trading day, if the gateway knows it.
+  std::uint64_t execution_time = 0;  // Nanoseconds since the Unix epoch.
 
   bool operator==(const Executed&) const = default;
 };
@@ -287,6 +295,8 @@ struct AccountQueryResponse {
   std::optional<Epoch> epoch;
   std::uint32_t trading_day = 0;          // From 1; only in the response to a Kestrel extension.
   bool has_cancel_on_disconnect = false;  // Likewise.
+  /// Likewise, if the gateway saw `trading_day` start. Nanoseconds since the Unix epoch.
+  std::uint64_t day_start_time = 0;
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

@@ -22,6 +22,10 @@ void visit_options(auto& message, auto&& visitor) {
   }
   if constexpr (requires { message.is_of_current_day; }) {
     visitor(OptionTag::kCurrentDay, message.is_of_current_day);
+    visitor(OptionTag::kSide, message.order_side);
+    visitor(OptionTag::kSymbol, message.order_symbol);
+    visitor(OptionTag::kTradingDay, message.execution_day);
+    visitor(OptionTag::kExecutionTime, message.execution_time);
   }
   if constexpr (requires { message.executed_quantity; }) {
     visitor(OptionTag::kExecutedQuantity, message.executed_quantity);
@@ -49,6 +53,7 @@ void visit_options(auto& message, auto&& visitor) {
   if constexpr (requires { message.trading_day; }) {
     visitor(OptionTag::kTradingDay, message.trading_day);
     visitor(OptionTag::kCancelOnDisconnect, message.has_cancel_on_disconnect);
+    visitor(OptionTag::kDayStartTime, message.day_start_time);
   }
 }
 

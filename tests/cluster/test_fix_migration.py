@@ -2,8 +2,12 @@
 
 import contextlib
 import shutil
+import sqlite3
 
-from support.fix import Adapter, log_on, make_status_request
+import pytest
+
+from support.fix import Adapter, log_on, make_order, make_status_request, roll_day
+from support.risk_desk import RiskDesk
 from support.session import open_session
 from test_stored_data import (FIXTURE_DIRECTORY, release, stopped_cluster,  # noqa: F401
                               stored_cluster)
@@ -24,14 +28,21 @@ def test_stored_session_and_order_continue(release, stored_cluster):  # noqa: F8
         assert connection.enter_order("new")["OrderID"] == "U00005-2"
 
 
-def test_stored_requests_in_flight_are_each_answered(fix_adapter):
-    """The new cluster has none of the orders, as after a day roll."""
+def restart_with_pending_requests(fix_adapter, statement=""):
+    """`statement` changes the stored database first."""
     fix_adapter.stop_process()
     shutil.rmtree(fix_adapter.state_directory)
     fix_adapter.state_directory.mkdir()
-    shutil.copy(FIXTURE_DIRECTORY / "cb9feb4/fix_pending.sqlite",
-                fix_adapter.state_directory / "fix.sqlite")
+    path = fix_adapter.state_directory / "fix.sqlite"
+    shutil.copy(FIXTURE_DIRECTORY / "cb9feb4/fix_pending.sqlite", path)
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript(statement)
     fix_adapter.start_process()
+
+
+def test_stored_requests_in_flight_are_each_answered(fix_adapter):
+    """The new cluster has none of the orders, as after a day roll."""
+    restart_with_pending_requests(fix_adapter)
     connection = log_on(fix_adapter, next_number=10, MsgSeqNum=7)
     connection.expect_message(ExecType="C", OrderID=2, ClOrdID="second", OrderQty=20)
     connection.expect_message(MsgType=9, ClOrdID="third", OrigClOrdID="second")
@@ -40,3 +51,38 @@ def test_stored_requests_in_flight_are_each_answered(fix_adapter):
     connection.send_message(make_status_request("first"))
     connection.expect_message(ExecType="I", OrderID=2)
     assert connection.enter_order("closed")["OrderID"] == "U00001-7"
+
+
+def test_overnight_upgrade_keeps_the_previous_days_client_order_ids(fix_adapter):
+    restart_with_pending_requests(fix_adapter, "UPDATE orders SET update_day = 1")
+    connection = log_on(fix_adapter, next_number=10)
+    connection.skip_to_message(ClOrdID="unanswered")
+    connection.send_message(dict(PossResend="Y") | make_order("closed"))
+    connection.expect_message(ExecType="I", OrderID=1, OrdStatus=4)
+
+
+def test_stored_order_does_not_get_an_execution_of_the_next_day(fix_adapter):
+    restart_with_pending_requests(fix_adapter)
+    buyer = open_session(fix_adapter.cluster, 2)
+    roll_day(fix_adapter.cluster, buyer)
+    buyer.enter_order(10)
+    seller = open_session(fix_adapter.cluster)
+    seller.next_order_id = 4  # That of the stored buy "second".
+    seller.execute_order(10, side="S")
+    connection = log_on(fix_adapter, next_number=10)
+    connection.expect_message(Headline="unknown_execution")
+    connection.expect_message(ExecType="C", ClOrdID="second", CumQty=0)
+
+
+@pytest.mark.parametrize("event", ["kill", "new_generation"])
+def test_first_logon_reports_a_missed_execution(stored_cluster, event):  # noqa: F811
+    open_session(stored_cluster, 9).execute_order(7, side="S", symbol="SYM004")
+    if event == "kill":
+        RiskDesk(stored_cluster).apply_action("account kill 5")
+    else:
+        stored_cluster.run_command("down")
+        stored_cluster.run_command("new-generation", "--accept-data-loss")
+        stored_cluster.start_nodes()
+    with contextlib.closing(Adapter(stored_cluster)) as adapter:
+        connection = log_on(adapter, next_number=4, login=5)
+        connection.expect_message(ExecType="F", ClOrdID="resting", CumQty=10, OrdStatus=2)

@@ -8,9 +8,9 @@ import signal
 
 import pytest
 
-from kestrel_client import SystemEvent, parse_price
+from kestrel_client import parse_price
 from support.cluster import run_kestrel
-from support.fix import format_time, log_on, make_order, make_status_request
+from support.fix import format_time, log_on, make_order, make_status_request, roll_day
 from support.session import LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session
 from support.waiting import wait_for_value
 
@@ -197,12 +197,6 @@ def test_kill_switch_and_day_roll_are_reported(fix_adapter, initiator):
     initiator.enter_order("a")
     initiator.send_order("a")
     initiator.expect_message(ExecType=8, OrdRejReason=6)
-
-
-def roll_day(cluster, observer):
-    for command, expected_code in [("end", "E"), ("start", "S")]:
-        run_kestrel("day", command, "--config", cluster.directory)
-        observer.expect_report(SystemEvent, code=expected_code)
 
 
 def test_reused_user_ref_num_is_not_taken_for_an_order_of_the_day_before(fix_adapter):

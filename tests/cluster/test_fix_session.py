@@ -12,6 +12,7 @@ import pytest
 
 from support.cluster import kill_nodes
 from support.fix import RawConnection, format_time, log_on, make_order, make_status_request
+from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import TIMEOUT_SECONDS
 
@@ -29,6 +30,7 @@ def test_refused_logons_name_the_cause_and_change_nothing(fix_adapter):
         (dict(HeartBtInt=0), "HeartBtInt (108)"),
         (dict(MsgType="D"), "MsgType (35)"),
         (dict(SendingTime=format_time(-200)), "SendingTime (52)"),
+        (dict(SendingTime=None), "SendingTime (52)"),
         (dict(EncryptMethod=1), "EncryptMethod (98)"),
         (dict(MsgSeqNum=7), "MsgSeqNum (34)"),
         (dict(TestMessageIndicator="Y"), "TestMessageIndicator (464)"),
@@ -42,6 +44,35 @@ def test_refused_logons_name_the_cause_and_change_nothing(fix_adapter):
     connection = RawConnection(fix_adapter, next_number=3).send_logon(Password="wrong")
     assert connection.receive_message() is None
     log_on(fix_adapter, next_number=3, MsgSeqNum=3)
+
+
+def test_logon_with_a_low_sequence_number_does_not_take_the_account(fix_adapter):
+    log_on(fix_adapter).log_out()
+    session = open_session(fix_adapter.cluster)
+    assert RawConnection(fix_adapter).send_logon().receive_message() is None
+    fix_adapter.wait_for_log_message("MsgSeqNum too low, expecting 3 but received 1")
+    session.enter_order(1)
+    log_on(fix_adapter, next_number=3, MsgSeqNum=3)
+
+
+def test_one_of_two_simultaneous_logons_keeps_its_session(fix_adapter):
+    for login in range(1, 6):
+        fix_adapter.process.send_signal(signal.SIGSTOP)
+        connections = [RawConnection(fix_adapter, login=login).send_logon() for _ in range(2)]
+        fix_adapter.process.send_signal(signal.SIGCONT)
+        [connection] = [connection for connection in connections if connection.receive_message()]
+        connection.enter_order("a")
+
+
+def test_hold_starts_at_the_logon(fix_adapter):
+    connection = RawConnection(fix_adapter)
+    time.sleep(5.2)  # Over the hold's 5 s.
+    connection.send_logon().send_message(make_order("a"))
+    # On a slow host, the sleep may also exceed the logon timeout.
+    if connection.receive_message() is None:
+        fix_adapter.wait_for_log_message("within 8 s")
+    else:
+        connection.expect_message(ExecType=0)
 
 
 def test_invalid_reset_within_a_session_keeps_the_stored_messages(fix_adapter):
@@ -86,6 +117,20 @@ def test_messages_are_validated_against_the_dictionary(fix_adapter):
     suffix = "454=2|455=A|456=4|455=B|456=1|354=9|355=|10=000|x|"
     connection.send_message(make_order("a"), suffix.replace("|", "\x01"))
     connection.expect_message(ExecType=0, ClOrdID="a")
+
+
+def test_missing_header_fields_and_large_integers_are_rejected(fix_adapter):
+    connection = log_on(fix_adapter)
+    for name, tag in dict(SenderCompID=49, SendingTime=52, TargetCompID=56).items():
+        connection.send_message({name: None} | make_order("a"))
+        connection.expect_message(MsgType=3, RefTagID=tag, SessionRejectReason=1)
+    for suffix, expected_reason in [(f"{2**32 + 44}=100|", 0),
+                                    (f"454={2**32 + 1}|455=A|456=4|", 6)]:
+        connection.send_message(make_order("a", Price=None), suffix.replace("|", "\x01"))
+        connection.expect_message(MsgType=3, SessionRejectReason=expected_reason)
+    connection.enter_order(2**64)
+    connection.send_message(dict(MsgSeqNum=2**32 + connection.next_number) | make_order("a"))
+    connection.expect_message(MsgType=5)
 
 
 def test_answers_echo_references_and_reverse_the_route(fix_adapter):
@@ -184,6 +229,15 @@ def test_ouch_login_ends_the_fix_session(fix_adapter):
     assert "another login" in connection.expect_message(MsgType=5)["Text"]
 
 
+def test_session_ends_when_only_its_account_of_the_login_moves(fix_adapter):
+    cluster = fix_adapter.cluster
+    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1 2")["password"]
+    connection = log_on(fix_adapter, login="DESK")
+    connection.enter_order("a")
+    open_session(cluster, 1, gateway_index=1)
+    assert "another login" in connection.expect_message(MsgType=5)["Text"]
+
+
 def test_logout_during_a_gap_does_not_skip_the_missing_request(fix_adapter):
     connection = log_on(fix_adapter)
     connection.next_number += 1
@@ -269,8 +323,8 @@ def test_state_that_is_in_use_or_of_another_version_is_refused(fix_adapter):
     fix_adapter.stop_process()
     path = fix_adapter.state_directory / "fix.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as database:
-        database.execute("PRAGMA user_version = 3")
-    assert "schema version is 3; expected 2" in read_startup_error()
+        database.execute("PRAGMA user_version = 4")
+    assert "schema version is 4; expected 3" in read_startup_error()
 
 
 def test_default_address_is_loopback(fix_adapter):

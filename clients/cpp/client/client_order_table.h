@@ -50,6 +50,11 @@ class ClientOrderTable {
     return entry == nullptr ? nullptr : &pool_.orders[entry->pool_index];
   }
 
+  [[nodiscard]] const ClientOrder* find_order(OrderId order_id) const {
+    const Entry* const entry = entries_.find(order_id);
+    return entry == nullptr ? nullptr : &pool_.orders[entry->pool_index];
+  }
+
   void prefetch_id(OrderId order_id) const { entries_.prefetch(order_id); }
   /// Best called some time after prefetch_id.
   void prefetch_order(OrderId order_id) const {

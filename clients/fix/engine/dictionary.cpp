@@ -1,5 +1,8 @@
 #include "fix/engine/dictionary.h"
 
+#include <algorithm>
+#include <climits>
+#include <cstdint>
 #include <numeric>
 #include <sstream>
 
@@ -21,51 +24,91 @@ constexpr std::pair<Tag, Tag> kRoutingTags[] = {
     {Tag::kOnBehalfOfSubId, Tag::kDeliverToSubId},
     {Tag::kOnBehalfOfLocationId, Tag::kDeliverToLocationId}};
 
-struct FieldPosition {
-  int tag = 0;
+constexpr std::int64_t kOverflow = std::int64_t{INT_MAX} + 1;
+
+struct InvalidField {
   std::size_t offset = 0;
+  SessionError error;
 };
 
-/// Returns -1 unless the range holds a non-negative integer.
-int parse_number(const std::string& text, std::size_t begin, std::size_t end) {
-  int number = 0;
-  const bool is_valid = FIX::IntConvertor::convert(text.substr(begin, end - begin), number);
-  return is_valid && number >= 0 ? number : -1;
+/// Returns -1 unless the range holds only digits, and kOverflow for any number above INT_MAX.
+std::int64_t parse_number(const std::string& text, std::size_t begin, std::size_t end) {
+  std::int64_t number = begin < end ? 0 : -1;
+  for (std::size_t index = begin; index < end; ++index) {
+    if (text[index] < '0' || text[index] > '9') {
+      return -1;
+    }
+    number = std::min(number * 10 + (text[index] - '0'), kOverflow);
+  }
+  return number;
 }
 
-/// QuickFIX reads as many bytes as a data field's length says, even beyond the end of `text`.
-/// Returns the first data field with a missing or wrong length, or a tag of 0.
-FieldPosition find_invalid_data_field(const std::string& text) {
+/// QuickFIX reads integers modulo 2^32.
+bool is_overflow(const std::string& text, std::size_t begin, std::size_t end) {
+  return parse_number(text, begin + (text[begin] == '-' ? 1 : 0), end) == kOverflow;
+}
+
+bool is_integer_field(int tag) {
+  FIX::TYPE::Type type = FIX::TYPE::Unknown;
+  get_dictionary()->getFieldType(tag, type);
+  return tag == FIX::FIELD::CheckSum || type == FIX::TYPE::Int || type == FIX::TYPE::SeqNum ||
+         type == FIX::TYPE::Length || type == FIX::TYPE::NumInGroup;
+}
+
+/// Returns the first field that QuickFIX must not parse, or else the end of the last complete
+/// field. It would read as many bytes as a data field's length says, even beyond `text`.
+InvalidField find_invalid_field(const std::string& text) {
+  constexpr int kFormatError = FIX::SessionRejectReason_INCORRECT_DATA_FORMAT_FOR_VALUE;
   int previous_tag = 0;
-  int previous_value = -1;
-  for (std::size_t offset = 0; offset < text.size();) {
+  std::int64_t previous_value = -1;
+  for (std::size_t offset = 0;;) {
     const std::size_t equal_sign = text.find('=', offset);
     std::size_t end = text.find(kDelimiter, equal_sign);
     if (end == std::string::npos) {
-      break;
+      return {offset};
     }
-    const int tag = parse_number(text, offset, equal_sign);
+    if (is_overflow(text, offset, equal_sign)) {
+      return {offset,
+              {FIX::SessionRejectReason_INVALID_TAG_NUMBER_TEXT,
+               FIX::SessionRejectReason_INVALID_TAG_NUMBER}};
+    }
+    const auto tag = static_cast<int>(parse_number(text, offset, equal_sign));
     if (get_dictionary()->isDataField(tag)) {
       const int length_tag = tag == FIX::FIELD::Signature ? FIX::FIELD::SignatureLength : tag - 1;
       end = equal_sign + 1 + previous_value;
       if (previous_tag != length_tag || previous_value < 0 || end >= text.size() - 1 ||
           text[end] != kDelimiter) {
-        return {tag, offset};
+        return {offset,
+                {"A data field must directly follow its correct length", kFormatError, tag}};
       }
+    } else if (is_overflow(text, equal_sign + 1, end) && is_integer_field(tag)) {
+      return {offset, {"An integer must fit in 32 bits", kFormatError, tag}};
     }
     previous_tag = tag;
     previous_value = parse_number(text, equal_sign + 1, end);
     offset = end + 1;
   }
+}
+
+/// QuickFIX's dictionary requires no header field.
+SessionError find_header_error(const FIX::Header& header) {
+  for (const int tag :
+       {FIX::FIELD::SenderCompID, FIX::FIELD::TargetCompID, FIX::FIELD::SendingTime}) {
+    if (!header.isSetField(tag)) {
+      return {FIX::SessionRejectReason_REQUIRED_TAG_MISSING_TEXT,
+              FIX::SessionRejectReason_REQUIRED_TAG_MISSING, tag};
+    }
+  }
   return {};
 }
 
-bool has_valid_checksum(const std::string& text) {
-  const std::size_t offset = text.rfind("10=");
-  return offset != std::string::npos &&
-         parse_number(text, offset + 3, text.size() - 1) ==
-             std::accumulate(text.begin(), text.begin() + offset, 0,
-                             [](int sum, unsigned char byte) { return (sum + byte) % 256; });
+/// Returns an empty string if `text` has no MsgType.
+std::string find_message_type(const std::string& text) {
+  try {
+    return FIX::identifyType(text);
+  } catch (const FIX::MessageParseError&) {
+    return "";
+  }
 }
 
 }  // namespace
@@ -78,18 +121,28 @@ const std::shared_ptr<FIX::DataDictionary>& get_dictionary() {
   return dictionary;
 }
 
-DecodedMessage decode_message(const std::string& text) {
-  const FieldPosition invalid_field = find_invalid_data_field(text);
-  if (invalid_field.tag == 0) {
-    return {FIX::Message{text, *get_dictionary()}};
-  }
-  if (!has_valid_checksum(text)) {
+bool has_valid_checksum(const std::string& text) {
+  const std::size_t offset = text.rfind("10=");
+  return offset != std::string::npos && text.back() == kDelimiter &&
+         parse_number(text, offset + 3, text.size() - 1) ==
+             std::accumulate(text.begin(), text.begin() + offset, 0,
+                             [](int sum, unsigned char byte) { return (sum + byte) % 256; });
+}
+
+DecodedMessage decode_message(const std::string& text, bool is_truncated) {
+  InvalidField field = find_invalid_field(text);
+  if (is_truncated) {
+    field.error = {"The message exceeds " + std::to_string(kMaxMessageSize) + " bytes",
+                   FIX::SessionRejectReason_OTHER};
+  } else if (field.error.text.empty()) {
+    DecodedMessage decoded{FIX::Message{text, *get_dictionary()}};
+    decoded.error = find_header_error(decoded.message.getHeader());
+    return decoded;
+  } else if (!has_valid_checksum(text)) {
     throw FIX::InvalidMessage{"CheckSum is wrong"};
   }
   // The message is intact, so its resend would be the same. Ignoring it would block the session.
-  FIX::Message message{text.substr(0, invalid_field.offset), *get_dictionary(), false};
-  message.setField(invalid_field.tag, "");
-  return {message, invalid_field.tag};
+  return {FIX::Message{text.substr(0, field.offset), *get_dictionary(), false}, field.error};
 }
 
 Message convert_message(const FIX::Message& source) {
@@ -113,11 +166,12 @@ Message parse_message(const std::string& text) {
 }
 
 bool is_session_message(const std::string& text) {
-  try {
-    return FIX::Message::isAdminMsgType(FIX::identifyType(text));
-  } catch (const FIX::MessageParseError&) {
-    return false;
-  }
+  return FIX::Message::isAdminMsgType(FIX::MsgType{find_message_type(text)});
+}
+
+bool is_cancel_message(const std::string& text) {
+  const std::string type = find_message_type(text);
+  return type == message_type::kOrderCancelRequest || type == message_type::kOrderMassCancelRequest;
 }
 
 bool is_body_field(Tag tag) {

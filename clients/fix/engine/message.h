@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <string>
 
@@ -30,6 +31,7 @@ enum class Tag : int {
   kOrigClOrdId = 41,
   kPossDupFlag = 43,
   kPrice = 44,
+  kRefSeqNum = 45,
   kSecurityId = 48,
   kSenderCompId = 49,
   kSenderSubId = 50,
@@ -65,7 +67,10 @@ enum class Tag : int {
   kExecType = 150,
   kLeavesQty = 151,
   kCashOrderQty = 152,
+  kRefMsgType = 372,
   kExecRestatementReason = 378,
+  kBusinessRejectRefId = 379,
+  kBusinessRejectReason = 380,
   kExpireDate = 432,
   kCxlRejResponseTo = 434,
   kCfiCode = 461,
@@ -95,6 +100,16 @@ inline std::string get_field(const Message& message, Tag tag,
   return entry == message.end() ? default_value : entry->second;
 }
 
+constexpr std::size_t kMaxMessageSize = 4 << 10;
+
+/// A client's message that has yet to use its sequence number.
+struct InboundMessage {
+  std::string text;
+  bool is_truncated = false;  // It exceeds kMaxMessageSize, and `text` is only its start.
+  bool is_answered = false;   // It is a TestRequest that was answered while it was held.
+  std::chrono::system_clock::time_point arrival_time;
+};
+
 // The functions below use the FIX 4.4 dictionary.
 
 /// Returns an empty message if `text` is malformed or has a wrong checksum.
@@ -102,6 +117,9 @@ Message parse_message(const std::string& text);
 
 /// Returns whether `text` belongs to the session layer, as Logon and Heartbeat do.
 bool is_session_message(const std::string& text);
+
+/// Returns whether `text` is an OrderCancelRequest or an OrderMassCancelRequest.
+bool is_cancel_message(const std::string& text);
 
 /// Returns whether `tag` belongs to neither the standard header nor the trailer.
 bool is_body_field(Tag tag);
@@ -121,9 +139,18 @@ constexpr const char* kNewOrderSingle = "D";
 constexpr const char* kOrderCancelRequest = "F";
 constexpr const char* kOrderCancelReplaceRequest = "G";
 constexpr const char* kOrderStatusRequest = "H";
+constexpr const char* kBusinessMessageReject = "j";
 constexpr const char* kOrderMassCancelRequest = "q";
 constexpr const char* kOrderMassCancelReport = "r";
 }  // namespace message_type
+
+inline Message make_news(const std::string& headline, const std::string& text) {
+  // Fields are written in tag order, so Text directly follows its group's count.
+  return {{Tag::kMsgType, message_type::kNews},
+          {Tag::kLinesOfText, "1"},
+          {Tag::kText, text},
+          {Tag::kHeadline, headline}};
+}
 
 }  // namespace fix
 }  // namespace kestrel

@@ -1,15 +1,15 @@
 #include "fix/engine/session_engine.h"
 
-#include <quickfix/Parser.h>
 #include <quickfix/Session.h>
 
 #include <algorithm>
 #include <chrono>
+#include <climits>
 #include <cstdlib>
-#include <set>
 #include <utility>
 
 #include "fix/engine/dictionary.h"
+#include "fix/engine/gap_queue.h"
 
 namespace kestrel {
 namespace fix {
@@ -18,7 +18,9 @@ namespace {
 constexpr int kMaxClockSkewSeconds = 120;
 constexpr int kMaxHeartbeatSeconds = 300;
 constexpr int kResendSliceSize = 512;
-constexpr int kMaxQueuedMessageCount = 256;
+// A client that finds a gap at the adapter's Logon requests the resend before any message that it
+// sends this much later.
+constexpr std::chrono::seconds kResendRequestDelay{1};
 
 std::string get_text(const FIX::FieldMap& fields, int tag) {
   return fields.isSetField(tag) ? fields.getField(tag) : "";
@@ -36,6 +38,28 @@ std::string get_type(const FIX::Message& message) {
 
 int get_sequence_number(const FIX::Message& message) {
   return get_number(message.getHeader(), FIX::FIELD::MsgSeqNum);
+}
+
+/// A SequenceReset may have the number 0. The successor of a number must be an int too.
+bool is_valid_number(int number) { return number >= 0 && number < INT_MAX; }
+
+FIX::Message make_outbound_message(const Message& fields) {
+  FIX::Message message;
+  for (const auto& field : fields) {
+    FIX::FieldMap& body = message;
+    FIX::FieldMap& section = is_body_field(field.first) ? body : message.getHeader();
+    section.setField(static_cast<int>(field.first), field.second);
+  }
+  return message;
+}
+
+/// Formats a message outside QuickFIX's session.
+std::string format_message(const Message& fields, const std::string& target_comp_id, int number) {
+  FIX::Message message = make_outbound_message(fields);
+  message.setSessionID({kBeginString, kAdapterCompId, target_comp_id});
+  message.getHeader().setField(FIX::MsgSeqNum{number});
+  message.getHeader().setField(FIX::SendingTime{});
+  return message.toString();
 }
 
 /// Returns an empty string if `message` is valid.
@@ -64,7 +88,12 @@ std::string find_dictionary_error(const FIX::Message& message) {
 }
 
 /// QuickFIX obeys ResetSeqNumFlag before it checks the rest of a Logon, so this precedes it.
-std::string find_logon_error(const FIX::Message& logon) {
+std::string find_logon_error(const DecodedMessage& decoded) {
+  if (!decoded.error.text.empty()) {
+    const int tag = decoded.error.tag;
+    return (tag == 0 ? "" : describe_tag(static_cast<Tag>(tag)) + ": ") + decoded.error.text;
+  }
+  const FIX::Message& logon = decoded.message;
   const Message fields = convert_message(logon);
   const auto describe_error = [&](Tag tag, const std::string& expected_value) {
     return describe_tag(tag) + " is '" + get_field(fields, tag) + "'; expected " + expected_value;
@@ -93,6 +122,9 @@ std::string find_logon_error(const FIX::Message& logon) {
   if (std::abs(now.getTimeT() - time.getTimeT()) > kMaxClockSkewSeconds - 2) {
     return describe_error(Tag::kSendingTime, "about " + FIX::UtcTimeStampConvertor::convert(now));
   }
+  if (!is_valid_number(get_sequence_number(logon))) {
+    return describe_error(Tag::kMsgSeqNum, "1 to " + std::to_string(INT_MAX - 1));
+  }
   if (get_field(fields, Tag::kResetSeqNumFlag) == "Y" && get_sequence_number(logon) != 1) {
     return describe_error(Tag::kMsgSeqNum, "1 with ResetSeqNumFlag");
   }
@@ -118,8 +150,11 @@ FIX::TimeRange make_unbounded_time_range() {
 
 class StoreBridge final : public FIX::MessageStore, public FIX::MessageStoreFactory {
  public:
-  explicit StoreBridge(SessionStore& store)
-      : store_{store}, numbers_{store.get_sequence_numbers()} {}
+  StoreBridge(std::string client_comp_id, SessionStore& store, SessionListener& listener)
+      : client_comp_id_{std::move(client_comp_id)},
+        store_{store},
+        listener_{listener},
+        numbers_{store.get_sequence_numbers()} {}
 
   FIX::MessageStore* create(const FIX::SessionID&) override { return this; }
   void destroy(FIX::MessageStore*) override {}
@@ -128,8 +163,21 @@ class StoreBridge final : public FIX::MessageStore, public FIX::MessageStoreFact
     store_.save_message(number, text);
     return true;
   }
+  /// QuickFIX would silently end a resend at a corrupt message, and skip a missing one.
   void get(int first, int last, std::vector<std::string>& messages) const noexcept override {
-    messages = store_.load_messages(first, last);
+    std::map<int, std::string> texts = store_.load_messages(first, last);
+    for (int number = first; number <= last; ++number) {
+      std::string& text = texts[number];
+      if (!has_valid_checksum(text) || parse_message(text).empty()) {
+        listener_.on_fix_message_lost(number);
+        text = format_message(
+            make_news("message_lost",
+                      "the stored message " + std::to_string(number) +
+                          " is corrupt; reconcile with Order Status and the trade export"),
+            client_comp_id_, number);
+      }
+      messages.push_back(std::move(text));
+    }
   }
   int getNextSenderMsgSeqNum() const noexcept override { return numbers_.next_outbound; }
   int getNextTargetMsgSeqNum() const noexcept override { return numbers_.next_inbound; }
@@ -147,7 +195,9 @@ class StoreBridge final : public FIX::MessageStore, public FIX::MessageStoreFact
   }
 
  private:
+  std::string client_comp_id_;
   SessionStore& store_;
+  SessionListener& listener_;
   SequenceNumbers& numbers_;
 };
 
@@ -170,45 +220,23 @@ class EventLog final : public FIX::NullLog, public FIX::LogFactory {
 
 }  // namespace
 
-struct MessageFramer::Implementation : FIX::Parser {};
-
-MessageFramer::MessageFramer() : implementation_{std::make_unique<Implementation>()} {}
-MessageFramer::~MessageFramer() = default;
-
-bool MessageFramer::split_messages(const std::string& input, std::vector<std::string>& messages) {
-  implementation_->addToStream(input);
-  try {
-    for (std::string text; implementation_->readFixMessage(text);) {
-      messages.push_back(text);
-    }
-    return true;
-  } catch (const FIX::MessageParseError&) {
-    return false;
-  }
-}
-
 std::string find_logon_error(const std::string& text) {
   try {
-    return find_logon_error(decode_message(text).message);
-  } catch (const FIX::InvalidMessage&) {
+    return find_logon_error(decode_message(text));
+  } catch (const FIX::Exception&) {
     return "the first message is malformed or has a wrong CheckSum (10)";
   }
 }
 
 std::string format_logon_refusal(const std::string& target_comp_id, const std::string& reason) {
-  FIX::Message logout;
-  logout.setSessionID({kBeginString, kAdapterCompId, target_comp_id});
-  logout.getHeader().setField(FIX::MsgType{FIX::MsgType_Logout});
-  logout.getHeader().setField(FIX::MsgSeqNum{1});
-  logout.getHeader().setField(FIX::SendingTime{});
-  logout.setField(FIX::Text{reason});
-  return logout.toString();
+  return format_message({{Tag::kMsgType, FIX::MsgType_Logout}, {Tag::kText, reason}},
+                        target_comp_id, 1);
 }
 
 class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder {
  public:
   Implementation(const FIX::SessionID& id, SessionStore& store, SessionListener& listener)
-      : store_{store},
+      : store_{id.getTargetCompID(), store, listener},
         numbers_{store.get_sequence_numbers()},
         listener_{listener},
         session_{*this,
@@ -225,24 +253,35 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   FIX::Session& get_session() { return session_; }
   bool is_resending() const { return next_resend_number_ != 0; }
 
-  void on_message(const std::string& text) {
+  bool has_logon_gap() const { return numbers_.next_inbound == logon_gap_number_; }
+  std::chrono::seconds get_heartbeat_interval() const { return heartbeat_interval_; }
+
+  void on_message(const InboundMessage& input) {
+    arrival_time_ = input.arrival_time;
     try {
-      DecodedMessage decoded = decode_message(text);
-      invalid_data_tag_ = decoded.invalid_data_tag;
-      process_message(decoded.message);
+      DecodedMessage decoded = decode_message(input.text, input.is_truncated);
+      process_message(decoded, input);
     } catch (const FIX::InvalidMessage& error) {
       // FIX ignores a garbled message; the next one reveals the gap.
       listener_.on_fix_refusal("a garbled message was ignored: " + error.detail);
     } catch (const FIX::Exception& error) {
       send_logout(error.what());
     }
-    invalid_data_tag_ = 0;
   }
 
-  void on_held_message(const Message& message) {
+  bool pop_queued_message(InboundMessage& input) {
+    for (; gap_queue_.pop_message(numbers_.next_inbound, input); ++numbers_.next_inbound) {
+      if (!input.text.empty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void on_held_message(InboundMessage& input) {
+    const Message message = parse_message(input.text);
     if (get_field(message, Tag::kMsgType) == FIX::MsgType_TestRequest &&
-        !get_field(message, Tag::kTestReqId).empty()) {
-      answered_test_numbers_.insert(get_field(message, Tag::kMsgSeqNum));
+        !get_field(message, Tag::kTestReqId).empty() && !std::exchange(input.is_answered, true)) {
       send_message({{Tag::kMsgType, FIX::MsgType_Heartbeat}, *message.find(Tag::kTestReqId)});
     }
   }
@@ -265,53 +304,99 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     }
   }
 
+  void abandon_resend() {
+    next_resend_number_ = 0;
+    deferred_output_.clear();
+  }
+
   void send_message(const Message& message) {
-    FIX::Message output;
-    for (const auto& field : message) {
-      FIX::FieldMap& body = output;
-      FIX::FieldMap& section = is_body_field(field.first) ? body : output.getHeader();
-      section.setField(static_cast<int>(field.first), field.second);
-    }
+    FIX::Message output = make_outbound_message(message);
     session_.send(output);
   }
 
   void send_logout(const std::string& reason) {
-    finish_resend();
     send_message({{Tag::kMsgType, FIX::MsgType_Logout}, {Tag::kText, reason}});
     session_.disconnect();
+  }
+
+  /// A QuickFIX initiator counts a Logout that is ahead of sequence, and so skips a message.
+  void end_session(const std::string& reason) {
+    if (is_resending() || may_request_resend_) {
+      logout_text_ = reason;
+      abandon_resend();
+      session_.disconnect();
+    } else {
+      send_logout(reason);
+    }
   }
 
  private:
   static constexpr int kAcceptorHeartbeatInterval = 0;  // Taken from the client's Logon.
 
-  void process_message(FIX::Message& message) {
+  void process_message(DecodedMessage& decoded, const InboundMessage& input) {
+    FIX::Message& message = decoded.message;
     const std::string type = get_type(message);
     const int number = get_sequence_number(message);
-    if (number < 0) {
+    may_request_resend_ &= input.arrival_time - logon_time_ < kResendRequestDelay;
+    // These act whatever their number.
+    const bool is_immediate =
+        type == FIX::MsgType_Logout || type == FIX::MsgType_ResendRequest ||
+        (type == FIX::MsgType_SequenceReset && get_text(message, FIX::FIELD::GapFillFlag) != "Y");
+    if (!is_valid_number(number)) {
       send_logout("MsgSeqNum (34) is missing or malformed");
     } else if (type == FIX::MsgType_Logon) {
-      process_logon(message);
+      process_logon(decoded);
+    } else if (number > numbers_.next_inbound && !is_immediate) {
+      queue_message(message, input);
+    } else if (!decoded.error.text.empty()) {
+      reject_message(message, decoded.error);
     } else if (type == FIX::MsgType_ResendRequest) {
-      process_resend_request(message);
-    } else if (type == FIX::MsgType_Logout || type == FIX::MsgType_SequenceReset ||
-               !is_beyond_queue(number)) {
-      if (type == FIX::MsgType_TestRequest &&
-          answered_test_numbers_.erase(get_text(message.getHeader(), FIX::FIELD::MsgSeqNum)) > 0) {
+      may_request_resend_ = false;
+      check_resend_request(message);
+    } else {
+      if (input.is_answered) {
         message.getHeader().setField(FIX::MsgType{FIX::MsgType_Heartbeat});
       }
       session_.next(message, FIX::UtcTimeStamp{});
     }
   }
 
-  /// QuickFIX would queue every message behind a gap, and later process them all in one call. Its
-  /// ResendRequest has no upper bound, so the client resends those that are dropped instead.
-  bool is_beyond_queue(int number) const {
-    return numbers_.next_inbound == requested_number_ &&
-           number - numbers_.next_inbound > kMaxQueuedMessageCount;
+  void queue_message(const FIX::Message& message, const InboundMessage& input) {
+    const bool is_resent = get_text(message.getHeader(), FIX::FIELD::PossDupFlag) == "Y";
+    if (gap_queue_.push_message(get_sequence_number(message), numbers_.next_inbound, is_resent,
+                                input)) {
+      FIX::Message request = make_outbound_message({{Tag::kMsgType, FIX::MsgType_ResendRequest}});
+      request.setField(FIX::BeginSeqNo{numbers_.next_inbound});
+      request.setField(FIX::EndSeqNo{0});
+      session_.send(request);
+    }
   }
 
-  void process_logon(const FIX::Message& logon) {
-    std::string error = find_logon_error(logon);
+  void count_message(const FIX::Message& message) {
+    numbers_.next_inbound += get_sequence_number(message) == numbers_.next_inbound ? 1 : 0;
+  }
+
+  void reject_message(const FIX::Message& message, const SessionError& error) {
+    Message fields = reverse_route(convert_message(message));
+    fields.insert({{Tag::kMsgType, FIX::MsgType_Reject},
+                   {Tag::kRefSeqNum, std::to_string(get_sequence_number(message))},
+                   {Tag::kRefMsgType, get_type(message)},
+                   {Tag::kText, error.text}});
+    for (auto field = fields.begin(); field != fields.end();) {
+      field = field->second.empty() ? fields.erase(field) : std::next(field);
+    }
+    FIX::Message reject = make_outbound_message(fields);
+    reject.setField(FIX::SessionRejectReason{error.reason});
+    if (error.tag != 0) {
+      reject.setField(FIX::RefTagID{error.tag});
+    }
+    count_message(message);
+    session_.send(reject);
+  }
+
+  void process_logon(const DecodedMessage& decoded) {
+    const FIX::Message& logon = decoded.message;
+    std::string error = find_logon_error(decoded);
     const std::string& client_comp_id = session_.getSessionID().getTargetCompID();
     if (error.empty() && get_text(logon.getHeader(), FIX::FIELD::SenderCompID) != client_comp_id) {
       error = "SenderCompID (49) is not " + client_comp_id;
@@ -321,8 +406,42 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
       return;
     }
     heartbeat_interval_ = std::chrono::seconds{get_number(logon, FIX::FIELD::HeartBtInt)};
-    requested_number_ = 0;
+    const bool is_reset = get_text(logon, FIX::FIELD::ResetSeqNumFlag) == "Y";
+    const int expected_number = numbers_.next_inbound;
+    const int number = get_sequence_number(logon);
+    gap_queue_ = {};
+    logon_gap_number_ = !is_reset && number > expected_number ? expected_number : 0;
+    may_request_resend_ = !is_reset && numbers_.next_outbound > 1;
+    logon_time_ = std::chrono::system_clock::now();
+    numbers_.next_inbound = std::max(expected_number, number);  // Hides a gap from QuickFIX.
     session_.next(logon, FIX::UtcTimeStamp{});
+    if (logon_gap_number_ != 0) {
+      numbers_.next_inbound = expected_number;
+      queue_message(logon, {});
+    }
+  }
+
+  /// QuickFIX would answer an impossible range with a GapFill that moves backward.
+  void check_resend_request(FIX::Message& request) {
+    if (find_dictionary_error(request).empty()) {
+      constexpr int kReason = FIX::SessionRejectReason_VALUE_IS_INCORRECT;
+      const int first_number = get_number(request, FIX::FIELD::BeginSeqNo);
+      const int end_number = get_number(request, FIX::FIELD::EndSeqNo);
+      if (first_number < 0 || first_number > numbers_.next_outbound) {
+        const std::string next_number = std::to_string(numbers_.next_outbound);
+        return reject_message(request, {"The next message to be sent is " + next_number, kReason,
+                                        FIX::FIELD::BeginSeqNo});
+      }
+      if (end_number != 0 && end_number < first_number) {
+        return reject_message(request,
+                              {"EndSeqNo is below BeginSeqNo", kReason, FIX::FIELD::EndSeqNo});
+      }
+      if (first_number == numbers_.next_outbound) {
+        return count_message(request);  // The range is empty.
+      }
+      request.setField(FIX::BeginSeqNo{std::max(first_number, 1)});
+    }
+    process_resend_request(request);
   }
 
   /// Passes on a request for at most one slice, and keeps the rest of a valid request.
@@ -369,30 +488,22 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
 
   void toAdmin(FIX::Message& message, const FIX::SessionID&) override {
     const std::string type = get_type(message);
-    if (type == FIX::MsgType_ResendRequest) {
-      requested_number_ = numbers_.next_inbound;
-    } else if (type == FIX::MsgType_Logout && message.isSetField(FIX::FIELD::Text)) {
+    if (type == FIX::MsgType_Logout && message.isSetField(FIX::FIELD::Text)) {
       logout_text_ = message.getField(FIX::FIELD::Text);
     } else if (type == FIX::MsgType_Reject) {
-      if (invalid_data_tag_ != 0) {
-        message.setField(FIX::RefTagID{std::exchange(invalid_data_tag_, 0)});
-        message.setField(
-            FIX::SessionRejectReason{FIX::SessionRejectReason_INCORRECT_DATA_FORMAT_FOR_VALUE});
-        message.setField(FIX::Text{"A data field must directly follow its correct length"});
-      }
       report_refusal(message);
     }
   }
 
   void toApp(FIX::Message& message, const FIX::SessionID&) noexcept override {
-    if (get_type(message) == FIX::MsgType_BusinessMessageReject &&
-        !message.getHeader().isSetField(FIX::FIELD::PossDupFlag)) {
+    if (get_type(message) == FIX::MsgType_BusinessMessageReject && !refused_request_.isEmpty()) {
       for (const auto& field : reverse_route(convert_message(refused_request_))) {
         message.getHeader().setField(static_cast<int>(field.first), field.second);
       }
       if (refused_request_.isSetField(FIX::FIELD::ClOrdID)) {
         message.setField(FIX::BusinessRejectRefID{refused_request_.getField(FIX::FIELD::ClOrdID)});
       }
+      refused_request_.clear();
       report_refusal(message);
     }
   }
@@ -404,13 +515,13 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
                              (tag < 0 ? "" : ": " + describe_tag(static_cast<Tag>(tag))));
   }
 
-  /// QuickFIX counts a Logout or Reject even if it is out of sequence, which would skip a request
+  /// QuickFIX counts a Logout even if it is out of sequence, which would skip a request
   /// that has yet to be resent. This cancels that increment.
   void fromAdmin(const FIX::Message& message, const FIX::SessionID&) noexcept override {
     const std::string type = get_type(message);
     if (type == FIX::MsgType_ResendRequest) {
       is_resend_request_valid_ = true;
-    } else if ((type == FIX::MsgType_Logout || type == FIX::MsgType_Reject) &&
+    } else if (type == FIX::MsgType_Logout &&
                get_sequence_number(message) != numbers_.next_inbound) {
       --numbers_.next_inbound;
     }
@@ -425,7 +536,7 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     const bool names_order = type == kNewOrderSingle || type == kOrderCancelRequest ||
                              type == kOrderCancelReplaceRequest || type == kOrderStatusRequest;
     if (names_order ? message.isSetField(FIX::FIELD::Symbol) : type == kOrderMassCancelRequest) {
-      listener_.on_fix_request(convert_message(message));
+      listener_.on_fix_request(convert_message(message), arrival_time_);
       return;
     }
     refused_request_ = message;
@@ -442,15 +553,17 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
 
   std::chrono::seconds heartbeat_interval_{};
   std::chrono::steady_clock::time_point last_output_time_;
-  std::set<std::string> answered_test_numbers_;  // Of held TestRequests.
-  int requested_number_ = 0;                     // The BeginSeqNo of the last ResendRequest sent.
+  std::chrono::system_clock::time_point logon_time_;
+  bool may_request_resend_ = false;  // The client may have found a gap at the Logon.
+  int logon_gap_number_ = 0;         // The first number that was missing at the Logon, if any.
+  GapQueue gap_queue_;
 
   FIX::Message resend_request_;
   int next_resend_number_ = 0;  // 0 outside a sliced resend, and while a slice is being sent.
   std::string deferred_output_;
 
   // Passed between a call to session_ and its callbacks.
-  int invalid_data_tag_ = 0;
+  std::chrono::system_clock::time_point arrival_time_;
   bool is_resend_request_valid_ = false;
   FIX::Message refused_request_;
   std::string logout_text_;
@@ -465,19 +578,23 @@ SessionEngine::SessionEngine(const std::string& client_comp_id, SessionStore& st
 
 SessionEngine::~SessionEngine() = default;
 
-void SessionEngine::on_message(const std::string& text) { implementation_->on_message(text); }
+void SessionEngine::on_message(const InboundMessage& input) { implementation_->on_message(input); }
+
+bool SessionEngine::pop_queued_message(InboundMessage& input) {
+  return implementation_->pop_queued_message(input);
+}
 
 void SessionEngine::on_poll() {
   try {
     implementation_->get_session().next();
   } catch (const FIX::Exception& error) {
-    send_logout(error.what());
+    end_session(error.what());
   }
 }
 
-void SessionEngine::on_held_message(const std::string& text) {
-  if (is_session_message(text)) {
-    implementation_->on_held_message(parse_message(text));
+void SessionEngine::on_held_message(InboundMessage& input) {
+  if (is_session_message(input.text)) {
+    implementation_->on_held_message(input);
   }
 }
 
@@ -487,11 +604,19 @@ bool SessionEngine::is_resending() const { return implementation_->is_resending(
 
 void SessionEngine::resend_next_slice() { implementation_->resend_next_slice(); }
 
+void SessionEngine::abandon_resend() { implementation_->abandon_resend(); }
+
 bool SessionEngine::is_logged_on() const { return implementation_->get_session().isLoggedOn(); }
 
 void SessionEngine::send_message(const Message& message) { implementation_->send_message(message); }
 
-void SessionEngine::send_logout(const std::string& reason) { implementation_->send_logout(reason); }
+void SessionEngine::end_session(const std::string& reason) { implementation_->end_session(reason); }
+
+bool SessionEngine::has_logon_gap() const { return implementation_->has_logon_gap(); }
+
+std::chrono::seconds SessionEngine::get_heartbeat_interval() const {
+  return implementation_->get_heartbeat_interval();
+}
 
 }  // namespace fix
 }  // namespace kestrel

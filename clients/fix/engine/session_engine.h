@@ -1,8 +1,9 @@
 #pragma once
 
+#include <chrono>
+#include <map>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "fix/engine/message.h"
 
@@ -28,8 +29,8 @@ class SessionStore {
 
   virtual SequenceNumbers& get_sequence_numbers() = 0;
   virtual void save_message(int sequence_number, const std::string& text) = 0;
-  /// The range is inclusive.
-  virtual std::vector<std::string> load_messages(int first_number, int last_number) = 0;
+  /// Returns the texts by sequence number. The range is inclusive.
+  virtual std::map<int, std::string> load_messages(int first_number, int last_number) = 0;
   virtual void reset_session() = 0;
 };
 
@@ -39,25 +40,14 @@ class SessionListener {
 
   /// Receives each request once, in sequence. It is valid by the FIX 4.4 dictionary and has a
   /// supported type. Unless it is a mass cancel, it has Symbol.
-  virtual void on_fix_request(const Message& request) = 0;
+  virtual void on_fix_request(const Message& request,
+                              std::chrono::system_clock::time_point arrival_time) = 0;
   virtual void on_fix_output(const std::string& text) = 0;
   /// A message was ignored, or answered with a Reject or a BusinessMessageReject.
   virtual void on_fix_refusal(const std::string& cause) = 0;
+  /// A stored message is corrupt or missing. Its resend is a News message that says so.
+  virtual void on_fix_message_lost(int sequence_number) = 0;
   virtual void on_fix_disconnect(const std::string& cause) = 0;
-};
-
-/// Splits a byte stream into FIX messages.
-class MessageFramer {
- public:
-  MessageFramer();
-  ~MessageFramer();
-
-  /// Appends each message that `input` completes. Returns false if a BodyLength is malformed.
-  bool split_messages(const std::string& input, std::vector<std::string>& messages);
-
- private:
-  struct Implementation;
-  std::unique_ptr<Implementation> implementation_;
 };
 
 /// Returns why `text` is not an acceptable Logon, or an empty string. It checks no credentials.
@@ -74,25 +64,34 @@ class SessionEngine {
   ~SessionEngine();
 
   /// Requires that no resend is in progress.
-  void on_message(const std::string& text);
+  void on_message(const InboundMessage& input);
+  /// Call after on_message. Moves out a message that arrived ahead of a gap and is now next in
+  /// sequence. The caller passes it to on_message again, before any other.
+  bool pop_queued_message(InboundMessage& input);
   /// Runs the timers, which treat a lack of calls to on_message as the client's silence.
   void on_poll();
 
   // While the caller holds input back, it calls these instead of on_poll.
 
-  /// Answers `text` if it is a TestRequest. The caller still passes it to on_message later.
-  void on_held_message(const std::string& text);
+  /// Answers `input` if it is a TestRequest. The caller still passes it to on_message later.
+  void on_held_message(InboundMessage& input);
   void send_due_heartbeat();
 
   /// A long resend proceeds in slices, and new output follows the last one.
   bool is_resending() const;
   void resend_next_slice();
+  /// Also discards the output that was to follow it. Requires that the client gets no more output.
+  void abandon_resend();
 
   /// Stores `message` for resending, and outputs it if the client is logged on.
   void send_message(const Message& message);
-  /// Also disconnects.
-  void send_logout(const std::string& reason);
+  /// Disconnects, after a Logout with `reason` unless the client may still be missing messages.
+  void end_session(const std::string& reason);
   bool is_logged_on() const;
+  /// Returns whether the Logon was ahead of sequence, and nothing has arrived in sequence since.
+  /// The client may then refuse the adapter's sequence numbers too.
+  bool has_logon_gap() const;
+  std::chrono::seconds get_heartbeat_interval() const;
 
  private:
   class Implementation;

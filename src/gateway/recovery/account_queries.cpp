@@ -165,7 +165,11 @@ void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag
   }
   Queue& queue = entry->second;
   for (const StreamEvent& event : reports) {
-    account.get_client().send_report(make_restated_execution(event, stream_.get_trading_day()));
+    ClientReport report = make_restated_execution(event, stream_.get_trading_day());
+    if (queue.day_replay == DayReplay::kNone) {
+      add_order_identity(event, report);
+    }
+    account.get_client().send_report(report);
   }
   restated_count_.add(reports.size());
   if (status == ReplayStatus::kMore) {
@@ -244,6 +248,15 @@ void AccountQueries::finish_day_replay(const Account& account, Queue& queue,
   account.get_client().send_report({.type = ReportType::kReplayed, .code = is_history_unavailable});
 }
 
+void AccountQueries::add_order_identity(const StreamEvent& event, ClientReport& report) const {
+  const auto trade = event.get_body<TradeReport>();
+  if (const Instrument* instrument = context_.reference_data.find_instrument(trade.instrument_id)) {
+    report.side = trade.side;
+    report.symbol = instrument->symbol;
+    report.execution_day = day_history_.find_earlier_day(event.sequence);
+  }
+}
+
 void AccountQueries::reject_query(const Account& account, RejectReason reason) const {
   account.get_client().send_report({.type = ReportType::kRejected,
                                     .code = to_underlying(reason),
@@ -267,6 +280,10 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   }
   if (request.is_restated || request.is_balance_query) {
     response.trading_day = get_day_number();
+    response.day_start_time = day_history_.find_start_time(get_day_number())
+                                  .value_or(WallTime{})
+                                  .time_since_epoch()
+                                  .count();
   }
   if (request.is_balance_query) {
     add_balance(account, response);

@@ -6,6 +6,7 @@
 
 #include "gateway/account/account.h"
 #include "gateway/account_port.h"
+#include "gateway/recovery/day_history.h"
 #include "stream/client/stream_subscriber.h"
 
 namespace kestrel::gateway {
@@ -27,6 +28,9 @@ class AccountQueries {
   void on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
                          ReplayStatus status);
   void discard_queries(const Account& account);
+  void on_market_changed(const StreamEvent& event) {
+    day_history_.on_market_changed(stream_.get_trading_day(), event.sequence, context_.now.wall);
+  }
 
  private:
   enum class DayReplay : std::uint8_t { kNone, kWaitingForFence, kFenced };
@@ -64,12 +68,15 @@ class AccountQueries {
   void start_cursor_replay(const Account& account, Queue& queue,
                            const ouch::ExecutionCursor& cursor);
   void finish_day_replay(const Account& account, Queue& queue, bool is_history_unavailable);
+  /// Adds what a client needs to tell orders with one UserRefNum apart.
+  void add_order_identity(const StreamEvent& event, ClientReport& report) const;
   void reject_query(const Account& account, RejectReason reason) const;
   void answer_oldest_query(const Account& account, Queue& queue, bool is_history_unavailable);
 
   const AccountContext& context_;
   StreamSubscriber& stream_;
   boost::unordered_flat_map<const Account*, Queue> queues_;
+  DayHistory day_history_;
   std::size_t waiting_count_ = 0;
   std::uint64_t load_count_ = 0;
   Metric& restated_count_;

@@ -37,15 +37,22 @@ Message make_order_message(const ClientReport& report) {
 }
 
 ouch::Executed make_executed(const ClientReport& report) {
-  return {.timestamp = ouch::to_timestamp(report.time),
-          .order_id = report.order_id,
-          .quantity = report.quantity,
-          .price = to_underlying(report.price),
-          .liquidity = static_cast<Liquidity>(report.code),
-          .match_number = MatchNumber{report.reference},
-          .account_index = report.account_index,
-          .is_restated = report.is_restated,
-          .is_of_current_day = report.is_of_current_day};
+  ouch::Executed message{.timestamp = ouch::to_timestamp(report.time),
+                         .order_id = report.order_id,
+                         .quantity = report.quantity,
+                         .price = to_underlying(report.price),
+                         .liquidity = static_cast<Liquidity>(report.code),
+                         .match_number = MatchNumber{report.reference},
+                         .account_index = report.account_index,
+                         .is_restated = report.is_restated,
+                         .is_of_current_day = report.is_of_current_day};
+  if (report.is_restated && report.side != Side{}) [[unlikely]] {
+    message.order_side = report.side;
+    message.order_symbol = report.symbol;
+    message.execution_day = report.execution_day;
+    message.execution_time = report.time.time_since_epoch().count();
+  }
+  return message;
 }
 
 ouch::Canceled make_canceled(const ClientReport& report) {

@@ -11,7 +11,9 @@ import threading
 import time
 from xml.etree import ElementTree
 
-from .cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
+from kestrel_client import SystemEvent
+
+from .cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_kestrel
 from .session import SYMBOLS, get_credentials
 from .waiting import TIMEOUT_SECONDS, Deadline, wait_until
 
@@ -38,6 +40,15 @@ def parse_message(text):
 def make_order(client_order_id, **fields):
     return dict(MsgType="D", ClOrdID=client_order_id, Symbol=SYMBOLS[0], Side=1, OrdType=2,
                 OrderQty=10, Price=100) | fields
+
+
+def make_cancel(client_order_id, original_id, **fields):
+    return make_order(client_order_id, MsgType="F", OrigClOrdID=original_id, OrdType=None,
+                      Price=None, **fields)
+
+
+def make_mass_cancel(client_order_id):
+    return dict(MsgType="q", ClOrdID=client_order_id, MassCancelRequestType=7)
 
 
 def make_status_request(client_order_id, **fields):
@@ -126,8 +137,7 @@ class Initiator:
         self.send_order(client_order_id, MsgType="G", OrigClOrdID=original_id, **fields)
 
     def send_cancel(self, client_order_id, original_id, **fields):
-        self.send_order(client_order_id, MsgType="F", OrigClOrdID=original_id, OrdType=None,
-                        Price=None, **fields)
+        self.send_message(make_cancel(client_order_id, original_id, **fields))
 
     def enter_order(self, client_order_id, **fields):
         self.send_order(client_order_id, **fields)
@@ -199,9 +209,34 @@ class RawConnection:
         return self.expect_message(ExecType=0, ClOrdID=client_order_id)
 
     def resend_order(self, client_order_id, number, first_time="20000101-00:00:00", **fields):
+        self.resend_message(make_order(client_order_id, **fields), number, first_time)
+
+    def resend_message(self, fields, number, first_time, **header_fields):
         header = dict(MsgSeqNum=number, PossDupFlag="Y", OrigSendingTime=first_time)
-        self.send_message(header | make_order(client_order_id, **fields))
+        self.send_message(header | header_fields | fields)
         self.next_number -= 1
+
+    def send_gap_fill(self, number, next_number):
+        self.resend_message(dict(MsgType=4, GapFillFlag="Y", NewSeqNo=next_number), int(number),
+                            format_time())
+
+    def skip_to_message(self, **expected_fields):
+        """Return the first message that has `expected_fields`."""
+        while True:
+            message = self.receive_message()
+            assert message, f"the connection closed before {expected_fields}"
+            if all(message.get(name) == str(value) for name, value in expected_fields.items()):
+                return message
+
+    def wait_until_read(self):
+        """Wait until the adapter has read all messages, of which it may still hold some."""
+        self.send_message(dict(MsgType=1, TestReqID="read"))
+        self.expect_message(MsgType=0, TestReqID="read")
+
+    def wait_until_recovered(self):
+        """Wait until the adapter has reconciled its orders, and then has no report to send."""
+        self.send_message(make_status_request("unused"))
+        self.expect_message(ExecType="I", OrdRejReason=5)
 
     def log_out(self):
         self.send_message(dict(MsgType=5))
@@ -213,6 +248,12 @@ def log_on(adapter, next_number=1, login=1, **expected_fields):
     connection = RawConnection(adapter, next_number, login).send_logon()
     connection.expect_message(MsgType="A", **expected_fields)
     return connection
+
+
+def roll_day(cluster, observer):
+    for command, expected_code in [("end", "E"), ("start", "S")]:
+        run_kestrel("day", command, "--config", cluster.directory)
+        observer.expect_report(SystemEvent, code=expected_code)
 
 
 def make_session_times():

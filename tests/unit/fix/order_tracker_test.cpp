@@ -21,6 +21,7 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
  protected:
   OrderTrackerTest() {
     order_.terms.request_time = now_;
+    order_.ouch_client_order_id.clear();  // As from database version 2: only its terms identify it.
     store_.save_order(order_);
     store_.save_request("a", order_.key);
   }
@@ -56,7 +57,9 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
   }
 
   void finish_recovery(RecoveryOutcome outcome = RecoveryOutcome::kComplete) {
-    tracker_.set_fence_cursor(fence_cursor_);
+    tracker_.on_query_answer({.next_order_id = OrderId{1},
+                              .execution_cursor = fence_cursor_,
+                              .trading_day = store_.get_trading_day()});
     tracker_.on_account_ready(0, outcome);
   }
 
@@ -78,8 +81,8 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
     times_.push_back(get_text(kTransactTime));
   }
 
-  void send_cancel(OrderId order_id, Quantity open_quantity) override {
-    output_.push_back(fmt::format("cancel {} to {}", order_id, open_quantity));
+  void send_cancel(const Order& order, Quantity open_quantity) override {
+    output_.push_back(fmt::format("cancel {} to {}", order.terms.order_id, open_quantity));
   }
 
   std::unique_ptr<Database> database_ =
@@ -299,6 +302,66 @@ TEST_F(OrderTrackerTest, ExecutionMissedForDaysKeepsItsDate) {
   finish_recovery();
   collect_output();
   EXPECT_THAT(times_, ElementsAre("19700102-00:00:00.000", "19700102-05:00:00.000", ""));
+}
+
+TEST_F(OrderTrackerTest, MissedExecutionOfAnOrderWithoutARequestTimeKeepsItsDate) {
+  order_.status = OrderStatus::kNew;
+  order_.terms.request_time = {};
+  store_.save_order(order_);
+  now_ += 72h;
+  tracker_.start_recovery();
+  tracker_.on_executed({.timestamp = ouch::to_timestamp(WallTime{5h}),
+                        .order_id = OrderId{1},
+                        .quantity = 10,
+                        .price = kPrice,
+                        .is_restated = true,
+                        .execution_time = Duration{29h}.count()});
+  finish_recovery();
+  collect_output();
+  EXPECT_THAT(times_, ElementsAre("19700102-05:00:00.000"));
+}
+
+TEST_F(OrderTrackerTest, StartOfDayDoesNotOvertakeQueuedExecutions) {
+  order_.status = OrderStatus::kNew;
+  store_.save_order(order_);
+  tracker_.start_recovery();
+  tracker_.on_executed({.order_id = OrderId{1},
+                        .quantity = 4,
+                        .price = kPrice,
+                        .is_restated = true,
+                        .is_of_current_day = true});
+  restate_order(1, 6, 4);
+  finish_recovery();
+  tracker_.on_canceled({.order_id = OrderId{1}, .quantity = 6, .reason = CancelReason::kExpired});
+  tracker_.on_system_event({.code = ouch::EventCode::kEndOfDay});
+  tracker_.on_system_event({.code = ouch::EventCode::kStartOfDay});
+  tracker_.on_query_answer({.trading_day = 2});
+  EXPECT_FALSE(tracker_.is_current());
+  EXPECT_THAT(collect_output(), ElementsAre("8F a 1 4/6", "8C a C 4/0"));
+  EXPECT_TRUE(tracker_.is_current());
+  EXPECT_EQ(store_.get_trading_day(), 2);
+}
+
+TEST_F(OrderTrackerTest, ExecutionThatContradictsTheOrderIsUnknown) {
+  const ouch::Executed execution{
+      .order_id = OrderId{1}, .quantity = 1, .price = kPrice, .is_restated = true};
+  std::vector<ouch::Executed> executions(6, execution);
+  executions[0].quantity = 11;
+  executions[1].price = kPrice + 1;
+  executions[2].order_side = Side::kSell;
+  executions[3].order_symbol = pad_text<Symbol>("OTHER");
+  executions[4].execution_day = 3;
+  executions[5].match_number = MatchNumber{get_generation_base(1)};
+  order_.generation = 0;
+  store_.save_order(order_);
+  tracker_.start_recovery();
+  for (const ouch::Executed& report : executions) {
+    tracker_.on_executed(report);
+  }
+  finish_recovery();
+  std::vector<std::string> expected_output(executions.size(), "B   /");
+  expected_output.emplace_back("88 a 8 0/0");
+  EXPECT_EQ(collect_output(), expected_output);
 }
 
 }  // namespace

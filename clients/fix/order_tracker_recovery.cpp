@@ -1,0 +1,287 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "fix/order_tracker.h"
+
+// A new OUCH session restates executions and open orders, but no other report. The others are
+// derived below from the difference to the stored orders. A FIX logon, an adapter restart and a
+// gateway failover all use this path.
+
+namespace kestrel::fix {
+namespace {
+
+constexpr const char* kNotLive = "not_live_after_reconnect";
+constexpr const char* kHistoryUnavailable = "history_unavailable";
+
+/// `counter` is an epoch, a match number or an entry of a cursor.
+int get_counter_generation(std::uint64_t counter) {
+  return static_cast<std::uint8_t>(counter / get_generation_base(1));
+}
+
+bool is_of_generation(const Order& order, int generation) {
+  return order.generation == kUnknownGeneration || order.generation == generation;
+}
+
+/// Returns `bound`, unless the gateway saw the day start before it.
+WallTime find_day_start_time(const ouch::AccountQueryResponse& answer, WallTime bound) {
+  return answer.day_start_time == 0 ? bound
+                                    : std::min(bound, WallTime{Duration{answer.day_start_time}});
+}
+
+/// Returns whether an order with `terms` could have had the execution `report`.
+bool is_possible_execution(const Order& order, const OrderTerms& terms,
+                           const ouch::Executed& report) {
+  const auto price = static_cast<Price>(report.price);
+  const Quantity open_quantity = &terms == &order.terms
+                                     ? order.open_quantity
+                                     : subtract_saturating(terms.quantity, order.executed_quantity);
+  return report.quantity <= open_quantity &&
+         (is_buy(order.side) ? price <= terms.price : price >= terms.price) &&
+         is_buy(report.order_side.value_or(order.side)) == is_buy(order.side) &&
+         (!report.order_symbol || trim_text(*report.order_symbol) == order.symbol);
+}
+
+}  // namespace
+
+void OrderTracker::on_connection_closed(std::size_t gateway_index, std::string_view cause) {
+  if (std::exchange(is_ready_, false)) {
+    spdlog::warn("login {} lost gateway index {}: {}", store_.get_username(), gateway_index, cause);
+  }
+}
+
+void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
+  has_cancel_on_disconnect_ = answer.has_cancel_on_disconnect;
+  if (recovery_) {
+    recovery_->reconciliation.end_marker = answer;
+  } else if (std::exchange(is_awaiting_day_, false)) {
+    events_.emplace_back(
+        DayNumber{answer.trading_day, find_day_start_time(answer, start_of_day_time_)});
+    ++barrier_count_;
+  }
+}
+
+void OrderTracker::repeat_cancels(std::span<const OrderId> restated_order_ids) {
+  if (restated_order_ids.empty() || !store_.has_pending_cancels()) {
+    return;
+  }
+  for (const OrderId order_id : restated_order_ids) {
+    const std::optional<Order> order = store_.find_open_order(order_id);
+    if (const auto limit = order ? order->get_open_quantity_limit() : std::nullopt) {
+      output_.send_cancel(*order, *limit);
+    }
+  }
+}
+
+void OrderTracker::on_order_resolved(const OrderResolution& resolution) {
+  if (recovery_ && resolution.state == ResolvedState::kOpen) {
+    auto& open_orders = recovery_->reconciliation.open_orders;
+    open_orders.emplace_hint(open_orders.end(), resolution.order.order_id, resolution);
+  }
+}
+
+void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutcome outcome) {
+  is_ready_ = outcome != RecoveryOutcome::kNotFenced;
+  if (!recovery_ || !is_ready_) {
+    return;
+  }
+  Reconciliation& reconciliation = recovery_->reconciliation;
+  reconciliation.is_history_unavailable = outcome == RecoveryOutcome::kHistoryUnavailable;
+  reconciliation.receive_time =
+      std::min(now_, std::exchange(first_recovery_time_, WallTime::max()));
+  events_.emplace_back(std::make_unique<Reconciliation>(std::move(reconciliation)));
+  std::ranges::move(recovery_->live_reports, std::back_inserter(events_));
+  recovery_.reset();
+  is_awaiting_day_ = false;
+  ++barrier_count_;
+}
+
+void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
+  const ouch::AccountQueryResponse& marker = reconciliation.end_marker;
+  const auto get_generation = [](const std::optional<ouch::ExecutionCursor>& cursor) {
+    return cursor ? get_counter_generation(std::ranges::max(*cursor)) : 0;
+  };
+  const auto& stored_cursor = store_.get_execution_cursor();
+  reconciliation.first_unused_order_id = store_.get_next_order_id();
+  is_market_closed_ = reconciliation.is_market_closed;
+  store_.set_trading_day(
+      marker.trading_day, marker.next_order_id,
+      {.generation = get_counter_generation(to_underlying(marker.epoch.value_or(Epoch{}))),
+       .has_new_cursor_generation = stored_cursor && get_generation(stored_cursor) !=
+                                                         get_generation(marker.execution_cursor),
+       .was_start_observed = marker.day_start_time != 0,
+       .start_time = find_day_start_time(marker, reconciliation.receive_time)});
+  if (reconciliation.is_history_unavailable) {
+    spdlog::error("missed executions of login {} are no longer retained", store_.get_username());
+    output_.send_report(make_news(kHistoryUnavailable,
+                                  "executions may be missing; reconcile with the trade export"));
+  }
+}
+
+bool OrderTracker::may_be_of_current_day(const Order& order) const {
+  // An unanswered order may have reached its gateway after the next start of day.
+  return is_of_generation(order, store_.get_generation()) &&
+         (order.status == OrderStatus::kPendingNew || order.day_index >= store_.get_day_index());
+}
+
+bool OrderTracker::is_restated_order(const Order& order, const OrderTerms& terms,
+                                     const OrderResolution& resolution) const {
+  const bool has_unique_id = order.ouch_client_order_id == make_ouch_client_order_id(order.key);
+  return order.matches_entry(terms, resolution.order) &&
+         (has_unique_id || may_be_of_current_day(order));
+}
+
+/// Another client may have used the UserRefNum of `order`: on a later day, in a later generation,
+/// or because `order` never reached an engine.
+bool OrderTracker::is_execution_of_order(const Order& order, const ouch::Executed& report,
+                                         const Reconciliation& reconciliation) const {
+  const OrderTerms& terms = report.order_id == order.terms.order_id ? order.terms : order.new_terms;
+  if (!is_possible_execution(order, terms, report) ||
+      !is_of_generation(order, get_counter_generation(to_underlying(report.match_number)))) {
+    return false;
+  }
+  const bool is_unanswered = order.status == OrderStatus::kPendingNew;
+  if (!report.is_of_current_day) {
+    const std::uint32_t last_day = order.trading_day + (is_unanswered ? 1 : 0);
+    return order.trading_day == 0 || report.execution_day <= last_day;
+  }
+  // An earlier generation of the same day has no open orders.
+  const auto entry = reconciliation.open_orders.find(report.order_id);
+  if (entry != reconciliation.open_orders.end() &&
+      get_counter_generation(to_underlying(report.match_number)) == store_.get_generation()) {
+    return is_restated_order(order, terms, entry->second);
+  }
+  return is_unanswered || order.day_index >= store_.get_day_index();
+}
+
+void OrderTracker::process_missed_execution(const ouch::Executed& report,
+                                            Reconciliation& reconciliation) {
+  std::optional<Order> order = store_.find_open_order(report.order_id);
+  if (order && !is_execution_of_order(*order, report, reconciliation)) {
+    order.reset();
+  }
+  if (report.is_of_current_day && order) {
+    const int generation = get_counter_generation(to_underlying(report.match_number));
+    store_.assign_current_day(*order);
+    order->generation = generation;
+  } else if (report.is_of_current_day) {
+    store_.record_unknown_order();
+    auto& [quantity, notional] = reconciliation.unknown_executions[report.order_id];
+    quantity += report.quantity;
+    notional += compute_notional(static_cast<Price>(report.price), report.quantity);
+  }
+  process_execution(std::move(order), report);
+}
+
+bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
+  Reconciliation& reconciliation = *event;
+  if (!std::exchange(reconciliation.is_started, true)) {
+    start_reconciliation(reconciliation);
+  }
+  auto& executions = reconciliation.missed_executions;
+  for (std::size_t count = 0; count < kSliceSize && !executions.empty(); ++count) {
+    process_missed_execution(executions.front(), reconciliation);
+    executions.pop_front();
+  }
+  if (!executions.empty()) {
+    return false;
+  }
+  event_time_.reset();
+  std::vector<Order> orders = store_.load_open_orders(reconciliation.last_order_key, kSliceSize);
+  for (Order& order : orders) {
+    reconciliation.last_order_key = order.key;
+    reconcile_order(order, reconciliation);
+  }
+  auto& unknown_orders = reconciliation.open_orders;
+  std::size_t count = orders.size();
+  for (; count < kSliceSize && !unknown_orders.empty(); ++count) {
+    import_order(unknown_orders.extract(unknown_orders.begin()).mapped(), reconciliation);
+    reconciliation.last_order_key = INT64_MAX;  // Imported orders need no comparison.
+  }
+  // While executions are missing, the old cursor makes the next session report that again.
+  const bool is_complete = count < kSliceSize;
+  if (is_complete || !reconciliation.is_history_unavailable) {
+    store_.get_execution_cursor() = reconciliation.end_marker.execution_cursor;
+  }
+  barrier_count_ -= is_complete ? 1 : 0;
+  return is_complete;
+}
+
+void OrderTracker::reconcile_order(Order& order, Reconciliation& reconciliation) {
+  auto& open_orders = reconciliation.open_orders;
+  const auto find_entry = [&](const OrderTerms& terms) {
+    const auto entry = open_orders.find(terms.order_id);
+    const bool is_found =
+        entry != open_orders.end() && is_restated_order(order, terms, entry->second);
+    return is_found ? entry : open_orders.end();
+  };
+  const Order stored_order = order;
+  auto entry = find_entry(order.new_terms);
+  if (entry == open_orders.end()) {
+    entry = find_entry(order.terms);
+  }
+  if (entry != open_orders.end()) {
+    store_.assign_current_day(order);
+    order.side = entry->second.order.side;  // An OUCH client may have modified a sell.
+    reconcile_open_order(order, entry->second);
+    open_orders.erase(entry);
+  } else {
+    reconcile_closed_order(order, reconciliation.is_history_unavailable);
+  }
+  advance_pending_request(order);
+  if (order != stored_order) {
+    store_.save_order(order);
+  }
+}
+
+void OrderTracker::reconcile_open_order(Order& order, const OrderResolution& resolution) {
+  confirm_order(order, resolution.order.order_id);
+  if (order.has_pending_replace() && !order.has_pending_reduction()) {
+    reject_pending_request(order, {CancelRejectCode::kOther, kNotLive});
+  }
+  if (order.open_quantity != resolution.open_quantity ||
+      order.executed_quantity != resolution.executed_quantity) {
+    order.executed_quantity = resolution.executed_quantity;
+    reduce_order(order, resolution.open_quantity, "quantity_changed");
+  }
+}
+
+void OrderTracker::reconcile_closed_order(Order& order, bool is_history_unavailable) {
+  if (is_history_unavailable) {
+    close_order(order, OrderStatus::kDoneForDay, kHistoryUnavailable);  // It may have executed.
+  } else if (order.status == OrderStatus::kPendingNew) {
+    reject_order(order, {OrderRejectCode::kOther, kNotLive});
+  } else if (order.has_pending_reduction() && order.executed_quantity >= order.new_terms.quantity) {
+    confirm_replace(order, 0, order.new_terms.get_request_time());
+  } else if (has_day_ended(order) && !order.has_pending_cancel() && !order.is_mass_canceled) {
+    close_order(order, OrderStatus::kExpired, kNotLive);
+  } else {
+    close_order(order, OrderStatus::kCanceled, kNotLive);
+  }
+}
+
+/// Stores an open order that this adapter did not enter, so that the client can cancel it.
+void OrderTracker::import_order(const OrderResolution& resolution, Reconciliation& reconciliation) {
+  const ouch::EnterOrder& entry = resolution.order;
+  Order order =
+      store_.create_order(entry, make_terms(entry, fmt::format("OUCH-{}", entry.order_id)));
+  order.executed_quantity = resolution.executed_quantity;
+  order.set_open_quantity(resolution.open_quantity);
+  order.ouch_client_order_id.assign(entry.client_order_id.data(), entry.client_order_id.size());
+  if (entry.order_id < reconciliation.first_unused_order_id) {
+    order.fix_order_id = store_.allocate_identifier();  // An earlier order may have had the number.
+  }
+  std::tie(order.reported_quantity, order.reported_notional) =
+      reconciliation.unknown_executions[entry.order_id];
+  order.is_mass_canceled = std::ranges::any_of(
+      import_filters_, [&](const Message& filter) { return matches_filter(order, filter); });
+  advance_pending_request(order);
+  store_.record_unknown_order();
+  store_.save_order(order);
+  store_.save_request(order.terms.client_order_id, order.key);
+  send_report(make_restatement(order, "unknown_order"), now_);
+}
+
+}  // namespace kestrel::fix

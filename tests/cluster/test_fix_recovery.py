@@ -1,0 +1,204 @@
+"""Cancels and answers of `kestrel-fix` while a gateway or an engine is down, and after a close."""
+
+import shutil
+import socket
+
+import pytest
+
+from kestrel_client import parse_price
+from support.cluster import kill_nodes
+from support.fix import (format_time, log_on, make_cancel, make_mass_cancel, make_order,
+                         make_status_request, roll_day)
+from support.risk_desk import RiskDesk
+from support.session import SYMBOLS, open_session
+from support.waiting import wait_for_value
+
+
+def wait_for_empty_book(cluster):
+    """Ask engine 0, without a login that would take account 1."""
+    wait_for_value(lambda: max(cluster.fetch_metrics("engine-0", "engine_open_orders")), 0)
+
+
+def stop_second_engine(cluster):
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+
+
+def test_killed_accounts_logon_reports_what_it_missed(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
+    RiskDesk(fix_adapter.cluster).apply_action("account kill 1")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(make_status_request("a"))
+    connection.expect_message(ExecType="F", LastQty=4)
+    connection.expect_message(ExecType=4, CumQty=4)
+    connection.expect_message(ExecType="I", OrdStatus=4)
+
+
+def test_slow_recovery_gives_no_stale_answer_and_loses_no_mass_cancel(fix_adapter):
+    cluster = fix_adapter.cluster
+    connection = log_on(fix_adapter)
+    connection.enter_order("filled")
+    connection.log_out()
+    open_session(cluster, 2).execute_order(10, side="S")
+    session = open_session(cluster)
+    for symbol in SYMBOLS:
+        session.enter_order(10, symbol=symbol)
+    stop_second_engine(cluster)
+    connection = log_on(fix_adapter, connection.next_number)
+    for fields in [make_status_request("filled"),
+                   make_order("b", MsgType="G", OrigClOrdID="filled"), make_mass_cancel("m")]:
+        connection.send_message(fields)
+    connection.expect_message(MsgType="j", BusinessRejectRefID="filled", BusinessRejectReason=4)
+    connection.expect_message(MsgType=9, ClOrdID="b", Text="unavailable")
+    connection.expect_message(MsgType="r", MassCancelResponse=7)
+    wait_for_empty_book(cluster)
+    cluster.start_nodes()
+    connection.expect_message(ExecType="F", ClOrdID="filled")
+    canceled_ids = {connection.skip_to_message(ExecType=4)["ClOrdID"] for _ in SYMBOLS}
+    assert canceled_ids == {"OUCH-2", "OUCH-3"}
+
+
+def store_lost_cancel(fix_adapter, connection):
+    """Leave a cancel of the order "a" in the stopped adapter's database, and in no gateway."""
+    for gateway in fix_adapter.cluster.gateways:
+        gateway.pause()
+    connection.send_message(make_cancel("cancel", "a"))
+    connection.send_message(make_cancel("repeated", "a"))
+    connection.expect_message(MsgType=9, CxlRejReason=3)
+    fix_adapter.stop_process()
+    kill_nodes(fix_adapter.cluster.gateways)
+    fix_adapter.cluster.start_nodes()
+
+
+def test_stored_cancel_is_sent_while_another_engine_is_down(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    store_lost_cancel(fix_adapter, connection)
+    stop_second_engine(fix_adapter.cluster)
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, connection.next_number)
+    wait_for_empty_book(fix_adapter.cluster)
+
+
+def test_stored_cancel_spares_the_next_days_order_with_its_number(fix_adapter):
+    cluster = fix_adapter.cluster
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    store_lost_cancel(fix_adapter, connection)
+    seller = open_session(cluster, 2)
+    seller.execute_order(4, side="S")
+    roll_day(cluster, seller)
+    assert open_session(cluster).enter_order(10) == 1
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.skip_to_message(ExecType="D", ClOrdID="OUCH-1")
+    connection.enter_order("b", Price=99)  # Follows any cancel at the engine.
+    connection.log_out()
+    assert open_session(cluster).restated_orders == {1: 10, 2: 10}
+
+
+def test_cancel_before_a_logout_survives_its_gateway(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    fix_adapter.cluster.gateways[0].pause()
+    connection.send_message(make_cancel("b", "a"))
+    connection.send_message(dict(MsgType=5))
+    connection.skip_to_message(MsgType=5)
+    fix_adapter.cluster.gateways[0].kill()
+    wait_for_empty_book(fix_adapter.cluster)
+
+
+def test_held_mass_cancel_survives_a_close(fix_adapter):
+    open_session(fix_adapter.cluster).enter_order(10)
+    stop_second_engine(fix_adapter.cluster)
+    connection = log_on(fix_adapter)
+    connection.send_message(make_mass_cancel("m"))
+    connection.send_message(dict(MsgType=5))
+    connection.socket.shutdown(socket.SHUT_WR)
+    wait_for_empty_book(fix_adapter.cluster)
+
+
+def test_resend_of_a_refused_order_is_not_executed(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    kill_nodes(fix_adapter.cluster.gateways)
+    fix_adapter.wait_for_log_message("lost gateway")
+    connection.send_message(make_order("a"))
+    connection.expect_message(ExecType=8, Text="unavailable")
+    fix_adapter.cluster.start_nodes()
+    connection.log_out()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(dict(PossResend="Y") | make_order("a"))
+    connection.expect_message(ExecType="I", OrdStatus=8, Text="unavailable")
+    connection.send_message(make_order("a"))
+    connection.expect_message(ExecType=8, OrdRejReason=6)
+
+
+def test_resent_mass_cancel_is_not_repeated_from_an_old_state(fix_adapter, tmp_path):
+    log_on(fix_adapter).log_out()
+    shutil.copytree(fix_adapter.state_directory, tmp_path / "old")
+    connection = log_on(fix_adapter, next_number=3)
+    connection.send_message(make_mass_cancel("m"))
+    connection.expect_message(MsgType="r")
+    connection.enter_order("later")
+    fix_adapter.stop_process()
+    shutil.rmtree(fix_adapter.state_directory)
+    shutil.copytree(tmp_path / "old", fix_adapter.state_directory)
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_gap_fill(3, 4)
+    connection.resend_message(make_mass_cancel("m"), 4, format_time())
+    assert "possible_duplicate" in connection.skip_to_message(MsgType="r").get("Text", "")
+
+
+@pytest.mark.parametrize("is_filled", [False, True])
+def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, is_filled):
+    cluster = fix_adapter.cluster
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    for gateway in cluster.gateways:
+        gateway.pause()
+    connection.send_message(make_order("lost"))
+    connection.send_message(make_order("lost"))
+    if connection.expect_message(ExecType=8)["OrdRejReason"] != "6":
+        pytest.skip("the adapter noticed the pause before it read the order")
+    fix_adapter.stop_process()
+    kill_nodes(cluster.gateways)
+    cluster.start_nodes()
+    if is_filled:
+        open_session(cluster, 2).enter_order(10, side="S", symbol=SYMBOLS[1])
+        assert open_session(cluster).execute_order(10, symbol=SYMBOLS[1]).order_id == 1
+    else:
+        assert open_session(cluster).enter_order(10) == 1
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, connection.next_number)
+    if is_filled:
+        connection.expect_message(Headline="unknown_execution")
+    connection.expect_message(ExecType=8, ClOrdID="lost", CumQty=0)
+
+
+def test_restated_order_has_its_own_order_id_and_true_average_price(fix_adapter):
+    cluster = fix_adapter.cluster
+    connection = log_on(fix_adapter)
+    connection.send_message(make_order("rejected", Price=111))
+    rejected_id = connection.expect_message(ExecType=8)["OrderID"]
+    connection.log_out()
+    seller = open_session(cluster, 2)
+    seller.enter_order(9, side="S", price=parse_price("95"))
+    assert open_session(cluster).enter_order(10) == 1
+    connection = log_on(fix_adapter, connection.next_number)
+    assert connection.skip_to_message(ExecType="D", CumQty=9)["OrderID"] != rejected_id
+    seller.send_order(1, side="S")
+    connection.expect_message(ExecType="F", CumQty=10, AvgPx="95.50000000")
+
+
+def test_average_price_is_zero_while_a_price_is_unknown(fix_adapter):
+    seller = open_session(fix_adapter.cluster, 2)
+    seller.enter_order(9, side="S", price=parse_price("95"))
+    open_session(fix_adapter.cluster).enter_order(10)
+    connection = log_on(fix_adapter)
+    connection.skip_to_message(ExecType="D", CumQty=9)
+    seller.send_order(1, side="S")
+    connection.expect_message(ExecType="F", CumQty=10, AvgPx=0)

@@ -1,0 +1,200 @@
+"""Sequence gaps, resends and input limits of `kestrel-fix`."""
+
+import contextlib
+import pathlib
+import shutil
+import signal
+import socket
+import sqlite3
+import threading
+import time
+
+import pytest
+
+from support.cluster import kill_nodes
+from support.fix import (RawConnection, log_on, make_cancel, make_mass_cancel, make_order,
+                         make_status_request)
+from support.risk_desk import RiskDesk
+from support.session import open_session
+from support.waiting import wait_until
+
+
+def open_gap(connection, size=1):
+    """Skip `size` sequence numbers, and return the first."""
+    first_number = connection.next_number
+    connection.next_number += size
+    connection.send_message(dict(MsgType=0))
+    connection.expect_message(MsgType=2, BeginSeqNo=first_number)
+    return first_number
+
+
+def read_resident_bytes(process):
+    return int(pathlib.Path(f"/proc/{process.pid}/statm").read_text().split()[1]) * 4096
+
+
+def test_messages_behind_a_partly_filled_gap_are_bounded(fix_adapter):
+    connection = log_on(fix_adapter)
+    number = open_gap(connection, size=2)
+    connection.send_gap_fill(number, number + 1)
+    initial_size = read_resident_bytes(fix_adapter.process)
+    for _ in range(60_000):
+        connection.send_message(dict(MsgType=0))
+    connection.send_message(dict(MsgType=2, BeginSeqNo=1, EndSeqNo=1))  # Answered despite the gap.
+    connection.skip_to_message(MsgType=4)
+    assert read_resident_bytes(fix_adapter.process) - initial_size < 48 << 20
+    connection.send_gap_fill(number + 1, number + 2)
+    connection.send_message(dict(MsgType=4, NewSeqNo=connection.next_number + 1))
+    connection.enter_order("a")
+
+
+def test_reset_forgets_the_messages_behind_a_gap(fix_adapter):
+    connection = log_on(fix_adapter, next_number=3)
+    connection.send_gap_fill(connection.expect_message(MsgType=2)["BeginSeqNo"], 4)
+    connection.next_number = 1
+    connection.send_logon(ResetSeqNumFlag="Y").expect_message(MsgType="A")
+    for client_order_id in "abc":
+        connection.enter_order(client_order_id)
+
+
+def test_mass_cancels_behind_a_gap_spare_later_orders(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("earlier")
+    number = open_gap(connection)
+    for fields in [make_mass_cancel("m1"), make_mass_cancel("m2"), make_order("later")]:
+        connection.send_message(fields)
+    connection.send_gap_fill(number, number + 1)
+    messages = [connection.receive_message() for _ in range(4)]
+    assert {message["ClOrdID"]: message.get("ExecType", "r") for message in messages} == dict(
+        m1="r", m2="r", earlier="4", later="0")
+    connection.send_message(make_status_request("later"))
+    connection.expect_message(ExecType="I", OrdStatus=0)
+
+
+def test_order_behind_a_gap_waits_for_a_failover(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    number = open_gap(connection)
+    connection.send_message(make_order("a"))
+    start_time = time.monotonic()
+    kill_nodes(fix_adapter.cluster.gateways)
+    fix_adapter.wait_for_log_message("lost gateway")
+    connection.send_gap_fill(number, number + 1)
+    connection.send_message(dict(MsgType=1, TestReqID="behind"))
+    message = connection.receive_message()
+    # On a slow host, the hold's 5 s may have passed.
+    assert message["MsgType"] == "0" or time.monotonic() - start_time >= 5
+
+
+def test_oversized_message_is_rejected_and_the_session_continues(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    for size in [4100, 1 << 20]:
+        connection.send_message(make_order("long", Text="x" * size))
+        connection.expect_message(MsgType=3, RefSeqNum=connection.next_number - 1,
+                                  Text="The message exceeds 4096 bytes")
+    connection.send_message(make_cancel("b", "a"))
+    connection.expect_message(ExecType=4)
+
+
+def test_held_input_above_the_limit_is_delayed_and_not_refused(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    kill_nodes(fix_adapter.cluster.gateways)
+    fix_adapter.wait_for_log_message("lost gateway")
+    order_count = 5000
+
+    def send_orders():
+        for index in range(order_count):
+            connection.send_message(make_order(index, Text="x" * 3800))
+
+    thread = threading.Thread(target=send_orders)
+    thread.start()
+    for index in range(order_count):
+        connection.expect_message(ClOrdID=index, Text="unavailable")
+    thread.join()
+
+
+def test_slow_readers_heartbeats_and_cancels_are_processed(fix_adapter):
+    connection = RawConnection(fix_adapter)
+    connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+    connection.send_logon().expect_message(MsgType="A")
+    # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
+    connection.enter_order("a", OrderQty=9000, SecondaryClOrdID="x" * 3000)
+    seller = open_session(fix_adapter.cluster, 2)
+    seller.send_requests(*(seller.make_order(1, side="S") for _ in range(5000)))
+    for _ in range(10_000):
+        seller.receive_report()
+    connection.send_message(make_cancel("b", "a"))
+    desk = RiskDesk(fix_adapter.cluster)
+    wait_until(lambda: desk.fetch_json("account show 1")["reserved"] == "0.0000")
+    assert connection.skip_to_message(ExecType=4)["CumQty"] == "5000"
+
+
+def test_impossible_resend_ranges_get_no_gap_fill(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.send_message(dict(MsgType=2, BeginSeqNo=3, EndSeqNo=0))  # Nothing is missing.
+    for first_number, end_number, expected_tag in [(50, 60, 7), (2, 1, 16), (-1, 0, 7)]:
+        connection.send_message(dict(MsgType=2, BeginSeqNo=first_number, EndSeqNo=end_number))
+        connection.expect_message(MsgType=3, RefTagID=expected_tag)
+    connection.enter_order("b")
+
+
+@pytest.mark.parametrize("statement", ["UPDATE messages SET text = replace(text, '38=10', '38=11')",
+                                       "DELETE FROM messages"])
+def test_resend_names_a_corrupt_message_and_continues(fix_adapter, statement):
+    connection = log_on(fix_adapter)
+    for client_order_id in "abc":
+        connection.enter_order(client_order_id)
+    connection.log_out()
+    fix_adapter.stop_process()
+    path = fix_adapter.state_directory / "fix.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript(f"{statement} WHERE sequence_number = 3")
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=4))
+    connection.expect_message(MsgSeqNum=2, ClOrdID="a")
+    connection.expect_message(MsgSeqNum=3, Headline="message_lost", PossDupFlag="Y")
+    connection.expect_message(MsgSeqNum=4, ClOrdID="c")
+    fix_adapter.wait_for_log_message("stored message 3 of login U00001 is corrupt")
+
+
+@pytest.mark.parametrize("has_resent", [False, True])
+def test_stop_sends_no_logout_to_a_client_that_may_be_missing_messages(fix_adapter, has_resent):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    connection = log_on(fix_adapter, connection.next_number)
+    if has_resent:
+        connection.send_message(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=0))
+        connection.skip_to_message(MsgType=4)
+    assert fix_adapter.stop_process(signal.SIGTERM) == 0
+    if has_resent:
+        connection.expect_message(MsgType=5)
+    assert connection.receive_message() is None
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_restatements_that_the_client_refused_are_repeated(fix_adapter, is_reset):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    fix_adapter.stop_process()
+    shutil.rmtree(fix_adapter.state_directory)
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, connection.next_number, MsgSeqNum=1)
+    execution_id = connection.skip_to_message(ExecType="D")["ExecID"]
+    connection.log_out()  # As an initiator does for a MsgSeqNum that is too low.
+
+    if is_reset:
+        connection = RawConnection(fix_adapter).send_logon(ResetSeqNumFlag="Y")
+        connection.expect_message(MsgType="A")
+    else:
+        connection = log_on(fix_adapter, connection.next_number)
+        connection.send_gap_fill(connection.expect_message(MsgType=2)["BeginSeqNo"],
+                                 connection.next_number)
+    connection.send_message(make_status_request("OUCH-1"))
+    connection.expect_message(ExecType="D", ClOrdID="OUCH-1", ExecID=execution_id, PossResend="Y")
+    connection.expect_message(ExecType="I", LeavesQty=10)
+    connection.log_out()
+    log_on(fix_adapter, connection.next_number).wait_until_recovered()

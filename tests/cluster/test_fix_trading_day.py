@@ -1,0 +1,157 @@
+"""`kestrel-fix` across day rolls, new generations and restores."""
+
+import shutil
+import time
+
+import pytest
+
+from support.fix import (format_time, log_on, make_cancel, make_mass_cancel, make_order,
+                         make_status_request, roll_day)
+from support.session import SYMBOLS, open_session
+
+
+@pytest.fixture
+def cluster(fix_adapter):
+    return fix_adapter.cluster
+
+
+def wait_for_next_second():
+    """Return a FIX time after all earlier events. Stale requests are compared by the second."""
+    time.sleep(1)
+    return format_time()
+
+
+def test_execution_of_another_earlier_day_is_unknown(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    observer = open_session(cluster, 3)
+    roll_day(cluster, observer)
+    open_session(cluster, 2).enter_order(10, side="S")
+    assert open_session(cluster).execute_order(10).order_id == 1  # With the terms of "a".
+    roll_day(cluster, observer)
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(Headline="unknown_execution")
+    connection.expect_message(ExecType="C", ClOrdID="a", CumQty=0)
+
+
+def test_execution_of_a_later_generation_is_unknown(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    open_session(cluster, 2).execute_order(4, side="S")
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss")
+    cluster.start_nodes()
+    open_session(cluster, 2).enter_order(6, side="S")
+    assert open_session(cluster).execute_order(6).order_id == 1
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="F", ClOrdID="a", LastQty=4)
+    connection.expect_message(Headline="unknown_execution")
+    connection.expect_message(ExecType=4, ClOrdID="a", CumQty=4)
+
+
+def test_day_roll_during_missed_executions_loses_none(fix_adapter, cluster):
+    trade_count = 5000
+    connection = log_on(fix_adapter)
+    # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
+    connection.enter_order("a", OrderQty=trade_count, SecondaryClOrdID="x" * 3000)
+    connection.log_out()
+    seller = open_session(cluster, 2)
+    seller.send_requests(*(seller.make_order(1, side="S") for _ in range(trade_count)))
+    for _ in range(2 * trade_count):
+        seller.receive_report()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="F", CumQty=1)
+    roll_day(cluster, seller)
+    for executed_quantity in range(2, trade_count + 1):
+        connection.expect_message(ExecType="F", CumQty=executed_quantity)
+
+
+@pytest.mark.parametrize("logs_on_before_roll", [False, True])
+def test_roll_after_a_restore_frees_client_order_ids(fix_adapter, cluster, tmp_path,
+                                                     logs_on_before_roll):
+    cluster.run_command("backup", tmp_path / "backup")
+    roll_day(cluster, open_session(cluster, 2))
+    connection = log_on(fix_adapter)
+    connection.enter_order("a", TimeInForce=3)
+    connection.expect_message(ExecType=4)
+    connection.log_out()
+    fix_adapter.stop_process()
+    shutil.move(fix_adapter.state_directory, tmp_path / "fix")
+    cluster.run_command("down")
+    shutil.rmtree(cluster.directory)
+    cluster.run_command("restore", tmp_path / "backup")
+    shutil.rmtree(fix_adapter.state_directory, ignore_errors=True)
+    shutil.move(tmp_path / "fix", fix_adapter.state_directory)
+    cluster.start_nodes()
+    fix_adapter.start_process()
+    if logs_on_before_roll:
+        connection = log_on(fix_adapter, connection.next_number)
+        connection.send_message(make_order("a"))
+        connection.expect_message(ExecType=8, OrdRejReason=6)
+        connection.log_out()
+    roll_day(cluster, open_session(cluster, 2))
+    log_on(fix_adapter, connection.next_number).enter_order("a")
+
+
+def test_ouch_use_on_a_later_day_makes_a_resend_a_possible_duplicate(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    for client_order_id in "abc":
+        connection.enter_order(client_order_id)
+    connection.log_out()
+    roll_day(cluster, open_session(cluster, 2))
+    open_session(cluster).enter_order(10, time_in_force="3")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(dict(PossResend="Y") | make_order("d"))
+    assert "possible_duplicate" in connection.skip_to_message(ClOrdID="d").get("Text", "")
+
+
+def test_requests_resent_from_before_a_roll_are_rejected(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    connection.log_out()
+    old_time = format_time(-1)
+    roll_day(cluster, open_session(cluster, 2))
+    new_time = wait_for_next_second()
+    wait_for_next_second()
+    number = connection.next_number
+    connection = log_on(fix_adapter, number + 4)
+    connection.expect_message(MsgType=2)
+    connection.resend_order("today", number, new_time)
+    connection.expect_message(ExecType=0, ClOrdID="today")
+    connection.resend_message(make_mass_cancel("m"), number + 1, old_time)
+    connection.expect_message(MsgType="r", MassCancelResponse=0)
+    connection.resend_message(make_order("old", TransactTime=old_time), number + 2, new_time,
+                              PossResend="Y")
+    connection.expect_message(ExecType=8, OrdRejReason=8)
+    connection.resend_message(make_cancel("c", "today", TransactTime=old_time), number + 3,
+                              new_time, PossResend="Y")
+    connection.expect_message(MsgType=9, CxlRejReason=99)
+    connection.enter_order("old")  # The ClOrdID is free today.
+
+
+def test_order_that_waits_behind_a_gap_does_not_enter_the_next_day(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    number = connection.next_number
+    connection.next_number += 1
+    connection.send_message(make_order("waiting"))
+    connection.expect_message(MsgType=2)
+    roll_day(cluster, open_session(cluster, 2))
+    connection.expect_message(ExecType="C")
+    connection.send_gap_fill(number, number + 1)
+    connection.expect_message(ExecType=8, ClOrdID="waiting")
+
+
+def test_status_does_not_describe_another_order_of_the_previous_day(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    roll_day(cluster, open_session(cluster, 2))
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="C")
+    connection.send_message(make_status_request("a", Symbol=SYMBOLS[1], Side=2))
+    connection.expect_message(ExecType="I", OrdRejReason=5)
+    connection.send_message(make_status_request("a"))
+    assert "previous_day" in connection.expect_message(ExecType="I", OrdStatus="C")["Text"]
