@@ -71,6 +71,8 @@ class EngineLogReader final : public LogReader {
                                 [&](CommittedLogReader& log) { return read_entry(log, &router); });
   }
 
+  void retain_records() override { cursor_.retain_segments(next_index_); }
+
   Result<> check_health(MonotonicTime /*now*/) const override { return cursor_.check_health(); }
 
  private:

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kIdleInterval = 1ms;
 constexpr Duration kFailureTimeout = 30s;  // Longer than any outage that a fault test injects.
 constexpr Duration kMinFinishTime = 100ms;
+constexpr Duration kRetentionInterval = 50ms;  // An engine keeps a log segment for seconds.
 
 /// A used cluster's stream is replayed from genesis up to this length, which takes about a second.
 constexpr std::uint64_t kMaxReplayedEventCount = 4'000'000;
@@ -111,8 +112,14 @@ void LogFeeder::finish_feeding(Duration idle_timeout) {
 bool LogFeeder::feed_or_sleep() {
   LogRouter& router = checker_->get_router();
   bool has_backlog = false;
+  const MonotonicTime now = read_clocks().monotonic;
+  if (now >= retention_deadline_) {
+    retention_deadline_ = now + kRetentionInterval;
+    for (const Feed& feed : feeds_) {
+      feed.reader->retain_records();
+    }
+  }
   if (!router.is_backlogged()) {
-    const MonotonicTime now = read_clocks().monotonic;
     for (const Feed& feed : feeds_) {
       has_backlog |= feed.reader->poll_log(router, now);
     }

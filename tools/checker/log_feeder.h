@@ -54,6 +54,7 @@ class LogFeeder {
 
   std::vector<Feed> feeds_;
   Sequence initial_sequence_{};  // The end of the stream when the feeder was opened.
+  MonotonicTime retention_deadline_;
   Checker* checker_ = nullptr;
   std::jthread thread_;
 };

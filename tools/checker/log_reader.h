@@ -17,6 +17,10 @@ class LogReader {
   /// Feeds a bounded number of records to `router`. Returns true if more may be ready.
   virtual bool poll_log(LogRouter& router, MonotonicTime now) = 0;
 
+  /// Prevents the loss of the records that exist and have not been read. Called at intervals, also
+  /// while poll_log is not.
+  virtual void retain_records() {}
+
   /// Returns whether records are known to exist that have yet to arrive.
   [[nodiscard]] virtual bool is_fetching() const { return false; }
 

@@ -4,15 +4,16 @@
 #include <array>
 #include <functional>
 #include <optional>
+#include <vector>
 
+#include "checker/retaining_disk_reader.h"
 #include "config/deployment.h"
-#include "storage/posix_disk.h"
 
 namespace kestrel::history {
 
 /// Keeps a `Journal` open on one replica of a group, and changes replica when it stops growing. A
 /// replica that was killed or lost its files looks idle, and one that was rebuilt has new files, so
-/// each change reopens the directory.
+/// each change reopens the journal.
 template <typename Journal>
 class ReplicaCursor {
  public:
@@ -21,7 +22,7 @@ class ReplicaCursor {
   ReplicaCursor(const Deployment& deployment, NodeId group, OpenFunction open_journal)
       : open_journal_{std::move(open_journal)} {
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-      directories_[index] = deployment.find_node(get_replica(group, index))->data_directory;
+      disks_.emplace_back(deployment.find_node(get_replica(group, index))->data_directory);
     }
   }
 
@@ -40,8 +41,9 @@ class ReplicaCursor {
     if (has_records) {
       statuses_[replica_index_] = {};
     } else {
-      statuses_[replica_index_] = make_error(
-          "cannot read {}: {}", directories_[replica_index_].string(), has_records.error().message);
+      statuses_[replica_index_] =
+          make_error("cannot read {}: {}", disks_[replica_index_].get_directory().string(),
+                     has_records.error().message);
     }
     if (has_records.value_or(false)) {
       statuses_ = {};
@@ -68,6 +70,13 @@ class ReplicaCursor {
     return check_health();
   }
 
+  /// Keeps every replica's log entries from `next_index` on readable.
+  void retain_segments(std::uint64_t next_index) {
+    for (RetainingDiskReader& disk : disks_) {
+      disk.retain_segments(next_index);
+    }
+  }
+
   /// Any two replicas together have every committed record, so one may fail.
   [[nodiscard]] Result<> check_health() const {
     const auto has_failed = [](const Result<>& status) { return !status; };
@@ -84,11 +93,9 @@ class ReplicaCursor {
     if (journal_) {
       return {};
     }
-    auto disk = open_posix_disk_reader(directories_[replica_index_]);
-    KESTREL_RETURN_IF_ERROR(disk);
-    disk_ = std::move(*disk);
-    return open_journal_(*disk_).map(
-        [this](Journal&& journal) { journal_.emplace(std::move(journal)); });
+    return open_journal_(disks_[replica_index_]).map([this](Journal&& journal) {
+      journal_.emplace(std::move(journal));
+    });
   }
 
   void select_next_replica() {
@@ -97,10 +104,9 @@ class ReplicaCursor {
   }
 
   OpenFunction open_journal_;
-  std::array<std::filesystem::path, kReplicaCount> directories_;
+  std::vector<RetainingDiskReader> disks_;        // Indexed by replica.
   std::array<Result<>, kReplicaCount> statuses_;  // Since the last record.
   std::size_t replica_index_ = 0;
-  std::unique_ptr<DiskReader> disk_;
   std::optional<Journal> journal_;
   Duration idle_timeout_ = kMinIdleTimeout;
   MonotonicTime deadline_;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "storage/disk.h"
+
+namespace kestrel::history {
+
+/// Reads a running replica's data directory, which may be deleted and recreated at any time. It can
+/// keep log segments open, so that they stay readable after the replica has trimmed them.
+class RetainingDiskReader final : public DiskReader {
+ public:
+  explicit RetainingDiskReader(std::filesystem::path directory)
+      : directory_{std::move(directory)} {}
+
+  [[nodiscard]] Result<std::vector<std::string>> list_files() override;
+  [[nodiscard]] Result<FilePointer> open_file(const std::string& name) override;
+
+  /// Opens the current segments, and closes those that end before entry `next_index`. A segment
+  /// that is created and trimmed between two calls is lost, and a read of it fails.
+  void retain_segments(std::uint64_t next_index);
+
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+
+ private:
+  std::filesystem::path directory_;
+  std::map<std::uint64_t, FilePointer> segments_;  // By first index.
+};
+
+}  // namespace kestrel::history
