@@ -104,15 +104,17 @@ void log_in_with_stale_snapshots(FaultContext& context) {
   context.set_rules(services, {});
 }
 
-/// Applies `rule` for kFaultDuration, and until each of the counters `metric_names` has risen.
+/// Applies `rule` for kFaultDuration, which `wait_for` must take, and until each of the counters
+/// `metric_names` has risen.
 void apply_rule(FaultContext& context, const NodeIds& node_ids, const FaultRule& rule,
-                std::initializer_list<const char*> metric_names) {
+                std::initializer_list<const char*> metric_names,
+                const std::function<void(Duration)>& wait_for = sleep_unless_interrupted) {
   std::vector<std::function<void()>> confirmations;
   for (const char* name : metric_names) {
     confirmations.push_back(context.expect_increase(node_ids, name));
   }
   context.set_rules(node_ids, {rule});
-  sleep_unless_interrupted(kFaultDuration);
+  wait_for(kFaultDuration);
   for (const auto& confirm_increase : confirmations) {
     confirm_increase();
   }
@@ -140,7 +142,12 @@ void block_retransmits(FaultContext& context) {
                     {{.kinds = {MessageKind::kRetransmitRequest, MessageKind::kHistoryRequest},
                       .sources = {get_role_name(Role::kGateway)},
                       .drop = 1}});
-  apply_rule(context, gateway, make_stream_loss_rule(), {"gateway_stream_gap_rejects_total"});
+  apply_rule(context, gateway, make_stream_loss_rule(), {"gateway_stream_gap_rejects_total"},
+             [&](Duration duration) {
+               for (const NodeId node_id : gateway) {
+                 context.check_gaps(node_id, duration);
+               }
+             });
   confirm_outage();
   context.set_rules(sequencers, {});
 }

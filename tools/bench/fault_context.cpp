@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "bench/cluster_monitor.h"
+#include "bench/gap_check.h"
 #include "io/http_client.h"
 
 namespace kestrel::bench {
@@ -132,6 +133,29 @@ void FaultContext::move_sessions(std::size_t stride) {
   load_.move_sessions(stride);
   confirm_condition(fmt::format("1 of every {} sessions logged in again", stride),
                     [&] { return load_.are_accounts_ready(); });
+}
+
+void FaultContext::check_gaps(NodeId gateway, Duration duration) {
+  const NodeIds gateways = list_nodes(Role::kGateway);
+  const std::size_t gateway_index = std::ranges::find(gateways, gateway) - gateways.begin();
+  GapCheck check;
+  const auto add_sample = [&] {
+    const RunTime accepted_time = load_.get_accepted_time(gateway_index);
+    for (const NodeStatus& status : fetch_statuses({gateway})) {
+      check.add_sample({accepted_time, get_metric(status, "stream_applied_sequence"),
+                        get_metric(status, "stream_lag_events"),
+                        get_metric(status, "stream_repair_retries_total"), load_.get_run_time()});
+    }
+    return false;
+  };
+  wait_until(add_sample, duration, kPollInterval);
+  const std::string name = format_node_name(gateway);
+  if (check.has_violation()) {
+    violations_.push_back(name + " accepted an order that was sent while it knew of a gap");
+  } else if (check.get_checked_duration() > Duration{}) {
+    evidence_.push_back(fmt::format("{} accepted no new order in {} ms of a gap", name,
+                                    check.get_checked_duration() / 1ms));
+  }
 }
 
 void FaultContext::contend_for_cpus() {

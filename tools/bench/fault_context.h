@@ -42,6 +42,9 @@ class FaultContext {
   /// Makes every `stride`th session log in at another gateway, and waits for the logins.
   void move_sessions(std::size_t stride);
 
+  /// Samples `gateway` for `duration`, and records a violation if it accepts an order during a gap.
+  void check_gaps(NodeId gateway, Duration duration);
+
   /// Takes slices of every CPU that the deployment names, for 30 s.
   void contend_for_cpus();
 
@@ -57,6 +60,7 @@ class FaultContext {
   /// What was observed to have happened.
   [[nodiscard]] const std::vector<std::string>& get_evidence() const { return evidence_; }
   [[nodiscard]] const std::vector<std::string>& get_errors() const { return errors_; }
+  [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
 
  private:
   void mark_disabled(const NodeIds& node_ids);
@@ -72,6 +76,7 @@ class FaultContext {
   Random random_;
   std::vector<std::string> evidence_;
   std::vector<std::string> errors_;
+  std::vector<std::string> violations_;
 };
 
 }  // namespace kestrel::bench

@@ -61,7 +61,10 @@ FaultOutcome inject_fault(const Fault& fault, FaultContext context, Duration del
   sleep_unless_interrupted(delay);
   fmt::print(stderr, "injecting {}\n", fault.name);
   fault.inject(context);
-  return {.name = fault.name, .evidence = context.get_evidence(), .errors = context.get_errors()};
+  return {.name = fault.name,
+          .evidence = context.get_evidence(),
+          .errors = context.get_errors(),
+          .violations = context.get_violations()};
 }
 
 bool wait_for_recovery(const LocalCluster& cluster, const LoadGenerator& load) {

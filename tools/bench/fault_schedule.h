@@ -21,7 +21,8 @@ struct FaultOutcome {
   RunTime end_time{};
   std::vector<std::string> evidence;
   std::vector<std::string> errors;
-  bool is_recovered = false;  // Every node became healthy and every account ready.
+  std::vector<std::string> violations;  // Broken promises that only the fault could observe.
+  bool is_recovered = false;            // Every node became healthy and every account ready.
 
   [[nodiscard]] bool has_fired() const { return errors.empty() && !evidence.empty(); }
 };

@@ -32,6 +32,8 @@ struct alignas(64) ThreadProgress {
   std::atomic<Phase> completed_phase{Phase::kNone};
   /// The LoadControl::move_count that has been applied, or SIZE_MAX while an account is not ready.
   std::atomic<std::size_t> ready_move_count{SIZE_MAX};
+  /// For each gateway, the latest scheduled time of an order that it has acked.
+  std::array<std::atomic<RunTime>, kMaxGatewayCount> accepted_times{};
 };
 
 /// Mapped by the parent process and by every load process.

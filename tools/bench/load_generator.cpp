@@ -102,6 +102,14 @@ void LoadGenerator::move_sessions(std::size_t stride) {
   ++state_->control.move_count;
 }
 
+RunTime LoadGenerator::get_accepted_time(std::size_t gateway_index) const {
+  RunTime time{};
+  for (const ThreadProgress& progress : progress_) {
+    time = std::max(time, progress.accepted_times.at(gateway_index).load());
+  }
+  return time;
+}
+
 bool LoadGenerator::are_accounts_ready() const {
   return std::ranges::all_of(progress_, [&](const ThreadProgress& progress) {
     return progress.ready_move_count == state_->control.move_count;

@@ -25,6 +25,8 @@ class LoadGenerator {
   [[nodiscard]] RunTime get_run_time() const;
   /// Makes every `stride`th session log in at its next gateway.
   void move_sessions(std::size_t stride);
+  /// Returns the latest scheduled time of an order that the gateway has acked.
+  [[nodiscard]] RunTime get_accepted_time(std::size_t gateway_index) const;
   [[nodiscard]] bool are_accounts_ready() const;
   [[nodiscard]] bool is_phase_complete(Phase phase) const;
 

@@ -193,6 +193,10 @@ void LoadSession::record_ack(const ReceivedAck& ack) {
     latencies.round_trip.record_latency(round_trip);
   };
 
+  std::atomic<RunTime>& accepted_time = context_.accepted_times[ack.gateway_index];
+  accepted_time.store(std::max(accepted_time.load(std::memory_order_relaxed), scheduled_time),
+                      std::memory_order_release);
+
   LoadStatistics& statistics = context_.statistics;
   statistics.last_activity_time = now;
   ++statistics.get_period(now).received_accept_count;

@@ -35,6 +35,7 @@ struct SessionContext {
   std::optional<ClockReading> start_time;  // Of the load; absent during the first login.
   MonotonicTime now{};                     // Read after each receive call.
   LoadStatistics statistics;
+  std::span<std::atomic<RunTime>> accepted_times;  // See ThreadProgress.
   std::vector<ReceivedAck> acks;  // Of one read. Recorded together, so their cache misses overlap.
   std::vector<SlowOrder> slow_orders;  // One in kSlowOrderStride, after the warm-up.
   std::uint64_t slow_order_count = 0;

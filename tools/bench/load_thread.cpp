@@ -27,6 +27,7 @@ LoadThread::LoadThread(ThreadPlan plan, SessionContext context, const LoadContro
       events_(kMaxBatchSize),
       input_buffer_(kInputBufferSize) {
   context_.statistics.gateways.resize(context_.sockets.gateway_addresses.size());
+  context_.accepted_times = progress.accepted_times;
   context_.sockets.rings.resize(plan.logins.size());
   context_.slow_orders.reserve(kMaxSlowOrderCount);
   for (const auto& [credential, gateway_index, has_stress_account] : plan.logins) {

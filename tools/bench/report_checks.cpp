@@ -56,6 +56,8 @@ void add_failures(Report& report, const RunRecord& run) {
   check_condition(failures, source_errors.empty(), "the history is incomplete: {}",
                   fmt::join(source_errors, "; "));
   for (const FaultOutcome& fault : run.faults) {
+    check_condition(failures, fault.violations.empty(), "during {}, {}", fault.name,
+                    fmt::join(fault.violations, "; "));
     check_condition(failures, fault.has_fired(), "{} did not fire: {}", fault.name,
                     fmt::join(fault.errors, "; "));
     check_condition(failures, fault.is_recovered, "the cluster did not recover from {}",
