@@ -1,6 +1,7 @@
 """Runs a short audit, and shows that each rule fails on a record with the matching defect."""
 
 import copy
+import itertools
 import struct
 import subprocess
 from pathlib import Path
@@ -8,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from kestrel_audit.checker import check_events
-from kestrel_audit.protocol import Tag, decode_report, encode_option
+from kestrel_audit.history import DELAYED_LOGIN_PACKET, History
+from kestrel_audit.protocol import Tag, decode_report, encode_option, get_engine_id
 from kestrel_audit.record import read_events
 
 AUDIT_SCRIPT = Path(__file__).parents[2] / "scripts/audit"
@@ -16,12 +18,15 @@ FAULT_NAMES = ["gateway-pause", "stream-gap", "engine-old-disk", "sequencer-empt
                "datagram-loss", "cluster-kill", "gateway-isolation", "admin-empty-disk"]
 
 
+def run_audit(output_directory, fault_names):
+    subprocess.run([AUDIT_SCRIPT, "--seed=1", "--output", output_directory,
+                    *(f"--fault={name}" for name in fault_names)], check=True)
+    return read_events(output_directory / "record.jsonl")
+
+
 @pytest.fixture(scope="module")
 def recorded_events(tmp_path_factory):
-    output_directory = tmp_path_factory.mktemp("audit")
-    subprocess.run([AUDIT_SCRIPT, "--seed=1", "--output", output_directory,
-                    *(f"--fault={name}" for name in FAULT_NAMES)], check=True)
-    return read_events(output_directory / "record.jsonl")
+    return run_audit(tmp_path_factory.mktemp("audit"), FAULT_NAMES)
 
 
 def select_events(events, event_type):
@@ -144,6 +149,59 @@ def ignore_band(events):
     events.append(band | {"request_id": "lift"})
 
 
+def list_views(events):
+    return [view for account in History(events).accounts.values() for view in account.views]
+
+
+def swap_report_pairs(events, reports, predicate=lambda first, second: True):
+    """Swap disjoint pairs of adjacent `reports`, which are (index, report), that match."""
+    swapped_index = None
+    for (index, first), (next_index, second) in itertools.pairwise(reports):
+        if index != swapped_index and predicate(first, second):
+            events[index]["message"], events[next_index]["message"] = (
+                events[next_index]["message"], events[index]["message"])
+            swapped_index = next_index
+
+
+def swap_plain_executions(events, is_restated):
+    for view in list_views(events):
+        swap_report_pairs(events, [
+            (index, report) for index, report in view.reports
+            if view.is_plain and report.kind == "executed" and report.is_restated == is_restated
+            and get_engine_id(report.match_number) == 0])
+
+
+def overtake_with_reducing_replaces(events):
+    for account in History(events).accounts.values():
+        def is_overtakable(first, second):
+            order = account.orders[second.order_id]
+            original = account.orders.get(order.original_id)
+            return (original and original.order_id != first.order_id
+                    and first.symbol == second.symbol and order.side == "B"
+                    and order.price <= original.price and order.quantity <= original.quantity)
+
+        for view in account.views:
+            swap_report_pairs(events, view.list_live_acks(), is_overtakable)
+
+
+def restart_next_order_ids(events):
+    for event in select_reports(events, lambda report: report.is_plain_marker):
+        event["message"] = event["message"][:18] + f"{1:08x}" + event["message"][26:]
+
+
+def reject_restated_orders(events):
+    """Give `account_killed` instead, as a gateway would that has fenced no engine."""
+    for event in select_reports(events, lambda report: report.is_ack and report.is_restated):
+        report = decode_report(bytes.fromhex(event["message"]))
+        option = encode_option(Tag.ACCOUNT_INDEX, bytes([report.account_index]))
+        event["message"] = (struct.pack(">c8xIH16x", b"J", report.order_id, 0x104) + option).hex()
+
+
+def close_active_session(events):
+    event = select_reports(events, is_live_accept)[-1]
+    events.append(event | {"type": "packet", "text": DELAYED_LOGIN_PACKET, "time": 0})
+
+
 def change_events(events, event_type, **fields):
     for event in select_events(events, event_type):
         event.update(fields)
@@ -181,6 +239,16 @@ MUTATIONS = {
     "timestamps_follow_the_log": reverse_timestamps,
     "stream_sequence_never_decreases":
         lambda events: change_options(events, Tag.STREAM_SEQUENCE, lambda value: 10**9 - value),
+    "executions_are_restated_oldest_first plain_client_gets_each_execution":
+        lambda events: swap_plain_executions(events, is_restated=True),
+    "plain_client_gets_each_execution":
+        lambda events: swap_plain_executions(events, is_restated=False),
+    "acks_keep_request_order": overtake_with_reducing_replaces,
+    "next_order_id_is_unused": restart_next_order_ids,
+    "resend_gets_its_outcome order_unknown_to_plain_client_is_dead": reject_restated_orders,
+    "reduction_precedes_later_ack":
+        lambda events: erase_reports(events, lambda report: report.kind == "canceled"),
+    "only_delayed_login_is_closed": close_active_session,
     "repeated_action_has_same_outcome": apply_repeated_actions,
     "resume_repeats_reports": change_resumed_reports,
     "only_isolated_gateway_closes_sessions":
@@ -197,6 +265,18 @@ def test_promises_hold_under_faults(recorded_events):
     assert history.violations == []
     assert {rule[:2] for rule in history.check_counts} >= {"P1", "P2", "P3", "P4"}
     assert history.coverage["recovery"] == len(FAULT_NAMES)
+
+
+def test_promises_hold_while_controls_are_pending(tmp_path):
+    assert check_events(run_audit(tmp_path, 2 * ["control-delay"])).coverage["recovery"] == 2
+
+
+def test_balance_in_an_end_marker_is_checked(recorded_events):
+    events = copy.deepcopy(recorded_events)
+    for event in select_reports(events, lambda report: report.is_end_marker
+                                and Tag.FILLED in report.options):
+        change_option(event, Tag.FILLED, lambda value: value + 1)
+    assert "P3_balance_is_exact" in {rule for rule, _ in check_events(events).violations}
 
 
 @pytest.mark.parametrize("expected_rules", MUTATIONS)

@@ -1,6 +1,7 @@
 """Runs every check on a record."""
 
-from . import balance_checks, control_checks, order_checks, ownership_checks
+from . import (balance_checks, cancel_checks, control_checks, order_checks, ownership_checks,
+               recovery_checks)
 from .history import History
 from .record import Event
 
@@ -9,18 +10,23 @@ ACCOUNT_CHECKS = [
     balance_checks.check_exposure,
     balance_checks.check_final_probe,
     balance_checks.check_sequence_order,
+    cancel_checks.check_cancels,
     control_checks.check_controls,
     control_checks.check_band_trades,
     order_checks.check_acks,
     order_checks.check_request_order,
     order_checks.check_trades,
     order_checks.check_executions,
-    order_checks.check_plain_executions,
     ownership_checks.check_single_owner,
     ownership_checks.check_gaps,
     ownership_checks.check_kill_switch,
     ownership_checks.check_acked_orders_survive,
     ownership_checks.check_unrestated_orders,
+    recovery_checks.check_restated_order,
+    recovery_checks.check_plain_executions,
+    recovery_checks.check_next_order_ids,
+    recovery_checks.check_plain_resends,
+    recovery_checks.check_plain_markers,
 ]
 
 

@@ -41,6 +41,7 @@ class FaultInjector:
             "admin-empty-disk": partial(self._delete_disk, "admin"),
             "gateway-long-pause": partial(self._pause_node, "gateway",
                                           cluster.get_seconds("channel", "timeout") + 1),
+            "control-delay": self._delay_controls,
             "gateway-isolation": self._isolate_gateway,
             "sequencer-every-disk": self._replace_sequencer_disks,
             "sequencer-corrupt-trades": self._corrupt_trade_journal,
@@ -200,6 +201,13 @@ class FaultInjector:
     def _degrade_network(self) -> None:
         with self._apply_rule(self._cluster.nodes, drop=0.05, duplicate=0.05, reorder=0.05,
                               corrupt=0.01):
+            time.sleep(FAULT_SECONDS)
+
+    def _delay_controls(self) -> None:
+        """Cut an engine off from the sequencer, so that kills and other controls stay pending."""
+        engine_id = self._generator.choice(self._cluster.get_nodes("engine"))["id"]
+        nodes = [node for node in self._cluster.get_nodes("engine") if node["id"] == engine_id]
+        with self._apply_rule(nodes, sources=["sequencer"], drop=1):
             time.sleep(FAULT_SECONDS)
 
     def _delay_snapshots(self) -> None:

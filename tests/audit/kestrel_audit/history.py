@@ -10,6 +10,7 @@ from .risk_desk import parse_amount
 
 NEVER = sys.maxsize
 DELAYED_LOGIN_PACKET = "+the account changed while this login was delayed"
+MIN_LOGIN_DELAY_SECONDS = 0.1
 
 
 @dataclass
@@ -57,6 +58,8 @@ class View:
     session_id: str
     address: str
     start_index: int
+    start_time: float
+    connect_indexes: list[int] = field(default_factory=list)
     requests: list[tuple[int, Request]] = field(default_factory=list)
     reports: list[tuple[int, Report]] = field(default_factory=list)
     send_indexes: dict[int, int] = field(default_factory=dict)  # First send, by order id.
@@ -64,6 +67,7 @@ class View:
     open_quantities: Counter[int] = field(default_factory=Counter)
     marker: Report = field(default_factory=lambda: Report("other"))
     marker_index: int = NEVER
+    plain_marker_index: int = NEVER
 
     @property
     def epoch(self) -> int:
@@ -84,6 +88,7 @@ class Account:
     initial_balance: int
     views: list[View] = field(default_factory=list)
     orders: dict[int, Request] = field(default_factory=dict)
+    send_indexes: dict[int, int] = field(default_factory=dict)  # First send, by order id.
     # Cancels, modifies and replaces by original order id; mass cancels under 0.
     amendments: dict[int, list[tuple[int, Request]]] = field(
         default_factory=lambda: defaultdict(list))
@@ -94,9 +99,21 @@ class Account:
     probe_order_ids: dict[str, list[int]] = field(default_factory=dict)  # By gateway address.
 
     def list_owners(self) -> list[View]:
-        """Return the views that received their end marker, in epoch order."""
+        """Return the views that received their end marker, in epoch order.
+
+        The logins of a killed account share the kill's epoch. Only the last one can trade later.
+        """
         return sorted((view for view in self.views if view.epoch != NEVER),
-                      key=lambda view: view.epoch)
+                      key=lambda view: (view.epoch, bool(view.list_live_acks())))
+
+    def may_be_killed_at_login(self, view: View) -> bool:
+        kills = zip(self.list_applied_actions("kill"), self.list_applied_actions("reinstate"))
+        return any(kill.start_index < view.marker_index
+                   and reinstatement.end_index > view.start_index for kill, reinstatement in kills)
+
+    def get_ack_indexes(self) -> dict[int, int]:
+        return {report.order_id: index
+                for view in self.views for index, report in view.list_live_acks()}
 
     def list_applied_actions(self, *names: str) -> list[Action]:
         return [action for action in self.actions if action.name in names and action.sequence]
@@ -106,6 +123,7 @@ class History:
     def __init__(self, events: list[Event]) -> None:
         self.accounts: dict[int, Account] = {}
         self.gaps: list[tuple[str, int, int]] = []  # Gateway address, start index, end index.
+        self.taker_send_indexes: dict[int, int] = {}  # The first send, by match number.
         self.violations: list[tuple[str, str]] = []
         self.check_counts: Counter[str] = Counter()
         self.coverage: Counter[str] = Counter()
@@ -132,10 +150,15 @@ class History:
 
     def _on_session(self, index: int, event: Event) -> None:
         self._sessions[event["session"]] = [
-            (self.accounts[account_id], View(event["session"], event["address"], index))
+            (self.accounts[account_id], View(event["session"], event["address"], index,
+                                             event["time"]))
             for account_id in event["account_ids"]]
         for account, view in self._sessions[event["session"]]:
             account.views.append(view)
+
+    def _on_connect(self, index: int, event: Event) -> None:
+        for _, view in self._sessions[event["session"]]:
+            view.connect_indexes.append(index)
 
     def _on_request(self, index: int, event: Event) -> None:
         request = Request(**event["request"])
@@ -144,6 +167,7 @@ class History:
         if request.kind in ("enter", "replace"):
             account.orders[request.order_id] = request
             view.send_indexes.setdefault(request.order_id, index)
+            account.send_indexes.setdefault(request.order_id, index)
         if request.kind in ("cancel", "modify", "replace", "mass_cancel"):
             account.amendments[request.original_id].append((index, request))
 
@@ -168,6 +192,8 @@ class History:
             view.open_quantities[report.order_id] -= report.quantity
         if report.is_end_marker:
             view.marker, view.marker_index = report, index
+        elif report.is_plain_marker:
+            view.plain_marker_index = index
         elif report.is_ack and report.is_restated:
             view.restated_quantities[report.order_id] = report.quantity
 
@@ -185,6 +211,11 @@ class History:
         self.coverage["delayed_logins_closed"] += is_delayed_login
         self.check_rule("requests_are_well_formed", event["text"][0] != "+" or is_delayed_login,
                         event=event)
+        if is_delayed_login:
+            views = [view for _, view in self._sessions[event["session"]]]
+            self.check_rule("only_delayed_login_is_closed",
+                            event["time"] - views[0].start_time >= MIN_LOGIN_DELAY_SECONDS,
+                            index=index)
 
     def _on_crashes(self, index: int, event: Event) -> None:
         self.check_rule("no_node_crashes", not event["names"], index=index, names=event["names"])
@@ -244,6 +275,9 @@ class History:
             counts[engine_id] += 1
             account.trades.append(trade)
             account.order_trades[trade.order_id].append(trade)
+            if trade.is_taker:
+                self.taker_send_indexes[trade.match_number] = account.send_indexes.get(
+                    trade.order_id, 0)
 
     def _on_probe(self, index: int, event: Event) -> None:
         self.accounts[event["account_id"]].probe_order_ids[event["address"]] = event["order_ids"]

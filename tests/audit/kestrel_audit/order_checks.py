@@ -4,8 +4,8 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from .history import NEVER, Account, History, Trade, View
-from .protocol import DAY, Report, Request, get_engine_id
+from .history import Account, History, Trade
+from .protocol import Report, get_engine_id
 
 NANOSECONDS_PER_DAY = 86_400 * 10**9
 
@@ -54,24 +54,13 @@ def check_acks(history: History, account: Account) -> None:
                                index=index, request=order)
 
 
-def is_reducing_replace(account: Account, order: Request) -> bool:
-    if order.kind != "replace" or order.time_in_force != DAY:
-        return False
-    original = account.orders[order.original_id]
-    return ((order.price <= original.price if order.side == "B" else order.price >= original.price)
-            and order.quantity <= original.quantity
-            and order.quantity * order.price <= original.quantity * original.price)
-
-
 def check_request_order(history: History, account: Account) -> None:
-    """Only a reducing replace may overtake an earlier order."""
     for view in account.views:
         last_ids: Counter[str] = Counter()  # Each symbol has its own engine.
         for index, report in view.list_live_acks():
             history.check_rule("acks_keep_request_order",
                                report.order_id > last_ids[report.symbol], index=index)
-            if not is_reducing_replace(account, account.orders[report.order_id]):
-                last_ids[report.symbol] = report.order_id
+            last_ids[report.symbol] = report.order_id
 
 
 def check_timestamps(history: History) -> None:
@@ -123,34 +112,6 @@ def check_executions(history: History, account: Account) -> None:
                                and restated == keys[cursor.get(engine_id, 0):fence_count]
                                and live == keys[fence_count:fence_count + len(live)],
                                marker_index=view.marker_index, engine_id=engine_id)
-
-
-def has_complete_replay(account: Account, view: View) -> bool:
-    """Return whether `view` got an answer while its account was neither moved nor killed."""
-    index = next((index for index, report in view.reports if report.kind == "answer"), NEVER)
-    kills = zip(account.list_applied_actions("kill"), account.list_applied_actions("reinstate"))
-    return (any(view.send_indexes[ack.order_id] > index for _, ack in view.list_live_acks())
-            and not any(kill.start_index < index and reinstatement.end_index > view.start_index
-                        for kill, reinstatement in kills))
-
-
-def check_plain_executions(history: History, account: Account) -> None:
-    """A plain session's executions are a prefix of the export. Live ones may overtake others."""
-    engine_keys = group_execution_keys(account.trades)
-    for view in (view for view in account.views if view.is_plain):
-        is_complete = has_complete_replay(account, view)
-        received_keys = group_execution_keys(
-            report for _, report in view.reports
-            if report.kind == "executed" and (report.is_restated or is_complete))
-        cursors = [owner.marker.cursor for owner in account.list_owners()
-                   if owner.marker_index < view.start_index and is_complete]
-        history.coverage["complete_plain_replays"] += is_complete
-        for engine_id, keys in engine_keys.items():
-            count = max([len(received_keys[engine_id]),
-                         *(cursor.get(engine_id, 0) for cursor in cursors)])
-            history.check_rule("plain_client_gets_each_execution",
-                               sorted(received_keys[engine_id]) == sorted(keys[:count]),
-                               start_index=view.start_index, engine_id=engine_id)
 
 
 def check_matches(history: History) -> None:

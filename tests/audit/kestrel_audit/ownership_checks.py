@@ -12,7 +12,10 @@ def check_single_owner(history: History, account: Account) -> None:
     owners = account.list_owners()
     takeover_index = NEVER
     for view, successor in reversed(list(itertools.pairwise(owners))):
-        history.check_rule("P2_epoch_is_unique", view.epoch != successor.epoch,
+        are_killed = not view.list_live_acks() and all(
+            account.may_be_killed_at_login(item) and not item.restated_quantities
+            for item in (view, successor))
+        history.check_rule("P2_epoch_is_unique", view.epoch != successor.epoch or are_killed,
                            marker_index=view.marker_index)
         history.check_rule("P2_epoch_rises", successor.marker_index > view.start_index,
                            marker_index=view.marker_index)
@@ -34,8 +37,7 @@ def check_kill_switch(history: History, account: Account) -> None:
         for view in account.views:
             check_no_accepts(history, "killed_account_accepts_nothing", view, kill.end_index,
                              reinstatement.start_index)
-    ack_indexes = {report.order_id: index
-                   for view in account.views for index, report in view.list_live_acks()}
+    ack_indexes = account.get_ack_indexes()
     for action in account.list_applied_actions("kill", "cancel-orders"):
         open_ids = {order_id for view in account.views if view.start_index > action.end_index
                     for order_id in view.restated_quantities

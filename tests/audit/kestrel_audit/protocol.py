@@ -6,6 +6,7 @@ from enum import IntEnum
 
 DAY = "0"
 IMMEDIATE_OR_CANCEL = "3"
+INVALID_ORDER_ID = 0x10B
 
 Cursor = dict[int, int]  # Execution count by engine id.
 
@@ -21,6 +22,7 @@ class Tag(IntEnum):
     FILLED = 107
     STREAM_SEQUENCE = 108
     EPOCH = 109
+    TRADING_DAY = 110
 
 
 @dataclass
@@ -35,11 +37,12 @@ class Request:
     price: int = 0
     time_in_force: str = DAY
     cursor: list[int] = field(default_factory=list)  # Indexed by engine id.
+    has_balance_query: bool = False  # Only for restate.
 
 
 @dataclass
 class Report:
-    kind: str  # accepted, replaced, canceled, modified, executed, rejected, answer or other
+    kind: str  # See REPORT_LAYOUTS.
     order_id: int = 0  # In an answer, the next UserRefNum.
     original_id: int = 0
     symbol: str = ""
@@ -67,7 +70,12 @@ class Report:
 
     @property
     def is_end_marker(self) -> bool:
-        return Tag.EPOCH in self.options and Tag.BALANCE not in self.options
+        return bool(self.cursor)
+
+    @property
+    def is_plain_marker(self) -> bool:
+        """Return whether this answers a query without Restated or BalanceQuery."""
+        return self.kind == "answer" and Tag.TRADING_DAY not in self.options
 
 
 # Each format skips the type and the fields that no check reads.
@@ -80,7 +88,7 @@ REPORT_LAYOUTS = {
     "E": ("executed", ">9xIIQxQ", "order_id quantity price match_number"),
     "J": ("rejected", ">9xIH14x", "order_id reason"),
     "Q": ("answer", ">9xI", "order_id"),
-    "X": ("other", ">25x", ""),
+    "X": ("mass_cancel", ">9xI12x", "order_id"),
     "S": ("other", ">10x", ""),
 }
 
@@ -137,6 +145,8 @@ def encode_request(request: Request) -> bytes:
     else:
         body = b"Q"
         options += encode_option(Tag.RESTATED)
+        if request.has_balance_query:
+            options += encode_option(Tag.BALANCE_QUERY)
         for engine_id, count in enumerate(request.cursor):
             options += encode_option(Tag.EXECUTION_CURSOR, struct.pack(">BQ", engine_id, count))
     return encode_packet(b"U", body + struct.pack(">H", len(options)) + options)

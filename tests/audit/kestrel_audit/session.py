@@ -39,6 +39,7 @@ class Session:
     def connect(self, sequence: int = 1) -> None:
         """Log in, or resume at `sequence` if the session already has a name."""
         self.close()
+        self._recorder.add_event("connect", session=self._id)
         host, port = self._address.split(":")
         self._socket = socket.create_connection((host, int(port)), timeout=5)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -129,7 +129,7 @@ class Workload:
             session.connect()
             is_plain = generator.random() < 0.15
             for state in states:
-                session.send_requests(self._make_recovery_requests(state, is_plain))
+                session.send_requests(self._make_recovery_requests(state, is_plain, generator))
             unread_sequence = 1
             while time.monotonic() < end_time and not stop_event.wait(generator.uniform(0, 0.02)):
                 reports = session.receive_reports(0)
@@ -143,11 +143,13 @@ class Workload:
                 if session.name and generator.random() < 0.01:
                     session.connect(max(1, unread_sequence - generator.randrange(20)))
 
-    def _make_recovery_requests(self, state: AccountState, is_plain: bool) -> list[Request]:
+    def _make_recovery_requests(self, state: AccountState, is_plain: bool,
+                                generator: random.Random) -> list[Request]:
         """A plain client uses no extension to recover, so it has no execution cursor."""
         cursor = self._cursors[state.account_id]
         counts = [cursor[engine_id] for engine_id in range(len(self.symbols))]
-        query = Request("query" if is_plain else "restate", state.account_index, cursor=counts)
+        query = Request("query" if is_plain else "restate", state.account_index, cursor=counts,
+                        has_balance_query=generator.random() < 0.5)
         return [query, *self._make_resend(state)]
 
     def _make_resend(self, state: AccountState) -> list[Request]:
@@ -169,7 +171,7 @@ class Workload:
         elif report.kind == "modified":
             if order := state.orders.get(report.order_id):
                 state.orders[order.order_id] = replace(order, quantity=report.quantity)
-        elif report.kind != "answer" and not report.is_restated:
+        elif report.kind not in ("answer", "mass_cancel") and not report.is_restated:
             if report.kind == "executed":
                 state.live_execution_counts[get_engine_id(report.match_number)] += 1
             order = state.orders.pop(report.order_id, None)
