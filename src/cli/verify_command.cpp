@@ -24,6 +24,9 @@ Result<> verify_histories(const VerifyOptions& options) {
   if (total.violation_count > 0) {
     return make_error("violation_count is {}", total.violation_count);
   }
+  if (total.wrong_refusal_count > 0) {
+    return make_error("wrong_refusal_count is {}", total.wrong_refusal_count);
+  }
   if (!total.source_errors.empty()) {
     return make_error("the history is incomplete: {}", total.source_errors.front());
   }

@@ -23,6 +23,7 @@ struct Restatement {
   OrderId next_order_id{};
   std::uint32_t day_number = 0;  // Of `next_order_id`; 0 if unknown.
   std::optional<Epoch> epoch;
+  bool has_early_orders = false;  // The session sent an Enter before its end marker.
 };
 
 /// Rebuilds one account's orders from its sessions' messages, and drives the checks.
@@ -36,7 +37,10 @@ class alignas(64) AccountChecker {
 
   // account_checker_logs.cpp
   void on_stream_event(const StreamEvent& event);
-  void on_engine_record(const EngineRecord& record) { engine_log_check_.on_record(state_, record); }
+  void on_engine_record(const EngineRecord& record) {
+    engine_log_check_.on_record(state_, record);
+    restatement_check_.on_engine_record(state_, record.order_id);
+  }
   [[nodiscard]] bool is_awaiting_logs() const;
   /// Call before finish_checks, for each execution that only one source has reported.
   void on_unpaired_execution(const Execution& execution);
@@ -49,7 +53,7 @@ class alignas(64) AccountChecker {
   /// Records a replace whose id is below one that the session has already sent. The gateway may
   /// still evaluate it, because the later request may have been lost with its connection.
   void on_resent_replace(std::uint32_t session_index, const ouch::ReplaceOrder& request);
-  void on_mass_cancel();
+  void on_mass_cancel(const ouch::MassCancel& request = {});
 
   // account_checker_reports.cpp
   void on_report(std::uint32_t session_index, const ouch::Accepted& report);
@@ -107,7 +111,7 @@ class alignas(64) AccountChecker {
   /// `execution` precedes the view's restatement, which did not list it.
   void on_unapplied_execution(const Execution& execution);
 
-  void apply_restated_execution(const ouch::Executed& report);
+  void apply_restated_execution(const ouch::Executed& report, const Restatement& restatement);
   void resolve_order(Order& order, const Restatement& restatement);
   void restate_order(const ouch::Accepted& report);
 

@@ -89,7 +89,7 @@ void AccountChecker::on_report(std::uint32_t session_index, const ouch::Replaced
     if (!is_buy(order->side)) {
       exposure_check_.on_sell_replaced(order->id);
     }
-    // A replace that reduces its order can overtake held requests, as a cancel does.
+    // Like a cancel's, its release funds no earlier request, even one that is answered later.
     const Money removed = set_open_quantity(*original, 0);
     const Money reduction =
         std::min(Money{}, removed + compute_notional(order->price, report.quantity));
@@ -254,6 +254,9 @@ void AccountChecker::on_report(std::uint32_t session_index, const BalanceAnswer&
   balance_check_.on_answer(state_, answer);
   if (session_index != view_session_index_) {
     return;
+  }
+  if (answer.epoch >= view_epoch_) {
+    exposure_check_.on_balance_answer(answer.sequence);
   }
   if (answer.reserved == state_.open_value) {
     refusal_check_.on_withdrawals_settled(answer.sequence);

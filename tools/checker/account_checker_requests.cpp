@@ -62,19 +62,20 @@ void AccountChecker::on_resent_replace(std::uint32_t session_index,
   }
 }
 
-void AccountChecker::on_mass_cancel() { state_.mass_cancel_request_index = ++state_.request_count; }
+void AccountChecker::on_mass_cancel(const ouch::MassCancel& request) {
+  state_.mass_cancel_request_index = ++state_.request_count;
+  restatement_check_.on_mass_cancel(request, state_.request_count);
+}
 
 void AccountChecker::add_request(std::uint32_t session_index, Order& order) {
   if (order.id <= state_.highest_accepted_id) {
     return;  // Every gateway must take it for a resend.
   }
-  if (order.original_id != OrderId{}) {
-    state_.highest_replace_id = std::max(state_.highest_replace_id, order.id);
-  }
   order.request_index = ++state_.request_count;
   order.session_index = session_index;
   order.send_sequence = state_.shard.stream_sequence;
   order.minimum_epoch = state_.spent_epoch;
+  order.id_series = state_.get_id_series(view_epoch_);
   if (state_.orders.is_full()) {
     state_.orders.compact_orders(state_.shard.has_engine_logs());
   }

@@ -20,7 +20,7 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
   } else {
     is_continuous_ &= restatement.has_all_executions;
     for (const ouch::Executed& report : restatement.executions) {
-      apply_restated_execution(report);
+      apply_restated_execution(report, restatement);
     }
   }
   for (Order& order : state_.orders.get_orders()) {
@@ -43,6 +43,15 @@ void AccountChecker::restart_order_ids(const Restatement& restatement) {
   }
   const bool is_new_day = restatement.day_number > view_day_number_;
   view_day_number_ = std::max(view_day_number_, restatement.day_number);
+  if (is_new_day &&
+      restatement.next_order_id <= std::max(highest_unacked_id_, state_.highest_accepted_id)) {
+    std::vector<Epoch>& epochs = state_.id_restart_epochs;
+    epochs.push_back(view_epoch_);
+    if (restatement.has_early_orders) {  // They may be of the earlier day.
+      epochs.push_back(Epoch{to_underlying(view_epoch_) + 1});
+    }
+    std::ranges::sort(epochs);
+  }
   // A request without an ack may be in an engine's log, and an ack may yet reach its session.
   if (is_new_day && restatement.next_order_id <= highest_unacked_id_) {
     state_.highest_reused_id = std::max(state_.highest_reused_id, highest_unacked_id_);
@@ -51,16 +60,18 @@ void AccountChecker::restart_order_ids(const Restatement& restatement) {
     state_.highest_reused_id = std::max(state_.highest_reused_id, state_.highest_accepted_id);
     state_.highest_accepted_id = OrderId{to_underlying(restatement.next_order_id) - 1};
     first_order_id_ = std::min(first_order_id_, restatement.next_order_id);
-    state_.highest_replace_id = {};
     restart_day_number_ = restatement.day_number;
     exposure_check_.on_order_ids_restarted();
   }
 }
 
-void AccountChecker::apply_restated_execution(const ouch::Executed& report) {
+void AccountChecker::apply_restated_execution(const ouch::Executed& report,
+                                              const Restatement& restatement) {
   Order* order = state_.orders.find_order(report.order_id);
+  const bool is_of_view_day =
+      report.is_of_current_day && restatement.day_number == view_day_number_;
   const std::optional<Execution> execution =
-      count_execution(report, order, report.order_id > state_.highest_reused_id);
+      count_execution(report, order, is_of_view_day || report.order_id > state_.highest_reused_id);
   if (!execution) {
     return;
   }

@@ -32,7 +32,7 @@ class AccountSession {
       account_->on_request(session_index_, request);
     }
   }
-  void on_request(const ouch::MassCancel& /*request*/) { account_->on_mass_cancel(); }
+  void on_request(const ouch::MassCancel& request) { account_->on_mass_cancel(request); }
   void on_request(const ouch::ModifyOrder& request) {
     on_request(ouch::CancelOrder{request.order_id, request.quantity});
   }

@@ -26,6 +26,7 @@ struct ShardState {
   Sequence expiry_end_sequence{};  // An order sent before it may have expired with its day.
   std::uint32_t day_number = 0;    // Of the stream's latest market event.
   BandHistory bands;
+  CommandHistory commands;
   CheckResult result;
   TradeRing trades;
   ExecutionMatcher executions;
@@ -43,13 +44,22 @@ struct AccountState {
   Money open_value;      // Of the open orders, at their limit prices.
   Money executed_value;  // Received by a client, or traded before the first login.
   OrderId highest_accepted_id{};
-  OrderId highest_replace_id{};  // Of those sent.
   OrderId highest_reused_id{};  // Late evidence of an id up to it may be of an earlier day's order.
   RequestIndex mass_cancel_request_index = 0;  // Of the latest one; 0 for none.
   Epoch spent_epoch{};                         // The highest with a valid order in an engine's log.
   bool has_range_error = false;
   AccountReplay replay;
-  Money reserved_volume;  // Of all trade reports, at their reserve prices.
+  Money reserved_volume;                 // Of all trade reports, at their reserve prices.
+  std::vector<Epoch> id_restart_epochs;  // Sorted. Each may reuse the ids of lower epochs.
+
+  static constexpr std::uint8_t kUnknownIdSeries = UINT8_MAX;
+
+  /// Returns the number of restarts of the order ids through `epoch`. An id is unique in a series.
+  [[nodiscard]] std::uint8_t get_id_series(Epoch epoch) const {
+    return static_cast<std::uint8_t>(std::min<std::ptrdiff_t>(
+        std::ranges::upper_bound(id_restart_epochs, epoch) - id_restart_epochs.begin(),
+        kUnknownIdSeries));
+  }
 
   /// Returns whether `sum` leaves room for another order or trade. The first false result adds a
   /// source error, because the caller then omits that order or trade.

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <bit>
 #include <map>
+#include <ranges>
+#include <vector>
 
 #include "core/reference_data.h"
 
@@ -16,32 +17,37 @@ inline SymbolHash hash_symbol(const Symbol& symbol) {
   return static_cast<SymbolHash>(std::bit_cast<std::uint64_t>(symbol) * 0x9e3779b97f4a7c15 >> 48);
 }
 
-/// The price bands that the stream has set. An engine may apply a band after an order that was sent
-/// later, so every band of the history counts.
+/// The price bands that the stream has set.
 class BandHistory {
  public:
-  void add_band(const Instrument& instrument) {
-    Band& band = intersections_[hash_symbol(instrument.symbol)];
-    band.lower = std::max(band.lower, instrument.lower_band);
-    band.upper = std::min(band.upper, instrument.upper_band);
+  void add_band(Sequence sequence, const Instrument& instrument) {
+    bands_[hash_symbol(instrument.symbol)].push_back(
+        {sequence, instrument.lower_band, instrument.upper_band});
   }
 
-  /// Returns whether some band cancels a resting order with these terms.
-  [[nodiscard]] bool can_cancel_order(SymbolHash symbol_hash, Side side, Price price) const {
-    const auto entry = intersections_.find(symbol_hash);
-    return entry != intersections_.end() &&
-           (is_buy(side) ? price > entry->second.upper : price < entry->second.lower);
+  /// Returns the sequence of the last band that cancels a resting order with these terms, or 0.
+  [[nodiscard]] Sequence find_cancel_sequence(SymbolHash symbol_hash, Side side,
+                                              Price price) const {
+    if (const auto entry = bands_.find(symbol_hash); entry != bands_.end()) {
+      for (const Band& band : entry->second | std::views::reverse) {
+        if (is_buy(side) ? price > band.upper : price < band.lower) {
+          return band.sequence;
+        }
+      }
+    }
+    return {};
   }
 
-  [[nodiscard]] bool is_empty() const { return intersections_.empty(); }
+  [[nodiscard]] bool is_empty() const { return bands_.empty(); }
 
  private:
   struct Band {
+    Sequence sequence{};
     Price lower{};
-    Price upper = kMaxPrice;
+    Price upper{};
   };
 
-  std::map<SymbolHash, Band> intersections_;
+  std::map<SymbolHash, std::vector<Band>> bands_;
 };
 
 }  // namespace kestrel::history

@@ -55,14 +55,22 @@ void EngineLogCheck::on_order_record(AccountState& account, const EngineRecord& 
     stale_requests_[order->id] = {record, fence};
     return;
   }
+  const std::uint8_t id_series = account.get_id_series(record.epoch);
+  if (id_series < order->id_series && !order->is_ambiguous) {
+    return;  // The record is of an earlier day's order.
+  }
   // An order from before this history has request_index 0 and counts as logged from the start.
   if (order->is_logged && is_enter && !order->is_ambiguous && order->request_index != 0 &&
-      order->id > account.highest_reused_id) {
+      id_series == order->id_series && id_series != AccountState::kUnknownIdSeries) {
     account.add_violation(Promise::kProtocol, order->id, "entered a second time, at engine {}",
                           record.engine_id);
   }
   account.shard.result.counts.logged_ack_count += order->is_acked && !order->is_logged ? 1 : 0;
+  if (!order->is_logged && !order->is_ambiguous) {
+    order->command_index = account.shard.commands.get_last_index(record.engine_id);
+  }
   order->is_logged = true;
+  order->id_series = id_series;
   account.spent_epoch = std::max(account.spent_epoch, record.epoch);
   check_gap_refusal(account, *order);
 }

@@ -37,7 +37,8 @@ class EngineRules {
         return EngineRecordType::kExpiredOrder;
       }
       const auto control = control_sequences_.find(order.account_id);
-      if (sequence < open_sequence_ ||
+      // Only reductions may be sent under kMaxSequence, which passes every control.
+      if (sequence < open_sequence_ || sequence == kMaxSequence ||
           (control != control_sequences_.end() && sequence < control->second)) {
         return EngineRecordType::kOrderBeforeControl;
       }

@@ -52,7 +52,7 @@ void ExposureCheck::add_excess(const AccountState& account, OrderId order_id,
                                Sequence send_sequence) {
   constexpr std::size_t kMaxExcessCount = 1024;
   const Excess excess{account.get_exposure() - undelivered_improvement_, send_sequence, order_id,
-                      account.highest_accepted_id, account.highest_replace_id};
+                      account.highest_accepted_id};
   if (resolve_excess(account, excess)) {
     return;
   }
@@ -65,14 +65,14 @@ void ExposureCheck::add_excess(const AccountState& account, OrderId order_id,
 
 bool ExposureCheck::resolve_excess(const AccountState& account, const Excess& excess) const {
   const bool has_stream_passed =
-      highest_traded_id_ >= excess.last_approved_id && highest_traded_id_ > excess.last_replace_id;
+      highest_traded_id_ >= std::max(excess.last_approved_id, OrderId{1});
   if (!account.replay.has_baseline() || !account.shard.has_stream()) {
     if (has_stream_passed) {
       account.skip_check();
     }
     return has_stream_passed;
   }
-  const Money limit = account.replay.get_highest_limit(excess.send_sequence, kMaxSequence);
+  const Money limit = account.replay.get_highest_limit(excess.send_sequence, excess.max_sequence);
   if (excess.exposure <= limit) {
     return true;
   }

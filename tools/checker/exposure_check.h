@@ -11,7 +11,8 @@ namespace kestrel::history {
 /// A gateway reports a cancel before the ack of any order that it funded. It may, however, have
 /// read a deposit, a day roll or a buy's price improvement on the stream before the checker or the
 /// client learns of it. So an excess is a violation only if it remains once the stream has passed
-/// the approval: at a trade of that order or a later one, or at the end of the history.
+/// the approval: at a trade of that order or a later one, or at the end of the history. A balance
+/// answer that follows the ack also bounds the events that the gateway had read.
 class ExposureCheck {
  public:
   /// Call after each increase. `send_sequence` was committed before its cause was sent.
@@ -36,6 +37,12 @@ class ExposureCheck {
     }
   }
 
+  void on_balance_answer(Sequence sequence) {
+    for (Excess& excess : excesses_) {
+      excess.max_sequence = std::min(excess.max_sequence, std::max(sequence, excess.send_sequence));
+    }
+  }
+
   void on_order_ids_restarted() { highest_traded_id_ = {}; }
 
   /// Call when the limit has changed.
@@ -50,8 +57,8 @@ class ExposureCheck {
     Money exposure;
     Sequence send_sequence{};
     OrderId order_id{};
-    OrderId last_approved_id{};  // Of the orders that `exposure` includes.
-    OrderId last_replace_id{};   // A replace up to it may have been approved before those orders.
+    OrderId last_approved_id{};                 // Of the orders that `exposure` includes.
+    Sequence max_sequence = kMaxSequence;       // No later event can have funded those orders.
     std::vector<OrderId> sell_replacement_ids;  // Approved before, but acked after.
   };
 

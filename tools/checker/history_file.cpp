@@ -109,9 +109,10 @@ Result<> HistoryReader::open_file(const std::filesystem::path& path) {
       load_value<FileHeader>(buffer_).magic != FileHeader{}.magic) {
     return make_error("{} is not a history file", path.string());
   }
-  if (const auto version = load_value<FileHeader>(buffer_).version; version != kHistoryVersion) {
-    return make_error("{} has format version {}; this build reads version {}", path.string(),
-                      version, kHistoryVersion);
+  if (const auto version = load_value<FileHeader>(buffer_).version;
+      version < kMinHistoryVersion || version > kHistoryVersion) {
+    return make_error("{} has format version {}; this build reads versions {} to {}", path.string(),
+                      version, kMinHistoryVersion, kHistoryVersion);
   }
   return {};
 }

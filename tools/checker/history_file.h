@@ -12,7 +12,9 @@
 
 namespace kestrel::history {
 
-inline constexpr std::uint32_t kHistoryVersion = 1;
+inline constexpr std::uint32_t kHistoryVersion = 2;
+/// Version 1 differs only in having no EngineRecordType::kCommand.
+inline constexpr std::uint32_t kMinHistoryVersion = 1;
 
 enum class RecordType : std::uint16_t {
   kEnd = 1,

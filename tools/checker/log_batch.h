@@ -14,6 +14,7 @@ enum class EngineRecordType : std::uint8_t {
   kExpiredOrder,
   kOrderBeforeControl,
   kOrderOutsideBand,
+  kCommand,  // A band or a mass cancel of the risk desk. `epoch` holds its stream sequence.
 };
 
 /// What the checker needs of one request in an engine's committed log.
@@ -34,7 +35,7 @@ enum class LogSource : std::uint8_t { kStream, kEngineLogs };
 /// The log records of one shard's accounts.
 struct LogBatch {
   std::vector<StreamEvent> stream_events;
-  std::vector<EngineRecord> engine_records;
+  std::vector<EngineRecord> engine_records;  // Every shard has those of type kCommand.
   Sequence stream_sequence{};  // With this batch, the shard has all of its events up to here.
   bool has_stream = true;      // False once the source has failed.
   bool has_engine_logs = true;

@@ -52,6 +52,11 @@ std::optional<EngineRecord> convert_message(EngineId engine_id, GatewayId gatewa
     case MessageType::kEngineCommand: {
       const StreamEvent event = load_value<EngineCommand>(message).event;
       rules.on_command(event);
+      if (event.type == EventType::kInstrumentChanged ||
+          event.type == EventType::kMassCancelOrdered) {
+        return EngineRecord{EngineRecordType::kCommand, engine_id, kNoGateway, kNoAccount,
+                            Epoch{to_underlying(event.sequence)}};
+      }
       if (event.type != EventType::kAccountKilled) {
         return std::nullopt;
       }
@@ -130,7 +135,13 @@ void LogRouter::on_engine_messages(EngineId engine_id, NodeId sender, Bytes mess
 void LogRouter::on_engine_record(const EngineRecord& record) {
   writer_.write_record({RecordType::kEngineRecord, 0, to_bytes(record)});
   ++result_.counts.engine_record_count;
-  get_batch(record.account_id).engine_records.push_back(record);
+  if (record.type == EngineRecordType::kCommand) {
+    for (LogBatch& batch : batches_) {
+      batch.engine_records.push_back(record);
+    }
+  } else {
+    get_batch(record.account_id).engine_records.push_back(record);
+  }
   count_record();
 }
 

@@ -43,4 +43,12 @@ bool OrderTable::is_awaiting_answer(const Order& order) {
   return original != nullptr && original->state != OrderState::kClosed;
 }
 
+bool OrderTable::has_unanswered_replace(const Order& order) const {
+  return order.has_replace_request &&
+         std::ranges::any_of(get_orders().subspan(find_index(order.id)), [&](const Order& other) {
+           return other.state == OrderState::kUnanswered &&
+                  (other.original_id == order.id || other.is_ambiguous);
+         });
+}
+
 }  // namespace kestrel::history

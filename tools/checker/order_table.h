@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "checker/band_history.h"
+#include "checker/command_history.h"
 #include "core/money.h"
 #include "core/order.h"
 #include "core/prefetch.h"
@@ -32,11 +33,13 @@ struct alignas(64) Order {
   Sequence send_sequence{};               // Was committed before the request was sent.
   Epoch minimum_epoch{};                  // Had spent before the request was sent.
   SymbolHash symbol_hash{};               // Set by its ack or restatement.
+  CommandIndex command_index{};           // The last one that its engine had logged before it.
+  std::uint8_t id_series = 0;             // See AccountState::get_id_series.
   Side side{};
   OrderState state = OrderState::kUnanswered;
-  bool is_immediate = false;
-  bool is_acked = false;
-  bool is_logged = false;         // Is in an engine's log under a valid epoch.
+  bool is_immediate : 1 = false;
+  bool is_acked : 1 = false;
+  bool is_logged : 1 = false;     // Is in an engine's log under a valid epoch.
   bool is_ambiguous : 1 = false;  // Different requests with this id were in flight together.
   bool is_refused_for_gap : 1 = false;
   bool is_resent : 1 = false;
@@ -55,6 +58,10 @@ class OrderTable {
   [[nodiscard]] Order* find_order(OrderId id) {
     const std::size_t index = find_index(id);
     return index < ids_.size() && ids_[index] == id ? &orders_[index] : nullptr;
+  }
+
+  [[nodiscard]] const Order* find_order(OrderId id) const {
+    return const_cast<OrderTable*>(this)->find_order(id);
   }
 
   /// Prefetches the start of the search for `id`.
@@ -78,6 +85,9 @@ class OrderTable {
 
   /// OUCH gives no reply to a replace whose original has closed.
   [[nodiscard]] bool is_awaiting_answer(const Order& order);
+
+  /// Returns whether a replace of `order` may have taken effect without a report.
+  [[nodiscard]] bool has_unanswered_replace(const Order& order) const;
 
   [[nodiscard]] std::span<Order> get_orders() { return orders_; }
   [[nodiscard]] std::span<const Order> get_orders() const { return orders_; }

@@ -11,6 +11,26 @@ void RestatementCheck::on_ack(const AccountState& account, OrderId order_id,
   last_acked_ids_[engine_index] = order_id;
 }
 
+void RestatementCheck::on_mass_cancel(const ouch::MassCancel& request, RequestIndex request_index) {
+  MassCancelFilter filter;
+  if (request.symbol != ouch::kBlankSymbol) {
+    filter.symbol_hash = hash_symbol(request.symbol);
+  }
+  if (request.side_filter) {
+    filter.is_buy = is_buy(*request.side_filter);
+  }
+  mass_cancel_indexes_[filter] = request_index;
+}
+
+bool RestatementCheck::has_later_mass_cancel(const Order& order) const {
+  return std::ranges::any_of(mass_cancel_indexes_, [&](const auto& entry) {
+    const auto& [filter, request_index] = entry;
+    return request_index > order.request_index &&
+           filter.symbol_hash.value_or(order.symbol_hash) == order.symbol_hash &&
+           filter.is_buy.value_or(is_buy(order.side)) == is_buy(order.side);
+  });
+}
+
 void RestatementCheck::compare_order(const AccountState& account, const Order& order,
                                      Quantity restated_quantity, OrderId next_order_id) {
   const Quantity expected_quantity = std::min(order.open_quantity, order.cancel_quantity);
@@ -20,13 +40,30 @@ void RestatementCheck::compare_order(const AccountState& account, const Order& o
   // The old session may have ended between a sell's ack and its cancel at the reserve price.
   const bool may_exceed_reserve_price =
       !is_buy(order.side) && std::ranges::count(last_acked_ids_, order.id) > 0;
-  const bool may_be_removed = may_exceed_reserve_price || order.has_replace_request ||
-                              order.request_index < account.mass_cancel_request_index;
+  const bool may_be_removed = may_exceed_reserve_price || has_later_mass_cancel(order) ||
+                              account.orders.has_unanswered_replace(order);
   if (restated_quantity > 0 || !may_be_removed) {
     missing_orders_.push_back({order.id, next_order_id, expected_quantity - restated_quantity,
                                restated_quantity, order.send_sequence, order.symbol_hash,
-                               order.side, order.price});
+                               order.side, order.price, order.request_index, order.is_logged,
+                               order.command_index});
   }
+}
+
+void RestatementCheck::update_log_position(const AccountState& account, OrderId order_id) {
+  const Order* order = account.orders.find_order(order_id);
+  for (MissingOrder& missing_order : missing_orders_) {
+    if (missing_order.order_id == order_id && order != nullptr &&
+        order->request_index == missing_order.request_index) {
+      missing_order.is_logged = order->is_logged;
+      missing_order.command_index = order->command_index;
+    }
+  }
+}
+
+bool RestatementCheck::may_precede_cancel(const AccountState& account, const MissingOrder& order) {
+  return order.restated_quantity == 0 &&
+         order.cancel_sequence > account.shard.commands.get_sequence(order.command_index);
 }
 
 void RestatementCheck::on_unapplied_execution(const Execution& execution) {
@@ -45,8 +82,8 @@ void RestatementCheck::on_control_event(const StreamEvent& event) {
     case EventType::kAccountReinstated:
       kill_end_sequence_ = event.sequence;
       break;
-    case EventType::kMassCancelOrdered:  // The stream does not show when it has finished.
-      allow_automatic_cancels();
+    case EventType::kMassCancelOrdered:
+      mass_cancel_sequence_ = event.sequence;
       break;
     case EventType::kLimitsChanged:
       has_automatic_cancels_ |=
@@ -63,8 +100,10 @@ void RestatementCheck::check_missing_orders(const AccountState& account, OrderId
     if (order.is_cancel_excluded) {
       continue;
     }
+    order.cancel_sequence =
+        std::max(mass_cancel_sequence_,
+                 shard.bands.find_cancel_sequence(order.symbol_hash, order.side, order.price));
     const bool may_be_canceled =
-        shard.bands.can_cancel_order(order.symbol_hash, order.side, order.price) ||
         has_automatic_cancels_ || shard.has_new_cancel_on_disconnect ||
         order.send_sequence < std::max(kill_end_sequence_, shard.expiry_end_sequence);
     if (may_be_canceled && order.restated_quantity == 0) {
@@ -72,13 +111,18 @@ void RestatementCheck::check_missing_orders(const AccountState& account, OrderId
     }
     order.is_cancel_excluded = traded_order_id >= order.next_order_id;
   }
-  std::erase_if(missing_orders_,
-                [](const MissingOrder& order) { return order.missing_quantity == 0; });
+  std::erase_if(missing_orders_, [&](const MissingOrder& order) {
+    const bool is_position_final = order.is_logged || !shard.has_engine_logs();
+    return order.missing_quantity == 0 || (is_position_final && may_precede_cancel(account, order));
+  });
 }
 
 void RestatementCheck::finish_checks(const AccountState& account) {
   on_trade_report(account, OrderId{UINT32_MAX});
   for (const MissingOrder& order : missing_orders_) {
+    if (may_precede_cancel(account, order)) {
+      continue;
+    }
     // Only the whole stream shows that automatic cancels are off.
     if (!account.shard.has_stream() || !account.shard.result.starts_at_genesis) {
       account.skip_check();

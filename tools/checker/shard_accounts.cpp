@@ -142,11 +142,18 @@ void ShardAccounts::apply_engine_records(std::span<const EngineRecord> records) 
   prefetch_account_entries(records);
   batch_orders_.clear();
   for (const EngineRecord& record : records) {
-    batch_orders_.emplace_back(&get_account({record.account_id}), record.order_id);
+    if (record.type != EngineRecordType::kCommand) {
+      batch_orders_.emplace_back(&get_account({record.account_id}), record.order_id);
+    }
   }
   prefetch_orders();
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    batch_orders_[index].account->on_engine_record(records[index]);
+  std::size_t index = 0;
+  for (const EngineRecord& record : records) {
+    if (record.type == EngineRecordType::kCommand) {
+      state_.commands.add_command(record.engine_id, Sequence{to_underlying(record.epoch)});
+    } else {
+      batch_orders_[index++].account->on_engine_record(record);
+    }
   }
 }
 
@@ -178,7 +185,7 @@ void ShardAccounts::apply_event(const StreamEvent& event) {
     state_.expiry_end_sequence = is_open ? event.sequence : kMaxSequence;
     state_.day_number = event.get_body<MarketState>().day_number;
   } else if (event.type == EventType::kInstrumentChanged) {
-    state_.bands.add_band(event.get_body<Instrument>());
+    state_.bands.add_band(event.sequence, event.get_body<Instrument>());
   } else if (event.type == EventType::kCredentialChanged) {
     state_.has_new_cancel_on_disconnect |= event.get_body<Credential>().cancel_on_disconnect;
   } else if (event.type == EventType::kAccountBound) {

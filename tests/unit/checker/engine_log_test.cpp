@@ -78,6 +78,13 @@ TEST_P(Scenario, AckOfAnOrderStampedBeforeAControlIsCaught) {
   expect_findings({{Promise::kProtocol, "after a control"}});
 }
 
+TEST_P(Scenario, AckOfAnOrderUnderTheStampOfAReductionIsCaught) {
+  log_in();
+  log_message(0, epoch_, to_bytes(Stamp{.sequence = kMaxSequence}));
+  accept_order(1, {});
+  expect_findings({{Promise::kProtocol, "after a control"}});
+}
+
 TEST_P(Scenario, AckOutsideTheEnginesBandIsCaught) {
   log_in();
   const Instrument instrument{.lower_band = Price{2}, .upper_band = Price{3}};

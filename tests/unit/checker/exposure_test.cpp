@@ -94,6 +94,37 @@ TEST_P(Scenario, DepositAfterATradeDoesNotJustifyItsOrder) {
   expect_findings({{Promise::kExposure, "by 0.0100"}});
 }
 
+TEST_P(Scenario, DepositAfterATradeDoesNotJustifyAnOrderWithALaterReplace) {
+  log_in();
+  send_order(1, {11, 100});
+  send_order(2, {.quantity = 11, .price = 99, .original_id = 1});
+  log_order(1, epoch_);
+  receive_ack(1);
+  execute_trade(make_trade(1, 1, 100));
+  publish_transfer(EventType::kDeposit, 100);
+  expect_findings({{Promise::kExposure, "by 0.0100"}});
+}
+
+TEST_P(Scenario, DepositAfterATradeDoesNotJustifyAnIncreasingReplace) {
+  log_in();
+  accept_order(1, {10, 100});
+  accept_order(2, {.quantity = 11, .price = 100, .original_id = 1});
+  execute_trade(make_trade(2, 1, 100));
+  publish_transfer(EventType::kDeposit, 100);
+  expect_findings({{Promise::kExposure, "by 0.0100"}});
+}
+
+TEST_P(Scenario, DepositAfterABalanceAnswerDoesNotJustifyAnEarlierAck) {
+  log_in();
+  accept_order(1, {11, 100});
+  receive_cancel(1, 11);
+  receive_balance(kBalance, 0, 0);
+  publish_transfer(EventType::kDeposit, 100);
+  accept_order(2, {11, 100});
+  receive_balance(kBalance + 100, 1'100, 0);
+  expect_findings({{Promise::kExposure, "order 1"}});
+}
+
 TEST_P(Scenario, SpendingAWithdrawnAmountIsCaught) {
   log_in();
   publish_transfer(EventType::kWithdrawal, 1);
@@ -122,6 +153,16 @@ TEST_P(Scenario, DayRollReleasesFillsExactly) {
   receive_balance(kBalance, 1'000, 0);
   accept_order(3, {1, 1});
   expect_findings({{Promise::kExposure, "order 3"}});
+}
+
+TEST_P(Scenario, RestatementOnANewDayWaitsForTheStream) {
+  log_in_on_day(1);
+  publish_transfer(EventType::kDeposit, 100);
+  accept_order(1, {11, 100});
+  execute_trade(make_trade(1, 11, 100));
+  log_in_on_day(2);
+  log_in_on_day(2);
+  expect_findings({});
 }
 
 TEST_P(Scenario, OrderInDoubtCountsAfterAMove) {

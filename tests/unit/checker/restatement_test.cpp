@@ -80,6 +80,74 @@ TEST_P(Scenario, BandExplainsOnlyItsInstrumentsOrdersOutsideIt) {
   expect_findings({{Promise::kDurableAck, "order 1"}});
 }
 
+TEST_P(Scenario, BandExplainsOnlyOrdersThatTheirEngineLoggedBeforeIt) {
+  log_in();
+  const StreamEvent narrow_band = publish_band(ouch::kBlankSymbol, 5, 10);
+  const StreamEvent wide_band = publish_band(ouch::kBlankSymbol, 5, 20);
+  accept_order(1, {.price = 11});
+  log_command(0, narrow_band);
+  log_command(0, wide_band);
+  accept_order(2, {.price = 11});
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 2"}});
+}
+
+TEST_P(Scenario, DeskMassCancelExplainsOnlyOrdersThatTheirEngineLoggedBeforeIt) {
+  log_in();
+  const StreamEvent event =
+      publish_event({.account_id = kAccount, .type = EventType::kMassCancelOrdered});
+  accept_order(1, {});
+  log_command(0, event);
+  accept_order(2, {});
+  accept_order(3, {.engine_index = 1});
+  log_command(1, event);
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 2"}});
+}
+
+TEST_P(Scenario, DeskMassCancelExplainsAnyOrderWithoutEngineLogs) {
+  config_.has_engine_logs = false;
+  reset_checker();
+  log_in();
+  publish_event({.account_id = kAccount, .type = EventType::kMassCancelOrdered});
+  accept_order(1, {});
+  log_in();
+  EXPECT_EQ(expect_findings({}).counts.restatement_count, 2);
+}
+
+TEST_P(Scenario, MassCancelExplainsOnlyOrdersThatMatchItsFilters) {
+  log_in();
+  accept_order(1, {.side = Side::kSell});
+  accept_order(2, {});
+  feed_message(ouch::MassCancel{.order_id = OrderId{3}, .side_filter = Side::kSell});
+  feed_message(ouch::MassCancel{.order_id = OrderId{4}, .symbol = *pad_text<Symbol>("OTHER")});
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 2"}});
+}
+
+TEST_P(Scenario, RejectedReplaceExplainsNoMissingOrder) {
+  log_in();
+  accept_order(1, {});
+  accept_order(2, {});
+  refuse_order(3, {.price = 2'000, .original_id = 1});
+  send_order(4, {.price = 2'000, .original_id = 2});
+  send_order(5, {.original_id = 2});
+  receive_reject(4, RejectReason::kInsufficientBalance);
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 1"}});
+}
+
+TEST_P(Scenario, ReplaceInDoubtExplainsNothingAfterARestatement) {
+  log_in();
+  accept_order(1, {});
+  send_order(2, {.original_id = 1});
+  start_session();
+  restate_order(1, 1);
+  end_restatement();
+  log_in();
+  expect_findings({{Promise::kDurableAck, "order 1"}});
+}
+
 TEST_P(Scenario, KillSwitchExplainsOnlyEarlierOrders) {
   log_in();
   accept_order(1, {});
@@ -141,6 +209,52 @@ TEST_P(Scenario, IdOfAnUnansweredOrderIsNotFreeOnTheSameDay) {
   accept_order(1, {});
   log_order(1, epoch_);
   expect_findings({{Promise::kProtocol, "entered a second time"}});
+}
+
+TEST_P(Scenario, SecondEntryIsCaughtOnEachDayThatUsesTheId) {
+  for (const std::uint32_t day_number : {1, 2}) {
+    log_in_on_day(day_number);
+    accept_order(day_number, {});
+    log_order(day_number, epoch_);
+    receive_cancel(day_number, 1);
+    accept_order(3, {});
+    receive_cancel(3, 1);
+  }
+  expect_findings({{Promise::kProtocol, "order 1: entered a second time"},
+                   {Promise::kProtocol, "order 2: entered a second time"}});
+}
+
+TEST_P(Scenario, LogRecordOfAnEarlierDayDoesNotProveAnOrderWithItsId) {
+  log_in_on_day(1);
+  accept_order(1, {});
+  receive_cancel(1, 1);
+  log_in_on_day(2);
+  send_order(1, {});
+  receive_ack(1);
+  expect_findings({{Promise::kDurableAck, "in no engine's committed log"}});
+}
+
+TEST_P(Scenario, RestatedExecutionOfAReusedIdIsComparedWithItsOrder) {
+  log_in_on_day(1);
+  accept_order(1, {});
+  receive_cancel(1, 1);
+  log_in_on_day(2);
+  accept_order(1, {.price = 10, .side = Side::kSell});
+  const TradeReport trade = make_trade(1, 1, 9);
+  publish_trade(trade);
+  start_session();
+  feed_message(ouch::Executed{.order_id = trade.order_id,
+                              .quantity = 1,
+                              .price = 9,
+                              .liquidity = trade.liquidity,
+                              .match_number = trade.match_number,
+                              .is_restated = true,
+                              .is_of_current_day = true});
+  feed_message(ouch::AccountQueryResponse{.next_order_id = OrderId{2},
+                                          .execution_cursor = ouch::ExecutionCursor{},
+                                          .epoch = epoch_,
+                                          .trading_day = 2});
+  expect_findings({{Promise::kProtocol, "through its limit"}});
 }
 
 TEST_P(Scenario, EndOfDayExplainsMissingOrders) {

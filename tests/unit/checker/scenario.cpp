@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "wire/order_messages.h"
+#include "wire/sequencer_messages.h"
 
 namespace kestrel::history {
 
@@ -28,7 +29,7 @@ void Scenario::apply_log_timing() {
   }
 }
 
-void Scenario::publish_event(StreamEvent event) {
+StreamEvent Scenario::publish_event(StreamEvent event) {
   sequence_ = sequence_ + 1;
   event.sequence = sequence_;
   event.previous_sequence = std::exchange(last_sequences_[event.account_id], sequence_);
@@ -36,20 +37,25 @@ void Scenario::publish_event(StreamEvent event) {
     checker_->get_router().on_stream_event(event);
   }
   apply_log_timing();
+  return event;
 }
 
 void Scenario::publish_transfer(EventType type, std::int64_t amount) {
   publish_event(make_event(type, kAccount, Transfer{.amount = Money{amount}}));
 }
 
-// Each epoch has a gateway of its own.
-void Scenario::publish_band(const Symbol& symbol, std::uint32_t lower_band,
-                            std::uint32_t upper_band) {
+StreamEvent Scenario::publish_band(const Symbol& symbol, std::uint32_t lower_band,
+                                   std::uint32_t upper_band) {
   const Instrument instrument{
       .symbol = symbol, .lower_band = Price{lower_band}, .upper_band = Price{upper_band}};
-  publish_event(make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
+  return publish_event(make_event(EventType::kInstrumentChanged, kNoAccount, instrument));
 }
 
+void Scenario::log_command(std::uint8_t engine_index, const StreamEvent& event) {
+  log_message(engine_index, {}, to_bytes(EngineCommand{.event = event}));
+}
+
+// Each epoch has a gateway of its own.
 void Scenario::log_message(std::uint8_t engine_index, Epoch epoch, Bytes message) {
   if (config_.has_engine_logs) {
     checker_->get_router().on_engine_messages(EngineId{engine_index},

@@ -42,9 +42,13 @@ class Scenario : public ScratchFilesTest, public testing::WithParamInterface<Log
   CheckerShard& get_shard() { return checker_->get_shard(1); }
 
   // Logs.
-  void publish_event(StreamEvent event);
+  /// Returns `event` with its sequence.
+  StreamEvent publish_event(StreamEvent event);
   void publish_transfer(EventType type, std::int64_t amount);
-  void publish_band(const Symbol& symbol, std::uint32_t lower_band, std::uint32_t upper_band);
+  /// Returns the event, for log_command.
+  StreamEvent publish_band(const Symbol& symbol, std::uint32_t lower_band,
+                           std::uint32_t upper_band);
+  void log_command(std::uint8_t engine_index, const StreamEvent& event);
   void log_message(std::uint8_t engine_index, Epoch epoch, Bytes message);
   void log_fence(std::uint8_t engine_index);
   void log_order(std::uint32_t id, Epoch epoch);
