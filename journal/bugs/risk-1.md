@@ -17,4 +17,4 @@ which got those two answers without the fix. `SerialEquivalenceTest` sends the s
 pipelined, and compares every report; 51 of its 60 seeds failed before this group of fixes.
 
 Cost: A sell that the balance does not cover at the upper band waits for the account's unanswered orders at every
-engine, and gets `unavailable` if one of them is stalled.
+engine, unless that engine is stalled (see orders-5).

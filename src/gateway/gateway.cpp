@@ -294,6 +294,9 @@ void Gateway::on_control_event(const StreamEvent& event) {
     if (event.type == EventType::kMarketChanged) {
       queries_.on_market_changed(event);
       const std::uint32_t day_number = context_.reference_data.get_market_state().day_number;
+      for (EngineLink& engine : engines_) {
+        engine.confirm_day(day_number);
+      }
       accounts_.visit_all([&](Account& account) {
         account.start_day(day_number);
         accounts_.mark_changed(account);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/stream_messages.h"
+
 namespace kestrel::gateway {
 namespace {
 
@@ -178,9 +180,10 @@ inline std::int64_t Account::get_order_count_in_order() const {
   return orders_.get_order_count() + orders_.get_later_released().order_count;
 }
 
+// A request that fits must not depend on an engine that is down.
 bool Account::may_get_release() const {
   const std::optional<Usage> releasable = orders_.get_releasable();
-  return !releasable || releasable->amount > 0;
+  return (!releasable || releasable->amount > 0) && orders_.expects_answers();
 }
 
 Account::HoldReason Account::decide_enter(const ClientRequest& request,
@@ -196,9 +199,10 @@ Account::HoldReason Account::decide_enter(const ClientRequest& request,
   if (const RejectReason reason = check_rules(terms, *instrument); reason != RejectReason{}) {
     return reject_request(request, reason);
   }
-  if (!context_.get_engine(instrument->engine_id)
-           .confirm_day(context_.reference_data.get_market_state().day_number)) [[unlikely]] {
-    return HoldReason::kMarketOpen;
+  EngineLink& engine = context_.get_engine(instrument->engine_id);
+  if (!engine.confirm_day(context_.reference_data.get_market_state().day_number)) [[unlikely]] {
+    return engine.is_day_overdue() ? reject_request(request, RejectReason::kUnavailable)
+                                   : HoldReason::kMarketOpen;
   }
   const AccountLimits& limits = ledger_.limits;
   const auto reservation = compute_reservation(
@@ -552,6 +556,10 @@ void Account::adopt_final_ledger() {
   const AccountLedger* const ledger = kill_fence_.find_final_ledger();
   if (ledger != nullptr && ledger->last_sequence >= ledger_.last_sequence) {
     ledger_ = *ledger;
+    // A ledger of the genesis has no event, and reflects the earlier generations.
+    const Sequence base{
+        get_generation_base(get_generation(context_.stream.get_applied_sequence()))};
+    deactivation_sequence_ = std::max(deactivation_sequence_, base);
     exposure_ = {};
     exposure_.add_fence_reply(ledger_.consumed);
     withdrawals_.clear();

@@ -4,7 +4,6 @@
 #include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
-#include <utility>
 
 #include "channel/channel_client.h"
 #include "gateway/account/release_bound.h"
@@ -38,6 +37,7 @@ class EngineLink {
       channel_.send_message(stamp_);
     }
     channel_.send_message(request);
+    answer_time_ = pending_requests_.empty() ? now_.monotonic : answer_time_;
     push_and_grow(pending_requests_, pending);
     window_.on_request_sent(pending_requests_.size(), now_.monotonic);
   }
@@ -54,16 +54,20 @@ class EngineLink {
 
   void send_rate_limit_update(const RateLimitUpdate& update) { channel_.send_message(update); }
 
-  /// Returns whether the engine is known to have started day `day_number`. If not, it is asked.
-  [[nodiscard]] bool confirm_day(std::uint32_t day_number) {
-    if (day_number_ < day_number && !std::exchange(is_day_requested_, true)) [[unlikely]] {
-      channel_.send_message(DayRequest{});
+  /// Returns whether the engine is known to have started day `day_number`. If not, it is asked
+  /// until it has.
+  bool confirm_day(std::uint32_t day_number) {
+    if (day_number > expected_day_number_) [[unlikely]] {
+      expected_day_number_ = day_number;
+      day_request_time_ = now_.monotonic;
+      day_deadline_ = now_.monotonic + kStallTimeout;
     }
     return day_number_ >= day_number;
   }
+  [[nodiscard]] bool is_day_overdue() const { return now_.monotonic >= day_deadline_; }
   void on_day_reply(std::uint32_t day_number) {
     day_number_ = day_number;
-    is_day_requested_ = false;
+    day_request_time_ = now_.monotonic + (is_day_overdue() ? kStallTimeout : Duration{});
   }
 
   /// An engine restates the account's whole book for each fence. So if it `may_wait`, a fence waits
@@ -112,6 +116,7 @@ class EngineLink {
     }
     const PendingRequest pending = pending_requests_.front();
     pending_requests_.pop_front();
+    answer_time_ = now_.monotonic;
     window_.on_request_answered(now_.monotonic);
     return pending;
   }
@@ -128,7 +133,7 @@ class EngineLink {
       pending_requests_.clear();
       window_ = {};
       fences_.clear();
-      is_day_requested_ = false;
+      day_request_time_ = now;
       is_stamp_queued_ = false;
     }
     const LogTime log_time = channel_.get_log_time();
@@ -139,7 +144,16 @@ class EngineLink {
     return delivery;
   }
 
-  void flush(ClockReading now) { channel_.on_poll(now); }
+  void flush(ClockReading now) {
+    if (day_number_ < expected_day_number_ && now.monotonic >= day_request_time_) [[unlikely]] {
+      day_request_time_ = MonotonicTime::max();
+      channel_.send_message(DayRequest{});
+    }
+    channel_.on_poll(now);
+  }
+
+  /// Returns whether the engine has answered nothing for kStallTimeout. A request is pending.
+  [[nodiscard]] bool is_stalled() const { return now_.monotonic - answer_time_ >= kStallTimeout; }
 
   /// Returns whether a new order gets kOverloaded, if its session has `pending_count` requests at
   /// this engine. Sessions that did not cause the backlog are refused only at a far higher limit.
@@ -155,6 +169,8 @@ class EngineLink {
 
  private:
   static constexpr std::size_t kMaxBacklogBytes = 3 << 20;
+  /// Longer than a leader change. After it, orders for other engines no longer wait for this one.
+  static constexpr Duration kStallTimeout = 250ms;
 
   struct Fences {
     std::uint32_t unanswered_count = 0;
@@ -162,8 +178,11 @@ class EngineLink {
   };
 
   bool is_stamp_queued_ = false;
-  bool is_day_requested_ = false;
-  std::uint32_t day_number_ = 0;
+  std::uint32_t day_number_ = 0;  // That the engine has reported.
+  std::uint32_t expected_day_number_ = 0;
+  MonotonicTime day_request_time_;  // Of the next; the maximum while one is unanswered.
+  MonotonicTime day_deadline_;
+  MonotonicTime answer_time_;  // Or that of the oldest pending request, if it is later.
   Stamp stamp_;
   const ClockReading& now_;
   RequestWindow window_;

@@ -32,6 +32,7 @@ inline void OrderTracker::send_request(EngineId engine_id, auto request, Pending
   request.account_id = account_id_;
   request.epoch = pending.epoch = epoch_;
   ++pending_count_;
+  ++engine_counts_[to_underlying(engine_id)].pending_count;
   client_.sink->pending_counts.add_request(engine_id);
   unbounded_count_ += pending.may_cancel_orders ? 1 : 0;
   bound_.on_request_sent(pending.position, pending.max_release);
@@ -393,6 +394,7 @@ inline void OrderTracker::on_request_answered(const EngineResponse& response, Us
     return;
   }
   --pending_count_;
+  --engine_counts_[to_underlying(response.engine_id)].pending_count;
   client_.sink->pending_counts.remove_request(response.engine_id);
   unbounded_count_ -= request.may_cancel_orders ? 1 : 0;
   bound_.on_request_answered(request.position, request.max_release, released);
@@ -518,6 +520,15 @@ std::optional<Usage> OrderTracker::get_releasable() const {
 bool OrderTracker::may_change_order(const Order& order) const {
   return order.is_pending_replacement || order.pending_replace_count > 0 ||
          engine_counts_[to_underlying(order.engine_id)].taker_count > 0 || !mass_cancels_.empty();
+}
+
+bool OrderTracker::expects_answers() const {
+  for (std::size_t index = 0; index < engine_counts_.size(); ++index) {
+    if (engine_counts_[index].pending_count > 0 && !context_.engines[index].is_stalled()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool OrderTracker::has_pending_takers() const {

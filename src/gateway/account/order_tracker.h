@@ -109,6 +109,8 @@ class OrderTracker {
   [[nodiscard]] bool may_change_order(const Order& order) const;
   /// Returns whether an unanswered order may execute against the account's own orders.
   [[nodiscard]] bool has_pending_takers() const;
+  /// Returns whether a request is pending at an engine that is not stalled.
+  [[nodiscard]] bool expects_answers() const;
   /// No Enter or Replace may overtake them.
   [[nodiscard]] bool has_unsent_reductions(EngineId engine_id) const {
     return engine_counts_[to_underlying(engine_id)].unsent_count > 0;
@@ -136,6 +138,7 @@ class OrderTracker {
   };
 
   struct EngineCounts {
+    std::uint32_t pending_count = 0;
     std::uint32_t taker_count = 0;   // Unanswered orders that may execute on arrival.
     std::uint32_t unsent_count = 0;  // Orders with an unsent reduction.
   };

@@ -72,8 +72,12 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
   Account& account = *accounts_.find_current(reply.account_id);
   Claim& claim = entry->second;
   claim.tag = 0;
-  claim.expected_epoch = reply.epoch;
+  // The sequencer grants a conditional request only if no later login has superseded this one.
+  const bool is_unconditional = std::exchange(claim.expected_epoch, reply.epoch) == Epoch{};
   if (reply.status == RequestStatus::kOk) {
+    if (is_unconditional) {
+      check_overtaken_login(account, claim, reply);
+    }
     on_grant(account, claim, reply);
   } else if (reply.status == RequestStatus::kAccountKilled) {
     on_kill_confirmed(account, claim, reply.epoch);
@@ -91,13 +95,19 @@ void Ownership::on_account_lost(Account& account, bool may_be_withdrawal) {
   deactivate_account(account, AccountState::kMoved);
 }
 
-void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
-  if (account.get_epoch() == Epoch{} && account.get_client().sink != nullptr &&
-      grant.previous_sequence > claim.login_sequence &&
+// A later login may have declared the held orders dead. The session's close can follow the
+// takeover.
+void Ownership::check_overtaken_login(Account& account, const Claim& claim,
+                                      const AcquireReply& grant) const {
+  if (account.get_client().sink != nullptr && grant.previous_sequence > claim.login_sequence &&
       context_.now.monotonic - claim.login_time > kLateGrantDelay) {
     account.get_client().send_report(
         {.type = ReportType::kOvertaken, .code = account.has_held_requests()});
+    account.abandon_held_orders();
   }
+}
+
+void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
   claim.was_channel_closed = false;
   account.start_epoch(grant.epoch, claim.cancel_on_disconnect);
   stream_.load_ledger(grant.account_id, grant.grant_sequence);

@@ -74,6 +74,7 @@ class Ownership {
   };
 
   void send_acquire_request(AccountId account_id);
+  void check_overtaken_login(Account& account, const Claim& claim, const AcquireReply& grant) const;
   void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
   void on_account_lost(Account& account, bool may_be_withdrawal);
   void on_kill_confirmed(Account& account, Claim& claim, Epoch epoch);

@@ -172,6 +172,27 @@ TEST_F(DayRollTest, OrderAfterTheStartOfDayWaitsUntilItsEngineHasOpened) {
   EXPECT_THAT(client.receive_packets(), ElementsAre("accepted 2 1"));
 }
 
+TEST_F(DayRollTest, EngineThatFailsAfterTheOpenDelaysNoOrderForAnother) {
+  TestClient client = start_session();
+  roll_day();
+  get_cluster().set_drop_filter(select_engine_requests(kGateway0, 1));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol), make_buy(2, 1)),
+              ElementsAre("event E", "event S", "accepted 2 1"));
+}
+
+TEST_F(DayRollTest, OrdersForAnEngineThatDoesNotConfirmTheOpenAreRefusedUntilItDoes) {
+  TestClient client = start_session();
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 1));
+  roll_day();
+  client.receive_packets(250ms);
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol), make_buy(2, 1)),
+              ElementsAre("rejected 1 unavailable", "accepted 2 1"));
+  get_cluster().set_delay_filter({});
+  client.receive_packets();
+  EXPECT_THAT(client.execute_requests(make_buy(3, 1, 100, kEngine1Symbol)),
+              ElementsAre("accepted 3 1"));
+}
+
 TEST_F(DayRollTest, MovedAccountStartsANewSeriesOfIds) {
   TestClient broker = start_session("BROKER");
   broker.execute_requests(make_buy(50, 0));

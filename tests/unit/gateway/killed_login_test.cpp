@@ -35,6 +35,26 @@ TEST_F(KilledLoginTest, GetsItsExecutionsAndAnUnusedOrderId) {
               ElementsAre("accepted 3 8", "rejected 4 insufficient_balance"));
 }
 
+TEST_F(KilledLoginTest, PlainSessionContinuesAfterALateReinstatement) {
+  change_account(EventType::kAccountKilled, EpochChange{});
+  TestClient client = start_session();
+  client.execute_requests(ouch::AccountQuery{});
+  client.receive_packets(500ms);
+  change_account(EventType::kAccountReinstated, EpochChange{});
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(KilledLoginTest, BalanceOfTheGenesisHasTheBaseSequenceOfItsGeneration) {
+  genesis.generation = 1;
+  genesis.accounts[0].is_killed = true;
+  genesis.accounts[0].filled = Money{300};
+  TestClient client = start_session();
+  ASSERT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 1000 reserved 0 filled 300"));
+  EXPECT_EQ(client.get_last_report<ouch::AccountQueryResponse>().stream_sequence,
+            Sequence{get_generation_base(1)});
+}
+
 TEST_F(KilledLoginTest, ResendGetsTheOutcomeOfItsOrder) {
   start_session().execute_requests(make_buy(1, 2), make_buy(2, 3));
   start_session("LARGE").execute_requests(make_sell(1, 3));

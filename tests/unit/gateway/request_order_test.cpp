@@ -185,6 +185,15 @@ TEST_F(RequestOrderTest, SellReservesWhatAnEarlierCancelReleases) {
               ElementsAre("canceled 1 1 U", "accepted 2 10", "executed 2 10@100"));
 }
 
+TEST_F(RequestOrderTest, SellDoesNotWaitForTheReleasesOfAStalledEngine) {
+  TestClient client = start_session();
+  delay_engine(1);
+  client.send_requests(make_buy(1, 1, 100, kEngine1Symbol), make_sell(2, 9));
+  EXPECT_THAT(client.receive_packets(300ms), ElementsAre("accepted 2 9"));
+  EXPECT_THAT(client.execute_requests(make_cancel(2), make_sell(3, 9)),
+              ElementsAre("canceled 2 9 U", "accepted 3 9"));
+}
+
 TEST_F(RequestOrderTest, ReplaceReservesTheSurplusOfItsUnansweredOriginal) {
   genesis.accounts[0].balance = Money{10'000};
   start_session("LARGE").execute_requests(make_buy(1, 50, 98));

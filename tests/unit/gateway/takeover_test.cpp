@@ -76,6 +76,23 @@ TEST_F(TakeoverTest, RepeatedLoginsHaveOneRestatementOutstanding) {
   EXPECT_EQ(metrics.get_value("engine_fences_total"), 3);
 }
 
+TEST_F(TakeoverTest, OvertakenLoginSendsNoOrderWhileItsSessionWaitsForAFlush) {
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway0 && destination.role == Role::kSequencer &&
+           kind == MessageKind::kChannel;
+  });
+  TestClient delayed = start_session();
+  delayed.send_requests(make_buy(1, 1));
+  get_cluster().run_for(100ms);
+  start_session("TRADER", 1).execute_requests(ouch::AccountQuery{});
+  get_cluster().get_gateway(0).is_flush_paused = true;
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(20ms);
+  get_cluster().get_gateway(0).is_flush_paused = false;
+  EXPECT_EQ(get_metric("gateway_orders_approved_total"), 0);
+  EXPECT_THAT(delayed.receive_packets(), testing::Contains("closed"));
+}
+
 TEST_F(TakeoverTest, LaterOfTwoRacingLoginsWins) {
   TestClient first = connect_client(make_login("TRADER"), 0);
   TestClient second = connect_client(make_login("TRADER"), 1);

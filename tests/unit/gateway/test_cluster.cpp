@@ -87,7 +87,9 @@ void TestCluster::run_step() {
   for (auto& [node_id, process] : processes_) {
     if (process.node) {
       process.node->on_poll(now_);
-      process.node->on_flush(now_);
+      if (!process.is_flush_paused) {
+        process.node->on_flush(now_);
+      }
     }
     for (RecordedDatagram& datagram : process.transport.take_datagrams()) {
       if (payload_editor_) {

@@ -53,6 +53,7 @@ class TestCluster {
     TestSockets connections;
     std::optional<NodeContext> context;
     std::unique_ptr<Node> node;
+    bool is_flush_paused = false;  // As in a gateway whose other sessions use up each flush.
   };
 
   TestCluster(const ClusterConfig& config, Genesis genesis);
