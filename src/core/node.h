@@ -84,6 +84,9 @@ class Transport {
   [[nodiscard]] virtual bool is_link_ready(NodeId /*destination*/, Urgency /*urgency*/) {
     return true;
   }
+
+  /// Returns the number of gateways in the newest loaded config, or 0 if it cannot change.
+  [[nodiscard]] virtual std::size_t get_gateway_count() const { return 0; }
 };
 
 /// A role's deterministic state machine. The event loop and the simulator both drive this

@@ -176,7 +176,18 @@ void Gateway::submit_query(Account& account, gateway::Client& client,
 }
 
 void Gateway::replay_day(Account& account, gateway::Client& client) {
+  if (queries_.is_day_inherited()) {
+    account.await_executed_order_id();
+  }
   queries_.replay_day(account, client);
+}
+
+void Gateway::apply_executed_order_id(Account& account) {
+  if (account.awaits_executed_order_id()) [[unlikely]] {
+    if (const auto order_id = queries_.find_executed_order_id(account)) {
+      account.set_executed_order_id(*order_id);
+    }
+  }
 }
 
 bool Gateway::is_new_request(const Account& account, const gateway::ClientRequest& request) const {
@@ -220,6 +231,7 @@ void Gateway::on_account_changed(Account& account) {
   if (account.is_epoch_stale()) {
     ownership_.reacquire_account(account);  // The reply distinguishes a kill from a move.
   }
+  apply_executed_order_id(account);
   accounts_.retry_requests(account);
   const bool has_queries = queries_.answer_queries(account);
   if (account.get_state() == AccountState::kKilled) {
@@ -337,6 +349,7 @@ void Gateway::on_execution_page(std::uint64_t tag, AccountId account_id, EventSp
                                 ReplayStatus status) {
   if (Account* const account = accounts_.find_current(account_id)) {
     queries_.on_execution_page(*account, tag, reports, status);
+    apply_executed_order_id(*account);
     accounts_.mark_changed(*account);
   }
 }

@@ -76,6 +76,7 @@ class Gateway final : public Node,
   bool is_window_exceeded(const gateway::PendingCounts& counts) const override;
   void reject_held_requests(Account& account) override;
   void cancel_all_orders(Account& account) override;
+  void apply_executed_order_id(Account& account);
   void on_account_changed(Account& account);
 
   void on_engine_datagram(EngineId engine_id, const Datagram& datagram);

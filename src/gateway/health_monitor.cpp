@@ -57,9 +57,11 @@ void HealthMonitor::run_timers(MonotonicTime now) {
   if (has_all_groups || now - peer_service_end_time_ > kPeerReplyTimeout) {
     peer_service_start_time_.reset();
   }
-  if (!has_all_groups && node_.config.gateway_count > 1) {
+  const std::size_t gateway_count =
+      std::max(node_.config.gateway_count, node_.transport.get_gateway_count());
+  if (!has_all_groups && gateway_count > 1) {
     do {
-      peer_index_ = (peer_index_ + 1) % node_.config.gateway_count;
+      peer_index_ = (peer_index_ + 1) % gateway_count;
     } while (peer_index_ == node_.node_id.index);
     node_.transport.send(make_gateway_node(static_cast<GatewayId>(peer_index_)),
                          MessageKind::kExposureRequest, to_bytes(ExposureRequest{}), {});

@@ -140,6 +140,7 @@ Result<> NetworkTransport::load_peers(const Deployment& deployment) {
     KESTREL_RETURN_IF_ERROR(rings_.open_links(deployment, *node));
   }
   KESTREL_RETURN_IF_ERROR(sender_.load_routes(deployment));
+  gateway_count_ = deployment.count_nodes(Role::kGateway);
   for (BackgroundSender& sender : background_senders_) {
     KESTREL_RETURN_IF_ERROR(sender.load_routes(deployment));
   }

@@ -39,6 +39,7 @@ class NetworkTransport final : public Transport {
 
   void send(NodeId destination, MessageKind kind, Bytes header, Bytes body) override;
   bool is_link_ready(NodeId destination, Urgency urgency) override;
+  [[nodiscard]] std::size_t get_gateway_count() const override { return gateway_count_; }
   /// Sends what UdpSender has held back. Call it after each batch of sends.
   void flush() {
     if (std::exchange(needs_flush_, false)) {
@@ -116,6 +117,7 @@ class NetworkTransport final : public Transport {
   UdpInput::Handler udp_handler_;
   MonotonicTime probe_time_;
   bool has_compatible_peer_ = false;
+  std::size_t gateway_count_ = 0;
   Metrics& metrics_;
   Metric& incompatibility_flag_;
   std::vector<pollfd> poll_entries_;

@@ -197,7 +197,10 @@ void NodeRuntime::handle_signals() {
 
 Result<> NodeRuntime::reload_peers() {
   const std::scoped_lock lock{reload_mutex_};
-  Result<> result = load_deployment(deployment_.config_path).and_then([&](const auto& deployment) {
+  Result<> result = load_deployment(deployment_.config_path).and_then([&](const auto& loaded) {
+    Deployment deployment = deployment_;  // Every other setting needs a restart.
+    deployment.hosts = loaded.hosts;
+    deployment.nodes = loaded.nodes;
     Result<> load_result = make_error("the node is stopping");
     loop_->execute_task([&] { load_result = transport_->load_peers(deployment); });
     return load_result.and_then([&] { return transport_->watch_for_crash(deployment); });

@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import re
 import signal
 import subprocess
 
@@ -56,6 +57,30 @@ def test_sighup_reloads_only_a_valid_config(start_cluster):
         cluster.config_path.write_text(config)
     gateway.send_signal(signal.SIGHUP)
     gateway.wait_for_log_message("reloaded the node addresses")
+
+
+def test_sighup_applies_no_setting_but_the_addresses(start_exchange):
+    cluster = start_exchange("transport=udp")
+    gateway = cluster.gateways[0]
+    config = cluster.config_path.read_text()
+    changed_config, change_count = re.subn(r"(?m)^transport = .*", 'transport = "shm"', config)
+    assert change_count == 1
+    cluster.config_path.write_text(changed_config)
+    gateway.send_signal(signal.SIGHUP)
+    gateway.wait_for_log_message("reloaded the node addresses")
+    cluster.config_path.write_text(config)
+    open_session(cluster).enter_order(1)
+
+
+def test_gateway_is_isolated_if_only_an_added_gateway_has_every_group(start_exchange):
+    cluster = start_exchange(options=["--gateways", 1])
+    cluster.run_command("add-gateway", "--on", cluster.config["hosts"][0]["name"])
+    cluster.run_command("reload")
+    cluster.start_nodes()
+    gateway = cluster.gateways[0]
+    engine_names = [node.name for node in cluster.get_nodes("engine-0")]
+    gateway.set_fault_rules({"sources": engine_names, "drop": 1})
+    wait_until(lambda: gateway.fetch_status()["state"] == "isolated", "the gateway's isolation")
 
 
 def test_only_the_event_loop_uses_the_node_cpu(start_cluster):

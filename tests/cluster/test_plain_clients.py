@@ -5,7 +5,7 @@ import collections
 from kestrel_client import AccountReady, Client, SessionConfig
 from kestrel_client.messages import Accepted, AccountQuery, AccountQueryResponse, Executed
 
-from support.session import LARGE_ACCOUNT_IDS, get_credentials, open_session, send_login
+from support.session import LARGE_ACCOUNT_IDS, PRICE, get_credentials, open_session, send_login
 
 
 def test_plain_client_gets_the_whole_day_after_a_failover(start_exchange):
@@ -26,6 +26,28 @@ def test_plain_client_gets_the_whole_day_after_a_failover(start_exchange):
     assert list(match_counts.values()) == [2] * 10_000 + [1]
     second.expect_report(Accepted, order_id=resting_order.order_id, quantity=3)
     second.expect_report(AccountQueryResponse, next_order_id=resting_order.order_id + 1)
+
+
+def test_resend_does_not_execute_again_in_a_new_generation(start_exchange):
+    cluster = start_exchange()
+    open_session(cluster, 2).enter_order(1, side="S")
+    first = open_session(cluster)
+    order = first.make_order(1)
+    first.send_requests(order)
+    first.expect_report(Accepted)
+    first.expect_report(Executed)
+    first.wait_for_exposure(filled=PRICE)
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss")
+    cluster.start_nodes()
+    open_session(cluster, 3).enter_order(1, side="S")
+
+    second = send_login(cluster)
+    second.expect_login()
+    second.send_requests(order, AccountQuery())
+    second.expect_report(Executed, order_id=order.order_id, is_restated=True)
+    second.next_order_id = second.expect_report(AccountQueryResponse, next_order_id=2).next_order_id
+    second.execute_order(1)
 
 
 def test_client_returns_to_its_restarted_gateway(start_exchange):

@@ -93,6 +93,9 @@ inline Account::HoldReason Account::decide_request(const ClientRequest& request,
     // OUCH ignores a resend, but an ignored Replace leaves its id free.
     return is_resend(request) ? HoldReason::kNone : HoldReason::kReleases;
   }
+  if (awaits_executed_order_id_ && state_ != AccountState::kMoved) [[unlikely]] {
+    return HoldReason::kLogin;
+  }
   if (request.type == RequestType::kUnsupported || request.order_id == OrderId{}) [[unlikely]] {
     return reject_request(request, request.invalid_reason);
   }

@@ -71,6 +71,15 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   void on_ledger_loaded(const AccountLedger& ledger);
   /// The account is killed, so `ledger` is exact only at its own last event.
   void on_killed_ledger_loaded(const AccountLedger& ledger);
+  /// The engines do not know the order ids that an earlier generation used today, so numbered
+  /// requests wait for set_executed_order_id.
+  void await_executed_order_id() { awaits_executed_order_id_ = true; }
+  /// `order_id` is the highest that has executed today.
+  void set_executed_order_id(OrderId order_id) {
+    awaits_executed_order_id_ = false;
+    highest_order_id_ = std::max(highest_order_id_, order_id);
+  }
+  [[nodiscard]] bool awaits_executed_order_id() const { return awaits_executed_order_id_; }
   void discard_ledger() { ledger_ = {}; }
   /// Starts a new series of order ids, unless that day has started already.
   void start_day(std::uint32_t day_number);
@@ -244,6 +253,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   AccountState state_ = AccountState::kAcquiring;
   bool has_ledger_ = false;
   bool has_held_requests_ = false;
+  bool awaits_executed_order_id_ = false;
   bool is_epoch_stale_ = false;
   OrderTracker orders_;
   alignas(64) AccountLedger ledger_;

@@ -88,6 +88,7 @@ void AccountQueries::submit_query(const Account& account, Client& client,
   queue.client = &client;
   if (request.is_restated && !request.unsupported_option &&
       std::exchange(queue.day_replay, DayReplay::kNone) != DayReplay::kNone) {
+    queue.is_fence_report_due = false;
     cancel_load(account, queue);
   }
   const bool is_full =
@@ -165,6 +166,10 @@ void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag
   }
   Queue& queue = entry->second;
   for (const StreamEvent& event : reports) {
+    if (queue.is_fence_report_due) {
+      queue.highest_executed_id =
+          std::max(queue.highest_executed_id, event.get_body<TradeReport>().order_id);
+    }
     ClientReport report = make_restated_execution(event, stream_.get_trading_day());
     if (queue.day_replay == DayReplay::kNone) {
       add_order_identity(event, report);
@@ -195,6 +200,18 @@ void AccountQueries::discard_queries(const Account& account) {
   }
 }
 
+bool AccountQueries::is_day_inherited() const {
+  const std::optional<Sequence> start_sequence = stream_.get_trading_day().start_sequence;
+  return stream_.get_cursor_generation() > 0 && start_sequence &&
+         get_generation(*start_sequence) < get_generation(stream_.get_applied_sequence());
+}
+
+std::optional<OrderId> AccountQueries::find_executed_order_id(const Account& account) const {
+  const Queue& queue = queues_.at(&account);
+  return queue.day_replay == DayReplay::kNone ? std::optional{queue.highest_executed_id}
+                                              : std::nullopt;
+}
+
 bool AccountQueries::validate_load(const Account& account, Queue& queue) {
   if (account.can_replay_executions() && queue.load.day_number == get_day_number()) {
     return true;
@@ -217,8 +234,10 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
   const std::uint32_t day_number = get_day_number();
   if (queue.day_replay == DayReplay::kWaitingForFence && is_fenced_by_day(account, day_number)) {
     queue.day_replay = DayReplay::kFenced;
-    account.get_client().send_report(
-        {.type = ReportType::kFenced, .order_id = find_highest_fenced_id(account, day_number)});
+    queue.is_fence_report_due = is_day_inherited();
+    if (!queue.is_fence_report_due) {
+      report_fence(account, queue);
+    }
   }
   if (account.can_replay_executions() && queue.day_replay == DayReplay::kFenced) {
     const auto positions = get_positions(account, day_number);
@@ -241,10 +260,19 @@ void AccountQueries::start_cursor_replay(const Account& account, Queue& queue,
                                    get_positions(account, get_day_number()), cursor);
 }
 
+void AccountQueries::report_fence(const Account& account, const Queue& queue) const {
+  const OrderId order_id =
+      std::max(find_highest_fenced_id(account, get_day_number()), queue.highest_executed_id);
+  account.get_client().send_report({.type = ReportType::kFenced, .order_id = order_id});
+}
+
 void AccountQueries::finish_day_replay(const Account& account, Queue& queue,
                                        bool is_history_unavailable) {
   queue.day_replay = DayReplay::kNone;
   queue.is_day_incomplete = is_history_unavailable;
+  if (std::exchange(queue.is_fence_report_due, false)) {
+    report_fence(account, queue);
+  }
   account.get_client().send_report({.type = ReportType::kReplayed, .code = is_history_unavailable});
 }
 

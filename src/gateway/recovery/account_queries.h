@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "gateway/account/account.h"
@@ -32,6 +33,11 @@ class AccountQueries {
     day_history_.on_market_changed(stream_.get_trading_day(), event.sequence, context_.now.wall);
   }
 
+  /// Returns whether an earlier generation started the trading day.
+  [[nodiscard]] bool is_day_inherited() const;
+  /// Returns the highest order id in the replay of the day, or std::nullopt until that has ended.
+  [[nodiscard]] std::optional<OrderId> find_executed_order_id(const Account& account) const;
+
  private:
   enum class DayReplay : std::uint8_t { kNone, kWaitingForFence, kFenced };
 
@@ -55,6 +61,8 @@ class AccountQueries {
     Load load;
     DayReplay day_replay = DayReplay::kNone;
     bool is_day_incomplete = false;
+    bool is_fence_report_due = false;  // In an inherited day, kFenced follows the executions.
+    OrderId highest_executed_id{};
   };
 
   [[nodiscard]] std::uint32_t get_day_number() const {
@@ -67,6 +75,7 @@ class AccountQueries {
   [[nodiscard]] bool can_answer_oldest_query(const Account& account, const Queue& queue) const;
   void start_cursor_replay(const Account& account, Queue& queue,
                            const ouch::ExecutionCursor& cursor);
+  void report_fence(const Account& account, const Queue& queue) const;
   void finish_day_replay(const Account& account, Queue& queue, bool is_history_unavailable);
   /// Adds what a client needs to tell orders with one UserRefNum apart.
   void add_order_identity(const StreamEvent& event, ClientReport& report) const;
