@@ -14,6 +14,7 @@ from support.recovery import (SMALL_JOURNALS, corrupt_file, expect_failure, pars
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, PRICE, open_session
 from support.trader import BackgroundLoad
+from support.waiting import wait_until
 
 
 def list_closed_files(directory):
@@ -64,6 +65,19 @@ def test_backup_refuses_crashed_replicas_until_down_has_emptied_their_markers(st
     assert "unsynced tail" in expect_failure("backup", cluster.directory, tmp_path / "backup")
     cluster.run_command("down")
     assert parse_sequence(cluster.run_command("backup", tmp_path / "backup")) == sequence
+
+
+def test_backup_waits_for_the_end_of_an_election(start_exchange, tmp_path):
+    cluster = start_exchange()
+    sequence = RiskDesk(cluster).fetch_json("account deposit 1 100")["sequence"]
+    cluster.set_fault_rules("sequencer", {"sources": ["sequencer"], "drop": 1})
+    replicas = cluster.get_nodes("sequencer")
+    wait_until(lambda: not any(node.fetch_status()["healthy"] for node in replicas), "an election")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        command = executor.submit(cluster.run_command, "backup", tmp_path / "backup")
+        assert not concurrent.futures.wait([command], timeout=1).done
+        cluster.set_fault_rules("sequencer")
+    assert parse_sequence(command.result()) == sequence
 
 
 def test_backup_ignores_subdirectories_of_a_data_directory(start_exchange, tmp_path):

@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kQuorumSize = kReplicaCount - 1;
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kElectionTimeout = 60s;
 constexpr int kMaxCopyCount = 20;   // A copy of changing files can be inconsistent.
 constexpr int kMaxWaitCount = 200;  // For files that lag behind the replica's memory.
 
@@ -239,7 +240,18 @@ class ReplicaCopier {
 
 Result<ReplicaCopy> copy_sequencer_replica(const LocalCluster& cluster, const Genesis& genesis,
                                            const fs::path& destination) {
-  const auto choice = choose_replicas(cluster, genesis);
+  // A running replica is unhealthy during each election.
+  const bool has_running_replica =
+      std::ranges::any_of(cluster.fetch_statuses(), [&](const NodeStatus& status) {
+        return status.node_id.role == Role::kSequencer && cluster.is_local_node(status.node_id) &&
+               status.pid;
+      });
+  const MonotonicTime deadline = read_clocks().monotonic + kElectionTimeout;
+  auto choice = choose_replicas(cluster, genesis);
+  while (!choice && has_running_replica && read_clocks().monotonic < deadline) {
+    std::this_thread::sleep_for(kRetryInterval);
+    choice = choose_replicas(cluster, genesis);
+  }
   KESTREL_RETURN_IF_ERROR(choice);
   std::string faults;
   for (const fs::path& source : choice->directories) {
