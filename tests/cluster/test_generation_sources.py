@@ -1,10 +1,12 @@
 """Tests what `kestrel cluster new-generation` takes from incomplete, damaged or foreign sources."""
 
 import shutil
+import signal
+import subprocess
 
 import pytest
 
-from support.cluster import kill_nodes, run_kestrel
+from support.cluster import KESTREL, kill_nodes, run_kestrel
 from support.recovery import (SMALL_JOURNALS, corrupt_file, expect_failure, parse_sequence,
                               start_new_generation, trade_and_wait)
 from support.risk_desk import RiskDesk
@@ -126,6 +128,21 @@ def test_crashed_replicas_markers_are_not_ignored(start_exchange):
                                            "--accept-data-loss")
     cluster.run_command("down")
     start_new_generation(cluster)
+
+
+def test_paused_node_of_a_service_manager_is_not_taken_for_stopped(start_exchange):
+    cluster = start_exchange()
+    cluster.run_command("down")
+    node = cluster.nodes["account-service-0"]
+    with subprocess.Popen([KESTREL, "account-service", "--config", cluster.config_path,
+                           "--node", node.name], stderr=subprocess.DEVNULL) as process:
+        try:
+            wait_until(cluster.fetch_running_nodes, "the node's start")
+            process.send_signal(signal.SIGSTOP)
+            error = expect_failure("new-generation", cluster.directory, "--accept-data-loss")
+        finally:
+            process.kill()
+    assert node.name in error
 
 
 def test_source_of_another_cluster_is_refused(start_exchange):

@@ -12,11 +12,23 @@
 #include "config/genesis_file.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
+#include "storage/posix_open_file.h"
 
 namespace kestrel {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// A paused node that a service manager started has no pid file and does not answer.
+Result<> check_directories_are_unlocked(const LocalCluster& cluster) {
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    const fs::path& directory = cluster.get_deployment().find_node(node_id)->data_directory;
+    if (fs::exists(directory)) {
+      KESTREL_RETURN_IF_ERROR(lock_path(directory, O_RDONLY | O_DIRECTORY));
+    }
+  }
+  return {};
+}
 
 Result<> check_cluster_is_stopped(const LocalCluster& cluster) {
   for (const NodeStatus& status : cluster.fetch_statuses()) {
@@ -25,7 +37,7 @@ Result<> check_cluster_is_stopped(const LocalCluster& cluster) {
                         format_node_name(status.node_id));
     }
   }
-  return {};
+  return check_directories_are_unlocked(cluster);
 }
 
 /// In `replicated` mode, a crashed replica's marker has committed entries that its files lack.
@@ -261,6 +273,7 @@ Result<> install_generation(const LocalCluster& cluster, const Genesis& next_gen
       return make_error("{} is running on this host", format_node_name(status.node_id));
     }
   }
+  KESTREL_RETURN_IF_ERROR(check_directories_are_unlocked(cluster));
   KESTREL_RETURN_IF_ERROR(write_genesis(get_archive_path(genesis_path, generation), next_genesis));
   if (const auto result = replace_directories(cluster, next_genesis); !result) {
     return make_error("{}; correct that, then repeat with --genesis {}", result.error().message,
