@@ -55,7 +55,11 @@ class Call : public Arguments {
     submission_.has_next_variant = variant_index_ + 1 < variant_count;
     return variant_index_++;
   }
-  [[nodiscard]] Submission take_submission() { return std::exchange(submission_, {}); }
+  /// Also releases the reader, whose socket a waiting action does not need.
+  [[nodiscard]] Submission take_submission() {
+    reader_.reset();
+    return std::exchange(submission_, {});
+  }
 
   /// Returns the stream's newest sequence, which this call's reads then have to reflect.
   [[nodiscard]] ApiResult<Sequence> begin_read();

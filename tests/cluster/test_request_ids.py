@@ -124,3 +124,11 @@ def test_audit_record_does_not_reveal_the_id_that_returns_a_password(cluster, de
             assert request_id not in path.read_text()
         record, = desk.fetch_audit_records("--request-id", request_id)
         assert command.startswith(record["action"])
+
+
+@pytest.mark.xfail(reason="K24: callers share one token, and a repeat returns the password",
+                   strict=True)
+def test_guessed_request_id_does_not_return_a_password(desk):
+    command = "login create firm 1 --request-id ticket-1 --operator"
+    password = desk.fetch_json(command, "first")["password"]
+    assert desk.fetch_json(command, "second").get("password") != password
