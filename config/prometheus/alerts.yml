@@ -59,7 +59,7 @@ groups:
       # One series for each broken link, with the hosts of both ends. A peer that is down has none.
       - record: kestrel:broken_link
         expr: >-
-          (max by (node, host, peer) ({__name__=~"kestrel_(channel|replication)_link_down"}) > 0)
+          (max by (node, host, peer) ({__name__=~"kestrel_(channel|replication|snapshot)_link_down"}) > 0)
           * on (peer) group_left (peer_host)
           max by (peer, peer_host) (label_replace(
             label_replace(kestrel_state, "peer", "$1", "node", "(.+)"), "peer_host", "$1", "host", "(.+)"))

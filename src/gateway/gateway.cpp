@@ -68,7 +68,7 @@ void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
     health_.on_peer_reply(datagram, now.monotonic);
   } else {
     if (datagram.kind == MessageKind::kSnapshotReply) [[unlikely]] {
-      health_.on_snapshot_reply(now.monotonic);
+      health_.on_snapshot_reply(datagram.source, now.monotonic);
     }
     stream_.on_datagram(datagram, now.monotonic);
     update_stream_status();

@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kPeerServiceDuration = 1500ms;
 /// Exceeds one round of requests to 100 gateways.
 constexpr Duration kPeerReplyTimeout = 700ms;
+constexpr Duration kLinkCheckInterval = 1s;
+constexpr int kMaxUnansweredCount = 3;
 
 const char* get_unavailable_state(std::size_t engine_index) {
   static const auto kStates = [] {
@@ -53,6 +55,7 @@ void HealthMonitor::run_timers(MonotonicTime now) {
   if (silence_) {  // A stall of this process counts as at most one heartbeat interval.
     *silence_ += std::min(elapsed, node_.config.channel.heartbeat_interval);
   }
+  check_service_links(now);
   const bool has_all_groups = find_unavailable_state() == nullptr;
   if (has_all_groups || now - peer_service_end_time_ > kPeerReplyTimeout) {
     peer_service_start_time_.reset();
@@ -73,6 +76,34 @@ void HealthMonitor::probe_account_services(MonotonicTime now) {
     node_.transport.send(make_account_service_node(index), MessageKind::kSnapshotRequest,
                          to_bytes(SnapshotRequest{now}), {});
   }
+}
+
+void HealthMonitor::on_snapshot_reply(NodeId service, MonotonicTime now) {
+  snapshot_reply_time_ = now;
+  if (service.index < service_links_.size()) {
+    ServiceLink& link = service_links_[service.index];
+    link.unanswered_count = 0;
+    if (link.down_gauge != nullptr) {
+      link.down_gauge->set(0);
+    }
+  }
+}
+
+void HealthMonitor::check_service_links(MonotonicTime now) {
+  if (now < link_check_time_) {
+    return;
+  }
+  link_check_time_ = now + kLinkCheckInterval;
+  for (std::size_t index = 0; index < service_links_.size(); ++index) {
+    if (ServiceLink& link = service_links_[index]; link.unanswered_count++ == kMaxUnansweredCount) {
+      link.down_gauge =
+          &node_.metrics.add_gauge(fmt::format("snapshot_link_down{{peer=\"{}\"}}",
+                                               format_node_name(make_account_service_node(index))),
+                                   "1 while the account service does not answer this gateway");
+      link.down_gauge->set(1);
+    }
+  }
+  probe_account_services(now);
 }
 
 const char* HealthMonitor::find_unavailable_state() const {

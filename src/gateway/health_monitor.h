@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "channel/channel_client.h"
 #include "core/node_context.h"
@@ -24,7 +25,7 @@ class HealthMonitor {
 
   /// Asks each account service for a reply, for can_complete_login.
   void probe_account_services(MonotonicTime now);
-  void on_snapshot_reply(MonotonicTime now) { snapshot_reply_time_ = now; }
+  void on_snapshot_reply(NodeId service, MonotonicTime now);
   /// Returns whether every group answers, and an account service has since `probe_time`.
   [[nodiscard]] bool can_complete_login(MonotonicTime probe_time) const {
     return snapshot_reply_time_ >= probe_time && find_unavailable_state() == nullptr;
@@ -37,6 +38,14 @@ class HealthMonitor {
   [[nodiscard]] bool is_isolated() const;
 
  private:
+  struct ServiceLink {
+    int unanswered_count = 0;      // Of consecutive periodic probes.
+    Metric* down_gauge = nullptr;  // Appears at the first fault.
+  };
+
+  /// Probes once a second, because only a login would otherwise use these links.
+  void check_service_links(MonotonicTime now);
+
   const NodeContext& node_;
   const ChannelClient& sequencer_;
   std::span<const EngineLink> engines_;
@@ -44,6 +53,8 @@ class HealthMonitor {
   std::optional<Duration> silence_;  // Of all groups. Absent until the first datagram.
   MonotonicTime last_time_;
   MonotonicTime snapshot_reply_time_;
+  MonotonicTime link_check_time_;
+  std::vector<ServiceLink> service_links_{node_.config.account_service_count};
   std::size_t peer_index_ = 0;  // Of the last request.
   /// The start of the period in which this gateway has lacked a group, and others have had all.
   std::optional<MonotonicTime> peer_service_start_time_;

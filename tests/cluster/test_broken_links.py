@@ -1,5 +1,7 @@
 """Tests that trading continues, without an election, while a replica cannot reach its peers."""
 
+import json
+
 from support.session import PRICE, open_session
 from support.waiting import wait_until
 
@@ -19,3 +21,16 @@ def test_gateway_is_served_through_a_backup_and_names_the_link(start_exchange, t
         line.startswith("kestrel_channel_link_down") and f'peer="{leader.name}"' in line
         and line.endswith(" 1") for line in gateway.send_request("GET", "/metrics")[1].split("\n")),
         "the faulty link's metric")
+
+
+def test_status_names_a_gateway_that_hears_no_account_service(start_exchange):
+    cluster = start_exchange()
+
+    def list_faults():
+        return " ".join(json.loads(cluster.run_command("status", "--json"))["faults"])
+
+    cluster.gateways[0].set_fault_rules({"sources": ["account-service"], "drop": 1})
+    wait_until(lambda: all(name in list_faults() for name in
+                           ["gateway-0", "account-service-0", "account-service-1"]))
+    cluster.gateways[0].set_fault_rules()
+    wait_until(lambda: not list_faults())
