@@ -138,6 +138,8 @@ def test_import_stays_atomic_when_a_node_dies_in_its_middle(cluster, desk, tmp_p
     # Without acknowledgements, the channel stops after its first window.
     admin = cluster.nodes["admin-0"]
     admin.set_fault_rules({"kinds": ["channel"], "drop": 1})
+    # The command moves to admin-1 as soon as admin-0 reports that the sequencer does not answer.
+    cluster.set_fault_rules("sequencer", {"sources": ["admin-1"], "drop": 1})
     leader = cluster.find_leader("sequencer")
     with desk.start_command("account import --json", path) as process:
         staged_count = wait_until(lambda: count_logged_requests(leader))
@@ -145,6 +147,8 @@ def test_import_stays_atomic_when_a_node_dies_in_its_middle(cluster, desk, tmp_p
         (admin if name == "admin-0" else leader).kill()
         if name != "admin-0":
             admin.set_fault_rules()
+        else:
+            cluster.set_fault_rules("sequencer")
         assert json.loads(process.stdout.read())["sequence"] == 40_000
     assert desk.fetch_json("account list --limit 0")["account_count"] == 40_100
 
