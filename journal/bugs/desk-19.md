@@ -11,6 +11,6 @@ Cause: Nothing limited the number of columns, and each row visited every unknown
 
 Fix: A row has at most 16,384 cells, and visits only its own.
 
-Test: `ReferenceCsvTest.ErrorsNameFileRowAndColumn`; each new case was accepted or misread before.
+Test: `ReferenceCsvTest.ErrorsNameFileRowAndColumn`; it fails on 22a83c2.
 
 Cost: None known.

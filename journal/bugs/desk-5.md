@@ -11,7 +11,6 @@ Cause: Every row before the header was skipped as a title.
 Fix: A row above the header that has several cells, and a number in a required column, is refused unless it
 starts with `#`.
 
-Test: `ReferenceCsvTest.RefusesDataAboveTheHeaderAndSkipsTitles`; each new case was accepted or misread
-before.
+Test: `ReferenceCsvTest.RefusesDataAboveTheHeaderAndSkipsTitles`; it fails on 22a83c2.
 
 Cost: A title such as `Year,2024` now needs the `#`.

@@ -14,6 +14,6 @@ Fix: Such a value is refused as ambiguous if any number in the file needs a deci
 sign, or if its column holds integers. An unquoted grouped number that only pushes empty cells past the
 header, as in `1,250,000,,`, is refused too.
 
-Test: `ReferenceCsvTest.RefusesOnlyNumbersWithTwoReadings`; each new case was accepted or misread before.
+Test: `ReferenceCsvTest.RefusesOnlyNumbersWithTwoReadings`; it fails on 22a83c2.
 
 Cost: None known.

@@ -13,6 +13,6 @@ as a number.
 Fix: The header is also compared without its unit, and a cell counts as a number with a currency code, an
 exponent or a unit.
 
-Test: `ReferenceCsvTest.ErrorsNameFileRowAndColumn`; each new case was accepted or misread before.
+Test: `ReferenceCsvTest.ErrorsNameFileRowAndColumn`; it fails on 22a83c2.
 
 Cost: None known.

@@ -10,6 +10,6 @@ Cause: Headers were compared without any character that is not an ASCII letter o
 
 Fix: A known header with `%`, `+` or a non-ASCII character other than a currency sign or a space is refused.
 
-Test: `ReferenceCsvTest.ErrorsNameFileRowAndColumn`; each new case was accepted or misread before.
+Test: `ReferenceCsvTest.ErrorsNameFileRowAndColumn`; it fails on 22a83c2.
 
 Cost: None known.

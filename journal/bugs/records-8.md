@@ -11,6 +11,6 @@ Cause: Headers were matched, without punctuation, before the prefix was looked a
 Fix: A header with the prefix matches no column. Only a required column in the first cell is exempt, because
 some programs write the header row as a comment.
 
-Test: `ReferenceCsvTest.IgnoresACommentedColumnWithAKnownName`; each new case was accepted or misread before.
+Test: `ReferenceCsvTest.IgnoresACommentedColumnWithAKnownName`; it fails on 22a83c2.
 
 Cost: None known.
