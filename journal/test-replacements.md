@@ -85,3 +85,13 @@ Its audit of 420 s found one violation in about 2.4 million checks. Before the e
 that waited behind a partly filled order's restatement. Later executions now wait too.
 
 The channel fault tests had lost half their seeds and their default timeout. They pass with both restored.
+
+## Request order at the gateway
+
+| Test | Change |
+|---|---|
+| `AtLimitTest` | **Weaker, as a cost of [K10](bugs/K10.md).** The latency limits of the seven shapes with Replaces rose from 3 or 10 ms to between 30 and 170 ms, the drain from 20 to 200 ms, and one shape needs 900 rejects instead of 1,000. The workload, seed and refusal checks are unchanged |
+| `TakeoverTest.DelayedFenceBlocksOrdersButNotCancelsAtOtherEngines` | It expected a Mass Cancel that was applied and then rejected. The outcomes are stricter, but that cancel now comes after 250 ms ([risk-15](bugs/risk-15.md)) |
+| `HoldTest.OnlyAReplaceThatReducesItsOrderOvertakesAHeldOrder`, `OrderWaitsForExactlyTheGapsThatWereKnownWhenItArrived` | They required the overtaking of K10 and the approval of K11. Their replacements have the same input |
+| `KillSwitchTest.SessionSurvivesKillThatReachesTheEngineFirst`, `SessionThatGotNoCursorIsClosedOnReinstatement` | They required the wrong answers of risk-8 and risk-11. See `KilledLoginTest` |
+| `DayRollTest.GatewayThatLagsBehindTheRoll...` | It required the delayed cancel of history-12 |

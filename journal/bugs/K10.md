@@ -22,8 +22,11 @@ Test: `SerialEquivalenceTest` sends the same random requests one at a time and p
 of its 60 seeds failed before this group of fixes. `RequestOrderTest` has a case for each symptom, and
 `HoldTest.NoReplaceOvertakesAHeldOrder`.
 
-Cost: A conflicting reduction waits for the held request, normally a round trip and at most that request's timeout. An
+Cost: A conflicting reduction waits for the held request, normally a round trip; orders-1 has the limit in an outage. An
 account at its limit funds a Replace from an earlier one only after a round trip. In `AtLimitTest` (simulated; 120,000
 requests a second for 200 ms, 300 us a round trip) the longest answer time stays within 3 ms for Cancel and Enter, and
-rises from under 3 or 10 ms to between 20 and 160 ms for the shapes with Replaces. That test's limits for those shapes
-were raised accordingly.
+rises from under 3 or 10 ms to between 20 and 160 ms for the shapes with Replaces. That test's limits were 3 ms (10 ms
+for `reprices`), and are now 70 ms for `mixed`, 45 for `mostly_replaces`, 40 for `small_book`, 170 for `large_book` and
+30 for the other three. This is a cost, not an equal replacement. At that rate the backlog of `mixed` and `large_book`
+grows with the duration: a model tester measured 77 and 296 ms with three times the load. Only the pause of the session
+(K20), which that test ignores, bounds it.

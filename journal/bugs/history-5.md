@@ -11,11 +11,11 @@ Cause: Once the owner's channel to the sequencer has closed, another gateway tak
 owner could not tell that grant from a login's.
 
 Fix: The grant's stream event says whether it is for a withdrawal. The session is then closed without End of Session, so
-the client logs in again and recovers. If the gateway learns of the loss in another way, it does the same when its
-sequencer channel has closed since its last grant.
+the client logs in again and recovers. If the gateway learns of the loss in another way, it does the same within
+`login_timeout` of a reset of its sequencer channel, or in a stream gap after one.
 
 Test: `WithdrawalTest.ThatTakesTheAccountOfALiveSessionClosesItWithoutEndOfSession`, with and without the stream;
-without the fix the client got `Z`.
+without the fix the client got `Z`. `TakeoverTest.MoveLongAfterASequencerChannelResetGetsEndOfSession` covers the limit.
 
-Cost: A flag in former padding of `AcquireRequest` and of the event. After a channel reset, a real takeover that the
-stream has not reported yet also closes the session without End of Session.
+Cost: A flag in former padding of `AcquireRequest` and of the event. In those two cases, a real takeover that the stream
+has not reported yet also closes the session without End of Session.

@@ -9,11 +9,12 @@ Cancel. In a gap it stayed live for `gap_timeout`.
 
 Cause: A reduction waited for a conflicting held request, whatever that request was waiting for.
 
-Fix: Once a reduction of a live order has waited for 50 ms, the requests before it that wait for a login, a gap or the
-open get their temporary reject at once. The outcomes are those of one request at a time with a shorter timeout. A wait
-for releases still lasts up to `hold_timeout`, because cancel and resubmit must not be refused.
+Fix: Once a reduction of a live order has waited for 50 ms, the requests before it that wait for a login, a gap, the
+open or a stalled engine get their temporary reject at once. The outcomes are those of one request at a time with a
+shorter timeout. An engine counts as stalled after 250 ms without an answer. The reduction cannot simply go first: that
+would undo the held Replace and refuse later orders that fit (leads-7).
 
-Test: `RequestOrderTest.CancelOfALiveOrderDoesNotWaitOutALogin` and `CancelOfALiveOrderDoesNotWaitOutAGap`; without the
-fix nothing was canceled.
+Test: `RequestOrderTest.CancelOfALiveOrderDoesNotWaitOutALogin`, `CancelOfALiveOrderDoesNotWaitOutAGap` and
+`CancelOfALiveOrderDoesNotWaitOutAStalledEngine`; without the fix nothing was canceled.
 
 Cost: Such requests, and unrelated ones before the reduction, are refused although the outage might have ended in time.

@@ -15,12 +15,17 @@ also took a committed kill for one that every engine had applied.
 Fix: The gateway fences every engine with the kill's epoch (`KillFence`). An engine applies the kill if it has yet to,
 and replies without a change of owner. The gateway then loads ledger snapshots until one has consumed exactly what the
 engines have reserved, which proves that it has every trade. From there the login recovers like any other: executions,
-outcomes of resends, and a marker with a cursor. A Mass Cancel takes its usual path.
-The first version paired a newer snapshot with the old exposure until the last reply, which the simulator found:
+outcomes of resends, and a marker with a cursor. A Mass Cancel takes its usual path. The first version paired a newer
+snapshot with the old exposure until the last reply, which the simulator found:
 `KilledLoginTest.BalanceAfterAWithdrawalIsNotPairedWithOrdersInFlight`.
 
-Test: `KilledLoginTest`, of which eight tests failed without the fix, with the answers above. The simulator's plain client no
-longer exempts killed accounts from its checks.
+The first version also rejected a plain client's balance query if the account had moved before its fence. That was
+withdrawn, with its test: the protocol promises an answer without the balance options, which tells such a client of the
+move, and an outside checker depended on it. A session that logs in during a kill reports no Epoch, because all such
+sessions would share one.
+
+Test: `KilledLoginTest`, of which eight tests failed without the fix, with the answers above. The simulator's plain
+client no longer exempts killed accounts from its checks.
 
 Cost: A killed account's login now needs every engine and an account service, as any login does. `FenceRequest` and
 `FenceReply` have a flag in former padding, so old logs replay unchanged.

@@ -21,4 +21,5 @@ Test: `RequestOrderTest.MassCancelWithAUsedOrInvalidIdCancelsNothing` and
 `TakeoverTest.DelayedFenceBlocksOrdersButNotCancelsAtOtherEngines` had expected a Mass Cancel that was applied and then
 rejected.
 
-Cost: While an engine is down, a new session's Mass Cancel starts up to 250 ms later. Individual Cancels do not wait.
+Cost: While an engine is down, a new session's Mass Cancel starts up to 250 ms later. A Cancel that follows it, of an
+order that it may select, waits with it.

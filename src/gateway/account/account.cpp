@@ -19,6 +19,10 @@ constexpr Duration kFenceReplyTimeout = 250ms;
 /// waits for time out this soon, which gives the outcomes of a shorter timeout.
 constexpr Duration kBlockedReductionTimeout = 50ms;
 
+/// The requests that precede a fence reply count as one burst, after the previous session's. If the
+/// reply takes longer than this, they keep their arrival times instead.
+constexpr Duration kMaxTakeoverBurstDuration = 100ms;
+
 bool can_follow_order_id(OrderId order_id, OrderId highest_order_id) {
   return order_id != OrderId{} && to_underlying(order_id) - 1 <=
                                       to_underlying(std::max(kMaxSparseOrderId, highest_order_id));
@@ -57,6 +61,7 @@ Account::Account(const AccountContext& context, HoldTotals& hold_totals, Account
       holds_{hold_totals},
       rate_limiter_{rate_limiter},
       day_number_{context.reference_data.get_market_state().day_number},
+      login_time_{context.now.monotonic},
       unrestated_engines_{context.get_all_engines()},
       first_fence_replies_(context.engines.size()) {}
 
@@ -456,7 +461,9 @@ std::optional<RejectReason> Account::check_expiry(HoldReason reason) {
     deadline = std::max(start_time, *gap_start_time) + config.gap_timeout;
   }
   const auto blocking_time = holds_.find_blocking_time();
-  if (blocking_time && reason != HoldReason::kReleases && reason != HoldReason::kKillCheck &&
+  const bool is_outage = reason == HoldReason::kReleases ? !orders_.expects_answers()
+                                                         : reason != HoldReason::kKillCheck;
+  if (blocking_time && is_outage &&
       holds_.get_requests().front().request.type != RequestType::kMassCancel) {
     deadline =
         std::min(deadline, std::max(*blocking_time, gap_start_time.value_or(*blocking_time)) +
@@ -537,7 +544,9 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) 
   }
   unrestated_engines_.reset(to_underlying(engine_id));
   first_fence_replies_[to_underlying(engine_id)] = reply;
-  rate_limiter_.take_over_bucket(reply.refill_milliseconds * 1ms, context_.now.monotonic);
+  const bool is_late = context_.now.monotonic - login_time_ > kMaxTakeoverBurstDuration;
+  rate_limiter_.take_over_bucket(reply.refill_milliseconds * 1ms,
+                                 is_late ? login_time_ : context_.now.monotonic);
   overdue_time_ = std::min(overdue_time_, context_.now.monotonic + kFenceReplyTimeout);
   apply_deferred_reductions(engine_id);
   reindex_held_requests();

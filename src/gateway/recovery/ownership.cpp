@@ -82,7 +82,7 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
   } else if (reply.status == RequestStatus::kAccountKilled) {
     on_kill_confirmed(account, claim, reply.epoch);
   } else {
-    on_account_lost(account, claim.was_channel_closed);
+    on_account_lost(account, may_have_missed_withdrawal());
   }
 }
 
@@ -108,7 +108,6 @@ void Ownership::check_overtaken_login(Account& account, const Claim& claim,
 }
 
 void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
-  claim.was_channel_closed = false;
   account.start_epoch(grant.epoch, claim.cancel_on_disconnect);
   stream_.load_ledger(grant.account_id, grant.grant_sequence);
   if (std::exchange(claim.has_disconnected, false)) {
@@ -139,9 +138,8 @@ void Ownership::on_ledger_loaded(Account& account, const AccountLedger& ledger) 
   }
   if (ledger.epoch != account.get_epoch()) {
     // A killed account's probe reveals any move before the kill.
-    return ledger.owner == kNoGateway
-               ? deactivate_account(account, AccountState::kKilled)
-               : on_account_lost(account, claims_.at(account.get_id()).was_channel_closed);
+    return ledger.owner == kNoGateway ? deactivate_account(account, AccountState::kKilled)
+                                      : on_account_lost(account, may_have_missed_withdrawal());
   }
   account.on_ledger_loaded(ledger);
   accounts_.mark_changed(account);
@@ -165,11 +163,17 @@ void Ownership::on_epoch_event(Account& account, const StreamEvent& event) {
   }
 }
 
+// Otherwise the stream would have reported the grant.
+bool Ownership::may_have_missed_withdrawal() const {
+  return channel_reset_time_ &&
+         (context_.stream.get_gap_start_time() ||
+          context_.now.monotonic - *channel_reset_time_ < context_.config.login_timeout);
+}
+
 void Ownership::on_sequencer_reset() {
+  channel_reset_time_ = context_.now.monotonic;
   accounts_.visit_current([this](Account& account) {
-    Claim& claim = claims_.at(account.get_id());
-    claim.was_channel_closed = true;
-    if (claim.tag != 0) {
+    if (claims_.at(account.get_id()).tag != 0) {
       // The grant is in doubt, and a repeated request could take the account from a later owner.
       account.get_client().send_report({.type = ReportType::kAborted});
     } else if (account.has_withdrawals()) {

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -62,8 +63,7 @@ class Ownership {
     MonotonicTime probe_time = MonotonicTime::max();  // Identifies its entry in `kill_probes_`.
     bool is_sessionless = false;
     bool cancel_on_disconnect = false;
-    bool has_disconnected = false;    // Before the first grant.
-    bool was_channel_closed = false;  // The sequencer's, since the last grant.
+    bool has_disconnected = false;  // Before the first grant.
     bool is_loading_killed_ledger = false;
   };
 
@@ -77,6 +77,7 @@ class Ownership {
   void check_overtaken_login(Account& account, const Claim& claim, const AcquireReply& grant) const;
   void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
   void on_account_lost(Account& account, bool may_be_withdrawal);
+  [[nodiscard]] bool may_have_missed_withdrawal() const;
   void on_kill_confirmed(Account& account, Claim& claim, Epoch epoch);
   void send_delayed_cancel(const DelayedCancel& cancel);
   void deactivate_account(Account& account, AccountState state);
@@ -87,6 +88,7 @@ class Ownership {
   ChannelClient& sequencer_;
   StreamSubscriber& stream_;
   std::uint64_t acquire_count_ = 0;
+  std::optional<MonotonicTime> channel_reset_time_;  // The sequencer channel's newest.
   boost::unordered_flat_map<AccountId, Claim> claims_;
   std::set<std::pair<MonotonicTime, AccountId>> kill_probes_;
   std::deque<DelayedCancel> delayed_cancels_;  // Ordered by `send_time`.

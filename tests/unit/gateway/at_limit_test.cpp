@@ -12,7 +12,8 @@ struct QuotingShape {
   const char* name;
   std::size_t quote_count;
   unsigned replace_percent;  // The other updates are a cancel and a new order.
-  /// A Cancel can overtake held requests. A Replace cannot, so its release takes a round trip.
+  /// A Cancel can overtake held requests. A Replace cannot, so its release takes a round trip, and
+  /// the backlog of some shapes grows with the duration of the load.
   Duration max_latency;
   bool changes_price = true;
   bool changes_quantity = true;
@@ -133,7 +134,7 @@ class AtLimitTest : public GatewayTest, public testing::WithParamInterface<Quoti
 };
 
 // 120,000 requests a second, with a round trip of 300 us to the engines.
-TEST_P(AtLimitTest, BacklogIsBoundedAndEveryRejectIsRight) {
+TEST_P(AtLimitTest, BacklogDrainsAndEveryRejectIsRight) {
   TestClient client = start_session();
   std::size_t request_count = 0;
   for (std::size_t step = 1; step <= 2000; ++step) {

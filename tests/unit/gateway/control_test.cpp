@@ -70,6 +70,21 @@ TEST_F(ControlTest, OrdersThatWaitForALoginHaveTheWholeBurst) {
                                    "accepted 4 1"));
 }
 
+TEST_F(ControlTest, OrdersWithinTheRateAreNoBurstAfterASlowFenceReply) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 4});
+  start_session("TRADER", 1).execute_requests(make_buy(1, 1), make_cancel(1));
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kEngine && source.index == 0 && destination == kGateway0;
+  });
+  TestClient client = start_session();
+  for (std::uint32_t order_id = 2; order_id <= 7; ++order_id) {
+    client.send_requests(make_buy(order_id, 1));
+    client.receive_packets(300ms);
+  }
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), testing::Contains(StartsWith("accepted")).Times(6));
+}
+
 TEST_F(ControlTest, NewLoginHasExactlyTheTokensThatHaveRefilled) {
   change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 10});
   std::uint32_t order_id = 0;

@@ -102,6 +102,16 @@ TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutAGap) {
   EXPECT_THAT(client.receive_packets(60ms), ElementsAre("rejected 2 stream_gap", "canceled 1 1 U"));
 }
 
+TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutAStalledEngine) {
+  config.gateway.hold_timeout = 3s;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
+  delay_engine(1);
+  client.send_requests(make_cancel(2), make_replace(1, 3, 10), make_cancel(1));
+  EXPECT_THAT(client.receive_packets(300ms),
+              ElementsAre("rejected 3 unavailable", "canceled 1 5 U"));
+}
+
 TEST_F(RequestOrderTest, WithdrawalOfWhatALaterCancelReleasedLeavesAHeldOrderItsShare) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));

@@ -182,6 +182,22 @@ TEST_F(TakeoverTest, SequencerChannelResetClosesOnlySessionsWithGrantsInDoubt) {
   EXPECT_THAT(active.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
 }
 
+TEST_F(TakeoverTest, MoveLongAfterASequencerChannelResetGetsEndOfSession) {
+  config.channel.timeout = 300ms;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway0 && destination.role == Role::kSequencer &&
+           kind == MessageKind::kChannel;
+  });
+  get_cluster().run_for(2 * config.channel.timeout);
+  get_cluster().set_drop_filter({});
+  client.receive_packets(config.gateway.login_timeout + 500ms);
+  get_cluster().set_delay_filter(select_stream(kGateway0));
+  connect_client(make_login("TRADER"), 1).receive_packets(5ms);
+  EXPECT_THAT(client.execute_requests(make_cancel(1)), ElementsAre("Z", "closed"));
+}
+
 TEST_F(TakeoverTest, ReconciliationWithLaggingAccountServicesQueriesNoHistory) {
   config.gateway.reconcile_interval = 100ms;
   config.stream.retention_event_count = 2;
