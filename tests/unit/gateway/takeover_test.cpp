@@ -62,6 +62,21 @@ TEST_F(TakeoverTest, DelayedFenceBlocksOrdersButNotCancelsAtOtherEngines) {
               ElementsAre("open 3 1", "mass canceled 4", "next 6", "canceled 3 1 U"));
 }
 
+TEST_F(TakeoverTest, FenceDelayedForTheDefaultLoginTimeoutAcceptsNothing) {
+  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1, 100, kEngine1Symbol));
+  get_cluster().set_drop_filter(select_engine_requests(kGateway1, 1));
+  TestClient client = connect_client(make_login("TRADER"), 1);
+  EXPECT_THAT(client.execute_requests(make_cancel(1), make_cancel(2), make_buy(3, 1),
+                                      ouch::AccountQuery{.is_restated = true}),
+              UnorderedElementsAre("login 1", "event S", "open 1 1", "canceled 1 1 U"));
+  EXPECT_THAT(client.receive_packets(config.gateway.login_timeout), ElementsAre("closed"));
+  get_cluster().set_drop_filter({});
+  get_cluster().run_for(1s);
+  EXPECT_THAT(connect_client(make_login("TRADER"), 1)
+                  .execute_requests(ouch::AccountQuery{.is_restated = true}),
+              ElementsAre("login 1", "event S", "open 2 1", "next 3"));
+}
+
 TEST_F(TakeoverTest, RepeatedLoginsHaveOneRestatementOutstanding) {
   start_session().execute_requests(make_buy(1, 1));
   get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));

@@ -1,3 +1,4 @@
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -96,6 +97,46 @@ TEST(SharedRingTest, MatchesQueueAcrossWrapsRestartsAndPayloadsThatLookLikeHeade
       producer = ObservedProducer{memory.bytes};
     }
   }
+}
+
+/// Ends a child process within `push`: it copies `payload`, and then faults on `unreadable_bytes`.
+void interrupt_push(RingProducer& producer, Bytes payload, Bytes unreadable_bytes) {
+  const pid_t pid = ::fork();
+  if (pid == 0) {
+    std::signal(SIGSEGV, [](int /*signal_number*/) { ::_exit(EXIT_SUCCESS); });
+    std::ignore = producer.push(0, payload, unreadable_bytes);
+    ::_exit(EXIT_FAILURE);
+  }
+  int status = 0;
+  ASSERT_EQ(::waitpid(pid, &status, 0), pid);
+  ASSERT_EQ(status, 0);
+}
+
+TEST(SharedRingTest, ProducerThatDiesWithinAWriteQueuesNothing) {
+  constexpr std::size_t kSize = SharedRing::kControlSize + kRingCapacity;
+  const auto map_bytes = [](int protection) {
+    void* address = ::mmap(nullptr, kSize, protection, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    KESTREL_ASSERT(address != MAP_FAILED, "mmap failed with errno {}", errno);
+    return MutableBytes{static_cast<std::byte*>(address), kSize};
+  };
+  const MutableBytes memory = map_bytes(PROT_READ | PROT_WRITE);
+  const MutableBytes unreadable_bytes = map_bytes(PROT_NONE);
+  ObservedProducer producer{memory};
+  RingConsumer consumer{memory, false};
+  std::mt19937 random{1};
+  for (int step = 0; step < 200; ++step) {
+    interrupt_push(producer, make_deceptive_payload(random() % 900, producer.position_),
+                   unreadable_bytes.first(1));
+    ASSERT_FALSE(consumer.has_record());
+    producer = ObservedProducer{memory};
+    const ByteBuffer payload = make_deceptive_payload(random() % 900, producer.position_);
+    ASSERT_TRUE(producer.push(0, {}, payload));
+    ASSERT_TRUE(consumer.has_record());
+    ASSERT_EQ(to_text(consumer.peek().value().payload), to_text(payload));
+    consumer.pop();
+  }
+  ::munmap(memory.data(), kSize);
+  ::munmap(unreadable_bytes.data(), kSize);
 }
 
 TEST(SharedRingTest, StaysWithinItsMemoryWhateverThePeerWrites) {
