@@ -12,7 +12,8 @@ Cause: The first rules were widened after failing runs. Live executions may prec
 sequences and not a sort.
 
 Fix: Restated and live executions must each be in the export's order, and restated ones oldest first across engines. A
-delayed login is one of at least 100 ms. Nothing overtakes. New rules require that a reduction precedes the ack of a later
+delayed login is one of at least 100 ms that has no ack; that rule at once found a gateway that served such a login's
+held requests before it closed the session. Nothing overtakes. New rules require that a reduction precedes the ack of a later
 order, that the next UserRefNum is unused, that a resend gets its true outcome, and that an order unknown to a plain session
 never trades. The fault `control-delay` keeps kills pending.
 

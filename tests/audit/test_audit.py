@@ -199,7 +199,7 @@ def reject_restated_orders(events):
 
 def close_active_session(events):
     event = select_reports(events, is_live_accept)[-1]
-    events.append(event | {"type": "packet", "text": DELAYED_LOGIN_PACKET, "time": 0})
+    events.append(event | {"type": "packet", "text": DELAYED_LOGIN_PACKET, "time": float("inf")})
 
 
 def change_events(events, event_type, **fields):

@@ -84,6 +84,7 @@ class alignas(64) AccountChecker {
 
  private:
   static constexpr std::uint32_t kNoSession = UINT32_MAX;
+  static constexpr Epoch kUnknownEpoch{UINT64_MAX};
 
   void on_trade_report(Sequence sequence, const TradeReport& report);
   /// Returns false if the same source has reported `execution` before.
@@ -111,6 +112,7 @@ class alignas(64) AccountChecker {
   /// `execution` precedes the view's restatement, which did not list it.
   void on_unapplied_execution(const Execution& execution);
 
+  void start_id_series(const Restatement& restatement);
   void apply_restated_execution(const ouch::Executed& report, const Restatement& restatement);
   void resolve_order(Order& order, const Restatement& restatement);
   void restate_order(const ouch::Accepted& report);

@@ -43,14 +43,10 @@ void AccountChecker::restart_order_ids(const Restatement& restatement) {
   }
   const bool is_new_day = restatement.day_number > view_day_number_;
   view_day_number_ = std::max(view_day_number_, restatement.day_number);
-  if (is_new_day &&
-      restatement.next_order_id <= std::max(highest_unacked_id_, state_.highest_accepted_id)) {
-    std::vector<Epoch>& epochs = state_.id_restart_epochs;
-    epochs.push_back(view_epoch_);
-    if (restatement.has_early_orders) {  // They may be of the earlier day.
-      epochs.push_back(Epoch{to_underlying(view_epoch_) + 1});
-    }
-    std::ranges::sort(epochs);
+  if (state_.min_series_epoch == kUnknownEpoch ||
+      (is_new_day &&
+       restatement.next_order_id <= std::max(highest_unacked_id_, state_.highest_accepted_id))) {
+    start_id_series(restatement);
   }
   // A request without an ack may be in an engine's log, and an ack may yet reach its session.
   if (is_new_day && restatement.next_order_id <= highest_unacked_id_) {
@@ -63,6 +59,20 @@ void AccountChecker::restart_order_ids(const Restatement& restatement) {
     restart_day_number_ = restatement.day_number;
     exposure_check_.on_order_ids_restarted();
   }
+}
+
+void AccountChecker::start_id_series(const Restatement& restatement) {
+  if (!restatement.epoch) {  // A killed account's login has none, but trades after reinstatement.
+    state_.min_series_epoch = kUnknownEpoch;
+    return;
+  }
+  state_.min_series_epoch = std::min(state_.min_series_epoch, *restatement.epoch);
+  std::vector<Epoch>& epochs = state_.id_restart_epochs;
+  epochs.push_back(*restatement.epoch);
+  if (restatement.has_early_orders) {  // They may be of the earlier day.
+    epochs.push_back(Epoch{to_underlying(*restatement.epoch) + 1});
+  }
+  std::ranges::sort(epochs);
 }
 
 void AccountChecker::apply_restated_execution(const ouch::Executed& report,

@@ -51,6 +51,7 @@ struct AccountState {
   AccountReplay replay;
   Money reserved_volume;                 // Of all trade reports, at their reserve prices.
   std::vector<Epoch> id_restart_epochs;  // Sorted. Each may reuse the ids of lower epochs.
+  Epoch min_series_epoch{};  // The ids may also have restarted at an unknown epoch below it.
 
   static constexpr std::uint8_t kUnknownIdSeries = UINT8_MAX;
 

@@ -61,7 +61,8 @@ void EngineLogCheck::on_order_record(AccountState& account, const EngineRecord& 
   }
   // An order from before this history has request_index 0 and counts as logged from the start.
   if (order->is_logged && is_enter && !order->is_ambiguous && order->request_index != 0 &&
-      id_series == order->id_series && id_series != AccountState::kUnknownIdSeries) {
+      id_series == order->id_series && id_series != AccountState::kUnknownIdSeries &&
+      record.epoch >= account.min_series_epoch) {
     account.add_violation(Promise::kProtocol, order->id, "entered a second time, at engine {}",
                           record.engine_id);
   }

@@ -98,7 +98,7 @@ def check_sequence_order(history: History, account: Account) -> None:
 def check_exposure(history: History, account: Account) -> None:
     deposits = account.list_applied_actions("deposit")
     withdrawals = account.list_applied_actions("withdraw")
-    for view in account.list_owners():
+    for view in account.list_recovered_views():
         exposure = Exposure(account, view)
         for index, report in view.reports:
             exposure.apply_report(report)

@@ -99,17 +99,13 @@ class Account:
     probe_order_ids: dict[str, list[int]] = field(default_factory=dict)  # By gateway address.
 
     def list_owners(self) -> list[View]:
-        """Return the views that received their end marker, in epoch order.
-
-        The logins of a killed account share the kill's epoch. Only the last one can trade later.
-        """
+        """Return the views that received their end marker, in epoch order."""
         return sorted((view for view in self.views if view.epoch != NEVER),
-                      key=lambda view: (view.epoch, bool(view.list_live_acks())))
+                      key=lambda view: view.epoch)
 
-    def may_be_killed_at_login(self, view: View) -> bool:
-        kills = zip(self.list_applied_actions("kill"), self.list_applied_actions("reinstate"))
-        return any(kill.start_index < view.marker_index
-                   and reinstatement.end_index > view.start_index for kill, reinstatement in kills)
+    def list_recovered_views(self) -> list[View]:
+        """Return the owners, and the logins of the killed account, whose marker has no epoch."""
+        return [view for view in self.views if view.marker_index != NEVER]
 
     def get_ack_indexes(self) -> dict[int, int]:
         return {report.order_id: index
@@ -214,8 +210,8 @@ class History:
         if is_delayed_login:
             views = [view for _, view in self._sessions[event["session"]]]
             self.check_rule("only_delayed_login_is_closed",
-                            event["time"] - views[0].start_time >= MIN_LOGIN_DELAY_SECONDS,
-                            index=index)
+                            event["time"] - views[0].start_time >= MIN_LOGIN_DELAY_SECONDS
+                            and not all(view.list_live_acks() for view in views), index=index)
 
     def _on_crashes(self, index: int, event: Event) -> None:
         self.check_rule("no_node_crashes", not event["names"], index=index, names=event["names"])

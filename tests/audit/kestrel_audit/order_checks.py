@@ -98,7 +98,7 @@ def check_executions(history: History, account: Account) -> None:
                 history.check_rule("P4_execution_is_exported",
                                    get_execution_key(report) in exported_keys, index=index)
     engine_keys = group_execution_keys(account.trades)
-    for view in account.list_owners():
+    for view in account.list_recovered_views():
         cursor = next(dict(enumerate(request.cursor)) for _, request in view.requests
                       if request.kind == "restate")
         for engine_id in engine_keys.keys() | view.marker.cursor.keys():

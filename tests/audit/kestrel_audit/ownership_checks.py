@@ -12,10 +12,7 @@ def check_single_owner(history: History, account: Account) -> None:
     owners = account.list_owners()
     takeover_index = NEVER
     for view, successor in reversed(list(itertools.pairwise(owners))):
-        are_killed = not view.list_live_acks() and all(
-            account.may_be_killed_at_login(item) and not item.restated_quantities
-            for item in (view, successor))
-        history.check_rule("P2_epoch_is_unique", view.epoch != successor.epoch or are_killed,
+        history.check_rule("P2_epoch_is_unique", view.epoch != successor.epoch,
                            marker_index=view.marker_index)
         history.check_rule("P2_epoch_rises", successor.marker_index > view.start_index,
                            marker_index=view.marker_index)

@@ -224,6 +224,21 @@ TEST_P(Scenario, SecondEntryIsCaughtOnEachDayThatUsesTheId) {
                    {Promise::kProtocol, "order 2: entered a second time"}});
 }
 
+TEST_P(Scenario, IdsMayRestartAtALoginWithoutAnEpoch) {
+  log_in_on_day(1);
+  accept_order(1, {});
+  receive_cancel(1, 1);
+  start_session();
+  feed_message(ouch::AccountQueryResponse{
+      .next_order_id = OrderId{1}, .execution_cursor = ouch::ExecutionCursor{}, .trading_day = 2});
+  accept_order(1, {});
+  receive_cancel(1, 1);
+  log_in();
+  accept_order(2, {});
+  log_order(2, epoch_);
+  expect_findings({{Promise::kProtocol, "order 2: entered a second time"}});
+}
+
 TEST_P(Scenario, LogRecordOfAnEarlierDayDoesNotProveAnOrderWithItsId) {
   log_in_on_day(1);
   accept_order(1, {});
