@@ -112,7 +112,7 @@ inline Account::HoldReason Account::decide_request(const ClientRequest& request,
   }
   if (const HoldReason reason = check_readiness(); reason != HoldReason::kNone) [[unlikely]] {
     if (state_ == AccountState::kMoved) {
-      return reject_request(request, RejectReason::kStaleEpoch);
+      return reject_request(request, move_reject_reason_);
     }
     // Until every engine has replied, the request may prove to be a resend.
     return was_killed_at(arrival_time) && unrestated_engines_.none()
@@ -497,7 +497,7 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
   if (is_stale) [[unlikely]] {
     // The engine cannot tell a kill from a move. A later grant proves that it was no move.
     if (state_ == AccountState::kMoved) {
-      orders_.send_withheld_rejects(RejectReason::kStaleEpoch);
+      orders_.send_withheld_rejects(move_reject_reason_);
     } else if (state_ == AccountState::kKilled || epoch != get_epoch()) {
       orders_.send_withheld_rejects(RejectReason::kAccountKilled);
     }
@@ -628,8 +628,8 @@ void Account::deactivate(AccountState state) {
   has_ledger_ = false;
   if (state == AccountState::kMoved) {
     orders_.stop_reductions();
-    discard_deferred_reductions(RejectReason::kStaleEpoch);
-    orders_.send_withheld_rejects(RejectReason::kStaleEpoch);
+    discard_deferred_reductions(move_reject_reason_);
+    orders_.send_withheld_rejects(move_reject_reason_);
   } else if (state == AccountState::kKilled) {
     orders_.send_withheld_rejects(RejectReason::kAccountKilled);
   }

@@ -90,6 +90,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   void start_epoch(Epoch epoch, bool cancel_on_disconnect);
   /// `state` is kAcquiring, kKilled or kMoved.
   void deactivate(AccountState state);
+  /// Precedes a move that may be for a withdrawal, so that no reject claims another session.
+  void mark_move_unconfirmed() { move_reject_reason_ = RejectReason::kUnavailable; }
   /// The account was killed under `epoch` at `time` or later.
   void confirm_kill(Epoch epoch, MonotonicTime time);
 
@@ -262,6 +264,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   ConflictIndex conflicts_{holds_};
   RateLimiter rate_limiter_;
   std::uint32_t day_number_;
+  RejectReason move_reject_reason_ = RejectReason::kStaleEpoch;
   Epoch first_epoch_{};
   KillFence kill_fence_;
   MonotonicTime kill_confirmation_time_;

@@ -86,7 +86,7 @@ BookSide Account::get_book_side(const Order& order) const {
 
 Account::HoldReason Account::decide_mass_cancel(const ClientRequest& request) {
   if (state_ == AccountState::kMoved) {
-    return reject_request(request, RejectReason::kStaleEpoch);
+    return reject_request(request, move_reject_reason_);
   }
   if (unrestated_engines_.any() && !are_engines_overdue_) {
     return HoldReason::kLogin;  // It may yet prove to be a resend.

@@ -90,6 +90,7 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
 // Session would then tell the client that another login has its account, and stop it for good.
 void Ownership::on_account_lost(Account& account, bool may_be_withdrawal) {
   if (may_be_withdrawal && account.get_client().sink != nullptr) {
+    account.mark_move_unconfirmed();
     account.get_client().send_report({.type = ReportType::kAborted});
   }
   deactivate_account(account, AccountState::kMoved);

@@ -138,6 +138,21 @@ TEST_F(WithdrawalTest, ThatTakesTheAccountOfALiveSessionClosesItWithoutEndOfSess
   }
 }
 
+TEST_F(WithdrawalTest, ThatTakesTheAccountOfALiveSessionGivesItsOrdersNoStaleEpoch) {
+  config.channel.timeout = 300ms;
+  config.gateway.hold_timeout = 2s;
+  TestClient client = start_session();
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway0 && destination.role == Role::kSequencer &&
+           kind == MessageKind::kChannel;
+  });
+  get_cluster().run_for(2 * config.channel.timeout);
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  client.send_requests(make_buy(1, 10), make_buy(2, 1));
+  EXPECT_EQ(execute_admin_request(make_withdrawal(1)), RequestStatus::kOk);
+  EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 2 unavailable", "closed"));
+}
+
 TEST_F(WithdrawalTest, DoesNotDisableCancelOnDisconnectOfADeadOwner) {
   TestClient client = start_session("COD");
   client.execute_requests(make_buy(1, 6));
