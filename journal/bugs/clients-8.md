@@ -12,6 +12,8 @@ session's fence. The next session added the executions since the older cursor.
 
 Fix: Such an entry is provisional. It keeps its pending cancel, and is resolved only from a complete restatement. If the
 order has closed, the application gets its executions alone, as without the interruption.
+The simulator then found that an account without a fence could give a new request a provisional order's id, which hid its
+resolution. Ids now continue above them (`UnfencedAccountDoesNotReuseTheIdOfAProvisionalOrder`).
 
 Test: `RecoveryTest.OrderOfAnInterruptedRestatementIsResolvedOnlyIfRestatedAgain` and its Python twin; without the fix
 the closed order is resolved with the doubled quantity.

@@ -1,6 +1,6 @@
 # desk-2: a replaced password or a disabled login opened a session
 
-Status: fixed, with desk-3, desk-25 and leads-22.
+Status: fixed, with desk-3, desk-25 and leads-22. journals-4 has what remains for resumes.
 
 Found by: a model tester.
 
@@ -22,4 +22,4 @@ one rejected; `UnconfirmedLoginTimesOutWithoutLoginRejected`,
 also fail without the fix.
 
 Cost: A login takes one more round trip. Without a sequencer leader, a new session gets no Login Accepted; before, it
-got one and could not become active.
+got one and could not become active. A new session also waits for a gap that holds a reference event.

@@ -29,8 +29,12 @@ class ConnectionTransport {
   /// Returns the client's IPv4 address, or 0 if it has none.
   [[nodiscard]] virtual std::uint32_t get_peer_address(ConnectionId /*connection_id*/) { return 0; }
 
-  /// During on_data, returns how long those bytes waited to be read, or 0 if that is unknown.
+  /// During on_data, returns how long the newest of those bytes waited to be read, or 0 if that is
+  /// unknown.
   [[nodiscard]] virtual Duration get_input_age(ConnectionId /*connection_id*/) { return {}; }
+
+  /// Before the first write, returns the time since the client connected, or 0 if that is unknown.
+  [[nodiscard]] virtual Duration get_connection_age(ConnectionId /*connection_id*/) { return {}; }
 
   /// Returns true if on_disconnect is known to follow the connection's remaining input.
   [[nodiscard]] virtual bool has_peer_closed(ConnectionId /*connection_id*/) { return false; }

@@ -19,6 +19,8 @@ constexpr Duration kPeerServiceDuration = 1500ms;
 constexpr Duration kPeerReplyTimeout = 700ms;
 constexpr Duration kLinkCheckInterval = 1s;
 constexpr int kMaxUnansweredCount = 3;
+/// Exceeds the time in which a silent sequencer makes an idle gateway ask two others.
+constexpr Duration kOutageConfirmationDelay = 150ms;
 
 const char* get_unavailable_state(std::size_t engine_index) {
   static const auto kStates = [] {
@@ -47,6 +49,7 @@ void HealthMonitor::on_peer_reply(const Datagram& datagram, MonotonicTime now) {
   if (reply && reply->has_all_groups && datagram.source.role == Role::kGateway) {
     peer_service_start_time_ = peer_service_start_time_.value_or(now);
     peer_service_end_time_ = now;
+    outage_duration_ = {};
   }
 }
 
@@ -56,6 +59,10 @@ void HealthMonitor::run_timers(MonotonicTime now) {
     *silence_ += std::min(elapsed, node_.config.channel.heartbeat_interval);
   }
   check_service_links(now);
+  // A stall of this process must not confirm an outage.
+  outage_duration_ = sequencer_.is_answering()
+                         ? Duration{}
+                         : outage_duration_ + std::min(elapsed, kOutageConfirmationDelay / 3);
   const bool has_all_groups = find_unavailable_state() == nullptr;
   if (has_all_groups || now - peer_service_end_time_ > kPeerReplyTimeout) {
     peer_service_start_time_.reset();
@@ -113,6 +120,10 @@ const char* HealthMonitor::find_unavailable_state() const {
     }
   }
   return sequencer_.is_answering() ? nullptr : "sequencer-unavailable";
+}
+
+bool HealthMonitor::is_sequencer_down() const {
+  return outage_duration_ >= kOutageConfirmationDelay;
 }
 
 bool HealthMonitor::is_isolated() const {

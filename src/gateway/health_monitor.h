@@ -30,7 +30,8 @@ class HealthMonitor {
   [[nodiscard]] bool can_complete_login(MonotonicTime probe_time) const {
     return snapshot_reply_time_ >= probe_time && find_unavailable_state() == nullptr;
   }
-  [[nodiscard]] bool is_sequencer_answering() const { return sequencer_.is_answering(); }
+  /// Returns whether the sequencer is silent, and no other gateway reports that it has every group.
+  [[nodiscard]] bool is_sequencer_down() const;
 
   /// Returns the state that names the first group that does not answer, or null if all do.
   [[nodiscard]] const char* find_unavailable_state() const;
@@ -52,6 +53,7 @@ class HealthMonitor {
   Duration silence_timeout_;
   std::optional<Duration> silence_;  // Of all groups. Absent until the first datagram.
   MonotonicTime last_time_;
+  Duration outage_duration_{};  // Since the sequencer or a gateway with every group last answered.
   MonotonicTime snapshot_reply_time_;
   MonotonicTime link_check_time_;
   std::vector<ServiceLink> service_links_{node_.config.account_service_count};

@@ -30,6 +30,9 @@ class ClientServer final : public ConnectionTransport {
   Duration get_input_age(ConnectionId connection_id) override {
     return get_server(connection_id).get_input_age(connection_id);
   }
+  Duration get_connection_age(ConnectionId connection_id) override {
+    return get_server(connection_id).get_connection_age(connection_id);
+  }
   bool has_peer_closed(ConnectionId connection_id) override {
     return get_server(connection_id).has_peer_closed(connection_id);
   }

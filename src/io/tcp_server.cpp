@@ -1,6 +1,7 @@
 #include "io/tcp_server.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 
 #include "core/ids.h"
 
@@ -235,6 +236,15 @@ std::uint32_t TcpServer::get_peer_address(ConnectionId connection_id) {
   ::getpeername(get_open_connection(connection_id).socket.get(),
                 reinterpret_cast<sockaddr*>(&address), &size);
   return ntohl(address.sin_addr.s_addr);
+}
+
+// The kernel starts the time since the last send at the handshake, which precedes the accept.
+Duration TcpServer::get_connection_age(ConnectionId connection_id) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(get_open_connection(connection_id).socket.get(), IPPROTO_TCP, TCP_INFO, &info,
+               &size);
+  return std::chrono::milliseconds{info.tcpi_last_data_sent};
 }
 
 bool TcpServer::has_peer_closed(ConnectionId connection_id) {

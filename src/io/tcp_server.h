@@ -55,6 +55,7 @@ class TcpServer final : public ConnectionTransport {
   [[nodiscard]] Duration get_input_age(ConnectionId /*connection_id*/) override {
     return input_age_;
   }
+  [[nodiscard]] Duration get_connection_age(ConnectionId connection_id) override;
   [[nodiscard]] bool has_peer_closed(ConnectionId connection_id) override;
 
  private:

@@ -64,6 +64,10 @@ struct LoginRequest {
   bool operator==(const LoginRequest&) const = default;
 };
 
+/// The text of a client's debug packet that requests a Rejected for each account that moves. Every
+/// gateway accepts a debug packet, whereas it rejects a query with an option that it does not know.
+inline constexpr std::string_view kReportMovesText = "report_moves";
+
 struct LoginAccepted {
   SessionName session_name = kBlankSessionName;
   std::uint64_t sequence_number = 1;  // Of the next sequenced packet that the gateway sends.

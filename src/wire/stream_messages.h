@@ -142,6 +142,28 @@ struct BarrierRequest {
   std::array<std::uint8_t, 4> padding{};
 };
 
+/// The sequence of the newest kCredentialChanged, for each class of usernames.
+struct CredentialSequences {
+  std::array<Sequence, 61> sequences{};
+
+  void add_event(const StreamEvent& event) {
+    sequences[get_index(event.get_body<Credential>().username)] = event.sequence;
+  }
+  /// No change of `username` is above the result.
+  [[nodiscard]] Sequence get_bound(const Username& username) const {
+    return sequences[get_index(username)];
+  }
+
+ private:
+  [[nodiscard]] std::size_t get_index(const Username& username) const {
+    std::uint64_t value = 0;
+    for (const unsigned char character : username) {
+      value = value << 8 | character;
+    }
+    return value % sequences.size();
+  }
+};
+
 /// MessageKind::kBarrierReply.
 struct BarrierReply {
   MonotonicTime request_time;
@@ -149,6 +171,7 @@ struct BarrierReply {
   Sequence last_reference_sequence{};  // Likewise, of the reference events; 0 if there is none.
   NodeId requester;
   std::array<std::uint8_t, 4> padding{};
+  CredentialSequences credentials;
 };
 
 /// What a run of an account's events does to its amounts.

@@ -1,11 +1,19 @@
 """Tests the recovery of clients that use no extension, and the return of those that do."""
 
 import collections
+import time
 
-from kestrel_client import AccountReady, Client, SessionConfig
-from kestrel_client.messages import Accepted, AccountQuery, AccountQueryResponse, Executed
+import pytest
 
-from support.session import LARGE_ACCOUNT_IDS, PRICE, get_credentials, open_session, send_login
+from kestrel_client import AccountReady, Client, SessionConfig, ouch, soup
+from kestrel_client.messages import (
+    Accepted, AccountQuery, AccountQueryResponse, EnterOrder, Executed,
+)
+
+from support.session import (
+    LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, RawSession, get_credentials, open_session, send_login,
+)
+from support.waiting import sleep_until
 
 
 def test_plain_client_gets_the_whole_day_after_a_failover(start_exchange):
@@ -48,6 +56,32 @@ def test_resend_does_not_execute_again_in_a_new_generation(start_exchange):
     second.expect_report(Executed, order_id=order.order_id, is_restated=True)
     second.next_order_id = second.expect_report(AccountQueryResponse, next_order_id=2).next_order_id
     second.execute_order(1)
+
+
+def test_order_behind_a_login_at_a_paused_gateway_stays_dead(start_exchange):
+    cluster = start_exchange()
+    cluster.gateways[0].pause()
+    abandoned = send_login(cluster)
+    abandoned.send_order(1)
+    sleep_until(time.monotonic() + 0.3)  # The gateway tolerates a delay of 100 ms.
+    assert open_session(cluster, 1, 1).restated_orders == {}
+    abandoned.socket.sendall(soup.encode_packet(soup.CLIENT_HEARTBEAT))
+    cluster.gateways[0].resume()
+    while packet := abandoned.receive_packet():
+        assert packet.packet_type != soup.SEQUENCED_DATA or packet.payload[:1] != Accepted.TYPE
+    assert open_session(cluster, 1, 1).restated_orders == {}
+
+
+@pytest.mark.xfail(reason="K2: a delayed login looks like a new one", strict=False)
+def test_order_of_a_delayed_login_stays_dead(start_exchange):
+    cluster = start_exchange()
+    delayed_bytes = (soup.encode_login_request(*get_credentials(cluster, 1))
+                     + ouch.encode_packet(EnterOrder(1, "B", 1, SYMBOLS[0], PRICE)))
+    assert open_session(cluster, 1, 1).restated_orders == {}
+    late = RawSession(cluster.gateways[0])  # As from a proxy that has held the connection back.
+    late.socket.sendall(delayed_bytes)
+    while packet := late.receive_packet():
+        assert packet.packet_type != soup.SEQUENCED_DATA or packet.payload[:1] != Accepted.TYPE
 
 
 def test_client_returns_to_its_restarted_gateway(start_exchange):

@@ -3,13 +3,16 @@
 import contextlib
 import socket
 
-from kestrel_client import soup
+import pytest
+
+from kestrel_client import Client, Rejected, RejectReason, SessionConfig, soup
 from kestrel_client.messages import Accepted, AccountQuery, AccountQueryResponse, Executed
+from support.risk_desk import RiskDesk
 from support.session import (
-    BALANCE, FULL_QUANTITY, PRICE, RawSession, open_session, send_login,
+    BALANCE, FULL_QUANTITY, PRICE, RawSession, get_credentials, open_session, send_login,
 )
 from support.trader import BackgroundLoad
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_SECONDS, wait_until
 
 
 def test_rejects_wrong_credentials_without_disturbing_the_owner(start_exchange):
@@ -34,6 +37,29 @@ def test_accounts_of_one_login_have_separate_balances_and_order_ids(start_cluste
         session.send_requests(AccountQuery(account_index=account_index))
         session.expect_report(AccountQueryResponse, account_index=account_index,
                               next_order_id=next_order_id)
+
+
+def test_library_learns_that_one_of_its_accounts_has_moved(start_cluster):
+    cluster = start_cluster("gateway.client_timeout=600s")
+    config = SessionConfig(silence_timeout=TIMEOUT_SECONDS, login_timeout=TIMEOUT_SECONDS)
+    client = Client(cluster.gateway_addresses, *get_credentials(cluster, "B00001"),
+                    account_count=2, config=config)
+    client.wait_until_ready(TIMEOUT_SECONDS)
+    open_session(cluster, 1, 1)
+    client.wait_for_event(Rejected, TIMEOUT_SECONDS, order_id=0, account_index=0,
+                          reason=RejectReason.STALE_EPOCH)
+    client.log_out()
+
+
+@pytest.mark.xfail(reason="journals-4: a partition looks like an outage", strict=False)
+def test_replaced_password_cannot_resume_at_the_only_gateway(start_exchange):
+    cluster = start_exchange("gateway.client_timeout=5s", options=["--gateways", 1])
+    position = open_session(cluster).position
+    sequencer_names = [node.name for node in cluster.get_nodes("sequencer")]
+    cluster.gateways[0].set_fault_rules({"sources": sequencer_names, "drop": 1})
+    RiskDesk(cluster).run_command("login reset-password U00001")
+    session = send_login(cluster, position=position)
+    assert session.receive_packet().packet_type != soup.LOGIN_ACCEPTED
 
 
 def test_sends_heartbeats_and_disconnects_a_silent_client(start_exchange):

@@ -207,6 +207,12 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
   min_order_id_ = std::max(std::min(min_order_id_, max_order_id), end_marker.next_order_id);
   next_order_id_ = std::max(std::min(next_order_id_, max_order_id), end_marker.next_order_id);
   if (!end_marker.execution_cursor) {
+    for (const ClientOrder* order : orders_.get_sorted_orders()) {
+      if (order->is_provisional) {  // A new request must not share its entry.
+        min_order_id_ = std::max(min_order_id_, OrderId{to_underlying(order->terms.order_id) + 1});
+      }
+    }
+    next_order_id_ = std::max(next_order_id_, min_order_id_);
     set_ready(RecoveryOutcome::kNotFenced);
     return;
   }

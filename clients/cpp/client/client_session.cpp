@@ -191,6 +191,9 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
       account.on_session_start(/*must_cancel_orders=*/has_cancel_on_disconnect_);
     }
   }
+  if (!is_resumed) {
+    writer_.append_debug(soup::kReportMovesText);
+  }
 }
 
 void ClientSession::on_login_rejected(Bytes payload, MonotonicTime now) {

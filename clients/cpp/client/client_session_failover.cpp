@@ -187,7 +187,10 @@ void ClientSession::record_abandoned_login(MonotonicTime now) {
   if (!is_login_incomplete) {
     return;
   }
-  resumable_gateway_index_.reset();
+  if (state_ ==
+      State::kLoggedIn) {  // While the sequencer is down, only the old session can cancel.
+    resumable_gateway_index_.reset();
+  }
   abandoned_login_count_ = now < abandoned_login_deadline_ ? abandoned_login_count_ + 1 : 1;
   abandoned_login_deadline_ = now + config_.abandoned_login_timeout;
 }

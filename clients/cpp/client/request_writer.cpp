@@ -7,6 +7,16 @@ namespace kestrel {
 void RequestWriter::append_login(const soup::LoginRequest& request) {
   ByteBuffer packet;
   soup::append_login_request(packet, request);
+  append_packet(packet);
+}
+
+void RequestWriter::append_debug(std::string_view text) {
+  ByteBuffer packet;
+  soup::append_debug(packet, text);
+  append_packet(packet);
+}
+
+void RequestWriter::append_packet(Bytes packet) {
   std::ranges::copy(packet, reserve_bytes(packet.size()).begin());
   end_offset_ += packet.size();
 }

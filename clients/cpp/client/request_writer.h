@@ -22,6 +22,7 @@ class RequestWriter {
   }
 
   void append_login(const soup::LoginRequest& request);
+  void append_debug(std::string_view text);
   void append_empty_packet(soup::PacketType type);
 
   /// Returns the number of bytes that `transport` took.
@@ -38,6 +39,7 @@ class RequestWriter {
     return {buffer_.data() + end_offset_, size};
   }
 
+  void append_packet(Bytes packet);
   void grow_buffer(std::size_t free_size);
 
   ClientTap* tap_;

@@ -240,6 +240,10 @@ class Account:
         self._min_order_id = max(self._min_order_id, end_marker.next_order_id)
         self.next_order_id = max(self.next_order_id, end_marker.next_order_id)
         if end_marker.execution_cursor is None:
+            for order_id, known_order in self._table.orders.items():
+                if known_order.is_provisional:  # A new request must not share its entry.
+                    self._min_order_id = max(self._min_order_id, order_id + 1)
+            self.next_order_id = max(self.next_order_id, self._min_order_id)
             self._set_ready(RecoveryOutcome.NOT_FENCED)
             return
         for execution in restatement.missed_executions:

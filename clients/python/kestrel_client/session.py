@@ -189,6 +189,8 @@ class Session:
                 account.on_session_resume()
             else:
                 account.on_session_start()
+        if not is_resumed:
+            self._send_packet(soup.encode_packet(soup.DEBUG, soup.REPORT_MOVES))
 
     def _on_login_rejected(self, reason: bytes) -> None:
         if reason == soup.NOT_AUTHORIZED:
@@ -329,7 +331,8 @@ class Session:
             self._abandoned_login_count = 0
         self._abandoned_login_count += 1
         self._abandoned_login_deadline = now + self._config.abandoned_login_timeout
-        self._resumable_gateway_index = None
+        if self._is_logged_in:  # While the sequencer is down, only the old session can cancel.
+            self._resumable_gateway_index = None
 
     def _reclaim_accounts(self) -> bool:
         """Start a new session, at most once for each recently abandoned login."""

@@ -20,6 +20,8 @@ DEBUG = b"+"
 NOT_AUTHORIZED = b"A"
 SESSION_UNAVAILABLE = b"S"
 
+REPORT_MOVES = b"report_moves"  # A debug packet that requests a Rejected for each moved account.
+
 
 class Packet(NamedTuple):
     packet_type: bytes

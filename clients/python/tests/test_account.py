@@ -164,3 +164,9 @@ def test_mass_cancel_is_not_resent_across_a_pending_side_change():
     assert account.is_resumable()
     account.reduce_order(ModifyOrder(1, "T", 9))
     assert not account.is_resumable()
+
+
+def test_unfenced_account_does_not_reuse_the_id_of_a_provisional_order(account):
+    account.on_report(Accepted(5, "S", 9, "A", 5, is_restated=True))
+    account.on_report(AccountQueryResponse(next_order_id=5))
+    assert account.submit_request(EnterOrder()) == 6

@@ -32,7 +32,22 @@ class AppliedPositions {
     return next == samples_.begin() ? Sequence{} : std::prev(next)->sequence;
   }
 
+  /// Returns the start of the oldest pause of this process that ended after `min_end_time`.
+  [[nodiscard]] std::optional<MonotonicTime> find_pause_start(MonotonicTime min_end_time,
+                                                              MonotonicTime now) const {
+    std::optional<MonotonicTime> start_time;
+    MonotonicTime end_time = now;
+    for (auto sample = samples_.rbegin(); sample != samples_.rend() && end_time > min_end_time;
+         ++sample) {
+      start_time = end_time - sample->time > kMaxSampleInterval ? sample->time : start_time;
+      end_time = sample->time;
+    }
+    return start_time;
+  }
+
  private:
+  static constexpr Duration kMaxSampleInterval = 100ms;  // Twice that of an idle gateway.
+
   boost::circular_buffer<AppliedPosition> samples_{256};
 };
 

@@ -375,8 +375,8 @@ void Session::on_account_moved(std::size_t account_index) {
 
 // It waits for a heartbeat or a cancel, because End of Session normally follows a move at once.
 void Session::report_move(Slot& slot) {
-  slot.is_move_due = false;
-  if (mode_ == RecoveryMode::kCursor) {
+  if (reports_moves_) {
+    slot.is_move_due = false;
     reject_request(
         ouch::AccountQuery{.account_index = static_cast<std::uint8_t>(&slot - slots_.data())},
         RejectReason::kStaleEpoch);

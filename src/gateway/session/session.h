@@ -55,6 +55,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   /// `message` is one OUCH request. An error closes the connection.
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
   void on_heartbeat();
+  void enable_move_reports() { reports_moves_ = true; }
   void on_resume() { may_have_unread_resends_ = true; }
   /// Continues the replays that wait for the client to read, and a postponed start of day.
   void on_output_written() {
@@ -105,7 +106,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
     Account* account = nullptr;
     OrderId max_resent_id{};  // A copy of the recovery's, for the order path.
     bool is_moved = false;
-    bool is_move_due = false;                 // A client with a cursor has yet to be told.
+    bool is_move_due = false;                 // The client has not been told of the move.
     std::unique_ptr<PlainRecovery> recovery;  // Null for a client with a cursor.
   };
 
@@ -140,6 +141,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
   bool is_day_start_due_ = false;
+  bool reports_moves_ = false;
   std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
   SessionContext context_;
   std::vector<Slot> slots_;                      // Indexed by UserRefIdx.

@@ -262,6 +262,10 @@ bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet
   if (packet.type == kClientHeartbeat && is_logged_in) {
     connection.session->on_heartbeat();
   }
+  if (packet.type == kDebug && is_logged_in &&
+      std::ranges::equal(packet.payload, std::as_bytes(std::span{soup::kReportMovesText}))) {
+    connection.session->enable_move_reports();
+  }
   if (packet.type == kClientHeartbeat || packet.type == kDebug) {
     return true;
   }
@@ -337,7 +341,7 @@ void SessionServer::on_timer(Connection& connection) {
   } else if (connection.session == nullptr || connection.is_blocked) {
     schedule_timer(connection, now + interval);
     if (connection.pending_login) {
-      admit_resume_during_outage(*connection.pending_login);
+      admit_resume_early(*connection.pending_login);
     }
   } else {
     if (now - connection.send_time >= interval) {

@@ -120,11 +120,12 @@ class SessionServer {
   bool close_with_error(Connection& connection, std::string_view message);
 
   bool on_login_request(Connection& connection, Bytes payload);
+  [[nodiscard]] AppliedPosition estimate_arrival(const Connection& connection) const;
   void queue_early_packet(PendingLogin& login, const soup::Packet& packet);
   void decide_due_logins();
   void decide_delayed_logins();
-  /// Lets a resume proceed without its barrier while no barrier can pass.
-  void admit_resume_during_outage(LoginIterator login);
+  /// Lets a resume proceed before its barrier if its own credential is current, or nothing can be.
+  void admit_resume_early(LoginIterator login);
   /// Decides `login` now, unless it has to be delayed.
   void admit_login(LoginIterator login);
   [[nodiscard]] bool is_unanswerable_probe(const PendingLogin& login) const;

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxAbandonedLoginCount = 1024;
 constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal digits.
 // Input that is younger counts as having arrived at the current stream position.
 constexpr Duration kMaxCurrentInputAge = 50ms;
+constexpr Duration kMaxBacklogDuration = 1s;  // Input of a pause is read within it.
 // The client libraries request this session before they leave a working one for this gateway.
 constexpr soup::SessionName kProbeSessionName = *pad_text<soup::SessionName>("PROBE");
 
@@ -52,10 +53,7 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
   }
   std::ranges::transform(request->username, request->username.begin(),
                          [](unsigned char character) { return std::toupper(character); });
-  AppliedPosition arrival{now_.monotonic, stream_.get_applied_sequence()};
-  if (const Duration age = transport_.get_input_age(connection.id); age > kMaxCurrentInputAge) {
-    arrival = {now_.monotonic - age, positions_.find_sequence(now_.monotonic - age)};
-  }
+  const AppliedPosition arrival = estimate_arrival(connection);
   if (request->session_name == kProbeSessionName) {
     health_.probe_account_services(now_.monotonic);
   }
@@ -63,6 +61,20 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
       waiting_logins_.end(),
       {*request, &connection, connection.peer_address, stream_.request_read_barrier(), arrival});
   return true;
+}
+
+// The kernel keeps only the time of the newest input. A login that was unread during a pause of
+// this process can be as old as that pause and its connection.
+AppliedPosition SessionServer::estimate_arrival(const Connection& connection) const {
+  const MonotonicTime now = now_.monotonic;
+  MonotonicTime time = now - transport_.get_input_age(connection.id);
+  const MonotonicTime connect_time = now - transport_.get_connection_age(connection.id);
+  if (const auto pause_start =
+          positions_.find_pause_start(std::max(connect_time, now - kMaxBacklogDuration), now)) {
+    time = std::min(time, std::max(connect_time, *pause_start));
+  }
+  return now - time > kMaxCurrentInputAge ? AppliedPosition{time, positions_.find_sequence(time)}
+                                          : AppliedPosition{now, stream_.get_applied_sequence()};
 }
 
 void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& packet) {
@@ -92,11 +104,13 @@ void SessionServer::decide_delayed_logins() {
   }
 }
 
-// Logged-in accounts can cancel without the sequencer. The resumed session gains nothing that it
-// would have lacked without its disconnect, and on_credential_changed completes the check.
-void SessionServer::admit_resume_during_outage(LoginIterator login) {
-  if (!login->check_time && !health_.is_sequencer_answering() &&
-      sessions_.contains(login->request.session_name)) {
+// Logged-in accounts can cancel during a gap, and without the sequencer. In the latter case the
+// session gains nothing that it would have lacked without its disconnect, and on_credential_changed
+// completes the check.
+void SessionServer::admit_resume_early(LoginIterator login) {
+  if (!login->check_time && sessions_.contains(login->request.session_name) &&
+      (stream_.has_current_credential(login->barrier, login->request.username) ||
+       health_.is_sequencer_down())) {
     admit_login(login);
   }
 }
@@ -147,7 +161,7 @@ void SessionServer::decide_login(LoginIterator entry) {
     return;
   }
   if (credentials == nullptr) {
-    return can_serve && stream_.has_passed_read_barrier(login.barrier)
+    return can_serve && stream_.has_current_credential(login.barrier, login.request.username)
                ? reject_login(*connection, soup::LoginRejectReason::kNotAuthorized)
                : close_connection(*connection);
   }

@@ -22,25 +22,28 @@ void BarrierClient::on_reply(const Datagram& datagram, MonotonicTime now) {
     malformed_count_.add();
     return;
   }
-  if (pending_end_ || reply->request_time <= passed_time_ || reply->request_time > request_time_) {
+  if (reply->request_time <= answered_time_ || reply->request_time > request_time_) {
     return;
   }
+  answered_time_ = reply->request_time;
+  credentials_ = reply->credentials;
   timer_.on_reply(reply->request_time, now);
-  pending_end_ = {reply->request_time, reply->last_reference_sequence, now + kTransitTimeout};
+  if (!pending_end_) {
+    pending_end_ = {reply->request_time, reply->last_reference_sequence, now + kTransitTimeout};
+  }
   attempt_count_ = 0;
   retry_time_ = {};
 }
 
 void BarrierClient::on_poll(MonotonicTime now) {
-  if (pending_end_) {
-    if (!receiver_.expect_end(*pending_end_, now) ||
-        receiver_.get_fetcher().get_delivered_sequence() < pending_end_->last_sequence) {
-      return;
-    }
+  if (pending_end_ && receiver_.expect_end(*pending_end_, now) &&
+      receiver_.get_fetcher().get_delivered_sequence() >= pending_end_->last_sequence) {
     passed_time_ = pending_end_->request_time;
     pending_end_.reset();
   }
-  if (is_idle() || now < retry_time_ || now <= request_time_) {
+  const bool needs_reply =
+      pending_end_ ? answered_time_ < newest_barrier_.min_request_time : !is_idle();
+  if (!needs_reply || now < retry_time_ || now <= request_time_) {
     return;
   }
   // The selector lists the leader last.

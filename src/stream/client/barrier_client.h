@@ -27,6 +27,12 @@ class BarrierClient {
   [[nodiscard]] bool has_passed(ReadBarrier barrier) const {
     return barrier.min_request_time <= passed_time_;
   }
+  /// Returns whether no change of `username` that `barrier` covers is above `applied_sequence`.
+  [[nodiscard]] bool has_credential(ReadBarrier barrier, const Username& username,
+                                    Sequence applied_sequence) const {
+    return barrier.min_request_time <= answered_time_ &&
+           credentials_.get_bound(username) <= applied_sequence;
+  }
   [[nodiscard]] bool is_idle() const { return has_passed(newest_barrier_); }
 
   void on_reply(const Datagram& datagram, MonotonicTime now);
@@ -38,8 +44,10 @@ class BarrierClient {
   StreamReceiver& receiver_;
   RetryTimer timer_{2ms};
   ReadBarrier newest_barrier_;
-  MonotonicTime request_time_;  // Of the newest request.
-  MonotonicTime passed_time_;   // Of the newest request whose reply has been applied.
+  MonotonicTime request_time_;       // Of the newest request.
+  MonotonicTime passed_time_;        // Of the newest request whose reply has been applied.
+  MonotonicTime answered_time_;      // Of the newest request that has a reply.
+  CredentialSequences credentials_;  // Of that reply.
   MonotonicTime retry_time_;
   std::uint32_t attempt_count_ = 0;
   std::optional<StreamEnd> pending_end_;

@@ -77,6 +77,11 @@ class StreamSubscriber {
   [[nodiscard]] bool has_passed_read_barrier(ReadBarrier barrier) const {
     return barrier_client_.has_passed(barrier);
   }
+  /// Returns whether `barrier` has passed as far as the credential of `username` is concerned.
+  [[nodiscard]] bool has_current_credential(ReadBarrier barrier, const Username& username) const {
+    return barrier_client_.has_passed(barrier) ||
+           barrier_client_.has_credential(barrier, username, get_applied_sequence());
+  }
 
   /// Leads to one on_ledger_loaded, at an applied sequence of at least `min_sequence`: the grant's,
   /// or 0 without one. Retries until it succeeds, and replaces the account's load in progress.

@@ -46,8 +46,12 @@ void BarrierServer::on_poll(bool is_leader, LogProgress progress, const StreamSt
       return;
     }
     if (is_leader) {
-      const BarrierReply reply{request.request_time, state.get_last_sequence(),
-                               state.get_last_reference_sequence(), request.requester};
+      const BarrierReply reply{request.request_time,
+                               state.get_last_sequence(),
+                               state.get_last_reference_sequence(),
+                               request.requester,
+                               {},
+                               state.get_credential_sequences()};
       transport_.send(source, MessageKind::kBarrierReply, to_bytes(reply), {});
     } else if (source.role != Role::kSequencer) {
       forward_request(request);

@@ -83,6 +83,9 @@ void StreamState::add_reference_event(const StreamEvent& event) {
   reference_events_.erase(
       std::exchange(reference_sequences_[get_retention_key(event)], event.sequence));
   reference_events_.emplace(event.sequence, event);
+  if (event.type == EventType::kCredentialChanged) {
+    credential_sequences_.add_event(event);
+  }
   trading_day_.apply_event(event);
 }
 

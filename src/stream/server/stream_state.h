@@ -39,6 +39,9 @@ class StreamState {
   [[nodiscard]] Sequence get_last_reference_sequence() const {
     return reference_events_.empty() ? Sequence{} : reference_events_.rbegin()->first;
   }
+  [[nodiscard]] const CredentialSequences& get_credential_sequences() const {
+    return credential_sequences_;
+  }
   /// Only its sequence is set until the first append, and after load_v1_state.
   [[nodiscard]] const StreamEvent& get_last_event() const { return last_event_; }
   [[nodiscard]] const TradingDay& get_trading_day() const { return trading_day_; }
@@ -58,6 +61,7 @@ class StreamState {
   std::vector<StreamPosition> history_starts_;  // Each history's first event, ascending.
   std::map<Sequence, StreamEvent> reference_events_;
   std::map<ReferenceKey, Sequence> reference_sequences_;
+  CredentialSequences credential_sequences_;
   TradingDay trading_day_;
 };
 

@@ -286,5 +286,30 @@ TEST_F(RecoveryTest, StopsOnceEveryAccountThatItUsesHasMoved) {
   EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
 }
 
+TEST_F(RecoveryTest, NewSessionRequestsTheReportOfMoves) {
+  accept_login();
+  session_.flush();
+  EXPECT_EQ(transport_.packet_types.back(), soup::PacketType::kDebug);
+}
+
+TEST_F(RecoveryTest, UnfencedAccountDoesNotReuseTheIdOfAProvisionalOrder) {
+  accept_login();
+  restate_order(OrderId{5}, 100);
+  receive_report(ouch::AccountQueryResponse{.next_order_id = OrderId{5}});
+  EXPECT_EQ(enter_order(), OrderId{6});
+}
+
+TEST_F(RecoveryTest, LoginThatNoOtherGatewayAcceptsKeepsTheSessionResumable) {
+  complete_login();
+  drop_connection();
+  do {
+    advance_time(kConfig.retry_interval);
+  } while (transport_.gateway_index == 0);
+  while (transport_.gateway_index != 0) {
+    advance_time(kConfig.retry_interval);
+  }
+  EXPECT_EQ(transport_.login->session_name, kSessionName);
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -88,6 +88,25 @@ TEST_F(LoginTest, ResumeWithoutSequencerCanCancelAndEndsIfItsPasswordWasReset) {
   EXPECT_THAT(second.receive_packets(200ms), ElementsAre(StartsWith("+the login"), "closed"));
 }
 
+TEST_F(LoginTest, ResumeInAGapWaitsOnlyForItsOwnLogin) {
+  TestClient first = start_session();
+  first.execute_requests(make_buy(1, 1));
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  change_reference_data(EventType::kCredentialChanged, make_credential("OTHER"));
+  EXPECT_THAT(connect_client(make_login("LARGE")).receive_packets(), IsEmpty());
+  TestClient second = connect_client(make_resume(first.get_session_name()));
+  second.send_requests(make_cancel(1));
+  EXPECT_THAT(second.receive_packets(200ms), ElementsAre("login 3", "canceled 1 1 U"));
+}
+
+TEST_F(LoginTest, ResumeIsNotConfirmedWhileAnotherGatewayHasTheSequencer) {
+  const soup::SessionName session_name = start_session().get_session_name();
+  delay_input_from(Role::kSequencer);
+  reset_password();
+  TestClient client = connect_client(make_resume(session_name));
+  EXPECT_THAT(client.receive_packets(2s), IsEmpty());
+}
+
 TEST_F(LoginTest, RejoinClosesTheSessionsOfALoginThatChangedInTheGap) {
   TestClient changed_client = start_session();
   TestClient other_client = start_session("LARGE");
@@ -184,12 +203,9 @@ TEST_F(LoginTest, ProbeIsAnsweredOnlyIfALoginCouldComplete) {
 
 TEST_F(LoginTest, ThrottleBoundsGuessesAndNeverRefusesTheRightPassword) {
   const auto connect_clients = [&](int count) {
-    std::vector<TestClient> clients;
     for (int index = 0; index < count; ++index) {
-      clients.push_back(connect_client(
-          {*pad_text<Username>("TRADER"), *pad_text<Password>(std::to_string(index))}));
+      connect_client({*pad_text<Username>("TRADER"), *pad_text<Password>(std::to_string(index))});
     }
-    return clients;
   };
   constexpr int kGuessCount = 100;
   connect_clients(kGuessCount);

@@ -110,13 +110,18 @@ TEST_F(SessionTest, CancelOnDisconnectCancelsOpenAndHeldOrders) {
               ElementsAre("login 2", "rejected 2 unavailable", "accepted 1 10", "canceled 1 10 Z"));
 }
 
-TEST_F(SessionTest, CursorClientLearnsThatOneOfItsAccountsHasMoved) {
+TEST_F(SessionTest, ClientThatAsksLearnsThatOneOfItsAccountsHasMoved) {
   ByteBuffer heartbeat;
   soup::append_packet(heartbeat, soup::PacketType::kClientHeartbeat);
   for (const bool sends_cancel : {false, true}) {
     TestClient client = start_session("BROKER");
     client.execute_requests(ouch::AccountQuery{.is_restated = true});
     start_session("TRADER", 1);
+    client.send_bytes(heartbeat);
+    EXPECT_THAT(client.receive_packets(), IsEmpty());
+    ByteBuffer request;
+    soup::append_debug(request, "report_moves");
+    client.send_bytes(request);
     if (sends_cancel) {
       client.send_requests(make_cancel(1));
     } else {
