@@ -18,12 +18,15 @@ WallTime find_latest_time(ouch::Timestamp timestamp, WallTime bound) {
 
 /// An ExecutionReport needs the order's terms, which OUCH's Executed lacks.
 Message make_unknown_execution_news(const ouch::Executed& execution) {
-  return make_news(
-      "unknown_execution",
-      fmt::format("UserRefNum {}, which this adapter did not enter, executed {} at {} "
-                  "in match {}",
+  std::string text =
+      fmt::format("UserRefNum {}, which this adapter has not stored, executed {} at {} in match {}",
                   execution.order_id, execution.quantity,
-                  format_price(static_cast<Price>(execution.price)), execution.match_number));
+                  format_price(static_cast<Price>(execution.price)), execution.match_number);
+  if (execution.order_side && execution.order_symbol) {
+    text += fmt::format(", as a {} of {}", is_buy(*execution.order_side) ? "buy" : "sell",
+                        trim_text(*execution.order_symbol));
+  }
+  return make_news("unknown_execution", text);
 }
 
 }  // namespace

@@ -82,7 +82,8 @@ class OrderTracker final : public ClientListener {
     bool is_market_closed = false;
     bool is_history_unavailable = false;
     bool is_started = false;
-    OrderId first_unused_order_id{};  // By this login, on any day.
+    bool is_cursor_contiguous = false;  // Each missed execution adds 1 to the stored cursor.
+    OrderId first_unused_order_id{};    // By this login, on any day.
     std::uint64_t last_order_key = 0;
   };
 
@@ -137,6 +138,8 @@ class OrderTracker final : public ClientListener {
                                        const OrderResolution& resolution) const;
   [[nodiscard]] bool is_execution_of_order(const Order& order, const ouch::Executed& report,
                                            const Reconciliation& reconciliation) const;
+  /// Returns true once every order is compared or imported.
+  bool reconcile_slice(Reconciliation& reconciliation);
   void reconcile_order(Order& order, Reconciliation& reconciliation);
   void reconcile_open_order(Order& order, const OrderResolution& resolution);
   void reconcile_closed_order(Order& order, bool is_history_unavailable);

@@ -31,6 +31,20 @@ WallTime find_day_start_time(const ouch::AccountQueryResponse& answer, WallTime 
                                     : std::min(bound, WallTime{Duration{answer.day_start_time}});
 }
 
+/// Returns the cursor before `executions`, which end at `marker`, unless they span generations.
+std::optional<ouch::ExecutionCursor> find_start_cursor(const std::deque<ouch::Executed>& executions,
+                                                       const ouch::AccountQueryResponse& marker,
+                                                       int generation) {
+  std::optional<ouch::ExecutionCursor> cursor = marker.execution_cursor;
+  for (const ouch::Executed& execution : executions) {
+    if (!cursor || get_counter_generation(to_underlying(execution.match_number)) != generation) {
+      return std::nullopt;
+    }
+    --cursor->at(to_underlying(get_engine_id(execution.match_number)));
+  }
+  return cursor;
+}
+
 /// Returns whether an order with `terms` could have had the execution `report`.
 bool is_possible_execution(const Order& order, const OrderTerms& terms,
                            const ouch::Executed& report) {
@@ -103,16 +117,21 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
   const auto get_generation = [](const std::optional<ouch::ExecutionCursor>& cursor) {
     return cursor ? get_counter_generation(std::ranges::max(*cursor)) : 0;
   };
-  const auto& stored_cursor = store_.get_execution_cursor();
+  auto& cursor = store_.get_execution_cursor();
+  const DayOrigin origin{
+      .generation = get_counter_generation(to_underlying(marker.epoch.value_or(Epoch{}))),
+      .has_new_cursor_generation =
+          cursor && get_generation(cursor) != get_generation(marker.execution_cursor),
+      .was_start_observed = marker.day_start_time != 0,
+      .start_time = find_day_start_time(marker, reconciliation.receive_time)};
   reconciliation.first_unused_order_id = store_.get_next_order_id();
   is_market_closed_ = reconciliation.is_market_closed;
-  store_.set_trading_day(
-      marker.trading_day, marker.next_order_id,
-      {.generation = get_counter_generation(to_underlying(marker.epoch.value_or(Epoch{}))),
-       .has_new_cursor_generation = stored_cursor && get_generation(stored_cursor) !=
-                                                         get_generation(marker.execution_cursor),
-       .was_start_observed = marker.day_start_time != 0,
-       .start_time = find_day_start_time(marker, reconciliation.receive_time)});
+  store_.set_trading_day(marker.trading_day, marker.next_order_id, origin);
+  if (!cursor) {
+    cursor = find_start_cursor(reconciliation.missed_executions, marker, origin.generation);
+  }
+  reconciliation.is_cursor_contiguous =
+      cursor && !origin.has_new_cursor_generation && !reconciliation.is_history_unavailable;
   if (reconciliation.is_history_unavailable) {
     spdlog::error("missed executions of login {} are no longer retained", store_.get_username());
     output_.send_report(make_news(kHistoryUnavailable,
@@ -181,13 +200,29 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
     start_reconciliation(reconciliation);
   }
   auto& executions = reconciliation.missed_executions;
-  for (std::size_t count = 0; count < kSliceSize && !executions.empty(); ++count) {
+  // A commit may follow any slice, and the next session continues from the stored cursor. So the
+  // executions are one slice if it cannot name a position among them, and the orders join that
+  // slice if the next session would not know that executions are missing.
+  for (std::size_t count = 0;
+       (count < kSliceSize || !reconciliation.is_cursor_contiguous) && !executions.empty();
+       ++count) {
     process_missed_execution(executions.front(), reconciliation);
     executions.pop_front();
   }
   if (!executions.empty()) {
     return false;
   }
+  store_.get_execution_cursor() = reconciliation.end_marker.execution_cursor;
+  while (!reconcile_slice(reconciliation)) {
+    if (!reconciliation.is_history_unavailable) {
+      return false;
+    }
+  }
+  --barrier_count_;
+  return true;
+}
+
+bool OrderTracker::reconcile_slice(Reconciliation& reconciliation) {
   event_time_.reset();
   std::vector<Order> orders = store_.load_open_orders(reconciliation.last_order_key, kSliceSize);
   for (Order& order : orders) {
@@ -200,13 +235,7 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
     import_order(unknown_orders.extract(unknown_orders.begin()).mapped(), reconciliation);
     reconciliation.last_order_key = INT64_MAX;  // Imported orders need no comparison.
   }
-  // While executions are missing, the old cursor makes the next session report that again.
-  const bool is_complete = count < kSliceSize;
-  if (is_complete || !reconciliation.is_history_unavailable) {
-    store_.get_execution_cursor() = reconciliation.end_marker.execution_cursor;
-  }
-  barrier_count_ -= is_complete ? 1 : 0;
-  return is_complete;
+  return count < kSliceSize;
 }
 
 void OrderTracker::reconcile_order(Order& order, Reconciliation& reconciliation) {

@@ -39,6 +39,8 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials,
       request_handler_{store_, tracker_, client_, context.now.wall, context.currency} {
   if (const auto& cursor = store_.get_execution_cursor()) {
     client_.set_execution_cursor(0, *cursor);
+  } else {
+    client_.request_day_executions(0);
   }
 }
 

@@ -1,6 +1,7 @@
 # fix-15: a stored FIX cancel waited for every engine, or canceled an order of the next day
 
-Status: fixed. leads-10 has the same cause.
+Status: fixed. leads-10 has the same cause. An order that the adapter did not enter, or that an earlier release stored,
+is identified by its symbol, side, price and any OUCH ClOrdID, as in the client libraries.
 
 Found by: a model tester.
 

@@ -1,6 +1,7 @@
 # fix-7: after a restore, day rolls no longer freed FIX ClOrdIDs
 
-Status: fixed. operator-15 is a duplicate.
+Status: partly fixed; operator-15 is a duplicate. One roll is still missed if the login is away from the restore until
+after that roll, and its gateway restarts after the roll too: nothing else tells two days with one number apart.
 
 Found by: a model tester.
 
@@ -10,7 +11,6 @@ Cause: The adapter kept the highest day number, and a restore lowers it.
 
 Fix: It stores each number as reported. A roll that a gateway of a new generation has seen counts whatever its number.
 
-Test: `test_roll_after_a_restore_frees_client_order_ids`. It fails on 22a83c2.
+Test: `test_roll_after_a_restore_frees_client_order_ids`. It fails on 22a83c2. Its `restart` case is expected to fail.
 
-Cost: If the login is away from the restore until after a roll, and the gateway restarts after that roll too, one roll
-is missed.
+Cost: None known.

@@ -1,6 +1,7 @@
 # leads-14: a FIX order of the previous day entered the new one, and one of the new day was rejected as stale
 
-Status: fixed. leads-15 and leads-16 are the other two cases.
+Status: fixed, as is leads-15. leads-16, the last symptom, remains if the gateway has restarted since the roll, because
+the stream does not record a day's start time. The bound is then the day's first FIX connection.
 
 Found by: a model tester.
 
@@ -14,6 +15,6 @@ day start (DayStartTime).
 
 Test: `test_order_that_waits_behind_a_gap_does_not_enter_the_next_day` and
 `test_requests_resent_from_before_a_roll_are_rejected`. They fail on 22a83c2.
+`test_order_of_today_is_not_stale_after_the_gateways_restart` is expected to fail.
 
-Cost: A gateway that started after the roll does not know its time. The bound is then the time of the day's first FIX
-connection, so an order stored before that is still rejected.
+Cost: None known.

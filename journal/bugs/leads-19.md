@@ -12,7 +12,7 @@ Cause: OrderID came from the UserRefNum alone, and the import ignored earlier ex
 Fix: An imported order whose number the login may have used gets a serial number instead. It takes the prices of its
 missed executions; if one is unknown, AvgPx is 0.
 
-Test: `test_restated_order_has_its_own_order_id_and_true_average_price` and
-`test_average_price_is_zero_while_a_price_is_unknown`. They fail on 22a83c2.
+Test: `test_restated_order_has_its_own_order_id_and_true_average_price` fails on 22a83c2. Also
+`AveragePriceIsZeroWhileAPriceIsUnknown`.
 
 Cost: None known.

@@ -164,6 +164,7 @@ struct AccountQuery {
   bool is_balance_query = false;
   std::optional<ExecutionCursor> execution_cursor;  // Requests the executions after it.
   std::optional<OptionTag> unsupported_option;
+  bool is_of_current_day = false;  // With `is_restated` and no cursor, requests today's executions.
 
   bool operator==(const AccountQuery&) const = default;
 };

@@ -22,6 +22,8 @@ void visit_options(auto& message, auto&& visitor) {
   }
   if constexpr (requires { message.is_of_current_day; }) {
     visitor(OptionTag::kCurrentDay, message.is_of_current_day);
+  }
+  if constexpr (requires { message.order_side; }) {
     visitor(OptionTag::kSide, message.order_side);
     visitor(OptionTag::kSymbol, message.order_symbol);
     visitor(OptionTag::kTradingDay, message.execution_day);

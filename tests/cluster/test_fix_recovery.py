@@ -1,6 +1,7 @@
 """Cancels and answers of `kestrel-fix` while a gateway or an engine is down, and after a close."""
 
 import shutil
+import signal
 import socket
 
 import pytest
@@ -153,23 +154,29 @@ def test_resent_mass_cancel_is_not_repeated_from_an_old_state(fix_adapter, tmp_p
     assert "possible_duplicate" in connection.skip_to_message(MsgType="r").get("Text", "")
 
 
-@pytest.mark.parametrize("is_filled", [False, True])
-def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, is_filled):
+@pytest.mark.parametrize(("is_filled", "symbol"), [
+    (False, SYMBOLS[0]), (True, SYMBOLS[1]),
+    pytest.param(True, SYMBOLS[0], marks=pytest.mark.xfail(
+        reason="fix-2: an execution has no ClOrdID to tell equal orders apart", strict=False))])
+def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, is_filled, symbol):
     cluster = fix_adapter.cluster
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
+    # The adapter reads the order before it can notice that the gateways are silent.
+    fix_adapter.process.send_signal(signal.SIGSTOP)
     for gateway in cluster.gateways:
         gateway.pause()
     connection.send_message(make_order("lost"))
     connection.send_message(make_order("lost"))
+    fix_adapter.process.send_signal(signal.SIGCONT)
     if connection.expect_message(ExecType=8)["OrdRejReason"] != "6":
-        pytest.skip("the adapter noticed the pause before it read the order")
+        pytest.skip("the host was so slow that the adapter had begun a failover")
     fix_adapter.stop_process()
     kill_nodes(cluster.gateways)
     cluster.start_nodes()
     if is_filled:
-        open_session(cluster, 2).enter_order(10, side="S", symbol=SYMBOLS[1])
-        assert open_session(cluster).execute_order(10, symbol=SYMBOLS[1]).order_id == 1
+        open_session(cluster, 2).enter_order(10, side="S", symbol=symbol)
+        assert open_session(cluster).execute_order(10, symbol=symbol).order_id == 1
     else:
         assert open_session(cluster).enter_order(10) == 1
     fix_adapter.start_process()
@@ -194,11 +201,21 @@ def test_restated_order_has_its_own_order_id_and_true_average_price(fix_adapter)
     connection.expect_message(ExecType="F", CumQty=10, AvgPx="95.50000000")
 
 
-def test_average_price_is_zero_while_a_price_is_unknown(fix_adapter):
+def test_executions_of_the_day_are_reported_once_after_the_state_is_lost(fix_adapter):
     seller = open_session(fix_adapter.cluster, 2)
-    seller.enter_order(9, side="S", price=parse_price("95"))
-    open_session(fix_adapter.cluster).enter_order(10)
+    seller.enter_order(1, side="S")
+    open_session(fix_adapter.cluster).execute_order(1)
+    roll_day(fix_adapter.cluster, open_session(fix_adapter.cluster, 3))
+    log_on(fix_adapter).enter_order("a")
+    fix_adapter.stop_process()
+    shutil.rmtree(fix_adapter.state_directory)
+    match_number = open_session(fix_adapter.cluster, 2).execute_order(4, side="S").match_number
+    fix_adapter.start_process()
     connection = log_on(fix_adapter)
-    connection.skip_to_message(ExecType="D", CumQty=9)
-    seller.send_order(1, side="S")
-    connection.expect_message(ExecType="F", CumQty=10, AvgPx=0)
+    connection.send_message(make_status_request("OUCH-1"))
+    assert connection.receive_message().get("Text", "").endswith(
+        f"executed 4 at 100.0000 in match {match_number}, as a buy of {SYMBOLS[0]}")
+    connection.expect_message(ExecType="D", CumQty=4, AvgPx="100.00000000")
+    connection.expect_message(ExecType="I")
+    connection.log_out()
+    log_on(fix_adapter, connection.next_number).wait_until_recovered()

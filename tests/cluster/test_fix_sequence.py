@@ -13,7 +13,7 @@ import pytest
 
 from support.cluster import kill_nodes
 from support.fix import (RawConnection, log_on, make_cancel, make_mass_cancel, make_order,
-                         make_status_request)
+                         make_status_request, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import wait_until
@@ -120,10 +120,7 @@ def test_slow_readers_heartbeats_and_cancels_are_processed(fix_adapter):
     connection.send_logon().expect_message(MsgType="A")
     # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
     connection.enter_order("a", OrderQty=9000, SecondaryClOrdID="x" * 3000)
-    seller = open_session(fix_adapter.cluster, 2)
-    seller.send_requests(*(seller.make_order(1, side="S") for _ in range(5000)))
-    for _ in range(10_000):
-        seller.receive_report()
+    sell_single_shares(open_session(fix_adapter.cluster, 2), 5000)
     connection.send_message(make_cancel("b", "a"))
     desk = RiskDesk(fix_adapter.cluster)
     wait_until(lambda: desk.fetch_json("account show 1")["reserved"] == "0.0000")

@@ -5,8 +5,9 @@ import time
 
 import pytest
 
+from support.cluster import kill_nodes
 from support.fix import (format_time, log_on, make_cancel, make_mass_cancel, make_order,
-                         make_status_request, roll_day)
+                         make_status_request, roll_day, sell_single_shares)
 from support.session import SYMBOLS, open_session
 
 
@@ -58,9 +59,7 @@ def test_day_roll_during_missed_executions_loses_none(fix_adapter, cluster):
     connection.enter_order("a", OrderQty=trade_count, SecondaryClOrdID="x" * 3000)
     connection.log_out()
     seller = open_session(cluster, 2)
-    seller.send_requests(*(seller.make_order(1, side="S") for _ in range(trade_count)))
-    for _ in range(2 * trade_count):
-        seller.receive_report()
+    sell_single_shares(seller, trade_count)
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(ExecType="F", CumQty=1)
     roll_day(cluster, seller)
@@ -68,9 +67,9 @@ def test_day_roll_during_missed_executions_loses_none(fix_adapter, cluster):
         connection.expect_message(ExecType="F", CumQty=executed_quantity)
 
 
-@pytest.mark.parametrize("logs_on_before_roll", [False, True])
-def test_roll_after_a_restore_frees_client_order_ids(fix_adapter, cluster, tmp_path,
-                                                     logs_on_before_roll):
+@pytest.mark.parametrize("step", [None, "logon", pytest.param("restart", marks=pytest.mark.xfail(
+    reason="fix-7: a restore repeats day numbers, and no gateway saw the roll", strict=True))])
+def test_roll_after_a_restore_frees_client_order_ids(fix_adapter, cluster, tmp_path, step):
     cluster.run_command("backup", tmp_path / "backup")
     roll_day(cluster, open_session(cluster, 2))
     connection = log_on(fix_adapter)
@@ -86,12 +85,15 @@ def test_roll_after_a_restore_frees_client_order_ids(fix_adapter, cluster, tmp_p
     shutil.move(tmp_path / "fix", fix_adapter.state_directory)
     cluster.start_nodes()
     fix_adapter.start_process()
-    if logs_on_before_roll:
+    if step == "logon":
         connection = log_on(fix_adapter, connection.next_number)
         connection.send_message(make_order("a"))
         connection.expect_message(ExecType=8, OrdRejReason=6)
         connection.log_out()
     roll_day(cluster, open_session(cluster, 2))
+    if step == "restart":
+        kill_nodes(cluster.gateways)
+        cluster.start_nodes()
     log_on(fix_adapter, connection.next_number).enter_order("a")
 
 
@@ -155,3 +157,18 @@ def test_status_does_not_describe_another_order_of_the_previous_day(fix_adapter,
     connection.expect_message(ExecType="I", OrdRejReason=5)
     connection.send_message(make_status_request("a"))
     assert "previous_day" in connection.expect_message(ExecType="I", OrdStatus="C")["Text"]
+
+
+@pytest.mark.xfail(reason="leads-14: the stream does not record when a day started", strict=True)
+def test_order_of_today_is_not_stale_after_the_gateways_restart(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    connection.log_out()
+    roll_day(cluster, open_session(cluster, 2))
+    first_time = wait_for_next_second()
+    wait_for_next_second()
+    kill_nodes(cluster.gateways)
+    cluster.start_nodes()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(dict(PossResend="Y") | make_order("a", TransactTime=first_time))
+    connection.expect_message(ExecType=0)

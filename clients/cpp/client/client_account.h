@@ -83,6 +83,7 @@ class alignas(64) ClientAccount {
   [[nodiscard]] const ClientOrderTable& get_orders() const { return orders_; }
   [[nodiscard]] std::optional<ouch::ExecutionCursor> get_execution_cursor() const;
   void set_execution_cursor(const ouch::ExecutionCursor& cursor);
+  void request_day_executions() { needs_day_executions_ = true; }
 
  private:
   /// The gateway allows no gap before a higher id.
@@ -153,6 +154,7 @@ class alignas(64) ClientAccount {
   std::uint32_t trading_day_ = 0;  // Of the table's orders; 0 if unknown.
   bool has_previous_day_requests_ = false;
   bool is_moved_ = false;
+  bool needs_day_executions_ = false;                    // Ignored once there is a cursor.
   bool has_unsent_reductions_ = false;                   // Submitted since the last end marker.
   std::vector<ouch::MassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
   std::unique_ptr<Restatement> restatement_;

@@ -67,7 +67,8 @@ void ClientAccount::on_session_start(bool must_cancel_orders) {
   restatement_ = std::make_unique<Restatement>();
   writer_.append_request(ouch::AccountQuery{.account_index = account_index_,
                                             .is_restated = true,
-                                            .execution_cursor = get_execution_cursor()});
+                                            .execution_cursor = get_execution_cursor(),
+                                            .is_of_current_day = needs_day_executions_});
 }
 
 void ClientAccount::on_session_resume() {

@@ -117,6 +117,10 @@ class ClientSession {
   void set_execution_cursor(std::uint8_t account_index, const ouch::ExecutionCursor& cursor) {
     accounts_.at(account_index).set_execution_cursor(cursor);
   }
+  /// Call instead if the cursor was lost, to receive the executions of the current trading day.
+  void request_day_executions(std::uint8_t account_index) {
+    accounts_.at(account_index).request_day_executions();
+  }
 
  private:
   enum class State : std::uint8_t { kDisconnected, kLoggingIn, kLoggedIn };

@@ -123,16 +123,12 @@ bool AccountQueries::answer_queries(const Account& account) {
   }
   while (!queue.queries.empty() && queue.load.tag == 0 && can_answer_oldest_query(account, queue)) {
     const ouch::AccountQuery& request = queue.queries.front().request;
-    const bool needs_replay =
-        account.can_replay_executions() && request.execution_cursor &&
-        has_missed_executions(get_positions(account, get_day_number()), *request.execution_cursor,
-                              stream_.get_cursor_generation());
-    if (!needs_replay) {
+    if (!needs_replay(account, request)) {
       answer_oldest_query(account, queue,
                           !request.is_restated &&
                               (queue.is_day_incomplete || queue.day_replay != DayReplay::kNone));
     } else if (queue.client->request_output_capacity(account.get_client().account_index)) {
-      start_cursor_replay(account, queue, *request.execution_cursor);
+      start_replay(account, queue, request.execution_cursor);
     } else {
       break;
     }
@@ -240,24 +236,44 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
     }
   }
   if (account.can_replay_executions() && queue.day_replay == DayReplay::kFenced) {
-    const auto positions = get_positions(account, day_number);
-    // An earlier generation's executions of the day are in no engine's count.
-    if (stream_.get_cursor_generation() == 0 &&
-        std::ranges::none_of(positions, &ExecutionPosition::day_execution_count)) {
-      return finish_day_replay(account, queue, /*is_history_unavailable=*/false);
+    if (may_have_day_executions(account)) {
+      start_replay(account, queue, std::nullopt);
+    } else {
+      finish_day_replay(account, queue, /*is_history_unavailable=*/false);
     }
-    queue.load = {++load_count_, day_number};
-    stream_.replay_day_executions(queue.load.tag, account.get_id(),
-                                  account.get_ledger().last_sequence, day_number, positions);
   }
 }
 
-void AccountQueries::start_cursor_replay(const Account& account, Queue& queue,
-                                         const ouch::ExecutionCursor& cursor) {
+bool AccountQueries::may_have_day_executions(const Account& account) const {
+  // An earlier generation's executions of the day are in no engine's count.
+  return stream_.get_cursor_generation() != 0 ||
+         std::ranges::any_of(get_positions(account, get_day_number()),
+                             &ExecutionPosition::day_execution_count);
+}
+
+bool AccountQueries::needs_replay(const Account& account, const ouch::AccountQuery& request) const {
+  if (!account.can_replay_executions()) {
+    return false;
+  }
+  if (request.execution_cursor) {
+    return has_missed_executions(get_positions(account, get_day_number()),
+                                 *request.execution_cursor, stream_.get_cursor_generation());
+  }
+  return request.is_restated && request.is_of_current_day && may_have_day_executions(account);
+}
+
+void AccountQueries::start_replay(const Account& account, Queue& queue,
+                                  const std::optional<ouch::ExecutionCursor>& cursor) {
   queue.load = {++load_count_, get_day_number()};
-  stream_.replay_missed_executions(queue.load.tag, account.get_id(),
-                                   account.get_ledger().last_sequence,
-                                   get_positions(account, get_day_number()), cursor);
+  const Sequence last_sequence = account.get_ledger().last_sequence;
+  const auto positions = get_positions(account, get_day_number());
+  if (cursor) {
+    stream_.replay_missed_executions(queue.load.tag, account.get_id(), last_sequence, positions,
+                                     *cursor);
+  } else {
+    stream_.replay_day_executions(queue.load.tag, account.get_id(), last_sequence, get_day_number(),
+                                  positions);
+  }
 }
 
 void AccountQueries::report_fence(const Account& account, const Queue& queue) const {

@@ -73,9 +73,12 @@ class AccountQueries {
   void cancel_load(const Account& account, Queue& queue);
   void advance_day_replay(const Account& account, Queue& queue);
   [[nodiscard]] bool can_answer_oldest_query(const Account& account, const Queue& queue) const;
-  void start_cursor_replay(const Account& account, Queue& queue,
-                           const ouch::ExecutionCursor& cursor);
   void report_fence(const Account& account, const Queue& queue) const;
+  [[nodiscard]] bool may_have_day_executions(const Account& account) const;
+  [[nodiscard]] bool needs_replay(const Account& account, const ouch::AccountQuery& request) const;
+  /// Replays the executions after `cursor`, or else those of the day.
+  void start_replay(const Account& account, Queue& queue,
+                    const std::optional<ouch::ExecutionCursor>& cursor);
   void finish_day_replay(const Account& account, Queue& queue, bool is_history_unavailable);
   /// Adds what a client needs to tell orders with one UserRefNum apart.
   void add_order_identity(const StreamEvent& event, ClientReport& report) const;

@@ -166,7 +166,8 @@ void Session::dispatch_request(const Request& request) {
 
 void Session::dispatch_query(Slot& slot, const ouch::AccountQuery& query) {
   if (query.is_restated && !query.unsupported_option && slot.recovery) {
-    if (query.execution_cursor && slot.recovery->has_replayed_executions()) {
+    if ((query.execution_cursor || query.is_of_current_day) &&
+        slot.recovery->has_replayed_executions()) {
       // The client would count them twice. It discards a restatement that has no end marker.
       return abort("a query with an ExecutionCursor must be the first packet after the login");
     }

@@ -228,11 +228,6 @@ class RawConnection:
             if all(message.get(name) == str(value) for name, value in expected_fields.items()):
                 return message
 
-    def wait_until_read(self):
-        """Wait until the adapter has read all messages, of which it may still hold some."""
-        self.send_message(dict(MsgType=1, TestReqID="read"))
-        self.expect_message(MsgType=0, TestReqID="read")
-
     def wait_until_recovered(self):
         """Wait until the adapter has reconciled its orders, and then has no report to send."""
         self.send_message(make_status_request("unused"))
@@ -254,6 +249,14 @@ def roll_day(cluster, observer):
     for command, expected_code in [("end", "E"), ("start", "S")]:
         run_kestrel("day", command, "--config", cluster.directory)
         observer.expect_report(SystemEvent, code=expected_code)
+
+
+def sell_single_shares(session, trade_count):
+    """Execute `trade_count` sells of one share, a multiple of 100, against a resting buy."""
+    for _ in range(trade_count // 100):
+        session.send_requests(*(session.make_order(1, side="S") for _ in range(100)))
+        for _ in range(200):
+            session.receive_report()
 
 
 def make_session_times():

@@ -205,6 +205,39 @@ TEST_F(OrderTrackerTest, StoredCursorCoversExactlyTheReportedExecutions) {
   EXPECT_EQ(store_.get_execution_cursor(), fence_cursor_);
 }
 
+TEST_F(OrderTrackerTest, CursorIsNeverStoredWithinExecutionsThatItCannotCount) {
+  constexpr std::size_t kExecutionCount = 2000;
+  store_.get_execution_cursor().emplace();
+  for (const auto outcome : {RecoveryOutcome::kHistoryUnavailable, RecoveryOutcome::kComplete}) {
+    tracker_.start_recovery();
+    for (std::size_t index = 0; index < kExecutionCount; ++index) {
+      execute_order(9, 1);
+    }
+    fence_cursor_[0] = outcome == RecoveryOutcome::kComplete ? get_generation_base(1) + 1000 : 5000;
+    finish_recovery(outcome);
+    tracker_.process_slice();
+    EXPECT_EQ(store_.get_execution_cursor(), fence_cursor_);
+  }
+}
+
+TEST_F(OrderTrackerTest, FirstRecoveryStoresACursorWithinTheDaysExecutions) {
+  tracker_.start_recovery();
+  for (int index = 0; index < 2000; ++index) {
+    execute_order(9, 1);
+  }
+  fence_cursor_[0] = 2300;
+  finish_recovery();
+  tracker_.process_slice();
+  EXPECT_EQ(store_.get_execution_cursor().value()[0], 300 + output_.size());
+}
+
+TEST_F(OrderTrackerTest, AveragePriceIsZeroWhileAPriceIsUnknown) {
+  order_.executed_quantity = 10;
+  order_.reported_quantity = 1;
+  order_.reported_notional = compute_notional(Price{kPrice}, 1);
+  EXPECT_EQ(make_execution_report(order_, ExecType::kOrderStatus).at(Tag::kAvgPx), "0");
+}
+
 TEST_F(OrderTrackerTest, MassCancelContinuesAfterARestart) {
   constexpr std::uint32_t kOrderCount = 1000;
   for (std::uint32_t order_id = 2; order_id <= kOrderCount; ++order_id) {

@@ -1,0 +1,21 @@
+# K5: a lost FIX state directory lost execution reports
+
+Status: partly fixed. Executions of earlier trading days stay only in the trade export, and orders lose their ClOrdID,
+which OUCH's 14 characters cannot hold. Both need a replicated database.
+
+Found by: the developers' own records.
+
+Symptom: An order that executed between the loss and the next logon was never reported.
+
+Cause: Without a stored cursor, the adapter requested no executions. A tester also read that a disconnect during the
+missed executions could store a wrong cursor, if history was unavailable.
+
+Fix: An Account Query with CurrentDay restates the day's executions, and the adapter reports each as
+`unknown_execution`, with its symbol, side and match number. Executions among which the cursor cannot name a position
+are applied in one transaction.
+
+Test: `test_executions_of_the_day_are_reported_once_after_the_state_is_lost`, which gets no News without the fix,
+`FirstRecoveryStoresACursorWithinTheDaysExecutions` and `CursorIsNeverStoredWithinExecutionsThatItCannotCount`.
+
+Cost: A login's first logon also gets one News for each execution of the day through OUCH. After lost history or a new
+generation, one transaction of unbounded size delays other sessions.
