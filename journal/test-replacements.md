@@ -95,3 +95,40 @@ The channel fault tests had lost half their seeds and their default timeout. The
 | `HoldTest.OnlyAReplaceThatReducesItsOrderOvertakesAHeldOrder`, `OrderWaitsForExactlyTheGapsThatWereKnownWhenItArrived` | They required the overtaking of K10 and the approval of K11. Their replacements have the same input |
 | `KillSwitchTest.SessionSurvivesKillThatReachesTheEngineFirst`, `SessionThatGotNoCursorIsClosedOnReinstatement` | They required the wrong answers of risk-8 and risk-11. See `KilledLoginTest` |
 | `DayRollTest.GatewayThatLagsBehindTheRoll...` | It required the delayed cancel of history-12 |
+
+## Changes since 22a83c2
+
+These verdicts are model-labelled, by a model that wrote none of the changes. It read every hunk that changes or removes
+a line of an existing test, mutant, audit rule or simulator check. No seed was changed, but new requests and faults make
+the simulator's and the audit's seeds draw other traffic.
+
+### Weaker, and restored
+
+| Change | What it would have missed | Now |
+|---|---|---|
+| The mutant `approve_earlier_request_during_gap` was deleted with the code that it patched | A simulator that no longer sees [K11](bugs/K11.md) | Written again for the new code |
+| `OrderOfAnAbandonedLoginStaysDead` and `SequencerChannelResetClosesOnlySessionsWithGrantsInDoubt` exempt barrier requests from their fault, because a login now needs one | A fault of the whole link | Each has a second test with the earlier fault. Both pass |
+| `RetainsTheCurrentDayAndIgnoresAServiceThatStaysDown` required the defect of [K12](bugs/K12.md) | The release after 10 minutes, which remains with three services | `SubscriberTableTest` |
+| The simulator accepted any balance answer without an epoch, and then skipped its exposure check | An owner that omits the epoch | Only for an account that has been killed |
+
+### Weaker, and left so
+
+| Change | Reason |
+|---|---|
+| `AtLimitTest`, above | No Replace may overtake, and its release counts only once the engine has confirmed it, so the old limits and the right outcomes exclude each other. The simulated maxima are 2, 61, 37, 21, 20, 20, 30 and 150 ms, and no limit is over 1.55 times its maximum. `replaces` has 952 rejects |
+| `DelayedFenceBlocksOrdersButNotCancelsAtOtherEngines` waits 250 ms for a Mass Cancel | The cost of risk-15. A Cancel must still take effect at once |
+
+### As strict, or stricter
+
+| Change | Judgment |
+|---|---|
+| The other tests of "Request order at the gateway", and `NoRequestCrossesTheRoll` | They had required a defect. Their expectations are still exact. `GatewayThatLagsBehindTheRoll...` starts its login before the roll, because a later one waits for the stream |
+| The audit's rules for overtaking, plain clients and killed logins | Stricter, and each has a corrupted record |
+| The simulator's P5 and plain client | Stricter: no approval in any gap, and no exemption for a killed account. `sim_approvals_during_later_gap` counted what is now a violation. A late status reply of the leader no longer counts as an answer, and every approval needs a timely one |
+| The simulator ignores `stale_epoch` for UserRefNum 0 | It reports a move, and answers no request |
+| Nine mutants have new anchors | Each seeds the same defect, and names the same checks |
+| `test_import_stays_atomic_when_a_node_dies_in_its_middle` also cuts off the second admin node | The command now moves there before the kill, which would end the import too early. The assertions are the same |
+| `test_action_that_commits_as_its_admin_node_crashes_applies_once` sorts the audit records | It now requires the true outcome instead of `unknown`. That record is written later, so the earlier order failed when it was tried. `test_audit_record.py` tests the order |
+| `test_tshark.py` permits debug packets | Exactly one for each login |
+| Stored data and FIX migration | The same assertions, for two releases |
+| Schema version 3, `AccountQuery{3}`, the fuzzer's last message kind, `write_config` | They follow a constant or a function |

@@ -14,6 +14,6 @@ Fix: `OrderTracker` withholds such a reject until the gateway knows the cause, a
 `stale_epoch`. If it does not know after `hold_timeout`, the code is `unavailable`.
 
 Test: `KillSwitchTest.SessionSurvivesKillThatReachesTheEngineFirst`, which had expected the wrong code, and the two
-`KilledLoginTest.OrderThatRacesAKill` tests. Without the fix each got `stale_epoch`.
+`KilledLoginTest.OrderThatRacesAKill*` tests. Without the fix each got `stale_epoch`.
 
 Cost: Such a reject waits for one round trip to the sequencer.

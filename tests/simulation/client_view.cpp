@@ -107,6 +107,9 @@ void ClientView::on_balance(const ouch::AccountQueryResponse& report) {
     return;
   }
   ++truth_.environment.coverage["sim_balance_answers"];
+  checks_.require(report.epoch || std::ranges::any_of(account_.ledgers, &TrueLedger::is_killed),
+                  Check::kProtocol, "a balance answer of account {}, never killed, has no epoch",
+                  account_id_);
   const Balance& answer = last_balance_.emplace(
       Balance{query_time, report.epoch.value_or(Epoch{}), report.balance->units,
               report.reserved->units, report.filled->units});

@@ -206,6 +206,26 @@ TEST_F(PlainClientTest, OrderOfAnAbandonedLoginStaysDead) {
   }
 }
 
+TEST_F(PlainClientTest, OrderOfALoginThatIsAbandonedBeforeItsAcceptanceStaysDead) {
+  for (const bool is_disconnect_lost : {false, true}) {
+    get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+      return source == kGateway0 && destination.role == Role::kSequencer;
+    });
+    TestClient abandoned = connect_client(make_login("TRADER"));
+    EXPECT_THAT(abandoned.receive_packets(), IsEmpty());
+    abandoned.send_requests(make_buy(1, 1));
+    if (is_disconnect_lost) {
+      get_cluster().run_for(100ms);
+    } else {
+      abandoned.disconnect();
+    }
+    EXPECT_THAT(start_session("TRADER", 1).execute_requests(kCursorQuery), ElementsAre("next 1"));
+    get_cluster().set_delay_filter({});
+    get_cluster().run_for(50ms);
+    EXPECT_THAT(start_session("TRADER", 1).execute_requests(kCursorQuery), ElementsAre("next 1"));
+  }
+}
+
 TEST_F(PlainClientTest, StandardOptionsAreHarmlessWithDefaultOrUnchangedValues) {
   using namespace std::string_view_literals;
   TestClient client = start_session();

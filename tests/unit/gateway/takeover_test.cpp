@@ -197,6 +197,20 @@ TEST_F(TakeoverTest, SequencerChannelResetClosesOnlySessionsWithGrantsInDoubt) {
   EXPECT_THAT(active.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
 }
 
+TEST_F(TakeoverTest, SequencerChannelResetKeepsActiveSessionsAndUnacceptedLogins) {
+  config.channel.timeout = 300ms;
+  TestClient active = start_session("LARGE");
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source == kGateway0 && destination.role == Role::kSequencer;
+  });
+  TestClient waiting = connect_client(make_login("TRADER"));
+  EXPECT_THAT(waiting.receive_packets(2 * config.channel.timeout), IsEmpty());
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(waiting.receive_packets(200ms), ElementsAre("login 1", "event S"));
+  EXPECT_THAT(waiting.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+  EXPECT_THAT(active.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
 TEST_F(TakeoverTest, MoveLongAfterASequencerChannelResetGetsEndOfSession) {
   config.channel.timeout = 300ms;
   TestClient client = start_session();
