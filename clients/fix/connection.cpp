@@ -6,6 +6,9 @@ namespace kestrel::fix {
 namespace {
 
 constexpr Duration kLogonTimeout = 8s;  // Below QuickFIX's default LogonTimeout of 10 s.
+// How long reports wait for a client that may refuse the Logon, without and with a sequence gap.
+constexpr Duration kRefusalTimeout = 500ms;
+constexpr Duration kGapRefusalTimeout = 10s;
 constexpr Duration kHoldTimeout = 5s;
 constexpr Duration kDrainTimeout = 30s;
 constexpr std::ptrdiff_t kMaxInputSize = 16 << 20;
@@ -89,6 +92,9 @@ void Connection::start_session() {
 
 void Connection::start_engine() {
   is_activated_ = true;
+  // A client's first Logon, or one that resets, expects the adapter's lowest MsgSeqNum.
+  is_logon_accepted_ = credentials_.value().sequence_number.value_or(1) == 1;
+  refusal_wait_start_time_ = context_.now.monotonic;
   recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   session_->start_engine();
 }
@@ -126,6 +132,7 @@ void Connection::serve_client() {
 void Connection::on_adapter_pause() {
   last_transfer_time_ = context_.now.monotonic;
   logon_deadline_ = context_.now.monotonic + kLogonTimeout;
+  refusal_wait_start_time_ = context_.now.monotonic;
   recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   timer_start_time_ = recovery_deadline_;
 }
@@ -144,9 +151,24 @@ bool Connection::must_hold_requests() const {
          (context_.now.monotonic < backlog_deadline_ || output_.size() >= kReportPauseSize);
 }
 
+/// After the state was lost or replaced by an old copy, the client answers the adapter's Logon with
+/// a Logout, and never reads or requests the reports that followed it. Any other message shows that
+/// it has accepted the Logon. It owes one only if there is a gap.
+void Connection::update_logon_acceptance(const SessionEngine& engine) {
+  if (!is_logon_accepted_ && engine.is_logged_on()) {
+    const Duration timeout = engine.has_logon_gap() ? kGapRefusalTimeout : kRefusalTimeout;
+    is_logon_accepted_ = input_.is_empty()
+                             ? context_.now.monotonic - refusal_wait_start_time_ >= timeout
+                             : !is_logout_message(input_.get_first_message().text);
+  }
+}
+
 void Connection::process_input(SessionEngine& engine) {
+  update_logon_acceptance(engine);
   const OrderTracker& tracker = session_->get_tracker();
-  const auto can_report = [&] { return !is_closed() && output_.size() < kReportPauseSize; };
+  const auto can_report = [&] {
+    return !is_closed() && is_logon_accepted_ && output_.size() < kReportPauseSize;
+  };
   if (engine.is_logged_on() && tracker.has_mass_cancel()) {
     session_->process_mass_cancel_slice();
   } else if (engine.is_logged_on() && can_report()) {
@@ -164,6 +186,7 @@ void Connection::process_input(SessionEngine& engine) {
            (!must_hold_requests() || is_session_message(input_.get_first_message().text));
   };
   for (int count = 0; count < kMaxMessagesPerPoll && can_process(); ++count) {
+    update_logon_acceptance(engine);
     input_.process_message(engine);
   }
   if (!engine.is_logged_on()) {

@@ -61,6 +61,7 @@ class Connection {
  private:
   void serve_client();
   void process_input(SessionEngine& engine);
+  void update_logon_acceptance(const SessionEngine& engine);
   void run_timers(SessionEngine& engine, bool is_holding);
   void drain_cancels();
   [[nodiscard]] bool must_hold_requests() const;
@@ -74,6 +75,7 @@ class Connection {
   std::string client_comp_id_ = "UNKNOWN";
   const char* logon_delay_cause_ = "";
   MonotonicTime logon_deadline_;
+  MonotonicTime refusal_wait_start_time_;
   MonotonicTime recovery_deadline_;   // Until this, requests wait for a recovery.
   MonotonicTime backlog_deadline_;    // Until this, requests wait for queued reports.
   MonotonicTime timer_start_time_;    // The engine's timeouts do not run before this.
@@ -83,6 +85,7 @@ class Connection {
   std::unique_ptr<Session> session_;
   bool has_pending_work_ = false;
   bool is_reset_requested_ = false;
+  bool is_logon_accepted_ = false;  // By the client.
   bool is_reading_paused_ = false;
   bool is_activated_ = false;  // The engine has been started.
   bool is_closed_ = false;

@@ -67,6 +67,10 @@ constexpr const char* kConvertVersion1Tables = R"(
 constexpr const char* kConvertVersion2Tables = R"(
   ALTER TABLE logins ADD generation DEFAULT -1;
   ALTER TABLE logins ADD first_order_id_of_day DEFAULT 1;
+  ALTER TABLE logins ADD last_sending_time DEFAULT '';
+  UPDATE logins SET last_sending_time = substr(text, instr(text, char(1) || '52=') + 4, 21)
+    FROM messages WHERE trading_day = 0 AND messages.username = logins.username
+    AND sequence_number = next_outbound - 1;
   ALTER TABLE orders ADD trading_day DEFAULT 0;
   ALTER TABLE orders ADD generation DEFAULT -1;
   ALTER TABLE orders ADD ouch_client_order_id DEFAULT '';
@@ -77,8 +81,6 @@ constexpr const char* kConvertVersion2Tables = R"(
     AND (cancel_client_order_id != '' OR is_mass_canceled OR new_order_id = order_id);
   ALTER TABLE requests ADD reject_code DEFAULT 0;
   ALTER TABLE requests ADD reject_text DEFAULT '';
-  CREATE TABLE unconfirmed_reports (
-    username, serial_number, fields, PRIMARY KEY (username, serial_number)) WITHOUT ROWID;
 )";
 
 constexpr char kFieldDelimiter = '\x01';

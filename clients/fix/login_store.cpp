@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "fix/reports.h"
+
 namespace kestrel::fix {
 namespace {
 
@@ -32,7 +34,7 @@ void visit_login_columns(auto& state, const auto& visitor) {
           state.next_order_id, state.last_serial_number, state.trading_day, state.day_index,
           state.day_start_time, state.unknown_order_day_index, state.mass_cancel.report,
           state.mass_cancel.last_order_key, state.mass_cancel.order_count, state.generation,
-          state.first_order_id_of_day);
+          state.first_order_id_of_day, state.last_sending_time);
 }
 
 std::optional<Order> get_first_order(std::vector<Order> orders) {
@@ -55,7 +57,6 @@ LoginStore::LoginStore(Database& database, std::string username, WallTime now)
   // Identifiers must not repeat after the file is lost or replaced by an old copy.
   state_.last_serial_number =
       std::max<std::uint64_t>(state_.last_serial_number, now.time_since_epoch() / 1us);
-  initial_serial_number_ = state_.last_serial_number;
   saved_state_ = state_;
 }
 
@@ -67,7 +68,7 @@ void LoginStore::save_state() {
   const auto& cursor = state_.execution_cursor;
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
   visit_login_columns(state_, [&](const auto&... fields) {
-    database_.execute_statement("REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
+    database_.execute_statement("REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
                                 username_, cursor_bytes, fields...);
   });
 }
@@ -211,40 +212,21 @@ void LoginStore::save_rejection(const std::string& client_order_id,
                               rejection.text);
 }
 
-void LoginStore::save_unconfirmed_report(const Message& report) {
-  database_.execute_statement("INSERT INTO unconfirmed_reports VALUES (?, ?, ?)", username_,
-                              ++state_.last_serial_number, report);
-}
-
-std::vector<Message> LoginStore::load_unconfirmed_reports(std::size_t max_count) {
-  std::vector<Message> reports;
-  database_.query_rows(
-      "SELECT serial_number, fields FROM unconfirmed_reports WHERE username = ? "
-      "AND serial_number > ? AND serial_number <= ? ORDER BY serial_number LIMIT ?",
-      [&](SQLite::Statement& row) {
-        read_columns(row, loaded_serial_number_, reports.emplace_back());
-      },
-      username_, loaded_serial_number_, initial_serial_number_, max_count);
-  return reports;
-}
-
-void LoginStore::delete_unconfirmed_reports() {
-  database_.execute_statement("DELETE FROM unconfirmed_reports WHERE username = ?", username_);
-}
-
 bool LoginStore::is_new_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
                             const DayOrigin& origin) const {
   if (state_.trading_day == 0) {
     // Without a stored day, a roll may show only in the engines' having forgotten the login's ids.
-    return origin.was_start_observed ||
+    return (origin.was_start_observed &&
+            format_timestamp(origin.start_time) > state_.last_sending_time) ||
            (!origin.has_new_cursor_generation && next_order_id == OrderId{1} &&
             state_.next_order_id > OrderId{1});
   }
   // A restore lowers the number, so that a later day can have one that the login has seen.
-  const bool is_new_generation = state_.generation == kUnknownGeneration
-                                     ? origin.has_new_cursor_generation
-                                     : origin.generation != state_.generation;
-  return trading_day > state_.trading_day || (is_new_generation && origin.was_start_observed);
+  const bool has_started_in_later_generation =
+      state_.generation == kUnknownGeneration
+          ? origin.has_new_cursor_generation && origin.start_generation == origin.generation
+          : origin.start_generation > state_.generation;
+  return trading_day > state_.trading_day || has_started_in_later_generation;
 }
 
 void LoginStore::set_trading_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,

@@ -22,9 +22,10 @@ struct StoredRequest {
 /// What a gateway's answer says about the current trading day, besides its number.
 struct DayOrigin {
   int generation = kUnknownGeneration;
-  bool has_new_cursor_generation = false;  // Compared with the stored cursor.
-  bool was_start_observed = false;         // By a gateway of this generation.
-  WallTime start_time;                     // No earlier than the day's start.
+  bool has_new_cursor_generation = false;     // Compared with the stored cursor.
+  bool was_start_observed = false;            // So that `start_time` is close to the day's start.
+  int start_generation = kUnknownGeneration;  // In which the day started.
+  WallTime start_time;                        // No earlier than the day's start.
 };
 
 /// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every
@@ -54,12 +55,6 @@ class LoginStore final : public SessionStore {
   void save_request(const std::string& client_order_id, std::uint64_t order_key);
   /// Records a NewOrderSingle that the adapter has refused. A stale one is of an earlier day.
   void save_rejection(const std::string& client_order_id, const OrderRejection& rejection);
-
-  // Copies of the reports that a client may have discarded unread. See Session::send_report.
-  void save_unconfirmed_report(const Message& report);
-  /// Returns the next `max_count` of those that earlier connections saved.
-  [[nodiscard]] std::vector<Message> load_unconfirmed_reports(std::size_t max_count);
-  void delete_unconfirmed_reports();
 
   /// Takes the exchange's day number, and the account's next UserRefNum at a fence if there is one.
   void set_trading_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
@@ -114,6 +109,7 @@ class LoginStore final : public SessionStore {
     MassCancel mass_cancel;  // Its report is empty unless one is in progress.
     int generation = kUnknownGeneration;
     OrderId first_order_id_of_day{1};  // The adapter has used no lower one today.
+    std::string last_sending_time;  // Of the last message in database version 1, as FIX formats it.
 
     bool operator==(const State&) const = default;
   };
@@ -126,8 +122,6 @@ class LoginStore final : public SessionStore {
   std::string username_;
   State state_;
   State saved_state_;
-  std::uint64_t initial_serial_number_ = 0;  // Earlier connections used no higher one.
-  std::uint64_t loaded_serial_number_ = 0;   // Of the last unconfirmed report loaded.
   bool is_day_known_ = true;
   bool may_have_expired_rows_ = true;
 };

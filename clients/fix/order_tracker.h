@@ -42,6 +42,8 @@ class OrderTracker final : public ClientListener {
   [[nodiscard]] bool is_ready() const { return is_ready_ && !is_awaiting_day_; }
   /// Returns whether the store has the current day, and lags the book only by live reports.
   [[nodiscard]] bool is_current() const { return is_ready() && barrier_count_ == 0; }
+  /// Until this is true, the store may be lost or old without showing it.
+  [[nodiscard]] bool has_reconciled() const { return has_reconciled_; }
   /// While this is true, the caller must have a balance query outstanding.
   [[nodiscard]] bool is_awaiting_day() const { return is_awaiting_day_; }
   [[nodiscard]] bool has_cancel_on_disconnect() const { return has_cancel_on_disconnect_; }
@@ -161,6 +163,7 @@ class OrderTracker final : public ClientListener {
   /// The filters of the mass cancels since the tracker was last current, for orders yet to import.
   std::vector<Message> import_filters_;
   bool is_ready_ = false;
+  bool has_reconciled_ = false;
   bool is_awaiting_day_ = false;
   bool has_cancel_on_disconnect_ = false;
 };

@@ -119,10 +119,12 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
   };
   auto& cursor = store_.get_execution_cursor();
   const DayOrigin origin{
-      .generation = get_counter_generation(to_underlying(marker.epoch.value_or(Epoch{}))),
+      .generation = get_counter_generation(to_underlying(marker.account_epoch.value_or(Epoch{}))),
       .has_new_cursor_generation =
           cursor && get_generation(cursor) != get_generation(marker.execution_cursor),
       .was_start_observed = marker.day_start_time != 0,
+      .start_generation =
+          get_counter_generation(to_underlying(marker.day_start_sequence.value_or(Sequence{}))),
       .start_time = find_day_start_time(marker, reconciliation.receive_time)};
   reconciliation.first_unused_order_id = store_.get_next_order_id();
   is_market_closed_ = reconciliation.is_market_closed;
@@ -218,6 +220,7 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
       return false;
     }
   }
+  has_reconciled_ = true;
   --barrier_count_;
   return true;
 }

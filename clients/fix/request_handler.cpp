@@ -11,7 +11,7 @@ constexpr const char* kStaleText =
     "stale_order: the request was first sent before this trading day began";
 constexpr const char* kDuplicateText = "ClOrdID (11) is already used";
 constexpr const char* kPossibleDuplicate =
-    "possible_duplicate: the account has orders that this adapter has not stored";
+    "possible_duplicate: the account may have orders that this adapter has not stored";
 
 bool is_resend(const Message& request) {
   return get_field(request, Tag::kPossDupFlag) == "Y" ||
@@ -157,7 +157,7 @@ void RequestHandler::answer_duplicate(const Message& request, const std::optiona
 }
 
 bool RequestHandler::may_be_duplicate(const Message& request) const {
-  return store_.has_unknown_orders() && is_resend(request);
+  return (store_.has_unknown_orders() || !tracker_.has_reconciled()) && is_resend(request);
 }
 
 bool RequestHandler::is_stale(const Message& request) const {

@@ -10,7 +10,6 @@ namespace kestrel::fix {
 namespace {
 
 constexpr std::size_t kReadSize = 64 << 10;
-constexpr std::size_t kSliceSize = 512;
 constexpr int kMaxLoggedRefusalsPerSecond = 100;
 
 bool is_refusal(const Message& report) {
@@ -60,12 +59,6 @@ void Session::poll_gateway() {
 }
 
 void Session::process_slice() {
-  if (is_repeating_reports_) {
-    repeat_unconfirmed_reports();
-  }
-  if (is_repeating_reports_) {
-    return;
-  }
   tracker_.process_slice();
   if (store_.may_have_expired_rows()) {
     store_.delete_expired_rows();
@@ -78,29 +71,15 @@ void Session::process_mass_cancel_slice() {
   }
 }
 
-void Session::repeat_unconfirmed_reports() {
-  std::vector<Message> reports = store_.load_unconfirmed_reports(kSliceSize);
-  is_repeating_reports_ = reports.size() == kSliceSize;
-  for (Message& report : reports) {
-    report.emplace(Tag::kPossResend, "Y");
-    get_engine()->send_message(report);
-  }
-}
-
 bool Session::has_pending_cancels() {
   return client_.has_pending_reductions() ||
          (!client_.is_account_ready(0) && store_.has_pending_cancels());
 }
 
 void Session::save_state() {
-  if (!engine_) {
-    return;
+  if (engine_) {
+    store_.save_state();
   }
-  if (may_have_unconfirmed_reports_ && !is_repeating_reports_ && !engine_->has_logon_gap()) {
-    may_have_unconfirmed_reports_ = false;
-    store_.delete_unconfirmed_reports();
-  }
-  store_.save_state();
 }
 
 void Session::stop_engine() {
@@ -178,8 +157,6 @@ void Session::send_cancel(const Order& order, Quantity open_quantity) {
   }
 }
 
-/// After the state was lost or replaced by an old copy, the client refuses or skips the first
-/// messages, whose numbers it has seen. So they are repeated until a connection is in sequence.
 void Session::send_report(const Message& report) {
   KESTREL_ASSERT(engine_, "login {} has a report without a FIX session", get_username());
   context_.report_count.add();
@@ -188,9 +165,6 @@ void Session::send_report(const Message& report) {
         fmt::format("ClOrdID {:.64} was refused: {}",
                     get_field(report, Tag::kClOrdId, get_field(report, Tag::kBusinessRejectRefId)),
                     report.at(Tag::kText)));
-  }
-  if (engine_->has_logon_gap() && store_.has_unknown_orders()) {
-    store_.save_unconfirmed_report(report);
   }
   engine_->send_message(report);
 }

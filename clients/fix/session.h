@@ -38,7 +38,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   [[nodiscard]] const OrderTracker& get_tracker() const { return tracker_; }
   [[nodiscard]] int get_next_inbound_number() { return store_.get_sequence_numbers().next_inbound; }
   [[nodiscard]] bool has_pending_work() const {
-    return is_repeating_reports_ || tracker_.has_pending_work() || store_.may_have_expired_rows();
+    return tracker_.has_pending_work() || store_.may_have_expired_rows();
   }
   /// Returns whether a cancel or reduction may have yet to take effect at its engine.
   [[nodiscard]] bool has_pending_cancels();
@@ -55,7 +55,6 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void on_fix_message_lost(int sequence_number) override;
   void on_fix_disconnect(const std::string& cause) override;
 
-  void repeat_unconfirmed_reports();
   void send_report(const Message& report) override;
   void send_cancel(const Order& order, Quantity open_quantity) override;
 
@@ -78,8 +77,6 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   RequestHandler request_handler_;
   std::optional<SessionEngine> engine_;
   std::vector<OrderId> restated_order_ids_;  // Of the current read from the gateway.
-  bool is_repeating_reports_ = true;         // The unconfirmed ones of earlier connections.
-  bool may_have_unconfirmed_reports_ = true;
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;

@@ -8,9 +8,8 @@ Symptom: The initiator refused the adapter's low MsgSeqNum, and after a reset go
 
 Cause: Each order was restated once, in the connection that the initiator had refused.
 
-Fix: While the account has unknown orders and the Logon has a gap, reports are also saved in `unconfirmed_reports`.
-Later connections repeat them with PossResend, until one is in sequence.
+Fix: Reports wait until the client has accepted the Logon; see links-4.md.
 
-Test: `test_restatements_that_the_client_refused_are_repeated`. It fails on 22a83c2.
+Test: `test_reports_wait_for_a_logon_that_the_client_accepts`.
 
-Cost: A client that did read them and disconnected before it filled the gap gets them twice, with the same ExecID.
+Cost: As in links-4.md.

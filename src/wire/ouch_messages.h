@@ -72,6 +72,8 @@ enum class OptionTag : std::uint8_t {
   kSymbol = 120,
   kExecutionTime = 121,
   kDayStartTime = 122,
+  kAccountEpoch = 123,
+  kDayStartSequence = 124,
 };
 
 [[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
@@ -298,6 +300,8 @@ struct AccountQueryResponse {
   bool has_cancel_on_disconnect = false;  // Likewise.
   /// Likewise, if the gateway saw `trading_day` start. Nanoseconds since the Unix epoch.
   std::uint64_t day_start_time = 0;
+  std::optional<Epoch> account_epoch;  // With `execution_cursor`: this session's, or a kill's.
+  std::optional<Sequence> day_start_sequence;  // Likewise, if the stream has it.
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

@@ -52,10 +52,14 @@ void visit_options(auto& message, auto&& visitor) {
   if constexpr (requires { message.epoch; }) {
     visitor(OptionTag::kEpoch, message.epoch);
   }
+  if constexpr (requires { message.account_epoch; }) {
+    visitor(OptionTag::kAccountEpoch, message.account_epoch);
+  }
   if constexpr (requires { message.trading_day; }) {
     visitor(OptionTag::kTradingDay, message.trading_day);
     visitor(OptionTag::kCancelOnDisconnect, message.has_cancel_on_disconnect);
     visitor(OptionTag::kDayStartTime, message.day_start_time);
+    visitor(OptionTag::kDayStartSequence, message.day_start_sequence);
   }
 }
 

@@ -13,6 +13,8 @@ from test_stored_data import (FIXTURE_DIRECTORY, release, stopped_cluster,  # no
                               stored_cluster)
 
 STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1"}
+BACKDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2000')"
+POSTDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2200')"
 
 
 def test_stored_session_and_order_continue(release, stored_cluster):  # noqa: F811
@@ -62,7 +64,7 @@ def test_overnight_upgrade_keeps_the_previous_days_client_order_ids(fix_adapter)
 
 
 def test_stored_order_does_not_get_an_execution_of_the_next_day(fix_adapter):
-    restart_with_pending_requests(fix_adapter)
+    restart_with_pending_requests(fix_adapter, BACKDATE_MESSAGES)
     buyer = open_session(fix_adapter.cluster, 2)
     roll_day(fix_adapter.cluster, buyer)
     buyer.enter_order(10)
@@ -72,6 +74,22 @@ def test_stored_order_does_not_get_an_execution_of_the_next_day(fix_adapter):
     connection = log_on(fix_adapter, next_number=10)
     connection.expect_message(Headline="unknown_execution")
     connection.expect_message(ExecType="C", ClOrdID="second", CumQty=0)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_roll_before_the_stored_orders_does_not_end_their_day(fix_adapter, is_restarted):
+    cluster = fix_adapter.cluster
+    roll_day(cluster, open_session(cluster, 2))
+    buyer = open_session(cluster)
+    buyer.next_order_id = 4
+    buyer.enter_order(20)  # The stored buy "second".
+    open_session(cluster, 2).execute_order(5, side="S")
+    if is_restarted:  # The gateways then apply the roll after the stored messages were sent.
+        cluster.run_command("down")
+        cluster.start_nodes()
+    restart_with_pending_requests(fix_adapter,
+                                  BACKDATE_MESSAGES if is_restarted else POSTDATE_MESSAGES)
+    log_on(fix_adapter, next_number=10).expect_message(ExecType="F", ClOrdID="second", CumQty=5)
 
 
 @pytest.mark.parametrize("event", ["kill", "new_generation"])

@@ -154,6 +154,25 @@ def test_resent_mass_cancel_is_not_repeated_from_an_old_state(fix_adapter, tmp_p
     assert "possible_duplicate" in connection.skip_to_message(MsgType="r").get("Text", "")
 
 
+def test_resends_are_not_executed_before_the_first_recovery(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.send_message(make_mass_cancel("m"))
+    connection.expect_message(MsgType="r")
+    connection.enter_order("later")
+    fix_adapter.stop_process()
+    shutil.rmtree(fix_adapter.state_directory)
+    stop_second_engine(fix_adapter.cluster)
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_gap_fill(1, 2)
+    connection.resend_message(make_mass_cancel("m"), 2, format_time())
+    connection.resend_order("later", 3, format_time())
+    assert "possible_duplicate" in connection.skip_to_message(MsgType="r").get("Text", "")
+    connection.expect_message(ClOrdID="later", OrdRejReason=6)
+    fix_adapter.cluster.start_nodes()
+    connection.expect_message(ExecType="D", LeavesQty=10)
+
+
 @pytest.mark.parametrize(("is_filled", "symbol"), [
     (False, SYMBOLS[0]), (True, SYMBOLS[1]),
     pytest.param(True, SYMBOLS[0], marks=pytest.mark.xfail(

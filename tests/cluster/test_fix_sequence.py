@@ -173,15 +173,24 @@ def test_stop_sends_no_logout_to_a_client_that_may_be_missing_messages(fix_adapt
 
 
 @pytest.mark.parametrize("is_reset", [False, True])
-def test_restatements_that_the_client_refused_are_repeated(fix_adapter, is_reset):
+@pytest.mark.parametrize("has_old_copy", [False, True])
+def test_reports_wait_for_a_logon_that_the_client_accepts(fix_adapter, tmp_path, is_reset,
+                                                          has_old_copy):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
+    shutil.copytree(fix_adapter.state_directory, tmp_path / "old")
+    connection.log_out()
     fix_adapter.stop_process()
     shutil.rmtree(fix_adapter.state_directory)
+    if has_old_copy:
+        shutil.move(tmp_path / "old", fix_adapter.state_directory)
+        open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
     fix_adapter.start_process()
-    connection = log_on(fix_adapter, connection.next_number, MsgSeqNum=1)
-    execution_id = connection.skip_to_message(ExecType="D")["ExecID"]
-    connection.log_out()  # As an initiator does for a MsgSeqNum that is too low.
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(MsgType=2)
+    wait_until(lambda: fix_adapter.fetch_metric("fix_unready_sessions") == 0)
+    connection.send_message(dict(MsgType=5))  # As an initiator does for a low MsgSeqNum.
+    connection.skip_to_message(MsgType=5)
 
     if is_reset:
         connection = RawConnection(fix_adapter).send_logon(ResetSeqNumFlag="Y")
@@ -190,8 +199,19 @@ def test_restatements_that_the_client_refused_are_repeated(fix_adapter, is_reset
         connection = log_on(fix_adapter, connection.next_number)
         connection.send_gap_fill(connection.expect_message(MsgType=2)["BeginSeqNo"],
                                  connection.next_number)
-    connection.send_message(make_status_request("OUCH-1"))
-    connection.expect_message(ExecType="D", ClOrdID="OUCH-1", ExecID=execution_id, PossResend="Y")
-    connection.expect_message(ExecType="I", LeavesQty=10)
+    client_order_id = "a" if has_old_copy else "OUCH-1"
+    connection.send_message(make_status_request(client_order_id))
+    connection.expect_message(ExecType="F" if has_old_copy else "D", ClOrdID=client_order_id)
+    connection.expect_message(ExecType="I", LeavesQty=6 if has_old_copy else 10)
     connection.log_out()
     log_on(fix_adapter, connection.next_number).wait_until_recovered()
+
+
+def test_client_has_time_to_refuse_a_logon_without_a_gap(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
+    start_time = time.monotonic()
+    log_on(fix_adapter, connection.next_number).expect_message(ExecType="F")
+    assert time.monotonic() - start_time >= 0.5

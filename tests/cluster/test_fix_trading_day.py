@@ -8,6 +8,7 @@ import pytest
 from support.cluster import kill_nodes
 from support.fix import (format_time, log_on, make_cancel, make_mass_cancel, make_order,
                          make_status_request, roll_day, sell_single_shares)
+from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
 
 
@@ -67,8 +68,7 @@ def test_day_roll_during_missed_executions_loses_none(fix_adapter, cluster):
         connection.expect_message(ExecType="F", CumQty=executed_quantity)
 
 
-@pytest.mark.parametrize("step", [None, "logon", pytest.param("restart", marks=pytest.mark.xfail(
-    reason="fix-7: a restore repeats day numbers, and no gateway saw the roll", strict=True))])
+@pytest.mark.parametrize("step", [None, "logon", "restart"])
 def test_roll_after_a_restore_frees_client_order_ids(fix_adapter, cluster, tmp_path, step):
     cluster.run_command("backup", tmp_path / "backup")
     roll_day(cluster, open_session(cluster, 2))
@@ -172,3 +172,26 @@ def test_order_of_today_is_not_stale_after_the_gateways_restart(fix_adapter, clu
     connection = log_on(fix_adapter, connection.next_number)
     connection.send_message(dict(PossResend="Y") | make_order("a", TransactTime=first_time))
     connection.expect_message(ExecType=0)
+
+
+@pytest.mark.parametrize("has_rolled", [False, True])
+def test_logon_during_a_kill_keeps_the_generation_and_the_day(fix_adapter, cluster, has_rolled):
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss")
+    cluster.start_nodes()
+    if has_rolled:
+        roll_day(cluster, open_session(cluster, 3))
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    open_session(cluster, 2).execute_order(10, side="S")
+    RiskDesk(cluster).apply_action("account kill 1")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="F", ClOrdID="a")
+    RiskDesk(cluster).apply_action("account reinstate 1")
+    connection.send_message(make_order("a"))
+    connection.expect_message(ExecType=8, OrdRejReason=6)
+    connection.enter_order("b")
+    connection.log_out()
+    open_session(cluster, 2).execute_order(10, side="S")
+    log_on(fix_adapter, connection.next_number).expect_message(ExecType="F", ClOrdID="b")

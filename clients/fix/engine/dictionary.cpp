@@ -174,6 +174,10 @@ bool is_cancel_message(const std::string& text) {
   return type == message_type::kOrderCancelRequest || type == message_type::kOrderMassCancelRequest;
 }
 
+bool is_logout_message(const std::string& text) {
+  return find_message_type(text) == FIX::MsgType_Logout;
+}
+
 bool is_body_field(Tag tag) {
   const int number = static_cast<int>(tag);
   return !FIX::Message::isHeaderField(number, get_dictionary().get()) &&

@@ -121,6 +121,8 @@ bool is_session_message(const std::string& text);
 /// Returns whether `text` is an OrderCancelRequest or an OrderMassCancelRequest.
 bool is_cancel_message(const std::string& text);
 
+bool is_logout_message(const std::string& text);
+
 /// Returns whether `tag` belongs to neither the standard header nor the trailer.
 bool is_body_field(Tag tag);
 

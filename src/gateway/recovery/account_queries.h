@@ -30,7 +30,10 @@ class AccountQueries {
                          ReplayStatus status);
   void discard_queries(const Account& account);
   void on_market_changed(const StreamEvent& event) {
-    day_history_.on_market_changed(stream_.get_trading_day(), event.sequence, context_.now.wall);
+    // Before its first join, the stream may deliver events of any age.
+    day_history_.on_market_changed(
+        stream_.get_trading_day(), event.sequence,
+        stream_.is_ready() ? std::optional{context_.now.wall} : std::nullopt);
   }
 
   /// Returns whether an earlier generation started the trading day.

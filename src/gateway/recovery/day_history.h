@@ -12,13 +12,14 @@ namespace kestrel::gateway {
 /// sequence of the current day, and no time.
 class DayHistory {
  public:
-  /// `day` includes the kMarketChanged event with `sequence`.
-  void on_market_changed(const TradingDay& day, Sequence sequence, WallTime now) {
+  /// `day` includes the kMarketChanged event with `sequence`. `time` is absent if that event may
+  /// precede the start of this gateway.
+  void on_market_changed(const TradingDay& day, Sequence sequence, std::optional<WallTime> time) {
     if (day.start_sequence) {
       start_sequences_[day.day_number] = *day.start_sequence;
     }
-    if (day.start_sequence == sequence) {
-      last_start_ = {day.day_number, now};
+    if (day.start_sequence == sequence && time) {
+      last_start_ = {day.day_number, *time};
     }
   }
 

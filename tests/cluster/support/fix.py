@@ -1,6 +1,8 @@
 """Runs `kestrel-fix` and its clients: QuickFIX initiators and raw sockets."""
 
 import collections
+import contextlib
+import http.client
 import json
 import queue
 import re
@@ -88,6 +90,12 @@ class Adapter:
 
     def wait_for_log_message(self, text):
         wait_until(lambda: json.dumps(text)[1:-1] in self.log_path.read_text(), f"the log {text!r}")
+
+    def fetch_metric(self, name):
+        connection = http.client.HTTPConnection(self.host, HTTP_PORT, timeout=TIMEOUT_SECONDS)
+        with contextlib.closing(connection):
+            connection.request("GET", "/status")
+            return json.load(connection.getresponse())["metrics"][name]
 
     def start_initiator(self, login=1, **settings):
         self.initiators.append(Initiator(self, login, settings))
