@@ -239,6 +239,7 @@ void Backup::flush_ack(ClockReading now) {
   ack_.matched = {matched.history_id, matched.index};
   ack_.quorum_index = std::min(matched.index, log_.get_quorum_index());
   ack_.synced_index = std::min(matched.index, log_.get_synced_index());
+  ack_.sync_duration = log_.get_store().get_sync_duration();
   ack_.requested_sync_index = log_.get_requested_sync_index();
   ReorderBuffer& buffer = is_chunk_ack ? transfer_->chunks : batches_;
   group_.send_message(leader_index, ack_, std::as_bytes(std::span{buffer.get_requested_gaps()}));

@@ -106,9 +106,11 @@ std::uint64_t DurableState::get_voter_log_id() const {
 void DurableState::assess_log(LogPosition last_position, std::optional<LogPosition> marked_position,
                               bool is_log_corrupt) {
   const Record file = loaded_file_.value_or(Record{.log_id = group_.node.nonce});
-  // Another directory's views and indexes may belong to another history.
+  // Another directory's views and indexes may belong to another history. A directory that has lost
+  // its log has no better record of the views in which this replica voted.
+  const bool has_own_log = loaded_file_ && file.integrity != Integrity::kDamaged;
   const std::optional<Record> marker =
-      loaded_file_ && has_foreign_marker() ? std::nullopt : read_marker();
+      has_own_log && has_foreign_marker() ? std::nullopt : read_marker();
   is_marker_obsolete_ = !has_current_marker();
   Record expected = marker && (!is_marker_obsolete_ || !loaded_file_) ? *marker : file;
   if (is_marker_obsolete_ && expected.integrity == Integrity::kSynced && expected.last_index > 0) {
@@ -117,14 +119,17 @@ void DurableState::assess_log(LogPosition last_position, std::optional<LogPositi
   const Record marked = marker.value_or(Record{});
   const LogPosition recorded_position{expected.last_view, expected.last_index};
   LogPosition required_position = recorded_position;
-  if (marker) {
+  // Only the newest voter's entries must still exist: a later view may have dropped the others.
+  const bool is_newest_voter =
+      marked.integrity == Integrity::kIntact && marked.voter_view >= file.voter_view;
+  if (marker && (!is_marker_obsolete_ || is_newest_voter)) {
     const LogPosition end =
         marked_position.value_or(LogPosition{marked.last_view, marked.last_index});
     required_position = is_marker_obsolete_ ? std::max(end, recorded_position) : end;
   }
-  const bool is_complete =
-      loaded_file_ && !is_log_corrupt && file.integrity != Integrity::kDamaged &&
-      file.view >= std::max(expected.view, marked.voter_view) && last_position >= required_position;
+  const bool is_complete = has_own_log && !is_log_corrupt &&
+                           file.view >= std::max(expected.view, marked.voter_view) &&
+                           last_position >= required_position;
   const bool is_unused = expected.integrity == Integrity::kEmpty;
   integrity_ = is_complete || is_unused ? expected.integrity : Integrity::kDamaged;
 

@@ -151,6 +151,7 @@ struct Ack {
   HistoryPosition matched;         // The two logs are equal through this entry.
   std::uint64_t quorum_index = 0;  // The backup's copy counts toward a commit through this index.
   std::uint64_t synced_index = 0;
+  Duration sync_duration{};  // Of the last sync, or of the one in progress if that is longer.
   std::uint64_t requested_sync_index = 0;
   std::uint64_t checkpoint_index = 0;  // If not 0, `chunk_count` and the gaps refer to its chunks.
 };

@@ -15,6 +15,7 @@ class SlowLeaderDetector {
     std::uint64_t delivered_index = 0;  // The faster backup has received the log this far.
     std::uint64_t synced_index = 0;
     std::uint64_t backups_synced_index = 0;  // Of the slower backup.
+    bool can_backups_sync_a_view = true;     // Within the leader timeout.
     std::uint64_t appended_bytes = 0;
     LinkSample backup_link;
   };
@@ -26,6 +27,8 @@ class SlowLeaderDetector {
         kLinkTolerance + kRoundTripCount * progress.backup_link.round_trip;
     link_.poll(now, progress.last_index, progress.delivered_index, link_tolerance);
     disk_.poll(now, progress.backups_synced_index, progress.synced_index, kDiskTolerance);
+    // An election waits for the backups' disks, while no order waits for the leader's.
+    disk_.on_time = progress.can_backups_sync_a_view ? disk_.on_time : now;
     if (link_.on_time == now) {
       on_time_bytes_ = progress.appended_bytes;
     }

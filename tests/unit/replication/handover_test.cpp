@@ -158,6 +158,21 @@ TEST_F(SlowLeaderTest, LossyLeaderAlsoHandsOverToBackupsWithSlowSyncs) {
   EXPECT_NE(get_state(0), "leader");
 }
 
+/// As on a saturated shared disk, on which an election would stop commits for several syncs.
+TEST_F(SlowLeaderTest, LeaderWithASlowDiskStaysWhileTheBackupsAreTooSlowToElect) {
+  for (int round = 0; round < 16; ++round) {
+    for (const std::uint8_t index : {0, 1, 2}) {
+      hosts[index].is_disk_stalled = true;
+      if (index > 0 || round % 6 == 0) {
+        hosts[index].disk.complete_all_operations();
+      }
+    }
+    run_for(300ms);
+    EXPECT_TRUE(run_until_commit(10ms)) << "in round " << round;
+  }
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
 TEST_F(SlowLeaderTest, LeaderStaysAfterABriefLossOfAllItsInput) {
   for (int round = 0; round < 10; ++round) {
     hosts[0].input_loss_probability = 1;

@@ -118,6 +118,59 @@ TEST_P(MarkerTest, MarkersOfAnEmptyGroupWithLaterViewsDoNotDamageTheRealLogs) {
   expect_restart();
 }
 
+TEST_P(MarkerTest, FilesOfAnEarlierStartWithoutDirectoriesDoNotHideALaterLoss) {
+  end_all_processes();
+  std::array<MemoryDisk::Image, kReplicaCount> leftovers;
+  remove_directories_temporarily([&] {
+    expect_blocked_start();
+    leftovers = {hosts[0].disk.copy_image(), hosts[1].disk.copy_image()};
+  });
+  expect_restart();
+  isolate_replica(2);
+  run_for(500ms);
+  end_all_processes();
+  heal_network();
+  const MemoryDisk::Image lagging_image = hosts[2].disk.copy_image();
+  remove_directories_temporarily([&] {
+    hosts[0].disk.restore_image(leftovers[0]);
+    hosts[1].disk.restore_image(leftovers[1]);
+    hosts[2].disk.restore_image(lagging_image);
+    expect_blocked_start();
+  });
+  expect_restart();
+}
+
+using CrashedMarkerTest = MarkerTest;
+
+TEST_P(CrashedMarkerTest, UnacknowledgedEntriesOfAnOlderMarkerAreNoLoss) {
+  const auto stall_disks = [this](bool is_stalled) {
+    for (Host& host : hosts) {
+      host.is_disk_stalled = is_stalled;
+    }
+  };
+  stall_disks(true);
+  run_for(20ms);
+  const Markers old_markers = exchange_markers();
+  stall_disks(false);
+  start_missing_replicas();
+  run_step();
+  // One replica becomes a voter, and the first entry of its view stays in its marker.
+  stall_disks(true);
+  for (int step = 0; step < 200; ++step) {
+    run_step();
+    for (Host& host : hosts) {
+      host.disk.complete_next_operation(DiskQueue::kUrgent);
+    }
+  }
+  ASSERT_EQ(get_total("group_restarts"), 1U);
+  const std::uint8_t voter_index = replication::get_view_owner(get_replica(0).get_view());
+  exchange_markers(old_markers);
+  stall_disks(false);
+  replace_host((voter_index + 1) % kReplicaCount);
+  expect_restart();
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, CrashedMarkerTest, testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(Endings, MarkerTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "CleanStop" : "Crash"; });
 
