@@ -219,7 +219,13 @@ void Connection::run_timers(SessionEngine& engine, bool is_holding) {
 /// before it could receive one. The next session reports the outcomes instead.
 void Connection::drain_cancels() {
   drain_deadline_ = drain_deadline_.value_or(context_.now.monotonic + kDrainTimeout);
-  if (session_->get_stop_reason() || session_->get_tracker().has_cancel_on_disconnect()) {
+  session_->restrict_logins();
+  const bool has_cancel_on_disconnect = session_->get_tracker().has_cancel_on_disconnect();
+  if (session_->get_stop_reason() || has_cancel_on_disconnect) {
+    if (!has_cancel_on_disconnect && session_->has_pending_cancels()) {
+      spdlog::warn("login {} lost its account with pending cancels; its next logon repeats them",
+                   session_->get_username());
+    }
     session_->stop_engine();
     is_drained_ = true;
     return;

@@ -71,9 +71,12 @@ constexpr const char* kConvertVersion2Tables = R"(
   UPDATE logins SET last_sending_time = substr(text, instr(text, char(1) || '52=') + 4, 21)
     FROM messages WHERE trading_day = 0 AND messages.username = logins.username
     AND sequence_number = next_outbound - 1;
+  ALTER TABLE logins ADD exclusive_epoch DEFAULT 0;
+  ALTER TABLE logins ADD later_login_count DEFAULT 0;
   ALTER TABLE orders ADD trading_day DEFAULT 0;
   ALTER TABLE orders ADD generation DEFAULT -1;
   ALTER TABLE orders ADD ouch_client_order_id DEFAULT '';
+  ALTER TABLE orders ADD has_ambiguous_execution DEFAULT 0;
   UPDATE orders SET trading_day = logins.trading_day FROM logins
     WHERE open_quantity > 0 AND orders.username = logins.username
     AND orders.day_index = logins.day_index;

@@ -25,7 +25,8 @@ void visit_order_columns(auto& order, const auto& visitor) {
           terms.order_id, terms.client_order_id, terms.quantity, terms.price, terms.time_in_force,
           terms.echoed_fields, terms.request_time, new_terms.order_id, new_terms.client_order_id,
           new_terms.quantity, new_terms.price, new_terms.time_in_force, new_terms.echoed_fields,
-          new_terms.request_time, order.trading_day, order.generation, order.ouch_client_order_id);
+          new_terms.request_time, order.trading_day, order.generation, order.ouch_client_order_id,
+          order.has_ambiguous_execution);
 }
 
 /// Calls `visitor` with the fields of `state` after its cursor, in the schema's order.
@@ -34,7 +35,8 @@ void visit_login_columns(auto& state, const auto& visitor) {
           state.next_order_id, state.last_serial_number, state.trading_day, state.day_index,
           state.day_start_time, state.unknown_order_day_index, state.mass_cancel.report,
           state.mass_cancel.last_order_key, state.mass_cancel.order_count, state.generation,
-          state.first_order_id_of_day, state.last_sending_time);
+          state.first_order_id_of_day, state.last_sending_time, state.ownership.exclusive_epoch,
+          state.ownership.later_login_count);
 }
 
 std::optional<Order> get_first_order(std::vector<Order> orders) {
@@ -68,7 +70,7 @@ void LoginStore::save_state() {
   const auto& cursor = state_.execution_cursor;
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
   visit_login_columns(state_, [&](const auto&... fields) {
-    database_.execute_statement("REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
+    database_.execute_statement("REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
                                 username_, cursor_bytes, fields...);
   });
 }
@@ -194,7 +196,7 @@ void LoginStore::save_order(const Order& order) {
   visit_order_columns(order, [&](const auto&... fields) {
     database_.execute_statement(
         "REPLACE INTO orders VALUES "
-        "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
+        "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
         username_, fields...);
   });
 }

@@ -28,6 +28,14 @@ struct DayOrigin {
   WallTime start_time;                        // No earlier than the day's start.
 };
 
+/// Shows whether another client can have used the account since the stored orders were sent.
+struct AccountOwnership {
+  Epoch exclusive_epoch{};  // None can have through this epoch. Epoch{} if that is unknown.
+  std::uint64_t later_login_count = 0;  // The adapter's own, each of which took one epoch.
+
+  bool operator==(const AccountOwnership&) const = default;
+};
+
 /// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every
 /// method does a bounded amount of work.
 class LoginStore final : public SessionStore {
@@ -84,7 +92,8 @@ class LoginStore final : public SessionStore {
   [[nodiscard]] std::string allocate_identifier();
 
   [[nodiscard]] const std::string& get_username() const { return username_; }
-  // save_state stores changes to these two.
+  // save_state stores changes to these three.
+  [[nodiscard]] AccountOwnership& get_ownership() { return state_.ownership; }
   [[nodiscard]] auto& get_execution_cursor() { return state_.execution_cursor; }
   [[nodiscard]] MassCancel& get_mass_cancel() { return state_.mass_cancel; }
 
@@ -110,6 +119,7 @@ class LoginStore final : public SessionStore {
     int generation = kUnknownGeneration;
     OrderId first_order_id_of_day{1};  // The adapter has used no lower one today.
     std::string last_sending_time;  // Of the last message in database version 1, as FIX formats it.
+    AccountOwnership ownership;
 
     bool operator==(const State&) const = default;
   };

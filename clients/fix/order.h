@@ -68,6 +68,7 @@ struct Order {
   Money reported_notional;
   std::string cancel_client_order_id;  // Empty unless an OrderCancelRequest is pending.
   bool is_mass_canceled = false;
+  bool has_ambiguous_execution = false;  // It may be that of another client's order.
   OrderTerms terms;
   OrderTerms new_terms;  // Its order_id is 0 unless a replace is pending.
 

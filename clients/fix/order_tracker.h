@@ -54,7 +54,7 @@ class OrderTracker final : public ClientListener {
   void update_order(Order& order);
 
   /// A new OUCH session has started. Reports are buffered until on_account_ready.
-  void start_recovery() { recovery_ = Recovery{}; }
+  void start_recovery();
   /// Takes an end marker, before on_account_ready, or the answer to a balance query.
   void on_query_answer(const ouch::AccountQueryResponse& answer);
   /// Repeats the pending cancels of restated orders, without waiting for every engine's.
@@ -72,6 +72,8 @@ class OrderTracker final : public ClientListener {
 
  private:
   static constexpr std::size_t kSliceSize = 512;
+
+  enum class Attribution : std::uint8_t { kStoredOrder, kOtherOrder, kAmbiguous };
 
   /// What a new session restates, to be compared with the stored orders.
   struct Reconciliation {
@@ -138,8 +140,10 @@ class OrderTracker final : public ClientListener {
   [[nodiscard]] bool may_be_of_current_day(const Order& order) const;
   [[nodiscard]] bool is_restated_order(const Order& order, const OrderTerms& terms,
                                        const OrderResolution& resolution) const;
-  [[nodiscard]] bool is_execution_of_order(const Order& order, const ouch::Executed& report,
-                                           const Reconciliation& reconciliation) const;
+  [[nodiscard]] Attribution attribute_execution(const Order& order, const ouch::Executed& report,
+                                                const Reconciliation& reconciliation) const;
+  [[nodiscard]] bool may_follow_other_login(const ouch::Executed& report,
+                                            const Reconciliation& reconciliation) const;
   /// Returns true once every order is compared or imported.
   bool reconcile_slice(Reconciliation& reconciliation);
   void reconcile_order(Order& order, Reconciliation& reconciliation);

@@ -15,6 +15,7 @@ namespace {
 
 constexpr const char* kNotLive = "not_live_after_reconnect";
 constexpr const char* kHistoryUnavailable = "history_unavailable";
+constexpr const char* kOutcomeUnknown = "outcome_unknown";
 
 /// `counter` is an epoch, a match number or an entry of a cursor.
 int get_counter_generation(std::uint64_t counter) {
@@ -66,6 +67,11 @@ void OrderTracker::on_connection_closed(std::size_t gateway_index, std::string_v
   }
 }
 
+void OrderTracker::start_recovery() {
+  recovery_ = Recovery{};
+  ++store_.get_ownership().later_login_count;
+}
+
 void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
   has_cancel_on_disconnect_ = answer.has_cancel_on_disconnect;
   if (recovery_) {
@@ -74,6 +80,8 @@ void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
     events_.emplace_back(
         DayNumber{answer.trading_day, find_day_start_time(answer, start_of_day_time_)});
     ++barrier_count_;
+  } else if (answer.epoch && is_current()) {
+    store_.get_ownership() = {*answer.epoch};  // A gateway may renew it within a session.
   }
 }
 
@@ -154,33 +162,63 @@ bool OrderTracker::is_restated_order(const Order& order, const OrderTerms& terms
          (has_unique_id || may_be_of_current_day(order));
 }
 
+bool OrderTracker::may_follow_other_login(const ouch::Executed& report,
+                                          const Reconciliation& reconciliation) const {
+  const auto [exclusive_epoch, later_login_count] = store_.get_ownership();
+  const Epoch epoch = reconciliation.end_marker.account_epoch.value_or(Epoch{});
+  return exclusive_epoch != Epoch{} &&
+         to_underlying(epoch) > to_underlying(exclusive_epoch) + later_login_count &&
+         report.account_epoch.value_or(epoch) > exclusive_epoch;
+}
+
 /// Another client may have used the UserRefNum of `order`: on a later day, in a later generation,
-/// or because `order` never reached an engine.
-bool OrderTracker::is_execution_of_order(const Order& order, const ouch::Executed& report,
-                                         const Reconciliation& reconciliation) const {
-  const OrderTerms& terms = report.order_id == order.terms.order_id ? order.terms : order.new_terms;
-  if (!is_possible_execution(order, terms, report) ||
-      !is_of_generation(order, get_counter_generation(to_underlying(report.match_number)))) {
-    return false;
+/// or because the order or its replace never reached an engine. An execution has no ClOrdID, so
+/// nothing tells two closed orders with equal terms apart.
+OrderTracker::Attribution OrderTracker::attribute_execution(
+    const Order& order, const ouch::Executed& report, const Reconciliation& reconciliation) const {
+  using enum Attribution;
+  const bool is_of_replace = report.order_id != order.terms.order_id;
+  const OrderTerms& terms = is_of_replace ? order.new_terms : order.terms;
+  const int generation = get_counter_generation(to_underlying(report.match_number));
+  const auto find_entry = [&](OrderId order_id) {
+    const auto entry = reconciliation.open_orders.find(order_id);
+    return entry == reconciliation.open_orders.end() ? nullptr : &entry->second;
+  };
+  const OrderResolution* const original =
+      is_of_replace ? find_entry(order.terms.order_id) : nullptr;
+  if (!is_possible_execution(order, terms, report) || !is_of_generation(order, generation) ||
+      (original != nullptr && is_restated_order(order, order.terms, *original))) {
+    return kOtherOrder;
   }
   const bool is_unanswered = order.status == OrderStatus::kPendingNew;
+  const bool is_of_current_generation = generation == store_.get_generation();
+  bool is_certain = !is_unanswered && !is_of_replace;
   if (!report.is_of_current_day) {
     const std::uint32_t last_day = order.trading_day + (is_unanswered ? 1 : 0);
-    return order.trading_day == 0 || report.execution_day <= last_day;
+    if (order.trading_day != 0 && report.execution_day > last_day) {
+      return kOtherOrder;
+    }
+    is_certain &= report.execution_day != 0 ||
+                  (is_of_current_generation && store_.get_trading_day() == order.trading_day + 1);
+  } else if (const OrderResolution* const entry = find_entry(report.order_id);
+             entry != nullptr && is_of_current_generation) {  // An earlier one has no open orders.
+    return is_restated_order(order, terms, *entry) ? kStoredOrder : kOtherOrder;
+  } else if (!is_unanswered && order.day_index < store_.get_day_index()) {
+    return kOtherOrder;
   }
-  // An earlier generation of the same day has no open orders.
-  const auto entry = reconciliation.open_orders.find(report.order_id);
-  if (entry != reconciliation.open_orders.end() &&
-      get_counter_generation(to_underlying(report.match_number)) == store_.get_generation()) {
-    return is_restated_order(order, terms, entry->second);
-  }
-  return is_unanswered || order.day_index >= store_.get_day_index();
+  return is_certain || !may_follow_other_login(report, reconciliation) ? kStoredOrder : kAmbiguous;
 }
 
 void OrderTracker::process_missed_execution(const ouch::Executed& report,
                                             Reconciliation& reconciliation) {
   std::optional<Order> order = store_.find_open_order(report.order_id);
-  if (order && !is_execution_of_order(*order, report, reconciliation)) {
+  const Attribution attribution =
+      order ? attribute_execution(*order, report, reconciliation) : Attribution::kOtherOrder;
+  if (attribution == Attribution::kAmbiguous) {
+    order.value().has_ambiguous_execution = true;
+    store_.save_order(*order);
+  }
+  if (attribution != Attribution::kStoredOrder) {
     order.reset();
   }
   if (report.is_of_current_day && order) {
@@ -220,6 +258,7 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
       return false;
     }
   }
+  store_.get_ownership() = {reconciliation.end_marker.account_epoch.value_or(Epoch{})};
   has_reconciled_ = true;
   --barrier_count_;
   return true;
@@ -256,6 +295,7 @@ void OrderTracker::reconcile_order(Order& order, Reconciliation& reconciliation)
   }
   if (entry != open_orders.end()) {
     store_.assign_current_day(order);
+    order.has_ambiguous_execution = false;
     order.side = entry->second.order.side;  // An OUCH client may have modified a sell.
     reconcile_open_order(order, entry->second);
     open_orders.erase(entry);
@@ -283,6 +323,8 @@ void OrderTracker::reconcile_open_order(Order& order, const OrderResolution& res
 void OrderTracker::reconcile_closed_order(Order& order, bool is_history_unavailable) {
   if (is_history_unavailable) {
     close_order(order, OrderStatus::kDoneForDay, kHistoryUnavailable);  // It may have executed.
+  } else if (order.has_ambiguous_execution) {
+    close_order(order, OrderStatus::kDoneForDay, kOutcomeUnknown);
   } else if (order.status == OrderStatus::kPendingNew) {
     reject_order(order, {OrderRejectCode::kOther, kNotLive});
   } else if (order.has_pending_reduction() && order.executed_quantity >= order.new_terms.quantity) {

@@ -10,6 +10,7 @@ namespace kestrel::fix {
 namespace {
 
 constexpr std::size_t kReadSize = 64 << 10;
+constexpr Duration kEpochQueryInterval = 1s;
 constexpr int kMaxLoggedRefusalsPerSecond = 100;
 
 bool is_refusal(const Message& report) {
@@ -54,6 +55,11 @@ void Session::poll_gateway() {
   tracker_.repeat_cancels(std::exchange(restated_order_ids_, {}));
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance().has_value();
+  }
+  // Only after an Accepted, because a query during a day roll would hasten its System Event.
+  if (std::exchange(has_accepted_order_, false) && context_.now.monotonic >= epoch_query_time_ &&
+      client_.query_balance()) {
+    epoch_query_time_ = context_.now.monotonic + kEpochQueryInterval;
   }
   client_.on_poll(context_.now.monotonic);
 }
@@ -134,12 +140,15 @@ void Session::on_report(Bytes message) {
   std::ignore = ouch::decode_report(message, [this]<typename Report>(const Report& report) {
     if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
       is_day_requested_ = false;
+      epoch_ = report.epoch.value_or(epoch_);
       tracker_.on_query_answer(report);
     } else if constexpr (std::is_same_v<Report, ouch::Rejected>) {
       is_day_requested_ &= report.order_id != OrderId{};  // A query has no order id.
     } else if constexpr (std::is_same_v<Report, ouch::Accepted>) {
       if (report.is_restated) {
         restated_order_ids_.push_back(report.order_id);
+      } else {
+        has_accepted_order_ = true;
       }
     }
   });

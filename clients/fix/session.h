@@ -27,6 +27,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Runs one slice of the work on stored orders. Requires an engine that has logged on.
   void process_slice();
   void process_mass_cancel_slice();
+  /// From now on, a failover takes the account only if no other session has had it.
+  void restrict_logins() { client_.restrict_logins(epoch_); }
   /// Must precede each commit.
   void save_state();
   /// Must directly follow a commit.
@@ -77,6 +79,9 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   RequestHandler request_handler_;
   std::optional<SessionEngine> engine_;
   std::vector<OrderId> restated_order_ids_;  // Of the current read from the gateway.
+  bool has_accepted_order_ = false;          // Likewise.
+  Epoch epoch_{};                   // The newest that a gateway has reported for this session.
+  MonotonicTime epoch_query_time_;  // The earliest for the next query.
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;

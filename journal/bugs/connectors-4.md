@@ -16,4 +16,4 @@ it. A login with cancel on disconnect closes at once.
 Test: `test_cancel_before_a_logout_survives_its_gateway` and `test_held_mass_cancel_survives_a_close`. They fail on
 22a83c2.
 
-Cost: For those 30 s, a failover of that session can take the account from an OUCH login.
+Cost: See links-2.md.

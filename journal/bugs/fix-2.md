@@ -1,25 +1,32 @@
 # fix-2: another client's execution was reported as a trade of a FIX order
 
-Status: partly fixed; leads-11 and leads-21 have the same cause. An execution is still taken for the stored order if its
-UserRefNum, symbol, side, price, quantity and generation all fit, its own order is closed, and either the stored order
-was never answered or the gateway restarted after the day of the execution. Trade reports carry neither a ClOrdID nor a
-day.
+Status: fixed, except at a login's first logon after an upgrade of the adapter, whose database has no epoch. An
+execution that fits every term of an unanswered order, or of one whose day the gateway cannot tell, is then still taken
+for it. leads-11 and leads-21 have the same cause.
 
 Found by: a model tester.
 
-Symptom: A buy of 10 at 95 was reported filled by a sell of 500 of another symbol. A missed execution of a 0.1.0 order
-had the date of the logon.
+Symptom: A buy of 10 at 95 was reported filled by a sell of 500 of another symbol. An order that was lost with its
+gateway, and entered again through OUCH, was reported filled too. A missed execution of a 0.1.0 order had the date of
+the logon.
 
 Cause: A restated execution had only its UserRefNum and a time of day. Other days, generations and clients reuse the
 number.
 
-Fix: Executions that are restated from a cursor carry Symbol, Side, ExecutionTime and, if the gateway saw its bounds,
-TradingDay. Each stored order has its day and generation, and a unique OUCH ClOrdID, which identifies it exactly while
-it is open.
+Fix: Executions that are restated from a cursor carry Symbol, Side, ExecutionTime, AccountEpoch and, if the gateway saw
+its bounds, TradingDay. Each stored order has its day and generation, and a unique OUCH ClOrdID, which identifies it
+while it is open. For a closed order, the epochs show whether another client can have had the account before the
+execution. If so, and the number can have been reused, the adapter reports `unknown_execution` and `outcome_unknown`. An
+exact answer would need the ClOrdID in each trade report, whose 40 bytes are full. Reserving numbers ahead at an engine
+was rejected, because it would hide an old state directory.
 
 Test: `test_execution_of_another_earlier_day_is_unknown`, `test_execution_of_a_later_generation_is_unknown`,
 `test_lost_order_is_not_taken_for_an_ouch_order_with_its_number` and
-`test_stored_order_does_not_get_an_execution_of_the_next_day`. They fail on 22a83c2. Unit tests:
-`ExecutionThatContradictsTheOrderIsUnknown`, `MissedExecutionOfAnOrderWithoutARequestTimeKeepsItsDate`.
+`test_stored_order_does_not_get_an_execution_of_the_next_day` fail on 22a83c2.
+`test_execution_of_an_unknown_day_after_an_ouch_login_is_unknown` fails without the epochs.
+`test_unanswered_order_gets_its_execution_from_before_an_ouch_login` shows that a certain execution is still reported.
+`test_upgraded_unanswered_order_is_not_taken_for_an_equal_ouch_order` is expected to fail.
 
-Cost: Such an execution is 23 to 29 bytes longer. The FIX database has version 3, which 22a83c2 cannot open.
+Cost: Such an execution is up to 39 bytes longer. A session that enters orders sends one balance query a second, for its
+epoch. An unanswered order's own fill gets `outcome_unknown` if another login, a kill or a withdrawal preceded it. The
+FIX database has version 3, which 22a83c2 cannot open.

@@ -43,7 +43,7 @@ enum class ReportType : std::uint8_t {
   kReplaced,      // The order's terms; reference; original_order_id.
   kModified,      // side; quantity now open.
   kExecuted,      // quantity, price; reference is the match number; code is the Liquidity.
-                  // If restated from a cursor, also side, symbol and execution_day.
+                  // If restated from a cursor, also side, symbol, execution_day and account_epoch.
                   // If restated, executed_quantity is TradeReport::chain_quantity.
   kCanceled,      // quantity removed; code is the CancelReason.
   kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
@@ -76,6 +76,7 @@ struct ClientReport {
   std::uint32_t execution_day = 0;  // See ouch::Executed.
   std::uint64_t reference = 0;
   OrderAttributes attributes;
+  Epoch account_epoch{};  // See ouch::Executed.
 };
 
 /// A session's requests that are held, or that engines have yet to answer.

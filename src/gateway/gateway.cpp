@@ -152,10 +152,15 @@ void Gateway::set_draining(bool is_draining) {
 }
 
 gateway::Account& Gateway::open_account(AccountId account_id, gateway::ClientAddress client,
-                                        bool cancel_on_disconnect) {
+                                        bool cancel_on_disconnect, Epoch expected_epoch) {
   accounts_.flush_requests();
   renew_stamps();  // Its restated orders can be canceled before its ledger is loaded.
-  return ownership_.acquire_account(account_id, client, cancel_on_disconnect);
+  return ownership_.acquire_account(account_id, client, cancel_on_disconnect, expected_epoch);
+}
+
+bool Gateway::has_other_owner(AccountId account_id, Epoch epoch) {
+  const Account* const account = accounts_.find_current(account_id);
+  return account != nullptr && account->get_epoch() != epoch;
 }
 
 void Gateway::close_account(Account& account) {
@@ -346,9 +351,9 @@ void Gateway::on_ledger_loaded(const AccountLedger& ledger) {
 }
 
 void Gateway::on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
-                                ReplayStatus status) {
+                                std::span<const Epoch> epochs, ReplayStatus status) {
   if (Account* const account = accounts_.find_current(account_id)) {
-    queries_.on_execution_page(*account, tag, reports, status);
+    queries_.on_execution_page(*account, tag, reports, epochs, status);
     apply_executed_order_id(*account);
     accounts_.mark_changed(*account);
   }

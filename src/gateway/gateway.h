@@ -54,7 +54,8 @@ class Gateway final : public Node,
   using Account = gateway::Account;
 
   Account& open_account(AccountId account_id, gateway::ClientAddress client,
-                        bool cancel_on_disconnect) override;
+                        bool cancel_on_disconnect, Epoch expected_epoch) override;
+  [[nodiscard]] bool has_other_owner(AccountId account_id, Epoch epoch) override;
   void backdate_login(const Account& account, MonotonicTime time, Sequence sequence) override {
     ownership_.backdate_login(account, time, sequence);
   }
@@ -86,7 +87,7 @@ class Gateway final : public Node,
   void on_stream_reset() override;
   void on_ledger_loaded(const AccountLedger& ledger) override;
   void on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
-                         ReplayStatus status) override;
+                         std::span<const Epoch> epochs, ReplayStatus status) override;
   void apply_account_event(const StreamEvent& event);
   void on_control_event(const StreamEvent& event);
 

@@ -33,7 +33,9 @@ concept ReportMessage = requires(Message message) { message.timestamp; };
 /// An upper bound on the size of an encoded `Message`, SoupBinTCP header included.
 template <typename Message>
 inline constexpr std::size_t kMaxPacketSize =
-    requires(Message message) { message.execution_cursor; } ? soup::kMaxPacketSize : 80;
+    requires(Message message) { message.execution_cursor; } ? soup::kMaxPacketSize
+    : requires(Message message) { message.execution_time; } ? 96
+                                                            : 80;
 
 namespace detail {
 

@@ -256,8 +256,9 @@ struct Executed {
   // These identify the order of an execution that was restated from a cursor.
   std::optional<Side> order_side;
   std::optional<Symbol> order_symbol;
-  std::uint32_t execution_day = 0;   // Of an earlier trading day, if the gateway knows it.
-  std::uint64_t execution_time = 0;  // Nanoseconds since the Unix epoch.
+  std::uint32_t execution_day = 0;     // Of an earlier trading day, if the gateway knows it.
+  std::uint64_t execution_time = 0;    // Nanoseconds since the Unix epoch.
+  std::optional<Epoch> account_epoch;  // When the trade was sequenced, if the gateway knows it.
 
   bool operator==(const Executed&) const = default;
 };

@@ -49,6 +49,9 @@ inline constexpr std::size_t kMaxPacketSize = kHeaderSize + kMaxPayloadSize;
 /// Has trailing spaces in memory. Decoders accept padding at either end.
 using SessionName = PaddedText<10>;
 inline constexpr SessionName kBlankSessionName = *pad_text<SessionName>("");
+/// Requests a new session of the login's first account, unless another session has had that account
+/// since the epoch in the sequence number.
+inline constexpr SessionName kConditionalSessionName = *pad_text<SessionName>("IFEPOCH");
 
 struct Packet {
   PacketType type{};  // May be a character that has no enumerator.
@@ -62,6 +65,10 @@ struct LoginRequest {
   std::uint64_t sequence_number = 1;  // Of the next sequenced packet that the client needs.
 
   bool operator==(const LoginRequest&) const = default;
+
+  [[nodiscard]] bool is_resume() const {
+    return session_name != kBlankSessionName && session_name != kConditionalSessionName;
+  }
 };
 
 /// The text of a client's debug packet that requests a Rejected for each account that moves. Every

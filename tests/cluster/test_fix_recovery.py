@@ -6,13 +6,13 @@ import socket
 
 import pytest
 
-from kestrel_client import parse_price
+from kestrel_client import Executed, parse_price
 from support.cluster import kill_nodes
 from support.fix import (format_time, log_on, make_cancel, make_mass_cancel, make_order,
                          make_status_request, roll_day)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
-from support.waiting import wait_for_value
+from support.waiting import wait_for_value, wait_until
 
 
 def wait_for_empty_book(cluster):
@@ -111,6 +111,25 @@ def test_cancel_before_a_logout_survives_its_gateway(fix_adapter):
     wait_for_empty_book(fix_adapter.cluster)
 
 
+def test_cancel_after_a_logout_does_not_take_the_account_from_a_later_login(fix_adapter):
+    cluster = fix_adapter.cluster
+    fix_adapter.stop_process()
+    fix_adapter.command[fix_adapter.command.index("--gateways") + 1] = cluster.gateway_addresses[0]
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    kill_nodes(cluster.gateways[:1])
+    connection.send_message(make_mass_cancel("m"))
+    connection.expect_message(MsgType="r")
+    connection.log_out()
+    session = open_session(cluster, gateway_index=1)
+    session.enter_order(10)
+    cluster.start_nodes()
+    fix_adapter.wait_for_log_message("its next logon repeats them")
+    session.enter_order(10)
+    assert open_session(cluster).restated_orders == {1: 10, 2: 10, 3: 10}
+
+
 def test_held_mass_cancel_survives_a_close(fix_adapter):
     open_session(fix_adapter.cluster).enter_order(10)
     stop_second_engine(fix_adapter.cluster)
@@ -173,10 +192,8 @@ def test_resends_are_not_executed_before_the_first_recovery(fix_adapter):
     connection.expect_message(ExecType="D", LeavesQty=10)
 
 
-@pytest.mark.parametrize(("is_filled", "symbol"), [
-    (False, SYMBOLS[0]), (True, SYMBOLS[1]),
-    pytest.param(True, SYMBOLS[0], marks=pytest.mark.xfail(
-        reason="fix-2: an execution has no ClOrdID to tell equal orders apart", strict=False))])
+@pytest.mark.parametrize(("is_filled", "symbol"),
+                         [(False, SYMBOLS[0]), (True, SYMBOLS[1]), (True, SYMBOLS[0])])
 def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, is_filled, symbol):
     cluster = fix_adapter.cluster
     connection = log_on(fix_adapter)
@@ -202,7 +219,38 @@ def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, 
     connection = log_on(fix_adapter, connection.next_number)
     if is_filled:
         connection.expect_message(Headline="unknown_execution")
-    connection.expect_message(ExecType=8, ClOrdID="lost", CumQty=0)
+    if is_filled and symbol == SYMBOLS[0]:  # The execution has every term of the lost order.
+        connection.expect_message(ExecType=3, ClOrdID="lost", CumQty=0, Text="outcome_unknown")
+    else:
+        connection.expect_message(ExecType=8, ClOrdID="lost", CumQty=0)
+
+
+@pytest.mark.parametrize("is_reinstated", [False, True])
+def test_unanswered_order_gets_its_execution_from_before_an_ouch_login(fix_adapter, is_reinstated):
+    cluster = fix_adapter.cluster
+    seller = open_session(cluster, 2)
+    seller.enter_order(10, side="S")
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    if is_reinstated:  # The session then has a later epoch than its end marker.
+        RiskDesk(cluster).apply_action("account kill 1")
+        RiskDesk(cluster).apply_action("account reinstate 1")
+        connection.enter_order("first", Price=99)
+        connection.enter_order("second", Price=99)  # Follows the adapter's query of the epoch.
+    # The adapter reads both messages at once, and so applies no report of the order.
+    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    connection.send_message(make_order("a"))
+    connection.send_message(dict(MsgType=5))
+    fix_adapter.process.send_signal(signal.SIGCONT)
+    if connection.receive_message()["MsgType"] != "5":
+        pytest.skip("the host was so slow that the adapter read the messages separately")
+    seller.expect_report(Executed, quantity=10)
+    wait_until(lambda: RiskDesk(cluster).fetch_json("account show 1")["filled"] != "0.0000")
+    open_session(cluster)
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType=0, ClOrdID="a")
+    connection.expect_message(ExecType="F", ClOrdID="a", CumQty=10)
 
 
 def test_restated_order_has_its_own_order_id_and_true_average_price(fix_adapter):

@@ -37,6 +37,24 @@ def test_execution_of_another_earlier_day_is_unknown(fix_adapter, cluster):
     connection.expect_message(ExecType="C", ClOrdID="a", CumQty=0)
 
 
+def test_execution_of_an_unknown_day_after_an_ouch_login_is_unknown(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    open_session(cluster, 2).execute_order(4, side="S")
+    observer = open_session(cluster, 3)
+    roll_day(cluster, observer)
+    open_session(cluster, 2).enter_order(6, side="S")
+    assert open_session(cluster).execute_order(6).order_id == 1  # With the terms of "a".
+    roll_day(cluster, observer)
+    kill_nodes(cluster.gateways)
+    cluster.start_nodes()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="F", ClOrdID="a", CumQty=4)
+    connection.expect_message(Headline="unknown_execution")
+    connection.expect_message(ClOrdID="a", CumQty=4, LeavesQty=0)
+
+
 def test_execution_of_a_later_generation_is_unknown(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.enter_order("a")

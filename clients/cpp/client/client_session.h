@@ -73,6 +73,9 @@ class ClientSession {
 
   /// Makes the next on_poll start a new session at `gateway_index`, also after a stop.
   void move_to_gateway(std::size_t gateway_index);
+  /// From now on, a new session starts only if no other has had the account since `epoch`, that of
+  /// a query's answer. With Epoch{}, none starts. Requires an `account_count` of 1.
+  void restrict_logins(Epoch epoch);
   /// Makes the next on_poll log out and stop. Wait first while has_pending_reductions.
   void log_out();
 
@@ -166,6 +169,7 @@ class ClientSession {
   bool is_logout_requested_ = false;
   bool is_deadline_extended_ = false;
   bool has_cancel_on_disconnect_ = false;
+  std::optional<Epoch> expected_epoch_;
   std::optional<ClientStopReason> stop_reason_;
   std::optional<std::size_t> requested_gateway_index_;
   std::size_t gateway_index_;

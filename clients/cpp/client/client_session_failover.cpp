@@ -100,6 +100,15 @@ void ClientSession::run_requested_transition(MonotonicTime now) {
   }
 }
 
+void ClientSession::restrict_logins(Epoch epoch) {
+  KESTREL_ASSERT(accounts_.size() == 1, "account_count is {}; expected 1", accounts_.size());
+  if (!std::exchange(expected_epoch_, epoch) && state_ == State::kLoggingIn &&
+      resumable_gateway_index_ != gateway_index_) {
+    close_connection("the login in progress has no condition");
+    deadline_ = {};
+  }
+}
+
 void ClientSession::open_connection(MonotonicTime now) {
   state_ = State::kLoggingIn;
   deadline_ = now + config_.login_timeout;
@@ -109,6 +118,9 @@ void ClientSession::open_connection(MonotonicTime now) {
   if (resumable_gateway_index_ == gateway_index_) {
     request.session_name = position_.session_name;
     request.sequence_number = position_.sequence_number;
+  } else if (expected_epoch_) {
+    request.session_name = soup::kConditionalSessionName;
+    request.sequence_number = to_underlying(*expected_epoch_);
   }
   writer_.append_login(request);
   transport_.connect(gateway_index_);

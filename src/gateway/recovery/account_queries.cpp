@@ -154,14 +154,15 @@ bool AccountQueries::can_answer_oldest_query(const Account& account, const Queue
 }
 
 void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
-                                       ReplayStatus status) {
+                                       std::span<const Epoch> epochs, ReplayStatus status) {
   const auto entry = queues_.find(&account);
   if (entry == queues_.end() || entry->second.load.tag != tag ||
       !validate_load(account, entry->second)) {
     return;
   }
   Queue& queue = entry->second;
-  for (const StreamEvent& event : reports) {
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    const StreamEvent& event = reports[index];
     if (queue.is_fence_report_due) {
       queue.highest_executed_id =
           std::max(queue.highest_executed_id, event.get_body<TradeReport>().order_id);
@@ -169,6 +170,7 @@ void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag
     ClientReport report = make_restated_execution(event, stream_.get_trading_day());
     if (queue.day_replay == DayReplay::kNone) {
       add_order_identity(event, report);
+      report.account_epoch = epochs[index];
     }
     account.get_client().send_report(report);
   }

@@ -51,6 +51,9 @@ ouch::Executed make_executed(const ClientReport& report) {
     message.order_symbol = report.symbol;
     message.execution_day = report.execution_day;
     message.execution_time = report.time.time_since_epoch().count();
+    if (report.account_epoch != Epoch{}) {
+      message.account_epoch = report.account_epoch;
+    }
   }
   return message;
 }
@@ -101,7 +104,8 @@ inline void Session::send_report(const auto& report) {
   }
 }
 
-void Session::start() {
+void Session::start(Epoch expected_epoch) {
+  expected_epoch_ = expected_epoch;
   report_market_phase(MarketPhase::kOpen);
   if (context_.reference_data.get_market_state().phase == MarketPhase::kClosed) {
     report_market_phase(MarketPhase::kClosed);
@@ -349,15 +353,17 @@ void Session::continue_replays() {
 
 void Session::open_accounts() {
   const Login& login = *context_.reference_data.find_login(username);
-  for (std::size_t index = slots_.size(); index < login.account_ids.size(); ++index) {
+  const std::size_t account_count = expected_epoch_ == Epoch{} ? login.account_ids.size() : 1;
+  for (std::size_t index = slots_.size(); index < account_count; ++index) {
     Slot& slot = slots_.emplace_back();
     if (mode_ != RecoveryMode::kCursor) {
       slot.recovery = std::make_unique<PlainRecovery>();
       slot.max_resent_id = slot.recovery->get_max_resent_id();
       ++recovering_count_;
     }
-    slot.account = &context_.accounts.open_account(
-        login.account_ids[index], {this, static_cast<std::uint8_t>(index)}, cancel_on_disconnect_);
+    slot.account = &context_.accounts.open_account(login.account_ids[index],
+                                                   {this, static_cast<std::uint8_t>(index)},
+                                                   cancel_on_disconnect_, expected_epoch_);
     if (mode_ == RecoveryMode::kPlain) {
       context_.accounts.replay_day(*slot.account, *this);
     }

@@ -48,8 +48,9 @@ class Session final : public Client, public ListHook<DirtyTag> {
   Session(const SessionContext& context, soup::SessionName session_name,
           const Credential& credential);
 
-  /// Reports the market's phase, and takes the login's accounts.
-  void start();
+  /// Reports the market's phase, and takes the login's accounts. With `expected_epoch`, it takes
+  /// only the first, and ends instead if that has had a later owner.
+  void start(Epoch expected_epoch);
   /// Directly after start: the login arrived at `time`, with the stream applied through `sequence`.
   void backdate_login(MonotonicTime time, Sequence sequence);
   /// `message` is one OUCH request. An error closes the connection.
@@ -143,6 +144,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   bool is_day_start_due_ = false;
   bool reports_moves_ = false;
   std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
+  Epoch expected_epoch_{};
   SessionContext context_;
   std::vector<Slot> slots_;                      // Indexed by UserRefIdx.
   std::vector<std::uint8_t> waiting_indexes_;    // Of the replays that wait for output capacity.

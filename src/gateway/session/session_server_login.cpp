@@ -257,7 +257,13 @@ void SessionServer::reject_login(Connection& connection, soup::LoginRejectReason
 
 Session* SessionServer::select_session(const PendingLogin& login, const Login& credentials) {
   const soup::LoginRequest& request = login.request;
-  if (request.session_name == soup::kBlankSessionName) {
+  if (request.session_name == soup::kConditionalSessionName &&
+      (request.sequence_number == 0 || credentials.account_ids.empty() ||
+       accounts_.has_other_owner(credentials.account_ids.front(),
+                                 Epoch{request.sequence_number}))) {
+    return nullptr;
+  }
+  if (!request.is_resume()) {
     soup::SessionName name{};
     fmt::format_to(name.data(), "{:010X}", ++session_number_ & kSessionNumberMask);
     const SessionContext context{now_,           stream_.get_reference_data(),
@@ -283,11 +289,12 @@ Session* SessionServer::select_session(const PendingLogin& login, const Login& c
 
 void SessionServer::start_session(Session& session, const PendingLogin& login) {
   session.login_barrier = login.barrier;
-  if (login.request.session_name != soup::kBlankSessionName) {
+  if (login.request.is_resume()) {
     resume_count_.add();
     return session.on_resume();
   }
-  session.start();
+  const bool is_conditional = login.request.session_name == soup::kConditionalSessionName;
+  session.start(is_conditional ? Epoch{login.request.sequence_number} : Epoch{});
   // A client that sent requests before Login Accepted may since have been told that they are dead.
   if (login.connection != nullptr && !login.early_packets.empty()) {
     session.backdate_login(login.arrival.time, login.arrival.sequence);
@@ -301,10 +308,9 @@ void SessionServer::attach_session(Connection& connection, Session& session,
     close_connection(*previous);
     session.on_disconnect();
   }
-  const std::uint64_t sequence_number =
-      request.session_name != soup::kBlankSessionName && request.sequence_number != 0
-          ? request.sequence_number
-          : session.reports.get_next_sequence_number();
+  const std::uint64_t sequence_number = request.is_resume() && request.sequence_number != 0
+                                            ? request.sequence_number
+                                            : session.reports.get_next_sequence_number();
   connection.session = &session;
   connection.receive_time = now_.monotonic;
   soup::append_login_accepted(connection.control_output, {session.name, sequence_number});

@@ -211,6 +211,7 @@ void ExecutionLoader::start_walk(ReplayId replay_id, Replay& replay) {
 
 /// Returns false once every engine has its count, or one engine's last match has proved absent.
 bool ExecutionLoader::count_report(Replay& replay, const StreamEvent& event) {
+  replay.epochs.add_event(event);
   if (event.type == EventType::kTradeReport && !add_walked_report(replay, event)) {
     return false;
   }
@@ -332,6 +333,7 @@ void ExecutionLoader::check_chain(Replay& replay, EventSpan events) {
 }
 
 bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
+  replay.epochs.add_event(event);
   if (event.type != EventType::kTradeReport) {
     return false;
   }
@@ -349,12 +351,16 @@ bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
 }
 
 void ExecutionLoader::deliver_page(ReplayId replay_id, EventSpan reports, ReplayStatus status) {
+  std::vector<Epoch> epochs;
+  for (const StreamEvent& report : reports) {
+    epochs.push_back(replays_.at(replay_id).epochs.find_epoch(report.sequence));
+  }
   if (status == ReplayStatus::kMore) {
     replays_.at(replay_id).is_paused = true;
   } else if (replays_.extract(replay_id).mapped().is_incomplete) {
     status = ReplayStatus::kUnavailable;
   }
-  listener_.on_execution_page(replay_id.first, replay_id.second, reports, status);
+  listener_.on_execution_page(replay_id.first, replay_id.second, reports, epochs, status);
 }
 
 }  // namespace kestrel

@@ -11,6 +11,7 @@
 
 #include "stream/client/account_fetcher.h"
 #include "stream/client/chain_walker.h"
+#include "stream/client/epoch_history.h"
 #include "stream/client/partition_state.h"
 #include "stream/client/stream_listener.h"
 #include "stream/trading_day.h"
@@ -89,6 +90,7 @@ class ExecutionLoader {
     Sequence after{};                  // This generation is replayed through this.
     Sequence walk_sequence{};          // The applied sequence at the walk's start.
     std::vector<StreamEvent> reports;  // Of the walk, newest first, up to a page.
+    EpochHistory epochs;
     ChainWalker::WalkId walk_id;
     AccountFetcher::QueryId query_id;
   };

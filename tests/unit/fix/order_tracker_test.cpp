@@ -59,7 +59,8 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
   void finish_recovery(RecoveryOutcome outcome = RecoveryOutcome::kComplete) {
     tracker_.on_query_answer({.next_order_id = OrderId{1},
                               .execution_cursor = fence_cursor_,
-                              .trading_day = store_.get_trading_day()});
+                              .trading_day = store_.get_trading_day(),
+                              .account_epoch = account_epoch_});
     tracker_.on_account_ready(0, outcome);
   }
 
@@ -90,6 +91,7 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
   WallTime now_{24h};
   LoginStore store_{*database_, "U1", now_};
   ouch::ExecutionCursor fence_cursor_{};
+  Epoch account_epoch_{};
   std::vector<std::string> output_;
   std::vector<std::string> times_;
   OrderTracker tracker_{store_, now_, *this};
@@ -373,6 +375,37 @@ TEST_F(OrderTrackerTest, StartOfDayDoesNotOvertakeQueuedExecutions) {
   EXPECT_THAT(collect_output(), ElementsAre("8F a 1 4/6", "8C a C 4/0"));
   EXPECT_TRUE(tracker_.is_current());
   EXPECT_EQ(store_.get_trading_day(), 2);
+}
+
+TEST_F(OrderTrackerTest, OwnAbortedLoginsLeaveAnUnansweredOrdersExecutionCertain) {
+  store_.get_ownership() = {Epoch{5}};
+  tracker_.start_recovery();
+  tracker_.start_recovery();
+  account_epoch_ = Epoch{7};
+  execute_order(1, 10);
+  finish_recovery();
+  EXPECT_THAT(collect_output(), ElementsAre("80 a 0 0/10", "8F a 2 10/0"));
+}
+
+TEST_F(OrderTrackerTest, ExecutionOfAnUnansweredReplaceAfterAnotherLoginIsAmbiguous) {
+  order_.status = OrderStatus::kNew;
+  request_replace(20);
+  store_.get_ownership() = {Epoch{5}};
+  tracker_.start_recovery();
+  account_epoch_ = Epoch{7};
+  execute_order(2, 20);
+  finish_recovery();
+  EXPECT_THAT(collect_output(), ElementsAre("B   /", "83 a 3 0/0", "9 b 3 /"));
+}
+
+TEST_F(OrderTrackerTest, OpenOriginalProvesThatItsReplaceDidNotExecute) {
+  order_.status = OrderStatus::kNew;
+  request_replace(20);
+  tracker_.start_recovery();
+  execute_order(2, 20);
+  restate_order(1, 10, 0);
+  finish_recovery();
+  EXPECT_THAT(collect_output(), ElementsAre("B   /", "9 b 0 /"));
 }
 
 TEST_F(OrderTrackerTest, ExecutionThatContradictsTheOrderIsUnknown) {

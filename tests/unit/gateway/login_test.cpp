@@ -39,6 +39,22 @@ class LoginTest : public GatewayTest {
   }
 };
 
+TEST_F(LoginTest, ConditionalLoginSparesALaterSession) {
+  soup::LoginRequest request = make_login("TRADER");
+  request.session_name = soup::kConditionalSessionName;
+  request.sequence_number = 2;  // The epoch of the first grant.
+  TestClient first_client = start_session();
+  TestClient owner = connect_client(request, 1);
+  EXPECT_THAT(owner.receive_packets(), ElementsAre("login 1", "event S"));
+  EXPECT_THAT(first_client.receive_packets(), testing::Contains("Z"));
+
+  EXPECT_THAT(connect_client(request, 1).receive_packets(), ElementsAre("JS", "closed"));
+  EXPECT_THAT(connect_client(request, 0).receive_packets(), testing::Contains("closed"));
+  request.sequence_number = 0;
+  EXPECT_THAT(connect_client(request, 0).receive_packets(), ElementsAre("JS", "closed"));
+  EXPECT_THAT(owner.receive_packets(), IsEmpty());
+}
+
 TEST_F(LoginTest, WaitsForTheCredentialsThatWereCommittedBeforeIt) {
   const soup::SessionName session_name = start_session().get_session_name();
   get_cluster().set_drop_filter(select_stream(kGateway0));

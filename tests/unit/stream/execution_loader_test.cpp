@@ -132,6 +132,30 @@ TEST_F(ExecutionLoaderTest, LongReplayAfterACursorArrivesInPagesOnDemandDespiteL
   EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
 }
 
+TEST_F(ExecutionLoaderTest, EachReportHasTheEpochAtItsSequence) {
+  std::uint64_t last_number = 0;
+  for (const std::uint64_t match_count : {2, 400}) {  // One walk, and then pages.
+    const std::uint64_t seen_count = last_number;
+    std::vector<StreamEvent> reports;
+    for (int session_index = 0; session_index < 3; ++session_index) {
+      commit_grant(kAccount, 1);
+      std::ranges::copy(commit_matches(last_number + 1, last_number + match_count),
+                        std::back_inserter(reports));
+      last_number += match_count;
+    }
+    log_in(kAccount);
+    start_load({{make_match_number(0, last_number), last_number},
+                {make_match_number(1, last_number), last_number}},
+               {seen_count, seen_count});
+    ASSERT_TRUE(run_until_loaded());
+    gateways_[0]->executions.clear();
+    for (const StreamEvent& report : reports) {
+      ASSERT_EQ(gateways_[0]->report_epochs.at(report.sequence),
+                compute_ledger(kAccount, report.sequence).epoch);
+    }
+  }
+}
+
 TEST_F(ExecutionLoaderTest, DayReplayWaitsForItsDayAndItsLastSelfTrade) {
   commit_matches(1, 100);
   log_in(kAccount);

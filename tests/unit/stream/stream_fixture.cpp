@@ -30,8 +30,12 @@ void RecordingGateway::on_ledger_loaded(const AccountLedger& ledger) {
 }
 
 void RecordingGateway::on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
-                                         ReplayStatus status) {
+                                         std::span<const Epoch> epochs, ReplayStatus status) {
   EXPECT_LE(reports.size(), ExecutionLoader::kMaxPageSize);
+  ASSERT_EQ(epochs.size(), reports.size());
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    report_epochs[reports[index].sequence] = epochs[index];
+  }
   paged_reports[tag].insert(paged_reports[tag].end(), reports.begin(), reports.end());
   if (status != ReplayStatus::kMore) {
     const auto all_reports = paged_reports.extract(tag).mapped();
@@ -112,7 +116,8 @@ Sequence StreamFixture::commit_event(StreamEvent event) {
     const StreamEvent previous = sequences.empty() ? StreamEvent{} : get_event(sequences.back());
     event.previous_sequence = previous.sequence;
     if (event.type == EventType::kEpochGranted) {
-      event.set_body(EpochChange{Epoch{to_underlying(event.sequence) + 1}, previous.owner});
+      const Epoch epoch = compute_ledger(event.account_id, previous.sequence).epoch;
+      event.set_body(EpochChange{Epoch{to_underlying(epoch) + 1}, previous.owner});
     } else {
       event.owner = previous.owner;
     }

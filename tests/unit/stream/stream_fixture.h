@@ -27,7 +27,7 @@ class RecordingGateway final : public StreamListener {
   void on_stream_reset() override;
   void on_ledger_loaded(const AccountLedger& ledger) override;
   void on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
-                         ReplayStatus status) override;
+                         std::span<const Epoch> epochs, ReplayStatus status) override;
 
   GatewayId gateway_id;
   StreamSubscriber subscriber;
@@ -37,6 +37,7 @@ class RecordingGateway final : public StreamListener {
   std::map<std::uint64_t, std::optional<std::vector<StreamEvent>>> executions;  // By tag.
   std::map<std::uint64_t, std::vector<StreamEvent>> paged_reports;       // Of unfinished replays.
   std::map<std::uint64_t, std::vector<StreamEvent>> incomplete_reports;  // After kUnavailable.
+  std::map<Sequence, Epoch> report_epochs;
   bool should_continue_replays = true;
 };
 

@@ -80,6 +80,10 @@ TEST(OuchTest, ReportsMatchSpecifiedLayout) {
       {Canceled{9, OrderId{1}, 2}, "43 0000000000000009 00000001 00000002 55"},
       {Executed{9, OrderId{1}, 2, 3, Liquidity::kRemoved, MatchNumber{4}},
        "45 0000000000000009 00000001 00000002 0000000000000003 52 0000000000000004 0000"},
+      {Executed{9, OrderId{1}, 2, 3, Liquidity::kRemoved, MatchNumber{4}, 1, true, true, Side::kBuy,
+                kSymbol, 5, 6, Epoch{7}},
+       "45 0000000000000009 00000001 00000002 0000000000000003 52 0000000000000004 002e 021c01 0164"
+       "016f 021b42 09784142202020202020 056e00000005 09790000000000000006 097b0000000000000007"},
       {Rejected{9, OrderId{1}, RejectReason::kInsufficientBalance, kClientOrderId, 0, Sequence{0}},
        "4a 0000000000000009 00000001 0020 6320202020202020202020202020 000a 096c0000000000000000"},
       {MassCancelResponse{9, OrderId{1}},
