@@ -73,6 +73,8 @@ constexpr const char* kConvertVersion2Tables = R"(
     AND sequence_number = next_outbound - 1;
   ALTER TABLE logins ADD exclusive_epoch DEFAULT 0;
   ALTER TABLE logins ADD later_login_count DEFAULT 0;
+  ALTER TABLE logins ADD last_accepted_order_id DEFAULT 0;
+  UPDATE logins SET last_accepted_order_id = next_order_id - 1;
   ALTER TABLE orders ADD trading_day DEFAULT 0;
   ALTER TABLE orders ADD generation DEFAULT -1;
   ALTER TABLE orders ADD ouch_client_order_id DEFAULT '';

@@ -36,7 +36,7 @@ void visit_login_columns(auto& state, const auto& visitor) {
           state.day_start_time, state.unknown_order_day_index, state.mass_cancel.report,
           state.mass_cancel.last_order_key, state.mass_cancel.order_count, state.generation,
           state.first_order_id_of_day, state.last_sending_time, state.ownership.exclusive_epoch,
-          state.ownership.later_login_count);
+          state.ownership.later_login_count, state.last_accepted_order_id);
 }
 
 std::optional<Order> get_first_order(std::vector<Order> orders) {
@@ -70,8 +70,9 @@ void LoginStore::save_state() {
   const auto& cursor = state_.execution_cursor;
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
   visit_login_columns(state_, [&](const auto&... fields) {
-    database_.execute_statement("REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
-                                username_, cursor_bytes, fields...);
+    database_.execute_statement(
+        "REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)", username_,
+        cursor_bytes, fields...);
   });
 }
 
@@ -242,7 +243,7 @@ void LoginStore::set_trading_day(std::uint32_t trading_day, std::optional<OrderI
     }
     ++state_.day_index;
     state_.day_start_time = origin.start_time;
-    state_.first_order_id_of_day = state_.next_order_id;
+    state_.first_order_id_of_day = OrderId{to_underlying(state_.last_accepted_order_id) + 1};
     may_have_expired_rows_ = true;
   } else if (origin.has_new_cursor_generation) {
     state_.first_order_id_of_day = state_.next_order_id;  // The engines have forgotten all ids.
@@ -258,11 +259,24 @@ void LoginStore::set_trading_day(std::uint32_t trading_day, std::optional<OrderI
   }
 }
 
-void LoginStore::assign_current_day(Order& order) const {
+void LoginStore::assign_current_day(Order& order) {
   const int offset = is_day_known_ ? 0 : 1;
+  if (order.day_index != state_.day_index + offset) {
+    database_.execute_statement(
+        "UPDATE requests SET day_index = ? WHERE username = ? AND order_key = ? "
+        "AND client_order_id IN (?, ?, ?)",
+        state_.day_index + offset, username_, order.key, order.terms.client_order_id,
+        order.new_terms.client_order_id, order.cancel_client_order_id);
+  }
   order.day_index = state_.day_index + offset;
   order.trading_day = state_.trading_day + offset;
   order.generation = state_.generation;
+}
+
+void LoginStore::record_accepted_order_id(OrderId order_id) {
+  if (is_day_known_) {  // Otherwise it is of the day that set_trading_day has yet to start.
+    state_.last_accepted_order_id = std::max(state_.last_accepted_order_id, order_id);
+  }
 }
 
 void LoginStore::skip_used_order_ids(OrderId next_order_id) {
@@ -272,6 +286,7 @@ void LoginStore::skip_used_order_ids(OrderId next_order_id) {
   } else if (state_.next_order_id > kRestartOrderId && next_order_id < kMaxRestartedOrderId) {
     state_.next_order_id = next_order_id;
     state_.first_order_id_of_day = next_order_id;
+    state_.last_accepted_order_id = {};
   }
 }
 

@@ -68,7 +68,9 @@ class LoginStore final : public SessionStore {
   void set_trading_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
                        const DayOrigin& origin = {});
   /// Records that `order` has been live on the current day, or on the one that has just started.
-  void assign_current_day(Order& order) const;
+  void assign_current_day(Order& order);
+  /// An engine has accepted `order_id`, as an order or a replace.
+  void record_accepted_order_id(OrderId order_id);
   [[nodiscard]] std::uint32_t get_trading_day() const { return state_.trading_day; }
   [[nodiscard]] int get_generation() const { return state_.generation; }
   /// After this, the trading day is unknown until set_trading_day.
@@ -120,6 +122,7 @@ class LoginStore final : public SessionStore {
     OrderId first_order_id_of_day{1};  // The adapter has used no lower one today.
     std::string last_sending_time;  // Of the last message in database version 1, as FIX formats it.
     AccountOwnership ownership;
+    OrderId last_accepted_order_id{};  // A higher one may be in flight at a start of day.
 
     bool operator==(const State&) const = default;
   };

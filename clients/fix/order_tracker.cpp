@@ -152,7 +152,8 @@ void OrderTracker::process_execution(std::optional<Order> order, const ouch::Exe
   store_.save_order(*order);
 }
 
-void OrderTracker::apply_report(Order& order, const ouch::Accepted& /*report*/) {
+void OrderTracker::apply_report(Order& order, const ouch::Accepted& report) {
+  store_.record_accepted_order_id(report.order_id);
   if (order.status == OrderStatus::kPendingNew) {
     store_.assign_current_day(order);  // It may have been sent just before a start of day.
     order.status = OrderStatus::kNew;
@@ -161,6 +162,7 @@ void OrderTracker::apply_report(Order& order, const ouch::Accepted& /*report*/) 
 }
 
 void OrderTracker::apply_report(Order& order, const ouch::Replaced& report) {
+  store_.record_accepted_order_id(report.order_id);
   if (report.order_id == order.new_terms.order_id && !order.has_pending_reduction()) {
     confirm_replace(order, report.quantity, event_time_);
   }

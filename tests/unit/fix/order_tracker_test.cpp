@@ -408,6 +408,18 @@ TEST_F(OrderTrackerTest, OpenOriginalProvesThatItsReplaceDidNotExecute) {
   EXPECT_THAT(collect_output(), ElementsAre("B   /", "9 b 0 /"));
 }
 
+TEST_F(OrderTrackerTest, OrderInFlightAtAStartOfDayIsOfTheNewDay) {
+  store_.advance_order_id();
+  tracker_.on_system_event({.code = ouch::EventCode::kStartOfDay});
+  tracker_.on_accepted({.order_id = OrderId{1}});
+  execute_order(1, 10, false);
+  tracker_.on_query_answer({.trading_day = 2});
+  collect_output();
+  store_.set_trading_day(2, OrderId{2});  // As at the next logon.
+  EXPECT_FALSE(store_.has_unknown_orders());
+  EXPECT_TRUE(store_.find_request("a").value().is_in_scope);
+}
+
 TEST_F(OrderTrackerTest, ExecutionThatContradictsTheOrderIsUnknown) {
   const ouch::Executed execution{
       .order_id = OrderId{1}, .quantity = 1, .price = kPrice, .is_restated = true};
