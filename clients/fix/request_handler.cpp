@@ -92,7 +92,10 @@ void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
   const bool is_repeated = earlier && get_field(request, Tag::kPossResend) == "Y";
   const bool is_rejected_order =
       earlier && earlier->rejection && type == message_type::kNewOrderSingle;
-  if (type == message_type::kOrderStatusRequest) {
+  const bool is_duplicate = is_repeated || (earlier && earlier->is_in_scope);
+  if (!tracker_.has_reconciled() && (is_duplicate || type == message_type::kOrderStatusRequest)) {
+    tracker_.send_answer(make_unavailable_reject(request));  // The stored day may have ended.
+  } else if (type == message_type::kOrderStatusRequest) {
     // The client may be asking about a lost order of today that reuses the ClOrdID.
     const bool is_other_order =
         order && !earlier->is_in_scope && !has_symbol_and_side(request, *order);
@@ -104,7 +107,7 @@ void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
   } else if (is_repeated &&
              (is_rejected_order || (order && type != message_type::kOrderMassCancelRequest))) {
     answer_status_request(request, *earlier);
-  } else if (is_repeated || (earlier && earlier->is_in_scope)) {
+  } else if (is_duplicate) {
     answer_duplicate(request, order);
   } else if (type == message_type::kNewOrderSingle) {
     enter_order(request);

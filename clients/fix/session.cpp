@@ -78,8 +78,7 @@ void Session::process_mass_cancel_slice() {
 }
 
 bool Session::has_pending_cancels() {
-  return client_.has_pending_reductions() ||
-         (!client_.is_account_ready(0) && store_.has_pending_cancels());
+  return client_.has_pending_reductions() || (!tracker_.is_ready() && store_.has_pending_cancels());
 }
 
 void Session::save_state() {

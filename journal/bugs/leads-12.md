@@ -14,5 +14,4 @@ Fix: Mass cancels get both checks. A cancel with PossResend from before the roll
 Test: `test_resent_mass_cancel_is_not_repeated_from_an_old_state` and
 `test_requests_resent_from_before_a_roll_are_rejected`. They fail on 22a83c2.
 
-Cost: On a day with unknown orders, a resent mass cancel that never arrived is rejected, and must be sent anew. During a
-recovery of over 5 s, neither fact is known yet, and it is executed.
+Cost: On a day with unknown orders, a resent mass cancel that never arrived is rejected, and must be sent anew. See links-5.md.

@@ -55,6 +55,19 @@ def test_execution_of_an_unknown_day_after_an_ouch_login_is_unknown(fix_adapter,
     connection.expect_message(ClOrdID="a", CumQty=4, LeavesQty=0)
 
 
+def test_stored_client_order_id_gets_no_answer_while_the_day_is_unknown(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a", TimeInForce=3)
+    connection.expect_message(ExecType=4)
+    connection.log_out()
+    roll_day(cluster, open_session(cluster, 2))
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    connection = log_on(fix_adapter, connection.next_number)
+    for fields in [make_order("a"), make_status_request("a")]:
+        connection.send_message(fields)
+        connection.expect_message(MsgType="j", BusinessRejectRefID="a", BusinessRejectReason=4)
+
+
 def test_execution_of_a_later_generation_is_unknown(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
