@@ -74,6 +74,9 @@ struct LoginRequest {
 /// The text of a client's debug packet that requests a Rejected for each account that moves. Every
 /// gateway accepts a debug packet, whereas it rejects a query with an option that it does not know.
 inline constexpr std::string_view kReportMovesText = "report_moves";
+/// A debug packet behind a Login Request that requests Server Heartbeats while the login waits.
+/// Other clients may take the first packet for the answer.
+inline constexpr std::string_view kReportWaitsText = "report_waits";
 
 struct LoginAccepted {
   SessionName session_name = kBlankSessionName;

@@ -93,12 +93,13 @@ void Client::poll_once(Duration timeout) {
   process_events();
 }
 
+// Timers and output run between the reads, so that slow callbacks delay no heartbeat for long.
 bool Client::process_events() {
-  // The clock is read first, so that neither a pause nor a slow callback counts as silence.
-  const MonotonicTime now = std::chrono::steady_clock::now();
   bool has_event = false;
   is_processing_ = true;
   for (std::size_t count = 0; count < kMaxReadsPerPoll; ++count) {
+    // The clock is read first, so that neither a pause nor a slow callback counts as silence.
+    const MonotonicTime now = std::chrono::steady_clock::now();
     const Result<Bytes> input = socket_->read(input_buffer_);
     has_event = has_event || !input || !input->empty();
     if (!input) {
@@ -107,14 +108,14 @@ bool Client::process_events() {
     } else if (!input->empty()) {
       on_data(*input, std::chrono::steady_clock::now());
     }
+    if (probe_) {
+      return_to_home_gateway(now);
+    }
+    on_poll(now);
     if (!input || input->size() < kInputBufferSize / 2) {
       break;
     }
   }
-  if (probe_) {
-    return_to_home_gateway(now);
-  }
-  on_poll(now);
   is_processing_ = false;
   return has_event;
 }

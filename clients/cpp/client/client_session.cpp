@@ -163,6 +163,8 @@ void ClientSession::on_packet(const soup::Packet& packet, MonotonicTime now) {
     if (!reclaim_accounts(now)) {
       stop_session(ClientStopReason::kSessionEnded, "the gateway ended the session");
     }
+  } else if (packet.type == kServerHeartbeat && !is_logged_in) {
+    login_hold_deadline_ = now + config_.silence_timeout;
   } else if (packet.type != kServerHeartbeat && packet.type != kDebug) {
     on_protocol_error("unexpected SoupBinTCP packet type", now);
   }

@@ -184,6 +184,7 @@ class ClientSession {
 
   std::size_t abandoned_login_count_ = 0;
   MonotonicTime abandoned_login_deadline_{};
+  MonotonicTime login_hold_deadline_{};  // Until then, the gateway is known to hold the login.
 };
 
 }  // namespace kestrel

@@ -123,6 +123,8 @@ void ClientSession::open_connection(MonotonicTime now) {
     request.sequence_number = to_underlying(*expected_epoch_);
   }
   writer_.append_login(request);
+  writer_.append_debug(soup::kReportWaitsText);
+  login_hold_deadline_ = {};
   transport_.connect(gateway_index_);
 }
 
@@ -191,11 +193,13 @@ void ClientSession::stop_session(ClientStopReason reason, std::string_view cause
 }
 
 /// A paused gateway may process a login after the client has left, and so take the accounts from
-/// the client's next session.
+/// the client's next session. One that still sends heartbeats drops the login.
 void ClientSession::record_abandoned_login(MonotonicTime now) {
-  const bool is_login_incomplete =
-      state_ == State::kLoggedIn ? !are_all_accounts_ready()
-                                 : is_login_written_ && resumable_gateway_index_ != gateway_index_;
+  const bool is_login_incomplete = state_ == State::kLoggedIn
+                                       ? !are_all_accounts_ready()
+                                       : is_login_written_ &&
+                                             resumable_gateway_index_ != gateway_index_ &&
+                                             now >= login_hold_deadline_;
   if (!is_login_incomplete) {
     return;
   }

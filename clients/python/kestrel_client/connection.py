@@ -2,11 +2,13 @@
 
 import selectors
 import socket
+import time
 
 Address = tuple[str, int]
 
 _READ_SIZE = 64 << 10
 _MAX_READ_COUNT = 64  # With one poll a second, a single read allows only 1,700 reports a second.
+_MAX_BATCH_SECONDS = 2.0  # An application that was away for longer gets a single read.
 
 
 def resolve_address(text: str) -> Address:
@@ -23,6 +25,8 @@ class Connection:
     def __init__(self, address: Address) -> None:
         self.output = bytearray()
         self.has_written = False
+        self._read_count = 0  # The reads of the previous batch that returned data.
+        self._read_time = 0.0
         self._error: OSError | None = None
         self._socket = socket.socket()
         self._socket.setblocking(False)
@@ -49,9 +53,12 @@ class Connection:
             write_event = selectors.EVENT_WRITE if self.output else 0
             self._selector.modify(self._socket, selectors.EVENT_READ | write_event)
             self._selector.select(timeout)
+        # A batch grows gradually, because no heartbeat is sent while the application handles it.
+        is_prompt = time.monotonic() - self._read_time < _MAX_BATCH_SECONDS
+        max_read_count = min(2 * self._read_count, _MAX_READ_COUNT) if is_prompt else 0
         chunks = []
         try:
-            for _ in range(_MAX_READ_COUNT):
+            for _ in range(max(max_read_count, 1)):
                 if not (data := self._socket.recv(_READ_SIZE)):
                     raise ConnectionError("the gateway closed the connection")
                 chunks.append(data)
@@ -59,6 +66,7 @@ class Connection:
                     break
         except OSError as error:
             self._record_error(error)
+        self._read_count, self._read_time = len(chunks), time.monotonic()
         if self._error is not None and not chunks:
             raise self._error
         return b"".join(chunks)

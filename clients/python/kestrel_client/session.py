@@ -48,6 +48,7 @@ class Session:
         self._resumable_gateway_index: int | None = None
         self._stop_reason: StopReason | None = None
         self._is_logged_in = False
+        self._login_hold_deadline = 0.0  # Until then, the gateway is known to hold the login.
         self._home_gateway_index = 0  # The application's choice.
         self._probe = GatewayProbe(credentials, config.return_interval)
         self._failure_count = 0
@@ -172,6 +173,8 @@ class Session:
         elif packet_type == soup.END_OF_SESSION:
             if not self._reclaim_accounts():
                 self._stop_session(StopReason.SESSION_ENDED)
+        elif packet_type == soup.SERVER_HEARTBEAT and not self._is_logged_in:
+            self._login_hold_deadline = time.monotonic() + self._config.silence_timeout
         elif packet_type not in (soup.SERVER_HEARTBEAT, soup.DEBUG):
             raise DecodeError(f"unexpected SoupBinTCP packet type {packet_type!r}")
 
@@ -259,8 +262,10 @@ class Session:
         position = self._position if self._can_resume() else soup.SessionPosition()
         self._connection = Connection(self._addresses[self.gateway_index])
         self._connection.output += soup.encode_login_request(*self._credentials, position)
+        self._connection.output += soup.encode_packet(soup.DEBUG, soup.REPORT_WAITS)
         self._connection.flush()
         self._reader = soup.PacketReader()
+        self._login_hold_deadline = 0.0
         self._is_deadline_extended = False
         self._deadline = time.monotonic() + self._config.login_timeout
 
@@ -324,9 +329,10 @@ class Session:
         """A paused gateway may process a login late, and take the next session's accounts."""
         if self._connection is None or not self._connection.has_written:
             return
-        if self.are_all_accounts_ready() if self._is_logged_in else self._can_resume():
-            return
         now = time.monotonic()
+        if (self.are_all_accounts_ready() if self._is_logged_in
+                else self._can_resume() or now < self._login_hold_deadline):
+            return
         if now >= self._abandoned_login_deadline:
             self._abandoned_login_count = 0
         self._abandoned_login_count += 1

@@ -21,6 +21,7 @@ NOT_AUTHORIZED = b"A"
 SESSION_UNAVAILABLE = b"S"
 
 REPORT_MOVES = b"report_moves"  # A debug packet that requests a Rejected for each moved account.
+REPORT_WAITS = b"report_waits"  # A debug packet that requests heartbeats while the login waits.
 
 
 class Packet(NamedTuple):

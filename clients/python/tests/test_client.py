@@ -12,7 +12,7 @@ from mock_gateway import PASSWORD, MockExchange, MockGateway
 from kestrel_client import (
     Accepted, AccountQueryResponse, AccountReady, Canceled, Client, ConnectionClosed, Executed,
     NotReadyError, OrderResolution, Rejected, RejectReason, ResolvedState, SessionConfig, Side,
-    Stopped, StoppedError, StopReason, UnknownOrderError,
+    Stopped, StoppedError, StopReason, UnknownOrderError, soup,
 )
 
 PACKAGE_DIRECTORY = Path(__file__).resolve().parents[1]
@@ -198,6 +198,20 @@ def test_reclaims_accounts_from_its_own_abandoned_login(addresses, exchange):
         client.wait_for_event(AccountReady)
         assert exchange.session_count == 3
         assert open_order(client) == 1
+
+
+def test_login_that_a_gateway_was_holding_justifies_no_reclaim(addresses, exchange):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = Client([f"127.0.0.1:{listener.getsockname()[1]}", addresses[0]], "USER", PASSWORD,
+                        config=CONFIG)
+        client.poll_events(0.01)
+        with listener.accept()[0] as connection:
+            assert connection.recv(4096).endswith(soup.encode_packet(soup.DEBUG, b"report_waits"))
+            connection.sendall(soup.encode_packet(soup.SERVER_HEARTBEAT))
+        client.wait_for_event(AccountReady)
+        with exchange.lock:
+            exchange.send_packet(soup.encode_packet(soup.END_OF_SESSION))
+        client.wait_for_event(Stopped, reason=StopReason.SESSION_ENDED)
 
 
 def test_wrong_password_raises(addresses):

@@ -26,6 +26,11 @@ constexpr Duration kHistoryDivisionInterval = 10ms;  // While the histories exce
 constexpr Duration kHistoryShareLifetime = 1s;
 constexpr std::size_t kSmallBacklogBytes = 2 << 10;  // Ending its session would free nothing.
 
+bool is_debug_text(const soup::Packet& packet, std::string_view text) {
+  return packet.type == soup::PacketType::kDebug &&
+         std::ranges::equal(packet.payload, std::as_bytes(std::span{text}));
+}
+
 }  // namespace
 
 SessionServer::SessionServer(const NodeContext& node, const ClockReading& now,
@@ -253,7 +258,11 @@ bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet
     return result || close_with_error(connection, ouch::get_error_message(result.error()));
   }
   if (connection.pending_login) {
-    queue_early_packet(**connection.pending_login, packet);
+    if (is_debug_text(packet, soup::kReportWaitsText)) {
+      (*connection.pending_login)->has_heartbeats = true;
+    } else {
+      queue_early_packet(**connection.pending_login, packet);
+    }
     return true;
   }
   if (packet.type == kLoginRequest && !is_logged_in) {
@@ -262,8 +271,7 @@ bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet
   if (packet.type == kClientHeartbeat && is_logged_in) {
     connection.session->on_heartbeat();
   }
-  if (packet.type == kDebug && is_logged_in &&
-      std::ranges::equal(packet.payload, std::as_bytes(std::span{soup::kReportMovesText}))) {
+  if (is_logged_in && is_debug_text(packet, soup::kReportMovesText)) {
     connection.session->enable_move_reports();
   }
   if (packet.type == kClientHeartbeat || packet.type == kDebug) {
@@ -341,6 +349,11 @@ void SessionServer::on_timer(Connection& connection) {
   } else if (connection.session == nullptr || connection.is_blocked) {
     schedule_timer(connection, now + interval);
     if (connection.pending_login) {
+      // It tells a client that gives up that this gateway is running, and will drop the login.
+      if ((*connection.pending_login)->has_heartbeats && !connection.is_blocked) {
+        soup::append_packet(connection.control_output, soup::PacketType::kServerHeartbeat);
+        write_output(connection);
+      }
       admit_resume_early(*connection.pending_login);
     }
   } else {

@@ -93,6 +93,7 @@ class SessionServer {
     AppliedPosition arrival;
     ByteBuffer early_packets;                 // They followed the request.
     bool has_cancel = false;                  // Among `early_packets`.
+    bool has_heartbeats = false;              // See soup::kReportWaitsText.
     bool has_throttle_slot = false;           // See LoginThrottle::Entry::begin_wait.
     std::optional<MonotonicTime> check_time;  // Set in `delayed_logins_`.
   };

@@ -141,9 +141,16 @@ void SessionServer::delay_login(LoginIterator login) {
 
 void SessionServer::decide_login(LoginIterator entry) {
   const bool is_paused = entry->early_packets.size() > kMaxEarlyPacketBytes;
-  if (entry->connection != nullptr && !is_paused &&
+  // A resume's orders can take effect, so none of them may be discarded ahead of a later one.
+  const bool can_discard_packets =
+      !entry->has_cancel && entry->request.session_name == soup::kBlankSessionName;
+  if (entry->connection != nullptr && (!is_paused || can_discard_packets) &&
       transport_.has_peer_closed(entry->connection->id)) {
-    // Its remaining input and its disconnect come first.
+    // Its remaining input and its disconnect come first. Only a cancel in it can take effect.
+    if (is_paused) {
+      entry->early_packets.clear();
+      transport_.set_reading_paused(entry->connection->id, false);
+    }
     waiting_logins_.splice(waiting_logins_.end(),
                            entry->check_time ? delayed_logins_ : waiting_logins_, entry);
     entry->check_time.reset();

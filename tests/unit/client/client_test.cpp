@@ -102,6 +102,50 @@ TEST(ClientTest, LogoutWaitsForPendingCancels) {
   EXPECT_TRUE(exchange.open_orders.empty());
 }
 
+TEST(ClientTest, WritesBetweenTheReadsOfALargeBatch) {
+  const LoopbackPort port;
+  const int buffer_size = 1 << 20;
+  setsockopt(port.descriptor.get(), SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(buffer_size));
+  ASSERT_EQ(listen(port.descriptor.get(), 1), 0);
+  struct Listener : ClientListener {
+    void on_accepted(const ouch::Accepted&) override {
+      if (++accepted_count == 1) {
+        EXPECT_TRUE(client->cancel_order({OrderId{1}}));
+      } else if (accepted_count == 1200) {  // Beyond the first 64 KiB.
+        pollfd entry{connection.get(), POLLIN};
+        has_received_cancel = ::poll(&entry, 1, 5000) == 1;
+      }
+    }
+    Client* client = nullptr;
+    FileDescriptor connection;
+    int accepted_count = 0;
+    bool has_received_cancel = false;
+  } listener;
+  const auto client =
+      Client::create(
+          {.gateway_addresses = {port.text}, .silence_timeout = 60s, .login_timeout = 60s},
+          listener)
+          .value();
+  listener.client = client.get();
+  client->poll(0s);
+  listener.connection = FileDescriptor{accept(port.descriptor.get(), nullptr, nullptr)};
+  ByteBuffer output;
+  soup::append_login_accepted(output, {});
+  ouch::append_packet(output,
+                      ouch::AccountQueryResponse{.execution_cursor = ouch::ExecutionCursor{}});
+  ASSERT_EQ(send(listener.connection.get(), output.data(), output.size(), 0), output.size());
+  ASSERT_TRUE(client->wait_until_ready(30s));
+  std::array<std::byte, 1024> input{};
+  ASSERT_GT(recv(listener.connection.get(), input.data(), input.size(), 0), 0);
+  output.clear();
+  for (int count = 0; count < 1200; ++count) {
+    ouch::append_packet(output, ouch::Accepted{.order_id = OrderId{1}});
+  }
+  ASSERT_EQ(send(listener.connection.get(), output.data(), output.size(), 0), output.size());
+  ASSERT_TRUE(client->wait_until([&] { return listener.accepted_count == 1200; }, 30s));
+  EXPECT_TRUE(listener.has_received_cancel);
+}
+
 TEST(ClientTest, ReturnsToTheFirstGatewayOnceItAnswersAProbe) {
   const LoopbackPort first_port;
   const LoopbackPort second_port;

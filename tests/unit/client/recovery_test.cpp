@@ -311,5 +311,24 @@ TEST_F(RecoveryTest, LoginThatNoOtherGatewayAcceptsKeepsTheSessionResumable) {
   EXPECT_EQ(transport_.login->session_name, kSessionName);
 }
 
+TEST_F(RecoveryTest, LoginThatAGatewayWasHoldingJustifiesNoReclaim) {
+  advance_time(0s);
+  advance_time(kConfig.login_timeout - 100ms);
+  receive_packet(soup::PacketType::kServerHeartbeat);
+  advance_time(100ms);
+  complete_login();
+  receive_packet(soup::PacketType::kEndOfSession);
+  EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
+}
+
+TEST_F(RecoveryTest, LoginWhoseHeartbeatsStoppedJustifiesAReclaim) {
+  advance_time(0s);
+  receive_packet(soup::PacketType::kServerHeartbeat);
+  advance_time(kConfig.login_timeout);
+  complete_login();
+  receive_packet(soup::PacketType::kEndOfSession);
+  EXPECT_EQ(session_.get_stop_reason(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace kestrel

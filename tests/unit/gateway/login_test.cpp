@@ -166,6 +166,31 @@ TEST_F(LoginTest, ClosedConnectionTakesNoAccount) {
   EXPECT_THAT(owner.receive_packets(200ms), IsEmpty());
 }
 
+TEST_F(LoginTest, ClosedConnectionWithManyOrdersTakesNoAccount) {
+  TestClient owner = start_session("TRADER", 1);
+  TestClient abandoned = connect_client(make_login("TRADER"));
+  for (std::uint32_t order_id = 1; order_id <= 100; ++order_id) {
+    abandoned.send_requests(make_buy(order_id, 1));
+  }
+  abandoned.get_socket().has_peer_closed = true;
+  EXPECT_THAT(abandoned.receive_packets(), IsEmpty());
+  ASSERT_FALSE(abandoned.get_socket().is_paused);
+  abandoned.disconnect();
+  EXPECT_THAT(owner.receive_packets(200ms), IsEmpty());
+}
+
+TEST_F(LoginTest, WaitingLoginGetsHeartbeatsOnlyOnRequest) {
+  start_sequencer_outage();
+  TestClient client = connect_client(make_login("TRADER"));
+  EXPECT_THAT(client.receive_packets(2s), IsEmpty());
+  EXPECT_EQ(client.get_heartbeat_count(), 0);
+  ByteBuffer request;
+  soup::append_debug(request, "report_waits");
+  client.send_bytes(request);
+  EXPECT_THAT(client.receive_packets(300ms), IsEmpty());
+  EXPECT_GE(client.get_heartbeat_count(), 2);
+}
+
 TEST_F(LoginTest, CancelOfAClosedConnectionTakesEffect) {
   start_session().execute_requests(make_buy(1, 1), make_buy(2, 1), make_sell(3, 1, 110));
   TestClient client = connect_client(make_login("TRADER"));
