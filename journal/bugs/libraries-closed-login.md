@@ -2,7 +2,7 @@
 
 Status: fixed. It was a remainder of K26.
 
-Found by: a model tester.
+Found by: three model testers.
 
 Symptom: A plain client sent a login and 100 orders to a paused gateway, closed, and logged in elsewhere. That session
 ended when the gateway resumed.

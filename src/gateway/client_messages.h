@@ -112,6 +112,8 @@ class ReportSink {
   virtual void on_report(const ClientReport& report) = 0;
 
   PendingCounts pending_counts;  // Its accounts maintain them.
+  /// The stream has started a day, but the client has not been told. Its accounts approve nothing.
+  bool is_day_start_due = false;
 };
 
 /// Where an account's reports go.

@@ -20,7 +20,7 @@ constexpr Duration kFenceReplyTimeout = 250ms;
 constexpr Duration kBlockedReductionTimeout = 50ms;
 
 /// The requests that precede a fence reply count as one burst, after the previous session's. If the
-/// reply takes longer than this, they keep their arrival times instead.
+/// reply takes longer than this, those that follow the fence keep their arrival times instead.
 constexpr Duration kMaxTakeoverBurstDuration = 100ms;
 
 bool can_follow_order_id(OrderId order_id, OrderId highest_order_id) {
@@ -61,7 +61,7 @@ Account::Account(const AccountContext& context, HoldTotals& hold_totals, Account
       holds_{hold_totals},
       rate_limiter_{rate_limiter},
       day_number_{context.reference_data.get_market_state().day_number},
-      login_time_{context.now.monotonic},
+      fence_time_{context.now.monotonic},
       unrestated_engines_{context.get_all_engines()},
       first_fence_replies_(context.engines.size()) {}
 
@@ -81,9 +81,8 @@ bool Account::is_valid_order_id(OrderId order_id) const {
   return can_follow_order_id(order_id, get_highest_sent_id());
 }
 
-// Until the stream has started the day, the client has not been told to start a new series.
 void Account::use_order_id(OrderId order_id) {
-  if (!orders_.is_ahead_of_stream()) {
+  if (!orders_.is_ahead_of_client()) {
     highest_order_id_ = order_id;
   }
 }
@@ -135,8 +134,11 @@ inline Account::HoldReason Account::check_readiness() const {
   if (context_.stream.must_wait_for_stream()) [[unlikely]] {
     return HoldReason::kStreamGap;
   }
-  // The last reports of yesterday's orders precede any reuse of their ids.
-  return orders_.has_previous_day_orders() ? HoldReason::kReleases : HoldReason::kNone;
+  // The last reports of yesterday's orders, of all the session's accounts, precede System Event S,
+  // and that precedes the new day's reports.
+  return orders_.has_previous_day_orders() || get_client().sink->is_day_start_due
+             ? HoldReason::kReleases
+             : HoldReason::kNone;
 }
 
 // Returns RejectReason{} instead of an empty optional, which GCC would pass through the stack.
@@ -544,9 +546,9 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) 
   }
   unrestated_engines_.reset(to_underlying(engine_id));
   first_fence_replies_[to_underlying(engine_id)] = reply;
-  const bool is_late = context_.now.monotonic - login_time_ > kMaxTakeoverBurstDuration;
+  const bool is_late = context_.now.monotonic - fence_time_ > kMaxTakeoverBurstDuration;
   rate_limiter_.take_over_bucket(reply.refill_milliseconds * 1ms,
-                                 is_late ? login_time_ : context_.now.monotonic);
+                                 is_late ? fence_time_ : context_.now.monotonic);
   overdue_time_ = std::min(overdue_time_, context_.now.monotonic + kFenceReplyTimeout);
   apply_deferred_reductions(engine_id);
   reindex_held_requests();
@@ -601,6 +603,7 @@ void Account::start_day(std::uint32_t day_number) {
 
 void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
   state_ = AccountState::kFencing;
+  fence_time_ = context_.now.monotonic;
   first_epoch_ = get_epoch() == Epoch{} ? epoch : first_epoch_;
   orders_.set_epoch(epoch);
   orders_.send_withheld_rejects(RejectReason::kAccountKilled);

@@ -268,7 +268,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   Epoch first_epoch_{};
   KillFence kill_fence_;
   MonotonicTime kill_confirmation_time_;
-  MonotonicTime login_time_;
+  MonotonicTime fence_time_;  // When the fences were sent; before that, the time of the login.
   MonotonicTime activation_time_;
   MonotonicTime hold_progress_time_;  // See PendingCounts.
   MonotonicTime overdue_time_ = MonotonicTime::max();

@@ -129,8 +129,13 @@ void Account::start_early_mass_cancel(HeldRequest& held) {
   const bool is_id_unused =
       request.order_id > std::max(get_highest_sent_id(), conflicts_.get_highest_order_id()) &&
       is_valid_order_id(request.order_id) && (unrestated_engines_.none() || are_engines_overdue_);
-  if (!filter || !(is_id_unused || held.has_started) || state_ == AccountState::kMoved ||
-      conflicts_.is_mass_cancel_covered(request)) {
+  if (!filter || !(is_id_unused || held.has_started) || state_ == AccountState::kMoved) {
+    return;
+  }
+  if (conflicts_.is_mass_cancel_covered(request)) {  // A scan could cancel nothing.
+    if (orders_.may_have_orders(*filter)) {
+      holds_.add_blocked_reduction(held.position, context_.now.monotonic);
+    }
     return;
   }
   held.has_started = true;

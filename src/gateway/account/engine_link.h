@@ -29,7 +29,9 @@ struct PendingRequest {
 class EngineLink {
  public:
   EngineLink(const NodeContext& context, const ClockReading& now, EngineId engine_id)
-      : now_{now}, channel_{context, make_engine_node(engine_id)} {}
+      : stall_timeout_{2 * context.config.replication.leader_timeout + kStallMargin},
+        now_{now},
+        channel_{context, make_engine_node(engine_id)} {}
 
   void send_request(const auto& request, const PendingRequest& pending) {
     if (!is_stamp_queued_) [[unlikely]] {
@@ -60,14 +62,14 @@ class EngineLink {
     if (day_number > expected_day_number_) [[unlikely]] {
       expected_day_number_ = day_number;
       day_request_time_ = now_.monotonic;
-      day_deadline_ = now_.monotonic + kStallTimeout;
+      day_deadline_ = now_.monotonic + stall_timeout_;
     }
     return day_number_ >= day_number;
   }
   [[nodiscard]] bool is_day_overdue() const { return now_.monotonic >= day_deadline_; }
   void on_day_reply(std::uint32_t day_number) {
     day_number_ = day_number;
-    day_request_time_ = now_.monotonic + (is_day_overdue() ? kStallTimeout : Duration{});
+    day_request_time_ = now_.monotonic + (is_day_overdue() ? kDayRequestInterval : Duration{});
   }
 
   /// An engine restates the account's whole book for each fence. So if it `may_wait`, a fence waits
@@ -152,8 +154,8 @@ class EngineLink {
     channel_.on_poll(now);
   }
 
-  /// Returns whether the engine has answered nothing for kStallTimeout. A request is pending.
-  [[nodiscard]] bool is_stalled() const { return now_.monotonic - answer_time_ >= kStallTimeout; }
+  /// Returns whether the engine has answered nothing for `stall_timeout_`. A request is pending.
+  [[nodiscard]] bool is_stalled() const { return now_.monotonic - answer_time_ >= stall_timeout_; }
 
   /// Returns whether a new order gets kOverloaded, if its session has `pending_count` requests at
   /// this engine. Sessions that did not cause the backlog are refused only at a far higher limit.
@@ -169,8 +171,8 @@ class EngineLink {
 
  private:
   static constexpr std::size_t kMaxBacklogBytes = 3 << 20;
-  /// Longer than a leader change. After it, orders for other engines no longer wait for this one.
-  static constexpr Duration kStallTimeout = 250ms;
+  static constexpr Duration kStallMargin = 150ms;
+  static constexpr Duration kDayRequestInterval = 5ms;  // Once the day is overdue.
 
   struct Fences {
     std::uint32_t unanswered_count = 0;
@@ -183,6 +185,8 @@ class EngineLink {
   MonotonicTime day_request_time_;  // Of the next; the maximum while one is unanswered.
   MonotonicTime day_deadline_;
   MonotonicTime answer_time_;  // Or that of the oldest pending request, if it is later.
+  /// Longer than a leader change. After it, orders for other engines no longer wait for this one.
+  Duration stall_timeout_;
   Stamp stamp_;
   const ClockReading& now_;
   RequestWindow window_;

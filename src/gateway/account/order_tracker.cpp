@@ -201,8 +201,8 @@ void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter f
       filter.instrument_id, has_sell_filter ? kSellMask : get_side_mask(filter.side));
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     // Mass cancels have no bound, so an overloaded engine gets individual cancels instead. So does
-    // one that is ahead of the stream, at which the id would be of the wrong day.
-    if (engines[index] && (context_.engines[index].is_overloaded() || is_ahead_of_stream_ ||
+    // one that is ahead of the client, at which the id would be of the wrong day.
+    if (engines[index] && (context_.engines[index].is_overloaded() || is_ahead_of_client() ||
                            engine_counts_[index].unsent_count > 0)) {
       cancel_known_orders(filter, get_oldest_position(), [](const Order&) { return true; });
       engines.reset();
@@ -224,7 +224,7 @@ void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter f
 
 void OrderTracker::cancel_known_orders(OrderFilter filter, RequestPosition position,
                                        const std::function<bool(const Order&)>& can_cancel) {
-  if (find_matching_engines(filter.instrument_id, get_side_mask(filter.side)).none()) {
+  if (!may_have_orders(filter)) {
     return;
   }
   side_masks_.clear();
@@ -239,6 +239,10 @@ void OrderTracker::cancel_known_orders(OrderFilter filter, RequestPosition posit
   });
 }
 
+bool OrderTracker::may_have_orders(OrderFilter filter) {
+  return find_matching_engines(filter.instrument_id, get_side_mask(filter.side)).any();
+}
+
 void OrderTracker::cancel_all_orders() {
   for (EngineLink& engine : context_.engines) {
     engine.send_waiting_fence(account_id_);
@@ -249,6 +253,7 @@ void OrderTracker::cancel_all_orders() {
 void OrderTracker::send_mass_cancel(const MassCancelRequest& request, EngineSet engines) {
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     if (engines[index]) {
+      ++engine_counts_[index].mass_cancel_count;
       send_request(static_cast<EngineId>(index), request,
                    {.position = get_oldest_position(), .may_cancel_orders = true});
     }
@@ -364,6 +369,7 @@ OrderId OrderTracker::on_response(const EngineResponse& response) {
   OrderId used_order_id{};
   if (message.completed_request == MessageType::kMassCancelRequest) [[unlikely]] {
     if (response.request) {
+      --engine_counts_[to_underlying(response.engine_id)].mass_cancel_count;
       on_mass_cancel_answered(message);
     }
   } else if (Order* const order = find_responding_order(message)) {
@@ -518,8 +524,9 @@ std::optional<Usage> OrderTracker::get_releasable() const {
 }
 
 bool OrderTracker::may_change_order(const Order& order) const {
+  const EngineCounts& counts = engine_counts_[to_underlying(order.engine_id)];
   return order.is_pending_replacement || order.pending_replace_count > 0 ||
-         engine_counts_[to_underlying(order.engine_id)].taker_count > 0 || !mass_cancels_.empty();
+         counts.taker_count > 0 || counts.mass_cancel_count > 0;
 }
 
 bool OrderTracker::expects_answers() const {

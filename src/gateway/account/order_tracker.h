@@ -68,6 +68,8 @@ class OrderTracker {
   /// Cancels, one by one, the orders that match `filter` and that `can_cancel` accepts.
   void cancel_known_orders(OrderFilter filter, RequestPosition position,
                            const std::function<bool(const Order&)>& can_cancel);
+  /// Returns false only if no uncanceled order matches `filter`.
+  [[nodiscard]] bool may_have_orders(OrderFilter filter);
   /// Also cancels the orders that have not been restated.
   void cancel_all_orders();
 
@@ -93,6 +95,10 @@ class OrderTracker {
   /// `is_ahead` if an engine has started a day that the gateway's stream has yet to reach.
   void set_ahead_of_stream(bool is_ahead) { is_ahead_of_stream_ = is_ahead; }
   [[nodiscard]] bool is_ahead_of_stream() const { return is_ahead_of_stream_; }
+  /// Returns whether the client has yet to be told of the day's new series of order ids.
+  [[nodiscard]] bool is_ahead_of_client() const {
+    return is_ahead_of_stream_ || client_.sink->is_day_start_due;
+  }
 
   /// Returns null unless the order is today's.
   [[nodiscard]] const Order* find_order(OrderId order_id) const {
@@ -139,8 +145,9 @@ class OrderTracker {
 
   struct EngineCounts {
     std::uint32_t pending_count = 0;
-    std::uint32_t taker_count = 0;   // Unanswered orders that may execute on arrival.
-    std::uint32_t unsent_count = 0;  // Orders with an unsent reduction.
+    std::uint32_t taker_count = 0;        // Unanswered orders that may execute on arrival.
+    std::uint32_t unsent_count = 0;       // Orders with an unsent reduction.
+    std::uint32_t mass_cancel_count = 0;  // Unanswered.
   };
 
   void send_request(EngineId engine_id, auto request, PendingRequest pending);

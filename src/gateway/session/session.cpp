@@ -232,7 +232,7 @@ void Session::on_market_changed(MarketPhase phase) {
         flush_recovery(slot);
       }
     }
-    is_day_start_due_ = true;
+    is_day_start_due = true;
     try_report_day_start();
   } else {
     report_market_phase(phase);
@@ -248,7 +248,7 @@ void Session::try_report_day_start() {
 }
 
 void Session::report_day_start() {
-  if (std::exchange(is_day_start_due_, false)) {
+  if (std::exchange(is_day_start_due, false)) {
     day_start_sequence_number_ = reports.get_next_sequence_number();
     report_market_phase(MarketPhase::kOpen);
     if (!connection_id) {

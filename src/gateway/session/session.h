@@ -60,7 +60,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void on_resume() { may_have_unread_resends_ = true; }
   /// Continues the replays that wait for the client to read, and a postponed start of day.
   void on_output_written() {
-    if (is_day_start_due_) [[unlikely]] {
+    if (is_day_start_due) [[unlikely]] {
       try_report_day_start();
     }
     if (!waiting_indexes_.empty()) [[unlikely]] {
@@ -71,7 +71,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void on_login_disabled();
   /// A client resends its unanswered requests after a resume, so it must have seen the day start.
   [[nodiscard]] bool can_resume_at(std::uint64_t sequence_number) const {
-    return state == SessionState::kOpen && !is_day_start_due_ &&
+    return state == SessionState::kOpen && !is_day_start_due &&
            sequence_number > day_start_sequence_number_;
   }
   void on_market_changed(MarketPhase phase);
@@ -141,7 +141,6 @@ class Session final : public Client, public ListHook<DirtyTag> {
   RecoveryMode mode_ = RecoveryMode::kUndecided;
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
-  bool is_day_start_due_ = false;
   bool reports_moves_ = false;
   std::uint16_t recovering_count_ = 0;  // Slots whose recovery is unfinished.
   Epoch expected_epoch_{};

@@ -120,8 +120,9 @@ void SessionServer::on_reference_event(const StreamEvent& event) {
   if (event.type == EventType::kCredentialChanged) {
     on_credential_changed(event);
   } else if (event.type == EventType::kMarketChanged) {
+    const MarketPhase phase = event.get_body<MarketState>().phase;
+    day_start_sequence_ = phase == MarketPhase::kOpen ? event.sequence : day_start_sequence_;
     for (auto& [name, session] : sessions_) {
-      const MarketPhase phase = event.get_body<MarketState>().phase;
       session.on_market_changed(phase);
       const Connection* const connection = find_connection(session.connection_id);
       if (phase == MarketPhase::kOpen && connection != nullptr && connection->is_paused()) {

@@ -93,6 +93,7 @@ class SessionServer {
     AppliedPosition arrival;
     ByteBuffer early_packets;                 // They followed the request.
     bool has_cancel = false;                  // Among `early_packets`.
+    bool has_order_id = false;                // Likewise: any request but a query.
     bool has_heartbeats = false;              // See soup::kReportWaitsText.
     bool has_throttle_slot = false;           // See LoginThrottle::Entry::begin_wait.
     std::optional<MonotonicTime> check_time;  // Set in `delayed_logins_`.
@@ -196,6 +197,7 @@ class SessionServer {
   std::list<PendingLogin> delayed_logins_;  // Ordered by check_time.
   std::size_t abandoned_login_count_ = 0;   // Of both lists.
   Sequence rejoin_sequence_{};
+  Sequence day_start_sequence_{};  // Of the newest market open.
   AppliedPositions positions_;
   LoginThrottle login_throttle_;
   FailedLogins failed_logins_;

@@ -30,14 +30,10 @@ std::string format_address(std::uint32_t address) {
                                     address >> 8 & 0xFF, address & 0xFF);
 }
 
-bool is_cancel(const soup::Packet& packet) {
-  if (packet.type != soup::PacketType::kUnsequencedData) {
-    return false;
-  }
-  const auto request = ouch::decode_request(packet.payload);
-  return request && (std::holds_alternative<ouch::CancelOrder>(*request) ||
-                     std::holds_alternative<ouch::ModifyOrder>(*request) ||
-                     std::holds_alternative<ouch::MassCancel>(*request));
+bool is_cancel(const ouch::Request& request) {
+  return std::holds_alternative<ouch::CancelOrder>(request) ||
+         std::holds_alternative<ouch::ModifyOrder>(request) ||
+         std::holds_alternative<ouch::MassCancel>(request);
 }
 
 }  // namespace
@@ -80,7 +76,12 @@ AppliedPosition SessionServer::estimate_arrival(const Connection& connection) co
 void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& packet) {
   const bool was_paused = login.early_packets.size() > kMaxEarlyPacketBytes;
   soup::append_packet(login.early_packets, packet.type, packet.payload);
-  login.has_cancel = login.has_cancel || is_cancel(packet);
+  if (packet.type == soup::PacketType::kUnsequencedData) {
+    if (const auto request = ouch::decode_request(packet.payload)) {
+      login.has_cancel |= is_cancel(*request);
+      login.has_order_id |= !std::holds_alternative<ouch::AccountQuery>(*request);
+    }
+  }
   if (!was_paused && login.early_packets.size() > kMaxEarlyPacketBytes) {
     transport_.set_reading_paused(login.connection->id, true);
   }
@@ -159,6 +160,14 @@ void SessionServer::decide_login(LoginIterator entry) {
   }
   const PendingLogin login = remove_login(entry);
   Connection* const connection = login.connection;
+  if (login.has_order_id && login.arrival.sequence < day_start_sequence_) {
+    // Its requests may be of the previous day, whose order ids now mean other orders.
+    if (connection != nullptr) {
+      append_last_packet(*connection, "the trading day changed while requests followed the login");
+      close_connection(*connection);
+    }
+    return;
+  }
   const bool can_serve = !is_draining_ && !is_isolated_ && !is_unanswerable_probe(login);
   const Login* const credentials = can_serve ? authenticate_client(login) : nullptr;
   if (connection == nullptr) {

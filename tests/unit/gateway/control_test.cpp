@@ -85,6 +85,22 @@ TEST_F(ControlTest, OrdersWithinTheRateAreNoBurstAfterASlowFenceReply) {
   EXPECT_THAT(client.receive_packets(), testing::Contains(StartsWith("accepted")).Times(6));
 }
 
+TEST_F(ControlTest, SlowGrantDoesNotRefillTheBucketTwice) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 4});
+  TestClient first = start_session("TRADER", 1);
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway0 && destination.role == Role::kSequencer &&
+           kind == MessageKind::kChannel;
+  });
+  TestClient second = start_session();
+  second.receive_packets(500ms);
+  first.execute_requests(make_buy(1, 1), make_buy(2, 1), make_buy(3, 1), make_buy(4, 1));
+  get_cluster().set_delay_filter({});
+  second.execute_requests(ouch::AccountQuery{});
+  EXPECT_THAT(second.execute_requests(make_buy(5, 1)),
+              ElementsAre("rejected 5 message_rate_limit"));
+}
+
 TEST_F(ControlTest, NewLoginHasExactlyTheTokensThatHaveRefilled) {
   change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 10});
   std::uint32_t order_id = 0;
@@ -206,6 +222,38 @@ TEST_F(DayRollTest, OrdersForAnEngineThatDoesNotConfirmTheOpenAreRefusedUntilItD
   client.receive_packets();
   EXPECT_THAT(client.execute_requests(make_buy(3, 1, 100, kEngine1Symbol)),
               ElementsAre("accepted 3 1"));
+}
+
+TEST_F(DayRollTest, EngineThatConfirmsTheOpenLateGetsOrdersAtOnce) {
+  TestClient client = start_session();
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kSequencer && destination.role == Role::kEngine;
+  });
+  execute_admin_request(
+      make_event(EventType::kMarketChanged, kNoAccount, MarketState{.phase = MarketPhase::kOpen}));
+  client.receive_packets(300ms);
+  get_cluster().set_delay_filter({});
+  client.receive_packets();
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(DayRollTest, NoAccountOfASessionStartsTheDayBeforeItsSystemEvent) {
+  TestClient broker = start_session("BROKER");
+  ouch::EnterOrder order = make_buy(1, 1, 100, kEngine1Symbol);
+  order.account_index = 1;
+  broker.execute_requests(order);
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kEngine && source.index == 1 && destination == kGateway0;
+  });
+  roll_day();
+  broker.send_requests(make_buy(500, 1));
+  EXPECT_THAT(broker.receive_packets(config.gateway.hold_timeout + 20ms),
+              ElementsAre("event E", "rejected 500 unavailable"));
+  broker.send_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(broker.receive_packets(),
+              ElementsAre(StartsWith("canceled 1 1 T"), "event S", "accepted 1 1"));
 }
 
 TEST_F(DayRollTest, MovedAccountStartsANewSeriesOfIds) {

@@ -202,6 +202,27 @@ TEST_F(LoginTest, CancelOfAClosedConnectionTakesEffect) {
               ElementsAre("login 1", "event S", "open 2 1"));
 }
 
+TEST_F(LoginTest, RequestsBehindAWaitingLoginDoNotCrossADayRoll) {
+  start_session().execute_requests(make_buy(1, 1));
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  TestClient ordering = connect_client(make_login("LARGE"));
+  ordering.send_requests(make_buy(7, 1));
+  TestClient abandoned = connect_client(make_login("TRADER"));
+  abandoned.execute_requests(make_cancel(1));
+  abandoned.disconnect();
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  TestClient owner = start_session("TRADER", 1);
+  EXPECT_THAT(owner.execute_requests(make_buy(1, 2)), ElementsAre("accepted 1 2"));
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(ordering.receive_packets(500ms),
+              ElementsAre(StartsWith("+the trading day"), "closed"));
+  EXPECT_THAT(owner.receive_packets(), IsEmpty());
+  TestClient next = connect_client(make_login("LARGE"));
+  EXPECT_THAT(next.execute_requests(make_buy(1, 1)),
+              ElementsAre("login 1", "event S", "accepted 1 1"));
+}
+
 TEST_F(LoginTest, OrderBehindALateLoginStaysDead) {
   TestClient abandoned{get_cluster(), 0};
   get_cluster().run_for(60ms);

@@ -112,6 +112,39 @@ TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutAStalledEngine) {
               ElementsAre("rejected 3 unavailable", "canceled 1 5 U"));
 }
 
+TEST_F(RequestOrderTest, MassCancelBehindOneForAnotherSellSideDoesNotWaitOutAGap) {
+  TestClient client = start_session();
+  ouch::EnterOrder short_sell = make_sell(2, 1);
+  short_sell.side = Side::kSellShort;
+  client.execute_requests(make_sell(1, 1), short_sell);
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  get_cluster().run_for(config.stream.silence_timeout);
+  client.send_requests(make_buy(3, 1, 90), make_mass_cancel(4, Side::kSell),
+                       make_mass_cancel(5, Side::kSellShort));
+  EXPECT_THAT(client.receive_packets(60ms), Contains("canceled 2 1 U"));
+}
+
+TEST_F(RequestOrderTest, LeaderChangeIsNoStall) {
+  config.gateway.hold_timeout = 3s;
+  config.replication.leader_timeout = 400ms;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 9), make_buy(2, 1));
+  delay_engine(0);
+  client.send_requests(make_cancel(1), make_buy(3, 9), make_replace(2, 4, 1, 98), make_cancel(2));
+  EXPECT_THAT(client.receive_packets(500ms), IsEmpty());
+  EXPECT_THAT(release_engine(client),
+              ElementsAre("canceled 1 9 U", "accepted 3 9", "replaced 2>4 1"));
+}
+
+TEST_F(RequestOrderTest, MassCancelAtAStalledEngineDelaysNoReplaceAtAnother) {
+  config.gateway.hold_timeout = 3s;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1, 90, kEngine1Symbol), make_sell(2, 9));
+  delay_engine(1);
+  client.send_requests(make_mass_cancel(3, Side::kBuy), make_replace(2, 4, 9, 98));
+  EXPECT_THAT(client.receive_packets(300ms), ElementsAre("replaced 2>4 9"));
+}
+
 TEST_F(RequestOrderTest, WithdrawalOfWhatALaterCancelReleasedLeavesAHeldOrderItsShare) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));

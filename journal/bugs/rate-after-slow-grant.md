@@ -1,0 +1,16 @@
+# rate-after-slow-grant: a slow login refilled the rate limit's bucket twice
+
+Status: fixed. The fix of orders-6 (see risk-4) had introduced it, and no release had it.
+
+Found by: a model tester of the core.
+
+Symptom: With a grant that took 500 ms, 497 orders were accepted where the limit allowed 450.
+
+Cause: The engine measures the time to a full bucket at the fence, and the gateway added it to the time of the login.
+
+Fix: It is added to the time at which the fence was sent.
+
+Test: `ControlTest.SlowGrantDoesNotRefillTheBucketTwice`; without the fix the order was accepted.
+
+Cost: If the old session was still trading at the fence, the new one's orders that waited for the grant count as one
+burst.
