@@ -16,3 +16,4 @@ Test: `RequestOrderTest.LeaderChangeIsNoStall` and `DayRollTest.EngineThatConfir
 the fix the orders were refused.
 
 Cost: With a `leader_timeout` of 400 ms, requests that depend on a dead engine wait for 950 ms instead of 250 ms.
+After several leader changes in a row the replicas double their timeout, and such a change counts as a stall again.

@@ -241,9 +241,21 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
 void ClientAccount::deliver_missed_executions(std::span<const ouch::Executed> reports,
                                               const ouch::ExecutionCursor& fence_cursor,
                                               bool is_new_day) {
+  std::array<std::uint64_t, UINT8_MAX + 1> remaining_counts{};  // By a match number's top byte.
   for (const ouch::Executed& report : reports) {
+    ++remaining_counts[to_underlying(get_engine_id(report.match_number))];
+  }
+  for (const ouch::Executed& report : reports) {
+    const std::size_t engine_index = to_underlying(get_engine_id(report.match_number));
+    const std::uint64_t fence_count =
+        engine_index < kMaxEngineCount ? fence_cursor[engine_index] : 0;
+    const std::uint64_t remaining_count = remaining_counts[engine_index]--;
     if (&report == &reports.back()) {
       set_execution_cursor(fence_cursor);
+    } else if (remaining_count <=
+               fence_count - get_generation_base(get_counter_generation(fence_count))) {
+      // The reports are the newest ones, and older ones may no longer be retained.
+      count_execution(report, fence_count - remaining_count);
     } else {
       count_execution(report, find_cursor_base(report, reports.back(), fence_cursor));
     }

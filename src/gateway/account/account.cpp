@@ -62,6 +62,7 @@ Account::Account(const AccountContext& context, HoldTotals& hold_totals, Account
       rate_limiter_{rate_limiter},
       day_number_{context.reference_data.get_market_state().day_number},
       fence_time_{context.now.monotonic},
+      login_progress_time_{context.now.monotonic},
       unrestated_engines_{context.get_all_engines()},
       first_fence_replies_(context.engines.size()) {}
 
@@ -449,6 +450,15 @@ void Account::pop_held_request() {
   retry_reductions(held.request.original_order_id);
 }
 
+// The wait for the open has the stall timeout of its own.
+bool Account::is_outage(HoldReason reason) const {
+  if (reason == HoldReason::kLogin) {
+    return context_.now.monotonic - login_progress_time_ >= context_.engines[0].get_stall_timeout();
+  }
+  return reason == HoldReason::kReleases ? !orders_.expects_answers()
+                                         : reason == HoldReason::kStreamGap;
+}
+
 std::optional<RejectReason> Account::check_expiry(HoldReason reason) {
   const GatewayConfig& config = context_.config;
   const auto gap_start_time = context_.stream.get_gap_start_time();
@@ -463,9 +473,7 @@ std::optional<RejectReason> Account::check_expiry(HoldReason reason) {
     deadline = std::max(start_time, *gap_start_time) + config.gap_timeout;
   }
   const auto blocking_time = holds_.find_blocking_time();
-  const bool is_outage = reason == HoldReason::kReleases ? !orders_.expects_answers()
-                                                         : reason != HoldReason::kKillCheck;
-  if (blocking_time && is_outage &&
+  if (blocking_time && is_outage(reason) &&
       holds_.get_requests().front().request.type != RequestType::kMassCancel) {
     deadline =
         std::min(deadline, std::max(*blocking_time, gap_start_time.value_or(*blocking_time)) +
@@ -515,6 +523,7 @@ void Account::on_open_order(EngineId engine_id, const OpenOrder& open_order, Wal
     get_client().send_report({.type = ReportType::kAborted});  // The stream lags behind the engine.
     return;
   }
+  login_progress_time_ = context_.now.monotonic;
   orders_.restate_order(engine_id, open_order, commit_time);
 }
 
@@ -603,7 +612,7 @@ void Account::start_day(std::uint32_t day_number) {
 
 void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
   state_ = AccountState::kFencing;
-  fence_time_ = context_.now.monotonic;
+  login_progress_time_ = fence_time_ = context_.now.monotonic;
   first_epoch_ = get_epoch() == Epoch{} ? epoch : first_epoch_;
   orders_.set_epoch(epoch);
   orders_.send_withheld_rejects(RejectReason::kAccountKilled);
@@ -627,6 +636,7 @@ void Account::start_epoch(Epoch epoch, bool cancel_on_disconnect) {
 
 void Account::deactivate(AccountState state) {
   state_ = state;
+  login_progress_time_ = context_.now.monotonic;
   deactivation_sequence_ = get_ledger_sequence();
   has_ledger_ = false;
   if (state == AccountState::kMoved) {

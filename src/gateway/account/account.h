@@ -241,6 +241,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   void pop_held_request();
   /// Rejects the held requests that use an id, and drops the others.
   void reject_held_requests(RejectReason reason);
+  /// Returns whether a wait for `reason` is more than a leader change or work in progress.
+  [[nodiscard]] bool is_outage(HoldReason reason) const;
   /// Returns the reason with which to reject the oldest held request now, if any.
   [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason);
 
@@ -269,6 +271,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   KillFence kill_fence_;
   MonotonicTime kill_confirmation_time_;
   MonotonicTime fence_time_;  // When the fences were sent; before that, the time of the login.
+  MonotonicTime login_progress_time_;  // Of a takeover's start, grant or newest restated order.
   MonotonicTime activation_time_;
   MonotonicTime hold_progress_time_;  // See PendingCounts.
   MonotonicTime overdue_time_ = MonotonicTime::max();

@@ -154,6 +154,7 @@ class EngineLink {
     channel_.on_poll(now);
   }
 
+  [[nodiscard]] Duration get_stall_timeout() const { return stall_timeout_; }
   /// Returns whether the engine has answered nothing for `stall_timeout_`. A request is pending.
   [[nodiscard]] bool is_stalled() const { return now_.monotonic - answer_time_ >= stall_timeout_; }
 

@@ -222,6 +222,19 @@ TEST_F(RecoveryTest, CursorInsideOnExecutedFollowsTheGenerations) {
               testing::ElementsAre(5, kFirstBase + 1, kFirstBase + 2));
 }
 
+TEST_F(RecoveryTest, CursorInsideOnExecutedCountsTheExecutionsThatAreNotRetained) {
+  std::vector<std::uint64_t> counts;
+  recorder_.on_recovery_event = [&] { counts.push_back(session_.get_execution_cursor(0)->at(0)); };
+  session_.set_execution_cursor(0, {4});
+  start_move(1);
+  for (int count = 0; count < 3; ++count) {
+    receive_report(ouch::Executed{.is_restated = true});
+  }
+  receive_report(
+      ouch::AccountQueryResponse{.is_history_unavailable = true, .execution_cursor = {{20}}});
+  EXPECT_THAT(counts, testing::ElementsAre(18, 19, 20));
+}
+
 TEST_F(RecoveryTest, ClosedOrderIsNotResolvedAsNotLiveWithoutHistory) {
   complete_login();
   open_order();

@@ -1,4 +1,6 @@
+#include <gtest/gtest-spi.h>
 #include "gateway/account/hold_queue.h"
+
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -134,6 +136,15 @@ TEST_F(HoldTest, OrderHeldByGapIsDecidedOnTheRepairedLedger) {
   EXPECT_THAT(client.execute_requests(make_buy(1, 1), make_buy(2, 19)), IsEmpty());
   get_cluster().set_drop_filter({});
   EXPECT_THAT(client.receive_packets(100ms), ElementsAre("accepted 1 1", "accepted 2 19"));
+}
+
+/// Expected to fail: K11 in journal/bugs.
+TEST_F(HoldTest, KnownBugOrderIsNotRefusedForALostDeposit) {
+  TestClient client = start_session();
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  change_account(EventType::kDeposit, Transfer{.amount = Money{1000}});
+  const Packets packets = client.execute_requests(make_buy(1, 15));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, IsEmpty()), "rejected 1 insufficient_balance");
 }
 
 TEST_F(HoldTest, OrderAlsoWaitsForAGapThatOpensAfterItsArrival) {

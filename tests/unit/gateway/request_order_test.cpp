@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -85,12 +87,32 @@ TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutALogin) {
   client.execute_requests(ouch::AccountQuery{.is_restated = true});
   client.send_requests(make_replace(1, 3, 2), make_cancel(1), make_replace(2, 4, 2),
                        make_mass_cancel(5), make_buy(6, 1), make_cancel(6));
-  EXPECT_THAT(client.receive_packets(60ms),
-              ElementsAre("rejected 3 unavailable", "canceled 1 1 U"));
-  EXPECT_THAT(client.receive_packets(250ms),
-              ElementsAre("rejected 4 unavailable", "canceled 2 1 U"));
+  EXPECT_THAT(client.receive_packets(310ms),
+              ElementsAre("rejected 3 unavailable", "canceled 1 1 U", "rejected 4 unavailable",
+                          "canceled 2 1 U"));
   EXPECT_THAT(release_engine(client),
               UnorderedElementsAre("mass canceled 5", "next 7", "accepted 6 1", "canceled 6 1 U"));
+}
+
+TEST_F(RequestOrderTest, LeaderChangeDuringALoginRefusesNoOrder) {
+  start_session().execute_requests(make_buy(1, 1));
+  delay_engine(1);
+  TestClient client = start_login();
+  client.execute_requests(ouch::AccountQuery{.is_restated = true});
+  client.send_requests(make_buy(2, 1), make_replace(1, 3, 2), make_cancel(1));
+  EXPECT_THAT(client.receive_packets(2 * config.replication.leader_timeout), IsEmpty());
+  EXPECT_THAT(release_engine(client),
+              UnorderedElementsAre(StartsWith("next"), "accepted 2 1", "replaced 1>3 2"));
+}
+
+/// Expected to fail: cancel-behind-replace in journal/bugs.
+TEST_F(RequestOrderTest, KnownBugCancelDoesNotWaitForAHeldReplace) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 5), make_buy(2, 5, 100, kEngine1Symbol));
+  delay_engine(1);
+  const Packets packets = client.execute_requests(make_cancel(2), make_replace(1, 3, 10),
+                                                  make_cancel(3), make_cancel(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, Contains(StartsWith("canceled"))), "packets");
 }
 
 TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutAGap) {
