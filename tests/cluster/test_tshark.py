@@ -74,7 +74,8 @@ def test_tshark_decodes_every_packet_under_load(start_cluster, tmp_path):
     assert malformed == [] and errors == [[], []]
     type_counts = collections.Counter(value.strip("'") for value in packet_types)
     assert set("LAUS") <= type_counts.keys() <= set("LAJUSHROZ+")
-    assert type_counts["+"] == type_counts["A"]  # Each session's request for reports of moves.
+    # Each login requests heartbeats, and each session reports of moves.
+    assert type_counts["+"] == type_counts["L"] + type_counts["A"]
     assert len(messages) == type_counts["S"] + type_counts["U"]
     assert sum(message.startswith(b"A".hex()) for message in messages) >= report["accepted_count"]
     assert set(sessions) == {"KESTREL000"}
