@@ -19,7 +19,7 @@ withdrawal is still reserved, and the engines refuse an order that an unseen con
 
 Test: `HoldTest.OrderAlsoWaitsForAGapThatOpensAfterItsArrival`; as
 `OrderWaitsForExactlyTheGapsThatWereKnownWhenItArrived` it had expected the approval. The simulator now forbids every
-approval during a gap. No test can show the remainder as a failure, because it breaks no check of the exposure.
+approval during a gap. `HoldTest.KnownBugOrderIsNotRefusedForALostDeposit` shows the remainder, as an expected failure.
 
 Cost: Orders wait for the end of overlapping gaps, and get `stream_gap` if that takes over `gap_timeout`. One run each
 of `kestrel bench --fault stream-loss --rate 200000 --duration 5` on a busy machine had no such refusal, and an accept

@@ -2,7 +2,9 @@
 
 Status: partly fixed, with orders-7. What remains needs a lost disconnect, and also either a client that gives up within
 100 ms, or a login and order that the network delays together until after the next login. The latter cannot be told from
-a new login with a new order.
+a new login with a new order: the gateway receives the same bytes at the same time. An exact check in place of the 100 ms
+would need each account's last grant in the sequencer's checkpoint. It would not remove the outcome, because the same
+delay before the gateway, instead of behind it, is the second case.
 
 Found by: the developers' own records; a model tester reproduced it.
 

@@ -96,6 +96,27 @@ void HealthMonitor::on_snapshot_reply(NodeId service, MonotonicTime now) {
   }
 }
 
+void HealthMonitor::request_credential_changes(MonotonicTime now) {
+  for (std::size_t index = 0; index < service_links_.size(); ++index) {
+    node_.transport.send(make_account_service_node(index), MessageKind::kBarrierRequest,
+                         to_bytes(BarrierRequest{now, node_.node_id}), {});
+  }
+}
+
+void HealthMonitor::on_credential_changes(const Datagram& datagram) {
+  Bytes payload = datagram.payload;
+  const auto reply = consume_value<BarrierReply>(payload);
+  if (reply && datagram.source.index < service_links_.size()) {
+    service_links_[datagram.source.index].credentials = reply->credentials;
+  }
+}
+
+bool HealthMonitor::has_credential_change(const Username& username, Sequence sequence) const {
+  return std::ranges::any_of(service_links_, [&](const ServiceLink& link) {
+    return link.credentials.get_bound(username) > sequence;
+  });
+}
+
 void HealthMonitor::check_service_links(MonotonicTime now) {
   if (now < link_check_time_) {
     return;

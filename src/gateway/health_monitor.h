@@ -7,6 +7,7 @@
 #include "channel/channel_client.h"
 #include "core/node_context.h"
 #include "gateway/account/engine_link.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel::gateway {
 
@@ -32,6 +33,11 @@ class HealthMonitor {
   }
   /// Returns whether the sequencer is silent, and no other gateway reports that it has every group.
   [[nodiscard]] bool is_sequencer_down() const;
+  /// Asks each account service for the changes of logins that it has seen.
+  void request_credential_changes(MonotonicTime now);
+  void on_credential_changes(const Datagram& datagram);
+  /// Returns whether an account service has reported a change of `username` above `sequence`.
+  [[nodiscard]] bool has_credential_change(const Username& username, Sequence sequence) const;
 
   /// Returns the state that names the first group that does not answer, or null if all do.
   [[nodiscard]] const char* find_unavailable_state() const;
@@ -42,6 +48,7 @@ class HealthMonitor {
   struct ServiceLink {
     int unanswered_count = 0;      // Of consecutive periodic probes.
     Metric* down_gauge = nullptr;  // Appears at the first fault.
+    CredentialSequences credentials;
   };
 
   /// Probes once a second, because only a login would otherwise use these links.

@@ -164,7 +164,8 @@ struct CredentialSequences {
   }
 };
 
-/// MessageKind::kBarrierReply.
+/// MessageKind::kBarrierReply. An account service sets only `credentials`, to the changes that it
+/// has seen. Its reply passes no barrier.
 struct BarrierReply {
   MonotonicTime request_time;
   Sequence last_sequence{};  // No event that was committed before the request is above this.

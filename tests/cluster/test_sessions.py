@@ -52,11 +52,10 @@ def test_library_learns_that_one_of_its_accounts_has_moved(start_cluster):
 
 
 @pytest.mark.xfail(reason="journals-4: a partition looks like an outage", strict=False)
-def test_replaced_password_cannot_resume_at_the_only_gateway(start_exchange):
+def test_replaced_password_cannot_resume_at_a_gateway_that_hears_only_engines(start_exchange):
     cluster = start_exchange("gateway.client_timeout=5s", options=["--gateways", 1])
     position = open_session(cluster).position
-    sequencer_names = [node.name for node in cluster.get_nodes("sequencer")]
-    cluster.gateways[0].set_fault_rules({"sources": sequencer_names, "drop": 1})
+    cluster.gateways[0].set_fault_rules({"sources": ["sequencer", "account-service"], "drop": 1})
     RiskDesk(cluster).run_command("login reset-password U00001")
     session = send_login(cluster, position=position)
     assert session.receive_packet().packet_type != soup.LOGIN_ACCEPTED

@@ -97,6 +97,7 @@ class SessionServer {
     bool has_heartbeats = false;              // See soup::kReportWaitsText.
     bool has_throttle_slot = false;           // See LoginThrottle::Entry::begin_wait.
     std::optional<MonotonicTime> check_time;  // Set in `delayed_logins_`.
+    MonotonicTime service_reply_deadline;     // See admit_resume_early.
   };
   using LoginIterator = std::list<PendingLogin>::iterator;
 

@@ -21,6 +21,7 @@ constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal
 // Input that is younger counts as having arrived at the current stream position.
 constexpr Duration kMaxCurrentInputAge = 50ms;
 constexpr Duration kMaxBacklogDuration = 1s;  // Input of a pause is read within it.
+constexpr Duration kServiceReplyTimeout = 50ms;
 // The client libraries request this session before they leave a working one for this gateway.
 constexpr soup::SessionName kProbeSessionName = *pad_text<soup::SessionName>("PROBE");
 
@@ -56,6 +57,10 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
   connection.pending_login = waiting_logins_.insert(
       waiting_logins_.end(),
       {*request, &connection, connection.peer_address, stream_.request_read_barrier(), arrival});
+  if (sessions_.contains(request->session_name)) {
+    health_.request_credential_changes(now_.monotonic);
+    (*connection.pending_login)->service_reply_deadline = now_.monotonic + kServiceReplyTimeout;
+  }
   return true;
 }
 
@@ -107,13 +112,18 @@ void SessionServer::decide_delayed_logins() {
 
 // Logged-in accounts can cancel during a gap, and without the sequencer. In the latter case the
 // session gains nothing that it would have lacked without its disconnect, and on_credential_changed
-// completes the check.
+// completes the check. The account services may still have the stream, so they can veto it.
 void SessionServer::admit_resume_early(LoginIterator login) {
-  if (!login->check_time && sessions_.contains(login->request.session_name) &&
-      (stream_.has_current_credential(login->barrier, login->request.username) ||
-       health_.is_sequencer_down())) {
-    admit_login(login);
+  if (login->check_time || !sessions_.contains(login->request.session_name)) {
+    return;
   }
+  const Username& username = login->request.username;
+  if (stream_.has_current_credential(login->barrier, username) ||
+      (health_.is_sequencer_down() && now_.monotonic >= login->service_reply_deadline &&
+       !health_.has_credential_change(username, stream_.get_applied_sequence()))) {
+    return admit_login(login);
+  }
+  health_.request_credential_changes(now_.monotonic);
 }
 
 void SessionServer::admit_login(LoginIterator login) {

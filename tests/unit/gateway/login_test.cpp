@@ -94,7 +94,10 @@ TEST_F(LoginTest, UnconfirmedLoginTimesOutWithoutLoginRejected) {
 TEST_F(LoginTest, ResumeWithoutSequencerCanCancelAndEndsIfItsPasswordWasReset) {
   TestClient first = start_session();
   first.execute_requests(make_buy(1, 1));
-  start_sequencer_outage();
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kSequencer &&
+           (destination.role == Role::kGateway || destination.role == Role::kAccountService);
+  });
   reset_password();
   get_cluster().run_for(1500ms);
   TestClient second = connect_client(make_resume(first.get_session_name()));
@@ -102,6 +105,20 @@ TEST_F(LoginTest, ResumeWithoutSequencerCanCancelAndEndsIfItsPasswordWasReset) {
   EXPECT_THAT(second.receive_packets(200ms), ElementsAre("login 3", "canceled 1 1 U"));
   get_cluster().set_delay_filter({});
   EXPECT_THAT(second.receive_packets(200ms), ElementsAre(StartsWith("+the login"), "closed"));
+}
+
+TEST_F(LoginTest, ResumeWithoutSequencerWaitsIfAnAccountServiceHasSeenItsLoginChange) {
+  TestClient first = start_session();
+  soup::LoginRequest unchanged = make_resume(start_session("LARGE").get_session_name());
+  unchanged.username = *pad_text<Username>("LARGE");
+  start_sequencer_outage();
+  get_cluster().run_for(1500ms);
+  reset_password();
+  EXPECT_THAT(connect_client(unchanged).receive_packets(200ms), ElementsAre("login 2"));
+  TestClient second = connect_client(make_resume(first.get_session_name()));
+  EXPECT_THAT(second.receive_packets(1s), IsEmpty());
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(second.receive_packets(200ms), ElementsAre("JA", "closed"));
 }
 
 TEST_F(LoginTest, ResumeInAGapWaitsOnlyForItsOwnLogin) {
