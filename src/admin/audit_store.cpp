@@ -168,13 +168,27 @@ Result<> AuditStore::sync_before_exit() {
 
 Result<std::vector<Json>> AuditStore::read_records(const Json& filter, std::size_t limit) const {
   std::vector<Json> records;
-  for (const auto& file : get_file_sizes()) {
-    KESTREL_RETURN_IF_ERROR(collect_records(file, filter, limit, records));
+  // A file's last lines can be superseded or belong far back, so they may not fill the list.
+  for (std::size_t count = limit;; count *= 2) {
+    records.clear();
+    std::optional<Order> unread_order;  // No unread record is listed after it.
+    for (const auto& file : get_file_sizes()) {
+      const std::size_t previous_size = records.size();
+      KESTREL_RETURN_IF_ERROR(collect_records(file, filter, count, records));
+      if (records.size() > previous_size && records.size() - previous_size == count) {
+        unread_order = std::max(unread_order.value_or(Order{}), get_order(records.back()));
+      }
+    }
+    std::ranges::sort(records, {}, [](const Json& record) {
+      return std::tuple{get_list_order(record), get_order(record),
+                        record.at("time").get<std::string_view>()};
+    });
+    remove_superseded_records(records);
+    if (!unread_order || (records.size() >= limit &&
+                          get_list_order(records[records.size() - limit]) >= *unread_order)) {
+      break;
+    }
   }
-  std::ranges::sort(records, {}, [](const Json& record) {
-    return std::pair{get_order(record), record.at("time").get<std::string_view>()};
-  });
-  remove_superseded_records(records);
   records.erase(records.begin(), records.end() - std::min(records.size(), limit));
   for (Json& record : records) {
     for (const char* key : {"order", "number", "version", "checksum", "attempt", "request_hash"}) {
@@ -239,6 +253,15 @@ AuditStore::Order AuditStore::get_order(const Json& record) {
   const bool is_valid = order != record.end() && order->is_array() && order->size() == 2 &&
                         std::ranges::all_of(*order, &Json::is_number_unsigned);
   return is_valid ? order->get<Order>() : Order{};
+}
+
+AuditStore::Order AuditStore::get_list_order(const Json& record) {
+  const Order order = get_order(record);
+  const auto sequence = record.find("sequence");
+  return sequence != record.end() && sequence->is_number() && record.at("outcome") == "applied" &&
+                 *sequence < order.first
+             ? Order{sequence->get<std::uint64_t>(), 0}
+             : order;
 }
 
 Result<> AuditStore::recover_file(const std::filesystem::directory_entry& entry) {

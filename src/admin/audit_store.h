@@ -71,6 +71,8 @@ class AuditStore {
       : directory_{std::move(directory)}, own_file_name_{std::move(own_file_name)} {}
 
   static Order get_order(const Json& record);
+  /// As get_order, but an applied action that was recorded after later ones is at its sequence.
+  static Order get_list_order(const Json& record);
 
   Result<> recover_file(const std::filesystem::directory_entry& entry);
   /// Notes that `file_name` now ends at `size`, with `last_lines`.

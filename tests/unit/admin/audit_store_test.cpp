@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <random>
 
 #include "support/scratch_files.h"
 
@@ -140,6 +141,50 @@ TEST_F(AuditStoreTest, OrderIgnoresTheWallClock) {
   const auto restarted = open_store("b", "d.jsonl");
   restarted->append_record(1, {{"time", "5"}, {"outcome", "newest"}});
   EXPECT_THAT(read_outcomes(*restarted, 2), ElementsAre("kill", "newest"));
+}
+
+TEST_F(AuditStoreTest, LateOutcomeIsListedAtItsSequence) {
+  const auto store = open_store("a", "a.jsonl");
+  store->append_record(1, {{"time", "1"}, {"attempt", {1}}, {"outcome", "unknown"}});
+  store->append_record(2, {{"time", "2"}, {"outcome", "applied"}, {"sequence", 3}});
+  store->append_record(3,
+                       {{"time", "1"}, {"attempt", {1}}, {"outcome", "applied"}, {"sequence", 1}});
+  store->append_record(4, {{"time", "3"}, {"outcome", "duplicate"}, {"sequence", 1}});
+  const auto records = store->read_records(Json::object(), 10).value();
+  std::vector<Json> times;
+  std::ranges::transform(records, std::back_inserter(times),
+                         [](const Json& record) { return record.at("time"); });
+  EXPECT_THAT(times, ElementsAre("1", "2", "3"));
+}
+
+TEST_F(AuditStoreTest, EveryLimitGivesASuffixOfTheWholeList) {
+  std::mt19937 random{1};
+  const std::array stores{open_store("a", "a.jsonl"), open_store("b", "b.jsonl")};
+  std::vector<Json> open_records;
+  const auto append_record = [&](const Json& record) {
+    const std::size_t index = random() % 2;
+    stores[index]->append_record(stores[index]->allocate_number(), record);
+    copy_own_file(*stores[index], *stores[1 - index]);
+  };
+  constexpr std::size_t kAttemptCount = 60;
+  for (std::size_t index = 1; index <= kAttemptCount; ++index) {
+    Json record{{"time", std::to_string(index)}, {"attempt", {index}}, {"outcome", "unknown"}};
+    append_record(record);
+    record.update(random() % 4 == 0 ? Json{{"outcome", "refused"}}
+                                    : Json{{"outcome", "applied"}, {"sequence", index}});
+    open_records.insert(open_records.end(), 1 + random() % 2, record);
+    if (random() % 8 == 0 || index == kAttemptCount) {
+      std::ranges::shuffle(open_records, random);
+      std::ranges::for_each(std::exchange(open_records, {}), append_record);
+    }
+  }
+  const auto records = stores[0]->read_records(Json::object(), 1000).value();
+  ASSERT_EQ(records.size(), kAttemptCount);
+  for (std::size_t limit = 0; limit <= kAttemptCount; ++limit) {
+    EXPECT_EQ(stores[0]->read_records(Json::object(), limit).value(),
+              std::vector(records.end() - limit, records.end()))
+        << limit;
+  }
 }
 
 TEST_F(AuditStoreTest, RecordsOfVersion1PrecedeAllOthers) {
