@@ -8,14 +8,18 @@ Symptom: After a new generation (operator-9) or an earlier restore (K13), two di
 
 Cause: The next generation was the backup's plus 1, and nothing outside the cluster directory recorded a later one.
 
-Fix: Each sequencer replica records its generation beside the cluster directory when it starts. `restore` and
-`new-generation` start above it, and the skipped generations count as empty. On a new machine nothing can know what ran
-since the backup: two restores then have equal inputs, and the 8 bits of a generation leave no room for a clock or a
-random value. There the operator passes `--generation`.
+Fix: Each host records its highest generation beside the cluster directory. `restore` and `new-generation` start above
+it, and the skipped generations count as empty. A first fix took a missing record for generation 0, so a new machine
+still repeated numbers (ops-4). There `restore` now refuses without `--generation`.
 
-Test: `test_no_order_of_restores_and_new_generations_repeats_a_number` in tests/cluster/test_backup_completeness.py.
-It fails without the fix.
+Test: `test_no_order_of_restores_and_new_generations_repeats_a_number` and
+`test_restore_without_a_generation_record_needs_the_generation` in tests/cluster/test_backup_completeness.py. Both fail
+without the fix.
 
-Cost: One file beside the cluster directory.
+Cost: One file beside the cluster directory, and one option for a restore on a new machine.
 
-Open: `test_second_restore_on_a_new_machine_repeats_no_number` shows the remainder, and is expected to fail.
+Open: Numbers still repeat if the operator passes a generation that has run, or returns to a host that has a record
+after a later generation ran only on others. The backup and that host are then the same as if it had never run, so no
+rule on them can tell. Nor can a clock or a random value keep the two apart: a generation has 8 bits, and a time offset
+within its 2^48 sequences would, at the peak rate, use them up within a few years.
+`test_restore_repeats_no_number_of_a_restore_on_another_machine` is expected to fail.

@@ -35,10 +35,9 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   const auto node = std::make_unique<NodeType>(runtime.get_context(), **disk);
   if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
-    const unsigned generation = runtime.get_context().genesis.generation;
-    if (const auto result = record_generation(runtime.get_deployment(), generation); !result) {
-      spdlog::warn("a restore will need --generation {}: {}", generation + 1,
-                   result.error().message);
+    // Generation 0 needs a record only once it has a backup, which writes it.
+    if (const unsigned generation = runtime.get_context().genesis.generation; generation > 0) {
+      KESTREL_RETURN_IF_ERROR(record_generation(runtime.get_deployment(), generation));
     }
   }
   return runtime.run(*node);

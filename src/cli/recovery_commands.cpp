@@ -59,7 +59,7 @@ void print_warnings(std::span<const std::string> warnings) {
 void add_generation_option(CLI::App& command, unsigned& min_generation) {
   command
       .add_option("--generation", min_generation,
-                  "Lowest generation to start; by default, above those that this host has run")
+                  "Lowest generation to start; by default, above this host's record")
       ->check(CLI::Range(1, UINT8_MAX));
 }
 

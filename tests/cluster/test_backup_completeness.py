@@ -237,14 +237,45 @@ def test_no_order_of_restores_and_new_generations_repeats_a_number(start_exchang
     assert json.loads((tmp_path / "later/manifest.json").read_text())["last_sequence"] >> 48 == 9
 
 
-@pytest.mark.xfail(reason="K13: a new machine has no record of the generations", strict=True)
-def test_second_restore_on_a_new_machine_repeats_no_number(start_exchange, tmp_path):
+def test_restore_creates_the_directory_of_the_secrets_and_the_genesis(init_exchange, tmp_path):
+    cluster = init_exchange()
+    text = cluster.config_path.read_text()
+    for name in ["secrets.toml", "genesis.bin"]:
+        path = cluster.directory / name.partition(".")[0] / name
+        path.parent.mkdir()
+        shutil.copy(cluster.directory / name, path)
+        text = text.replace(f'"{name}"', f'"{path.relative_to(cluster.directory)}"')
+    cluster.config_path.write_text(text)
+    cluster.start_nodes()
+    cluster.run_command("backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup")
+    assert RiskDesk(cluster).fetch_json("account deposit 1 1")["sequence"] >> 48 == 1
+
+
+def test_restore_without_a_generation_record_needs_the_generation(start_exchange, tmp_path):
     cluster = start_exchange()
     cluster.run_command("backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup")
+    cluster.run_command("down")
+    directory = tmp_path / "new-machine/cluster"
+    assert "--generation" in expect_failure("restore", directory, tmp_path / "backup")
+    assert not directory.exists()
+    result = run_kestrel("cluster", "restore", directory, tmp_path / "backup", "--generation=2")
+    assert "starts generation 2" in result.stdout
+    result = run_kestrel("cluster", "restore", directory.with_name("other"), tmp_path / "backup")
+    assert "starts generation 3" in result.stdout
+
+
+@pytest.mark.xfail(reason="K13: a host has no record of a generation that ran only elsewhere",
+                   strict=True)
+def test_restore_repeats_no_number_of_a_restore_on_another_machine(start_exchange, tmp_path):
+    cluster = start_exchange()
+    cluster.run_command("backup", tmp_path / "backup")
+    record_path, = tmp_path.glob("*.generation")
+    record_text = record_path.read_text()
     sequences = set()
     for _ in range(2):
-        for path in tmp_path.glob("*.generation"):
-            path.unlink()
         restore_backup(cluster, tmp_path / "backup")
         sequences.add(RiskDesk(cluster).fetch_json("account deposit 1 1")["sequence"])
+        record_path.write_text(record_text)
     assert len(sequences) == 2

@@ -125,6 +125,38 @@ def test_interrupted_installation_starts_no_node_and_can_be_repeated(start_excha
     assert open_session(cluster).query_balance().balance == BALANCE + PRICE
 
 
+@pytest.mark.parametrize("has_staged_genesis", [False, True])
+def test_files_of_an_abandoned_attempt_are_not_installed(start_exchange, tmp_path,
+                                                         has_staged_genesis):
+    cluster = start_exchange()
+    cluster.run_command("down")
+    abandoned_directory = tmp_path / "abandoned/cluster"
+    shutil.copytree(cluster.directory, abandoned_directory)
+    cluster.start_nodes()
+    RiskDesk(cluster).fetch_json(DEPOSIT)
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss")
+
+    genesis_path = abandoned_directory / "genesis.bin"
+    data_directory = abandoned_directory / "data"
+    if has_staged_genesis:
+        (data_directory / "sequencer-2.generation-0/entry").mkdir(parents=True)
+        run_kestrel("cluster", "new-generation", abandoned_directory, "--accept-data-loss",
+                    expected_exit_code=1)
+        # The remaining steps, through the installation of the first staged directory.
+        shutil.rmtree(data_directory / "sequencer-2")
+        shutil.copy(f"{genesis_path}.generation-1", f"{genesis_path}.generation-1.new")
+        (data_directory / "sequencer-0.generation-1.new").rename(data_directory / "sequencer-0")
+        (data_directory / "sequencer-0/outdated").touch()
+    (data_directory / "sequencer-1.generation-1.new").mkdir(exist_ok=True)
+    (data_directory / "sequencer-1.generation-1.new/outdated").touch()
+
+    run_kestrel("cluster", "new-generation", abandoned_directory, "--accept-data-loss", "--genesis",
+                cluster.directory / "genesis.bin.generation-1")
+    assert genesis_path.read_bytes() == (cluster.directory / "genesis.bin").read_bytes()
+    assert not list(data_directory.glob("*/outdated"))
+
+
 def test_hosts_install_one_genesis_and_a_client_continues(init_exchange, watch_directory):
     hosts = Hosts(init_exchange, watch_directory)
     trader = Trader(hosts.cluster, 1)

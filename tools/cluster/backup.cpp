@@ -7,6 +7,7 @@
 
 #include "cluster/audit_files.h"
 #include "cluster/backup_manifest.h"
+#include "cluster/generation_record.h"
 #include "cluster/new_generation.h"
 #include "cluster/replica_copy.h"
 #include "config/credentials.h"
@@ -64,6 +65,7 @@ Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& d
         "cannot read {}; the audit record has every applied action, but may lack refused ones",
         name));
   }
+  KESTREL_RETURN_IF_ERROR(record_generation(deployment, genesis->generation));
   KESTREL_RETURN_IF_ERROR(write_manifest(directory, summary.last_sequence));
   KESTREL_RETURN_IF_ERROR(sync_file_system(directory));
   return summary;
@@ -130,6 +132,20 @@ Result<> restore_audit_record(const LocalCluster& cluster, const fs::path& sourc
   return {};
 }
 
+/// A backup cannot show which generations have run since it was taken.
+Result<> check_generation_is_known(const Deployment& deployment, const Genesis& genesis,
+                                   unsigned min_generation) {
+  const auto highest_generation = read_highest_generation(deployment);
+  KESTREL_RETURN_IF_ERROR(highest_generation);
+  if (!*highest_generation && min_generation == 0) {
+    return make_error(
+        "this host has no record of the generations since the backup; pass --generation {} if no "
+        "restore or new generation has followed it, and otherwise a number above all of them",
+        genesis.generation + 1);
+  }
+  return {};
+}
+
 Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
                                              const fs::path& directory,
                                              const LaunchOptions& options,
@@ -169,9 +185,13 @@ Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
   }
   const auto lost_ranges = verify_journals(*state).map_error(describe_damage);
   KESTREL_RETURN_IF_ERROR(lost_ranges);
+  KESTREL_RETURN_IF_ERROR(check_generation_is_known(deployment, *genesis, min_generation));
   BackupSummary summary = make_summary(*state, *lost_ranges);
   std::ranges::copy(describe_unidentified_actions(*state), std::back_inserter(summary.warnings));
   KESTREL_RETURN_IF_ERROR(restore_audit_record(*cluster, backup_directory / kAuditName, summary));
+  for (const fs::path& path : {deployment.secrets_path, deployment.genesis_path}) {
+    KESTREL_RETURN_IF_ERROR(create_durable_directories(path.parent_path()));
+  }
   fs::copy_file(backup_directory / kSecretsName, deployment.secrets_path);
   fs::permissions(deployment.secrets_path, kPrivateFileMode);
   copy_credentials(backup_directory, directory);

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "config/whole_file.h"
+#include "core/directory.h"
 
 namespace kestrel {
 namespace {
@@ -16,10 +17,10 @@ fs::path get_record_path(const Deployment& deployment) {
 
 }  // namespace
 
-Result<unsigned> read_highest_generation(const Deployment& deployment) {
+Result<std::optional<unsigned>> read_highest_generation(const Deployment& deployment) {
   const fs::path path = get_record_path(deployment);
   if (std::error_code error; !fs::exists(path, error) && !error) {
-    return 0;
+    return std::nullopt;
   }
   const auto text = read_whole_file(path);
   KESTREL_RETURN_IF_ERROR(text);
@@ -31,11 +32,24 @@ Result<unsigned> read_highest_generation(const Deployment& deployment) {
 }
 
 Result<> record_generation(const Deployment& deployment, unsigned generation) {
-  if (read_highest_generation(deployment).value_or(0) >= generation) {
+  const std::optional<unsigned> recorded_generation =
+      read_highest_generation(deployment).value_or(std::nullopt);
+  if (recorded_generation >= generation) {
     return {};
   }
-  return replace_whole_file(get_record_path(deployment), fmt::format("{}\n", generation),
-                            kPublicFileMode);
+  const fs::path path = get_record_path(deployment);
+  const auto result = replace_whole_file(path, fmt::format("{}\n", generation), kPublicFileMode);
+  if (result || !recorded_generation) {
+    return {};
+  }
+  std::error_code error;
+  fs::remove(path, error);
+  if (error) {
+    return make_error(
+        "{}; write {} into that file or remove it, because a restore would repeat generation {}",
+        result.error().message, generation, generation);
+  }
+  return sync_parent_directory(path);
 }
 
 }  // namespace kestrel

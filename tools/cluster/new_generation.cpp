@@ -170,9 +170,8 @@ Result<> replace_directories(const LocalCluster& cluster, const Genesis& next_ge
       const auto move_path = is_fixed_directory(path) ? move_files : rename_durably;
       KESTREL_RETURN_IF_ERROR(move_path(path, get_generation_path(path, generation - 1)));
     }
-    KESTREL_RETURN_IF_ERROR(
-        write_genesis(get_staging_path(genesis_path, generation), next_genesis));
   }
+  KESTREL_RETURN_IF_ERROR(write_genesis(get_staging_path(genesis_path, generation), next_genesis));
   for (const fs::path& directory : list_sequencer_directories(cluster)) {
     if (fs::exists(get_staging_path(directory, generation))) {
       KESTREL_RETURN_IF_ERROR(
@@ -180,6 +179,46 @@ Result<> replace_directories(const LocalCluster& cluster, const Genesis& next_ge
     }
   }
   return rename_durably(get_staging_path(genesis_path, generation), genesis_path);
+}
+
+/// That file has the genesis to which the staged directories belong, and is empty unless they are
+/// complete.
+fs::path get_staging_record_path(const Deployment& deployment, unsigned generation) {
+  return get_archive_path(deployment.genesis_path, generation) += ".staged";
+}
+
+/// Removes the journal copies that an interrupted attempt has staged or installed.
+Result<> remove_staged_journals(const LocalCluster& cluster, unsigned generation) {
+  const Deployment& deployment = cluster.get_deployment();
+  KESTREL_RETURN_IF_ERROR(
+      replace_whole_file(get_staging_record_path(deployment, generation), "", kPrivateFileMode));
+  // The old data is archived, and no node has run since.
+  const bool is_installing = fs::exists(get_staging_path(deployment.genesis_path, generation)) &&
+                             !fs::exists(deployment.genesis_path);
+  for (const fs::path& directory : list_sequencer_directories(cluster)) {
+    fs::remove_all(get_staging_path(directory, generation));
+    if (is_installing) {
+      std::ranges::for_each(list_data_files(directory),
+                            [](const fs::path& path) { fs::remove(path); });
+    }
+  }
+  return {};
+}
+
+/// An abandoned attempt can have staged a partial journal, or that of another state.
+Result<> remove_foreign_journals(const LocalCluster& cluster, unsigned generation) {
+  const Deployment& deployment = cluster.get_deployment();
+  const fs::path record_path = get_staging_record_path(deployment, generation);
+  if (!fs::exists(record_path)) {
+    // Earlier releases wrote no record, and had staged everything before they renamed the genesis.
+    return fs::exists(deployment.genesis_path) ? remove_staged_journals(cluster, generation)
+                                               : Result<>{};
+  }
+  const auto staged_bytes = read_whole_file(record_path);
+  KESTREL_RETURN_IF_ERROR(staged_bytes);
+  const auto bytes = read_whole_file(get_archive_path(deployment.genesis_path, generation));
+  KESTREL_RETURN_IF_ERROR(bytes);
+  return *staged_bytes == *bytes ? Result<>{} : remove_staged_journals(cluster, generation);
 }
 
 /// Returns whether the most recent of these logs is the one that an election would choose. A
@@ -227,7 +266,7 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
                                sources.is_backup || has_quorum(sources.sequencer_directories)});
   KESTREL_RETURN_IF_ERROR(state);
   KESTREL_RETURN_IF_ERROR(skip_generations(
-      state->next_genesis, std::max(sources.min_generation, *highest_generation + 1)));
+      state->next_genesis, std::max(sources.min_generation, highest_generation->value_or(0) + 1)));
   return state;
 }
 
@@ -251,12 +290,13 @@ Result<> start_generation(const LocalCluster& cluster, const SurvivingState& sta
     return make_error("this host has no sequencer replica that could keep the trade journal");
   }
   KESTREL_RETURN_IF_ERROR(check_links_resolve(cluster));
+  KESTREL_RETURN_IF_ERROR(remove_staged_journals(cluster, generation));
   for (const fs::path& directory : directories) {
-    const fs::path staging_path = get_staging_path(directory, generation);
-    fs::remove_all(staging_path);  // Only an interrupted call leaves one.
-    KESTREL_RETURN_IF_ERROR(
-        carry_over_journals(deployment.cluster, state, directory, staging_path));
+    KESTREL_RETURN_IF_ERROR(carry_over_journals(deployment.cluster, state, directory,
+                                                get_staging_path(directory, generation)));
   }
+  KESTREL_RETURN_IF_ERROR(
+      write_genesis(get_staging_record_path(deployment, generation), state.next_genesis));
   KESTREL_RETURN_IF_ERROR(
       write_genesis(get_archive_path(deployment.genesis_path, generation), state.next_genesis));
   return install_generation(cluster, state.next_genesis);
@@ -275,10 +315,14 @@ Result<> install_generation(const LocalCluster& cluster, const Genesis& next_gen
   }
   KESTREL_RETURN_IF_ERROR(check_directories_are_unlocked(cluster));
   KESTREL_RETURN_IF_ERROR(write_genesis(get_archive_path(genesis_path, generation), next_genesis));
+  KESTREL_RETURN_IF_ERROR(remove_foreign_journals(cluster, generation));
   if (const auto result = replace_directories(cluster, next_genesis); !result) {
     return make_error("{}; correct that, then repeat with --genesis {}", result.error().message,
                       get_archive_path(genesis_path, generation).string());
   }
+  fs::remove(get_staging_record_path(cluster.get_deployment(), generation));
+  // This user may have more rights than the nodes'. A sequencer replica reports a failure.
+  std::ignore = record_generation(cluster.get_deployment(), generation);
   return {};
 }
 

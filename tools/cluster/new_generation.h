@@ -28,7 +28,7 @@ struct GenerationSources {
 [[nodiscard]] Result<> start_generation(const LocalCluster& cluster, const SurvivingState& state);
 
 /// Archives the current genesis and this host's data directories, and installs `next_genesis`.
-/// Nothing is deleted. If it is interrupted, no node can start until it has been repeated.
+/// No old data is deleted. If it is interrupted, no node can start until it has been repeated.
 [[nodiscard]] Result<> install_generation(const LocalCluster& cluster, const Genesis& next_genesis);
 
 /// Returns the entries of `directory` that are no directories, or none if it is missing.
