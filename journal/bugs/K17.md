@@ -11,12 +11,16 @@ Cause: Only the process that had sent an attempt could learn its outcome, and un
 exit.
 
 Fix: Every admin node looks up the unknown attempts of all files at the sequencer, and appends their outcomes.
-It also reserves 256 KiB, which it releases to write its last records at a clean stop. A kill must not wait
-for a disk, so its record is still lost if no admin disk takes it and the node crashes; the kill itself is in
-the account's history.
+It also reserves 256 KiB, which it releases to write its last records at a clean stop. A kill's records that its
+disk has not taken are also written to `/dev/shm`, from where the next process recovers them. `down` keeps that file.
+
+Open: A kill must not wait for a disk, so its record is lost if no admin disk takes it and its host then loses power.
+The kill itself is in the account's history. Only the sequencer's log would remain to hold the operator and the reason,
+and its requests have a fixed size without them.
 
 Test: `test_outcome_is_recorded_after_its_admin_node_crashed` and
 `test_clean_stop_records_a_kill_on_a_full_disk` in tests/cluster/test_audit_record.py.
-`test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_crashes` is expected to fail.
+`test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_crashes` fails without the file in `/dev/shm`.
+`test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power` is expected to fail.
 
 Cost: Audit format 3, two datagram kinds, and two background reads of the audit files at each start.

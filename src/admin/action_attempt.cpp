@@ -53,6 +53,7 @@ bool ActionAttempt::check_attempt_record() {
     return false;
   }
   if (*status || endpoint_.is_kill_switch()) {
+    audit_.spool_record(record_, file_size_);
     deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
     step_ = &ActionAttempt::check_reply;
     send_submission();
@@ -94,6 +95,9 @@ bool ActionAttempt::check_outcome_record() {
   const auto copies = audit_.check_copies(file_size_, has_timed_out());
   if (!copies) {
     return false;
+  }
+  if (endpoint_.is_kill_switch() && find_attempt_identity(record_)) {
+    audit_.spool_record(record_, file_size_);
   }
   if (copies->count == 1) {
     spdlog::warn("only one disk has {}: {}", format_json(record_), copies->error_message);

@@ -13,7 +13,7 @@ namespace kestrel::admin {
 /// engine, so no number of waiting actions delays a kill switch.
 ///
 /// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
-/// Only the kill switch proceeds without that; its records are written once a disk accepts them.
+/// Only the kill switch proceeds without that; its records are spooled until a disk accepts them.
 class ActionAttempt {
  public:
   /// `record` describes the request, with an unknown outcome.

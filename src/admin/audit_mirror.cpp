@@ -62,6 +62,8 @@ AuditMirror::~AuditMirror() {
   threads_.clear();
   if (const auto result = store_.sync_before_exit(); !result) {
     spdlog::error("cannot write the last audit records: {}", result.error().message);
+  } else if (spooled_size_) {
+    spool_.remove_file();
   }
 }
 
@@ -87,6 +89,7 @@ void AuditMirror::add_routes(HttpRouter& router) {
 }
 
 void AuditMirror::start_threads() {
+  recover_spooled_records();
   threads_.emplace_back([this](const std::stop_token& stop_token) {
     keep_copy_current(local_, [this] { return store_.sync_own_file(); }, stop_token);
   });
@@ -101,6 +104,16 @@ std::uint64_t AuditMirror::append_record(std::uint64_t number, Json record) {
   appended_size_ = store_.append_record(number, std::move(record));
   condition_.notify_all();
   return appended_size_;
+}
+
+void AuditMirror::spool_record(const Json& record, std::uint64_t size) {
+  const std::lock_guard lock{mutex_};
+  if (local_.synced_size < size) {
+    spooled_size_ = appended_size_;
+    if (const auto result = spool_.append_record(record); !result) {
+      spdlog::error("a crash would lose an audit record: {}", result.error().message);
+    }
+  }
 }
 
 std::optional<Result<>> AuditMirror::check_local_copy(std::uint64_t size, bool has_timed_out) {
@@ -192,8 +205,23 @@ void AuditMirror::keep_copy_current(Destination& destination,
     destination = {.synced_size = result ? size : destination.synced_size,
                    .attempted_size = size,
                    .error = result ? std::nullopt : std::optional{result.error()}};
+    if (spooled_size_ && local_.synced_size >= *spooled_size_) {
+      spool_.remove_file();
+      spooled_size_.reset();
+    }
     std::ignore = assess_local_disk();
     condition_.notify_all();
+  }
+}
+
+// If a disk has such a record after all, the two are listed once, as one attempt.
+void AuditMirror::recover_spooled_records() {
+  const auto records = spool_.read_records();
+  if (!records) {
+    return spdlog::error("cannot recover audit records: {}", records.error().message);
+  }
+  for (const Json& record : *records) {
+    spooled_size_ = append_record(store_.allocate_number(), record);
   }
 }
 

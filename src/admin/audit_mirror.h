@@ -6,6 +6,7 @@
 #include <optional>
 #include <thread>
 
+#include "admin/audit_spool.h"
 #include "admin/audit_store.h"
 #include "admin/cluster_access.h"
 #include "io/http_router.h"
@@ -35,11 +36,14 @@ class AuditMirror {
 
   /// Adds the routes through which peers read and append.
   void add_routes(HttpRouter& router);
-  /// The destructor ends them.
+  /// First appends the records that an earlier process spooled. The destructor ends the threads.
   void start_threads();
 
   /// As AuditStore::append_record, and starts both copies. The checks take its result as `size`.
   std::uint64_t append_record(std::uint64_t number, Json record);
+  /// Keeps `record`, which has an "attempt" and was appended with the result `size`, across a crash
+  /// until the local disk has it. Does nothing if it already has.
+  void spool_record(const Json& record, std::uint64_t size);
   /// These return std::nullopt while a write is in progress, unless `has_timed_out`.
   [[nodiscard]] std::optional<Result<>> check_local_copy(std::uint64_t size, bool has_timed_out);
   [[nodiscard]] std::optional<Copies> check_copies(std::uint64_t size, bool has_timed_out);
@@ -66,6 +70,7 @@ class AuditMirror {
 
   void keep_copy_current(Destination& destination, const std::function<Result<>()>& write_copy,
                          const std::stop_token& stop_token);
+  void recover_spooled_records();
   void poll_peers(const std::stop_token& stop_token);
   /// Requires `mutex_`.
   Result<> assess_local_disk();
@@ -83,6 +88,8 @@ class AuditMirror {
   std::condition_variable_any condition_;
   Metric& failure_gauge_;
   std::uint64_t appended_size_ = 0;
+  AuditSpool spool_{cluster_.get_initial_deployment(), node_id_};
+  std::optional<std::uint64_t> spooled_size_;  // Covers every record in `spool_`, if it has any.
   Destination local_;
   Destination peer_;
   std::vector<std::jthread> threads_;  // Last, so that they end first.

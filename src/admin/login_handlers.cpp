@@ -8,11 +8,11 @@ namespace kestrel::admin {
 namespace {
 
 /// A keyed hash of the request id, so that a retry at any admin node returns the same password.
-Password derive_password(Call& call, const Username& username) {
+/// Earlier releases included the admin token, which can change between two attempts.
+Password derive_password(const Call& call, const Username& username, bool is_of_earlier_release) {
   const Deployment& deployment = call.get_cluster().get_initial_deployment();
   const SecretKey& key = deployment.cluster.password_key;
-  // Earlier releases included the admin token, which can change between two attempts.
-  const std::string token = call.select_variant(2) == 0 ? "" : deployment.admin_token;
+  const std::string token = is_of_earlier_release ? deployment.admin_token : "";
   const std::string input = fmt::format("password {} {} {}", token, trim_text(username),
                                         call.get_value<std::string>("request_id"));
   SecretKey hash{};
@@ -44,7 +44,8 @@ ApiResult<Json> submit_login_batch(Call& call, const std::vector<AdminRequest>& 
 
 ApiResult<Json> submit_new_password(Call& call, AdminRequest request, Credential credential) {
   credential.username = call.get_value<Username>("username");
-  const Password password = derive_password(call, credential.username);
+  const bool is_of_earlier_release = call.select_variant(2) == 1;
+  const Password password = derive_password(call, credential.username, is_of_earlier_release);
   const SecretKey& key = call.get_cluster().get_initial_deployment().cluster.password_key;
   credential.password_hash = hash_password(key, credential.username, password);
   request.event = make_event(EventType::kCredentialChanged, kNoAccount, credential);
@@ -53,7 +54,8 @@ ApiResult<Json> submit_new_password(Call& call, AdminRequest request, Credential
   auto result = submit_login_batch(call, batch);
   KESTREL_RETURN_IF_ERROR(result);
   (*result)["username"] = trim_text(credential.username);
-  (*result)["password"] = trim_text(password);
+  // The audit record of an earlier release shows the request id to every holder of the token.
+  (*result)["password"] = is_of_earlier_release ? Json() : Json(trim_text(password));
   return result;
 }
 

@@ -14,6 +14,8 @@
 namespace kestrel {
 
 inline constexpr const char* kSharedMemoryDirectory = "/dev/shm";
+/// Of an admin node's file there, which exists only while it holds records that no disk has.
+inline constexpr const char* kAuditSpoolExtension = ".audit";
 
 /// What an event loop does when it has no input. Yielding instead of sleeping cut the median accept
 /// latency from 1,459 to 474 us. Sleeping is the default because polling occupies a CPU; poll where

@@ -4,13 +4,10 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
-#include "core/file_descriptor.h"
-
 namespace kestrel {
 
-Result<std::shared_ptr<void>> map_shared_file(const std::string& name, std::size_t size,
-                                              bool should_create) {
-  const FileDescriptor file{
+Result<FileDescriptor> open_shared_file(const std::string& name, bool should_create) {
+  FileDescriptor file{
       ::shm_open(name.c_str(), should_create ? O_RDWR | O_CREAT : O_RDWR, S_IRUSR | S_IWUSR)};
   struct stat status{};
   if (!file.is_open() || ::fstat(file.get(), &status) != 0) {
@@ -20,12 +17,19 @@ Result<std::shared_ptr<void>> map_shared_file(const std::string& name, std::size
     return make_error("/dev/shm{} has owner {} and mode {:04o}; expected owner {} and mode 0600",
                       name, status.st_uid, status.st_mode & ALLPERMS, ::geteuid());
   }
+  return file;
+}
+
+Result<std::shared_ptr<void>> map_shared_file(const std::string& name, std::size_t size,
+                                              bool should_create) {
+  const auto file = open_shared_file(name, should_create);
+  KESTREL_RETURN_IF_ERROR(file);
   // Allocation turns a full tmpfs into an error here instead of a SIGBUS later.
-  if (TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, 0, size)) != 0) {
+  if (TEMP_FAILURE_RETRY(::fallocate(file->get(), 0, 0, size)) != 0) {
     return make_errno_error("cannot allocate {} bytes for /dev/shm{}", size, name);
   }
   void* address =
-      ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
+      ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file->get(), 0);
   if (address == MAP_FAILED) {
     return make_errno_error("cannot map /dev/shm{}", name);
   }

@@ -101,14 +101,37 @@ def test_clean_stop_records_a_kill_on_a_full_disk(init_exchange):
         assert "applied" in list_outcomes(desk)
 
 
-@pytest.mark.xfail(reason="K17: a kill proceeds without a disk, and its record is lost in a crash",
-                   strict=True)
-def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_crashes(start_exchange):
-    cluster = start_exchange()
-    desk = RiskDesk(cluster)
-    for node in cluster.get_nodes("admin"):
+def kill_account_without_admin_disks(cluster):
+    """Return the kill's sequence, after a crash of every admin node."""
+    admins = cluster.get_nodes("admin")
+    for node in admins:
+        wait_until((node.data_directory / "reserved-space").exists)
         shutil.rmtree(node.data_directory)
-    desk.run_command("account kill 1")
-    kill_nodes(cluster.get_nodes("admin"))
+    sequence = RiskDesk(cluster).fetch_json("account kill 1 --reason runaway")["sequence"]
+    kill_nodes(admins)
+    return sequence
+
+
+@pytest.mark.parametrize("should_stop_cluster", [False, True])
+def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_crashes(
+        start_exchange, should_stop_cluster):
+    cluster = start_exchange()
+    sequence = kill_account_without_admin_disks(cluster)
+    if should_stop_cluster:
+        cluster.run_command("down")
     cluster.start_nodes()
-    assert "applied" in list_outcomes(desk)
+    assert {(record["sequence"], record["arguments"]["reason"])
+            for record in RiskDesk(cluster).fetch_audit_records()
+            if record["sequence"]} == {(sequence, "runaway")}
+    pattern = f"{cluster.config['shared_memory_prefix']}-*.audit"
+    wait_for_value(lambda: list(pathlib.Path("/dev/shm").glob(pattern)), [])
+
+
+@pytest.mark.xfail(reason="K17: a kill proceeds without a disk, and memory does not outlast power",
+                   strict=True)
+def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(start_exchange):
+    cluster = start_exchange("replication.durability=fsync")
+    kill_account_without_admin_disks(cluster)
+    cluster.run_command("down", "--force")
+    cluster.start_nodes()
+    assert "applied" in list_outcomes(RiskDesk(cluster))

@@ -112,6 +112,15 @@ def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_clus
     open_session(stored_cluster, 2).wait_for_exposure(filled=4 * parse_price("108") + 35 * price)
 
 
+def test_stored_request_id_returns_its_outcome_but_no_password(stored_cluster):
+    desk = RiskDesk(stored_cluster)
+    record, = [record for record in desk.fetch_audit_records("--limit", 1000)
+               if record["action"] == "login create"]
+    reply = desk.fetch_json("login create north 1001 3 --request-id", record["request_id"])
+    assert (reply["duplicate"], reply["sequence"]) == (True, record["sequence"])
+    assert reply["password"] is None
+
+
 def test_engine_is_added_to_a_stored_cluster(stored_cluster):
     desk = RiskDesk(stored_cluster)
     desk.run_command("day end")

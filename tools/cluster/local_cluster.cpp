@@ -108,13 +108,13 @@ Result<> LocalCluster::stop_all() const {
         "replica could not record a clean stop: {}",
         result.error().message);
   }
-  return remove_shared_memory();
+  return remove_shared_memory(/*keeps_audit_spools=*/true);
 }
 
 Result<> LocalCluster::kill_all() const {
   KESTREL_RETURN_IF_ERROR(end_processes(list_stoppable_nodes(), SIGKILL));
   KESTREL_RETURN_IF_ERROR(check_no_foreground_nodes());
-  return remove_shared_memory();
+  return remove_shared_memory(/*keeps_audit_spools=*/false);
 }
 
 Result<> LocalCluster::start_node(NodeId node_id) const {
@@ -331,7 +331,7 @@ Result<> LocalCluster::check_clean_stops() const {
   return {};
 }
 
-Result<> LocalCluster::remove_shared_memory() const {
+Result<> LocalCluster::remove_shared_memory(bool keeps_audit_spools) const {
   // Several hosts of one cluster may share this machine, and with it the files that no node owns.
   bool is_shared = false;
   std::vector<fs::path> paths;
@@ -344,7 +344,7 @@ Result<> LocalCluster::remove_shared_memory() const {
   }
   std::error_code error;
   for (const fs::path& path : fs::directory_iterator{kSharedMemoryDirectory, error}) {
-    if (!is_shared &&
+    if (!is_shared && !(keeps_audit_spools && path.extension() == kAuditSpoolExtension) &&
         path.filename().string().starts_with(deployment_.shared_memory_prefix + '-')) {
       paths.push_back(path);
     }

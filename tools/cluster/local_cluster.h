@@ -75,7 +75,7 @@ class LocalCluster {
   [[nodiscard]] Result<> check_no_foreground_nodes() const;
   [[nodiscard]] Result<> restart_crashed_replicas() const;
   [[nodiscard]] Result<> check_clean_stops() const;
-  [[nodiscard]] Result<> remove_shared_memory() const;
+  [[nodiscard]] Result<> remove_shared_memory(bool keeps_audit_spools) const;
 
   Deployment deployment_;
   std::filesystem::path executable_;

@@ -1,5 +1,6 @@
 #include "sequencer/request_log.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -44,6 +45,12 @@ TEST(RequestLogTest, FrozenFilterRefusesOnlyTransfersWithChosenIds) {
   EXPECT_EQ(log.check_new_id({.is_transfer = true}), kRequestIdExpired);
   EXPECT_EQ(log.check_new_id({.is_transfer = true, .request_date = Date{1}}), kOk);
   EXPECT_EQ(log.check_new_id({}), kOk);
+}
+
+TEST(RequestLogTest, KnownBugNewTransferIdThatMatchesTheFrozenFilterIsAccepted) {
+  const RequestLog log{{.expired_transfer_filter = {UINT64_MAX}}};
+  const RequestStatus status = log.check_new_id({.request_id = RequestId{7}, .is_transfer = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, kOk), "kOk");
 }
 
 TEST(RequestLogTest, ClockThatWasAheadNeitherDropsNorExpiresCurrentIds) {
