@@ -77,7 +77,7 @@ class alignas(64) ClientAccount {
   void mark_moved() { is_moved_ = true; }
   /// An unfenced account has moved, so no wait gives its cancels an effect.
   [[nodiscard]] bool has_pending_reductions() const {
-    return !is_unfenced() && (!deferred_mass_cancels_.empty() || orders_.has_pending_reductions());
+    return !deferred_mass_cancels_.empty() || orders_.has_pending_reductions();
   }
   [[nodiscard]] OrderId get_next_order_id() const { return next_order_id_; }
   [[nodiscard]] const ClientOrderTable& get_orders() const { return orders_; }

@@ -61,10 +61,8 @@ class Account:
                             for order in self._table.orders.values()))
 
     def has_pending_reductions(self) -> bool:
-        """An unfenced account has moved, so no wait gives its cancels an effect."""
-        return not self.is_unfenced and (
-            bool(self._deferred_mass_cancels)
-            or any(map(Order.has_pending_reduction, self._table.orders.values())))
+        return (bool(self._deferred_mass_cancels)
+                or any(map(Order.has_pending_reduction, self._table.orders.values())))
 
     def submit_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> int:
         """Send a numbered request and return its id. An `order_id` of 0 selects the next one."""

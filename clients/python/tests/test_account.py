@@ -108,6 +108,14 @@ def test_deferred_mass_cancel_outlasts_a_marker_without_cursor_and_spares_later_
     assert requests == [CancelOrder(1)]
 
 
+def test_cancel_stays_pending_after_a_marker_without_cursor():
+    account = Account(0, lambda request: None, lambda event: None)
+    account.cancel_orders(MassCancel())
+    account.on_session_start()
+    account.on_report(AccountQueryResponse(next_order_id=2))
+    assert account.has_pending_reductions()
+
+
 def test_order_of_an_interrupted_restatement_is_resolved_only_if_restated_again():
     recorded = RecordedAccount()
     recorded.start_session()

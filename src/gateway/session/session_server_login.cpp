@@ -153,8 +153,7 @@ void SessionServer::delay_login(LoginIterator login) {
 void SessionServer::decide_login(LoginIterator entry) {
   const bool is_paused = entry->early_packets.size() > kMaxEarlyPacketBytes;
   // A resume's orders can take effect, so none of them may be discarded ahead of a later one.
-  const bool can_discard_packets =
-      !entry->has_cancel && entry->request.session_name == soup::kBlankSessionName;
+  const bool can_discard_packets = !entry->has_cancel && !entry->request.is_resume();
   if (entry->connection != nullptr && (!is_paused || can_discard_packets) &&
       transport_.has_peer_closed(entry->connection->id)) {
     // Its remaining input and its disconnect come first. Only a cancel in it can take effect.

@@ -181,6 +181,15 @@ TEST_F(RecoveryTest, DeferredMassCancelOutlastsAMarkerWithoutCursorAndSparesLate
   EXPECT_EQ(take_requests(), Requests{ouch::CancelOrder{OrderId{1}}});
 }
 
+TEST_F(RecoveryTest, CancelStaysPendingAfterAMarkerWithoutCursor) {
+  complete_login();
+  open_order();
+  ASSERT_TRUE(session_.cancel_order({OrderId{1}}));
+  start_move(1);
+  receive_report(ouch::AccountQueryResponse{.next_order_id = OrderId{2}});
+  EXPECT_TRUE(session_.has_pending_reductions());
+}
+
 TEST_F(RecoveryTest, OrderOfAnInterruptedRestatementIsResolvedOnlyIfRestatedAgain) {
   session_.set_execution_cursor(0, {});
   accept_login();
