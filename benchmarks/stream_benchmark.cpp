@@ -30,8 +30,8 @@ class NullListener final : public StreamListener {
   void on_events(EventSpan) override {}
   void on_stream_reset() override {}
   void on_ledger_loaded(const AccountLedger&) override {}
-  void on_execution_page(std::uint64_t, AccountId, EventSpan, std::span<const Epoch>,
-                         ReplayStatus) override {}
+  void on_execution_page(std::uint64_t, AccountId, EventSpan, std::span<const Epoch>, ReplayStatus,
+                         Sequence) override {}
 };
 
 /// Trade reports of Zipf-distributed accounts, 1,667 to a gateway.

@@ -10,8 +10,7 @@ showed no fault.
 Cause: Only channels and replication had link metrics.
 
 Fix: A gateway probes each account service once a second, and sets `snapshot_link_down` after three unanswered
-probes. `cluster status` and the alerts read it like the other link gauges. A service that is `recovering`
-answers nothing, so its links show as broken until it is ready.
+probes. `cluster status` and the alerts read it like the other link gauges. See also ledgers-1 and ledgers-4.
 
 Test: `test_status_names_a_gateway_that_hears_no_account_service` in tests/cluster/test_broken_links.py.
 

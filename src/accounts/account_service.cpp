@@ -51,7 +51,7 @@ void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
   bool is_valid = true;
   switch (datagram.kind) {
     case MessageKind::kSnapshotRequest:
-      is_valid = !is_ready_ || send_snapshots(datagram.source, datagram.payload);
+      is_valid = send_snapshots(datagram.source, datagram.payload);
       break;
     case MessageKind::kLedgerTransfer:
       is_valid = !is_ready_ || send_page(datagram.source, datagram.payload);
@@ -183,7 +183,7 @@ void AccountService::run_transfer(MonotonicTime now) {
     return;
   }
   if (!transfer_) {
-    transfer_.emplace(context_);
+    transfer_.emplace(context_, get_applied_sequence() + 1);
   }
   transfer_->on_poll(now);
 }
@@ -209,11 +209,15 @@ bool AccountService::send_snapshots(NodeId destination, Bytes payload) {
       request_account_ids_.size() > kMaxSnapshotCount) {
     return false;
   }
+  if (!is_ready_ && !request_account_ids_.empty()) {
+    return true;
+  }
   reply_ledgers_.clear();
   for (const AccountId account_id : request_account_ids_) {
     reply_ledgers_.push_back(table_.get_ledger(account_id));
   }
-  send_ledgers(destination, {request->request_time}, reply_ledgers_);
+  send_ledgers(destination, {.request_time = request->request_time, .is_ready = is_ready_},
+               reply_ledgers_);
   return true;
 }
 

@@ -155,7 +155,7 @@ ApiResult<LedgerSnapshot> ClusterReader::fetch_ledger(AccountId account_id, Sequ
 }
 
 ApiResult<LedgerCopy> ClusterReader::fetch_all_ledgers(Sequence min_sequence) {
-  LedgerTransfer transfer{context_};
+  LedgerTransfer transfer{context_, min_sequence};
   std::optional<LedgerCopy> copy;
   const auto poll = [&](MonotonicTime now) { transfer.on_poll(now); };
   const auto on_reply = [&](const Datagram& datagram, MonotonicTime now) {
@@ -267,14 +267,9 @@ ApiResult<> ClusterReader::visit_range(SequenceRange range,
                        }};
   fetcher.get_selector() = selector_;
   fetcher.extend_range(range.last);
-  const auto is_trimmed = [&] {
-    return fetcher.is_gap_unfillable() &&
-           (fetcher.get_trimmed_sequence() > fetcher.get_delivered_sequence() ||
-            fetcher.find_lost_range());
-  };
   const auto poll = [&](MonotonicTime now) {
     fetcher.on_poll(now);
-    if (!fetcher.has_gap() || is_trimmed()) {
+    if (!fetcher.has_gap() || fetcher.is_gap_final()) {
       progress_ = Progress::kComplete;
     }
   };

@@ -71,7 +71,7 @@ void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
     health_.on_credential_changes(datagram);
   } else {
     if (datagram.kind == MessageKind::kSnapshotReply) [[unlikely]] {
-      health_.on_snapshot_reply(datagram.source, now.monotonic);
+      health_.on_snapshot_reply(datagram, now.monotonic);
     }
     stream_.on_datagram(datagram, now.monotonic);
     update_stream_status();
@@ -354,9 +354,10 @@ void Gateway::on_ledger_loaded(const AccountLedger& ledger) {
 }
 
 void Gateway::on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
-                                std::span<const Epoch> epochs, ReplayStatus status) {
+                                std::span<const Epoch> epochs, ReplayStatus status,
+                                Sequence day_start) {
   if (Account* const account = accounts_.find_current(account_id)) {
-    queries_.on_execution_page(*account, tag, reports, epochs, status);
+    queries_.on_execution_page(*account, tag, reports, epochs, status, day_start);
     apply_executed_order_id(*account);
     accounts_.mark_changed(*account);
   }

@@ -87,7 +87,8 @@ class Gateway final : public Node,
   void on_stream_reset() override;
   void on_ledger_loaded(const AccountLedger& ledger) override;
   void on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
-                         std::span<const Epoch> epochs, ReplayStatus status) override;
+                         std::span<const Epoch> epochs, ReplayStatus status,
+                         Sequence day_start) override;
   void apply_account_event(const StreamEvent& event);
   void on_control_event(const StreamEvent& event);
 

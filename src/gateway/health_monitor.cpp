@@ -85,10 +85,13 @@ void HealthMonitor::probe_account_services(MonotonicTime now) {
   }
 }
 
-void HealthMonitor::on_snapshot_reply(NodeId service, MonotonicTime now) {
-  snapshot_reply_time_ = now;
-  if (service.index < service_links_.size()) {
-    ServiceLink& link = service_links_[service.index];
+void HealthMonitor::on_snapshot_reply(const Datagram& datagram, MonotonicTime now) {
+  Bytes payload = datagram.payload;
+  if (const auto reply = consume_value<SnapshotReply>(payload); reply && reply->is_ready) {
+    snapshot_reply_time_ = now;
+  }
+  if (datagram.source.index < service_links_.size()) {
+    ServiceLink& link = service_links_[datagram.source.index];
     link.unanswered_count = 0;
     if (link.down_gauge != nullptr) {
       link.down_gauge->set(0);

@@ -26,7 +26,7 @@ class HealthMonitor {
 
   /// Asks each account service for a reply, for can_complete_login.
   void probe_account_services(MonotonicTime now);
-  void on_snapshot_reply(NodeId service, MonotonicTime now);
+  void on_snapshot_reply(const Datagram& datagram, MonotonicTime now);
   /// Returns whether every group answers, and an account service has since `probe_time`.
   [[nodiscard]] bool can_complete_login(MonotonicTime probe_time) const {
     return snapshot_reply_time_ >= probe_time && find_unavailable_state() == nullptr;

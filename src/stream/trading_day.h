@@ -25,7 +25,7 @@ struct TradingDay {
     if (market.day_number != day_number) {
       day_number = market.day_number;
       start_sequence = is_day_start(event) ? std::optional{event.sequence} : std::nullopt;
-      is_from_first_release = market.engine_count == 0;
+      is_from_first_release = market.engine_count == 0 || !start_sequence;
     }
   }
 

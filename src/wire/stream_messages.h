@@ -47,8 +47,8 @@ enum class RangeStatus : std::uint8_t {
   kLost,         // This replica lacks it, and so did both peers when it asked them.
 };
 
-/// Returns whether a refusal ends a request that has been sent to every replica. After any other
-/// one, a replica that is backfilling or down may still supply the events.
+/// Returns whether the replica will never have the events. After any other refusal, it may be
+/// backfilling them.
 [[nodiscard]] constexpr bool is_final_refusal(RangeStatus status) {
   return status == RangeStatus::kTrimmed || status == RangeStatus::kLost;
 }
@@ -257,6 +257,8 @@ struct SnapshotReply {
   Sequence sequence{};
   std::uint32_t first_index = kNoLedgerIndex;  // Set in reply to a LedgerPageRequest.
   std::uint32_t account_count = 0;             // Of the exchange.
+  Flag is_ready = true;  // A service that is not ready answers only a request without accounts.
+  std::array<std::uint8_t, 7> padding{};
 };
 
 /// Replaces `values` with the array in `bytes`. Returns false if `bytes` ends inside a value.

@@ -7,7 +7,7 @@ import pytest
 
 from kestrel_client import format_price
 from kestrel_client.messages import AccountQuery, Executed
-from support.cluster import kill_nodes
+from support.cluster import kill_nodes, run_kestrel
 from support.risk_desk import RiskDesk
 from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session, send_login
 from support.small_disk import SmallDisk
@@ -85,6 +85,8 @@ def test_past_balance_needs_no_event_before_its_day(start_exchange):
     trim_first_file(cluster)
     assert fetch_filled(desk, 1, second_close) == format_price(2 * PRICE)
     desk.expect_refusal("not_retained", "account balance", 2, "--sequence", first_close)
+    start_generation(cluster)
+    assert fetch_filled(desk, 1, second_close) == format_price(2 * PRICE)
 
 
 def test_balance_and_history_reach_earlier_generations(start_exchange):
@@ -151,6 +153,23 @@ def test_export_names_a_range_that_every_replica_lost(start_exchange):
     cluster.start_nodes()
     result = RiskDesk(cluster).run_command("trades export", expected_exit_code=1)
     assert "has lost the sequences 1 to 8192" in result.stderr
+
+
+def test_known_hole_does_not_block_a_backup_in_the_next_generation(start_exchange, tmp_path):
+    cluster = start_exchange(*SMALL_FILES, "stream.retention_event_count=256")
+    generate_reports(cluster, 20_000)
+    advance_checkpoints(cluster)
+    cluster.run_command("down")
+    for node in cluster.get_nodes("sequencer"):
+        content = bytearray((node.data_directory / FIRST_FILE_NAME).read_bytes())
+        content[len(content) // 2] ^= 1
+        (node.data_directory / FIRST_FILE_NAME).write_bytes(content)
+    cluster.start_nodes()
+    RiskDesk(cluster).run_command("trades export", expected_exit_code=1)
+    wait_until(lambda: list(cluster.directory.glob("data/sequencer-*/trades.lost")))
+    start_generation(cluster)
+    result = run_kestrel("cluster", "backup", cluster.directory, tmp_path / "backup")
+    assert "had lost the events" in result.stderr
 
 
 @pytest.mark.parametrize("has_day_starts", [True, False])

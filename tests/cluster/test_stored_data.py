@@ -10,9 +10,10 @@ import tarfile
 import pytest
 
 from kestrel_client import parse_price
+from kestrel_client.messages import AccountQuery, AccountQueryResponse, Executed
 from support.cluster import REPOSITORY_DIRECTORY, Cluster, kill_nodes
 from support.risk_desk import RiskDesk
-from support.session import SYMBOLS, open_session
+from support.session import SYMBOLS, open_session, send_login
 from support.stored_data import read_stored_state
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
@@ -46,9 +47,14 @@ def assign_unique_addresses(config_path):
 
 
 @pytest.fixture
-def stopped_cluster(release, tmp_path, watch_directory):
+def archive_name():
+    return "cluster.tar.xz"
+
+
+@pytest.fixture
+def stopped_cluster(release, archive_name, tmp_path, watch_directory):
     directory = tmp_path / "cluster"
-    with tarfile.open(FIXTURE_DIRECTORY / release / "cluster.tar.xz") as archive:
+    with tarfile.open(FIXTURE_DIRECTORY / release / archive_name) as archive:
         archive.extractall(directory)
     assign_unique_addresses(directory / "cluster.toml")
     watch_directory(directory)
@@ -93,6 +99,33 @@ def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_clust
     for row in kept_rows + voided_rows:
         del row["sequence"]
     check_trades(kept_rows + voided_rows, stored_state)
+
+
+@pytest.mark.parametrize("release, archive_name", [("cb9feb4", "closed_day.tar.xz")])
+def test_day_that_the_first_release_closed_has_only_its_own_executions(stored_cluster):
+    def fetch_day_flags(query):
+        session = send_login(stored_cluster)
+        session.expect_login()
+        session.send_requests(query)
+        flags = []
+        while not isinstance(report := session.receive_report(), AccountQueryResponse):
+            if isinstance(report, Executed):
+                flags.append(report.is_of_current_day)
+        assert not report.is_history_unavailable
+        return flags
+
+    def check_executions():
+        assert len(fetch_day_flags(AccountQuery())) == 2
+        cursor_query = AccountQuery(is_restated=True, execution_cursor={0: 0})
+        assert fetch_day_flags(cursor_query) == [False] * 4 + [True] * 2
+
+    kill_nodes(stored_cluster.gateways)  # The first ones may have seen the whole stream.
+    stored_cluster.start_nodes()
+    check_executions()
+    stored_cluster.run_command("down")
+    stored_cluster.run_command("new-generation", "--accept-data-loss")
+    stored_cluster.start_nodes()
+    check_executions()
 
 
 def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_cluster, stored_state):

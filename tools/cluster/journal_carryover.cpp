@@ -1,6 +1,7 @@
 #include "cluster/journal_carryover.h"
 
 #include <algorithm>
+#include <set>
 
 #include "config/whole_file.h"
 #include "storage/posix_disk.h"
@@ -63,6 +64,15 @@ class JournalSources {
   /// Returns the highest sequence through which a source was trimmed on purpose.
   [[nodiscard]] Sequence get_trimmed_sequence() const { return trimmed_sequence_; }
 
+  /// Stores the sources' day starts, and the losses that they have recorded and none has filled.
+  Result<> store_records(Disk& disk) const {
+    KESTREL_RETURN_IF_ERROR(lost_ranges_.store(disk));
+    return JournalCatalog::store_day_starts(
+        disk, std::vector<Sequence>{day_starts_.begin(), day_starts_.end()});
+  }
+
+  void on_carried_range(SequenceRange range) { lost_ranges_.remove_range(range); }
+
   [[nodiscard]] std::optional<fs::path> find_whole_file(const std::string& name,
                                                         SequenceRange range) const {
     for (std::size_t index = 0; index < disks_.size(); ++index) {
@@ -79,6 +89,7 @@ class JournalSources {
     while (writer.get_last_sequence() < range.last) {
       const Sequence first = writer.get_last_sequence() + 1;
       const EventSpan events = find_events(first, range.last - writer.get_last_sequence());
+      on_carried_range({first - 1, first - 1 + events.size()});
       KESTREL_RETURN_IF_ERROR(events.empty()
                                   ? writer.skip_through(std::min(range.last, find_hole_end(first)))
                                   : writer.append_events(events));
@@ -113,6 +124,9 @@ class JournalSources {
     layout_ = layout_ ? layout_ : JournalLayout::from_names(*names);
     trimmed_sequence_ =
         std::max(trimmed_sequence_, JournalCatalog::load_progress(**disk).trimmed_sequence);
+    lost_ranges_.add_ranges(LostRanges::load(**disk));
+    std::ranges::copy(JournalCatalog::load_day_starts(**disk),
+                      std::inserter(day_starts_, day_starts_.end()));
     directories_.push_back(directory);
     disks_.push_back(std::move(*disk));
     return {};
@@ -149,6 +163,8 @@ class JournalSources {
   EventSpan log_events_;
   std::optional<JournalLayout> layout_;
   Sequence trimmed_sequence_{};
+  LostRanges lost_ranges_;
+  std::set<Sequence> day_starts_;
   std::vector<fs::path> directories_;
   std::vector<std::unique_ptr<DiskReader>> disks_;
   std::vector<TradeJournalReader> readers_;
@@ -185,6 +201,7 @@ Result<> write_journals(JournalSources& sources, JournalLayout layout, const Gen
       if (const auto path =
               range.last <= last ? sources.find_whole_file(name, range) : std::nullopt) {
         KESTREL_RETURN_IF_ERROR(transfer_file(*path, own_directory, directory));
+        sources.on_carried_range(range);
       } else {
         KESTREL_RETURN_IF_ERROR(
             sources.write_file({range.after, std::min(range.last, last)}, writer));
@@ -193,6 +210,7 @@ Result<> write_journals(JournalSources& sources, JournalLayout layout, const Gen
       after = range.last;
     }
   }
+  KESTREL_RETURN_IF_ERROR(sources.store_records(**disk));
   return JournalCatalog::store_progress(**disk, {trimmed_sequence});
 }
 

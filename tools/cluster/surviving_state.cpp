@@ -120,6 +120,33 @@ std::optional<StreamEvent> find_journaled_event(std::span<Source> sources, Seque
   return std::nullopt;
 }
 
+/// A checkpoint of format 1 omits the open of a day that is closed. If the journals lack it too,
+/// returns the sequence before the newest missing event, so that a replay of the day notices the
+/// loss.
+Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) {
+  constexpr std::uint64_t kChunkEventCount = 1 << 16;  // A journal is read forwards.
+  const auto find_event = [&](Sequence sequence) {
+    const auto& events = state.unjournaled_events;
+    const auto event = std::ranges::lower_bound(events, sequence, {}, &StreamEvent::sequence);
+    return event != events.end() && event->sequence == sequence
+               ? std::optional{*event}
+               : find_journaled_event(sources, sequence);
+  };
+  SequenceRange range{get_generation_range(get_generation(state.last_sequence)).after,
+                      state.last_sequence};
+  std::optional<Sequence> day_start;
+  while (!day_start && !range.is_empty()) {
+    const Sequence after = range.last - std::min(kChunkEventCount, range.get_count());
+    for (Sequence sequence = after + 1; sequence <= range.last; sequence = sequence + 1) {
+      if (const auto event = find_event(sequence); !event || is_day_start(*event)) {
+        day_start = event ? sequence : sequence - 1;
+      }
+    }
+    range.last = after;
+  }
+  return day_start.value_or(range.after);
+}
+
 /// No order survives, so no reservation does, and a day that was closing is closed.
 Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
   const ReferenceData& data = state.get_reference_data();
@@ -207,7 +234,8 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   requests.copy_to_genesis(genesis);
   genesis.previous_last_sequences = context.genesis.previous_last_sequences;
   genesis.previous_last_sequences.push_back(result.last_sequence);
-  genesis.day_start_sequence = service.get_trading_day().start_sequence.value_or(Sequence{});
+  const std::optional<Sequence> day_start = service.get_trading_day().start_sequence;
+  genesis.day_start_sequence = day_start ? *day_start : find_day_start(sources, result);
   return result;
 }
 

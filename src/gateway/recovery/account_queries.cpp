@@ -45,11 +45,11 @@ std::vector<ExecutionPosition> get_positions(const Account& account, std::uint32
   return positions;
 }
 
-ClientReport make_restated_execution(const StreamEvent& event, const TradingDay& day) {
+ClientReport make_restated_execution(const StreamEvent& event, Sequence day_start) {
   const auto report = event.get_body<TradeReport>();
   return {.type = ReportType::kExecuted,
           .is_restated = true,
-          .is_of_current_day = event.sequence > day.start_sequence.value_or(Sequence{}),
+          .is_of_current_day = event.sequence > day_start,
           .code = static_cast<std::uint16_t>(report.liquidity),
           .time = report.time,
           .order_id = report.order_id,
@@ -154,7 +154,8 @@ bool AccountQueries::can_answer_oldest_query(const Account& account, const Queue
 }
 
 void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
-                                       std::span<const Epoch> epochs, ReplayStatus status) {
+                                       std::span<const Epoch> epochs, ReplayStatus status,
+                                       Sequence day_start) {
   const auto entry = queues_.find(&account);
   if (entry == queues_.end() || entry->second.load.tag != tag ||
       !validate_load(account, entry->second)) {
@@ -167,7 +168,7 @@ void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag
       queue.highest_executed_id =
           std::max(queue.highest_executed_id, event.get_body<TradeReport>().order_id);
     }
-    ClientReport report = make_restated_execution(event, stream_.get_trading_day());
+    ClientReport report = make_restated_execution(event, day_start);
     if (queue.day_replay == DayReplay::kNone) {
       add_order_identity(event, report);
       report.account_epoch = epochs[index];

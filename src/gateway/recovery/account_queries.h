@@ -27,7 +27,7 @@ class AccountQueries {
   /// day is still waiting.
   bool answer_queries(const Account& account);
   void on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,
-                         std::span<const Epoch> epochs, ReplayStatus status);
+                         std::span<const Epoch> epochs, ReplayStatus status, Sequence day_start);
   void discard_queries(const Account& account);
   void on_market_changed(const StreamEvent& event) {
     // Before its first join, the stream may deliver events of any age.

@@ -3,8 +3,9 @@
 namespace kestrel::gateway {
 namespace {
 
-/// A gateway that cannot activate an account within this part of login_timeout lets another try.
-constexpr int kForwardTimeoutDivisor = 10;
+/// A gateway that cannot activate an account in this time lets another try. It exceeds the delay of
+/// a slow snapshot, because the other gateway may be paused.
+constexpr Duration kForwardTimeout = 1s;
 
 bool can_forward(const WithdrawalRequest& request, const Account* account) {
   return !request.is_forwarded && account != nullptr && account->get_client().sink == nullptr;
@@ -108,10 +109,10 @@ std::optional<RequestStatus> Withdrawals::try_reserve(Account* account,
   if (account == nullptr || account->was_killed_at(waiting.arrival_time)) {
     return RequestStatus::kUnavailable;
   }
+  const Duration wait_duration = context_.now.monotonic - waiting.arrival_time;
   const bool has_timed_out =
-      context_.now.monotonic - waiting.arrival_time >=
-      context_.config.login_timeout /
-          (can_forward(waiting.request, account) ? kForwardTimeoutDivisor : 1);
+      wait_duration >= context_.config.login_timeout ||
+      (wait_duration >= kForwardTimeout && can_forward(waiting.request, account));
   const auto wait_status =
       has_timed_out ? std::optional{RequestStatus::kUnavailable} : std::nullopt;
   if (account->get_state() != AccountState::kActive || context_.stream.must_wait_for_stream() ||

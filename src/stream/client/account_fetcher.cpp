@@ -55,7 +55,7 @@ void AccountFetcher::on_reply(const Datagram& datagram, MonotonicTime now) {
       queries_.lower_bound({account_id, 0}), queries_.upper_bound({account_id, UINT64_MAX}),
       [&](const auto& candidate) { return candidate.second.request == reply->request; });
   if (entry == queries_.end() || entry->second.request != reply->request ||
-      !add_reply(entry->first, entry->second, *reply, now)) {
+      !add_reply(entry->first, entry->second, datagram.source, *reply, now)) {
     return;
   }
   selector_.on_reply(datagram.source);
@@ -88,17 +88,18 @@ void AccountFetcher::complete_query(QueryId query_id) {
   }
 }
 
-bool AccountFetcher::add_reply(QueryId query_id, Query& query, const AccountReply& reply,
-                               MonotonicTime now) {
+bool AccountFetcher::add_reply(QueryId query_id, Query& query, NodeId replica,
+                               const AccountReply& reply, MonotonicTime now) {
   AccountPage& page = query.page;
   if (reply.range.is_empty()) {
+    query.refusals.on_refusal(replica, reply.status, now);
     if (is_final_refusal(reply.status)) {
       page.refused_end = std::min(page.refused_end, reply.refused_end);
       page.next_day_start = std::min(page.next_day_start, reply.next_day_start);
     }
     if (query.attempt_count < kMaxRefusedAttemptCount) {
       requests_.add_request(query_id, now + kRetryDelay);
-    } else if (is_final_refusal(reply.status)) {
+    } else if (query.refusals.is_final()) {
       page = {.is_trimmed = true,
               .refused_end = page.refused_end,
               .next_day_start = page.next_day_start};

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/node_context.h"
+#include "stream/client/refusal_tracker.h"
 #include "stream/client/replica_selector.h"
 #include "stream/client/request_window.h"
 #include "stream/client/retry_timer.h"
@@ -56,11 +57,13 @@ class AccountFetcher {
     AccountPage page;
     std::uint32_t attempt_count = 0;
     MonotonicTime request_time;
+    RefusalTracker refusals;
   };
 
   void complete_query(QueryId query_id);
   /// Returns whether the page is complete.
-  bool add_reply(QueryId query_id, Query& query, const AccountReply& reply, MonotonicTime now);
+  bool add_reply(QueryId query_id, Query& query, NodeId replica, const AccountReply& reply,
+                 MonotonicTime now);
 
   Transport& transport_;
   ReplicaSelector& selector_;

@@ -68,7 +68,7 @@ void ChainWalker::on_reply(const Datagram& datagram, MonotonicTime now) {
     }
   }
   for (const HistoryQuery& query : refused_queries) {
-    on_refusal(query, header->status);
+    on_refusal(query, datagram.source, header->status, now);
   }
 }
 
@@ -152,6 +152,7 @@ void ChainWalker::on_fetched_event(const StreamEvent& event) {
   visit_fetching_walks(event.account_id, event.sequence, [&](WalkId walk_id, Walk& walk) {
     advance_walk(walk, event);
     walk.attempt_count = 0;
+    walk.refusals = {};
     if (walk.range.is_empty()) {
       resume_walk(walk_id);
     } else if (--walk.expected_count == 0) {
@@ -162,11 +163,13 @@ void ChainWalker::on_fetched_event(const StreamEvent& event) {
 }
 
 /// Unless the refusal is final, the request is repeated after its timeout.
-void ChainWalker::on_refusal(const HistoryQuery& query, RangeStatus status) {
+void ChainWalker::on_refusal(const HistoryQuery& query, NodeId replica, RangeStatus status,
+                             MonotonicTime now) {
   visit_fetching_walks(query.account_id, query.range.last, [&](WalkId walk_id, Walk& walk) {
+    walk.refusals.on_refusal(replica, status, now);
     if (walk.attempt_count < kMaxRefusedAttemptCount) {
       requests_.add_request(walk_id);
-    } else if (is_final_refusal(status)) {
+    } else if (walk.refusals.is_final()) {
       fail_walk(walk_id);
     }
   });

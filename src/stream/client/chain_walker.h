@@ -7,6 +7,7 @@
 
 #include "core/node_context.h"
 #include "stream/client/poll_budget.h"
+#include "stream/client/refusal_tracker.h"
 #include "stream/client/replica_selector.h"
 #include "stream/client/request_window.h"
 #include "stream/client/retry_timer.h"
@@ -56,6 +57,7 @@ class ChainWalker {
     std::uint32_t page_size = 32;              // Grows, so that only long chains get large replies.
     std::uint32_t expected_count = page_size;  // Events left in the requested page.
     std::uint32_t attempt_count = 0;
+    RefusalTracker refusals;  // Of the next event.
     bool has_failed = false;
   };
 
@@ -64,7 +66,7 @@ class ChainWalker {
   std::size_t walk_retention(Walk& walk, std::size_t max_count) const;
   void send_requests(MonotonicTime now, std::size_t max_count);
   void on_fetched_event(const StreamEvent& event);
-  void on_refusal(const HistoryQuery& query, RangeStatus status);
+  void on_refusal(const HistoryQuery& query, NodeId replica, RangeStatus status, MonotonicTime now);
   void fail_walk(WalkId walk_id);
   void resume_walk(WalkId walk_id);
   void visit_fetching_walks(AccountId account_id, Sequence sequence, auto&& visit_walk);

@@ -124,6 +124,7 @@ ExecutionLoader::Replay& ExecutionLoader::add_replay(ReplayId replay_id, Sequenc
   ready_ids_.insert(replay_id);
   return replays_[replay_id] = {.chain_head = chain_head,
                                 .day_start = day_.start_sequence.value_or(Sequence{}),
+                                .has_day_start = day_.start_sequence.has_value(),
                                 .after = get_base_sequence(genesis_),
                                 .walk_sequence = partition_.applied_sequence};
 }
@@ -147,8 +148,7 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
   for (; !replay.earlier_ranges.empty() && replay.earlier_ranges.front().is_empty();
        replay.earlier_ranges.pop_front()) {
     replay.skip_counts.clear();
-    replay.last_event_sequence = {};
-    replay.is_incomplete |= std::exchange(replay.has_skipped_events, false);
+    replay.is_incomplete |= !std::exchange(replay.skipped_range, {}).is_empty();
   }
   const SequenceRange range = replay.earlier_ranges.empty()
                                   ? SequenceRange{replay.after, partition_.applied_sequence}
@@ -174,6 +174,7 @@ bool ExecutionLoader::select_day(Replay& replay) const {
   }
   const bool is_current = day_.day_number == std::exchange(replay.day_number, std::nullopt);
   replay.day_start = day_.start_sequence.value_or(Sequence{});
+  replay.has_day_start = day_.start_sequence.has_value();
   replay.has_inexact_counts = is_current && day_.is_from_first_release;
   if (is_current && day_.start_sequence && !replay.has_inexact_counts) {
     add_earlier_ranges(replay, *day_.start_sequence);
@@ -216,8 +217,10 @@ bool ExecutionLoader::count_report(Replay& replay, const StreamEvent& event) {
     return false;
   }
   // A reset separates two days with fills also where the day's start is unknown.
-  replay.is_before_day |= event.previous_sequence <= replay.day_start ||
-                          (replay.has_inexact_counts && event.type == EventType::kFilledReset);
+  if (!replay.has_day_start && event.type == EventType::kFilledReset) {
+    replay.day_start = std::max(replay.day_start, event.sequence);
+  }
+  replay.is_before_day |= event.previous_sequence <= replay.day_start;
   const auto engines = std::views::values(replay.engines);
   return std::ranges::none_of(
              engines,
@@ -267,7 +270,7 @@ void ExecutionLoader::on_walk_completion(ReplayId replay_id, bool is_complete) {
     waiting_ids_.insert(replay_id);
     return;
   }
-  replay.is_incomplete = !std::ranges::all_of(
+  replay.is_incomplete |= !std::ranges::all_of(
       engines, [&](const auto& engine) { return has_all_reports(replay, engine); });
   std::erase_if(replay.engines, [](const auto& entry) { return entry.second.walked_count == 0; });
   if (replay.reports.size() <= kMaxPageSize) {
@@ -286,17 +289,13 @@ void ExecutionLoader::on_walk_completion(ReplayId replay_id, bool is_complete) {
 
 void ExecutionLoader::on_page(ReplayId replay_id, const AccountPage& page) {
   Replay& replay = replays_.at(replay_id);
-  if (page.is_trimmed && replay.earlier_ranges.empty()) {
-    deliver_page(replay_id, {}, ReplayStatus::kUnavailable);
-    return;
-  }
   if (page.is_trimmed) {
-    replay.earlier_ranges.front().after = page.refused_end;
-    replay.has_skipped_events = true;
-    ready_ids_.insert(replay_id);
+    on_refusal(replay_id, page.refused_end);
     return;
   }
-  check_chain(replay, page.events);
+  if (!page.events.empty()) {
+    check_chain(replay, page.events.front().previous_sequence);
+  }
   std::vector<StreamEvent> reports;
   std::ranges::copy_if(page.events, std::back_inserter(reports),
                        [&](const StreamEvent& event) { return select_report(replay, event); });
@@ -304,8 +303,7 @@ void ExecutionLoader::on_page(ReplayId replay_id, const AccountPage& page) {
     replay.earlier_ranges.front() = page.unread_range;
   } else {
     replay.after = page.unread_range.after;
-    std::erase_if(replay.engines,
-                  [&](const auto& entry) { return has_last_match(entry.second, replay.after); });
+    remove_finished_engines(replay_id.second, replay, page.unread_range.is_empty());
   }
   if (replay.earlier_ranges.empty() && replay.engines.empty()) {
     deliver_page(replay_id, reports, ReplayStatus::kComplete);
@@ -316,20 +314,52 @@ void ExecutionLoader::on_page(ReplayId replay_id, const AccountPage& page) {
   }
 }
 
-/// The account's next event shows whether the skipped range had any of its events. If it had, a
-/// cursor's count no longer identifies the reports that the client has seen.
-void ExecutionLoader::check_chain(Replay& replay, EventSpan events) {
-  if (events.empty()) {
+void ExecutionLoader::on_refusal(ReplayId replay_id, Sequence refused_end) {
+  Replay& replay = replays_.at(replay_id);
+  Sequence& after =
+      replay.earlier_ranges.empty() ? replay.after : replay.earlier_ranges.front().after;
+  replay.skipped_range = {replay.skipped_range.is_empty() ? after : replay.skipped_range.after,
+                          refused_end};
+  after = refused_end;
+  ready_ids_.insert(replay_id);
+}
+
+/// The predecessor of the account's next event shows whether the skipped range had any of its
+/// events. If it had, a count from a generation's start no longer identifies the reports that the
+/// client has seen.
+void ExecutionLoader::check_chain(Replay& replay, Sequence previous_sequence) {
+  const SequenceRange range = std::exchange(replay.skipped_range, {});
+  if (!range.contains(previous_sequence)) {
     return;
   }
-  if (std::exchange(replay.has_skipped_events, false) &&
-      events.front().previous_sequence != replay.last_event_sequence) {
-    replay.is_incomplete = true;
-    for (auto& [engine_id, skip_count] : replay.skip_counts) {
-      skip_count = skip_count > 0 ? UINT64_MAX : 0;
-    }
+  replay.epochs = {};
+  if (replay.earlier_ranges.empty()) {
+    replay.lost_end = range.last;
+    return;
   }
-  replay.last_event_sequence = events.back().sequence;
+  replay.is_incomplete = true;
+  for (auto& [engine_id, skip_count] : replay.skip_counts) {
+    skip_count = skip_count > 0 ? UINT64_MAX : 0;
+  }
+}
+
+/// `is_at_end` means that the replay has reached the applied sequence. A last match that it has not
+/// found by then is in transit, unless a skipped range can have it.
+void ExecutionLoader::remove_finished_engines(AccountId account_id, Replay& replay,
+                                              bool is_at_end) const {
+  const Sequence chain_head = std::max(replay.chain_head, partition_.get_chain_head(account_id));
+  if (is_at_end && chain_head <= replay.after) {
+    check_chain(replay, chain_head);
+  }
+  std::erase_if(replay.engines, [&](const auto& entry) {
+    const EngineSelection& engine = entry.second;
+    const bool is_finished =
+        has_last_match(engine, replay.after) ||
+        (is_at_end && replay.lost_end > (engine.is_of_day ? replay.day_start : Sequence{}));
+    replay.is_incomplete |= is_finished && engine.count > 0 &&
+                            (replay.lost_end != Sequence{} || !replay.skipped_range.is_empty());
+    return is_finished;
+  });
 }
 
 bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
@@ -346,8 +376,12 @@ bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
   if (entry == replay.engines.end()) {
     return false;
   }
-  note_last_match(entry->second, event);
-  return event.sequence > entry->second.after && match_number <= entry->second.last_match_number;
+  EngineSelection& engine = entry->second;
+  note_last_match(engine, event);
+  const bool is_selected =
+      event.sequence > engine.after && match_number <= engine.last_match_number;
+  engine.count -= is_selected && engine.count > 0 ? 1 : 0;
+  return is_selected;
 }
 
 void ExecutionLoader::deliver_page(ReplayId replay_id, EventSpan reports, ReplayStatus status) {
@@ -355,12 +389,14 @@ void ExecutionLoader::deliver_page(ReplayId replay_id, EventSpan reports, Replay
   for (const StreamEvent& report : reports) {
     epochs.push_back(replays_.at(replay_id).epochs.find_epoch(report.sequence));
   }
+  const Sequence day_start = replays_.at(replay_id).day_start;
   if (status == ReplayStatus::kMore) {
     replays_.at(replay_id).is_paused = true;
   } else if (replays_.extract(replay_id).mapped().is_incomplete) {
     status = ReplayStatus::kUnavailable;
   }
-  listener_.on_execution_page(replay_id.first, replay_id.second, reports, epochs, status);
+  listener_.on_execution_page(replay_id.first, replay_id.second, reports, epochs, status,
+                              day_start);
 }
 
 }  // namespace kestrel

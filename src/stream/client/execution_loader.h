@@ -66,7 +66,7 @@ class ExecutionLoader {
   /// What is still to be replayed of one engine's reports in this generation.
   struct EngineSelection {
     MatchNumber last_match_number{};
-    std::uint64_t count = 0;  // The newest this many. 0 selects none.
+    std::uint64_t count = 0;  // The newest this many are undelivered. 0 selects none.
     bool is_of_day = false;   // The last match is known to be of the current day.
     Sequence after{};         // The reports follow this.
     std::uint64_t walked_count = 0;
@@ -79,15 +79,16 @@ class ExecutionLoader {
     bool needs_walk = false;
     bool is_paused = false;
     bool is_incomplete = false;
-    Sequence day_start{};             // Of the current day, or 0.
+    Sequence day_start{};  // Of the current day; if that is unknown, a lower bound.
+    bool has_day_start = false;
     bool has_inexact_counts = false;  // They include earlier days, so the day's start ends them.
     bool is_before_day = false;       // The walk has visited every event of the current day.
     std::map<EngineId, EngineSelection> engines;
     std::deque<SequenceRange> earlier_ranges;       // Of earlier generations.
     std::map<EngineId, std::uint64_t> skip_counts;  // In the first of those.
-    Sequence last_event_sequence{};    // Likewise: the account's newest event that was read.
-    bool has_skipped_events = false;   // Likewise: after that one.
+    SequenceRange skipped_range;       // No replica has it, and no later event was read yet.
     Sequence after{};                  // This generation is replayed through this.
+    Sequence lost_end{};               // Of the last skipped range with events of the account.
     Sequence walk_sequence{};          // The applied sequence at the walk's start.
     std::vector<StreamEvent> reports;  // Of the walk, newest first, up to a page.
     EpochHistory epochs;
@@ -104,9 +105,11 @@ class ExecutionLoader {
   static bool add_walked_report(Replay& replay, const StreamEvent& event);
   static bool has_all_reports(const Replay& replay, const EngineSelection& engine);
   static bool is_last_match_in_transit(const Replay& replay, const EngineSelection& engine);
-  static void check_chain(Replay& replay, EventSpan events);
+  static void check_chain(Replay& replay, Sequence previous_sequence);
+  void remove_finished_engines(AccountId account_id, Replay& replay, bool is_at_end) const;
   void on_walk_completion(ReplayId replay_id, bool is_complete);
   void on_page(ReplayId replay_id, const AccountPage& page);
+  void on_refusal(ReplayId replay_id, Sequence refused_end);
   static bool select_report(Replay& replay, const StreamEvent& event);
   void deliver_page(ReplayId replay_id, EventSpan reports, ReplayStatus status);
 

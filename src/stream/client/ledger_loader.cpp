@@ -63,6 +63,9 @@ void LedgerLoader::on_reply(const Datagram& datagram, MonotonicTime now) {
     malformed_count_.add();
     return;
   }
+  if (reply_ledgers_.empty()) {
+    return;  // Every service answers a probe, and the slowest does so last.
+  }
   timer_.on_reply(header->request_time, now);
   preferred_service_index_ =
       datagram.source.index + (get_lag(header->sequence) > max_fresh_lag_ ? 1 : 0);

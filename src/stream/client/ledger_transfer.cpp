@@ -13,8 +13,9 @@ constexpr std::size_t kWindowSize = 32;
 
 }  // namespace
 
-LedgerTransfer::LedgerTransfer(const NodeContext& context)
+LedgerTransfer::LedgerTransfer(const NodeContext& context, Sequence min_sequence)
     : transport_{context.transport},
+      min_sequence_{min_sequence},
       page_size_(std::min(kMaxSnapshotCount,
                           get_array_capacity<SnapshotReply, AccountLedger>(context.config))),
       requests_{kWindowSize} {
@@ -31,7 +32,7 @@ std::optional<LedgerCopy> LedgerTransfer::on_reply(const Datagram& datagram, Mon
   const auto header = consume_value<SnapshotReply>(payload);
   std::vector<AccountLedger> page;
   if (!header || datagram.source.role != Role::kAccountService || !decode_array(payload, page) ||
-      !requests_.contains(header->first_index)) {
+      !requests_.contains(header->first_index) || header->sequence < min_sequence_) {
     return std::nullopt;
   }
   if (!copy_) {

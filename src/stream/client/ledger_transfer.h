@@ -23,8 +23,9 @@ struct LedgerCopy {
 /// Pages once through all ledgers of the account services, which keep applying events meanwhile.
 class LedgerTransfer {
  public:
-  /// Asks every account service in turn, except `context.node_id`.
-  explicit LedgerTransfer(const NodeContext& context);
+  /// Asks every account service in turn, except `context.node_id`. One that is behind
+  /// `min_sequence` counts as silent.
+  LedgerTransfer(const NodeContext& context, Sequence min_sequence);
 
   /// Handles a kSnapshotReply to this transfer's requests. Returns the copy, once, when complete.
   [[nodiscard]] std::optional<LedgerCopy> on_reply(const Datagram& datagram, MonotonicTime now);
@@ -35,6 +36,7 @@ class LedgerTransfer {
   void request_next_page();
 
   Transport& transport_;
+  Sequence min_sequence_;
   std::vector<NodeId> sources_;  // The first is in use.
   MonotonicTime source_deadline_;
   std::uint32_t page_size_;

@@ -130,7 +130,7 @@ std::optional<RangeHeader> RangeFetcher::on_datagram(const Datagram& datagram, M
   }
   timer_.on_reply(header->request_time, now);
   if (header->status != RangeStatus::kOk) {
-    on_refusal(*header, now);
+    on_refusal(datagram.source, *header, now);
   } else if (!header->range.is_empty()) {
     selector_.on_reply(datagram.source);
     update_replica_state(replicas_[datagram.source.replica_index], *header, now);
@@ -199,8 +199,12 @@ void RangeFetcher::update_replica_state(ReplicaState& state, const RangeHeader& 
   state.lag_end = is_lagging ? now + kAvoidanceDuration : MonotonicTime{};
 }
 
-void RangeFetcher::on_refusal(const RangeHeader& header, MonotonicTime now) {
+void RangeFetcher::on_refusal(NodeId replica, const RangeHeader& header, MonotonicTime now) {
   refusal_count_.add();
+  if (const Sequence next = delivered_sequence_ + 1; header.range.contains(next)) {
+    refusals_ = std::exchange(refused_sequence_, next) == next ? refusals_ : RefusalTracker{};
+    refusals_.on_refusal(replica, header.status, now);
+  }
   if (header.status == RangeStatus::kTrimmed) {
     trimmed_sequence_ = std::max(trimmed_sequence_, header.range.last);
   } else if (header.status == RangeStatus::kLost &&

@@ -9,6 +9,7 @@
 
 #include "core/congestion_window.h"
 #include "core/node_context.h"
+#include "stream/client/refusal_tracker.h"
 #include "stream/client/replica_selector.h"
 #include "stream/client/retry_timer.h"
 #include "stream/event_ring.h"
@@ -56,6 +57,11 @@ class RangeFetcher {
   /// Returns whether every replica was asked twice for the next event, and at least one answered
   /// that it does not have it. Requests continue regardless.
   [[nodiscard]] bool is_gap_unfillable() const;
+  /// Returns whether, in addition, no replica is left that may supply it; see RefusalTracker.
+  [[nodiscard]] bool is_gap_final() const {
+    return is_gap_unfillable() && refused_sequence_ == delivered_sequence_ + 1 &&
+           refusals_.is_final();
+  }
   /// Returns the newest sequence that some replica has reported as trimmed, or 0.
   [[nodiscard]] Sequence get_trimmed_sequence() const { return trimmed_sequence_; }
   /// Returns the undelivered part of a range that some replica has reported as lost, if the next
@@ -95,7 +101,7 @@ class RangeFetcher {
   void deliver_buffered_events();
   void update_replica_state(ReplicaState& state, const RangeHeader& header,
                             MonotonicTime now) const;
-  void on_refusal(const RangeHeader& header, MonotonicTime now);
+  void on_refusal(NodeId replica, const RangeHeader& header, MonotonicTime now);
   [[nodiscard]] bool has_service_backlog() const {
     return is_service_ && get_lag() > request_size_;
   }
@@ -117,6 +123,8 @@ class RangeFetcher {
   Sequence last_sequence_;
   Sequence trimmed_sequence_{};
   SequenceRange lost_range_;
+  Sequence refused_sequence_{};
+  RefusalTracker refusals_;  // Of that event.
   // Each undelivered sequence through `last_sequence_` is in a gap or in a packet.
   std::map<Sequence, Gap> gaps_;             // By last sequence.
   std::multimap<Sequence, Packet> packets_;  // By SequenceRange::after.

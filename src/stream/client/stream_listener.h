@@ -34,9 +34,11 @@ class StreamListener {
   virtual void on_ledger_loaded(const AccountLedger& ledger) = 0;
 
   /// The next trade reports of a replay, oldest first. Only a page with kMore is never empty.
+  /// Those after `day_start` are of the current day.
   /// `epochs` has the account's epoch at each report, or Epoch{} where it is unknown.
   virtual void on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
-                                 std::span<const Epoch> epochs, ReplayStatus status) = 0;
+                                 std::span<const Epoch> epochs, ReplayStatus status,
+                                 Sequence day_start) = 0;
 };
 
 }  // namespace kestrel

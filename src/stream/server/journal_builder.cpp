@@ -215,6 +215,13 @@ void JournalBuilder::skip_unavailable_events() {
     catalog_.raise_trimmed_sequence(std::min(last, retained_start));
     return;
   }
+  // This replica's own limit would have removed the file, and with it the older ones.
+  if (is_expected && catalog_.can_exceed_size(submitted_sequence_ + 1,
+                                              context_.config.stream.journal_retention_bytes)) {
+    catalog_.raise_trimmed_sequence(
+        std::min(last, catalog_.get_layout().get_file_range(submitted_sequence_ + 1).last));
+    return;
+  }
   last = std::min({last, hole_end_, target_sequence_});
   const std::uint64_t count = catalog_.add_lost_range({submitted_sequence_, last});
   if (count > 0 && !is_expected) {

@@ -26,18 +26,6 @@ JournalCatalog::Progress read_progress(DiskReader& disk) {
   return {};
 }
 
-std::vector<Sequence> read_day_starts(DiskReader& disk) {
-  const auto file = read_checksummed_file(disk, kDayStartsName, kDayStartsVersion);
-  std::vector<Sequence> sequences;
-  return file && decode_array(file->payload, sequences) ? sequences : std::vector<Sequence>{};
-}
-
-Result<> store_day_starts(Disk& disk, std::span<const Sequence> sequences) {
-  return sequences.empty() ? Result<>{}
-                           : replace_checksummed_file(disk, kDayStartsName, kDayStartsVersion,
-                                                      std::as_bytes(sequences));
-}
-
 Sequence find_v1_start(const std::multimap<Sequence, std::string>& v1_files) {
   const auto oldest_file = v1_files.upper_bound(Sequence{});
   return oldest_file == v1_files.end() ? Sequence{} : oldest_file->first - 1;
@@ -58,7 +46,7 @@ JournalCatalog::JournalCatalog(const NodeContext& context, Disk& disk, Sequence 
   layout_ = JournalLayout::from_names(names).value_or(layout_);
   progress_ = read_progress(disk);
   lost_ranges_ = LostRanges::load(disk);
-  std::ranges::copy_if(read_day_starts(disk), std::inserter(day_starts_, day_starts_.end()),
+  std::ranges::copy_if(load_day_starts(disk), std::inserter(day_starts_, day_starts_.end()),
                        [&](Sequence sequence) { return sequence <= get_generation_end(sequence); });
   if (genesis_.day_start_sequence != Sequence{}) {
     day_starts_.insert(genesis_.day_start_sequence);
@@ -210,6 +198,15 @@ Sequence JournalCatalog::find_retained_start() const {
                    has_v1_events ? get_v1_start() : kMaxSequence});
 }
 
+bool JournalCatalog::can_exceed_size(Sequence sequence, std::uint64_t max_size) const {
+  const SequenceRange range = layout_.get_file_range(sequence);
+  std::uint64_t size = range.get_count() * sizeof(StreamEvent);
+  for (auto file = closed_sizes_.upper_bound(range.last); file != closed_sizes_.end(); ++file) {
+    size += file->second;
+  }
+  return size > max_size;
+}
+
 Sequence JournalCatalog::get_v1_start() const { return find_v1_start(v1_files_); }
 
 void JournalCatalog::set_scrub_progress(Sequence verified_sequence, Sequence scrubbed_sequence) {
@@ -268,6 +265,18 @@ JournalCatalog::Progress JournalCatalog::load_progress(DiskReader& disk) {
 
 Result<> JournalCatalog::store_progress(Disk& disk, const Progress& progress) {
   return replace_checksummed_file(disk, kJournalProgressName, kProgressVersion, to_bytes(progress));
+}
+
+std::vector<Sequence> JournalCatalog::load_day_starts(DiskReader& disk) {
+  const auto file = read_checksummed_file(disk, kDayStartsName, kDayStartsVersion);
+  std::vector<Sequence> sequences;
+  return file && decode_array(file->payload, sequences) ? sequences : std::vector<Sequence>{};
+}
+
+Result<> JournalCatalog::store_day_starts(Disk& disk, std::span<const Sequence> sequences) {
+  return sequences.empty() ? Result<>{}
+                           : replace_checksummed_file(disk, kDayStartsName, kDayStartsVersion,
+                                                      std::as_bytes(sequences));
 }
 
 /// The progress precedes the removals, so that a removed file does not count as missing after a

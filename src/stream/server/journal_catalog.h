@@ -17,8 +17,8 @@
 namespace kestrel {
 
 /// A replica's record of its journal files: which are closed, which are missing or damaged, and
-/// which the retention limit has removed. After the constructor, no method blocks, and none takes
-/// time in proportion to the number of files.
+/// which the retention limit has removed. After the constructor, no method blocks, and only
+/// can_exceed_size takes time in proportion to the number of files.
 class JournalCatalog {
  public:
   /// Survives a restart. Losing it costs only repeated work.
@@ -35,6 +35,10 @@ class JournalCatalog {
   /// file.
   [[nodiscard]] static Progress load_progress(DiskReader& disk);
   [[nodiscard]] static Result<> store_progress(Disk& disk, const Progress& progress);
+
+  /// Returns none if their file is absent or unreadable.
+  [[nodiscard]] static std::vector<Sequence> load_day_starts(DiskReader& disk);
+  [[nodiscard]] static Result<> store_day_starts(Disk& disk, std::span<const Sequence> sequences);
 
   /// Lists the files before the one that contains `live_sequence`, or the first that is kept.
   JournalCatalog(const NodeContext& context, Disk& disk, Sequence live_sequence);
@@ -75,6 +79,9 @@ class JournalCatalog {
   }
   /// Returns the sequence before the oldest file that has retained events, or kMaxSequence.
   [[nodiscard]] Sequence find_retained_start() const;
+  /// Returns whether the journal from the file of `sequence` on can exceed `max_size`, once that
+  /// file is complete.
+  [[nodiscard]] bool can_exceed_size(Sequence sequence, std::uint64_t max_size) const;
   /// Returns the sequence before the oldest file of format version 1, or 0.
   [[nodiscard]] Sequence get_v1_start() const;
   [[nodiscard]] std::uint64_t get_closed_size() const { return closed_size_; }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "stream/trading_day.h"
 
@@ -82,11 +83,22 @@ void JournalRepairer::on_damage(Sequence sequence) {
     return;
   }
   spdlog::warn("the trade journal's file of event {} is damaged: rebuilding it", sequence);
+  rebuild_file(sequence);
+}
+
+void JournalRepairer::on_hole(SequenceRange range) {
+  if (should_be_readable(range.after + 1) &&
+      std::has_single_bit(++hole_pass_counts_[range.after])) {
+    rebuild_file(range.after + 1);
+  }
+}
+
+void JournalRepairer::rebuild_file(Sequence sequence) {
   if (sequence > store_.get_live_range().after) {
     store_.repair_live_file();
     repair_count_.add();
   } else {
-    catalog_.add_missing_files(range);
+    catalog_.add_missing_files(catalog_.get_valid_range(sequence));
   }
 }
 
@@ -172,6 +184,7 @@ void JournalRepairer::start_scrub() {
   file = file ? file : find_file(scrubbed_sequence);
   scrub_ = std::make_shared<Scrub>(file.value_or(live_range));
   scrub_->kind = file ? JournalFileKind::kClosed : JournalFileKind::kOpen;
+  scrub_->lost_ranges = catalog_.get_lost_ranges();
   // The live file's incomplete block is in the tail file.
   const Sequence written_sequence = store_.get_written_sequence();
   const Sequence last = file
@@ -188,6 +201,8 @@ void JournalRepairer::complete_scrub(MonotonicTime now) {
   const bool is_closed = scrub->kind == JournalFileKind::kClosed;
   if (scrub->is_damaged && (is_closed || range == store_.get_live_range())) {
     on_damage(std::min(scrub->unread_range.after + 1, scrub->unread_range.last));
+  } else if (scrub->has_hole) {
+    on_hole(range);
   }
   for (const Sequence sequence : scrub->day_starts) {
     catalog_.add_day_start(sequence);
@@ -216,12 +231,18 @@ void JournalRepairer::Scrub::run_step(DiskReader& disk, JournalLayout layout) {
   for (std::size_t count = 0; count < kScrubBlockCount && !is_damaged && !unread_range.is_empty();
        ++count) {
     is_damaged = !file->read_events(unread_range.after + 1, unread_range.get_count(), events);
-    for (const StreamEvent& event : is_damaged ? EventSpan{} : EventSpan{events}) {
-      if (is_day_start(event)) {
-        day_starts.push_back(event.sequence);
+    if (!is_damaged) {
+      for (const StreamEvent& event : events) {
+        if (is_day_start(event)) {
+          day_starts.push_back(event.sequence);
+        }
       }
+      unread_range.after = unread_range.after + events.size();
+    } else if (const auto hole = lost_ranges.find_range(unread_range.after + 1)) {
+      is_damaged = false;
+      has_hole = true;
+      unread_range.after = hole->last;
     }
-    unread_range.after = unread_range.after + (is_damaged ? 0 : events.size());
   }
   if (is_damaged || unread_range.is_empty()) {
     file.reset();

@@ -31,8 +31,10 @@ class JournalRepairer {
     SequenceRange file_range;
     SequenceRange unread_range;
     JournalFileKind kind{};
+    LostRanges lost_ranges;
     std::optional<JournalFile> file;
     bool is_damaged = false;
+    bool has_hole = false;  // In `lost_ranges`, which is no damage.
     std::vector<Sequence> day_starts;
 
     void run_step(DiskReader& disk, JournalLayout layout);
@@ -48,6 +50,9 @@ class JournalRepairer {
   void complete_verifications();
   /// Rebuilds the file of the unreadable `sequence`, at most once in a pass of the scrub.
   void on_damage(Sequence sequence);
+  /// Asks the peers again for a known hole in the file of `range`, in ever fewer passes.
+  void on_hole(SequenceRange range);
+  void rebuild_file(Sequence sequence);
   void start_repair();
   void run_repair(MonotonicTime now);
   void run_scrub(MonotonicTime now);
@@ -63,7 +68,8 @@ class JournalRepairer {
   MonotonicTime retry_time_;               // After a failed write.
   Sequence repair_cursor_ = kMaxSequence;  // The next repair is before this.
   std::set<Sequence> repaired_files_;      // In this pass, by the sequence before their first.
-  std::map<Sequence, Verification> verifications_;  // By the same key.
+  std::map<Sequence, Verification> verifications_;      // By the same key.
+  std::map<Sequence, std::uint32_t> hole_pass_counts_;  // Likewise.
   std::shared_ptr<Scrub> scrub_;
   DiskOperation scrub_operation_;
   std::optional<MonotonicTime> scrub_time_;  // Unset before the first poll.

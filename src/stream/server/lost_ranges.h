@@ -21,6 +21,8 @@ class LostRanges {
   std::uint64_t add_range(SequenceRange range);
   std::uint64_t remove_range(SequenceRange range);
 
+  void add_ranges(const LostRanges& other) { intervals_ += other.intervals_; }
+
   /// Returns the whole range that contains `sequence`.
   [[nodiscard]] std::optional<SequenceRange> find_range(Sequence sequence) const;
 

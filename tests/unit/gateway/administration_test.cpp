@@ -108,6 +108,18 @@ TEST_F(WithdrawalTest, AcquiresUnownedAccountAndCountsItsOrders) {
   EXPECT_EQ(get_metric("gateway_accounts"), 0);
 }
 
+TEST_F(WithdrawalTest, WithASlowSnapshotDoesNotWaitForAPausedGateway) {
+  get_cluster().set_drop_filter(
+      [](NodeId source, NodeId, MessageKind) { return source == kGateway1; });
+  get_cluster().set_delay_filter(
+      [](NodeId, NodeId, MessageKind kind) { return kind == MessageKind::kSnapshotReply; });
+  const RequestId request_id = get_cluster().send_admin_request(make_withdrawal(400));
+  get_cluster().run_for(400ms);
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(100ms);
+  EXPECT_EQ(get_cluster().get_admin_status(request_id), RequestStatus::kOk);
+}
+
 // End of Session would tell the client that another login has its account.
 TEST_F(WithdrawalTest, ThatTakesTheAccountOfALiveSessionClosesItWithoutEndOfSession) {
   config.channel.timeout = 300ms;

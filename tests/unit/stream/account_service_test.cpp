@@ -76,6 +76,31 @@ TEST_F(AccountServiceTest, CopiesFromPeerWhenJournalNoLongerReachesOldDisk) {
   restart_service(1);
 }
 
+TEST_F(AccountServiceTest, EmptyDiskLeavesAPeerThatRetentionHasPassed) {
+  config_.account_service_count = 3;
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    const ByteBuffer checkpoint = serialize_state(*servers_[index]);
+    Bytes remaining = checkpoint;
+    start_server(index);
+    servers_[index]->load_state(remaining);
+  }
+  const NodeId stale_service = make_account_service_node(2);  // The first that service 0 asks.
+  start_service(2);
+  ASSERT_TRUE(run_until([&] { return services_[2]->is_ready(); }));
+  should_drop_ = [&](const Packet& packet) {
+    return (packet.source.role == Role::kSequencer && packet.destination == stale_service) ||
+           (packet.source == stale_service && packet.destination.role == Role::kSequencer);
+  };
+  for (const MonotonicTime end = now_ + SubscriberTable::kReleaseTimeout; now_ < end; now_ += 1s) {
+    run_tick();
+  }
+  commit_batches();
+  ASSERT_GT(JournalCatalog::load_progress(endpoints_[make_sequencer_node(1)].disk).trimmed_sequence,
+            services_[2]->get_applied_sequence());
+  get_disk().erase_files();
+  restart_service(2);
+}
+
 TEST_F(AccountServiceTest, EmptyDiskCopiesExactStateFromPeerThatKeepsChanging) {
   get_disk().erase_files();
   start_service(0);
@@ -123,6 +148,21 @@ TEST_F(AccountServiceTest, AnswersNothingUntilItHasCaughtUp) {
   EXPECT_STREQ(endpoints_[kServiceNode].metrics.get_state(), "ready");
 }
 
+TEST_F(AccountServiceTest, AnswersALinkProbeWhileItRecovers) {
+  services_[1].reset();
+  drop_packets(MessageKind::kRetransmitReply, kServiceNode);
+  start_service(0);
+  std::optional<SnapshotReply> reply;
+  on_tool_datagram_ = [&](const Datagram& datagram) {
+    reply = load_value<SnapshotReply>(datagram.payload);
+  };
+  endpoints_[kToolNode].transport.send(kServiceNode, MessageKind::kSnapshotRequest,
+                                       to_bytes(SnapshotRequest{now_}), {});
+  ASSERT_TRUE(run_until([&] { return reply.has_value(); }));
+  EXPECT_FALSE(reply->is_ready);
+  EXPECT_STREQ(endpoints_[kServiceNode].metrics.get_state(), "recovering");
+}
+
 TEST_F(AccountServiceTest, CatchesUpAtTwiceTheOpeningRateOverSlowLossyNetwork) {
   services_[0].reset();
   services_[1].reset();
@@ -141,7 +181,7 @@ TEST_F(AccountServiceTest, CatchesUpAtTwiceTheOpeningRateOverSlowLossyNetwork) {
 
 TEST_F(AccountServiceTest, ToolPagesThroughAllLedgersOfTheSurvivingService) {
   services_[1].reset();
-  LedgerTransfer transfer{make_context(kToolNode)};
+  LedgerTransfer transfer{make_context(kToolNode), Sequence{}};
   std::optional<LedgerCopy> copy;
   on_tool_datagram_ = [&](const Datagram& datagram) {
     copy = copy ? copy : transfer.on_reply(datagram, now_);

@@ -38,6 +38,18 @@ class ExecutionLoaderTest : public StreamFixture {
     }
     return reports;
   }
+  void remove_file_from_every_replica(Sequence sequence) {
+    const std::string name = JournalLayout::from_segment_size(config_.replication.segment_bytes)
+                                 .format_name(sequence, JournalFileKind::kClosed);
+    const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      ASSERT_TRUE(endpoints_[make_sequencer_node(index)].disk.unlink_file(name));
+      start_server(index);
+      Bytes remaining = checkpoint;
+      servers_[index]->load_state(remaining);
+    }
+    run_for(300ms);
+  }
   bool run_until_loaded() {
     return run_until([&] { return gateways_[0]->executions.contains(kTag); }, 200ms);
   }
@@ -213,6 +225,19 @@ TEST_F(ExecutionLoaderTest, DayOfTheFirstReleaseIgnoresCountsOfEarlierDays) {
   }
 }
 
+TEST_F(ExecutionLoaderTest, ResetStartsADayThatTheFirstReleaseClosed) {
+  const std::vector earlier_reports = commit_matches(1, 3);
+  commit_event(make_event(EventType::kFilledReset, kAccount, FilledReset{}));
+  const std::vector day_reports = commit_matches(4, 5);
+  commit_event(
+      make_event(EventType::kMarketChanged, kNoAccount, MarketState{2, MarketPhase::kClosed}));
+  log_in(kAccount);
+  start_load({{make_match_number(0, 5), 5, 5}, {make_match_number(1, 5), 5, 5}});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_GE(gateways_[0]->page_day_start, earlier_reports.back().sequence);
+  EXPECT_LT(gateways_[0]->page_day_start, day_reports.front().sequence);
+}
+
 class TrimmedExecutionTest : public ExecutionLoaderTest {
  protected:
   void SetUp() override {
@@ -282,6 +307,95 @@ TEST_F(TrimmedExecutionTest, CursorInATrimmedGenerationRepeatsNoReport) {
   start_load({{make_match_number(0, get_generation_base(1) + 1), 1, 1}, {}}, {1, 0});
   ASSERT_TRUE(run_until_loaded());
   EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
+}
+
+TEST_F(TrimmedExecutionTest, EarlierCursorGetsTheRetainedReportsOfThisGeneration) {
+  commit_match(0, 1);
+  start_next_generation();
+  constexpr std::uint64_t kBase = get_generation_base(1);
+  commit_match(0, kBase + 1);
+  trim_journals();
+  const std::vector expected_reports = commit_matches(kBase + 2, kBase + 600);
+  log_in(kAccount);
+  start_load({{make_match_number(0, kBase + 600), 600, 599},
+              {make_match_number(1, kBase + 600), 599, 599}},
+             {1, 0});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
+}
+
+TEST_F(TrimmedExecutionTest, ReportsThatOnlyMemoryHasDoNotHideTheRetainedOnes) {
+  config_.stream.retention_event_count = 20'000;
+  start_gateway(0);
+  ASSERT_TRUE(run_until_current());
+  commit_match(0, 1);
+  trim_journals();
+  const std::vector expected_reports = commit_matches(2, 600);
+  log_in(kAccount);
+  start_load({{make_match_number(0, 600), 600, 599}, {make_match_number(1, 600), 599, 599}});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
+}
+
+TEST_F(TrimmedExecutionTest, WaitsForASlowReplicaThatRetainsMoreButNotForAStoppedOne) {
+  constexpr NodeId kArchiveReplica = make_sequencer_node(2);
+  config_.stream.journal_retention_bytes = 0;
+  start_server(kArchiveReplica.replica_index);
+  const std::vector expected_reports = commit_matches(1, 300);
+  trim_journals();
+  log_in(kAccount);
+  get_extra_delay_ = [&](const Packet& packet) {
+    return packet.destination == kArchiveReplica ? Duration{200ms} : Duration{};
+  };
+  const std::vector<ExecutionPosition> positions{{make_match_number(0, 300), 300},
+                                                 {make_match_number(1, 300), 300}};
+  const auto has_result = [&] { return gateways_[0]->executions.contains(kTag); };
+  start_load(positions);
+  ASSERT_TRUE(run_until(has_result, 5s));
+  EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), expected_reports);
+
+  servers_[kArchiveReplica.replica_index].reset();
+  start_load(positions);
+  ASSERT_TRUE(run_until(has_result, 2 * RefusalTracker::kSilenceTimeout));
+  EXPECT_EQ(gateways_[0]->executions.at(kTag), std::nullopt);
+}
+
+TEST_F(ExecutionLoaderTest, DayReplayContinuesAfterAHole) {
+  std::vector expected_reports = commit_matches(1, 300);
+  commit_trades(kOtherAccount, 1500);  // Includes the file of the sequences 1025 to 1536.
+  std::ranges::copy(commit_matches(301, 600), std::back_inserter(expected_reports));
+  log_in(kAccount);
+  run_for(300ms);
+  const std::vector<ExecutionPosition> positions{{make_match_number(0, 600), 600, 600},
+                                                 {make_match_number(1, 600), 600, 600}};
+  remove_file_from_every_replica(Sequence{1025});
+  start_day_replay(1, positions);
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), expected_reports);
+
+  remove_file_from_every_replica(Sequence{2561});
+  std::erase_if(expected_reports, [](const StreamEvent& event) {
+    return SequenceRange{Sequence{2560}, Sequence{3072}}.contains(event.sequence);
+  });
+  start_day_replay(1, positions);
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
+}
+
+TEST_F(ExecutionLoaderTest, EpochBeforeAHoleDoesNotApplyAfterIt) {
+  commit_grant(kAccount, 0);
+  commit_trades(kOtherAccount, 600);
+  commit_grant(kAccount, 0);
+  commit_trades(kOtherAccount, 600);
+  const std::vector expected_reports = commit_matches(1, 600);
+  log_in(kAccount);
+  run_for(300ms);
+  remove_file_from_every_replica(Sequence{602});
+  start_day_replay(1,
+                   {{make_match_number(0, 600), 600, 600}, {make_match_number(1, 600), 600, 600}});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
+  EXPECT_EQ(gateways_[0]->report_epochs.at(expected_reports.front().sequence), Epoch{});
 }
 
 TEST_F(ExecutionLoaderTest, CancelledLoadHasNoResult) {

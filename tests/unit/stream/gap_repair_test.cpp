@@ -96,7 +96,7 @@ TEST_P(GapRepairTest, LeaderRepairsWhenNoBackupAnswers) {
   measure_repair();
   run_for(RetryTimer::kMaxTimeout);
   // No backup pushes to the account services either.
-  const std::size_t service_count = is_partitioned() ? services_.size() : 0;
+  const std::size_t service_count = is_partitioned() ? config_.account_service_count : 0;
   EXPECT_EQ(get_retransmitted_count(leader_index_), get_fetched_count(100) + 100 * service_count);
 }
 

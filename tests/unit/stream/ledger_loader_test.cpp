@@ -114,6 +114,22 @@ TEST_F(LedgerLoaderTest, UsesNewerSnapshotWhileHistoryIsUnreachable) {
   expect_exact_ledgers();
 }
 
+TEST_F(LedgerLoaderTest, ReplyToALinkProbeDoesNotSelectItsService) {
+  start_nodes();
+  log_in(kAccount);
+  const NodeId slow_service = make_account_service_node(1);
+  get_extra_delay_ = [&](const Packet& packet) {
+    return packet.source == slow_service ? Duration{300ms} : Duration{};
+  };
+  for (const NodeId service : {make_account_service_node(0), slow_service}) {
+    endpoints_[kGatewayNode].transport.send(service, MessageKind::kSnapshotRequest,
+                                            to_bytes(SnapshotRequest{now_}), {});
+  }
+  run_for(400ms);
+  log_in(kOtherAccount);
+  EXPECT_EQ(get_metric(slow_service, "snapshots_served_total"), 0);
+}
+
 TEST_F(LedgerLoaderTest, CancelledLoadHasNoResultAtAnyStage) {
   start_nodes();
   stop_stream_to_services();

@@ -30,7 +30,9 @@ void RecordingGateway::on_ledger_loaded(const AccountLedger& ledger) {
 }
 
 void RecordingGateway::on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
-                                         std::span<const Epoch> epochs, ReplayStatus status) {
+                                         std::span<const Epoch> epochs, ReplayStatus status,
+                                         Sequence day_start) {
+  page_day_start = day_start;
   EXPECT_LE(reports.size(), ExecutionLoader::kMaxPageSize);
   ASSERT_EQ(epochs.size(), reports.size());
   for (std::size_t index = 0; index < reports.size(); ++index) {
@@ -299,6 +301,9 @@ void StreamFixture::poll_nodes() {
     }
     gateways_[index]->subscriber.on_poll(now_);
   }
+  if (services_[2]) {
+    services_[2]->on_poll({now_});
+  }
 }
 
 void StreamFixture::collect_packets() {
@@ -311,6 +316,9 @@ void StreamFixture::collect_packets() {
       for (const std::uint16_t index : {0, 1}) {
         send_packet({source, make_gateway_node(GatewayId{index}), kind, payload});
         send_packet({source, make_account_service_node(index), kind, payload});
+      }
+      if (services_[2]) {
+        send_packet({source, make_account_service_node(2), kind, payload});
       }
     }
   }

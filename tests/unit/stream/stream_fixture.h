@@ -27,7 +27,8 @@ class RecordingGateway final : public StreamListener {
   void on_stream_reset() override;
   void on_ledger_loaded(const AccountLedger& ledger) override;
   void on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
-                         std::span<const Epoch> epochs, ReplayStatus status) override;
+                         std::span<const Epoch> epochs, ReplayStatus status,
+                         Sequence day_start) override;
 
   GatewayId gateway_id;
   StreamSubscriber subscriber;
@@ -38,6 +39,7 @@ class RecordingGateway final : public StreamListener {
   std::map<std::uint64_t, std::vector<StreamEvent>> paged_reports;       // Of unfinished replays.
   std::map<std::uint64_t, std::vector<StreamEvent>> incomplete_reports;  // After kUnavailable.
   std::map<Sequence, Epoch> report_epochs;
+  Sequence page_day_start{};  // Of the newest page.
   bool should_continue_replays = true;
 };
 
@@ -117,7 +119,7 @@ class StreamFixture : public testing::Test {
   std::vector<StreamEvent> events_;
   std::map<NodeId, Endpoint> endpoints_;
   std::array<std::optional<StreamServer>, kReplicaCount> servers_;
-  std::array<std::optional<AccountService>, 2> services_;
+  std::array<std::optional<AccountService>, 3> services_;  // start_nodes omits the third.
   std::array<std::optional<RecordingGateway>, 2> gateways_;
 
  private:

@@ -280,6 +280,37 @@ TEST_F(TradeJournalTest, RetainsTheCurrentDayAndWhatTheSecondServiceNeeds) {
   EXPECT_EQ(read_journal().front().sequence, Sequence{1537});  // The day opens at 2001.
 }
 
+TEST_F(TradeJournalTest, RetentionIgnoresAThirdServiceOnlyWhileTwoOthersRun) {
+  config_.account_service_count = 3;  // The third never starts.
+  config_.stream.journal_retention_bytes = 1;
+  config_.stream.ledger_checkpoint_event_count = 100;
+  start_nodes();
+  const auto run_release_timeout = [&] {
+    for (const MonotonicTime end = now_ + SubscriberTable::kReleaseTimeout; now_ < end;
+         now_ += 1s) {
+      run_tick();
+    }
+    run_for(1500ms);
+  };
+  commit_days(4);
+  EXPECT_EQ(read_journal().size(), events_.size());
+  run_release_timeout();
+  EXPECT_EQ(read_journal().front().sequence, Sequence{2561});  // The day opens at 3001.
+
+  services_[1].reset();
+  commit_days(4);
+  const Sequence first_sequence = read_journal().front().sequence;
+  EXPECT_EQ(first_sequence, Sequence{2561});
+  run_release_timeout();
+  EXPECT_EQ(read_journal().front().sequence, first_sequence);
+
+  start_service(1);
+  commit_days(4);
+  EXPECT_GT(read_journal().front().sequence, Sequence{8000});
+  ASSERT_TRUE(run_until_current());
+  expect_exact_ledgers();
+}
+
 TEST_F(TradeJournalTest, ReaderTailsRunningReplica) {
   start_nodes();
   auto reader = TradeJournalReader::open(get_disk(), 0).value();
@@ -520,6 +551,100 @@ TEST_F(TradeJournalTest, ReplicaWithoutRetentionLosesOnlyTheBlockThatItsPeersTri
   fetcher_->skip_through(Sequence{1280});
   ASSERT_TRUE(run_tool_fetch());
   EXPECT_EQ(fetched_events_.size(), events_.size() - 256);
+}
+
+TEST_F(TradeJournalTest, TrimmedRangeIsFinalOnlyOnceASlowReplicaHasAnswered) {
+  config_.stream.journal_retention_bytes = 1;
+  config_.stream.ledger_checkpoint_event_count = 1000;
+  start_nodes();
+  config_.stream.journal_retention_bytes = 0;
+  start_server(kReplicaIndex);
+  commit_days(5);
+  get_extra_delay_ = [](const Packet& packet) {
+    return packet.destination == kReplicaNode ? Duration{200ms} : Duration{};
+  };
+  const auto has_result = [&] {
+    fetcher_->on_poll(now_);
+    return !fetcher_->has_gap() || fetcher_->is_gap_final();
+  };
+  start_tool_fetch();
+  ASSERT_TRUE(run_until(has_result, 10s));
+  EXPECT_EQ(fetched_events_, events_);
+
+  servers_[kReplicaIndex].reset();
+  run_for(300ms);
+  start_tool_fetch();
+  ASSERT_TRUE(run_until(has_result));
+  EXPECT_TRUE(fetched_events_.empty());
+}
+
+TEST_F(TradeJournalTest, ReplicaThatWasDownWhileItsPeersTrimmedHasNoHole) {
+  config_.stream.journal_retention_bytes = 20'000;
+  config_.stream.ledger_checkpoint_event_count = 1000;
+  start_nodes();
+  commit_days(1);
+  servers_[kReplicaIndex].reset();
+  commit_days(20);
+  const Sequence trimmed_sequence =
+      JournalCatalog::load_progress(endpoints_[make_sequencer_node(0)].disk).trimmed_sequence;
+  ASSERT_GT(trimmed_sequence, Sequence{2000});
+  start_server(kReplicaIndex);
+  install_leader_checkpoint();
+  ASSERT_TRUE(run_until_synced());
+  run_scrub_pass();
+  EXPECT_EQ(JournalCatalog::load_progress(get_disk()).trimmed_sequence, trimmed_sequence);
+  EXPECT_EQ(LostRanges::load(get_disk()).find_range(trimmed_sequence), std::nullopt);
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_read_errors_total"), 0);
+}
+
+TEST_F(TradeJournalTest, ReplicaWithAHigherLimitKeepsItsFilesAndItsHoleIsNoDamage) {
+  config_.stream.journal_retention_bytes = 1;
+  config_.stream.ledger_checkpoint_event_count = 1000;
+  start_nodes();
+  config_.stream.journal_retention_bytes = 1 << 30;
+  start_server(kReplicaIndex);
+  commit_days(3);
+  servers_[kReplicaIndex].reset();
+  commit_days(6);
+  start_server(kReplicaIndex);
+  install_leader_checkpoint();
+  ASSERT_TRUE(run_until_synced());
+  for (int count = 0; count < 2; ++count) {
+    run_scrub_pass();
+    ASSERT_TRUE(run_until_synced());
+  }
+  EXPECT_EQ(JournalCatalog::load_progress(get_disk()).trimmed_sequence, Sequence{});
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_read_errors_total"), 0);
+
+  const std::uint64_t repair_count = get_metric(kReplicaNode, "trade_journal_repairs_total");
+  run_scrub_pass();
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_repairs_total"), repair_count);
+}
+
+TEST_F(TradeJournalTest, ScrubFillsAHoleOnceAPeerHasItsEvents) {
+  start_nodes();
+  commit_old_segments();
+  run_for(300ms);
+  const std::string name = list_closed_files()[2];
+  MemoryDisk& peer_disk = endpoints_[make_sequencer_node(0)].disk;
+  const auto image = peer_disk.copy_image();
+  const ByteBuffer checkpoint = serialize_state(*servers_[0]);
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    endpoints_[make_sequencer_node(index)].disk.corrupt_file(
+        name, sizeof(JournalFileHeader) + sizeof(BlockHeader));
+  }
+  run_scrub_pass();
+  ASSERT_TRUE(run_until_synced());
+  ASSERT_EQ(get_metric(kReplicaNode, "trade_journal_lost_events_total"), 256);
+  servers_[0].reset();
+  peer_disk.restore_image(image);
+  start_server(0);
+  Bytes remaining = checkpoint;
+  servers_[0]->load_state(remaining);
+  run_scrub_pass();
+  ASSERT_TRUE(run_until_synced());
+  EXPECT_EQ(read_journal(), events_);
+  EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_read_errors_total"), 1);
 }
 
 TEST_F(TradeJournalTest, PrefixThatEveryVersion1JournalLacksCountsAsTrimmed) {
