@@ -23,7 +23,8 @@ struct Restatement {
   OrderId next_order_id{};
   std::uint32_t day_number = 0;  // Of `next_order_id`; 0 if unknown.
   std::optional<Epoch> epoch;
-  bool has_early_orders = false;  // The session sent an Enter before its end marker.
+  std::optional<Epoch> account_epoch;  // `epoch`, or else that of the account's kill.
+  bool has_early_orders = false;       // The session sent an Enter before its end marker.
 };
 
 /// Rebuilds one account's orders from its sessions' messages, and drives the checks.
@@ -130,6 +131,7 @@ class alignas(64) AccountChecker {
   ExposureCheck exposure_check_;
   BalanceCheck balance_check_;
   Epoch view_epoch_{};
+  Epoch min_restatement_epoch_{};  // A restatement of a lower account epoch precedes the view.
   std::uint32_t view_day_number_ = 0;
   std::uint32_t restart_day_number_ = 0;  // The latest day on which the order ids restarted.
   OrderId highest_unacked_id_{};          // Of the requests that were rejected or never answered.

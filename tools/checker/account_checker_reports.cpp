@@ -255,6 +255,8 @@ void AccountChecker::on_report(std::uint32_t session_index, const BalanceAnswer&
   if (session_index != view_session_index_) {
     return;
   }
+  // A reinstatement gives the session an epoch without another restatement.
+  min_restatement_epoch_ = std::max(min_restatement_epoch_, answer.epoch);
   if (answer.epoch >= view_epoch_) {
     exposure_check_.on_balance_answer(answer.sequence);
   }

@@ -11,7 +11,7 @@ void AccountChecker::on_session_start(std::uint32_t client_id) {
 }
 
 void AccountChecker::on_restatement(const Restatement& restatement) {
-  if (restatement.epoch && *restatement.epoch < view_epoch_) {
+  if (restatement.account_epoch && *restatement.account_epoch < min_restatement_epoch_) {
     return;  // Two logins raced, and the later one was observed first.
   }
   if (view_session_index_ == kNoSession) {
@@ -32,6 +32,7 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
   ++state_.shard.result.counts.restatement_count;
   view_session_index_ = restatement.session_index;
   view_epoch_ = restatement.epoch.value_or(view_epoch_);
+  min_restatement_epoch_ = restatement.account_epoch.value_or(min_restatement_epoch_);
   engine_log_check_.prune_stale_requests(state_);
   exposure_check_.check_exposure(state_, state_.highest_accepted_id, restatement.start_sequence);
 }

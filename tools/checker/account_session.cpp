@@ -22,6 +22,7 @@ void AccountSession::on_report(const ouch::AccountQueryResponse& report) {
     restatement.next_order_id = report.next_order_id;
     restatement.day_number = report.trading_day;
     restatement.epoch = report.epoch;
+    restatement.account_epoch = report.epoch ? report.epoch : report.account_epoch;
     restatement.has_early_orders = highest_used_id_ != OrderId{};
     highest_used_id_ = std::max(highest_used_id_, OrderId{to_underlying(report.next_order_id) - 1});
     finish_recovery();

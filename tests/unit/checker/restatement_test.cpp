@@ -10,6 +10,29 @@ TEST_P(Scenario, OrderMissingFromARestatementIsCaught) {
   expect_findings({{Promise::kDurableAck, "order 1: restated with open quantity 0; 5 more"}});
 }
 
+TEST_P(Scenario, RestatementThatIsReadAfterAKilledLoginIsNotTheView) {
+  log_in();
+  accept_order(1, {5, 10});
+  start_session(1);
+  const SessionId late_session_id = session_id_;
+  const Epoch late_epoch = epoch_;
+  publish_event(make_event(EventType::kAccountKilled, kAccount, EpochChange{Epoch{3}}));
+  epoch_ = Epoch{3};
+  start_session(2);
+  feed_message(ouch::AccountQueryResponse{.next_order_id = OrderId{2},
+                                          .execution_cursor = ouch::ExecutionCursor{},
+                                          .account_epoch = Epoch{3}});
+  publish_event(make_event(EventType::kAccountReinstated, kAccount, EpochChange{}));
+  accept_order(2, {6, 10});
+
+  session_id_ = late_session_id;
+  restate_order(1, 5);
+  feed_message(ouch::AccountQueryResponse{.next_order_id = OrderId{2},
+                                          .execution_cursor = ouch::ExecutionCursor{},
+                                          .epoch = late_epoch});
+  EXPECT_EQ(expect_findings({}).counts.restatement_count, 2);
+}
+
 TEST_P(Scenario, RestatementBelowAPartialCancelIsCaught) {
   log_in();
   accept_order(1, {5, 10});
