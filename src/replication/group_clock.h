@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "core/assert.h"
 #include "core/time.h"
 
 namespace kestrel::replication {
@@ -22,13 +23,13 @@ class GroupClock {
   }
 
   void on_leader_time(LogTime time, MonotonicTime now) {
-    offset_ = std::max(offset_, time.time_since_epoch() - now.time_since_epoch());
+    offset_ = std::max(offset_, subtract_duration(time, now.time_since_epoch()));
   }
 
   /// The clock of the leader of `view` read at most `time` at `earliest_time`. That takes a round
   /// trip to show, because a leader's timestamp can be delayed for any time.
   void add_upper_bound(std::uint64_t view, LogTime time, MonotonicTime earliest_time) {
-    const Duration offset = time.time_since_epoch() - earliest_time.time_since_epoch();
+    const Duration offset = subtract_duration(time, earliest_time.time_since_epoch());
     if (view > bounded_view_ || (view == bounded_view_ && offset < max_offset_)) {
       bounded_view_ = view;
       max_offset_ = offset;
@@ -44,7 +45,7 @@ class GroupClock {
   }
   /// Returns the earliest instant at which this clock can have read `time`.
   [[nodiscard]] MonotonicTime find_earliest_instant(LogTime time) const {
-    return MonotonicTime{time.time_since_epoch() - offset_};
+    return MonotonicTime{subtract_duration(time, offset_)};
   }
 
   /// Moves past the clock of every leader that has served: those of `last_entry_view` and before.
@@ -62,6 +63,16 @@ class GroupClock {
   static constexpr Duration kUnknownOffset = Duration::min() / 2;
   /// A bound is ahead by up to a heartbeat interval, which an ordinary election must not add.
   static constexpr Duration kLagTolerance = 50ms;
+
+  /// `time` comes from a peer, and only a faulty one sends a value that overflows.
+  static Duration subtract_duration(LogTime time, Duration duration) {
+    Duration::rep difference = 0;
+    const bool has_overflow =
+        __builtin_sub_overflow(time.time_since_epoch().count(), duration.count(), &difference);
+    KESTREL_ASSERT(!has_overflow, "log time {} ns minus {} ns overflows",
+                   time.time_since_epoch().count(), duration.count());
+    return Duration{difference};
+  }
 
   Duration offset_ = kUnknownOffset;
   std::uint64_t bounded_view_ = 0;

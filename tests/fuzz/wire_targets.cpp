@@ -118,7 +118,8 @@ Seeds make_packet_trailer_seeds() {
   const ByteBuffer body(8);
   ByteBuffer packet(64);
   PacketEncoder{kIdentity}.encode({.destination = kIdentity.node_id, .body = body}, packet);
-  packet.back() ^= std::byte{1};  // The target signs it.
+  // The target signs it. No part of the tag remains, because a mutation could restore the rest.
+  std::ranges::fill(std::span{packet}.last(sizeof(PacketTrailer::tag)), std::byte{});
   return {packet};
 }
 
