@@ -31,7 +31,7 @@ struct DayOrigin {
 /// Shows whether another client can have used the account since the stored orders were sent.
 struct AccountOwnership {
   Epoch exclusive_epoch{};  // None can have through this epoch. Epoch{} if that is unknown.
-  std::uint64_t later_login_count = 0;  // The adapter's own, each of which took one epoch.
+  std::int64_t later_login_count = 0;  // The adapter's own, each of which may take one epoch.
 
   bool operator==(const AccountOwnership&) const = default;
 };

@@ -54,7 +54,7 @@ class OrderTracker final : public ClientListener {
   void update_order(Order& order);
 
   /// A new OUCH session has started. Reports are buffered until on_account_ready.
-  void start_recovery();
+  void start_recovery() { recovery_ = Recovery{}; }
   /// Takes an end marker, before on_account_ready, or the answer to a balance query.
   void on_query_answer(const ouch::AccountQueryResponse& answer);
   /// Repeats the pending cancels of restated orders, without waiting for every engine's.
@@ -88,6 +88,8 @@ class OrderTracker final : public ClientListener {
     bool is_started = false;
     bool is_cursor_contiguous = false;  // Each missed execution adds 1 to the stored cursor.
     OrderId first_unused_order_id{};    // By this login, on any day.
+    OrderId
+        highest_own_order_id{};  // Of the open orders. No other client can use a lower one today.
     std::uint64_t last_order_key = 0;
   };
 
@@ -135,6 +137,7 @@ class OrderTracker final : public ClientListener {
 
   // These and the Reconciliation's process_event are in order_tracker_recovery.cpp.
   void start_reconciliation(Reconciliation& reconciliation);
+  [[nodiscard]] OrderId find_highest_own_order_id(const Reconciliation& reconciliation);
   void process_missed_execution(const ouch::Executed& report, Reconciliation& reconciliation);
   /// Returns false if an order of today with the UserRefNum of `order` must be another one.
   [[nodiscard]] bool may_be_of_current_day(const Order& order) const;

@@ -67,11 +67,6 @@ void OrderTracker::on_connection_closed(std::size_t gateway_index, std::string_v
   }
 }
 
-void OrderTracker::start_recovery() {
-  recovery_ = Recovery{};
-  ++store_.get_ownership().later_login_count;
-}
-
 void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
   has_cancel_on_disconnect_ = answer.has_cancel_on_disconnect;
   if (recovery_) {
@@ -137,6 +132,7 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
   reconciliation.first_unused_order_id = store_.get_next_order_id();
   is_market_closed_ = reconciliation.is_market_closed;
   store_.set_trading_day(marker.trading_day, marker.next_order_id, origin);
+  reconciliation.highest_own_order_id = find_highest_own_order_id(reconciliation);
   if (!cursor) {
     cursor = find_start_cursor(reconciliation.missed_executions, marker, origin.generation);
   }
@@ -147,6 +143,21 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
     output_.send_report(make_news(kHistoryUnavailable,
                                   "executions may be missing; reconcile with the trade export"));
   }
+}
+
+OrderId OrderTracker::find_highest_own_order_id(const Reconciliation& reconciliation) {
+  const auto& open_orders = reconciliation.open_orders;
+  auto entry = open_orders.lower_bound(reconciliation.first_unused_order_id);
+  for (std::size_t count = 0; count < kSliceSize && entry != open_orders.begin(); ++count) {
+    const auto& [order_id, resolution] = *--entry;
+    const std::optional<Order> order = store_.find_open_order(order_id);
+    if (order && is_restated_order(
+                     *order, order_id == order->terms.order_id ? order->terms : order->new_terms,
+                     resolution)) {
+      return order_id;
+    }
+  }
+  return OrderId{};
 }
 
 bool OrderTracker::may_be_of_current_day(const Order& order) const {
@@ -205,6 +216,8 @@ OrderTracker::Attribution OrderTracker::attribute_execution(
     return is_restated_order(order, terms, *entry) ? kStoredOrder : kOtherOrder;
   } else if (!is_unanswered && order.day_index < store_.get_day_index()) {
     return kOtherOrder;
+  } else {
+    is_certain |= is_of_current_generation && report.order_id < reconciliation.highest_own_order_id;
   }
   return is_certain || !may_follow_other_login(report, reconciliation) ? kStoredOrder : kAmbiguous;
 }

@@ -52,6 +52,9 @@ void Session::poll_gateway() {
   } else if (!input->empty()) {
     client_.on_data(*input, std::chrono::steady_clock::now());
   }
+  if (client_.get_stop_reason() == ClientStopReason::kNotAuthorized) {
+    discount_login();
+  }
   tracker_.repeat_cancels(std::exchange(restated_order_ids_, {}));
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance().has_value();
@@ -83,6 +86,10 @@ bool Session::has_pending_cancels() {
 
 void Session::save_state() {
   if (engine_) {
+    if (const auto entry = context_.unsaved_login_counts.extract(get_username())) {
+      std::int64_t& count = store_.get_ownership().later_login_count;
+      count = std::max<std::int64_t>(count + entry.mapped(), 0);
+    }
     store_.save_state();
   }
 }
@@ -96,6 +103,30 @@ void Session::flush_gateway_output() {
   is_flushing_ = true;
   client_.flush();
   is_flushing_ = false;
+}
+
+void Session::connect(std::size_t gateway_index) {
+  is_login_unsent_ = true;
+  is_login_counted_ = false;
+  socket_.connect(gateway_index);
+}
+
+/// A login may take an epoch although its answer never arrives.
+std::size_t Session::write(Bytes bytes) {
+  const std::size_t byte_count = is_flushing_ ? socket_.write(bytes) : 0;
+  if (byte_count > 0 && std::exchange(is_login_unsent_, false) &&
+      store_.get_ownership().exclusive_epoch != Epoch{}) {
+    ++context_.unsaved_login_counts[get_username()];
+    is_login_counted_ = true;
+  }
+  return byte_count;
+}
+
+/// The last login took no epoch.
+void Session::discount_login() {
+  if (std::exchange(is_login_counted_, false)) {
+    --context_.unsaved_login_counts[get_username()];
+  }
 }
 
 void Session::on_fix_request(const Message& request, WallTime arrival_time) {
@@ -127,7 +158,9 @@ void Session::on_fix_disconnect(const std::string& cause) {
 void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginAccepted& /*login*/,
                                bool is_resumed) {
   is_authenticated_ = true;
-  if (!is_resumed) {
+  if (is_resumed) {
+    discount_login();
+  } else {
     context_.recovery_count.add();
     tracker_.start_recovery();
   }

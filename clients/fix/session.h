@@ -17,6 +17,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Call once, if `is_authenticated` and no other Session of this login has an engine.
   void start_engine() {
     engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
+    save_state();  // The first recovery needs the count of logins.
   }
   /// Saves the state for the last time. Only the OUCH session continues.
   void stop_engine();
@@ -57,11 +58,12 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void on_fix_message_lost(int sequence_number) override;
   void on_fix_disconnect(const std::string& cause) override;
 
+  void discount_login();
   void send_report(const Message& report) override;
   void send_cancel(const Order& order, Quantity open_quantity) override;
 
-  void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
-  std::size_t write(Bytes bytes) override { return is_flushing_ ? socket_.write(bytes) : 0; }
+  void connect(std::size_t gateway_index) override;
+  std::size_t write(Bytes bytes) override;
   void close() override { socket_.close(); }
 
   void on_session_start(std::size_t gateway_index, const soup::LoginAccepted& login,
@@ -85,6 +87,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;
+  bool is_login_unsent_ = false;
+  bool is_login_counted_ = false;
   bool is_day_requested_ = false;
   MonotonicTime log_interval_end_;
   int logged_refusal_count_ = 0;  // In that interval.

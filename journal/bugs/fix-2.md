@@ -2,7 +2,8 @@
 
 Status: fixed, except at a login's first logon after an upgrade of the adapter, whose database has no epoch. An
 execution that fits every term of an unanswered order, or of one whose day the gateway cannot tell, is then still taken
-for it. leads-11 and leads-21 have the same cause.
+for it. So it is if as many of the adapter's own logins went unanswered and took no epoch as other clients made.
+leads-11 and leads-21 have the same cause.
 
 Found by: a model tester.
 
@@ -16,15 +17,18 @@ number.
 Fix: Executions that are restated from a cursor carry Symbol, Side, ExecutionTime, AccountEpoch and, if the gateway saw
 its bounds, TradingDay. Each stored order has its day and generation, and a unique OUCH ClOrdID, which identifies it
 while it is open. For a closed order, the epochs show whether another client can have had the account before the
-execution. If so, and the number can have been reused, the adapter reports `unknown_execution` and `outcome_unknown`. An
-exact answer would need the ClOrdID in each trade report, whose 40 bytes are full. Reserving numbers ahead at an engine
-was rejected, because it would hide an old state directory.
+execution. If so, and the number can have been reused, the adapter reports `unknown_execution` and `outcome_unknown`.
+The adapter counts each login that it has sent. Counting only the accepted ones of a connected client gave
+`outcome_unknown` after a link failure, without any other client. An exact answer would need the ClOrdID in each trade
+report, whose 40 bytes are full. Reserving numbers ahead at an engine was rejected, because it would hide an old state
+directory.
 
 Test: `test_execution_of_another_earlier_day_is_unknown`, `test_execution_of_a_later_generation_is_unknown`,
 `test_lost_order_is_not_taken_for_an_ouch_order_with_its_number` and
 `test_stored_order_does_not_get_an_execution_of_the_next_day` fail on 22a83c2.
 `test_execution_of_an_unknown_day_after_an_ouch_login_is_unknown` fails without the epochs.
-`test_unanswered_order_gets_its_execution_from_before_an_ouch_login` shows that a certain execution is still reported.
+`test_unanswered_order_gets_its_execution_from_before_an_ouch_login` and
+`test_adapters_own_login_after_a_logout_leaves_an_execution_certain` show that a certain execution is still reported.
 `test_upgraded_unanswered_order_is_not_taken_for_an_equal_ouch_order` is expected to fail.
 
 Cost: Such an execution is up to 39 bytes longer. A session that enters orders sends one balance query a second, for its

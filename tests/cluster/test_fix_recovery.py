@@ -225,6 +225,34 @@ def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, 
         connection.expect_message(ExecType=8, ClOrdID="lost", CumQty=0)
 
 
+def log_out_unanswered(fix_adapter, connection, *requests):
+    """The adapter reads `requests` and the Logout at once, and so applies none of their reports."""
+    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    for fields in [*requests, dict(MsgType=5)]:
+        connection.send_message(fields)
+    fix_adapter.process.send_signal(signal.SIGCONT)
+    if connection.receive_message()["MsgType"] != "5":
+        pytest.skip("the host was so slow that the adapter read the messages separately")
+
+
+def test_adapters_own_login_after_a_logout_leaves_an_execution_certain(fix_adapter):
+    cluster = fix_adapter.cluster
+    connection = log_on(fix_adapter)
+    connection.enter_order("other", Symbol=SYMBOLS[1])
+    stop_second_engine(cluster)  # The cancel keeps the adapter's gateway session alive.
+    log_out_unanswered(fix_adapter, connection, make_cancel("c", "other", Symbol=SYMBOLS[1]),
+                       make_order("a"))
+    wait_for_value(lambda: max(cluster.fetch_metrics("engine-0", "engine_open_orders")), 1)
+    kill_nodes(cluster.gateways[:1])
+    cluster.start_nodes()
+    wait_until(lambda: fix_adapter.fetch_metric("fix_recoveries_total") >= 2)
+    open_session(cluster, 2).execute_order(10, side="S")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType=0, ClOrdID="a")
+    connection.expect_message(ExecType="F", ClOrdID="a", CumQty=10)
+
+
 @pytest.mark.parametrize("is_reinstated", [False, True])
 def test_unanswered_order_gets_its_execution_from_before_an_ouch_login(fix_adapter, is_reinstated):
     cluster = fix_adapter.cluster
@@ -237,14 +265,7 @@ def test_unanswered_order_gets_its_execution_from_before_an_ouch_login(fix_adapt
         RiskDesk(cluster).apply_action("account reinstate 1")
         connection.enter_order("first", Price=99)
         connection.enter_order("second", Price=99)  # Follows the adapter's query of the epoch.
-    # The adapter reads both messages at once, and so applies no report of the order.
-    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    fix_adapter.process.send_signal(signal.SIGSTOP)
-    connection.send_message(make_order("a"))
-    connection.send_message(dict(MsgType=5))
-    fix_adapter.process.send_signal(signal.SIGCONT)
-    if connection.receive_message()["MsgType"] != "5":
-        pytest.skip("the host was so slow that the adapter read the messages separately")
+    log_out_unanswered(fix_adapter, connection, make_order("a"))
     seller.expect_report(Executed, quantity=10)
     wait_until(lambda: RiskDesk(cluster).fetch_json("account show 1")["filled"] != "0.0000")
     open_session(cluster)

@@ -378,8 +378,7 @@ TEST_F(OrderTrackerTest, StartOfDayDoesNotOvertakeQueuedExecutions) {
 }
 
 TEST_F(OrderTrackerTest, OwnAbortedLoginsLeaveAnUnansweredOrdersExecutionCertain) {
-  store_.get_ownership() = {Epoch{5}};
-  tracker_.start_recovery();
+  store_.get_ownership() = {Epoch{5}, 2};
   tracker_.start_recovery();
   account_epoch_ = Epoch{7};
   execute_order(1, 10);
@@ -396,6 +395,24 @@ TEST_F(OrderTrackerTest, ExecutionOfAnUnansweredReplaceAfterAnotherLoginIsAmbigu
   execute_order(2, 20);
   finish_recovery();
   EXPECT_THAT(collect_output(), ElementsAre("B   /", "83 a 3 0/0", "9 b 3 /"));
+}
+
+TEST_F(OrderTrackerTest, OpenOrderWithAHigherNumberProvesThatNoneWasReused) {
+  Order later_order = store_.create_order(make_entry(2, 10), make_terms(make_entry(2, 10), "b"));
+  later_order.ouch_client_order_id.clear();
+  store_.save_order(later_order);
+  store_.skip_used_order_ids(OrderId{3});
+  store_.get_ownership() = {Epoch{5}};
+  account_epoch_ = Epoch{7};
+  tracker_.start_recovery();
+  tracker_.on_executed({.order_id = OrderId{1},
+                        .quantity = 10,
+                        .price = kPrice,
+                        .is_restated = true,
+                        .is_of_current_day = true});
+  restate_order(2, 10, 0);
+  finish_recovery();
+  EXPECT_THAT(collect_output(), ElementsAre("80 a 0 0/10", "8F a 2 10/0", "80 b 0 0/10"));
 }
 
 TEST_F(OrderTrackerTest, OpenOriginalProvesThatItsReplaceDidNotExecute) {
