@@ -9,8 +9,8 @@ import pytest
 from support.fix import Adapter, log_on, make_order, make_status_request, roll_day
 from support.risk_desk import RiskDesk
 from support.session import open_session
-from test_stored_data import (FIXTURE_DIRECTORY, release, stopped_cluster,  # noqa: F401
-                              stored_cluster)
+from test_stored_data import (FIXTURE_DIRECTORY, archive_name, release,  # noqa: F401
+                              stopped_cluster, stored_cluster)
 
 STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1"}
 BACKDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2000')"
