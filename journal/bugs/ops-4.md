@@ -13,7 +13,7 @@ generation write the record too. A record that cannot be raised is removed; if t
 does not start.
 
 Test: `test_restore_without_a_generation_record_needs_the_generation` in tests/cluster/test_backup_completeness.py; it
-fails without the fix.
+fails without the fix. `GenerationRecordTest.UnwritableRecordIsAnErrorOnlyIfItIsOutdated` covers the unwritable record.
 
 Cost: A restore needs `--generation` on a host that has neither taken a backup with this release nor had a new
 generation.
