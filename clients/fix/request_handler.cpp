@@ -196,7 +196,7 @@ std::optional<Order> RequestHandler::find_original_order(const Message& request)
 
 tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_new_order(
     const Message& request) {
-  if (may_be_duplicate(request) && !is_stale(request)) {
+  if (may_be_duplicate(request)) {  // Even if it seems stale: the day's start time is only a bound.
     return tl::unexpected{OrderRejection{OrderRejectCode::kDuplicateOrder, kPossibleDuplicate}};
   }
   return check_order(request);
@@ -295,8 +295,8 @@ void RequestHandler::start_mass_cancel(const Message& request) {
   }
   if (is_stale(request) || may_be_duplicate(request)) {  // It would cancel later orders.
     tracker_.send_answer(make_mass_cancel_reject(
-        request,
-        {MassCancelRejectCode::kOther, is_stale(request) ? kStaleText : kPossibleDuplicate}));
+        request, {MassCancelRejectCode::kOther,
+                  may_be_duplicate(request) ? kPossibleDuplicate : kStaleText}));
     return;
   }
   store_.save_request(request.at(Tag::kClOrdId), 0);

@@ -10,7 +10,7 @@ namespace kestrel::fix {
 namespace {
 
 constexpr std::size_t kReadSize = 64 << 10;
-constexpr Duration kEpochQueryInterval = 1s;
+constexpr Duration kEpochQueryInterval = 100ms;
 constexpr int kMaxLoggedRefusalsPerSecond = 100;
 
 bool is_refusal(const Message& report) {
@@ -59,9 +59,10 @@ void Session::poll_gateway() {
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance().has_value();
   }
-  // Only after an Accepted, because a query during a day roll would hasten its System Event.
-  if (std::exchange(has_accepted_order_, false) && context_.now.monotonic >= epoch_query_time_ &&
+  // After a close, the answer would make the next start of day overtake the last reports.
+  if (is_epoch_query_due_ && !is_market_closed_ && context_.now.monotonic >= epoch_query_time_ &&
       client_.query_balance()) {
+    is_epoch_query_due_ = false;
     epoch_query_time_ = context_.now.monotonic + kEpochQueryInterval;
   }
   client_.on_poll(context_.now.monotonic);
@@ -180,8 +181,10 @@ void Session::on_report(Bytes message) {
       if (report.is_restated) {
         restated_order_ids_.push_back(report.order_id);
       } else {
-        has_accepted_order_ = true;
+        is_epoch_query_due_ = true;
       }
+    } else if constexpr (std::is_same_v<Report, ouch::SystemEvent>) {
+      is_market_closed_ = report.code == ouch::EventCode::kEndOfDay;
     }
   });
 }

@@ -81,9 +81,10 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   RequestHandler request_handler_;
   std::optional<SessionEngine> engine_;
   std::vector<OrderId> restated_order_ids_;  // Of the current read from the gateway.
-  bool has_accepted_order_ = false;          // Likewise.
-  Epoch epoch_{};                   // The newest that a gateway has reported for this session.
-  MonotonicTime epoch_query_time_;  // The earliest for the next query.
+  bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.
+  bool is_market_closed_ = false;    // Unlike the tracker's, as of the last report received.
+  Epoch epoch_{};                    // The newest that a gateway has reported for this session.
+  MonotonicTime epoch_query_time_;   // The earliest for the next query.
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;

@@ -31,6 +31,6 @@ Test: `test_execution_of_another_earlier_day_is_unknown`, `test_execution_of_a_l
 `test_adapters_own_login_after_a_logout_leaves_an_execution_certain` show that a certain execution is still reported.
 `test_upgraded_unanswered_order_is_not_taken_for_an_equal_ouch_order` is expected to fail.
 
-Cost: Such an execution is up to 39 bytes longer. A session that enters orders sends one balance query a second, for its
-epoch. An unanswered order's own fill gets `outcome_unknown` if another login, a kill or a withdrawal preceded it. The
-FIX database has version 3, which 22a83c2 cannot open.
+Cost: Such an execution is up to 39 bytes longer. A session that enters orders sends up to ten balance queries a second,
+for its epoch. An unanswered order's own fill gets `outcome_unknown` if another login, a kill or a withdrawal preceded
+it. The FIX database has version 3, which 22a83c2 cannot open.

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import socket
+import time
 
 import pytest
 
@@ -261,10 +262,14 @@ def test_unanswered_order_gets_its_execution_from_before_an_ouch_login(fix_adapt
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
     if is_reinstated:  # The session then has a later epoch than its end marker.
+        connection.enter_order("killed", Price=99)
         RiskDesk(cluster).apply_action("account kill 1")
         RiskDesk(cluster).apply_action("account reinstate 1")
+        connection.expect_message(ExecType=4, ClOrdID="killed")
         connection.enter_order("first", Price=99)
-        connection.enter_order("second", Price=99)  # Follows the adapter's query of the epoch.
+        time.sleep(0.2)  # The adapter's query of the epoch is then due,
+        for client_order_id in ["second", "third"]:  # and is answered before these.
+            connection.enter_order(client_order_id, Price=99)
     log_out_unanswered(fix_adapter, connection, make_order("a"))
     seller.expect_report(Executed, quantity=10)
     wait_until(lambda: RiskDesk(cluster).fetch_json("account show 1")["filled"] != "0.0000")

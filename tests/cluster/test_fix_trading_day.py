@@ -68,6 +68,41 @@ def test_stored_client_order_id_gets_no_answer_while_the_day_is_unknown(fix_adap
         connection.expect_message(MsgType="j", BusinessRejectRefID="a", BusinessRejectReason=4)
 
 
+def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter, cluster):
+    roll_day(cluster, open_session(cluster, 2))
+    first_time = format_time()
+    log_on(fix_adapter).enter_order("a")
+    fix_adapter.stop_process()
+    shutil.rmtree(fix_adapter.state_directory)
+    kill_nodes(cluster.gateways)  # They then do not know when the day started.
+    cluster.start_nodes()
+    fix_adapter.start_process()
+    wait_for_next_second()
+    connection = log_on(fix_adapter)
+    connection.expect_message(ExecType="D")
+    connection.send_message(dict(PossResend="Y") | make_order("a", TransactTime=first_time))
+    connection.send_message(make_order("a"))
+    for _ in range(2):
+        connection.expect_message(ExecType=8, OrdRejReason=6)
+
+
+def test_late_reports_of_the_previous_day_use_no_client_order_id_of_today(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    sources = [node.name for node in cluster.get_nodes("engine-1")]
+    cluster.gateways[0].set_fault_rules({"sources": sources, "delay_ms": 1500})
+    for client_order_id in "ab":
+        connection.send_message(make_order(client_order_id, Symbol=SYMBOLS[1]))
+        time.sleep(0.2)  # Separates their reports.
+    if max(cluster.fetch_metrics("engine-1", "engine_open_orders")) < 2:
+        pytest.skip("the host was so slow that an order missed the engine")
+    roll_day(cluster, open_session(cluster, 2, gateway_index=1))
+    connection.skip_to_message(ExecType="C", ClOrdID="b")
+    cluster.gateways[0].set_fault_rules()
+    connection.log_out()
+    log_on(fix_adapter, connection.next_number).enter_order("b")
+
+
 def test_execution_of_a_later_generation_is_unknown(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.enter_order("a")

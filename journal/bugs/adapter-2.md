@@ -1,0 +1,19 @@
+# adapter-2: the FIX adapter's own login made an execution `outcome_unknown`
+
+Status: fixed. The fix of fix-2 had caused it.
+
+Found by: a model tester.
+
+Symptom: After a link failure or an aborted Logon, an unanswered order that had filled got Done for Day, and no Trade.
+
+Cause: The adapter counted only the accepted logins of a connected client, so the epochs of its others looked like
+another client's.
+
+Fix: It counts every login that it sends, and saves the count at the login's next connection. An open order with a
+higher UserRefNum also proves that a number was not reused. The count of logins without a connection is lost if the
+adapter restarts first; the result is then `outcome_unknown`.
+
+Test: `test_adapters_own_login_after_a_logout_leaves_an_execution_certain` and
+`OpenOrderWithAHigherNumberProvesThatNoneWasReused`; both fail without the fix.
+
+Cost: See the status of fix-2.md.
