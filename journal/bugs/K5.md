@@ -16,6 +16,7 @@ are applied in one transaction.
 
 Test: `test_executions_of_the_day_are_reported_once_after_the_state_is_lost`, which gets no News without the fix,
 `FirstRecoveryStoresACursorWithinTheDaysExecutions` and `CursorIsNeverStoredWithinExecutionsThatItCannotCount`.
+`test_execution_of_an_earlier_day_is_reported_after_the_state_is_lost` is expected to fail.
 
 Cost: A login's first logon also gets one News for each execution of the day through OUCH. After lost history or a new
 generation, one transaction of unbounded size delays other sessions.

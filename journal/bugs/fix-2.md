@@ -1,8 +1,8 @@
 # fix-2: another client's execution was reported as a trade of a FIX order
 
-Status: fixed, except at a login's first logon after an upgrade of the adapter, whose database has no epoch. An
-execution that fits every term of an unanswered order, or of one whose day the gateway cannot tell, is then still taken
-for it. So it is if as many of the adapter's own logins went unanswered and took no epoch as other clients made.
+Status: partly fixed. It remains at a login's first logon after an upgrade of the adapter, whose database has no epoch.
+An execution that fits every term of an unanswered order, or of one whose day the gateway cannot tell, is then still
+taken for it. So it is if as many of the adapter's own logins went unanswered and took no epoch as other clients made.
 leads-11 and leads-21 have the same cause.
 
 Found by: a model tester.

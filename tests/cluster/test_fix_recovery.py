@@ -312,3 +312,18 @@ def test_executions_of_the_day_are_reported_once_after_the_state_is_lost(fix_ada
     connection.expect_message(ExecType="I")
     connection.log_out()
     log_on(fix_adapter, connection.next_number).wait_until_recovered()
+
+
+@pytest.mark.xfail(reason="K5: without its state, the adapter asks only for the current day",
+                   strict=True)
+def test_execution_of_an_earlier_day_is_reported_after_the_state_is_lost(fix_adapter):
+    log_on(fix_adapter).enter_order("a")
+    fix_adapter.stop_process()
+    shutil.rmtree(fix_adapter.state_directory)
+    seller = open_session(fix_adapter.cluster, 2)
+    seller.execute_order(4, side="S")
+    roll_day(fix_adapter.cluster, seller)
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter)
+    connection.send_message(make_status_request("a"))
+    connection.expect_message(Headline="unknown_execution")

@@ -215,3 +215,19 @@ def test_client_has_time_to_refuse_a_logon_without_a_gap(fix_adapter):
     start_time = time.monotonic()
     log_on(fix_adapter, connection.next_number).expect_message(ExecType="F")
     assert time.monotonic() - start_time >= 0.5
+
+
+@pytest.mark.xfail(reason="links-4: the wait for a refusal of the Logon is bounded", strict=True)
+def test_report_survives_a_late_refusal_of_the_logon(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="F")  # A client that refuses the Logon discards it.
+    connection.send_message(dict(MsgType=5, Text="MsgSeqNum too low"))
+    connection.expect_message(MsgType=5)
+    connection = RawConnection(fix_adapter).send_logon(ResetSeqNumFlag="Y")
+    connection.expect_message(MsgType="A")
+    connection.send_message(make_status_request("a"))
+    connection.expect_message(ExecType="F")
