@@ -14,10 +14,12 @@ namespace {
 // The file is a FileHeader, a BodyHeader, the firms, the earlier generations' last sequences, the
 // completed requests, the filter, the instruments, the accounts and the logins. The ids that an
 // account or login record counts follow that record. Version 3 has neither of the first two arrays,
-// and shorter records.
+// and shorter records. Version 5 appends a TotalsHeader and the execution totals. A genesis without
+// `first_counted_generation` is still written as version 4.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
-constexpr std::uint64_t kFormatVersion = 4;
+constexpr std::uint64_t kFormatVersion = 5;
+constexpr std::uint64_t kUncountedFormatVersion = 4;
 constexpr std::uint64_t kOldestFormatVersion = 3;
 
 struct FileHeader {
@@ -70,8 +72,14 @@ struct LoginRecord {
   std::uint16_t padding = 0;
 };
 
-static_assert(sizeof(Instrument) == 28 && sizeof(Firm) == 32 && sizeof(AccountRecord) == 64 &&
-                  sizeof(LoginRecord) == 48 && sizeof(CompletedRequest) == 48,
+struct TotalsHeader {
+  std::uint32_t first_counted_generation = 0;
+  std::uint32_t total_count = 0;
+};
+
+static_assert(sizeof(ExecutionTotal) == 24 && sizeof(Instrument) == 28 && sizeof(Firm) == 32 &&
+                  sizeof(AccountRecord) == 64 && sizeof(LoginRecord) == 48 &&
+                  sizeof(CompletedRequest) == 48,
               "a new record layout needs a new kFormatVersion");
 
 void append_raw(std::string& output, Bytes bytes) {
@@ -119,6 +127,11 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
         body, to_bytes(LoginRecord{login.credential, get_count(login.account_ids), login.firm_id}));
     append_raw(body, std::as_bytes(std::span{login.account_ids}));
   }
+  if (genesis.first_counted_generation) {
+    append_raw(body, to_bytes(TotalsHeader{*genesis.first_counted_generation,
+                                           get_count(genesis.execution_totals)}));
+    append_raw(body, std::as_bytes(std::span{genesis.execution_totals}));
+  }
   return body;
 }
 
@@ -134,7 +147,8 @@ std::uint64_t compute_content_hash(const Genesis& genesis, std::uint64_t seed) {
 /// Each method returns false if the input ends too early.
 class BodyDecoder {
  public:
-  BodyDecoder(Bytes body, std::uint64_t version) : bytes_{body}, is_version_3_{version == 3} {}
+  BodyDecoder(Bytes body, std::uint64_t version)
+      : bytes_{body}, is_version_3_{version == 3}, has_totals_{version > kUncountedFormatVersion} {}
 
   bool decode_body(Genesis& genesis) {
     BodyHeader header;
@@ -152,7 +166,8 @@ class BodyDecoder {
            consume_elements(header.filter_word_count, genesis.expired_transfer_filter) &&
            consume_elements(header.instrument_count, genesis.instruments) &&
            consume_elements(header.account_count, genesis.accounts) &&
-           consume_elements(header.login_count, genesis.logins) && bytes_.empty();
+           consume_elements(header.login_count, genesis.logins) && consume_totals(genesis) &&
+           bytes_.empty();
   }
 
  private:
@@ -213,8 +228,19 @@ class BodyDecoder {
     return is_complete;
   }
 
+  bool consume_totals(Genesis& genesis) {
+    genesis.first_counted_generation.reset();
+    TotalsHeader header;
+    if (!has_totals_ || !consume_element(header)) {
+      return !has_totals_;
+    }
+    genesis.first_counted_generation = header.first_counted_generation;
+    return consume_elements(header.total_count, genesis.execution_totals);
+  }
+
   Bytes bytes_;
   bool is_version_3_;
+  bool has_totals_;
 };
 
 struct GenesisFile {
@@ -266,14 +292,14 @@ Result<Genesis> load_genesis(const Deployment& deployment) {
 
 bool is_genesis_upgraded(const std::filesystem::path& path) {
   const auto header = read_file_range(path, 0, sizeof(FileHeader));
-  return header &&
-         load_value<FileHeader>(std::as_bytes(std::span{*header})).version == kFormatVersion;
+  return header && load_value<FileHeader>(std::as_bytes(std::span{*header})).version >=
+                       kUncountedFormatVersion;
 }
 
 Result<> upgrade_genesis(const Deployment& deployment) {
   const auto file = read_genesis_file(deployment.genesis_path, deployment.cluster.engine_count);
   KESTREL_RETURN_IF_ERROR(file);
-  if (file->version == kFormatVersion) {
+  if (file->version >= kUncountedFormatVersion) {
     return {};
   }
   return write_genesis(deployment.genesis_path, file->genesis);
@@ -282,9 +308,11 @@ Result<> upgrade_genesis(const Deployment& deployment) {
 Result<> write_genesis(const std::filesystem::path& path, const Genesis& genesis) {
   const std::string body =
       encode_body(genesis, genesis.id != 0 ? genesis.id : compute_content_hash(genesis, 0));
+  const std::uint64_t version =
+      genesis.first_counted_generation ? kFormatVersion : kUncountedFormatVersion;
   std::string contents;
   append_raw(contents,
-             to_bytes(FileHeader{kMagic, kFormatVersion, XXH3_64bits(body.data(), body.size())}));
+             to_bytes(FileHeader{kMagic, version, XXH3_64bits(body.data(), body.size())}));
   return replace_whole_file(path, contents + body, kPrivateFileMode);
 }
 

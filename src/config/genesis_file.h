@@ -16,10 +16,10 @@ namespace kestrel {
                                            std::size_t engine_count);
 [[nodiscard]] Result<Genesis> load_genesis(const Deployment& deployment);
 
-/// Returns whether the file's header has the current version.
+/// Returns whether the file's header has a version that records the engine count.
 [[nodiscard]] bool is_genesis_upgraded(const std::filesystem::path& path);
 
-/// Rewrites a file of an earlier version, and keeps its id. Call it only once the cluster has run
+/// Rewrites a file of version 3, and keeps its id. Call it only once the cluster has run
 /// with `deployment`, because it makes that engine count permanent.
 [[nodiscard]] Result<> upgrade_genesis(const Deployment& deployment);
 

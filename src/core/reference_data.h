@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "core/completed_request.h"
@@ -106,6 +107,16 @@ struct GenesisAccount {
   FirmId firm_id = kDefaultFirm;
 };
 
+/// The trade reports of one account at one engine, in an earlier generation.
+struct ExecutionTotal {
+  AccountId account_id{};
+  std::uint8_t generation = 0;
+  EngineId engine_id{};
+  std::uint16_t padding = 0;
+  std::uint64_t count = 0;   // Not 0.
+  Sequence last_sequence{};  // Of the account's last event of any type in that generation.
+};
+
 /// The state before the first stream event of a generation. Every node starts from an equal copy.
 struct Genesis {
   std::uint8_t generation = 0;
@@ -120,6 +131,10 @@ struct Genesis {
   /// The last valid sequence of each earlier generation whose journal is kept, ascending.
   std::vector<Sequence> previous_last_sequences;
   Sequence day_start_sequence{};  // Of this day's market open, if an earlier generation has it.
+  /// The sequencer counts executions in this generation and all later ones. Unset if a release
+  /// without the counts wrote this genesis, so that its checkpoints keep their format.
+  std::optional<std::uint8_t> first_counted_generation = 0;
+  std::vector<ExecutionTotal> execution_totals;  // Ascending by generation, then by account.
   /// Identifies the state that starts from this genesis, in every file format. 0 until written.
   std::uint64_t id = 0;
 };

@@ -10,7 +10,7 @@ ExchangeState::ExchangeState(const Genesis& genesis, EventSink sink)
     : genesis_{genesis},
       sink_{std::move(sink)},
       last_sequence_{get_generation_base(genesis.generation)},
-      ledgers_{genesis.generation},
+      ledgers_{genesis.generation, genesis.first_counted_generation.has_value()},
       reference_data_{genesis} {
   for (const GenesisAccount& account : genesis.accounts) {
     ledgers_.add_ledger(make_ledger(account, genesis.generation));

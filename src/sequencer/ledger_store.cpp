@@ -1,7 +1,10 @@
 #include "sequencer/ledger_store.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <vector>
+
+#include "wire/stream_messages.h"
 
 namespace kestrel {
 
@@ -33,8 +36,46 @@ Money LedgerStore::get_filled_exposure(AccountId account_id) const {
   return Money{std::abs(get_net_filled(index).units)};
 }
 
+std::vector<ExecutionTotal> LedgerStore::list_execution_totals() const {
+  std::vector<ExecutionTotal> totals;
+  for (std::size_t engine_index = 0; engine_index < execution_counts_.size(); ++engine_index) {
+    const SnapshotVector<std::uint64_t>& counts = execution_counts_[engine_index];
+    for (AccountIndex index = 0; index < counts.size(); ++index) {
+      if (counts[index] > 0) {
+        totals.push_back({.account_id = ledgers_[index].account_id,
+                          .generation = get_generation(base_sequence_),
+                          .engine_id = static_cast<EngineId>(engine_index),
+                          .count = counts[index],
+                          .last_sequence = get_last_sequence(heads_[index])});
+      }
+    }
+  }
+  std::ranges::sort(totals, {}, [](const ExecutionTotal& total) {
+    return std::pair{total.account_id, total.engine_id};
+  });
+  return totals;
+}
+
+std::size_t LedgerStore::get_state_size() const {
+  std::size_t size = heads_.size() * (sizeof(ChainHead) + sizeof(AccountLedger));
+  for (const SnapshotVector<std::uint64_t>& counts : execution_counts_) {
+    size += counts.size() * sizeof(std::uint64_t);
+  }
+  return size;
+}
+
+void LedgerStore::save_state(CheckpointWriter& checkpoint) const {
+  save_fields(checkpoint, heads_, ledgers_);
+  for (const SnapshotVector<std::uint64_t>& counts : execution_counts_) {
+    save_field(checkpoint, counts);
+  }
+}
+
 void LedgerStore::load_state(Bytes& checkpoint) {
   load_fields(checkpoint, heads_, ledgers_);
+  for (SnapshotVector<std::uint64_t>& counts : execution_counts_) {
+    load_field(checkpoint, counts);
+  }
   indexes_ = {};
   for (const AccountLedger& ledger : ledgers_.get_view()) {
     indexes_.add_account(ledger.account_id);

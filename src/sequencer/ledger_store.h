@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "core/account_index_map.h"
 #include "core/snapshot_vector.h"
@@ -13,7 +14,10 @@ namespace kestrel {
 /// gateways compare it with reservations.
 class LedgerStore {
  public:
-  explicit LedgerStore(std::uint8_t generation) : base_sequence_{get_generation_base(generation)} {}
+  /// See Genesis::first_counted_generation.
+  LedgerStore(std::uint8_t generation, bool counts_executions)
+      : base_sequence_{get_generation_base(generation)},
+        execution_counts_(counts_executions ? kMaxEngineCount : 0) {}
 
   void add_ledger(const AccountLedger& ledger);
 
@@ -39,6 +43,9 @@ class LedgerStore {
     const Money value = compute_notional(report.price, report.quantity);
     head.position += report.side == Side::kBuy ? value : Money{-value.units};
     head.set_link(event.sequence, event.owner);
+    if (!execution_counts_.empty()) [[likely]] {
+      count_execution(index, get_engine_id(report.match_number));
+    }
   }
 
   /// Returns kNoAccountIndex for an unknown account.
@@ -58,11 +65,11 @@ class LedgerStore {
   /// Returns the exposure of an existing account that has no open order.
   [[nodiscard]] Money get_filled_exposure(AccountId account_id) const;
   [[nodiscard]] AccountIndex get_count() const { return heads_.size(); }
-  [[nodiscard]] std::size_t get_state_size() const {
-    return heads_.size() * (sizeof(ChainHead) + sizeof(AccountLedger));
-  }
+  /// Returns this generation's counts, ascending by account.
+  [[nodiscard]] std::vector<ExecutionTotal> list_execution_totals() const;
+  [[nodiscard]] std::size_t get_state_size() const;
 
-  void save_state(CheckpointWriter& checkpoint) const { save_fields(checkpoint, heads_, ledgers_); }
+  void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
   void load_v1_state(Bytes& checkpoint);
 
@@ -92,12 +99,21 @@ class LedgerStore {
     return head.get_sequence_offset() == 0 ? Sequence{}
                                            : base_sequence_ + head.get_sequence_offset();
   }
+  void count_execution(AccountIndex index, EngineId engine_id) {
+    SnapshotVector<std::uint64_t>& counts = execution_counts_.at(to_underlying(engine_id));
+    while (counts.size() <= index) [[unlikely]] {
+      counts.push_back(0);
+    }
+    ++counts[index];
+  }
   void link_control_event(AccountIndex index, StreamEvent& event);
 
   Sequence base_sequence_;
   AccountIndexMap indexes_;
   SnapshotVector<ChainHead> heads_;
   SnapshotVector<AccountLedger> ledgers_;  // Their `filled` and `last_sequence` are stale.
+  /// By engine, then by account. A new generation has no engine state to align a cursor with.
+  std::vector<SnapshotVector<std::uint64_t>> execution_counts_;
 };
 
 }  // namespace kestrel

@@ -116,9 +116,7 @@ def test_balance_and_history_reach_earlier_generations(start_exchange):
     assert (history["trimmed"], types.count("trade_report"), types[-1]) == (False, 8, "deposit")
 
 
-@pytest.mark.parametrize("has_trimmed_event", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="stream-9: nothing records how many of an account's executions were trimmed",
-    strict=True))])
+@pytest.mark.parametrize("has_trimmed_event", [False, True])
 def test_cursor_of_a_trimmed_generation_gets_the_retained_executions(start_exchange,
                                                                      has_trimmed_event):
     cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1")
@@ -132,15 +130,15 @@ def test_cursor_of_a_trimmed_generation_gets_the_retained_executions(start_excha
     session.send_requests(AccountQuery(is_restated=True))
     cursor = session.receive_report().execution_cursor
     generate_reports(cluster, 4, account_id=1)
-    start_generation(cluster)
-
-    session = send_login(cluster)
-    session.expect_login()
-    session.send_requests(AccountQuery(is_restated=True, execution_cursor=cursor))
-    execution_count = 0
-    while isinstance(report := session.receive_report(), Executed):
-        execution_count += 1
-    assert (execution_count, report.is_history_unavailable) == (4, False)
+    for _ in range(2):
+        start_generation(cluster)
+        session = send_login(cluster)
+        session.expect_login()
+        session.send_requests(AccountQuery(is_restated=True, execution_cursor=cursor))
+        execution_count = 0
+        while isinstance(report := session.receive_report(), Executed):
+            execution_count += 1
+        assert (execution_count, report.is_history_unavailable) == (4, False)
 
 
 def test_export_names_a_range_that_every_replica_lost(start_exchange):

@@ -234,6 +234,11 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   requests.copy_to_genesis(genesis);
   genesis.previous_last_sequences = context.genesis.previous_last_sequences;
   genesis.previous_last_sequences.push_back(result.last_sequence);
+  genesis.first_counted_generation =
+      context.genesis.first_counted_generation.value_or(genesis.generation);
+  genesis.execution_totals = context.genesis.execution_totals;
+  std::ranges::copy(state.get_ledgers().list_execution_totals(),
+                    std::back_inserter(genesis.execution_totals));
   const std::optional<Sequence> day_start = service.get_trading_day().start_sequence;
   genesis.day_start_sequence = day_start ? *day_start : find_day_start(sources, result);
   return result;

@@ -1,6 +1,7 @@
 #include "stream/client/execution_loader.h"
 
 #include <algorithm>
+#include <memory>
 #include <ranges>
 
 #include "stream/client/range_fetcher.h"
@@ -83,6 +84,7 @@ void ExecutionLoader::replay_missed(std::uint64_t tag, AccountId account_id, Seq
     }
   }
   const std::uint8_t generation = find_generation(cursor);
+  replay.is_from_cursor = true;
   replay.needs_walk = generation >= get_cursor_generation() && !replay.engines.empty();
   if (generation < get_cursor_generation()) {
     const Sequence last = genesis_.previous_last_sequences[generation];
@@ -148,6 +150,8 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
   for (; !replay.earlier_ranges.empty() && replay.earlier_ranges.front().is_empty();
        replay.earlier_ranges.pop_front()) {
     replay.skip_counts.clear();
+    replay.first_missed_sequences.clear();
+    replay.has_used_totals = false;
     replay.is_incomplete |= !std::exchange(replay.skipped_range, {}).is_empty();
   }
   const SequenceRange range = replay.earlier_ranges.empty()
@@ -155,6 +159,10 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
                                   : replay.earlier_ranges.front();
   if (replay.earlier_ranges.empty() && replay.engines.empty()) {
     deliver_page(replay_id, {}, ReplayStatus::kComplete);
+  } else if (!replay.earlier_ranges.empty() && replay.is_from_cursor &&
+             get_generation(range.last) >= genesis_.first_counted_generation.value_or(UINT8_MAX) &&
+             !std::exchange(replay.has_used_totals, true)) {
+    walk_earlier_generation(replay_id, replay);
   } else if (replay.needs_walk) {
     start_walk(replay_id, replay);
   } else if (range.is_empty()) {
@@ -164,6 +172,51 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
         {range, replay_id.second, AccountQuery::kEvents},
         [this, replay_id](const AccountPage& page) { on_page(replay_id, page); });
   }
+}
+
+/// Finds the first missed report of each engine from the generation's end, so that no event before
+/// those is needed. If an event is missing, the count from the start may identify further reports.
+void ExecutionLoader::walk_earlier_generation(ReplayId replay_id, Replay& replay) {
+  const SequenceRange range = replay.earlier_ranges.front();
+  const auto totals = std::ranges::equal_range(
+      genesis_.execution_totals, std::pair{get_generation(range.last), replay_id.second}, {},
+      [](const ExecutionTotal& total) { return std::pair{total.generation, total.account_id}; });
+  const auto missed_counts = std::make_shared<std::map<EngineId, std::uint64_t>>();
+  for (const ExecutionTotal& total : totals) {
+    if (const std::uint64_t seen_count = replay.skip_counts[total.engine_id];
+        total.count > seen_count) {
+      missed_counts->emplace(total.engine_id, total.count - seen_count);
+    }
+  }
+  const Sequence last = missed_counts->empty() ? range.after : totals.front().last_sequence;
+  replay.earlier_ranges.front().last = last;
+  const auto visit_event = [&replay, missed_counts](const StreamEvent& event) {
+    replay.epochs.add_event(event);
+    const auto entry =
+        event.type == EventType::kTradeReport
+            ? missed_counts->find(get_engine_id(event.get_body<TradeReport>().match_number))
+            : missed_counts->end();
+    if (entry != missed_counts->end()) {
+      replay.first_missed_sequences[entry->first] = event.sequence;
+      if (--entry->second == 0) {
+        missed_counts->erase(entry);
+      }
+    }
+    return !missed_counts->empty();
+  };
+  const auto on_completion = [this, replay_id, &replay, missed_counts](bool /*is_complete*/) {
+    if (!missed_counts->empty()) {
+      replay.is_incomplete = true;
+      replay.epochs = {};
+    } else if (!replay.first_missed_sequences.empty()) {
+      replay.earlier_ranges.front().after =
+          std::ranges::min(std::views::values(replay.first_missed_sequences)) - 1;
+      std::ranges::fill(std::views::values(replay.skip_counts), UINT64_MAX);
+    }
+    ready_ids_.insert(replay_id);
+  };
+  replay.walk_id =
+      walker_.start_walk(replay_id.second, {range.after, last}, visit_event, on_completion);
 }
 
 /// Returns false while the stream has not reached the replay's day. A short day is walked, because
@@ -370,7 +423,10 @@ bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
   const MatchNumber match_number = event.get_body<TradeReport>().match_number;
   if (!replay.earlier_ranges.empty()) {
     std::uint64_t& skip_count = replay.skip_counts[get_engine_id(match_number)];
-    return std::exchange(skip_count, std::max<std::uint64_t>(skip_count, 1) - 1) == 0;
+    const auto first_missed = replay.first_missed_sequences.find(get_engine_id(match_number));
+    return std::exchange(skip_count, std::max<std::uint64_t>(skip_count, 1) - 1) == 0 ||
+           (first_missed != replay.first_missed_sequences.end() &&
+            event.sequence >= first_missed->second);
   }
   const auto entry = replay.engines.find(get_engine_id(match_number));
   if (entry == replay.engines.end()) {

@@ -38,6 +38,8 @@ struct ExecutionPosition {
 ///
 /// The start of a day is a sequence, from which the journal's account index reads forward. A cursor
 /// is a count, so the account's chain is first walked back that far; one page needs no second pass.
+/// In an earlier generation, the genesis has the totals for that walk. Without them, the count is
+/// skipped from the generation's start.
 class ExecutionLoader {
  public:
   static constexpr std::size_t kMaxPageSize = 512;
@@ -86,6 +88,10 @@ class ExecutionLoader {
     std::map<EngineId, EngineSelection> engines;
     std::deque<SequenceRange> earlier_ranges;       // Of earlier generations.
     std::map<EngineId, std::uint64_t> skip_counts;  // In the first of those.
+    std::map<EngineId, Sequence>
+        first_missed_sequences;  // Likewise, as far as a walk has found them.
+    bool is_from_cursor = false;
+    bool has_used_totals = false;      // For that first range.
     SequenceRange skipped_range;       // No replica has it, and no later event was read yet.
     Sequence after{};                  // This generation is replayed through this.
     Sequence lost_end{};               // Of the last skipped range with events of the account.
@@ -99,6 +105,7 @@ class ExecutionLoader {
   Replay& add_replay(ReplayId replay_id, Sequence chain_head);
   void add_earlier_ranges(Replay& replay, Sequence after) const;
   void advance_replay(ReplayId replay_id);
+  void walk_earlier_generation(ReplayId replay_id, Replay& replay);
   bool select_day(Replay& replay) const;
   void start_walk(ReplayId replay_id, Replay& replay);
   static bool count_report(Replay& replay, const StreamEvent& event);

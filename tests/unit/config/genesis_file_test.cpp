@@ -36,7 +36,9 @@ class GenesisFileTest : public ScratchFilesTest {
       .firms = {{}, {*pad_text<FirmName>("north"), Money{17}, FirmId{1}}},
       .engine_count = 3,
       .previous_last_sequences = {Sequence{18}},
-      .day_start_sequence = Sequence{19}};
+      .day_start_sequence = Sequence{19},
+      .first_counted_generation = 2,
+      .execution_totals = {{AccountId{7}, 2, EngineId{1}, 0, 20, Sequence{21}}}};
 };
 
 TEST_F(GenesisFileTest, PreservesEveryField) {
@@ -48,6 +50,9 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
   EXPECT_EQ(loaded.engine_count, 3);
   EXPECT_EQ(loaded.previous_last_sequences, genesis_.previous_last_sequences);
   EXPECT_EQ(loaded.day_start_sequence, Sequence{19});
+  EXPECT_EQ(loaded.first_counted_generation, 2);
+  EXPECT_THAT(loaded.execution_totals.at(0),
+              testing::FieldsAre(AccountId{7}, 2, EngineId{1}, 0, 20, Sequence{21}));
   EXPECT_EQ(loaded.logins.at(0).firm_id, FirmId{1});
   EXPECT_EQ(loaded.expired_transfer_filter, (std::vector<std::uint64_t>{14, 15}));
   EXPECT_EQ(loaded.completed_requests.at(0).sequence, Sequence{13});

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "stream_fixture.h"
 
 namespace kestrel {
@@ -285,6 +287,7 @@ TEST_F(TrimmedExecutionTest, DeliversTheRetainedReportsOfAnIncompleteReplay) {
 }
 
 TEST_F(TrimmedExecutionTest, CursorOfAnEarlierGenerationNeedsOnlyTheAccountsOwnEvents) {
+  genesis_.first_counted_generation = 1;
   trim_journals();
   commit_matches(1, 10);
   const std::vector expected_reports = commit_matches(11, 20);
@@ -295,7 +298,54 @@ TEST_F(TrimmedExecutionTest, CursorOfAnEarlierGenerationNeedsOnlyTheAccountsOwnE
   EXPECT_EQ(gateways_[0]->executions[kTag], expected_reports);
 }
 
+TEST_F(TrimmedExecutionTest, TotalsAlignACursorWhoseSeenReportsAreTrimmed) {
+  commit_matches(1, 10);
+  commit_match(2, 1);
+  trim_journals();
+  commit_matches(11, 20);
+  std::vector expected_reports{commit_match(1, 21)};
+  commit_match(0, 21);
+  std::ranges::copy(commit_matches(22, 400), std::back_inserter(expected_reports));
+  start_next_generation();
+  start_next_generation();
+  expected_reports.push_back(commit_match(2, get_generation_base(2) + 1));
+  start_next_generation();
+  log_in(kAccount);
+  start_load({{}, {}, {}}, {21, 20, 1});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), expected_reports);
+
+  start_load({{}, {}, {}}, {21, 20, 0});  // The missed report of engine 2 is trimmed.
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
+}
+
+TEST_F(TrimmedExecutionTest, CursorThatMissedNothingNeedsNoEventOfItsGeneration) {
+  commit_matches(1, 10);
+  trim_journals();
+  start_next_generation();
+  log_in(kAccount);
+  start_load({{}, {}}, {10, 12});  // Two of those executions are void.
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag], std::vector<StreamEvent>{});
+}
+
+// stream-9
+TEST_F(TrimmedExecutionTest, KnownBugCursorOfATrimmedGenerationWithoutTotalsIsAligned) {
+  genesis_.first_counted_generation = 1;
+  commit_match(0, 1);
+  trim_journals();
+  commit_match(0, 2);
+  start_next_generation();
+  log_in(kAccount);
+  start_load({{}}, {1});
+  ASSERT_TRUE(run_until_loaded());
+  const bool is_complete = gateways_[0]->executions[kTag].has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+}
+
 TEST_F(TrimmedExecutionTest, CursorInATrimmedGenerationRepeatsNoReport) {
+  genesis_.first_counted_generation = 1;
   commit_match(0, 1);
   trim_journals();
   commit_match(0, 2);

@@ -88,6 +88,18 @@ void StreamFixture::start_next_generation() {
   for (auto& server : servers_) {
     server->on_stop();
   }
+  for (const auto& [account_id, sequences] : account_sequences_) {
+    std::map<EngineId, std::uint64_t> counts;
+    for (const Sequence sequence : sequences) {
+      if (const StreamEvent& event = get_event(sequence); event.type == EventType::kTradeReport) {
+        ++counts[get_engine_id(event.get_body<TradeReport>().match_number)];
+      }
+    }
+    for (const auto& [engine_id, count] : counts) {
+      genesis_.execution_totals.push_back(
+          {account_id, genesis_.generation, engine_id, 0, count, sequences.back()});
+    }
+  }
   genesis_.previous_last_sequences.push_back(get_last_sequence());
   ++genesis_.generation;
   genesis_.accounts.clear();
