@@ -15,6 +15,7 @@ from support.cluster import REPOSITORY_DIRECTORY, Cluster, kill_nodes
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session, send_login
 from support.stored_data import read_stored_state
+from support.waiting import wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
 
@@ -102,7 +103,8 @@ def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_clust
 
 
 @pytest.mark.parametrize("release, archive_name", [("cb9feb4", "closed_day.tar.xz")])
-def test_day_that_the_first_release_closed_has_only_its_own_executions(stored_cluster):
+@pytest.mark.parametrize("has_hole", [False, True])
+def test_day_that_the_first_release_closed_has_only_its_own_executions(stored_cluster, has_hole):
     def fetch_day_flags(query):
         session = send_login(stored_cluster)
         session.expect_login()
@@ -115,14 +117,17 @@ def test_day_that_the_first_release_closed_has_only_its_own_executions(stored_cl
         return flags
 
     def check_executions():
-        assert len(fetch_day_flags(AccountQuery())) == 2
+        assert len(fetch_day_flags(AccountQuery())) == 4
         cursor_query = AccountQuery(is_restated=True, execution_cursor={0: 0})
-        assert fetch_day_flags(cursor_query) == [False] * 4 + [True] * 2
+        assert fetch_day_flags(cursor_query) == [False] * 4 + [True] * 4
 
     kill_nodes(stored_cluster.gateways)  # The first ones may have seen the whole stream.
     stored_cluster.start_nodes()
     check_executions()
+    wait_until(lambda: not list(stored_cluster.directory.glob("data/*/trades.v1.*")))
     stored_cluster.run_command("down")
+    for node in stored_cluster.get_nodes("sequencer") if has_hole else []:
+        (node.data_directory / "trades.v2.n8192-00000000000000008193.segment").unlink()
     stored_cluster.run_command("new-generation", "--accept-data-loss")
     stored_cluster.start_nodes()
     check_executions()

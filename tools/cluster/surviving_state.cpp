@@ -121,8 +121,8 @@ std::optional<StreamEvent> find_journaled_event(std::span<Source> sources, Seque
 }
 
 /// A checkpoint of format 1 omits the open of a day that is closed. If the journals lack it too,
-/// returns the sequence before the newest missing event, so that a replay of the day notices the
-/// loss.
+/// returns the start of the first missing range that can have it, so that a replay of the day
+/// notices the loss.
 Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) {
   constexpr std::uint64_t kChunkEventCount = 1 << 16;  // A journal is read forwards.
   const auto find_event = [&](Sequence sequence) {
@@ -134,17 +134,35 @@ Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) 
   };
   SequenceRange range{get_generation_range(get_generation(state.last_sequence)).after,
                       state.last_sequence};
-  std::optional<Sequence> day_start;
-  while (!day_start && !range.is_empty()) {
+  Sequence first_stored = state.checkpoint_sequence + 1;
+  for (const Source& source : sources) {
+    first_stored = std::min(first_stored, source.trades->get_first_sequence());
+  }
+  const std::uint32_t day_number = state.next_genesis.market.day_number;
+  Sequence day_start = range.after;
+  while (!range.is_empty() && range.last >= first_stored) {
     const Sequence after = range.last - std::min(kChunkEventCount, range.get_count());
+    std::optional<Sequence> boundary;  // After the chunk's last event of an earlier day.
+    bool has_earlier_day = false;
     for (Sequence sequence = after + 1; sequence <= range.last; sequence = sequence + 1) {
-      if (const auto event = find_event(sequence); !event || is_day_start(*event)) {
-        day_start = event ? sequence : sequence - 1;
+      const auto event = find_event(sequence);
+      if (!event) {
+        boundary = boundary.value_or(sequence - 1);
+      } else if (event->type == EventType::kMarketChanged &&
+                 event->get_body<MarketState>().day_number != day_number) {
+        has_earlier_day = true;
+        boundary.reset();
+      } else if (is_day_start(*event)) {
+        return sequence;
       }
+    }
+    day_start = boundary.value_or(day_start);
+    if (has_earlier_day) {
+      return day_start;
     }
     range.last = after;
   }
-  return day_start.value_or(range.after);
+  return range.is_empty() ? day_start : range.after;
 }
 
 /// No order survives, so no reservation does, and a day that was closing is closed.

@@ -28,6 +28,11 @@ bool has_last_match(const auto& engine, Sequence read_sequence) {
          (engine.has_taker_report || engine.last_match_sequence < read_sequence);
 }
 
+/// Returns whether the next report is among the `skip_count` that precede the selected ones.
+bool skip_report(std::uint64_t& skip_count) {
+  return std::exchange(skip_count, std::max<std::uint64_t>(skip_count, 1) - 1) > 0;
+}
+
 void note_last_match(auto& engine, const StreamEvent& event) {
   const auto report = event.get_body<TradeReport>();
   if (report.match_number == engine.last_match_number) {
@@ -80,7 +85,7 @@ void ExecutionLoader::replay_missed(std::uint64_t tag, AccountId account_id, Seq
     if (execution_count > seen_count) {
       replay.engines[get_engine_id(last_match_number)] = {
           last_match_number, execution_count - seen_count,
-          day_count > 0 && !day_.is_from_first_release};
+          day_count > 0 && !day_.is_from_first_release, seen_count};
     }
   }
   const std::uint8_t generation = find_generation(cursor);
@@ -232,6 +237,10 @@ bool ExecutionLoader::select_day(Replay& replay) const {
   if (is_current && day_.start_sequence && !replay.has_inexact_counts) {
     add_earlier_ranges(replay, *day_.start_sequence);
     replay.after = std::max(replay.after, *day_.start_sequence);
+  } else {
+    for (auto& [engine_id, engine] : replay.engines) {
+      engine.skip_count = UINT64_MAX;
+    }
   }
   std::uint64_t count = 0;
   for (const auto& [engine_id, engine] : replay.engines) {
@@ -251,7 +260,7 @@ void ExecutionLoader::start_walk(ReplayId replay_id, Replay& replay) {
     return;
   }
   for (auto& [engine_id, engine] : replay.engines) {
-    engine = {engine.last_match_number, engine.count, engine.is_of_day};
+    engine = {engine.last_match_number, engine.count, engine.is_of_day, engine.skip_count};
   }
   replay.reports.clear();
   replay.chain_head = std::max(replay.chain_head, chain_head);
@@ -323,21 +332,34 @@ void ExecutionLoader::on_walk_completion(ReplayId replay_id, bool is_complete) {
     waiting_ids_.insert(replay_id);
     return;
   }
-  replay.is_incomplete |= !std::ranges::all_of(
-      engines, [&](const auto& engine) { return has_all_reports(replay, engine); });
-  std::erase_if(replay.engines, [](const auto& entry) { return entry.second.walked_count == 0; });
-  if (replay.reports.size() <= kMaxPageSize) {
-    const std::vector<StreamEvent> reports{replay.reports.rbegin(), replay.reports.rend()};
-    deliver_page(replay_id, reports, ReplayStatus::kComplete);
+  // Reading forwards can identify the reports before a missing event, and show that it is no
+  // report.
+  const bool should_read_from_start =
+      !is_complete && std::ranges::any_of(engines, [](const EngineSelection& engine) {
+        return engine.walked_count < engine.count && engine.skip_count != UINT64_MAX;
+      });
+  const Sequence walked_after = std::ranges::min(engines, {}, &EngineSelection::after).after;
+  if (should_read_from_start) {
+    replay.walked_epochs = std::exchange(replay.epochs, {});
+    replay.walked_after = walked_after;
   } else {
-    replay.needs_walk = false;
-    replay.reports = {};
-    replay.after = std::ranges::min(engines, {}, &EngineSelection::after).after;
-    for (EngineSelection& engine : engines) {
-      engine = {engine.last_match_number, engine.count, engine.is_of_day, engine.after};
+    replay.is_incomplete |= !std::ranges::all_of(
+        engines, [&](const auto& engine) { return has_all_reports(replay, engine); });
+    if (replay.reports.size() <= kMaxPageSize) {
+      const std::vector<StreamEvent> reports{replay.reports.rbegin(), replay.reports.rend()};
+      deliver_page(replay_id, reports, ReplayStatus::kComplete);
+      return;
     }
-    ready_ids_.insert(replay_id);
+    std::erase_if(replay.engines, [](const auto& entry) { return entry.second.walked_count == 0; });
+    replay.after = walked_after;
   }
+  replay.needs_walk = false;
+  replay.reports = {};
+  for (EngineSelection& engine : engines) {
+    engine = {engine.last_match_number, engine.count, engine.is_of_day,
+              should_read_from_start ? engine.skip_count : UINT64_MAX, engine.after};
+  }
+  ready_ids_.insert(replay_id);
 }
 
 void ExecutionLoader::on_page(ReplayId replay_id, const AccountPage& page) {
@@ -388,6 +410,9 @@ void ExecutionLoader::check_chain(Replay& replay, Sequence previous_sequence) {
   replay.epochs = {};
   if (replay.earlier_ranges.empty()) {
     replay.lost_end = range.last;
+    for (auto& [engine_id, engine] : replay.engines) {
+      engine.skip_count = engine.skip_count > 0 ? UINT64_MAX : 0;
+    }
     return;
   }
   replay.is_incomplete = true;
@@ -424,9 +449,8 @@ bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
   if (!replay.earlier_ranges.empty()) {
     std::uint64_t& skip_count = replay.skip_counts[get_engine_id(match_number)];
     const auto first_missed = replay.first_missed_sequences.find(get_engine_id(match_number));
-    return std::exchange(skip_count, std::max<std::uint64_t>(skip_count, 1) - 1) == 0 ||
-           (first_missed != replay.first_missed_sequences.end() &&
-            event.sequence >= first_missed->second);
+    return !skip_report(skip_count) || (first_missed != replay.first_missed_sequences.end() &&
+                                        event.sequence >= first_missed->second);
   }
   const auto entry = replay.engines.find(get_engine_id(match_number));
   if (entry == replay.engines.end()) {
@@ -434,8 +458,8 @@ bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
   }
   EngineSelection& engine = entry->second;
   note_last_match(engine, event);
-  const bool is_selected =
-      event.sequence > engine.after && match_number <= engine.last_match_number;
+  const bool is_selected = (!skip_report(engine.skip_count) || event.sequence > engine.after) &&
+                           match_number <= engine.last_match_number;
   engine.count -= is_selected && engine.count > 0 ? 1 : 0;
   return is_selected;
 }
@@ -443,7 +467,10 @@ bool ExecutionLoader::select_report(Replay& replay, const StreamEvent& event) {
 void ExecutionLoader::deliver_page(ReplayId replay_id, EventSpan reports, ReplayStatus status) {
   std::vector<Epoch> epochs;
   for (const StreamEvent& report : reports) {
-    epochs.push_back(replays_.at(replay_id).epochs.find_epoch(report.sequence));
+    const Replay& replay = replays_.at(replay_id);
+    const EpochHistory& history =
+        report.sequence > replay.walked_after ? replay.walked_epochs : replay.epochs;
+    epochs.push_back(history.find_epoch(report.sequence));
   }
   const Sequence day_start = replays_.at(replay_id).day_start;
   if (status == ReplayStatus::kMore) {

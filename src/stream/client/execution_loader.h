@@ -70,7 +70,10 @@ class ExecutionLoader {
     MatchNumber last_match_number{};
     std::uint64_t count = 0;  // The newest this many are undelivered. 0 selects none.
     bool is_of_day = false;   // The last match is known to be of the current day.
-    Sequence after{};         // The reports follow this.
+    /// Precedes the selected reports when read forwards. UINT64_MAX leaves the selection to
+    /// `after`.
+    std::uint64_t skip_count = 0;
+    Sequence after = kMaxSequence;  // A walk has selected the reports that follow this.
     std::uint64_t walked_count = 0;
     Sequence last_match_sequence{};  // Of the newest report of the last match that was seen.
     bool has_taker_report = false;
@@ -98,6 +101,8 @@ class ExecutionLoader {
     Sequence walk_sequence{};          // The applied sequence at the walk's start.
     std::vector<StreamEvent> reports;  // Of the walk, newest first, up to a page.
     EpochHistory epochs;
+    EpochHistory walked_epochs;            // Of a walk that ended at a missing event,
+    Sequence walked_after = kMaxSequence;  // which is not above this.
     ChainWalker::WalkId walk_id;
     AccountFetcher::QueryId query_id;
   };

@@ -406,7 +406,8 @@ TEST_F(TrimmedExecutionTest, WaitsForASlowReplicaThatRetainsMoreButNotForAStoppe
 
   servers_[kArchiveReplica.replica_index].reset();
   start_load(positions);
-  ASSERT_TRUE(run_until(has_result, 2 * RefusalTracker::kSilenceTimeout));
+  // The walk and the read from the start are each refused once.
+  ASSERT_TRUE(run_until(has_result, 2 * RefusalTracker::kSilenceTimeout + 300ms));
   EXPECT_EQ(gateways_[0]->executions.at(kTag), std::nullopt);
 }
 
@@ -430,6 +431,27 @@ TEST_F(ExecutionLoaderTest, DayReplayContinuesAfterAHole) {
   start_day_replay(1, positions);
   ASSERT_TRUE(run_until_loaded());
   EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
+}
+
+TEST_F(ExecutionLoaderTest, ShortReplayContinuesBeforeAHoleThatHasOnlyALogin) {
+  std::vector day_reports = commit_matches(1, 5);
+  commit_trades(kOtherAccount, 600);
+  const Sequence lost_sequence = commit_grant(kAccount, 0);
+  commit_trades(kOtherAccount, 600);
+  std::ranges::copy(commit_matches(6, 10), std::back_inserter(day_reports));
+  commit_trades(kOtherAccount, 600);
+  log_in(kAccount);
+  run_for(300ms);
+  remove_file_from_every_replica(lost_sequence);
+  const std::vector<ExecutionPosition> positions{{make_match_number(0, 10), 10, 10},
+                                                 {make_match_number(1, 10), 10, 10}};
+  start_day_replay(1, positions);
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), day_reports);
+  start_load(positions, {2, 2});
+  ASSERT_TRUE(run_until_loaded());
+  EXPECT_EQ(gateways_[0]->executions[kTag],
+            std::vector(day_reports.begin() + 4, day_reports.end()));
 }
 
 TEST_F(ExecutionLoaderTest, EpochBeforeAHoleDoesNotApplyAfterIt) {
