@@ -14,4 +14,5 @@ early instead would bring back core-2.
 
 Test: `DayRollTest.NoAccountOfASessionStartsTheDayBeforeItsSystemEvent`; without the fix the order preceded `S`.
 
-Cost: One engine's late reports delay the first orders of all accounts of that login.
+Cost: One engine's late reports delay the first orders of all accounts of that login. If that engine also fails, they
+get `unavailable` until it returns, or until a balance query releases `S`.

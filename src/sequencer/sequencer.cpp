@@ -12,7 +12,7 @@ Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSi
 
 void Sequencer::on_messages(NodeId peer, Bytes messages, EntryTime time) {
   command_peer_ = peer;
-  command_time_ = time.wall;
+  command_time_ = time;
   apply_messages(messages);
   deferred_buffer_.assign(messages.begin(), messages.end());
   deferred_messages_ = deferred_buffer_;
@@ -25,18 +25,21 @@ void Sequencer::resume_command() {
 
 void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   state_.save_state(checkpoint);
+  last_logins_.save_state(checkpoint);
   suspended_owners_.save_state(checkpoint);
   admin_.save_state(checkpoint);
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
   state_.load_state(checkpoint);
+  last_logins_.load_state(checkpoint);
   suspended_owners_.load_state(checkpoint);
   admin_.load_state(checkpoint);
 }
 
 void Sequencer::load_v1_state(Bytes& checkpoint) {
   state_.load_v1_state(checkpoint);
+  last_logins_ = {};
   suspended_owners_.load_state(checkpoint);
   admin_.load_v1_state(checkpoint);
   send_market_data_to_engines();
@@ -83,7 +86,7 @@ void Sequencer::on_message(NodeId peer, Bytes message) {
              peer.index < state_.get_market().engine_count) {
     admin_.on_command_applied(peer, load_value<CommandApplied>(message).sequence);
   } else if (type == MessageType::kAdminRequest && peer.role == Role::kAdmin) {
-    admin_.on_request(peer, load_value<AdminRequest>(message), command_time_);
+    admin_.on_request(peer, load_value<AdminRequest>(message), command_time_.wall);
   }
 }
 
@@ -164,6 +167,17 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
   }
   reply.epoch = ledger->epoch;
   const bool is_login = request.expected_epoch == Epoch{};
+  Sequence previous_sequence = ledger->last_sequence;
+  if (is_login && request.login_age > 0) {
+    const LastLogin previous = last_logins_.get_login(request.account_id);
+    const LogTime arrival_time = command_time_.log - (request.login_age - 1) * 1ms;
+    if (request.login_age > 1 && previous.arrival_time > arrival_time) {
+      reply.status = RequestStatus::kStaleEpoch;
+      return reply;
+    }
+    previous_sequence = previous.sequence;
+    last_logins_.set_login(request.account_id, {arrival_time, state_.get_last_sequence() + 1});
+  }
   if (!is_login && has_later_owner(*ledger, gateway_id, request.expected_epoch)) {
     reply.status = RequestStatus::kStaleEpoch;
   } else if (ledger->is_killed) {
@@ -180,7 +194,7 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
     event.owner = gateway_id;
     reply.status = RequestStatus::kOk;
     reply.epoch = change.epoch;
-    reply.previous_sequence = ledger->last_sequence;
+    reply.previous_sequence = previous_sequence;
     reply.grant_sequence = state_.publish_event(event);
     grant_count_.add();
   }

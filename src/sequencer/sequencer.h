@@ -5,6 +5,7 @@
 #include "channel/service.h"
 #include "sequencer/admin_processor.h"
 #include "sequencer/exchange_state.h"
+#include "sequencer/last_logins.h"
 #include "sequencer/suspended_owners.h"
 
 namespace kestrel {
@@ -47,10 +48,11 @@ class Sequencer final : public Service {
 
   ChannelTable& channels_;
   ExchangeState state_;
+  LastLogins last_logins_;
   SuspendedOwners suspended_owners_;
   AdminProcessor admin_;
   NodeId command_peer_;
-  WallTime command_time_;
+  EntryTime command_time_;
   ByteBuffer deferred_buffer_;  // The messages of this command that follow an unfinished request.
   Bytes deferred_messages_;     // The unread part of `deferred_buffer_`.
   /// Not published yet, so that their ledgers' cache misses overlap. Empty between messages of

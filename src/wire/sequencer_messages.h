@@ -57,7 +57,9 @@ struct CommandApplied {
 struct AcquireRequest {
   MessageType type = MessageType::kAcquireRequest;
   Flag is_sessionless = false;  // For a withdrawal.
-  std::array<std::uint8_t, 2> padding{};
+  /// For a login, 1 plus the milliseconds for which it has waited; earlier releases sent 0. A login
+  /// that has waited gets kStaleEpoch if a later one has the account.
+  std::uint16_t login_age = 0;
   AccountId account_id{};
   Epoch expected_epoch{};  // If non-zero, grant only if no later session has the account.
   std::uint64_t tag = 0;   // Echoed.
@@ -72,7 +74,7 @@ struct AcquireReply {
   Epoch epoch{};  // The account's epoch after the request, granted or not.
   std::uint64_t tag = 0;
   Sequence grant_sequence{};
-  Sequence previous_sequence{};  // Of the account's last event before the grant.
+  Sequence previous_sequence{};  // No earlier login's grant is above it.
 };
 
 /// Asks a gateway to reserve `amount`. A gateway that does not hold `epoch` first acquires the

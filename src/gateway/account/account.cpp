@@ -527,9 +527,9 @@ void Account::on_open_order(EngineId engine_id, const OpenOrder& open_order, Wal
   orders_.restate_order(engine_id, open_order, commit_time);
 }
 
-void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply) {
+void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time) {
   if (unrestated_engines_[to_underlying(engine_id)]) {
-    on_first_fence_reply(engine_id, reply);
+    on_first_fence_reply(engine_id, reply, commit_time);
   }
   if (reply.epoch == get_epoch()) {
     exposure_.add_fence_reply(reply.net_reserved);
@@ -538,15 +538,15 @@ void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply) {
   }
 }
 
-void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply) {
+void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time) {
   // Nothing executes between a kill and the next grant, which only this session can get.
   if (kill_fence_.add_reply(engine_id, reply) && unrestated_engines_[to_underlying(engine_id)]) {
-    on_first_fence_reply(engine_id, reply);
+    on_first_fence_reply(engine_id, reply, commit_time);
   }
   adopt_final_ledger();
 }
 
-void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) {
+void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time) {
   start_day(reply.day_number);
   if (reply.day_number == day_number_) {
     highest_order_id_ = std::max(highest_order_id_, reply.highest_order_id);
@@ -555,9 +555,12 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply) 
   }
   unrestated_engines_.reset(to_underlying(engine_id));
   first_fence_replies_[to_underlying(engine_id)] = reply;
-  const bool is_late = context_.now.monotonic - fence_time_ > kMaxTakeoverBurstDuration;
-  rate_limiter_.take_over_bucket(reply.refill_milliseconds * 1ms,
-                                 is_late ? fence_time_ : context_.now.monotonic);
+  // The engine measured the bucket at `commit_time`. Its clock is trusted only within the round trip.
+  const Duration round_trip = context_.now.monotonic - fence_time_;
+  const Duration age = round_trip > kMaxTakeoverBurstDuration
+                           ? std::clamp<Duration>(context_.now.wall - commit_time, 0s, round_trip)
+                           : Duration{};
+  rate_limiter_.take_over_bucket(reply.refill_milliseconds * 1ms, context_.now.monotonic - age);
   overdue_time_ = std::min(overdue_time_, context_.now.monotonic + kFenceReplyTimeout);
   apply_deferred_reductions(engine_id);
   reindex_held_requests();

@@ -54,9 +54,9 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
 
   void on_response(Epoch epoch, const EngineResponse& response);
   void on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time);
-  void on_fence_reply(EngineId engine_id, const FenceReply& reply);
+  void on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);
   /// The account need not have held the epoch of `reply`.
-  void on_kill_fence_reply(EngineId engine_id, const FenceReply& reply);
+  void on_kill_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);
 
   // Input from the trade stream.
 
@@ -246,7 +246,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   /// Returns the reason with which to reject the oldest held request now, if any.
   [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason);
 
-  void on_first_fence_reply(EngineId engine_id, const FenceReply& reply);
+  void on_first_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);
   void adopt_final_ledger();
   void activate_if_complete();
 

@@ -147,9 +147,9 @@ void AccountTable::on_rare_message(EngineId engine_id, Bytes message, WallTime c
       return;
     }
     if (reply.is_kill) {
-      account->on_kill_fence_reply(engine_id, reply);
+      account->on_kill_fence_reply(engine_id, reply, commit_time);
     } else {
-      account->on_fence_reply(engine_id, reply);
+      account->on_fence_reply(engine_id, reply, commit_time);
     }
     mark_changed(*account);
   }

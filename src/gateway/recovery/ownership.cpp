@@ -28,8 +28,11 @@ Ownership::Ownership(const NodeContext& node, const AccountContext& context, Acc
                                            "Accounts stopped by the kill switch")} {}
 
 Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
-                                    bool cancel_on_disconnect, Epoch expected_epoch) {
+                                    bool cancel_on_disconnect, Epoch expected_epoch, Duration login_wait) {
   if (Account* const previous = accounts_.find_current(account_id)) {
+    if (context_.now.monotonic - claims_.at(account_id).login_time < login_wait) {
+      login_wait = {};  // That session ends here, so a refusal would leave the account to nobody.
+    }
     deactivate_account(*previous, AccountState::kMoved);
   }
   claims_[account_id] = {.expected_epoch = expected_epoch,
@@ -37,7 +40,7 @@ Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
                          .login_time = context_.now.monotonic,
                          .is_sessionless = client.sink == nullptr,
                          .cancel_on_disconnect = cancel_on_disconnect};
-  send_acquire_request(account_id);
+  send_acquire_request(account_id, login_wait > kLateGrantDelay ? login_wait : Duration{});
   return accounts_.add_account(account_id, client);
 }
 
@@ -81,6 +84,10 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
     on_grant(account, claim, reply);
   } else if (reply.status == RequestStatus::kAccountKilled) {
     on_kill_confirmed(account, claim, reply.epoch);
+  } else if (is_unconditional && reply.status == RequestStatus::kStaleEpoch) {
+    // The arrival times are estimates, so the client may log in again.
+    account.get_client().send_report({.type = ReportType::kOvertaken, .code = 1});
+    on_account_lost(account, /*may_be_withdrawal=*/true);
   } else {
     on_account_lost(account, may_have_missed_withdrawal());
   }
@@ -222,12 +229,15 @@ void Ownership::run_timers() {
   }
 }
 
-void Ownership::send_acquire_request(AccountId account_id) {
+void Ownership::send_acquire_request(AccountId account_id, Duration login_wait) {
+  const auto login_age =
+      static_cast<std::uint16_t>(std::min<std::int64_t>(1 + login_wait / 1ms, UINT16_MAX));
   Claim& claim = claims_.at(account_id);
   claim.tag = ++acquire_count_;
   claim.send_time = context_.now.monotonic;
   claim.probe_time = MonotonicTime::max();
   sequencer_.send_message(AcquireRequest{.is_sessionless = claim.is_sessionless,
+                                         .login_age = login_age,
                                          .account_id = account_id,
                                          .expected_epoch = claim.expected_epoch,
                                          .tag = claim.tag});

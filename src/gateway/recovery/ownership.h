@@ -21,9 +21,10 @@ class Ownership {
   Ownership(const NodeContext& node, const AccountContext& context, AccountTable& accounts,
             ChannelClient& sequencer, StreamSubscriber& stream);
 
-  /// Starts a takeover, which is conditional if `expected_epoch` is set.
+  /// Starts a takeover, which is conditional if `expected_epoch` is set. Otherwise it yields to the
+  /// logins of the last `login_wait`.
   Account& acquire_account(AccountId account_id, ClientAddress client, bool cancel_on_disconnect,
-                           Epoch expected_epoch = {});
+                           Epoch expected_epoch = {}, Duration login_wait = {});
   /// The client may have sent the login of `account` as early as `time`, when the stream was
   /// applied through `sequence`. Call it directly after acquire_account.
   void backdate_login(const Account& account, MonotonicTime time, Sequence sequence);
@@ -73,7 +74,7 @@ class Ownership {
     Epoch epoch{};
   };
 
-  void send_acquire_request(AccountId account_id);
+  void send_acquire_request(AccountId account_id, Duration login_wait = {});
   void check_overtaken_login(Account& account, const Claim& claim, const AcquireReply& grant) const;
   void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
   void on_account_lost(Account& account, bool may_be_withdrawal);

@@ -104,13 +104,13 @@ inline void Session::send_report(const auto& report) {
   }
 }
 
-void Session::start(Epoch expected_epoch) {
+void Session::start(Epoch expected_epoch, Duration login_wait) {
   expected_epoch_ = expected_epoch;
   report_market_phase(MarketPhase::kOpen);
   if (context_.reference_data.get_market_state().phase == MarketPhase::kClosed) {
     report_market_phase(MarketPhase::kClosed);
   }
-  open_accounts();
+  open_accounts(login_wait);
 }
 
 void Session::backdate_login(MonotonicTime time, Sequence sequence) {
@@ -351,7 +351,7 @@ void Session::continue_replays() {
   }
 }
 
-void Session::open_accounts() {
+void Session::open_accounts(Duration login_wait) {
   const Login& login = *context_.reference_data.find_login(username);
   const std::size_t account_count = expected_epoch_ == Epoch{} ? login.account_ids.size() : 1;
   for (std::size_t index = slots_.size(); index < account_count; ++index) {
@@ -363,7 +363,7 @@ void Session::open_accounts() {
     }
     slot.account = &context_.accounts.open_account(login.account_ids[index],
                                                    {this, static_cast<std::uint8_t>(index)},
-                                                   cancel_on_disconnect_, expected_epoch_);
+                                                   cancel_on_disconnect_, expected_epoch_, login_wait);
     if (mode_ == RecoveryMode::kPlain) {
       context_.accounts.replay_day(*slot.account, *this);
     }

@@ -50,7 +50,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
 
   /// Reports the market's phase, and takes the login's accounts. With `expected_epoch`, it takes
   /// only the first, and ends instead if that has had a later owner.
-  void start(Epoch expected_epoch);
+  /// See Ownership::acquire_account for `login_wait`.
+  void start(Epoch expected_epoch, Duration login_wait);
   /// Directly after start: the login arrived at `time`, with the stream applied through `sequence`.
   void backdate_login(MonotonicTime time, Sequence sequence);
   /// `message` is one OUCH request. An error closes the connection.
@@ -117,7 +118,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   /// Rejects a request that cannot use up an order id.
   void reject_request(const auto& request, RejectReason reason);
   /// Takes the accounts of the login that this session does not have yet.
-  void open_accounts();
+  void open_accounts(Duration login_wait = {});
   void on_account_moved(std::size_t account_index);
   void report_move(Slot& slot);
   void report_market_phase(MarketPhase phase);

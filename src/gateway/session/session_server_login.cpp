@@ -319,7 +319,9 @@ void SessionServer::start_session(Session& session, const PendingLogin& login) {
     return session.on_resume();
   }
   const bool is_conditional = login.request.session_name == soup::kConditionalSessionName;
-  session.start(is_conditional ? Epoch{login.request.sequence_number} : Epoch{});
+  // Only the account's owner can apply a cancel, so such a login yields to no later one.
+  session.start(is_conditional ? Epoch{login.request.sequence_number} : Epoch{},
+                login.has_cancel ? Duration{} : now_.monotonic - login.arrival.time);
   // A client that sent requests before Login Accepted may since have been told that they are dead.
   if (login.connection != nullptr && !login.early_packets.empty()) {
     session.backdate_login(login.arrival.time, login.arrival.sequence);

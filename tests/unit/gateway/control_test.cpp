@@ -101,6 +101,21 @@ TEST_F(ControlTest, SlowGrantDoesNotRefillTheBucketTwice) {
               ElementsAre("rejected 5 message_rate_limit"));
 }
 
+TEST_F(ControlTest, SlowFenceDoesNotRefillTheBucketTwice) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 4});
+  TestClient first = start_session();
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kGateway && destination.role == Role::kEngine;
+  });
+  first.execute_requests(make_buy(1, 1), make_buy(2, 1), make_buy(3, 1), make_buy(4, 1));
+  TestClient second = start_session("TRADER", 1);
+  second.receive_packets(500ms);
+  get_cluster().set_delay_filter({});
+  second.execute_requests(ouch::AccountQuery{});
+  EXPECT_THAT(second.execute_requests(make_buy(5, 1)),
+              ElementsAre("rejected 5 message_rate_limit"));
+}
+
 TEST_F(ControlTest, NewLoginHasExactlyTheTokensThatHaveRefilled) {
   change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 10});
   std::uint32_t order_id = 0;

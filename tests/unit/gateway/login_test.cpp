@@ -240,6 +240,35 @@ TEST_F(LoginTest, RequestsBehindAWaitingLoginDoNotCrossADayRoll) {
               ElementsAre("login 1", "event S", "accepted 1 1"));
 }
 
+TEST_F(LoginTest, WaitingLoginTakesTheAccountOnlyFromAnEarlierLogin) {
+  get_cluster().set_drop_filter(select_stream(kGateway0));
+  change_reference_data(EventType::kCredentialChanged, make_credential("OTHER"));
+  TestClient earlier = start_session("LARGE", 1);
+  TestClient winner = connect_client(make_login("LARGE"));
+  TestClient loser = connect_client(make_login("TRADER"));
+  get_cluster().run_for(500ms);
+  TestClient later = start_session("TRADER", 1);
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(loser.receive_packets(500ms),
+              ElementsAre("login 1", "event S", StartsWith("+the account changed"), "closed"));
+  EXPECT_THAT(later.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+  EXPECT_THAT(earlier.receive_packets(), ElementsAre("Z", "closed"));
+  EXPECT_THAT(winner.execute_requests(make_buy(1, 1)),
+              ElementsAre("login 1", "event S", "accepted 1 1"));
+}
+
+TEST_F(LoginTest, TradeDuringAWaitingLoginKeepsItsOrders) {
+  start_session().execute_requests(make_buy(1, 2));
+  TestClient seller = start_session("LARGE", 1);
+  delay_input_from(Role::kSequencer);
+  TestClient client = connect_client(make_login("TRADER"));
+  client.send_requests(make_buy(2, 1, 90));
+  seller.execute_requests(make_sell(1, 1));
+  get_cluster().run_for(200ms);
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(100ms), testing::Contains("accepted 2 1"));
+}
+
 TEST_F(LoginTest, OrderBehindALateLoginStaysDead) {
   TestClient abandoned{get_cluster(), 0};
   get_cluster().run_for(60ms);

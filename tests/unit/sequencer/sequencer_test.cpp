@@ -121,6 +121,19 @@ class SequencerTest : public testing::Test {
   std::optional<Sequencer> sequencer_{std::in_place, harness_.context, harness_.channels, sink_};
 };
 
+TEST_F(SequencerTest, LoginThatHasWaitedYieldsToALaterOne) {
+  const auto log_in = [&](std::uint16_t login_age) {
+    send_message(kGatewayA, AcquireRequest{.login_age = login_age, .account_id = kAccount});
+    return harness_.take_messages<AcquireReply>(kGatewayA).at(0);
+  };
+  const AcquireReply first = log_in(300);
+  send_transfer(1, EventType::kDeposit, Money{1});
+  EXPECT_EQ(log_in(400).status, RequestStatus::kStaleEpoch);
+  const AcquireReply second = log_in(200);
+  EXPECT_EQ(second.status, RequestStatus::kOk);
+  EXPECT_EQ(second.previous_sequence, first.grant_sequence);
+}
+
 TEST_F(SequencerTest, ConditionalAcquireNeverTakesAnAccountBack) {
   const AcquireReply first = acquire_account(kGatewayA);
   const AcquireReply second = acquire_account(kGatewayB);
