@@ -12,7 +12,9 @@ owner could not tell that grant from a login's.
 
 Fix: The grant's stream event says whether it is for a withdrawal. The session is then closed without End of Session, so
 the client logs in again and recovers. If the gateway learns of the loss in another way, it does the same within
-`login_timeout` of a reset of its sequencer channel, or in a stream gap after one.
+`login_timeout` of a reset of its sequencer channel, or in a stream gap that began by then. A model tester found that
+any earlier reset had counted in a gap, so a library took its account back from a later login. Only a reset after the
+session's login counts now (`TakeoverTest.MoveInAGapAfterAnEarlierChannelResetGetsEndOfSession`).
 
 Test: `WithdrawalTest.ThatTakesTheAccountOfALiveSessionClosesItWithoutEndOfSession`, with and without the stream;
 without the fix the client got `Z`. `TakeoverTest.MoveLongAfterASequencerChannelResetGetsEndOfSession` covers the limit.

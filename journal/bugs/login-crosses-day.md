@@ -10,9 +10,11 @@ order traded on the new day, and yesterday's Cancel canceled the new day's order
 Cause: The day roll reached only sessions, and such requests wait in a pending login.
 
 Fix: A login with requests behind it is dropped if the gateway's stream had not reached the newest open when it arrived.
-A connected client gets the cause in a debug packet.
+A connected client gets the cause in a debug packet. The first attempt missed a starting gateway, whose first join reports no event. There the rule applies
+to a login that has waited for over 100 ms.
 
-Test: `LoginTest.RequestsBehindAWaitingLoginDoNotCrossADayRoll`; without the fix both requests took effect.
+Test: `LoginTest.RequestsAtAStartingGatewayDoNotCrossADayRoll` and
+`LoginTest.RequestsBehindAWaitingLoginDoNotCrossADayRoll`; without the fix both requests took effect.
 
 Cost: A lagging or starting gateway cannot tell on which day such requests were sent, so it also drops those of the new
 day. Their client has to log in again.

@@ -26,7 +26,8 @@ class AccountPort {
   /// Takes the account from any other session; the sequencer checks an `expected_epoch`. The result
   /// is valid until close_account.
   virtual Account& open_account(AccountId account_id, ClientAddress client,
-                                bool cancel_on_disconnect, Epoch expected_epoch, Duration login_wait) = 0;
+                                bool cancel_on_disconnect, Epoch expected_epoch,
+                                Duration login_wait) = 0;
   /// Returns whether this gateway holds or is acquiring the account, other than under `epoch`.
   [[nodiscard]] virtual bool has_other_owner(AccountId account_id, Epoch epoch) = 0;
   /// See Ownership::backdate_login.

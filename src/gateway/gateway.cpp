@@ -155,10 +155,12 @@ void Gateway::set_draining(bool is_draining) {
 }
 
 gateway::Account& Gateway::open_account(AccountId account_id, gateway::ClientAddress client,
-                                        bool cancel_on_disconnect, Epoch expected_epoch, Duration login_wait) {
+                                        bool cancel_on_disconnect, Epoch expected_epoch,
+                                        Duration login_wait) {
   accounts_.flush_requests();
   renew_stamps();  // Its restated orders can be canceled before its ledger is loaded.
-  return ownership_.acquire_account(account_id, client, cancel_on_disconnect, expected_epoch, login_wait);
+  return ownership_.acquire_account(account_id, client, cancel_on_disconnect, expected_epoch,
+                                    login_wait);
 }
 
 bool Gateway::has_other_owner(AccountId account_id, Epoch epoch) {

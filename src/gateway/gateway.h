@@ -54,7 +54,8 @@ class Gateway final : public Node,
   using Account = gateway::Account;
 
   Account& open_account(AccountId account_id, gateway::ClientAddress client,
-                        bool cancel_on_disconnect, Epoch expected_epoch, Duration login_wait) override;
+                        bool cancel_on_disconnect, Epoch expected_epoch,
+                        Duration login_wait) override;
   [[nodiscard]] bool has_other_owner(AccountId account_id, Epoch epoch) override;
   void backdate_login(const Account& account, MonotonicTime time, Sequence sequence) override {
     ownership_.backdate_login(account, time, sequence);

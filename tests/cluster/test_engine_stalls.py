@@ -8,6 +8,8 @@ import pytest
 from kestrel_client import RejectReason
 from kestrel_client.messages import AccountQuery, AccountQueryResponse, Accepted, Rejected
 from kestrel_client.soup import SEQUENCED_DATA
+from support.cluster import kill_nodes
+from support.risk_desk import RiskDesk
 from support.session import LARGE_ACCOUNT_IDS, open_session, send_login
 from support.waiting import sleep_until
 
@@ -66,3 +68,23 @@ def test_engine_serves_other_accounts_while_it_restates_a_large_book(start_excha
     while successor.expect_packet(SEQUENCED_DATA)[:1] != AccountQueryResponse.TYPE:
         pass
     assert max(round_trips[baseline_count:]) < 2 * max(round_trips[:baseline_count])
+
+
+@pytest.mark.xfail(reason="rate-after-group-restart: the log time jumps", strict=False)
+def test_rate_limit_continues_across_a_group_restart(start_exchange):
+    rate = 100
+    cluster = start_exchange()
+    RiskDesk(cluster).apply_action(f"account set-limits {LARGE_ACCOUNT_IDS[0]} "
+                                   f"--max-messages-per-second {rate}")
+
+    def count_accepted_orders(gateway_index):
+        session = open_session(cluster, LARGE_ACCOUNT_IDS[0], gateway_index)
+        session.send_requests(*(session.make_order(1) for _ in range(rate)))
+        return sum(isinstance(session.receive_report(), Accepted) for _ in range(rate))
+
+    start_time = time.monotonic()
+    accepted_count = count_accepted_orders(0)
+    kill_nodes(cluster.get_nodes("engine-0"))
+    cluster.start_nodes()
+    accepted_count += count_accepted_orders(1)
+    assert accepted_count <= rate * (1 + time.monotonic() - start_time)

@@ -538,7 +538,8 @@ void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTi
   }
 }
 
-void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time) {
+void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply,
+                                  WallTime commit_time) {
   // Nothing executes between a kill and the next grant, which only this session can get.
   if (kill_fence_.add_reply(engine_id, reply) && unrestated_engines_[to_underlying(engine_id)]) {
     on_first_fence_reply(engine_id, reply, commit_time);
@@ -546,7 +547,8 @@ void Account::on_kill_fence_reply(EngineId engine_id, const FenceReply& reply, W
   adopt_final_ledger();
 }
 
-void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time) {
+void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply,
+                                   WallTime commit_time) {
   start_day(reply.day_number);
   if (reply.day_number == day_number_) {
     highest_order_id_ = std::max(highest_order_id_, reply.highest_order_id);
@@ -555,7 +557,8 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply, 
   }
   unrestated_engines_.reset(to_underlying(engine_id));
   first_fence_replies_[to_underlying(engine_id)] = reply;
-  // The engine measured the bucket at `commit_time`. Its clock is trusted only within the round trip.
+  // The engine measured the bucket at `commit_time`. Its clock is trusted only within the round
+  // trip.
   const Duration round_trip = context_.now.monotonic - fence_time_;
   const Duration age = round_trip > kMaxTakeoverBurstDuration
                            ? std::clamp<Duration>(context_.now.wall - commit_time, 0s, round_trip)

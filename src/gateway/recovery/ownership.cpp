@@ -28,7 +28,8 @@ Ownership::Ownership(const NodeContext& node, const AccountContext& context, Acc
                                            "Accounts stopped by the kill switch")} {}
 
 Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
-                                    bool cancel_on_disconnect, Epoch expected_epoch, Duration login_wait) {
+                                    bool cancel_on_disconnect, Epoch expected_epoch,
+                                    Duration login_wait) {
   if (Account* const previous = accounts_.find_current(account_id)) {
     if (context_.now.monotonic - claims_.at(account_id).login_time < login_wait) {
       login_wait = {};  // That session ends here, so a refusal would leave the account to nobody.
@@ -89,7 +90,7 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
     account.get_client().send_report({.type = ReportType::kOvertaken, .code = 1});
     on_account_lost(account, /*may_be_withdrawal=*/true);
   } else {
-    on_account_lost(account, may_have_missed_withdrawal());
+    on_account_lost(account, may_have_missed_withdrawal(account));
   }
 }
 
@@ -146,8 +147,9 @@ void Ownership::on_ledger_loaded(Account& account, const AccountLedger& ledger) 
   }
   if (ledger.epoch != account.get_epoch()) {
     // A killed account's probe reveals any move before the kill.
-    return ledger.owner == kNoGateway ? deactivate_account(account, AccountState::kKilled)
-                                      : on_account_lost(account, may_have_missed_withdrawal());
+    return ledger.owner == kNoGateway
+               ? deactivate_account(account, AccountState::kKilled)
+               : on_account_lost(account, may_have_missed_withdrawal(account));
   }
   account.on_ledger_loaded(ledger);
   accounts_.mark_changed(account);
@@ -172,10 +174,11 @@ void Ownership::on_epoch_event(Account& account, const StreamEvent& event) {
 }
 
 // Otherwise the stream would have reported the grant.
-bool Ownership::may_have_missed_withdrawal() const {
-  return channel_reset_time_ &&
-         (context_.stream.get_gap_start_time() ||
-          context_.now.monotonic - *channel_reset_time_ < context_.config.login_timeout);
+bool Ownership::may_have_missed_withdrawal(const Account& account) const {
+  const MonotonicTime stream_time =
+      context_.stream.get_gap_start_time().value_or(context_.now.monotonic);
+  return channel_reset_time_ >= claims_.at(account.get_id()).login_time &&
+         stream_time - *channel_reset_time_ < context_.config.login_timeout;
 }
 
 void Ownership::on_sequencer_reset() {

@@ -78,7 +78,7 @@ class Ownership {
   void check_overtaken_login(Account& account, const Claim& claim, const AcquireReply& grant) const;
   void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
   void on_account_lost(Account& account, bool may_be_withdrawal);
-  [[nodiscard]] bool may_have_missed_withdrawal() const;
+  [[nodiscard]] bool may_have_missed_withdrawal(const Account& account) const;
   void on_kill_confirmed(Account& account, Claim& claim, Epoch epoch);
   void send_delayed_cancel(const DelayedCancel& cancel);
   void deactivate_account(Account& account, AccountState state);

@@ -361,9 +361,9 @@ void Session::open_accounts(Duration login_wait) {
       slot.max_resent_id = slot.recovery->get_max_resent_id();
       ++recovering_count_;
     }
-    slot.account = &context_.accounts.open_account(login.account_ids[index],
-                                                   {this, static_cast<std::uint8_t>(index)},
-                                                   cancel_on_disconnect_, expected_epoch_, login_wait);
+    slot.account = &context_.accounts.open_account(
+        login.account_ids[index], {this, static_cast<std::uint8_t>(index)}, cancel_on_disconnect_,
+        expected_epoch_, login_wait);
     if (mode_ == RecoveryMode::kPlain) {
       context_.accounts.replay_day(*slot.account, *this);
     }

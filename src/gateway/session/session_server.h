@@ -133,6 +133,7 @@ class SessionServer {
   void admit_login(LoginIterator login);
   [[nodiscard]] bool is_unanswerable_probe(const PendingLogin& login) const;
   void delay_login(LoginIterator login);
+  [[nodiscard]] bool may_precede_day_start(const PendingLogin& login) const;
   void decide_login(LoginIterator entry);
   /// Keeps `login` only for the sake of its cancels.
   void abandon_login(LoginIterator login);
@@ -198,7 +199,7 @@ class SessionServer {
   std::list<PendingLogin> delayed_logins_;  // Ordered by check_time.
   std::size_t abandoned_login_count_ = 0;   // Of both lists.
   Sequence rejoin_sequence_{};
-  Sequence day_start_sequence_{};  // Of the newest market open.
+  Sequence day_start_sequence_{};  // Of the newest market open since the first join.
   AppliedPositions positions_;
   LoginThrottle login_throttle_;
   FailedLogins failed_logins_;

@@ -21,6 +21,7 @@ constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal
 // Input that is younger counts as having arrived at the current stream position.
 constexpr Duration kMaxCurrentInputAge = 50ms;
 constexpr Duration kMaxBacklogDuration = 1s;  // Input of a pause is read within it.
+constexpr Duration kMaxStartDuration = 100ms;
 constexpr Duration kServiceReplyTimeout = 50ms;
 // The client libraries request this session before they leave a working one for this gateway.
 constexpr soup::SessionName kProbeSessionName = *pad_text<soup::SessionName>("PROBE");
@@ -150,6 +151,14 @@ void SessionServer::delay_login(LoginIterator login) {
   next_deadline_ = std::min(next_deadline_, *login->check_time);
 }
 
+// A gateway's first join does not show when the day started. Within kMaxStartDuration, a login is
+// as one that the network has delayed.
+bool SessionServer::may_precede_day_start(const PendingLogin& login) const {
+  return login.arrival.sequence < day_start_sequence_ ||
+         (now_.monotonic - login.arrival.time > kMaxStartDuration &&
+          login.arrival.sequence < stream_.get_trading_day().start_sequence);
+}
+
 void SessionServer::decide_login(LoginIterator entry) {
   const bool is_paused = entry->early_packets.size() > kMaxEarlyPacketBytes;
   // A resume's orders can take effect, so none of them may be discarded ahead of a later one.
@@ -169,7 +178,7 @@ void SessionServer::decide_login(LoginIterator entry) {
   }
   const PendingLogin login = remove_login(entry);
   Connection* const connection = login.connection;
-  if (login.has_order_id && login.arrival.sequence < day_start_sequence_) {
+  if (login.has_order_id && may_precede_day_start(login)) {
     // Its requests may be of the previous day, whose order ids now mean other orders.
     if (connection != nullptr) {
       append_last_packet(*connection, "the trading day changed while requests followed the login");

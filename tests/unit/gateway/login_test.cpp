@@ -240,6 +240,25 @@ TEST_F(LoginTest, RequestsBehindAWaitingLoginDoNotCrossADayRoll) {
               ElementsAre("login 1", "event S", "accepted 1 1"));
 }
 
+TEST_F(LoginTest, RequestsAtAStartingGatewayDoNotCrossADayRoll) {
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kSequencer && destination == kGateway0;
+  });
+  TestClient client = connect_client(make_login("TRADER"));
+  client.send_requests(make_buy(7, 1));
+  TestClient trader = connect_client(make_login("LARGE"), 1);
+  trader.receive_packets(200ms);
+  // Repair would deliver a short stream before the first join could skip it.
+  for (std::uint32_t order_id = 1; order_id < 20'000; order_id += 2) {
+    trader.send_requests(make_buy(order_id, 1), make_sell(order_id + 1, 1));
+  }
+  trader.receive_packets(200ms);
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  get_cluster().set_drop_filter({});
+  EXPECT_THAT(client.receive_packets(1s), ElementsAre(StartsWith("+the trading day"), "closed"));
+}
+
 TEST_F(LoginTest, WaitingLoginTakesTheAccountOnlyFromAnEarlierLogin) {
   get_cluster().set_drop_filter(select_stream(kGateway0));
   change_reference_data(EventType::kCredentialChanged, make_credential("OTHER"));

@@ -227,6 +227,24 @@ TEST_F(TakeoverTest, MoveLongAfterASequencerChannelResetGetsEndOfSession) {
   EXPECT_THAT(client.execute_requests(make_cancel(1)), ElementsAre("Z", "closed"));
 }
 
+TEST_F(TakeoverTest, MoveInAGapAfterAnEarlierChannelResetGetsEndOfSession) {
+  config.channel.timeout = 300ms;
+  get_cluster().run_for(20ms);
+  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway0 && destination.role == Role::kSequencer &&
+           kind == MessageKind::kChannel;
+  });
+  get_cluster().run_for(2 * config.channel.timeout);
+  get_cluster().set_drop_filter({});
+  get_cluster().run_for(500ms);
+  ASSERT_EQ(get_metric("gateway_channel_resets_total"), 1);
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter(select_stream(kGateway0));
+  connect_client(make_login("TRADER"), 1).receive_packets(2 * config.stream.silence_timeout);
+  EXPECT_THAT(client.execute_requests(make_cancel(1)), ElementsAre("Z", "closed"));
+}
+
 TEST_F(TakeoverTest, ReconciliationWithLaggingAccountServicesQueriesNoHistory) {
   config.gateway.reconcile_interval = 100ms;
   config.stream.retention_event_count = 2;
