@@ -14,6 +14,8 @@ constexpr Duration kLagTolerance = 25ms;
 constexpr int kLagRoundTripCount = 2;
 /// How long a slow leader refuses proposals for a backup to get its whole log.
 constexpr Duration kMaxYieldTime = 1s;
+/// A candidate waits four leader timeouts, for its own sync and then a voter's.
+constexpr int kMaxSyncTimeoutFactor = 2;
 
 }  // namespace
 
@@ -82,15 +84,15 @@ void Leader::check_own_speed() {
       std::min(first.backup_link.round_trip, second.backup_link.round_trip) > 0ns;
   const LinkSample link{std::max(first.backup_link.round_trip, second.backup_link.round_trip),
                         std::max(first.backup_link.train_time, second.backup_link.train_time)};
-  slowness_.poll(
-      now, {.last_index = log_.get_last_index(),
-            .delivered_index = std::max(first.matched.index, second.matched.index),
-            .synced_index = log_.get_synced_index(),
-            .backups_synced_index = std::min(first.synced_index, second.synced_index),
-            .can_backups_sync_a_view =
-                std::max(first.sync_duration, second.sync_duration) < group_.config.leader_timeout,
-            .appended_bytes = log_.get_tail().offset,
-            .backup_link = is_measured ? link : LinkSample{}});
+  slowness_.poll(now,
+                 {.last_index = log_.get_last_index(),
+                  .delivered_index = std::max(first.matched.index, second.matched.index),
+                  .synced_index = log_.get_synced_index(),
+                  .backups_synced_index = std::min(first.synced_index, second.synced_index),
+                  .can_backups_sync_a_view = std::max(first.sync_duration, second.sync_duration) <
+                                             kMaxSyncTimeoutFactor * group_.config.leader_timeout,
+                  .appended_bytes = log_.get_tail().offset,
+                  .backup_link = is_measured ? link : LinkSample{}});
   const char* const slow_part = std::ranges::all_of(senders_, &BackupSender::are_acks_lost)
                                     ? "lossy link"
                                     : slowness_.find_slow_part(now);

@@ -15,7 +15,7 @@ class SlowLeaderDetector {
     std::uint64_t delivered_index = 0;  // The faster backup has received the log this far.
     std::uint64_t synced_index = 0;
     std::uint64_t backups_synced_index = 0;  // Of the slower backup.
-    bool can_backups_sync_a_view = true;     // Within the leader timeout.
+    bool can_backups_sync_a_view = true;     // Before a candidate gives up.
     std::uint64_t appended_bytes = 0;
     LinkSample backup_link;
   };

@@ -158,6 +158,18 @@ TEST_F(SlowLeaderTest, LossyLeaderAlsoHandsOverToBackupsWithSlowSyncs) {
   EXPECT_NE(get_state(0), "leader");
 }
 
+TEST_F(SlowLeaderTest, LeaderWithAHungDiskHandsOverToSlowBackupsThatCanElect) {
+  hosts[0].is_disk_stalled = true;
+  for (int round = 0; round < 40 && get_total("handovers") == 0; ++round) {
+    for (const std::uint8_t index : {1, 2}) {
+      hosts[index].is_disk_stalled = true;
+      hosts[index].disk.complete_all_operations();
+    }
+    run_for(config.replication.leader_timeout + 10ms);
+  }
+  EXPECT_EQ(get_total("handovers"), 1);
+}
+
 /// As on a saturated shared disk, on which an election would stop commits for several syncs.
 TEST_F(SlowLeaderTest, LeaderWithASlowDiskStaysWhileTheBackupsAreTooSlowToElect) {
   for (int round = 0; round < 16; ++round) {
