@@ -10,11 +10,11 @@ that stopped.
 Cause: Logins now wait in an outage, so each timed out, counted as abandoned, and permitted one new session after End of
 Session.
 
-Fix: The libraries send the debug packet `report_waits` behind their Login Request, and get heartbeats while it waits.
-A gateway that sent one within `silence_timeout` is running and drops the login at the close, so the libraries do not
-count it. If the close is lost, the sequencer refuses that login after the client's next one (waiting-login).
-The first attempt sent heartbeats to every waiting login. The released libraries skip them, but a plain client
-may take the first packet for the answer to its login.
+Fix: The libraries send the debug packet `report_waits` behind their Login Request, and get heartbeats while it waits. A
+gateway that sent one within `silence_timeout` is running and drops the login at the close, so the libraries do not
+count it. If the close is lost, the sequencer refuses that login after the client's next one (waiting-login). The first
+attempt sent heartbeats to every waiting login. The released libraries skip them, but a plain client may take the first
+packet for the answer to its login.
 
 Test: `LoginTest.WaitingLoginGetsHeartbeatsOnlyOnRequest`, `RecoveryTest.LoginThatAGatewayWasHoldingJustifiesNoReclaim`
 and `test_login_that_a_gateway_was_holding_justifies_no_reclaim`; without the fix there is no heartbeat, and the client

@@ -10,8 +10,8 @@ order traded on the new day, and yesterday's Cancel canceled the new day's order
 Cause: The day roll reached only sessions, and such requests wait in a pending login.
 
 Fix: A login with requests behind it is dropped if the gateway's stream had not reached the newest open when it arrived.
-A connected client gets the cause in a debug packet. The first attempt missed a starting gateway, whose first join reports no event. There the rule applies
-to a login that has waited for over 100 ms.
+A connected client gets the cause in a debug packet. The first attempt missed a starting gateway, whose first join
+reports no event. There the rule applies to a login that has waited for over 100 ms.
 
 Test: `LoginTest.RequestsAtAStartingGatewayDoNotCrossADayRoll` and
 `LoginTest.RequestsBehindAWaitingLoginDoNotCrossADayRoll`; without the fix both requests took effect.

@@ -11,8 +11,8 @@ Cause: A reduction waited for a conflicting held request, whatever that request 
 
 Fix: Once a reduction of a live order has waited for 50 ms, the requests before it that wait for a login, a gap, the
 open or a stalled engine get their temporary reject at once. The outcomes are those of one request at a time with a
-shorter timeout. stall-timeout and login-is-no-outage narrowed what counts as an outage. The reduction cannot simply go first: that
-would undo the held Replace and refuse later orders that fit (leads-7).
+shorter timeout. stall-timeout and login-is-no-outage narrowed what counts as an outage. The reduction cannot simply go
+first: that would undo the held Replace and refuse later orders that fit (leads-7).
 
 Test: `RequestOrderTest.CancelOfALiveOrderDoesNotWaitOutALogin`, `CancelOfALiveOrderDoesNotWaitOutAGap` and
 `CancelOfALiveOrderDoesNotWaitOutAStalledEngine`; without the fix nothing was canceled.

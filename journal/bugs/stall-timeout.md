@@ -15,5 +15,5 @@ Fix: The stall timeout is twice `leader_timeout` plus 150 ms, and a late engine 
 Test: `RequestOrderTest.LeaderChangeIsNoStall` and `DayRollTest.EngineThatConfirmsTheOpenLateGetsOrdersAtOnce`; without
 the fix the orders were refused.
 
-Cost: With a `leader_timeout` of 400 ms, requests that depend on a dead engine wait for 950 ms instead of 250 ms.
-After several leader changes in a row the replicas double their timeout, and such a change counts as a stall again.
+Cost: With a `leader_timeout` of 400 ms, requests that depend on a dead engine wait for 950 ms instead of 250 ms. After
+several leader changes in a row the replicas double their timeout, and such a change counts as a stall again.

@@ -241,21 +241,22 @@ TEST_F(LoginTest, RequestsBehindAWaitingLoginDoNotCrossADayRoll) {
 }
 
 TEST_F(LoginTest, RequestsAtAStartingGatewayDoNotCrossADayRoll) {
-  get_cluster().set_drop_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+  TestCluster cluster{config, genesis};  // The fixture's gateways have already joined the stream.
+  cluster.set_drop_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
     return source.role == Role::kSequencer && destination == kGateway0;
   });
-  TestClient client = connect_client(make_login("TRADER"));
+  TestClient client{cluster, 0};
+  client.send_login(make_login("TRADER"));
   client.send_requests(make_buy(7, 1));
-  TestClient trader = connect_client(make_login("LARGE"), 1);
-  trader.receive_packets(200ms);
-  // Repair would deliver a short stream before the first join could skip it.
-  for (std::uint32_t order_id = 1; order_id < 20'000; order_id += 2) {
-    trader.send_requests(make_buy(order_id, 1), make_sell(order_id + 1, 1));
+  for (const MarketPhase phase : {MarketPhase::kClosing, MarketPhase::kOpen}) {
+    const RequestId request_id = cluster.send_admin_request(
+        make_event(EventType::kMarketChanged, kNoAccount, MarketState{.phase = phase}));
+    cluster.run_for(300ms);
+    ASSERT_EQ(cluster.get_admin_status(request_id), RequestStatus::kOk);
   }
-  trader.receive_packets(200ms);
-  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
-  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
-  get_cluster().set_drop_filter({});
+  cluster.set_drop_filter([](NodeId /*source*/, NodeId destination, MessageKind kind) {
+    return destination == kGateway0 && kind == MessageKind::kRetransmitReply;
+  });
   EXPECT_THAT(client.receive_packets(1s), ElementsAre(StartsWith("+the trading day"), "closed"));
 }
 
