@@ -36,6 +36,10 @@ class Host final : private Transport {
   [[nodiscard]] std::string_view get_state() const {
     return node_ ? metrics_->get_state() : "down";
   }
+  /// Returns 0 while no process runs.
+  [[nodiscard]] std::uint64_t get_metric_value(const std::string& name) const {
+    return node_ ? metrics_->get_value(name) : 0;
+  }
   /// Read by the next process.
   ClusterConfig& get_config() { return next_config_; }
   MemoryDisk& get_disk() { return disk_; }

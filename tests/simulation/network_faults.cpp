@@ -172,6 +172,16 @@ Repair apply_rules(Network& network, const Rules& rules) {
   };
 }
 
+std::uint64_t count_elections(const SimulatedCluster& cluster) {
+  std::uint64_t count = 0;
+  for (const Host& host : cluster.hosts) {
+    if (is_replicated(host.get_node_id().role)) {
+      count += host.get_metric_value("replication_elections_won_total");
+    }
+  }
+  return count;
+}
+
 }  // namespace
 
 void break_links_permanently(SimulatedCluster& cluster) {
@@ -182,13 +192,18 @@ void break_links_permanently(SimulatedCluster& cluster) {
   cluster.environment.coverage[is_one_link ? "fault_permanent_link" : "fault_permanent_host"] +=
       rules.empty() ? 0 : 1;
   // A gateway that cannot reach the groups keeps its clients, and refuses their requests, until its
-  // channels have timed out.
+  // channels have timed out. A new leader starts that timeout again.
   const auto is_gateway_cut = [](const NetworkRule& rule) {
     return (rule.sources.size() == 1 && rule.sources.begin()->role == Role::kGateway) ||
            (rule.destinations.size() == 1 && rule.destinations.begin()->role == Role::kGateway);
   };
   if (!is_one_link && std::ranges::any_of(rules, is_gateway_cut)) {
-    cluster.environment.scheduler.run_for(cluster.environment.scenario.config.channel.timeout + 1s);
+    Environment& environment = cluster.environment;
+    const std::uint64_t election_count = count_elections(cluster);
+    environment.scheduler.run_for(environment.scenario.config.channel.timeout + 1s);
+    if (count_elections(cluster) != election_count) {
+      environment.scheduler.run_for(environment.scenario.config.channel.timeout);
+    }
   }
 }
 
