@@ -9,7 +9,8 @@ every backup fail. Both lasted until the scrub reached that file.
 
 Cause: only the journal files and the trimmed sequence were carried over, not `trades.days` and `trades.lost`.
 
-Fix: the new directories get the day starts of all sources, and their recorded holes less what some source filled.
+Fix: the new directories get the day starts of all sources, and every hole that no source filled. A first fix kept only
+the recorded holes, and missed one that `new-generation` itself had found and reported (ops-3).
 
 Test: `test_past_balance_needs_no_event_before_its_day` and
 `test_known_hole_does_not_block_a_backup_in_the_next_generation` in tests/cluster/test_journal_retention.py. Without the

@@ -153,7 +153,9 @@ def test_export_names_a_range_that_every_replica_lost(start_exchange):
     assert "has lost the sequences 1 to 8192" in result.stderr
 
 
-def test_known_hole_does_not_block_a_backup_in_the_next_generation(start_exchange, tmp_path):
+@pytest.mark.parametrize("is_recorded", [True, False])
+def test_known_hole_does_not_block_a_backup_in_the_next_generation(start_exchange, tmp_path,
+                                                                   is_recorded):
     cluster = start_exchange(*SMALL_FILES, "stream.retention_event_count=256")
     generate_reports(cluster, 20_000)
     advance_checkpoints(cluster)
@@ -162,9 +164,10 @@ def test_known_hole_does_not_block_a_backup_in_the_next_generation(start_exchang
         content = bytearray((node.data_directory / FIRST_FILE_NAME).read_bytes())
         content[len(content) // 2] ^= 1
         (node.data_directory / FIRST_FILE_NAME).write_bytes(content)
-    cluster.start_nodes()
-    RiskDesk(cluster).run_command("trades export", expected_exit_code=1)
-    wait_until(lambda: list(cluster.directory.glob("data/sequencer-*/trades.lost")))
+    if is_recorded:  # Otherwise `new-generation` finds it.
+        cluster.start_nodes()
+        RiskDesk(cluster).run_command("trades export", expected_exit_code=1)
+        wait_until(lambda: list(cluster.directory.glob("data/sequencer-*/trades.lost")))
     start_generation(cluster)
     result = run_kestrel("cluster", "backup", cluster.directory, tmp_path / "backup")
     assert "had lost the events" in result.stderr

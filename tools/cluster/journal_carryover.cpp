@@ -64,7 +64,7 @@ class JournalSources {
   /// Returns the highest sequence through which a source was trimmed on purpose.
   [[nodiscard]] Sequence get_trimmed_sequence() const { return trimmed_sequence_; }
 
-  /// Stores the sources' day starts, and the losses that they have recorded and none has filled.
+  /// Stores the sources' day starts, and the holes that they have recorded or that write_file left.
   Result<> store_records(Disk& disk) const {
     KESTREL_RETURN_IF_ERROR(lost_ranges_.store(disk));
     return JournalCatalog::store_day_starts(
@@ -89,10 +89,14 @@ class JournalSources {
     while (writer.get_last_sequence() < range.last) {
       const Sequence first = writer.get_last_sequence() + 1;
       const EventSpan events = find_events(first, range.last - writer.get_last_sequence());
-      on_carried_range({first - 1, first - 1 + events.size()});
-      KESTREL_RETURN_IF_ERROR(events.empty()
-                                  ? writer.skip_through(std::min(range.last, find_hole_end(first)))
-                                  : writer.append_events(events));
+      if (events.empty()) {
+        const Sequence hole_end = std::min(range.last, find_hole_end(first));
+        lost_ranges_.add_range({first - 1, hole_end});
+        KESTREL_RETURN_IF_ERROR(writer.skip_through(hole_end));
+      } else {
+        on_carried_range({first - 1, events.back().sequence});
+        KESTREL_RETURN_IF_ERROR(writer.append_events(events));
+      }
     }
     return {};
   }
