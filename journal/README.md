@@ -3,6 +3,8 @@
 One entry for each key decision: the problem, the options with their figures, and what went wrong. An entry describes
 the code at the time of its decision; the [manual](../README.md#manual) describes it now.
 
+[Bugs](bugs/README.md) has one file for each bug, and lists the open ones first.
+
 ## Balances and fencing
 
 - [Snapshot plus replay](snapshot-plus-replay.md)

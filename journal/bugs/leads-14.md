@@ -1,7 +1,7 @@
 # leads-14: a FIX order of the previous day entered the new one, and one of the new day was rejected as stale
 
-Status: fixed, as is leads-15. leads-16, the last symptom, remains if the gateway has restarted since the roll, because
-the stream does not record a day's start time. The bound is then the day's first FIX connection.
+Status: partly fixed. leads-14 and leads-15 are fixed. leads-16, the last symptom, remains if the gateway has restarted since
+the roll, because the stream does not record a day's start time. The bound is then the day's first FIX connection.
 
 Found by: a model tester.
 

@@ -1,0 +1,267 @@
+# Bugs
+
+One file for each bug since commit 22a83c2: who found it, how it showed, its cause, its fix, its test and what the fix
+cost. A duplicate is named in the file of the bug that it shares a cause with. Models found and fixed them.
+
+## Open
+
+- [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
+- [K8](K8.md): Accepted timestamps of two gateways can contradict the log's order
+- [K9](K9.md): an order executed long after its 1 s deadline
+- [K18](K18.md): Timestamps stand still after every clock of a group was ahead
+- [K21](K21.md): one large account's login stalls other accounts at its engines
+- [K34](K34.md): the target of 20 µs at p99 is missed
+- [K36](K36.md): an election waits for both remaining disks
+- [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
+- [rate-after-group-restart](rate-after-group-restart.md): the restart of a whole engine group refills the rate limit's bucket
+
+## Partly fixed
+
+- [fix-2](fix-2.md): another client's execution was reported as a trade of a FIX order
+- [journals-4](journals-4.md): a replaced password resumed a session at a gateway without the sequencer
+- [K2](K2.md): an order that an end marker had declared dead went live
+- [K5](K5.md): a lost FIX state directory lost execution reports
+- [K11](K11.md): a gateway approved orders while it lacked events
+- [K15](K15.md): a repeated day roll granted the day's credit again
+- [K16](K16.md): a kill could apply twice after its id had expired
+- [K17](K17.md): the audit record could lack an action or its outcome
+- [K22](K22.md): the stream stalls when background work falls behind
+- [K24](K24.md): a holder of the admin token could recover a login's password
+- [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
+- [K38](K38.md): some paths have little or no test
+- [leads-14](leads-14.md): a FIX order of the previous day entered the new one, and one of the new day was rejected as stale
+- [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
+- [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
+- [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
+
+## Fixed
+
+- [adapter-1](adapter-1.md): after a lost FIX state directory, a live order was rejected as stale and then entered again
+- [adapter-2](adapter-2.md): the FIX adapter's own login made an execution `outcome_unknown`
+- [adapter-3](adapter-3.md): the FIX adapter's query of its epoch was dropped, or sent during a day roll
+- [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
+- [clients-2](clients-2.md): cancels that preceded a logout were discarded
+- [clients-3](clients-3.md): the automatic return left a working session for a gateway where no login could complete
+- [clients-7](clients-7.md): a C++ cursor that was stored in `on_executed` repeated executions after a new generation
+- [clients-8](clients-8.md): after an interrupted restatement, a resolution counted executions twice
+- [clients-9](clients-9.md): a client that did not read made a gateway allocate gigabytes
+- [clients-10](clients-10.md): a resent Replace got a Canceled for shares that had executed
+- [clients-11](clients-11.md): a resume within the window was refused once other sessions had been busy
+- [clients-12](clients-12.md): a plain client's resends grew a gateway's memory without bound
+- [clients-13](clients-13.md): cancels that were sent during a login were dropped if the connection then closed
+- [closed-day-hole](closed-day-hole.md): a new generation dropped executions of a day that 0.1.0 had closed, without the flag
+- [connectors-1](connectors-1.md): a FIX cancel waited for as long as executions kept arriving
+- [connectors-3](connectors-3.md): a confirmed FIX mass cancel missed the orders that a recovery had yet to import
+- [connectors-4](connectors-4.md): a FIX cancel before a Logout or a close was lost
+- [connectors-7](connectors-7.md): a resume dropped the last Modify
+- [connectors-8](connectors-8.md): one invalid order id blocked all later orders
+- [connectors-11](connectors-11.md): a resume resent a Modify before an earlier Mass Cancel
+- [connectors-12](connectors-12.md): messages behind a sequence gap crashed the FIX adapter, exhausted its memory or bypassed its holds
+- [connectors-14](connectors-14.md): a resume that closed the older connection skipped cancel on disconnect
+- [connectors-15](connectors-15.md): an order after a late FIX Logon got `unavailable` at once
+- [console-1](console-1.md): after a withdrawal, an account with resting orders showed 0 open orders
+- [console-2](console-2.md): "End day 2" ended day 3, and reported that it had ended day 2
+- [console-3](console-3.md): pending kills stalled further kills, and the overview said that no account was killed
+- [console-4](console-4.md): a refusal was not shown after a change of account
+- [console-5](console-5.md): an old confirmation contradicted the current state
+- [console-6](console-6.md): frozen figures looked live
+- [console-7](console-7.md): audit rows were misdated or missing
+- [console-8](console-8.md): smaller faults of the console
+- [core-1](core-1.md): `account show` took `reserved` from an engine replica that had lost its leader
+- [core-2](core-2.md): reports of yesterday's order followed System Event `S`
+- [core-3](core-3.md): orders sent on System Event `S` got `market_closed`
+- [core-4](core-4.md): one account service that had lost the stream blocked logins, although the other was current
+- [core-5](core-5.md): a slow link from the sequencer's leader stopped a gateway, although a dead link did not
+- [core-6](core-6.md): a gateway closed every session when a group stopped committing
+- [covered-mass-cancel](covered-mass-cancel.md): a Mass Cancel behind one for another sell side waited out a gap or a login
+- [cursor-after-trimmed-history](cursor-after-trimmed-history.md): a C++ cursor that was stored in `on_executed` repeated executions if history was unavailable
+- [desk-2](desk-2.md): a replaced password or a disabled login opened a session
+- [desk-4](desk-4.md): an action that exited with 1 applied later, and its repeat got another outcome
+- [desk-5](desk-5.md): an import silently dropped the data rows above the header
+- [desk-6](desk-6.md): one CSV column was read with two meanings of the point
+- [desk-7](desk-7.md): a limit column under another name was ignored if its cells had a unit
+- [desk-8](desk-8.md): the only attempt of an applied action was audited as `duplicate`
+- [desk-10](desk-10.md): with one engine down, kills queued and the accounts kept trading on the other engines
+- [desk-11](desk-11.md): a session survived the disabling of its login
+- [desk-12](desk-12.md): one action under a clock that was ahead made every later generated request id "expired"
+- [desk-13](desk-13.md): `--config` was ignored if the environment named another cluster
+- [desk-14](desk-14.md): `account balance --sequence` refused a day that was retained whole (also stream-4)
+- [desk-15](desk-15.md): after a new generation, `account history` was silently incomplete and earlier balances were refused (also stream-12)
+- [desk-16](desk-16.md): a broken link that stopped every login at a gateway was not reported
+- [desk-17](desk-17.md): with three admin nodes, `audit list` was out of order
+- [desk-18](desk-18.md): after an engine was added, the repeat of an applied `instrument add` or import was refused
+- [desk-19](desk-19.md): a 2.4 MB upload occupied an admin node for minutes
+- [desk-22](desk-22.md): retries during an engine outage disabled the kill switch on every admin node
+- [desk-24](desk-24.md): queries and exports succeeded with stale state, or with no rows
+- [first-election](first-election.md): a group that lost two disks could start again as a new one
+- [fix-0](fix-0.md): one unauthenticated Logon aborted the FIX adapter
+- [fix-1](fix-1.md): a FIX session of a login with several accounts continued after losing its account
+- [fix-4](fix-4.md): a killed account's FIX logon reported nothing, and a slow recovery described closed orders as open
+- [fix-5](fix-5.md): after a lost state directory, a FIX initiator never learned of its open orders
+- [fix-6](fix-6.md): a refused FIX Logon took the account
+- [fix-7](fix-7.md): after a restore, day rolls no longer freed FIX ClOrdIDs
+- [fix-8](fix-8.md): a resent FIX order was entered twice after OUCH use on a later day
+- [fix-10](fix-10.md): a PossResend of an order that the FIX adapter had rejected was executed
+- [fix-12](fix-12.md): a day roll turned queued FIX executions into `unknown_execution`
+- [fix-13](fix-13.md): an overnight upgrade from 0.1.0 forgot the previous day's ClOrdIDs
+- [fix-14](fix-14.md): one oversized FIX message, or a large resend, blocked a session for good
+- [fix-15](fix-15.md): a stored FIX cancel waited for every engine, or canceled an order of the next day
+- [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
+- [history-5](history-5.md): a withdrawal ended a live session with End of Session
+- [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
+- [isolated-gateway-wait](isolated-gateway-wait.md): the simulator began its liveness steps before an isolated gateway was closed
+- [journal-hole-alert](journal-hole-alert.md): a replica that was down while its peers trimmed reported corruption on a healthy disk
+- [journals-6](journals-6.md): a gap that held any reference event blocked resumes, and so their cancels
+- [K3](K3.md): some resends got no outcome
+- [K4](K4.md): a QuickFIX initiator skipped a report when the adapter stopped during a resend
+- [K6](K6.md): an order that had executed was resolved as not live
+- [K10](K10.md): a reduction overtook a held request and changed its outcome
+- [K12](K12.md): retention could remove the only way to rebuild the ledgers
+- [K14](K14.md): a resent order executed again in a new generation
+- [K20](K20.md): an account at its limit got `unavailable` under load
+- [K23](K23.md): the sequencer disks filled together without any report of free space
+- [K25](K25.md): clients with a stale token blocked the kill switch with 429
+- [K25-ouch](K25-ouch.md): stale clients made a gateway refuse the right password
+- [K26](K26.md): an abandoned login took the accounts from the live one
+- [K27](K27.md): the audit passed a record with a plain client's executions out of order
+- [K28](K28.md): `kestrel bench` could not see an order that was approved during a gap
+- [K29](K29.md): `kestrel verify` passed some histories with a doubled, lost or overspending order
+- [K31](K31.md): fault tests had been changed since 0.1.0, and their earlier conditions were no longer run
+- [K37](K37.md): a plain client got no reject while an engine was down
+- [late-restatement](late-restatement.md): the history checker reported a false overspend after a login during a kill
+- [leads-1](leads-1.md): after an abandoned login took one of a login's accounts, its cancels and executions were lost silently
+- [leads-2](leads-2.md): both libraries dropped a deferred `cancel_orders` at an end marker without a cursor
+- [leads-5](leads-5.md): under overload a later order overtook a partial Cancel or a Modify
+- [leads-9](leads-9.md): an ignored Replace used up lower numbers, and lost the Cancel of an order that reused its own
+- [leads-12](leads-12.md): a resent FIX mass cancel canceled later orders
+- [leads-18](leads-18.md): FIX Order Status described another order of the previous day
+- [leads-19](leads-19.md): two FIX orders had one OrderID, and a restated order a wrong AvgPx
+- [leads-23](leads-23.md): Python's `wait_until_ready` sent no heartbeat
+- [leads-24](leads-24.md): a failover kept the orders of a login with cancel on disconnect
+- [leads-25](leads-25.md): an engine missed a gateway's second silence
+- [leads-26](leads-26.md): `account show` reported a negative `available` for an account within its balance
+- [ledgers-1](ledgers-1.md): link probes steered logins to the slowest account service
+- [ledgers-2](ledgers-2.md): a replay ended at the first missing range of the current generation
+- [ledgers-3](ledgers-3.md): a new generation forgot the day starts and the known holes (also ledgers-8)
+- [ledgers-4](ledgers-4.md): a recovering account service was reported as broken links
+- [ledgers-5](ledgers-5.md): executions of earlier days counted as the current day's after an upgrade with the market closed
+- [ledgers-6](ledgers-6.md): a withdrawal left a working gateway for a paused one
+- [ledgers-7](ledgers-7.md): history that only a slow replica retained was refused finally
+- [ledgers-9](ledgers-9.md): an empty account service copied a stale peer forever
+- [leftover-directory](leftover-directory.md): files from a start without the data directory hid a later loss
+- [libraries-closed-login](libraries-closed-login.md): a closed login with over 4 KiB of orders behind it took the accounts
+- [libraries-outage-reclaim](libraries-outage-reclaim.md): after a sequencer outage, a client took its account back from a later login
+- [libraries-slow-handler](libraries-slow-handler.md): a slow application was disconnected during a burst of executions
+- [links-1](links-1.md): after a new generation, a FIX logon during a kill lost Trade reports
+- [links-2](links-2.md): a FIX session that had logged out took the account back, and its mass cancel hit later orders
+- [links-5](links-5.md): after a lost FIX state directory, a resent mass cancel ran again while an engine was down
+- [links-7](links-7.md): an upgrade from 0.1.0 on a later trading day expired every open FIX order
+- [links-8](links-8.md): a FIX order in flight at a start of day was booked to the previous day
+- [links-9](links-9.md): during an outage at a new day's first FIX logon, yesterday's order was described as today's
+- [log-time-jump](log-time-jump.md): the log time jumped by an hour at a leader change
+- [login-crosses-day](login-crosses-day.md): requests behind a waiting login took effect on the next trading day
+- [login-is-no-outage](login-is-no-outage.md): an ordinary login refused early orders after 50 ms if a Cancel waited behind them
+- [logout-after-move](logout-after-move.md): `log_out` reported success for a cancel that a move had prevented
+- [memory-1](memory-1.md): FIX integers were read modulo 2^32
+- [next-id-of-held-request](next-id-of-held-request.md): an Account Query gave the next UserRefNum 0
+- [obsolete-marker-tail](obsolete-marker-tail.md): an older marker's unacknowledged entries counted as a loss
+- [operator-1](operator-1.md): a backup or new generation ended inside a match or an import
+- [operator-2](operator-2.md): a backup of a stale, crashed or deposed replica exited with 0
+- [operator-3](operator-3.md): a restore on a host without an admin node dropped the audit record
+- [operator-4](operator-4.md): after a restore, the retry of a surviving request id applied again
+- [operator-5](operator-5.md): after the upgrade from 0.1.0, a plain client's login never completed
+- [operator-6](operator-6.md): a cluster that 0.1.0 created could not start once an engine was added
+- [operator-7](operator-7.md): `new-generation` carried over a corrupt journal file that other sources had intact
+- [operator-8](operator-8.md): after a restore, the replicas and the backup shared one copy of each journal file
+- [operator-10](operator-10.md): `cluster drain` drained a cluster's last gateway
+- [operator-12](operator-12.md): a journal that 0.1.0 had trimmed became a permanent hole
+- [operator-14](operator-14.md): `cluster backup` failed if a data directory was the root of an ext4 file system
+- [operator-16](operator-16.md): a `move` that was undone before it was applied emptied the nodes at their next start
+- [operator-18](operator-18.md): `cluster restart` could not replace a hung gateway
+- [operator-flaky-move](operator-flaky-move.md): `cluster move` refused a dead host while its groups were electing
+- [ops-1](ops-1.md): `audit list --limit` omitted recent rows, and showed older ones instead
+- [ops-2](ops-2.md): `audit list` showed a kill after the reinstatement that had followed it
+- [ops-4](ops-4.md): two restores repeated match numbers if the nodes could not write beside the cluster directory
+- [ops-6](ops-6.md): `new-generation --genesis` installed the files of an abandoned attempt
+- [order-before-day-start](order-before-day-start.md): an order of the new day was accepted before System Event `S`
+- [orders-1](orders-1.md): a Cancel waited out a gap or a login behind a held Replace, and its order executed
+- [orders-2](orders-2.md): a withdrawal made a held order that fitted get `insufficient_balance`
+- [orders-3](orders-3.md): the reinstatement closed a session that had logged in while its account was killed
+- [orders-4](orders-4.md): after a new generation, a killed account's balance was reported as of sequence 0
+- [orders-5](orders-5.md): with one engine down, orders that fitted were refused or delayed at the other
+- [overtaken-login](overtaken-login.md): a delayed login that the gateway closed still sent its held orders
+- [peak-2](peak-2.md): `kestrel bench` failed with "log entry N was trimmed" at peak load
+- [public-1](public-1.md): a restore into another directory emptied the original cluster
+- [public-2](public-2.md): different request ids in a legacy encoding collided, and the second transfer was dropped
+- [public-3](public-3.md): one corrupt stored FIX message silently ended every resend
+- [public-4](public-4.md): `new-generation` moved replicas off their disks if data directories were links
+- [public-5](public-5.md): a FIX ResendRequest with an impossible range got an invalid GapFill
+- [rate-after-slow-grant](rate-after-slow-grant.md): a slow login refilled the rate limit's bucket twice
+- [records-1](records-1.md): `cluster restore` accepted a truncated or incomplete backup
+- [records-2](records-2.md): `new-generation` installed another cluster's balances and trades
+- [records-3](records-3.md): a corrupt audit file went into the backup
+- [records-4](records-4.md): one bad block made a replica without a retention limit give up all that its peers had trimmed
+- [records-5](records-5.md): after `move`, `cluster down` on the old host stopped nothing
+- [records-6](records-6.md): a withdrawal was sent to a broken, drained gateway although another was healthy
+- [records-7](records-7.md): an import read `Upper band (%)` as a price
+- [records-8](records-8.md): a column that was commented out with `#` was applied
+- [records-9](records-9.md): the request id of an upload was cut at `=`
+- [records-10](records-10.md): `journal summary --verify` passed a journal without its oldest file
+- [replace-behind-mass-cancel](replace-behind-mass-cancel.md): a Mass Cancel for a dead engine blocked a Replace at a healthy one
+- [replicas-1](replicas-1.md): the log time could go back, so an order was accepted seconds after its deadline
+- [replicas-3](replicas-3.md): an empty group's markers marked the restored logs as damaged
+- [replicas-4](replicas-4.md): a start without the data directory destroyed a crashed replica's marker
+- [replicas-5](replicas-5.md): an unfit leader kept its role if both backups' syncs were slow
+- [replicas-6](replicas-6.md): Recreating the leader's marker caused an election
+- [replicas-7](replicas-7.md): a replica that started on a full disk did not recreate a removed marker
+- [replication-1](replication-1.md): an engine leader that received nothing canceled connected clients' orders
+- [replication-2](replication-2.md): the remedy for a missing data directory erased the restored log
+- [replication-3](replication-3.md): a plain `cluster down` removed markers that crashed replicas needed
+- [replication-4](replication-4.md): a gateway's memory of an empty group failed the real log
+- [replication-5](replication-5.md): a replica with a failing disk did not recreate a removed marker
+- [replication-6](replication-6.md): a leader with a lossy link kept its role, and service stalled
+- [replication-7](replication-7.md): a slow disk at replica 0 caused elections without end
+- [replication-8](replication-8.md): one wrong clock reached timestamps
+- [replication-9](replication-9.md): a marker older than its data directory erased acked orders
+- [replication-10](replication-10.md): a start dropped the clean-stop position, so corruption lost acked orders silently
+- [replication-11](replication-11.md): a disk that filled during the conversion from 0.1.0 failed the replica until its restart
+- [restore-subdirectory](restore-subdirectory.md): `restore` failed if the secrets or the genesis were in a subdirectory
+- [risk-1](risk-1.md): a sell or a Replace that fitted was canceled with `K` or refused
+- [risk-2](risk-2.md): after a self-trade cancel, a Replace that could not fit stalled the account
+- [risk-3](risk-3.md): an order that fitted after a self-trade cancel got `insufficient_balance`
+- [risk-4](risk-4.md): orders that were sent directly after the login got `message_rate_limit`
+- [risk-5](risk-5.md): one client's Replace chain aborted the gateway
+- [risk-6](risk-6.md): a withdrawal after a confirmed `cancel-orders` or `day end` got `insufficient_balance`
+- [risk-8](risk-8.md): an order that raced a kill got `stale_epoch`
+- [risk-9](risk-9.md): after a day roll, orders for a moved account got no reply
+- [risk-11](risk-11.md): a killed account's login got false answers
+- [risk-13](risk-13.md): with a long `channel.heartbeat_interval`, an idle cluster rejected orders as `expired`
+- [risk-15](risk-15.md): a Mass Cancel that was a resend, or was rejected, still canceled orders
+- [risk-16](risk-16.md): a request of the old day used up the new day's numbers
+- [slow-disk-handover](slow-disk-handover.md): on a saturated shared disk, leaders handed over to backups that could not sync a view
+- [stall-timeout](stall-timeout.md): the pause of one engine leader gave `unavailable` to orders that fitted
+- [stream-1](stream-1.md): the balance in an end marker included trades after its StreamSequence
+- [stream-3](stream-3.md): a cursor recovery dropped an execution of the current day and reported HistoryUnavailable
+- [stream-5](stream-5.md): a login never completed if its executions were in a hole of the journal
+- [stream-6](stream-6.md): full sequencer disks left a permanent hole in the trade journal
+- [stream-7](stream-7.md): an account service was healthy with an empty disk, and a crash then blocked every login
+- [stream-8](stream-8.md): a retention limit removed nothing on a full disk
+- [stream-10](stream-10.md): a gateway with a delayed stream rejected an order that a confirmed deposit covered
+- [stream-11](stream-11.md): reading the newest trades reported corruption on healthy disks
+- [tools-1](tools-1.md): `add-gateway`, `add-admin` and `move` repointed other hosts' data directories
+- [tools-2](tools-2.md): editing a shared setting in cluster.toml broke every query of the running admin nodes
+- [tools-3](tools-3.md): a reload applied settings other than addresses, and stopped trading
+- [tools-4](tools-4.md): `cluster drain` never succeeded for a gateway with a stream gap
+- [tools-6](tools-6.md): a cut-off gateway kept its sessions, because it never asked an added gateway
+- [tools-9](tools-9.md): `new-generation` reported a deposed leader's uncommitted events as surviving
+- [tools-10](tools-10.md): the runbook's "kill switches first" reinstated a killed account
+- [tools-11](tools-11.md): `day show` gave `closed` with a sequence before the last trades of the day
+- [tools-paused-node](tools-paused-node.md): `new-generation` took a paused node for stopped
+- [upgrade-edit-order](upgrade-edit-order.md): the upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
+- [verify-exit-code](verify-exit-code.md): `kestrel verify` exited with 0 for a history that failed `kestrel bench`
+- [waiting-login](waiting-login.md): a login that waited for its credentials took the account from a later login
+- [walk-stops-at-hole](walk-stops-at-hole.md): a short or cursor replay ended at a hole that had only a login of the account
+
+## Not a bug
+
+- [K35](K35.md): a confirmed kill may not be synced at the engines

@@ -1,0 +1,37 @@
+# peak-1: at peak load on a busy host, one crash turns into lasting refusals and elections
+
+Status: open, with K19. One of its loops is fixed: [slow-disk-handover](slow-disk-handover.md).
+
+Found by: a model tester.
+
+Symptom: `kestrel bench --profile fleet --rate 3e6 --duration 25 --fault sequencer-crash` often does not recover within
+the bench's 60 s if the host withholds CPU time. Most orders are still accepted, and no run had a wrong answer.
+
+The two releases alternated on 32 vCPUs. The wait is the time for which those vCPUs waited for the host's, in total.
+
+| Series | Code | Recovery, s | View changes | Wait, s |
+|---|---|---|---|---|
+| Quiet host | 22a83c2 | 0.024, 0.037, 0.018 | 2, 2, 2 | 0.2, 0.2, 0.2 |
+| | e6feb6b | 0.041, 0.017, 0.025 | 2, 2, 2 | 0.2, 0.1, 0.1 |
+| Busy host | 22a83c2 | none, none | 60, 19 | 1,146, 214 |
+| | d017a79 | none, none | 20, 17 | 630, 245 |
+| Busy host and six busy loops | 22a83c2 | 26, none, 0.45 | 12, 8, 2 | 90, 127, 74 |
+| | d017a79 | 42, none, none | 9, 14, 19 | 140, 172, 179 |
+| Six busy loops, an earlier series | 22a83c2 | none, 31, 0.047 | 37, not noted | 170, 54, 3 |
+| | c6b173c | 44, 1.0, 2.3 | 21, not noted | 129, 8, 1 |
+
+Cause: By the nodes' logs and counters, the profile leaves no CPU or disk bandwidth for a replica to catch up.
+
+1. The new sequencer leader shares its CPU with four engine replicas, and all 27 replicas share one disk.
+2. The restarted replica stays behind, and often needs a checkpoint and a backfill. In the bad runs whose counters
+   were read, the sequencers repeated 9 to 70 million events; good runs repeated at most 1.3 million.
+3. Stalls of 50 ms start elections. Each election of a sequencer opens gaps at the gateways, whose repair adds load.
+4. Engine leaders handed over for a slow disk, and the election then failed on the same disk.
+
+Fix: Only the last loop is removed, and the busy series has not been repeated since. The others need less work for each
+order or more hardware, which is a matter of speed.
+
+Test: `test_sequencer_crash_at_peak_costs_one_failover`, expected to fail on a busy host. It needs a whole host, so it runs
+only with `KESTREL_TEST_PEAK` set.
+
+Cost: None.
