@@ -34,7 +34,11 @@ void AccountChecker::on_restatement(const Restatement& restatement) {
   view_epoch_ = restatement.epoch.value_or(view_epoch_);
   min_restatement_epoch_ = restatement.account_epoch.value_or(min_restatement_epoch_);
   engine_log_check_.prune_stale_requests(state_);
-  exposure_check_.check_exposure(state_, state_.highest_accepted_id, restatement.start_sequence);
+  // The fences follow the grant, but can precede `start_sequence` if the client reads late.
+  const Sequence grant_sequence =
+      restatement.epoch ? balance_check_.find_grant_sequence(*restatement.epoch) : kMaxSequence;
+  exposure_check_.check_exposure(state_, state_.highest_accepted_id,
+                                 std::min(restatement.start_sequence, grant_sequence));
 }
 
 // Order ids are per trading day, so a new day's client may use them again.

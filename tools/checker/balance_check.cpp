@@ -72,8 +72,13 @@ void BalanceCheck::apply_epoch(const AccountState& account, const StreamEvent& e
                           event.sequence, epoch_);
   }
   epoch_ = epoch;
-  grant_sequence_ = event.sequence;
+  grant_sequences_[epoch] = event.sequence;
   is_killed_ = event.type == EventType::kAccountKilled;
+}
+
+Sequence BalanceCheck::find_grant_sequence(Epoch epoch) const {
+  const auto entry = grant_sequences_.find(epoch);
+  return entry != grant_sequences_.end() ? entry->second : kMaxSequence;
 }
 
 void BalanceCheck::on_answer(AccountState& account, const BalanceAnswer& answer) {
@@ -105,7 +110,8 @@ void BalanceCheck::check_pending_answers(AccountState& account, Sequence replaye
 }
 
 void BalanceCheck::check_answer(AccountState& account, const BalanceAnswer& answer) const {
-  if (answer.epoch > epoch_ || (answer.epoch == epoch_ && answer.sequence < grant_sequence_)) {
+  if (answer.epoch > epoch_ || (answer.epoch == epoch_ && !grant_sequences_.empty() &&
+                                answer.sequence < find_grant_sequence(epoch_))) {
     account.add_violation(Promise::kGapRefusal, {},
                           "epoch {} answered at sequence {}, before its grant", answer.epoch,
                           answer.sequence);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "checker/account_state.h"
@@ -28,6 +29,9 @@ class BalanceCheck {
   /// Returns true if a client was receiving the account's reports when the history ended.
   [[nodiscard]] bool has_final_answer() const { return final_answer_ && !is_killed_; }
 
+  /// Returns the sequence of the grant of `epoch`, or kMaxSequence if the stream has not shown it.
+  [[nodiscard]] Sequence find_grant_sequence(Epoch epoch) const;
+
   [[nodiscard]] bool is_awaiting_stream(const AccountState& account) const;
   void finish_checks(AccountState& account, bool has_undelivered_executions);
 
@@ -48,7 +52,7 @@ class BalanceCheck {
   std::vector<BalanceAnswer> pending_answers_;
   bool is_killed_ = false;
   Epoch epoch_{};
-  Sequence grant_sequence_{};
+  std::map<Epoch, Sequence> grant_sequences_;
   std::optional<FinalAnswer> final_answer_;
 };
 

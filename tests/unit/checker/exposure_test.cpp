@@ -144,6 +144,34 @@ TEST_P(Scenario, DelayedAckMayPrecedeAWithdrawal) {
   expect_findings({});
 }
 
+TEST_P(Scenario, RestatementThatIsReadLateMayPrecedeAWithdrawal) {
+  log_in();
+  accept_order(1, {10, 100});
+  epoch_ = Epoch{2};
+  publish_event(make_event(EventType::kEpochGranted, kAccount, EpochChange{epoch_}));
+  log_fence(0);
+  log_fence(1);
+  publish_transfer(EventType::kWithdrawal, 500);  // Funded by the cancel below.
+  checker_->drain_logs();
+  session_id_ = get_shard().on_session_start(0, std::array{kAccount});
+  feed_message(ouch::AccountQuery{.is_restated = true});
+  restate_order(1, 10);
+  end_restatement();
+  receive_cancel(1, 10, CancelReason::kSupervisory);
+  expect_findings({});
+}
+
+TEST_P(Scenario, RestatementAboveTheBalanceAtItsGrantIsCaught) {
+  log_in();
+  accept_order(1, {10, 100});
+  publish_transfer(EventType::kWithdrawal, 500);
+  checker_->drain_logs();
+  start_session();
+  restate_order(1, 10);
+  end_restatement();
+  expect_findings({{Promise::kExposure, "by 0.0500"}});
+}
+
 TEST_P(Scenario, DayRollReleasesFillsExactly) {
   log_in();
   accept_order(1, {6, 100});
