@@ -72,7 +72,8 @@ def test_self_trade_prevention_follows_the_account_setting(start_cluster, tmp_pa
 
 
 def test_clients_keep_trading_with_both_account_services_killed(start_exchange, transport):
-    cluster = start_exchange()
+    # Reconciliation requests snapshots too. With two accounts, its round ends before the logins.
+    cluster = start_exchange("gateway.reconcile_interval=3600s", account_ids=[1, 2])
     buyer, seller = open_session(cluster, 1, 0), open_session(cluster, 2, 1)
     kill_nodes(cluster.get_nodes("account-service"))
     request_counts = cluster.fetch_metrics("gateway", "snapshot_requests_total")
