@@ -108,7 +108,7 @@ the simulator's and the audit's seeds draw other traffic.
 |---|---|---|
 | The mutant `approve_earlier_request_during_gap` was deleted with the code that it patched | A simulator that no longer sees [K11](bugs/K11.md) | Written again for the new code |
 | `OrderOfAnAbandonedLoginStaysDead` and `SequencerChannelResetClosesOnlySessionsWithGrantsInDoubt` exempt barrier requests from their fault, because a login now needs one | A fault of the whole link | Each has a second test with the earlier fault. Both pass |
-| `RetainsTheCurrentDayAndIgnoresAServiceThatStaysDown` required the defect of [K12](bugs/K12.md) | The release after 10 minutes, which remains with three services | `SubscriberTableTest` |
+| `RetainsTheCurrentDayAndIgnoresAServiceThatStaysDown` required the defect of [K12](bugs/K12.md) | The release after 10 minutes, which remains with three services | `RetentionIgnoresAThirdServiceOnlyWhileTwoOthersRun` |
 | The simulator accepted any balance answer without an epoch, and then skipped its exposure check | An owner that omits the epoch | Only for an account that has been killed |
 
 ### Weaker, and left so
@@ -117,6 +117,9 @@ the simulator's and the audit's seeds draw other traffic.
 |---|---|
 | `AtLimitTest`, above | No Replace may overtake, and its release counts only once the engine has confirmed it, so the old limits and the right outcomes exclude each other. The simulated maxima are 2, 61, 37, 21, 20, 20, 30 and 150 ms, and no limit is over 1.55 times its maximum. `replaces` has 952 rejects |
 | `DelayedFenceBlocksOrdersButNotCancelsAtOtherEngines` waits 250 ms for a Mass Cancel | The cost of risk-15. A Cancel must still take effect at once |
+| `CancelOfALiveOrderDoesNotWaitOutALogin` allows its first Cancel 310 ms instead of 60 | The cost of [login-is-no-outage](bugs/login-is-no-outage.md): the earlier limit required the refusal of orders in an ordinary leader change. The reports and their order are still exact |
+| `WaitsForASlowReplicaThatRetainsMoreButNotForAStoppedOne` allows 2.3 s instead of 2 | A second read now waits for the stopped replica too. The limit follows from those two timeouts, and the result is the same |
+| Four FIX tests skip if their fault misses its moment | They cannot fail then. A defect that always caused that skip would show only in the count of skips |
 
 ### As strict, or stricter
 
@@ -132,3 +135,15 @@ the simulator's and the audit's seeds draw other traffic.
 | `test_tshark.py` permits debug packets | Exactly one for each login |
 | Stored data and FIX migration | The same assertions, for two releases |
 | Schema version 3, `AccountQuery{3}`, the fuzzer's last message kind, `write_config` | They follow a constant or a function |
+| `ResumeWithoutSequencerCanCancelAndEndsIfItsPasswordWasReset` and the expected failure of journals-4 also cut off the account services | Their earlier fault now has a better outcome, which `ResumeWithoutSequencerWaitsIfAnAccountServiceHasSeenItsLoginChange` requires |
+| `test_reports_wait_for_a_logon_that_the_client_accepts` | It replaces a test of repeated restatements. The client must still get each report once, now also from an old copy of the state |
+| `test_lost_order_is_not_taken_for_an_ouch_order_with_its_number` | The earlier cases are unchanged. With equal terms it requires `outcome_unknown` and no fill |
+| `test_average_price_is_zero_while_a_price_is_unknown` became a unit test | Its scenario now has every price, and a cluster test requires the true average |
+| Two FIX tests send their sells in batches of 100 | The sells only prepare the reports. Their number and the assertions are the same |
+| The expected failures of K13, K17 and stream-9 pass | Each has the same or more assertions. What remains of K13 and K17 has a new expected failure |
+| Backdated FIX messages, consecutive epochs in `StreamFixture`, generations without totals | They keep each test on its earlier path, with the same assertions |
+| `test_last_copy_of_a_roles_data_does_not_move` and `FailedCheckpointIsRepeatedWhileTheGroupServes` | They stand for two testers' scripts whose set-up no longer applied at 22a83c2. Only the tests were read: each injects that fault and checks the outcome |
+
+The reviewer made four changes of its own: the simulator's [wait for an isolated gateway](bugs/isolated-gateway-wait.md), the
+seed of the fuzz target `packet_trailer`, the checker's rule for a [late restatement](bugs/late-restatement.md), and a
+[flaky test](bugs/flaky-snapshot-count.md). Another model read the first two, and judged them as strict.
