@@ -1,6 +1,6 @@
 # K33: the fleet's faults, CPU contention and the login storm had not run at peak load
 
-Status: partly fixed. Overload, runs of over a minute without a fault, and separate machines are still not measured.
+Status: partly fixed. Overload of the fleet, long runs at its peak, and separate machines are still not measured.
 
 Found by: a model that read the project's records.
 
@@ -22,6 +22,11 @@ alternating with 22a83c2. No run had a violation, a wrong refusal or an unanswer
 Both refusing runs of e6feb6b gave `stream_gap`, and had a view change that the fault does not explain. They were not
 traced; three repeats of the pause with logs did not show it. A gateway now also refuses while its stream is only
 delayed ([stream-10](stream-10.md)), which may be the reason.
+
+A model tester ran d2f288a on four to six CPUs of a busy machine. These passed: the fleet at 50,000 orders/s with all
+faults but `cpu-contention`, twice for 70 s; three workloads with random faults; a surge of 3M orders/s for 3 s on `small`,
+with 1.6 million refusals and a recovery of 5.8 s; and a login storm of 10,000 sessions. With 40,000 sessions the logins did not
+finish within 60 s there, and nor did they on 22a83c2.
 
 Test: None in CI, because these runs need a whole host.
 
