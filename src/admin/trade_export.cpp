@@ -32,6 +32,16 @@ ApiResult<SequenceRange> find_generation_rest(const Genesis& genesis, Sequence a
                           "after: {} precedes the kept generations, which start after {}", after,
                           get_oldest_sequence(genesis));
   }
+  // An export of a generation without events ends at its base. If this history has skipped that
+  // generation, it may have started from an older state, and the export lacks the trades since.
+  if (after > get_oldest_sequence(genesis) &&
+      after == get_generation_range(get_generation(after)).after &&
+      std::ranges::binary_search(genesis.previous_last_sequences, after)) {
+    return make_api_error(kHistoryMismatch,
+                          "after: {} is void, because this history has no event of generation {}; "
+                          "continue after the last exported row",
+                          after, get_generation(after));
+  }
   for (const Sequence last : genesis.previous_last_sequences) {
     if (after < last) {
       return SequenceRange{after, last};

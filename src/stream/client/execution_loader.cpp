@@ -22,6 +22,41 @@ std::uint64_t get_seen_count(std::span<const std::uint64_t> cursor, std::size_t 
   return engine_index < cursor.size() ? std::max(cursor[engine_index], base) - base : 0;
 }
 
+bool is_generation_base(Sequence sequence) {
+  return sequence == get_generation_range(get_generation(sequence)).after;
+}
+
+bool has_totals(const Genesis& genesis, std::uint8_t generation) {
+  return generation >= genesis.first_counted_generation.value_or(UINT8_MAX);
+}
+
+std::span<const ExecutionTotal> find_totals(const Genesis& genesis, std::uint8_t generation,
+                                            AccountId account_id) {
+  return std::ranges::equal_range(
+      genesis.execution_totals, std::pair{generation, account_id}, {},
+      [](const ExecutionTotal& total) { return std::pair{total.generation, total.account_id}; });
+}
+
+/// Returns whether this history has no event of the cursor's `generation`. That generation may have
+/// started from any earlier state, such as an older backup, and the cursor does not identify it.
+bool is_abandoned_generation(const Genesis& genesis, std::uint8_t generation) {
+  const auto& last_sequences = genesis.previous_last_sequences;
+  return generation < last_sequences.size() ? is_generation_base(last_sequences[generation])
+                                            : generation > last_sequences.size();
+}
+
+/// Returns false if the account has no execution in the earlier generations that precede the
+/// cursor's `generation`.
+bool may_have_earlier_executions(const Genesis& genesis, AccountId account_id,
+                                 std::uint8_t generation) {
+  return std::ranges::any_of(
+      genesis.previous_last_sequences | std::views::take(generation), [&](Sequence last) {
+        return has_totals(genesis, get_generation(last))
+                   ? !find_totals(genesis, get_generation(last), account_id).empty()
+                   : !is_generation_base(last);
+      });
+}
+
 /// A maker's report directly precedes its taker's, which a self-trade puts on the same chain.
 bool has_last_match(const auto& engine, Sequence read_sequence) {
   return engine.last_match_sequence != Sequence{} &&
@@ -50,7 +85,7 @@ bool has_missed_executions(std::span<const ExecutionPosition> positions,
       return true;
     }
   }
-  return find_generation(cursor) < generation;
+  return find_generation(cursor) != generation;
 }
 
 ExecutionLoader::ExecutionLoader(const Genesis& genesis, const PartitionState& partition,
@@ -90,6 +125,11 @@ void ExecutionLoader::replay_missed(std::uint64_t tag, AccountId account_id, Seq
   }
   const std::uint8_t generation = find_generation(cursor);
   replay.is_from_cursor = true;
+  // The client may have seen any of the executions before `generation`, so none is replayed.
+  replay.is_incomplete = is_abandoned_generation(genesis_, generation) &&
+                         (may_have_earlier_executions(genesis_, account_id, generation) ||
+                          (generation > get_cursor_generation() &&
+                           std::ranges::any_of(positions, &ExecutionPosition::execution_count)));
   replay.needs_walk = generation >= get_cursor_generation() && !replay.engines.empty();
   if (generation < get_cursor_generation()) {
     const Sequence last = genesis_.previous_last_sequences[generation];
@@ -165,7 +205,7 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
   if (replay.earlier_ranges.empty() && replay.engines.empty()) {
     deliver_page(replay_id, {}, ReplayStatus::kComplete);
   } else if (!replay.earlier_ranges.empty() && replay.is_from_cursor &&
-             get_generation(range.last) >= genesis_.first_counted_generation.value_or(UINT8_MAX) &&
+             has_totals(genesis_, get_generation(range.last)) &&
              !std::exchange(replay.has_used_totals, true)) {
     walk_earlier_generation(replay_id, replay);
   } else if (replay.needs_walk) {
@@ -183,9 +223,7 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
 /// those is needed. If an event is missing, the count from the start may identify further reports.
 void ExecutionLoader::walk_earlier_generation(ReplayId replay_id, Replay& replay) {
   const SequenceRange range = replay.earlier_ranges.front();
-  const auto totals = std::ranges::equal_range(
-      genesis_.execution_totals, std::pair{get_generation(range.last), replay_id.second}, {},
-      [](const ExecutionTotal& total) { return std::pair{total.generation, total.account_id}; });
+  const auto totals = find_totals(genesis_, get_generation(range.last), replay_id.second);
   const auto missed_counts = std::make_shared<std::map<EngineId, std::uint64_t>>();
   for (const ExecutionTotal& total : totals) {
     if (const std::uint64_t seen_count = replay.skip_counts[total.engine_id];

@@ -203,6 +203,29 @@ TEST_F(ExecutionLoaderTest, ReplaysContinueFromAnEarlierGeneration) {
   EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), day_reports);
 }
 
+TEST_F(ExecutionLoaderTest, CursorOfAnAbandonedGenerationIsUnavailableAfterAnEarlierExecution) {
+  start_next_generation();  // Generations 0 and 2 have no event, like skipped ones.
+  commit_match(0, get_generation_base(1) + 1);
+  start_next_generation();
+  start_next_generation();
+  const std::vector later_reports{commit_match(0, get_generation_base(3) + 1)};
+  log_in(kAccount);
+  const std::vector<ExecutionPosition> positions{
+      {make_match_number(0, get_generation_base(3) + 1), 1, 1}};
+  const auto replay_from = [&](std::uint64_t count) {
+    EXPECT_TRUE(has_missed_executions(positions, std::array{count}, 3));
+    gateways_[0]->executions.clear();
+    start_load(positions, {count});
+    EXPECT_TRUE(run_until_loaded());
+    return gateways_[0]->executions[kTag];
+  };
+  EXPECT_EQ(replay_from(0).value().size(), 2);
+  EXPECT_EQ(replay_from(get_generation_base(1) + 1), later_reports);
+  EXPECT_EQ(replay_from(get_generation_base(2)), std::nullopt);
+  EXPECT_EQ(replay_from(get_generation_base(2) + 5), std::nullopt);
+  EXPECT_EQ(replay_from(get_generation_base(4)), std::nullopt);
+}
+
 TEST_F(ExecutionLoaderTest, DayOfTheFirstReleaseIgnoresCountsOfEarlierDays) {
   std::uint64_t number = 0;
   std::uint32_t day_number = 1;
