@@ -12,10 +12,12 @@ Cause: a checkpoint of 0.1.0 keeps only the newest market event, so the day's st
 next genesis both used 0 for it.
 
 Fix: a replay then takes the account's last reset of `filled` as the day's start, and passes it on with each page. A new
-generation searches the journal for the open.
+generation searches the journal for the open. A genesis that 22a83c2 wrote in that time already has 0. After day 1,
+that counts as unknown, and a replay first searches the account's events of earlier generations for its last reset.
 
 Test: `test_day_that_the_first_release_closed_has_only_its_own_executions` in tests/cluster/test_stored_data.py, on a
 new fixture of 0.1.0, and `ExecutionLoaderTest.ResetStartsADayThatTheFirstReleaseClosed`. Without the fix, all six
-executions have CurrentDay.
+executions have CurrentDay. `ExecutionLoaderTest.ResetStartsADayWhoseStartTheGenesisOmits` covers the genesis with 0.
 
-Cost: a backup or new generation in that time reads the closed day's journal once more.
+Cost: a backup or new generation in that time reads the closed day's journal once more. With such a genesis, a replay
+reads the account's earlier generations twice until the next `day start`.

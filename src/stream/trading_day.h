@@ -29,6 +29,12 @@ struct TradingDay {
     }
   }
 
+  /// Returns whether `start_sequence` is only a lower bound. A genesis from before version 0.2.0
+  /// has 0 for a start that was unknown, and later ones inherit it until the next day.
+  [[nodiscard]] bool is_start_omitted() const {
+    return start_sequence == Sequence{} && day_number > 1;
+  }
+
   std::uint32_t day_number;
   /// The day's trades follow this. Unknown for a day that was closed in checkpoint format 1.
   std::optional<Sequence> start_sequence;

@@ -322,7 +322,8 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   if (request.is_restated && account.can_replay_executions()) {
     response.execution_cursor = make_fence_cursor(account, stream_.get_cursor_generation());
     response.account_epoch = account.get_ledger().epoch;
-    response.day_start_sequence = stream_.get_trading_day().start_sequence;
+    const TradingDay& day = stream_.get_trading_day();
+    response.day_start_sequence = day.is_start_omitted() ? std::nullopt : day.start_sequence;
   }
   if (request.is_restated && account.get_state() == AccountState::kActive) {
     response.epoch = account.get_epoch();

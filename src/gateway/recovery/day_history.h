@@ -15,7 +15,7 @@ class DayHistory {
   /// `day` includes the kMarketChanged event with `sequence`. `time` is absent if that event may
   /// precede the start of this gateway.
   void on_market_changed(const TradingDay& day, Sequence sequence, std::optional<WallTime> time) {
-    if (day.start_sequence) {
+    if (day.start_sequence && !day.is_start_omitted()) {
       start_sequences_[day.day_number] = *day.start_sequence;
     }
     if (day.start_sequence == sequence && time) {

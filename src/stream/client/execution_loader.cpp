@@ -184,12 +184,21 @@ void ExecutionLoader::add_earlier_ranges(Replay& replay, Sequence after) const {
       replay.earlier_ranges.push_back({std::max(after, base), last});
     }
   }
+  if (day_.is_start_omitted()) {
+    std::ranges::remove_copy_if(replay.earlier_ranges,
+                                std::back_inserter(replay.reset_search_ranges),
+                                &SequenceRange::is_empty);
+  }
 }
 
 void ExecutionLoader::advance_replay(ReplayId replay_id) {
   Replay& replay = replays_.at(replay_id);
   if (replay.day_number && !select_day(replay)) {
     waiting_ids_.insert(replay_id);
+    return;
+  }
+  if (!replay.reset_search_ranges.empty()) {
+    search_last_reset(replay_id, replay);
     return;
   }
   for (; !replay.earlier_ranges.empty() && replay.earlier_ranges.front().is_empty();
@@ -217,6 +226,33 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
         {range, replay_id.second, AccountQuery::kEvents},
         [this, replay_id](const AccountPage& page) { on_page(replay_id, page); });
   }
+}
+
+/// Reads one page of `reset_search_ranges`. A reset separates two days with fills, so the last one
+/// replaces a day's start that the genesis omits. The replay itself reports a missing range that
+/// follows it.
+void ExecutionLoader::search_last_reset(ReplayId replay_id, Replay& replay) {
+  const auto on_search_page = [this, replay_id, &replay](const AccountPage& page) {
+    for (const StreamEvent& event : page.events) {
+      if (event.type == EventType::kFilledReset) {
+        replay.day_start = event.sequence;
+      }
+    }
+    if (!replay.is_from_cursor) {
+      for (SequenceRange& range : replay.earlier_ranges) {
+        range.after = std::clamp(replay.day_start, range.after, range.last);
+      }
+    }
+    SequenceRange& search_range = replay.reset_search_ranges.front();
+    search_range.after = page.is_trimmed ? page.refused_end : page.unread_range.after;
+    if (search_range.is_empty()) {
+      replay.reset_search_ranges.pop_front();
+    }
+    ready_ids_.insert(replay_id);
+  };
+  replay.query_id = fetcher_.start_query(
+      {replay.reset_search_ranges.front(), replay_id.second, AccountQuery::kEvents},
+      on_search_page);
 }
 
 /// Finds the first missed report of each engine from the generation's end, so that no event before

@@ -93,6 +93,8 @@ class ExecutionLoader {
     std::map<EngineId, std::uint64_t> skip_counts;  // In the first of those.
     std::map<EngineId, Sequence>
         first_missed_sequences;  // Likewise, as far as a walk has found them.
+    /// What remains of `earlier_ranges` to search for the account's last kFilledReset.
+    std::deque<SequenceRange> reset_search_ranges;
     bool is_from_cursor = false;
     bool has_used_totals = false;      // For that first range.
     SequenceRange skipped_range;       // No replica has it, and no later event was read yet.
@@ -110,6 +112,7 @@ class ExecutionLoader {
   Replay& add_replay(ReplayId replay_id, Sequence chain_head);
   void add_earlier_ranges(Replay& replay, Sequence after) const;
   void advance_replay(ReplayId replay_id);
+  void search_last_reset(ReplayId replay_id, Replay& replay);
   void walk_earlier_generation(ReplayId replay_id, Replay& replay);
   bool select_day(Replay& replay) const;
   void start_walk(ReplayId replay_id, Replay& replay);

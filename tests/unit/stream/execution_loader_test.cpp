@@ -263,6 +263,32 @@ TEST_F(ExecutionLoaderTest, ResetStartsADayThatTheFirstReleaseClosed) {
   EXPECT_LT(gateways_[0]->page_day_start, day_reports.front().sequence);
 }
 
+TEST_F(ExecutionLoaderTest, ResetStartsADayWhoseStartTheGenesisOmits) {
+  std::vector<StreamEvent> all_reports;
+  std::vector<StreamEvent> day_reports;
+  Sequence earlier_day_end{};
+  for (std::uint32_t day_number = 2; day_number <= 4; ++day_number) {
+    earlier_day_end = get_last_sequence();
+    commit_event(make_event(EventType::kFilledReset, kAccount, FilledReset{}));
+    commit_market_open(day_number);
+    day_reports = commit_matches(all_reports.size() + 1, all_reports.size() + 300);
+    all_reports.insert(all_reports.end(), day_reports.begin(), day_reports.end());
+  }
+  genesis_.market = {4, MarketPhase::kClosed};
+  for (int generation = 1; generation <= 2; ++generation) {
+    start_next_generation();
+    log_in(kAccount);
+    start_day_replay(4, {{}});
+    ASSERT_TRUE(run_until_loaded());
+    EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), day_reports);
+    start_load({{}}, {0});
+    ASSERT_TRUE(run_until_loaded());
+    EXPECT_EQ(gateways_[0]->executions.extract(kTag).mapped(), all_reports);
+    EXPECT_GE(gateways_[0]->page_day_start, earlier_day_end);
+    EXPECT_LT(gateways_[0]->page_day_start, day_reports.front().sequence);
+  }
+}
+
 class TrimmedExecutionTest : public ExecutionLoaderTest {
  protected:
   void SetUp() override {
