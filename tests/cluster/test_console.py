@@ -9,6 +9,7 @@ from selenium.webdriver.common.keys import Keys
 from kestrel_client import Canceled, RejectReason
 from support.browser import start_browser
 from support.cluster import kill_nodes
+from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, open_session
 from support.trader import BackgroundLoad
@@ -311,3 +312,17 @@ def test_sign_out_works_without_the_node_that_served_the_page(cluster, console):
     cluster.nodes["admin-0"].kill()
     console.find_element("#sign-out").click()
     console.wait_for_text("#login", "Sign in")
+
+
+def test_sequences_above_the_precision_of_a_double_are_exact(cluster, console):
+    cluster.run_command("down")
+    start_new_generation(cluster, "--generation=255")
+    desk = RiskDesk(cluster)
+    console.open_account(1)
+    reason = r'wire \" 71776119061217281'
+    console.confirm_action("#deposit", reason, amount="5")
+    sequence = desk.fetch_audit_records()[-1]["sequence"]
+    assert float(sequence) != sequence
+    for selector in ["#action-result", "#account-events", "#account-exposure"]:
+        console.wait_for_text(selector, str(sequence))
+    console.wait_for_text("#account-actions", re.escape(reason))

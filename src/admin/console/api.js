@@ -28,10 +28,15 @@ const isTokenRefusal = (error) => [401, 429].includes(error?.status);
 // A response of 500 or above: the request may be repeated at any node.
 class ServerError extends Error {}
 
+// Returns an integer that a double cannot hold, such as a sequence from generation 32 on, as a
+// string. The pattern matches whole strings too, so that digits within them are left alone.
+const parseExactJson = (text) => JSON.parse(text.replace(/"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g,
+  (token) => /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${token}"` : token));
+
 async function callNode(url, target, options) {
   const response = await fetch(`${url}/api/v1/${target}`,
     {...options, headers: {Authorization: `Bearer ${sessionStorage.getItem("token")}`}});
-  const body = await response.json();
+  const body = parseExactJson(await response.text());
   if (response.status >= 500) {
     throw new ServerError(body.error);
   }
