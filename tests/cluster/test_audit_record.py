@@ -127,6 +127,25 @@ def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_crashes(
     wait_for_value(lambda: list(pathlib.Path("/dev/shm").glob(pattern)), [])
 
 
+def test_backup_has_the_kill_that_only_a_spool_records(start_exchange, tmp_path):
+    cluster = start_exchange()
+    sequence = kill_account_without_admin_disks(cluster)
+    for node in cluster.get_nodes("admin"):
+        node.data_directory.mkdir(exist_ok=True)
+    cluster.run_command("down")
+    cluster.run_command("backup", tmp_path / "backup")
+    for should_remove_spools in [False, True]:
+        if should_remove_spools:
+            cluster.run_command("down", "--force")
+        shutil.rmtree(cluster.directory)
+        cluster.run_command("restore", tmp_path / "backup")
+        cluster.start_nodes()
+        assert {(record["sequence"], record["arguments"]["reason"])
+                for record in RiskDesk(cluster).fetch_audit_records()
+                if record["sequence"]} == {(sequence, "runaway")}
+        assert list_outcomes(RiskDesk(cluster)).count("applied") <= 1
+
+
 @pytest.mark.xfail(reason="K17: a kill proceeds without a disk, and memory does not outlast power",
                    strict=True)
 def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(start_exchange):

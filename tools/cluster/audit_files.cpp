@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
+#include <random>
 #include <thread>
 
 #include "admin/audit_mirror.h"
+#include "admin/audit_spool.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
 
@@ -115,6 +117,31 @@ Result<> copy_node_files(const LocalCluster& cluster, const NodeConfig& node,
   return is_on_this_host ? Result<>{} : result;
 }
 
+Result<std::vector<Json>> read_spooled_records(const LocalCluster& cluster) {
+  std::vector<Json> records;
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    if (node_id.role == Role::kAdmin) {
+      const auto node_records = admin::AuditSpool{cluster.get_deployment(), node_id}.read_records();
+      KESTREL_RETURN_IF_ERROR(node_records);
+      records.insert(records.end(), node_records->begin(), node_records->end());
+    }
+  }
+  return records;
+}
+
+/// Replaces the audit file at `path`. A record that another file has too is listed once.
+Result<> write_audit_file(const fs::path& path, std::span<const Json> records) {
+  if (records.empty()) {
+    return {};
+  }
+  const auto store = admin::AuditStore::open(path.parent_path(), path.filename());
+  KESTREL_RETURN_IF_ERROR(store);
+  for (const Json& record : records) {
+    (*store)->append_record((*store)->allocate_number(), record);
+  }
+  return (*store)->sync_own_file();
+}
+
 Result<> check_has_outcomes(const fs::path& directory, std::span<const CompletedRequest> requests) {
   const AuditedRequests audited_requests = read_audited_requests({&directory, 1});
   for (const CompletedRequest& request : requests) {
@@ -149,6 +176,12 @@ Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
   constexpr int kMaxAttemptCount = 8;  // The newest actions' outcomes may still be on their way.
   constexpr Duration kRetryInterval = 250ms;
   const fs::path staging_path = destination / "copies";
+  // Read before the files, because a node removes its spool once its file has the records.
+  const auto spooled_records = read_spooled_records(cluster);
+  KESTREL_RETURN_IF_ERROR(spooled_records);
+  std::random_device random_source;
+  const fs::path spool_copy_path =
+      destination / fmt::format("spool-{:08x}{:08x}.jsonl", random_source(), random_source());
   for (int attempt = 1;; ++attempt) {
     std::vector<fs::path> sources;
     std::vector<std::string> unread_names;
@@ -160,6 +193,7 @@ Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
       }
     }
     KESTREL_RETURN_IF_ERROR(merge_audit_files(sources, destination));
+    KESTREL_RETURN_IF_ERROR(write_audit_file(spool_copy_path, *spooled_records));
     const auto result =
         unread_names.empty() ? Result<>{} : check_has_outcomes(destination, requests);
     if (result) {

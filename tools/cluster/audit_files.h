@@ -15,9 +15,9 @@ namespace kestrel {
 [[nodiscard]] Result<> merge_audit_files(std::span<const std::filesystem::path> sources,
                                          const std::filesystem::path& destination);
 
-/// Merges all admin nodes' files into `destination`. A record may be on one disk only, so if a node
-/// cannot be read, it fails unless the others have the outcome of every action of `requests`.
-/// Returns the names of such nodes.
+/// Merges all admin nodes' files and this host's spools into `destination`. A record may be on one
+/// disk only, so if a node cannot be read, it fails unless the others have the outcome of every
+/// action of `requests`. Returns the names of such nodes.
 [[nodiscard]] Result<std::vector<std::string>> copy_audit_record(
     const LocalCluster& cluster, std::span<const CompletedRequest> requests,
     const std::filesystem::path& destination);
