@@ -15,5 +15,4 @@ does not start.
 Test: `test_restore_without_a_generation_record_needs_the_generation` in tests/cluster/test_backup_completeness.py; it
 fails without the fix. `GenerationRecordTest.UnwritableRecordIsAnErrorOnlyIfItIsOutdated` covers the unwritable record.
 
-Cost: A restore needs `--generation` on a host that has neither taken a backup with this release nor had a new
-generation.
+Cost: A restore needs `--generation` on a host without a record.

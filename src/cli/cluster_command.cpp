@@ -6,6 +6,7 @@
 #include "cli/operation_commands.h"
 #include "cli/recovery_commands.h"
 #include "cluster/applied_config.h"
+#include "cluster/generation_record.h"
 #include "cluster/init.h"
 #include "cluster/node_actions.h"
 #include "cluster/profile.h"
@@ -28,6 +29,7 @@ void add_setting_option(CLI::App& command, ClusterOptions& options, const std::s
 Result<> run_init(const std::filesystem::path& directory, const ClusterOptions& options) {
   const auto deployment = init_cluster(directory, options);
   KESTREL_RETURN_IF_ERROR(deployment);
+  KESTREL_RETURN_IF_ERROR(record_generation(*deployment, 0));
   fmt::print("Wrote {} with {} nodes. Client logins are in {}.\n", deployment->config_path.string(),
              deployment->nodes.size(), kCredentialsFileName);
   if (deployment->cluster.replication.durability == Durability::kFsync) {

@@ -28,16 +28,43 @@ Result<> run_gateway(NodeRuntime& runtime) {
   return runtime.run(*gateway);
 }
 
+/// Returns false if a stop is requested first.
+bool wait_until_healthy(const NodeRuntime& runtime, const std::stop_token& stop_token) {
+  constexpr Duration kPollInterval = 10ms;
+  std::mutex mutex;
+  std::unique_lock lock{mutex};
+  std::condition_variable_any condition;
+  while (!runtime.get_context().metrics.is_healthy()) {
+    if (stop_token.stop_requested()) {
+      return false;
+    }
+    condition.wait_for(lock, stop_token, kPollInterval, [] { return false; });
+  }
+  return true;
+}
+
 template <typename NodeType>
 Result<> run_node_with_disk(NodeRuntime& runtime) {
   const auto disk = runtime.open_disk();
   KESTREL_RETURN_IF_ERROR(disk);
   const auto node = std::make_unique<NodeType>(runtime.get_context(), **disk);
+  std::jthread record_thread;
   if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
-    // Generation 0 needs a record only once it has a backup, which writes it.
     if (const unsigned generation = runtime.get_context().genesis.generation; generation > 0) {
       KESTREL_RETURN_IF_ERROR(record_generation(runtime.get_deployment(), generation));
+    } else if (const auto record = read_highest_generation(runtime.get_deployment());
+               record && !*record && !runtime.get_deployment().has_test_accounts) {
+      // Only a healthy group shows that this is not an abandoned directory on a new host.
+      // A benchmark, which has test accounts, must leave no file beside its temporary directory.
+      KESTREL_RETURN_IF_ERROR(runtime.call_on_background_cpus([&] {
+        record_thread = std::jthread{[&runtime](const std::stop_token& stop_token) {
+          if (wait_until_healthy(runtime, stop_token)) {
+            std::ignore = record_generation(runtime.get_deployment(), 0);
+          }
+        }};
+        return Result<>{};
+      }));
     }
   }
   return runtime.run(*node);
@@ -46,15 +73,8 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
 /// A genesis file of version 3 takes its id from the config's engine count, so no engine could be
 /// added. A healthy node has shown that the stored state has that id, which can then be recorded.
 void upgrade_genesis_when_healthy(const NodeRuntime& runtime, const std::stop_token& stop_token) {
-  constexpr Duration kPollInterval = 10ms;
-  std::mutex mutex;
-  std::unique_lock lock{mutex};
-  std::condition_variable_any condition;
-  while (!runtime.get_context().metrics.is_healthy()) {
-    if (stop_token.stop_requested()) {
-      return;
-    }
-    condition.wait_for(lock, stop_token, kPollInterval, [] { return false; });
+  if (!wait_until_healthy(runtime, stop_token)) {
+    return;
   }
   if (const auto result = upgrade_genesis(runtime.get_deployment()); !result) {
     spdlog::warn("cannot upgrade the genesis file, so no engine can be added: {}",

@@ -2,6 +2,7 @@
 
 #include "cli/cluster_command.h"
 #include "cluster/backup.h"
+#include "cluster/generation_record.h"
 #include "cluster/journal_carryover.h"
 #include "cluster/new_generation.h"
 #include "cluster/voided_executions.h"
@@ -96,12 +97,19 @@ Result<> derive_generation(const LocalCluster& cluster, const GenerationOptions&
   KESTREL_RETURN_IF_ERROR(genesis);
   const Sources sources = classify_sources(cluster, options);
   const auto state = plan_generation(cluster, *genesis, sources.generation);
+  if (!state && is_awaiting_first_start(cluster, genesis->generation)) {
+    return make_error("{}. A further generation cannot start: {}",
+                      describe_installed_generation(deployment.genesis_path, genesis->generation),
+                      state.error().message);
+  }
   KESTREL_RETURN_IF_ERROR(state);
   const auto holes = find_journal_holes(*state);
   KESTREL_RETURN_IF_ERROR(holes);
   const VoidedExecutions voided =
       find_voided_executions(deployment.cluster, *genesis, *state, sources.engine_directories);
   print_losses(*state, *holes, voided);
+  KESTREL_RETURN_IF_ERROR(
+      check_generation_is_known(deployment, genesis->generation, options.min_generation));
   KESTREL_RETURN_IF_ERROR(check_consent(options, state->next_genesis));
 
   const fs::path voided_path =

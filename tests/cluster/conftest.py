@@ -11,6 +11,7 @@ pytest.register_assert_rewrite("support")
 from kestrel_client import format_price  # noqa: E402
 from support.cluster import KESTREL, Cluster, run_kestrel  # noqa: E402
 from support.fix import Adapter  # noqa: E402
+from support.recovery import remove_generation_markers  # noqa: E402
 from support.session import BALANCE, LARGE_ACCOUNT_IDS  # noqa: E402
 
 # No result may depend on the host's speed, so a test of one of these timeouts sets it itself.
@@ -48,6 +49,7 @@ def watch_directory():
         process.communicate()
         run_kestrel("cluster", "down", directory, "--force", *options)
         shutil.rmtree(directory / "data", ignore_errors=True)  # The logs remain.
+        remove_generation_markers(directory / "cluster.toml")
 
 
 @pytest.fixture

@@ -10,7 +10,8 @@ import pytest
 from support.cluster import KESTREL, kill_nodes, run_kestrel, run_program
 from support.hosts import Hosts
 from support.recovery import (SMALL_JOURNALS, corrupt_file, expect_failure, parse_sequence,
-                              restore_backup, start_new_generation, trade_and_wait)
+                              remove_generation_markers, restore_backup, start_new_generation,
+                              trade_and_wait)
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, PRICE, open_session
 from support.trader import BackgroundLoad
@@ -266,6 +267,51 @@ def test_restore_without_a_generation_record_needs_the_generation(start_exchange
     assert "starts generation 3" in result.stdout
 
 
+def test_new_generation_without_a_generation_record_needs_the_generation(start_exchange, tmp_path):
+    cluster = start_exchange()
+    cluster.run_command("down")
+    for path in tmp_path.glob("*.generation"):
+        path.unlink()
+    assert "--generation 1" in expect_failure("new-generation", cluster.directory,
+                                              "--accept-data-loss")
+    cluster.start_nodes()
+    wait_until(lambda: list(tmp_path.glob("*.generation")), "a healthy replica's record")
+    cluster.run_command("down")
+    assert "Generation 1 is installed" in start_new_generation(cluster)
+
+
+def test_generation_in_another_parent_directory_invalidates_the_record(start_exchange, tmp_path):
+    cluster = start_exchange()
+    backup = tmp_path / "backup"
+    cluster.run_command("backup", backup)
+    cluster.run_command("down")
+    run_kestrel("cluster", "restore", tmp_path / "disk/cluster", backup, "--generation=1")
+    assert "--generation 2" in expect_failure("restore", tmp_path / "copy", backup)
+    assert "--generation 2" in expect_failure("new-generation", cluster.directory,
+                                              "--accept-data-loss")
+    cluster.run_command("new-generation", "--accept-data-loss", "--generation=2")
+    assert "--generation 3" in expect_failure("restore", tmp_path / "disk/copy", backup)
+
+
+def test_new_generation_continues_from_a_damaged_backup_alone(start_exchange, tmp_path):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    trade_and_wait(cluster, 2)
+    desk.run_command("account deposit 1 100")
+    trades, records = desk.export_trades(), desk.fetch_audit_records()
+    backup = tmp_path / "backup"
+    cluster.run_command("down")
+    cluster.run_command("backup", backup)
+    (backup / "manifest.json").unlink()
+    shutil.rmtree(cluster.directory)
+    assert "cannot restore" in expect_failure("restore", cluster.directory, backup)
+    shutil.copytree(backup / "audit", cluster.nodes["admin-0"].data_directory)
+    for name in ["cluster.toml", "secrets.toml", "genesis.bin"]:
+        shutil.copy(backup / name, cluster.directory)
+    start_new_generation(cluster, "--source", backup / "sequencer")
+    assert (desk.export_trades(), desk.fetch_audit_records()) == (trades, records)
+
+
 @pytest.mark.xfail(reason="K13: a host has no record of a generation that ran only elsewhere",
                    strict=True)
 def test_restore_repeats_no_number_of_a_restore_on_another_machine(start_exchange, tmp_path):
@@ -278,4 +324,17 @@ def test_restore_repeats_no_number_of_a_restore_on_another_machine(start_exchang
         restore_backup(cluster, tmp_path / "backup")
         sequences.add(RiskDesk(cluster).fetch_json("account deposit 1 1")["sequence"])
         record_path.write_text(record_text)
+        remove_generation_markers(cluster.config_path)
     assert len(sequences) == 2
+
+
+@pytest.mark.xfail(reason="restores-1: only /var/tmp is common to all parent directories",
+                   strict=True)
+def test_restore_repeats_no_generation_after_the_markers_are_removed(start_exchange, tmp_path):
+    cluster = start_exchange()
+    backup = tmp_path / "backup"
+    cluster.run_command("backup", backup)
+    cluster.run_command("down")
+    run_kestrel("cluster", "restore", tmp_path / "disk/cluster", backup, "--generation=1")
+    remove_generation_markers(cluster.config_path)
+    assert "--generation" in expect_failure("restore", tmp_path / "copy", backup)

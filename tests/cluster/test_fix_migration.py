@@ -109,7 +109,7 @@ def test_first_logon_reports_a_missed_execution(stored_cluster, event):  # noqa:
         RiskDesk(stored_cluster).apply_action("account kill 5")
     else:
         stored_cluster.run_command("down")
-        stored_cluster.run_command("new-generation", "--accept-data-loss")
+        stored_cluster.run_command("new-generation", "--accept-data-loss", "--generation=1")
         stored_cluster.start_nodes()
     with contextlib.closing(Adapter(stored_cluster)) as adapter:
         connection = log_on(adapter, next_number=4, login=5)

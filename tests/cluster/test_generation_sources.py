@@ -203,3 +203,15 @@ def test_data_directory_that_is_a_mount_point_starts_a_new_generation(init_excha
         disk.run_command("new-generation", "--accept-data-loss")
         disk.start_nodes()
         assert open_session(cluster).query_balance().balance == BALANCE + PRICE
+
+
+def test_repetition_of_an_installed_generation_names_the_next_step(start_exchange):
+    cluster = start_exchange()
+    trade_and_wait(cluster, 2)
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss")
+    for options in [[], ["--genesis", cluster.directory / "genesis.bin.generation-1"]]:
+        error = expect_failure("new-generation", cluster.directory, "--accept-data-loss", *options)
+        assert "already installed" in error and "cluster up" in error
+    cluster.start_nodes()
+    assert len(RiskDesk(cluster).export_trades()) == 2

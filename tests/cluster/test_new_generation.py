@@ -142,7 +142,7 @@ def test_files_of_an_abandoned_attempt_are_not_installed(start_exchange, tmp_pat
     if has_staged_genesis:
         (data_directory / "sequencer-2.generation-0/entry").mkdir(parents=True)
         run_kestrel("cluster", "new-generation", abandoned_directory, "--accept-data-loss",
-                    expected_exit_code=1)
+                    "--generation=1", expected_exit_code=1)
         # The remaining steps, through the installation of the first staged directory.
         shutil.rmtree(data_directory / "sequencer-2")
         shutil.copy(f"{genesis_path}.generation-1", f"{genesis_path}.generation-1.new")

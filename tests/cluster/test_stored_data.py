@@ -5,6 +5,7 @@ import json
 import lzma
 import random
 import re
+import secrets
 import tarfile
 
 import pytest
@@ -44,7 +45,7 @@ def assign_unique_addresses(config_path):
         text = re.sub(f"(?m)^{name} = .*", f'{name} = "{value}"', text)
     # The prefix is also part of each marker_path.
     prefix = re.search('(?m)^shared_memory_prefix = "(.*)"', text)[1]
-    config_path.write_text(text.replace(prefix, f"kestrel_fixture_{suffix.replace('.', '_')}"))
+    config_path.write_text(text.replace(prefix, f"kestrel_{secrets.token_hex(8)}"))
 
 
 @pytest.fixture
@@ -91,7 +92,7 @@ def test_stored_state_is_whole_also_after_a_crash_and_a_clean_restart(stored_clu
 
 
 def test_new_generation_keeps_the_stored_trades_without_an_upgrade(stopped_cluster, stored_state):
-    stopped_cluster.run_command("new-generation", "--accept-data-loss")
+    stopped_cluster.run_command("new-generation", "--accept-data-loss", "--generation=1")
     stopped_cluster.start_nodes()
     kept_rows = RiskDesk(stopped_cluster).export_trades()
     with open(stopped_cluster.directory / "voided-executions.generation-0.csv", newline="") as file:
@@ -128,7 +129,7 @@ def test_day_that_the_first_release_closed_has_only_its_own_executions(stored_cl
     stored_cluster.run_command("down")
     for node in stored_cluster.get_nodes("sequencer") if has_hole else []:
         (node.data_directory / "trades.v2.n8192-00000000000000008193.segment").unlink()
-    stored_cluster.run_command("new-generation", "--accept-data-loss")
+    stored_cluster.run_command("new-generation", "--accept-data-loss", "--generation=1")
     stored_cluster.start_nodes()
     check_executions()
 

@@ -132,20 +132,6 @@ Result<> restore_audit_record(const LocalCluster& cluster, const fs::path& sourc
   return {};
 }
 
-/// A backup cannot show which generations have run since it was taken.
-Result<> check_generation_is_known(const Deployment& deployment, const Genesis& genesis,
-                                   unsigned min_generation) {
-  const auto highest_generation = read_highest_generation(deployment);
-  KESTREL_RETURN_IF_ERROR(highest_generation);
-  if (!*highest_generation && min_generation == 0) {
-    return make_error(
-        "this host has no record of the generations since the backup; pass --generation {} if no "
-        "restore or new generation has followed it, and otherwise a number above all of them",
-        genesis.generation + 1);
-  }
-  return {};
-}
-
 Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
                                              const fs::path& directory,
                                              const LaunchOptions& options,
@@ -185,7 +171,8 @@ Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
   }
   const auto lost_ranges = verify_journals(*state).map_error(describe_damage);
   KESTREL_RETURN_IF_ERROR(lost_ranges);
-  KESTREL_RETURN_IF_ERROR(check_generation_is_known(deployment, *genesis, min_generation));
+  KESTREL_RETURN_IF_ERROR(
+      check_generation_is_known(deployment, genesis->generation, min_generation));
   BackupSummary summary = make_summary(*state, *lost_ranges);
   std::ranges::copy(describe_unidentified_actions(*state), std::back_inserter(summary.warnings));
   KESTREL_RETURN_IF_ERROR(restore_audit_record(*cluster, backup_directory / kAuditName, summary));

@@ -1,9 +1,12 @@
 #include "cluster/generation_record.h"
 
+#include <fcntl.h>
+
 #include <charconv>
 
 #include "config/whole_file.h"
 #include "core/directory.h"
+#include "core/file_descriptor.h"
 
 namespace kestrel {
 namespace {
@@ -13,6 +16,29 @@ namespace fs = std::filesystem;
 fs::path get_record_path(const Deployment& deployment) {
   const fs::path directory = (deployment.get_directory() / "").lexically_normal().parent_path();
   return directory.parent_path() / (deployment.shared_memory_prefix + ".generation");
+}
+
+fs::path get_marker_path(const Deployment& deployment, unsigned generation) {
+  return fmt::format("/var/tmp/{}.generation-{}", deployment.shared_memory_prefix, generation);
+}
+
+/// Ignores errors, because a host without a writable /var/tmp must still be able to recover.
+void create_marker(const fs::path& path) {
+  const FileDescriptor file{
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kPublicFileMode)};
+  if (file.get() >= 0) {
+    std::ignore = sync_parent_directory(path);
+  }
+}
+
+/// Returns 0 if there is no marker.
+unsigned find_highest_marked_generation(const Deployment& deployment) {
+  unsigned generation = UINT8_MAX;
+  std::error_code error;
+  while (generation > 0 && !fs::exists(get_marker_path(deployment, generation), error)) {
+    --generation;
+  }
+  return generation;
 }
 
 }  // namespace
@@ -31,7 +57,26 @@ Result<std::optional<unsigned>> read_highest_generation(const Deployment& deploy
   return generation;
 }
 
+Result<> check_generation_is_known(const Deployment& deployment, unsigned source_generation,
+                                   unsigned min_generation) {
+  const auto recorded_generation = read_highest_generation(deployment);
+  KESTREL_RETURN_IF_ERROR(recorded_generation);
+  const unsigned marked_generation = find_highest_marked_generation(deployment);
+  if (min_generation > 0 || *recorded_generation >= marked_generation) {
+    return {};
+  }
+  const unsigned known_generation = std::max(source_generation, marked_generation);
+  return make_error(
+      "the generation record {} is {}; pass --generation {} if no restore or new generation has "
+      "followed generation {} on any host, and otherwise a number above all of them",
+      get_record_path(deployment).string(), *recorded_generation ? "outdated" : "missing",
+      known_generation + 1, known_generation);
+}
+
 Result<> record_generation(const Deployment& deployment, unsigned generation) {
+  if (generation > 0) {
+    create_marker(get_marker_path(deployment, generation));
+  }
   const std::optional<unsigned> recorded_generation =
       read_highest_generation(deployment).value_or(std::nullopt);
   if (recorded_generation >= generation) {

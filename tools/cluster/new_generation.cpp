@@ -59,13 +59,17 @@ Result<> check_markers_are_empty(const LocalCluster& cluster) {
 }
 
 /// The genesis file is absent only after an interrupted installation.
-Result<> check_is_successor(const fs::path& genesis_path, unsigned next_generation) {
+Result<> check_is_successor(const fs::path& genesis_path, const Genesis& next_genesis) {
+  const unsigned next_generation = next_genesis.generation;
   if (!fs::exists(genesis_path) && fs::exists(get_archive_path(genesis_path, next_generation)) &&
       !fs::exists(get_archive_path(genesis_path, next_generation + 1))) {
     return {};
   }
   const auto genesis = load_genesis(genesis_path, kMaxEngineCount);
   KESTREL_RETURN_IF_ERROR(genesis);
+  if (genesis->generation == next_generation && genesis->id == next_genesis.id) {
+    return make_error("{}", describe_installed_generation(genesis_path, next_generation));
+  }
   if (genesis->generation >= next_generation) {
     return make_error("{} is generation {}, which generation {} does not follow",
                       genesis_path.string(), genesis->generation, next_generation);
@@ -305,7 +309,7 @@ Result<> start_generation(const LocalCluster& cluster, const SurvivingState& sta
 Result<> install_generation(const LocalCluster& cluster, const Genesis& next_genesis) {
   const fs::path& genesis_path = cluster.get_deployment().genesis_path;
   const unsigned generation = next_genesis.generation;
-  KESTREL_RETURN_IF_ERROR(check_is_successor(genesis_path, generation));
+  KESTREL_RETURN_IF_ERROR(check_is_successor(genesis_path, next_genesis));
   KESTREL_RETURN_IF_ERROR(check_links_resolve(cluster));
   // Other hosts may already run the new generation.
   for (const NodeStatus& status : cluster.fetch_statuses()) {
@@ -324,6 +328,22 @@ Result<> install_generation(const LocalCluster& cluster, const Genesis& next_gen
   // This user may have more rights than the nodes'. A sequencer replica reports a failure.
   std::ignore = record_generation(cluster.get_deployment(), generation);
   return {};
+}
+
+bool is_awaiting_first_start(const LocalCluster& cluster, unsigned generation) {
+  const std::vector<fs::path> directories = list_sequencer_directories(cluster);
+  return !directories.empty() &&
+         fs::exists(get_archive_path(cluster.get_deployment().genesis_path, generation)) &&
+         std::ranges::all_of(directories, [](const fs::path& directory) {
+           return !find_stored_node_id(directory) && !list_data_files(directory).empty();
+         });
+}
+
+std::string describe_installed_generation(const fs::path& genesis_path, unsigned generation) {
+  return fmt::format(
+      "{} is generation {}, which is already installed on this host; give any remaining host "
+      "--genesis with a copy of {}, then run `kestrel cluster up`",
+      genesis_path.string(), generation, get_archive_path(genesis_path, generation).string());
 }
 
 std::vector<fs::path> list_data_files(const fs::path& directory) {

@@ -31,6 +31,14 @@ struct GenerationSources {
 /// No old data is deleted. If it is interrupted, no node can start until it has been repeated.
 [[nodiscard]] Result<> install_generation(const LocalCluster& cluster, const Genesis& next_genesis);
 
+/// Returns whether this host has installed `generation`, and no sequencer replica here has run
+/// since.
+[[nodiscard]] bool is_awaiting_first_start(const LocalCluster& cluster, unsigned generation);
+
+/// Tells an operator who repeats a completed installation how to continue.
+[[nodiscard]] std::string describe_installed_generation(const std::filesystem::path& genesis_path,
+                                                        unsigned generation);
+
 /// Returns the entries of `directory` that are no directories, or none if it is missing.
 [[nodiscard]] std::vector<std::filesystem::path> list_data_files(
     const std::filesystem::path& directory);

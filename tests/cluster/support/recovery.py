@@ -1,5 +1,6 @@
 """Steps that the tests of backups and new generations share."""
 
+import pathlib
 import re
 
 from .cluster import run_kestrel
@@ -37,6 +38,14 @@ def start_new_generation(cluster, *options):
     output = cluster.run_command("new-generation", "--accept-data-loss", *options)
     cluster.start_nodes()
     return output
+
+
+def remove_generation_markers(config_path):
+    """Accepts a missing or invalid file at `config_path`, as some tests leave it."""
+    text = config_path.read_text(errors="replace") if config_path.is_file() else ""
+    for prefix in re.findall(r'(?m)^shared_memory_prefix = "(\w+)"', text):
+        for path in pathlib.Path("/var/tmp").glob(f"{prefix}.generation-*"):
+            path.unlink()
 
 
 def corrupt_file(path, offset=200):

@@ -15,9 +15,15 @@ namespace {
 
 class GenerationRecordTest : public ScratchFilesTest {
  protected:
+  ~GenerationRecordTest() override {
+    for (const char* suffix : {".generation-1", ".generation-2"}) {
+      ::unlink(("/var/tmp/" + prefix_ + suffix).c_str());
+    }
+  }
+
   Deployment make_deployment() const {
     Deployment deployment;
-    deployment.shared_memory_prefix = "test";
+    deployment.shared_memory_prefix = prefix_;
     deployment.config_path = directory_ / "cluster/cluster.toml";
     return deployment;
   }
@@ -35,6 +41,8 @@ class GenerationRecordTest : public ScratchFilesTest {
     std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
     return result;
   }
+
+  const std::string prefix_ = fmt::format("kestrel_test_{}", ::getpid());
 };
 
 TEST_F(GenerationRecordTest, UnwritableRecordIsAnErrorOnlyIfItIsOutdated) {
