@@ -17,7 +17,8 @@ unless the account has no execution before it. Those executions are not replayed
 of them; later generations' are. The libraries and the FIX adapter send the same cursors and already report the flag.
 An export refuses the base sequence of such a generation, as it did the other sequences.
 
-Test: tests/cluster/test_abandoned_generation.py and
+Test: tests/cluster/test_abandoned_generation.py,
+`test_logon_after_an_abandoned_generation_gets_history_unavailable` in tests/cluster/test_fix_trading_day.py, and
 `ExecutionLoaderTest.CursorOfAnAbandonedGenerationIsUnavailableAfterAnEarlierExecution`.
 
 Cost: the flag also appears when nothing was missed, as when one backup is restored twice and the client logs in between.

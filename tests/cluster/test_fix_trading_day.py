@@ -10,11 +10,26 @@ from support.fix import (format_time, log_on, make_cancel, make_mass_cancel, mak
                          make_status_request, roll_day, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
+from support.waiting import wait_for_value
 
 
 @pytest.fixture
 def cluster(fix_adapter):
     return fix_adapter.cluster
+
+
+def restore_backup(fix_adapter, cluster, backup_directory):
+    """The adapter restarts with its state directory, which is inside the cluster's."""
+    saved_directory = backup_directory.with_name("fix")
+    fix_adapter.stop_process()
+    shutil.move(fix_adapter.state_directory, saved_directory)
+    cluster.run_command("down")
+    shutil.rmtree(cluster.directory)
+    cluster.run_command("restore", backup_directory)
+    shutil.rmtree(fix_adapter.state_directory, ignore_errors=True)
+    shutil.move(saved_directory, fix_adapter.state_directory)
+    cluster.start_nodes()
+    fix_adapter.start_process()
 
 
 def wait_for_next_second():
@@ -142,15 +157,7 @@ def test_roll_after_a_restore_frees_client_order_ids(fix_adapter, cluster, tmp_p
     connection.enter_order("a", TimeInForce=3)
     connection.expect_message(ExecType=4)
     connection.log_out()
-    fix_adapter.stop_process()
-    shutil.move(fix_adapter.state_directory, tmp_path / "fix")
-    cluster.run_command("down")
-    shutil.rmtree(cluster.directory)
-    cluster.run_command("restore", tmp_path / "backup")
-    shutil.rmtree(fix_adapter.state_directory, ignore_errors=True)
-    shutil.move(tmp_path / "fix", fix_adapter.state_directory)
-    cluster.start_nodes()
-    fix_adapter.start_process()
+    restore_backup(fix_adapter, cluster, tmp_path / "backup")
     if step == "logon":
         connection = log_on(fix_adapter, connection.next_number)
         connection.send_message(make_order("a"))
@@ -161,6 +168,24 @@ def test_roll_after_a_restore_frees_client_order_ids(fix_adapter, cluster, tmp_p
         kill_nodes(cluster.gateways)
         cluster.start_nodes()
     log_on(fix_adapter, connection.next_number).enter_order("a")
+
+
+def test_logon_after_an_abandoned_generation_gets_history_unavailable(fix_adapter, cluster,
+                                                                      tmp_path):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    cluster.run_command("backup", tmp_path / "older")
+    session = open_session(cluster)
+    session.generate_trade_reports(2, SYMBOLS[1])
+    wait_for_value(lambda: len(RiskDesk(cluster).export_trades()), 2)
+    cluster.run_command("backup", tmp_path / "newer")
+    restore_backup(fix_adapter, cluster, tmp_path / "older")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.skip_to_message(ClOrdID="a")
+    connection.log_out()
+    restore_backup(fix_adapter, cluster, tmp_path / "newer")
+    log_on(fix_adapter, connection.next_number).skip_to_message(Headline="history_unavailable")
 
 
 def test_ouch_use_on_a_later_day_makes_a_resend_a_possible_duplicate(fix_adapter, cluster):
