@@ -1,19 +1,20 @@
-# connectors-1: a FIX cancel waited for as long as executions kept arriving
+# connectors-1: after a restore or a new generation, a kept fill got no FIX Trade
 
-Status: fixed. leads-17 has the same cause.
+Status: fixed.
 
 Found by: a model tester.
 
-Symptom: At 50,000 executions a second, 350,000 shares executed after the cancel. A slow reader that sent heartbeats was
-logged out for their absence.
+Symptom: a FIX order filled while its client was logged out. After a day roll and a new generation, the client got the
+News `unknown_execution`, and Done for Day with CumQty 0. The fix of stream-9 caused this; 22a83c2 reports the Trade.
 
-Cause: Every request waited until no report was queued, and no input was processed while 4 MiB of output was pending,
-although the timers ran.
+Cause: the replay of an earlier generation began at the first missed report, and so never read the grant before it. The
+execution had no AccountEpoch, and the adapter had to assume that another login preceded it.
 
-Fix: A cancel never waits for live reports, and ends the wait of the requests before it. Input is processed up to 8 MiB
-of pending output. While input waits, the only timeout is for a client that neither reads nor writes.
+Fix: the genesis keeps the account's last epoch beside each execution total, and the backward walk starts from it.
+Reading on to the grant would fail once retention has removed it. A walk that ends at a missing event now keeps the
+epochs of the reports that it has found.
 
-Test: `test_slow_readers_heartbeats_and_cancels_are_processed`. It fails on 22a83c2. In the tester's case, executions
-stopped 0.03 s after the cancel (one run).
+Test: `TrimmedExecutionTest.ReportOfAnEarlierGenerationHasItsEpochWithoutItsGrant`, and
+`test_missed_execution_of_an_earlier_day_and_generation_is_a_trade`.
 
-Cost: With 262,144 reports queued, orders and replaces get `overloaded`.
+Cost: 8 more bytes for each total in genesis format 5, which no release has written.

@@ -77,7 +77,7 @@ struct TotalsHeader {
   std::uint32_t total_count = 0;
 };
 
-static_assert(sizeof(ExecutionTotal) == 24 && sizeof(Instrument) == 28 && sizeof(Firm) == 32 &&
+static_assert(sizeof(ExecutionTotal) == 32 && sizeof(Instrument) == 28 && sizeof(Firm) == 32 &&
                   sizeof(AccountRecord) == 64 && sizeof(LoginRecord) == 48 &&
                   sizeof(CompletedRequest) == 48,
               "a new record layout needs a new kFormatVersion");

@@ -115,6 +115,7 @@ struct ExecutionTotal {
   std::uint16_t padding = 0;
   std::uint64_t count = 0;   // Not 0.
   Sequence last_sequence{};  // Of the account's last event of any type in that generation.
+  Epoch last_epoch{};        // The account's epoch after that event.
 };
 
 /// The state before the first stream event of a generation. Every node starts from an equal copy.

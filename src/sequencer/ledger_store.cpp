@@ -46,7 +46,8 @@ std::vector<ExecutionTotal> LedgerStore::list_execution_totals() const {
                           .generation = get_generation(base_sequence_),
                           .engine_id = static_cast<EngineId>(engine_index),
                           .count = counts[index],
-                          .last_sequence = get_last_sequence(heads_[index])});
+                          .last_sequence = get_last_sequence(heads_[index]),
+                          .last_epoch = ledgers_[index].epoch});
       }
     }
   }

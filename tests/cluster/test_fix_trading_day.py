@@ -134,6 +134,26 @@ def test_execution_of_a_later_generation_is_unknown(fix_adapter, cluster):
     connection.expect_message(ExecType=4, ClOrdID="a", CumQty=4)
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_missed_execution_of_an_earlier_day_and_generation_is_a_trade(fix_adapter, cluster,
+                                                                      tmp_path, is_restored):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    seller = open_session(cluster, 2)
+    seller.execute_order(10, side="S")
+    roll_day(cluster, seller)
+    if is_restored:
+        cluster.run_command("backup", tmp_path / "backup")
+        restore_backup(fix_adapter, cluster, tmp_path / "backup")
+    else:
+        cluster.run_command("down")
+        cluster.run_command("new-generation", "--accept-data-loss")
+        cluster.start_nodes()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="F", ClOrdID="a", OrdStatus=2)
+
+
 def test_day_roll_during_missed_executions_loses_none(fix_adapter, cluster):
     trade_count = 5000
     connection = log_on(fix_adapter)

@@ -16,6 +16,11 @@ class EpochHistory {
     }
   }
 
+  /// Adds the end of a generation's chain, for a part that is read backwards from `last_sequence`.
+  void add_chain_end(Sequence last_sequence, Epoch last_epoch) {
+    epochs_[last_sequence + 1] = Epoch{to_underlying(last_epoch) + 1};  // As if a change followed.
+  }
+
   /// Returns the epoch at `sequence`, or Epoch{} if no change of its generation was added.
   [[nodiscard]] Epoch find_epoch(Sequence sequence) const {
     const SequenceRange generation = get_generation_range(get_generation(sequence));

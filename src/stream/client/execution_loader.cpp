@@ -206,6 +206,7 @@ void ExecutionLoader::advance_replay(ReplayId replay_id) {
     replay.skip_counts.clear();
     replay.first_missed_sequences.clear();
     replay.has_used_totals = false;
+    replay.walked_after = kMaxSequence;
     replay.is_incomplete |= !std::exchange(replay.skipped_range, {}).is_empty();
   }
   const SequenceRange range = replay.earlier_ranges.empty()
@@ -269,6 +270,9 @@ void ExecutionLoader::walk_earlier_generation(ReplayId replay_id, Replay& replay
   }
   const Sequence last = missed_counts->empty() ? range.after : totals.front().last_sequence;
   replay.earlier_ranges.front().last = last;
+  if (!missed_counts->empty()) {
+    replay.epochs.add_chain_end(last, totals.front().last_epoch);
+  }
   const auto visit_event = [&replay, missed_counts](const StreamEvent& event) {
     replay.epochs.add_event(event);
     const auto entry =
@@ -284,12 +288,15 @@ void ExecutionLoader::walk_earlier_generation(ReplayId replay_id, Replay& replay
     return !missed_counts->empty();
   };
   const auto on_completion = [this, replay_id, &replay, missed_counts](bool /*is_complete*/) {
+    const auto sequences = std::views::values(replay.first_missed_sequences);
+    const Sequence walked_after =
+        sequences.empty() ? kMaxSequence : std::ranges::min(sequences) - 1;
     if (!missed_counts->empty()) {
       replay.is_incomplete = true;
-      replay.epochs = {};
-    } else if (!replay.first_missed_sequences.empty()) {
-      replay.earlier_ranges.front().after =
-          std::ranges::min(std::views::values(replay.first_missed_sequences)) - 1;
+      replay.walked_epochs = std::exchange(replay.epochs, {});
+      replay.walked_after = walked_after;
+    } else if (!sequences.empty()) {
+      replay.earlier_ranges.front().after = walked_after;
       std::ranges::fill(std::views::values(replay.skip_counts), UINT64_MAX);
     }
     ready_ids_.insert(replay_id);

@@ -38,7 +38,7 @@ class GenesisFileTest : public ScratchFilesTest {
       .previous_last_sequences = {Sequence{18}},
       .day_start_sequence = Sequence{19},
       .first_counted_generation = 2,
-      .execution_totals = {{AccountId{7}, 2, EngineId{1}, 0, 20, Sequence{21}}}};
+      .execution_totals = {{AccountId{7}, 2, EngineId{1}, 0, 20, Sequence{21}, Epoch{22}}}};
 };
 
 TEST_F(GenesisFileTest, PreservesEveryField) {
@@ -52,7 +52,7 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
   EXPECT_EQ(loaded.day_start_sequence, Sequence{19});
   EXPECT_EQ(loaded.first_counted_generation, 2);
   EXPECT_THAT(loaded.execution_totals.at(0),
-              testing::FieldsAre(AccountId{7}, 2, EngineId{1}, 0, 20, Sequence{21}));
+              testing::FieldsAre(AccountId{7}, 2, EngineId{1}, 0, 20, Sequence{21}, Epoch{22}));
   EXPECT_EQ(loaded.logins.at(0).firm_id, FirmId{1});
   EXPECT_EQ(loaded.expired_transfer_filter, (std::vector<std::uint64_t>{14, 15}));
   EXPECT_EQ(loaded.completed_requests.at(0).sequence, Sequence{13});

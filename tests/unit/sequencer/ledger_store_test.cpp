@@ -52,8 +52,10 @@ TEST(LedgerStoreTest, ExecutionCountsSurviveACheckpoint) {
   loaded_store.load_state(remaining);
   EXPECT_THAT(
       loaded_store.list_execution_totals(),
-      testing::ElementsAre(testing::FieldsAre(AccountId{5}, 1, EngineId{63}, 0, 2, sequence),
-                           testing::FieldsAre(AccountId{9}, 1, EngineId{0}, 0, 1, sequence - 2)));
+      testing::ElementsAre(testing::FieldsAre(AccountId{5}, 1, EngineId{63}, 0, 2, sequence,
+                                              store.find_ledger(AccountId{5}).value().epoch),
+                           testing::FieldsAre(AccountId{9}, 1, EngineId{0}, 0, 1, sequence - 2,
+                                              store.find_ledger(AccountId{9}).value().epoch)));
 }
 
 }  // namespace

@@ -369,6 +369,31 @@ TEST_F(TrimmedExecutionTest, TotalsAlignACursorWhoseSeenReportsAreTrimmed) {
   EXPECT_EQ(gateways_[0]->incomplete_reports.at(kTag), expected_reports);
 }
 
+TEST_F(TrimmedExecutionTest, ReportOfAnEarlierGenerationHasItsEpochWithoutItsGrant) {
+  commit_grant(kAccount, 1);
+  commit_match(0, 1);
+  trim_journals();
+  std::map<Sequence, Epoch> expected_epochs;
+  const auto commit_missed_match = [&](std::uint64_t number) {
+    const Sequence sequence = commit_match(0, number).sequence;
+    expected_epochs[sequence] = compute_ledger(kAccount, sequence).epoch;
+  };
+  commit_missed_match(2);
+  start_next_generation();
+  for (const std::uint64_t number : {1, 2}) {
+    commit_grant(kAccount, 1);
+    commit_missed_match(get_generation_base(1) + number);
+  }
+  start_next_generation();
+  log_in(kAccount);
+  for (const std::uint64_t seen_count : {1, 0}) {  // With 0, a missed report is trimmed.
+    start_load({{}}, {seen_count});
+    ASSERT_TRUE(run_until_loaded());
+    gateways_[0]->executions.clear();
+    EXPECT_EQ(std::exchange(gateways_[0]->report_epochs, {}), expected_epochs) << seen_count;
+  }
+}
+
 TEST_F(TrimmedExecutionTest, CursorThatMissedNothingNeedsNoEventOfItsGeneration) {
   commit_matches(1, 10);
   trim_journals();

@@ -96,8 +96,9 @@ void StreamFixture::start_next_generation() {
       }
     }
     for (const auto& [engine_id, count] : counts) {
-      genesis_.execution_totals.push_back(
-          {account_id, genesis_.generation, engine_id, 0, count, sequences.back()});
+      genesis_.execution_totals.push_back({account_id, genesis_.generation, engine_id, 0, count,
+                                           sequences.back(),
+                                           compute_ledger(account_id, sequences.back()).epoch});
     }
   }
   genesis_.previous_last_sequences.push_back(get_last_sequence());
