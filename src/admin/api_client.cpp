@@ -25,6 +25,12 @@ HttpRequest make_request(const Endpoint& endpoint, const Json& values, const std
           format_target(endpoint.get_path(), parameters), upload, "text/csv"};
 }
 
+/// A refusal without a code, such as that of the token, comes from one node's HTTP server or from a
+/// proxy. It is not the outcome of the request id.
+bool is_local_refusal(const HttpResponse& response) {
+  return response.status != 200 && !Json::parse(response.body, nullptr, false).contains("code");
+}
+
 Result<> add_config_defaults(ClientOptions& options) {
   const auto deployment = load_deployment(options.config_path);
   KESTREL_RETURN_IF_ERROR(deployment);
@@ -80,7 +86,8 @@ Result<HttpResponse> ApiClient::send_request(const HttpRequest& request, Duratio
   ProgressReporter progress;
   const std::chrono::duration<double> timeout{options_.timeout_seconds};
   const FailoverPolicy policy{std::chrono::duration_cast<Duration>(timeout), hedge_delay,
-                              [&](const std::string& text) { progress.report_progress(text); }};
+                              [&](const std::string& text) { progress.report_progress(text); },
+                              request.method == "POST" ? is_local_refusal : nullptr};
   auto result = send_with_failover(options_.urls, std::atomic_ref{url_index_}, request,
                                    options_.token, policy);
   KESTREL_RETURN_IF_ERROR(result);

@@ -20,6 +20,7 @@ class ApiClient {
   [[nodiscard]] static Result<ApiClient> create(ClientOptions options);
 
   /// Returns the first response with a status below 500. Actions need a request_id in `values`.
+  /// An action's refusal is returned only if no attempt of this call can have applied it.
   [[nodiscard]] Result<HttpResponse> call_endpoint(const Endpoint& endpoint, const Json& values,
                                                    const std::string& upload = {});
 

@@ -33,9 +33,14 @@ class SocketCanceler {
   std::stop_callback<std::function<void()>> callback_;
 };
 
-Result<HttpResponse> send_request(const std::string& url, const HttpRequest& request,
-                                  const std::string& token, Duration timeout,
-                                  const std::stop_token& stop_token = {}) {
+struct AttemptResult {
+  Result<HttpResponse> response;
+  bool may_have_arrived = true;  // False if no connection was established.
+};
+
+AttemptResult send_request(const std::string& url, const HttpRequest& request,
+                           const std::string& token, Duration timeout,
+                           const std::stop_token& stop_token = {}) {
   std::optional<SocketCanceler> canceler;
   httplib::Client client{url};
   client.set_socket_options([&](int socket) { canceler.emplace(socket, stop_token); });
@@ -52,10 +57,12 @@ Result<HttpResponse> send_request(const std::string& url, const HttpRequest& req
   }
   httplib::Result result = client.send(message);
   if (!result) {
-    return make_error("no response ({} error)", httplib::to_string(result.error()));
+    return {make_error("no response ({} error)", httplib::to_string(result.error())),
+            result.error() != httplib::Error::Connection &&
+                result.error() != httplib::Error::ConnectionTimeout};
   }
-  return HttpResponse{
-      result->status, std::move(result->body), {result->headers.begin(), result->headers.end()}};
+  return {HttpResponse{
+      result->status, std::move(result->body), {result->headers.begin(), result->headers.end()}}};
 }
 
 Result<std::string> extract_body(Result<HttpResponse> response) {
@@ -120,33 +127,48 @@ class FailoverRequest {
 
   void repeat_request(Server& server, const std::stop_token& stop_token) {
     std::unique_lock lock{mutex_};
-    do {
+    while (!result_) {
       std::stop_source attempt_stop = server.attempt_stop = {};
+      ++unresolved_attempt_count_;
       lock.unlock();
-      auto response = send_attempt(server.url, attempt_stop, stop_token);
+      AttemptResult attempt = send_attempt(server.url, attempt_stop, stop_token);
       lock.lock();
-      condition_.notify_all();
-      if (response && !result_) {
-        result_ = {std::move(*response), server.url_index};
-      } else if (!response) {
-        server.error = response.error().message;
-        server.is_suspect = true;
+      record_attempt(server, std::move(attempt));
+      if (server.has_ended || read_clocks().monotonic >= deadline_ ||
+          !sleep_until_result(lock, stop_token, kRetryInterval)) {
+        break;
       }
-    } while (read_clocks().monotonic < deadline_ &&
-             sleep_until_result(lock, stop_token, kRetryInterval));
+    }
     server.has_ended = true;
     condition_.notify_all();
   }
 
-  /// Fails for a response that another attempt could improve on.
-  Result<HttpResponse> send_attempt(const std::string& url, std::stop_source& attempt_stop,
-                                    const std::stop_token& stop_token) const {
+  AttemptResult send_attempt(const std::string& url, std::stop_source& attempt_stop,
+                             const std::stop_token& stop_token) const {
     const std::stop_callback on_stop{stop_token, [&] { attempt_stop.request_stop(); }};
-    auto response = send_request(url, request_, token_, policy_.timeout, attempt_stop.get_token());
-    if (response && response->status >= 500) {
-      return make_error("{}", get_error_message(*response));
+    return send_request(url, request_, token_, policy_.timeout, attempt_stop.get_token());
+  }
+
+  void record_attempt(Server& server, AttemptResult attempt) {
+    condition_.notify_all();
+    if (result_) {
+      return;
     }
-    return response;
+    Result<HttpResponse>& response = attempt.response;
+    const bool has_failed = !response || response->status >= 500;
+    if (!has_failed && !(policy_.is_local_refusal && policy_.is_local_refusal(*response))) {
+      result_ = {std::move(*response), server.url_index};
+      return;
+    }
+    server.error = response ? get_error_message(*response) : response.error().message;
+    server.is_suspect = true;
+    if (!has_failed) {
+      local_refusal_ = {std::move(*response), server.url_index};
+      server.has_ended = true;
+    }
+    if ((!has_failed || !attempt.may_have_arrived) && --unresolved_attempt_count_ == 0) {
+      result_ = local_refusal_;
+    }
   }
 
   // A valid request can be slow, so its duration does not show that the server has failed.
@@ -156,7 +178,7 @@ class FailoverRequest {
       std::stop_source attempt_stop = server.attempt_stop;
       lock.unlock();
       const auto health =
-          send_request(server.url, {.target = "/health"}, "", kProbeTimeout, stop_token);
+          send_request(server.url, {.target = "/health"}, "", kProbeTimeout, stop_token).response;
       if (!health) {
         attempt_stop.request_stop();
       }
@@ -186,9 +208,11 @@ class FailoverRequest {
   const std::string& token_;
   const FailoverPolicy& policy_;
   const MonotonicTime deadline_ = read_clocks().monotonic + policy_.timeout;
-  std::mutex mutex_;  // Guards `servers_` and `result_`.
+  std::mutex mutex_;  // Guards the members from `servers_` to `result_`.
   std::condition_variable_any condition_;
   std::deque<Server> servers_;
+  std::size_t unresolved_attempt_count_ = 0;  // In flight, or failed with an unknown effect.
+  std::optional<FailoverResult> local_refusal_;
   std::optional<FailoverResult> result_;
   std::vector<std::jthread> threads_;  // Last, so that they end first.
 };
@@ -204,7 +228,8 @@ Result<FailoverResult> send_with_failover(std::span<const std::string> urls,
 Result<std::string> send_node_request(const Deployment& deployment, const NodeConfig& node,
                                       const HttpRequest& request, Duration timeout) {
   auto body = extract_body(
-      send_request(format_node_url(deployment, node), request, deployment.admin_token, timeout));
+      send_request(format_node_url(deployment, node), request, deployment.admin_token, timeout)
+          .response);
   if (!body) {
     return make_error("{} {} of {} failed: {}", request.method, request.target,
                       format_node_name(node.id), body.error().message);
@@ -213,7 +238,7 @@ Result<std::string> send_node_request(const Deployment& deployment, const NodeCo
 }
 
 Result<std::string> fetch_status_text(const std::string& url, Duration timeout) {
-  return extract_body(send_request(url, {.target = "/status"}, "", timeout));
+  return extract_body(send_request(url, {.target = "/status"}, "", timeout).response);
 }
 
 std::string format_node_url(const Deployment& deployment, const NodeConfig& node) {

@@ -15,6 +15,10 @@ struct FailoverPolicy {
   /// has left it unanswered this long. Earlier attempts continue.
   Duration hedge_delay = Duration::max();
   std::function<void(const std::string& text)> report_progress;  // Called while the request waits.
+  /// Returns whether a response is one server's refusal to process the request, which says nothing
+  /// about other attempts. If any of those may have reached a server, it only ends the attempts at
+  /// its own.
+  std::function<bool(const HttpResponse&)> is_local_refusal;
 };
 
 struct FailoverResult {
@@ -23,7 +27,8 @@ struct FailoverResult {
 };
 
 /// Returns the first response with a status below 500 from any of `urls`, which are tried in turn
-/// from `first_index`. `request` must be idempotent. A URL is "http[s]://HOST:PORT".
+/// from `first_index`. `request` must be idempotent. A URL is "http[s]://HOST:PORT". For the
+/// exception, see FailoverPolicy::is_local_refusal.
 [[nodiscard]] Result<FailoverResult> send_with_failover(std::span<const std::string> urls,
                                                         std::size_t first_index,
                                                         const HttpRequest& request,

@@ -46,6 +46,23 @@ def count_logged_requests(node):
     return run_kestrel("journal", "log", node.data_directory).stdout.count("type=admin_request")
 
 
+def test_token_refusal_of_a_later_attempt_leaves_the_outcome_unknown(cluster, desk):
+    cluster.rotate_admin_token("admin-0")
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    result = desk.run_command("account kill 1 --request-id kill-1 --timeout 3",
+                              expected_exit_code=2)
+    assert "kill-1" in result.stderr
+
+
+def test_kill_is_confirmed_after_another_node_refused_the_token(cluster, desk):
+    cluster.rotate_admin_token("admin-0")
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    with desk.start_command("account kill 1") as process:
+        wait_until(lambda: "account kill" in str(read_audit_files(cluster.nodes["admin-1"])))
+        cluster.start_nodes()
+        assert process.wait() == 0
+
+
 def test_kill_switch_works_while_the_owner_is_paused(cluster, desk, transport):
     session = open_session(cluster)
     order_ids = {session.enter_order(10, symbol=symbol) for symbol in SYMBOLS}

@@ -157,6 +157,19 @@ def test_unconfirmed_kill_is_retried_until_its_outcome(cluster, console):
     console.wait_for_text("#account-actions", "account kill.*applied.*attempts$")
 
 
+def test_token_refusal_of_another_node_does_not_end_a_pending_kill(cluster, request):
+    cluster.rotate_admin_token("admin-0")
+    console = request.getfixturevalue("console")
+    console.wait_for_text("#health", "15")  # The console has the addresses of both admin nodes.
+    kill_nodes(cluster.get_nodes("engine-1")[:2])
+    console.open_account(3)
+    console.send_action("#kill")
+    console.wait_for_text("#action-result", "retry|refused")
+    assert "not yet confirmed" in console.read_text("#action-result")
+    cluster.start_nodes()
+    console.wait_for_text("#action-result", "Kill account 3: confirmed")
+
+
 def test_kill_needs_a_reason_and_keeps_all_of_it(cluster, console):
     console.open_account(3)
     console.open_dialog("#kill")

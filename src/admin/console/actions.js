@@ -44,10 +44,8 @@ async function runAction({path, title, values}) {
     });
     setStatus(`confirmed at sequence ${sequence}`, "ok");
   } catch (error) {
-    // Without the token, a retry says nothing about the attempts before it.
-    const isUnknown = retryCount > 0 && isTokenRefusal(error);
-    setStatus(`${isUnknown ? "outcome unknown" : "refused"}: ${error.message}`, "error");
-    refusedAction = isUnknown ? null : {title, values};
+    setStatus(`${error.isOutcomeUnknown ? "outcome unknown" : "refused"}: ${error.message}`, "error");
+    refusedAction = error.isOutcomeUnknown ? null : {title, values};
   }
   clearTimeout(slowTimer);
   status.isPending = false;

@@ -15,11 +15,16 @@ const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, mil
 // The first is the node that answered last.
 let adminUrls = [location.origin];
 
-// A response below 500: another node would give the same answer.
+// A response below 500, other than 200.
 class RefusalError extends Error {
-  constructor(status, message) {
-    super(message);
+  // Whether another attempt of the request may have been applied.
+  isOutcomeUnknown = false;
+
+  constructor(status, body) {
+    super(body.error);
     this.status = status;
+    // A refusal without a code, such as that of the token, holds for one attempt only.
+    this.isLocal = !body.code;
   }
 }
 
@@ -40,27 +45,37 @@ async function callNode(url, target, options) {
   if (response.status >= 500) {
     throw new ServerError(body.error);
   }
-  adminUrls = [...new Set([url, ...adminUrls])];
-  return {status: response.status, body};
+  return {url, body, refusal: response.status === 200 ? null : new RefusalError(response.status, body)};
 }
 
 async function callApi(target, options, timeoutMs, hedgeDelayMs, controller = new AbortController()) {
+  let unresolvedAttemptCount = 0;
+  const sendAttempt = async (url) => {
+    ++unresolvedAttemptCount;
+    const result = await callNode(url, target,
+      {...options, signal: AbortSignal.any([controller.signal, AbortSignal.timeout(timeoutMs)])});
+    if (result.refusal?.isLocal && --unresolvedAttemptCount > 0) {
+      throw Object.assign(result.refusal, {isOutcomeUnknown: true});
+    }
+    return result;
+  };
   let previousTurn = Promise.resolve();
   const attempts = adminUrls.map((url) => {
     const turn = previousTurn;
-    const attempt = turn.then(() => callNode(url, target,
-      {...options, signal: AbortSignal.any([controller.signal, AbortSignal.timeout(timeoutMs)])}));
+    const attempt = turn.then(() => sendAttempt(url));
     const failure = new Promise((resolve) => attempt.catch(resolve));
     previousTurn = turn.then(() => Promise.race([failure, sleep(hedgeDelayMs)]));
     return attempt;
   });
-  const {status, body} = await Promise.any(attempts).catch(({errors}) => {
+  const {url, body, refusal} = await Promise.any(attempts).catch(({errors}) => {
     throw errors.find((error) => error instanceof ServerError) ??
+      errors.find((error) => error instanceof RefusalError && !controller.signal.aborted) ??
       new Error(controller.signal.aborted ? "no answer yet" : "no admin node is responding");
   });
   controller.abort();
-  if (status !== 200) {
-    throw new RefusalError(status, body.error);
+  adminUrls = [...new Set([url, ...adminUrls])];
+  if (refusal) {
+    throw refusal;
   }
   return body;
 }
@@ -104,6 +119,7 @@ async function sendAction(path, values, onRetry) {
       return await callAction(path, body, isRetry);
     } catch (error) {
       if (error instanceof RefusalError) {
+        error.isOutcomeUnknown ||= isRetry && error.isLocal;
         throw error;
       }
       onRetry(error);

@@ -122,6 +122,14 @@ class Cluster:
         """Return the nodes of a role ("engine") or of a group ("engine-0")."""
         return [node for name, node in self.nodes.items() if name.startswith(f"{prefix}-")]
 
+    def rotate_admin_token(self, node_name):
+        """Change the token, and restart only the node `node_name` with it."""
+        secrets_path = self.directory / "secrets.toml"
+        old_token, self.admin_token = self.admin_token, self.admin_token[::-1]
+        secrets_path.write_text(secrets_path.read_text().replace(old_token, self.admin_token))
+        self.nodes[node_name].kill()
+        self.start_nodes()
+
     def set_fault_rules(self, prefix, *rules):
         for node in self.get_nodes(prefix):
             node.set_fault_rules(*rules)

@@ -192,6 +192,35 @@ TEST(HttpClientTest, MovesToTheNextServerUnlessTheAnswerIsFinal) {
   }
 }
 
+FailoverPolicy make_refusal_policy(Duration timeout, Duration hedge_delay) {
+  return {.timeout = timeout,
+          .hedge_delay = hedge_delay,
+          .is_local_refusal = [](const HttpResponse& response) { return response.status == 401; }};
+}
+
+TEST(HttpClientTest, LocalRefusalIsNotFinalAfterAnAttemptThatMayHaveArrived) {
+  for (const HttpRoute& first_route : {make_stalled_route(), make_fixed_route(504)}) {
+    const TestServer first{first_route};
+    const TestServer second{make_fixed_route(401)};
+    const std::array urls{first.get_url(), second.get_url()};
+    EXPECT_FALSE(send_with_failover(urls, 0, {.target = "/test"}, "secret",
+                                    make_refusal_policy(1s, Duration::max())));
+  }
+}
+
+TEST(HttpClientTest, LocalRefusalIsFinalIfNoOtherAttemptWasProcessed) {
+  const TestServer server{make_fixed_route(401)};
+  const FileDescriptor socket{::socket(AF_INET, SOCK_STREAM, 0)};  // Bound, but not listening.
+  ASSERT_TRUE(bind_socket(socket, parse_socket_address("127.0.0.1", 0).value()));
+  const auto closed_url = fmt::format("http://127.0.0.1:{}", get_local_address(socket).get_port());
+  for (const std::string& first_url : {closed_url, server.get_url()}) {
+    const std::array urls{first_url, server.get_url()};
+    const auto result = send_with_failover(urls, 0, {.target = "/test"}, "secret",
+                                           make_refusal_policy(kTimeout, 0ms));
+    EXPECT_EQ(result.value().response.status, 401) << first_url;
+  }
+}
+
 TEST(HttpClientTest, NamesEachServersErrorAfterTheTimeout) {
   const TestServer first{make_fixed_route(503)};
   const TestServer second{make_fixed_route(504)};
