@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "admin/export_checkpoint.h"
 #include "admin/progress_reporter.h"
 #include "admin/trade_formatter.h"
 #include "config/whole_file.h"
@@ -38,9 +39,9 @@ class ExportOutput {
     return recover_file();
   }
 
-  // The last row that the file had when it was opened.
+  // The last whole row, which is empty if there is none.
   [[nodiscard]] std::optional<std::uint64_t> get_resume_sequence() const {
-    return resume_sequence_;
+    return parse_row_sequence(resume_row_);
   }
   [[nodiscard]] const std::string& get_resume_row() const { return resume_row_; }
 
@@ -48,6 +49,7 @@ class ExportOutput {
     if (is_csv_ && std::exchange(has_header_, true) && page.starts_with(kTradeCsvHeader)) {
       page.remove_prefix(kTradeCsvHeader.size());
     }
+    update_resume_row(page);
     const bool is_written = std::fwrite(page.data(), 1, page.size(), stream_.get()) == page.size();
     return is_written && std::fflush(stream_.get()) == 0
                ? Result<>{}
@@ -76,15 +78,20 @@ class ExportOutput {
     const std::size_t lines_size = tail->rfind('\n') + 1;
     const std::uint64_t valid_size = tail_offset + lines_size;
     const bool has_rows = valid_size > (is_csv_ ? kTradeCsvHeader.size() : 0);
-    const std::string lines = tail->substr(0, lines_size);
-    resume_row_ = lines.substr(lines.rfind('\n', lines.size() - 2) + 1);
-    resume_sequence_ = parse_row_sequence(resume_row_);
-    if (!signature.starts_with(*head) || (has_rows && !resume_sequence_)) {
+    update_resume_row(tail->substr(0, lines_size));
+    if (!signature.starts_with(*head) || (has_rows && !get_resume_sequence())) {
       return make_error("{} is not a trade export in the requested format", path_.native());
     }
     std::filesystem::resize_file(path_, valid_size);
     has_header_ = valid_size > 0;
     return {};
+  }
+
+  void update_resume_row(std::string_view lines) {
+    const std::string_view line = lines.substr(lines.rfind('\n', lines.size() - 2) + 1);
+    if (parse_row_sequence(line)) {
+      resume_row_ = line;
+    }
   }
 
   static std::optional<std::uint64_t> parse_row_sequence(std::string_view line) {
@@ -96,12 +103,10 @@ class ExportOutput {
   bool has_header_ = false;
   std::filesystem::path path_;
   FileStream stream_{stdout, &std::fflush};
-  std::optional<std::uint64_t> resume_sequence_;
   std::string resume_row_;
 };
 
-Result<TradePage> fetch_page(ApiClient& client, const Endpoint& endpoint, const Json& values) {
-  auto response = client.call_endpoint(endpoint, values);
+Result<TradePage> parse_page(Result<HttpResponse> response) {
   KESTREL_RETURN_IF_ERROR(response);
   const auto last_sequence = parse_unsigned(response->get_header_value(kLastSequenceHeader));
   const auto end_sequence = parse_unsigned(response->get_header_value(kEndSequenceHeader));
@@ -114,20 +119,36 @@ Result<TradePage> fetch_page(ApiClient& client, const Endpoint& endpoint, const 
                    .position = response->get_header_value(kPositionHeader)};
 }
 
+Result<TradePage> fetch_page(ApiClient& client, const Endpoint& endpoint, const Json& values) {
+  return parse_page(client.call_endpoint(endpoint, values));
+}
+
 /// Continues after the file's last row, if the journal has that row. Its time and match number tell
-/// it apart from the row of any other history, so the file needs no stored position.
+/// it apart from the row of any other history. If retention has removed the row, or the start of an
+/// export without rows, continues at `checkpoint`.
 Result<> resume_export(ApiClient& client, const Endpoint& endpoint, const ExportOutput& output,
-                       Json& values) {
+                       const ExportCheckpoint& checkpoint, Json& values) {
   const auto sequence = output.get_resume_sequence();
-  if (!sequence) {
+  const auto saved_values = checkpoint.load_values(output.get_resume_row());
+  if (!sequence && !saved_values) {
     return {};
   }
   Json row_values = values;
   row_values.erase("follow");
-  row_values.erase("account_id");
-  row_values.update({{"after", *sequence - 1}, {"through", *sequence}});
-  const auto page = fetch_page(client, endpoint, row_values);
+  if (sequence) {
+    row_values.erase("account_id");
+    row_values.update({{"after", *sequence - 1}, {"through", *sequence}});
+  }
+  const auto response = client.call_endpoint(endpoint, row_values);
+  if (saved_values && response && response->status == kNotRetained.http_status) {
+    values.update(*saved_values);
+    return {};
+  }
+  const auto page = parse_page(response);
   KESTREL_RETURN_IF_ERROR(page);
+  if (!sequence) {
+    return {};
+  }
   if (!page->rows.ends_with(output.get_resume_row())) {
     return make_error(
         "the trade journal does not contain the file's last row, with sequence {}: the cluster was "
@@ -136,6 +157,15 @@ Result<> resume_export(ApiClient& client, const Endpoint& endpoint, const Export
         *sequence);
   }
   values.update({{"after", *sequence}, {"position", page->position}});
+  return {};
+}
+
+Result<> check_stream_bounds(Sequence after, Sequence through, Sequence end_sequence) {
+  for (const auto& [name, sequence] : {std::pair{"through", through}, {"after", after}}) {
+    if (sequence > end_sequence) {
+      return make_error("{}: {} is after the newest sequence, {}", name, sequence, end_sequence);
+    }
+  }
   return {};
 }
 
@@ -185,14 +215,21 @@ Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json value
   if (!arguments) {
     return make_error("{}", arguments.error().message);
   }
+  const Sequence after = arguments->find_value<Sequence>("after").value_or(Sequence{});
+  std::optional<Sequence> through = arguments->find_value<Sequence>("through");
+  if (through && after > *through) {
+    return make_error("after: {} is greater than through, {}", after, *through);
+  }
   ExportOutput output{static_cast<TradeFormat>(
       arguments->find_value<ChoiceIndex>("format").value_or(ChoiceIndex{}))};
   if (!options.output_path.empty()) {
     KESTREL_RETURN_IF_ERROR(output.open_file(options));
   }
-  KESTREL_RETURN_IF_ERROR(resume_export(client, endpoint, output, values));
+  ExportCheckpoint checkpoint{options.output_path, values};
+  if (options.should_resume) {
+    KESTREL_RETURN_IF_ERROR(resume_export(client, endpoint, output, checkpoint, values));
+  }
   const bool should_follow = arguments->find_value<bool>("follow").value_or(false);
-  std::optional<Sequence> through = arguments->find_value<Sequence>("through");
   PagePrefetcher prefetcher{client, endpoint};
   ProgressReporter progress;
   while (true) {
@@ -201,17 +238,18 @@ Result<> download_trades(ApiClient& client, const Endpoint& endpoint, Json value
     if (!should_follow) {
       through = through.value_or(page->end_sequence);
       values["through"] = *through;
-      if (*through > page->end_sequence) {
-        return make_error("through: {} is after the newest sequence, {}", *through,
-                          page->end_sequence);
-      }
+      KESTREL_RETURN_IF_ERROR(check_stream_bounds(after, *through, page->end_sequence));
     }
     values["position"] = page->position;
     if (!arguments->find_value<AccountId>("account_id")) {  // One account's pages vary in length.
       prefetcher.prefetch_after(*page, values);
     }
     KESTREL_RETURN_IF_ERROR(output.write_page(page->rows));
-    if (through && page->last_sequence >= *through) {
+    const bool is_last_page = through && page->last_sequence >= *through;
+    if (options.should_resume) {
+      checkpoint.record_page(*page, output.get_resume_row(), is_last_page);
+    }
+    if (is_last_page) {
       return output.sync_file();
     }
     values["after"] = page->last_sequence;

@@ -43,8 +43,8 @@ def test_export_spans_pages_and_both_formats_agree(cluster, desk):
     assert [json.loads(line, parse_int=str) for line in lines] == rows
     assert desk.export_trades("--account-id", 1) == rows[-2:]
     assert desk.export_trades("--after", 2, "--through", 4) == rows[1:3]
-    assert desk.export_trades("--after", 80_000) == []
-    for options in ("--through 70005", "--after 80000 --through 90000"):
+    assert desk.export_trades("--after", 70_004) == []
+    for options in ("--after 70005", "--through 70005", "--after 80000 --through 90000"):
         result = desk.run_command(f"trades export {options}", expected_exit_code=1)
         assert "after the newest sequence, 70004" in result.stderr
 

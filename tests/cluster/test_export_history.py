@@ -51,6 +51,19 @@ def test_resumed_export_and_position_are_refused_after_a_restore(start_exchange,
     assert output_path.read_text() == rows
 
 
+def test_export_refuses_an_inverted_range_and_a_start_beyond_the_stream(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    generate_reports(cluster, 6)
+    for options, expected_message in [("--after 99999", "after: 99999 is after the newest"),
+                                      ("--after 5 --through 2", "greater than through"),
+                                      ("--after 5 --through 2 --follow", "greater than through")]:
+        result = desk.run_command(f"trades export {options}", expected_exit_code=1)
+        assert expected_message in result.stderr and not result.stdout
+    assert desk.export_trades("--after", desk.fetch_last_sequence()) == []
+    assert desk.export_trades("--after", 5, "--through", 5) == []
+
+
 def test_account_export_equals_the_filtered_export_across_files(start_exchange):
     cluster = start_exchange("replication.segment_bytes=131072")
     desk = RiskDesk(cluster)

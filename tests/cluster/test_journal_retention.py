@@ -1,7 +1,9 @@
 """Tests the trade journal's past: retention, full disks, holes and earlier generations."""
 
+import json
 import pathlib
 import re
+import shutil
 
 import pytest
 
@@ -139,6 +141,48 @@ def test_cursor_of_a_trimmed_generation_gets_the_retained_executions(start_excha
         while isinstance(report := session.receive_report(), Executed):
             execution_count += 1
         assert (execution_count, report.is_history_unavailable) == (4, False)
+
+
+@pytest.mark.parametrize("row_count, format_name, should_follow",
+                         [(2, "csv", True), (2, "jsonl", False), (0, "csv", False)])
+def test_account_export_resumes_after_retention(start_exchange, tmp_path, row_count, format_name,
+                                                should_follow):
+    cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1",
+                             "stream.retention_event_count=256")
+    desk = RiskDesk(cluster)
+    command = f"trades export --account-id 1 --format {format_name} --resume --output"
+    output_path, checkpoint_path = tmp_path / "trades", tmp_path / "trades.checkpoint"
+    if row_count:
+        generate_reports(cluster, row_count, account_id=1)
+    desk.run_command(command, tmp_path / "outdated")
+    generate_reports(cluster, 20_000)
+    last_sequence = desk.fetch_last_sequence()
+    if should_follow:
+        with desk.start_command(command, output_path, "--follow") as process:
+            try:
+                wait_until(lambda: checkpoint_path.exists()
+                           and json.loads(checkpoint_path.read_text())["after"] >= last_sequence)
+            finally:
+                process.kill()
+    else:
+        desk.run_command(command, output_path)
+    old_lines = output_path.read_text().splitlines(keepends=True)
+    roll_day(desk)
+    trim_first_file(cluster)
+    generate_reports(cluster, 2, account_id=1)
+
+    # A checkpoint covers no later sequence, no other last row and no other account.
+    desk.run_command(command, tmp_path / "outdated", expected_exit_code=1)
+    if row_count:
+        (tmp_path / "truncated").write_text("".join(old_lines[:-1]))
+        shutil.copy(checkpoint_path, tmp_path / "truncated.checkpoint")
+        desk.run_command(command, tmp_path / "truncated", expected_exit_code=1)
+    desk.run_command(command.replace("-id 1", "-id 2"), output_path, expected_exit_code=1)
+
+    desk.run_command(command, output_path)
+    new_rows = desk.run_command("trades export --account-id 1 --format", format_name, "--after",
+                                last_sequence).stdout.splitlines(keepends=True)[-2:]
+    assert len(new_rows) == 2 and output_path.read_text() == "".join(old_lines + new_rows)
 
 
 def test_export_names_a_range_that_every_replica_lost(start_exchange):
