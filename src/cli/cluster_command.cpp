@@ -11,6 +11,7 @@
 #include "cluster/node_actions.h"
 #include "cluster/profile.h"
 #include "cluster/status_report.h"
+#include "cluster/stored_replica.h"
 #include "config/credentials.h"
 #include "config/genesis_file.h"
 
@@ -129,9 +130,22 @@ void add_status_command(CLI::App& parent) {
       .add_flag("--json", *is_json, "Print one JSON object");
 }
 
+void print_foreign_markers(const LocalCluster& cluster) {
+  for (const NodeConfig& node : cluster.get_deployment().nodes) {
+    if (cluster.is_local_node(node.id) && read_marker_status(node) == MarkerStatus::kForeign) {
+      fmt::print(stderr,
+                 "warning: kept {}, which continues an earlier data directory than {}; unless that "
+                 "is lost, put it back and start {} before a reboot\n",
+                 node.marker_path.string(), node.data_directory.string(),
+                 format_node_name(node.id));
+    }
+  }
+}
+
 Result<> run_down(const LocalCluster& cluster, std::span<const std::string> names, bool is_forced) {
   if (names.empty()) {
-    return is_forced ? cluster.kill_all() : cluster.stop_all();
+    return is_forced ? cluster.kill_all()
+                     : cluster.stop_all().map([&] { print_foreign_markers(cluster); });
   }
   return select_nodes(cluster, names).and_then([&](const std::vector<NodeId>& node_ids) {
     return stop_named_nodes(cluster, node_ids, is_forced);

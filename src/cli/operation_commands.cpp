@@ -79,12 +79,20 @@ Result<> run_drain(const LocalCluster& cluster, const Options& options) {
 }
 
 Result<> run_restart(const LocalCluster& cluster, const Options& options) {
-  const auto node_ids = select_nodes(cluster, options.node_names);
+  auto node_ids = select_nodes(cluster, options.node_names);
   KESTREL_RETURN_IF_ERROR(node_ids);
+  const Duration timeout = options.timeout_seconds * 1s;
   if (!options.is_check_only) {
     record_applied_config(cluster);
+    // These come first, because their peers would wait for them.
+    const auto restarted_ids = restart_inoperative_nodes(cluster, *node_ids, timeout);
+    KESTREL_RETURN_IF_ERROR(restarted_ids);
+    for (const NodeId node_id : *restarted_ids) {
+      fmt::print("{} restarted\n", format_node_name(node_id));
+      std::erase(*node_ids, node_id);
+    }
+    std::fflush(stdout);
   }
-  const Duration timeout = options.timeout_seconds * 1s;
   for (const NodeId node_id : *node_ids) {
     KESTREL_RETURN_IF_ERROR(options.is_check_only
                                 ? wait_for_redundancy(cluster.get_deployment(), node_id, timeout)

@@ -28,6 +28,10 @@ std::optional<DurableState::Record> DurableState::read_marker_record(Bytes marke
   return decode_record(Marker::read_record(marker_header), 0);
 }
 
+bool DurableState::is_same_directory(const Record& first, const Record& second) {
+  return ((first.log_id ^ second.log_id) & kDirectoryIdMask) == 0;
+}
+
 Result<> DurableState::load_file() {
   const auto file = read_checksummed_file(disk_, kFileName, kVersions);
   KESTREL_RETURN_IF_ERROR(file);
@@ -95,8 +99,7 @@ bool DurableState::has_current_marker() const {
 
 bool DurableState::has_foreign_marker() const {
   const auto marker = read_marker();
-  return marker &&
-         (!loaded_file_ || ((loaded_file_->log_id ^ marker->log_id) & kDirectoryIdMask) != 0);
+  return marker && (!loaded_file_ || !is_same_directory(*loaded_file_, *marker));
 }
 
 std::uint64_t DurableState::get_voter_log_id() const {

@@ -36,6 +36,8 @@ class DurableState {
   // and a `genesis_id` of 0 for one of format 1.
   [[nodiscard]] static Result<std::optional<Record>> read_file_record(DiskReader& disk);
   [[nodiscard]] static std::optional<Record> read_marker_record(Bytes marker_header);
+  /// Returns whether both records were written with one data directory, or with copies of it.
+  [[nodiscard]] static bool is_same_directory(const Record& first, const Record& second);
 
   DurableState(GroupContext& group, Disk& disk, Marker& marker)
       : group_{group}, disk_{disk}, marker_{marker} {}

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import shutil
 import signal
 import subprocess
 
@@ -66,6 +67,49 @@ def test_down_keeps_the_markers_of_crashed_replicas_without_their_directories(st
     assert open_session(cluster).restated_orders == {order_id: 10}
 
 
+@pytest.mark.parametrize("are_disks_lost", [True, False])
+def test_group_that_ran_without_two_disks_recovers_after_down(start_exchange, are_disks_lost):
+    cluster = start_exchange()
+    *replicas, survivor = cluster.get_nodes("engine-0")
+    survivor.kill()
+    order_id = open_session(cluster).enter_order(10)
+    kill_nodes(replicas)
+    for replica in replicas:
+        replica.data_directory.rename(cluster.directory / replica.name)
+    cluster.start_nodes(timeout=0)
+    wait_until(lambda: [node["state"] for node in cluster.fetch_running_nodes()
+                        if cluster.nodes[node["name"]] in replicas] == ["blocked"] * 2, "blocking")
+    assert run_kestrel("cluster", "down", cluster.directory).stderr.count("warning: kept") == 2
+    if are_disks_lost:
+        cluster.run_command("new-generation", "--accept-data-loss")
+    else:
+        for replica in replicas:
+            shutil.rmtree(replica.data_directory)
+            (cluster.directory / replica.name).rename(replica.data_directory)
+    cluster.start_nodes()
+    assert open_session(cluster).restated_orders == ({} if are_disks_lost else {order_id: 10})
+    cluster.run_command("down")
+    assert not [path for path in cluster.list_shared_memory_files() if path.suffix == ".marker"]
+
+
+def test_reload_fails_while_a_moved_service_runs(init_exchange, watch_directory):
+    hosts = Hosts(init_exchange, watch_directory)
+    hosts.run_command("a", "down", "gateway-0")
+    config_path = hosts.directories["a"] / "cluster.toml"
+    with subprocess.Popen([KESTREL, "gateway", "--config", config_path, "--node=gateway-0"],
+                          stdout=subprocess.DEVNULL) as service:
+        try:
+            wait_until(lambda: service.pid in [
+                node["pid"] for node in hosts.cluster.fetch_running_nodes()], "the gateway")
+            hosts.cluster.run_command("move", "gateway-0", "--to", "c")
+            shutil.copy(hosts.cluster.config_path, config_path)
+            error = hosts.run_command("a", "reload", expected_exit_code=1).stderr
+            assert f"gateway-0 has moved to host c, but still runs here (pid {service.pid}" in error
+        finally:
+            service.kill()
+    hosts.apply_config("abc")
+
+
 def test_down_stops_the_nodes_that_moved_away(init_exchange, watch_directory):
     hosts = Hosts(init_exchange, watch_directory)
     old_config = hosts.cluster.config_path.read_text()
@@ -88,6 +132,35 @@ def test_restart_replaces_a_hung_gateway(start_exchange):
         wait_for_death()
     assert command.communicate(timeout=TIMEOUT_SECONDS)[1] == ""
     open_session(cluster).enter_order(1)
+
+
+@pytest.mark.parametrize("arguments, is_peer_down", [
+    (["restart", "gateway-1"], True), (["restart"], False), (["down"], False)])
+def test_hung_gateway_blocks_no_command(start_exchange, arguments, is_peer_down):
+    cluster = start_exchange()
+    peer, gateway = cluster.gateways
+    if is_peer_down:
+        peer.kill()
+    with block_event_loop(gateway) as wait_for_death:
+        wait_until(lambda: gateway.fetch_status()["state"] == "hung", "the state hung")
+        command = start_command(cluster, *arguments)
+        wait_for_death()
+    assert command.communicate(timeout=3 * TIMEOUT_SECONDS)[1] == ""
+    if arguments == ["down"]:
+        assert cluster.fetch_running_nodes() == []
+    else:
+        open_session(cluster, gateway_index=1).enter_order(1)
+
+
+def test_restart_replaces_a_group_of_paused_and_crashed_replicas(start_exchange):
+    cluster = start_exchange()
+    order_id = open_session(cluster).enter_order(10)
+    replicas = cluster.get_nodes("engine-0")
+    replicas[0].pause()
+    kill_nodes(replicas[1:])
+    cluster.run_command("restart", *(replica.name for replica in replicas),
+                        "--timeout", TIMEOUT_SECONDS)
+    assert open_session(cluster).restated_orders == {order_id: 10}
 
 
 def test_only_gateway_restarts_but_is_not_drained(start_exchange):

@@ -98,7 +98,7 @@ Result<> LocalCluster::stop_all() const {
   const std::vector<NodeId> node_ids = list_stoppable_nodes();
   std::vector<NodeId> gateways = node_ids;
   std::erase_if(gateways, [](NodeId node_id) { return node_id.role != Role::kGateway; });
-  KESTREL_RETURN_IF_ERROR(end_processes(gateways, SIGTERM));
+  KESTREL_RETURN_IF_ERROR(stop_gateways(gateways));
   const auto restart_result = restart_crashed_replicas();
   KESTREL_RETURN_IF_ERROR(end_processes(node_ids, SIGTERM));
   if (const auto result = restart_result.and_then([this] { return check_clean_stops(); });
@@ -108,13 +108,13 @@ Result<> LocalCluster::stop_all() const {
         "replica could not record a clean stop: {}",
         result.error().message);
   }
-  return remove_shared_memory(/*keeps_audit_spools=*/true);
+  return remove_shared_memory(/*keeps_unstored_data=*/true);
 }
 
 Result<> LocalCluster::kill_all() const {
   KESTREL_RETURN_IF_ERROR(end_processes(list_stoppable_nodes(), SIGKILL));
   KESTREL_RETURN_IF_ERROR(check_no_foreground_nodes());
-  return remove_shared_memory(/*keeps_audit_spools=*/false);
+  return remove_shared_memory(/*keeps_unstored_data=*/false);
 }
 
 Result<> LocalCluster::start_node(NodeId node_id) const {
@@ -139,7 +139,10 @@ Result<> LocalCluster::signal_node(NodeId node_id, int signal_number) const {
                                   : process->send_signal(signal_number);
 }
 
-Result<> LocalCluster::stop_node(NodeId node_id) const { return end_processes({node_id}, SIGTERM); }
+Result<> LocalCluster::stop_node(NodeId node_id) const {
+  return node_id.role == Role::kGateway ? stop_gateways({node_id})
+                                        : end_processes({node_id}, SIGTERM);
+}
 
 bool LocalCluster::is_local_node(NodeId node_id) const {
   return std::ranges::find(local_nodes_, node_id) != local_nodes_.end();
@@ -147,21 +150,25 @@ bool LocalCluster::is_local_node(NodeId node_id) const {
 
 bool LocalCluster::has_moved_away(NodeId node_id) const {
   const auto pid = find_pid(node_id);
-  NodeConfig node = *deployment_.find_node(node_id);
-  if (!pid || !is_local_address(deployment_.get_address(node))) {
-    return pid.has_value();
-  }
   // Hosts that share this machine may also share the cluster directory, and so the pid files.
+  return pid && (!is_local_address(deployment_.get_address(*deployment_.find_node(node_id))) ||
+                 std::ranges::count(fetch_misplaced_pids(node_id), *pid) > 0);
+}
+
+std::vector<pid_t> LocalCluster::fetch_misplaced_pids(NodeId node_id) const {
+  NodeConfig node = *deployment_.find_node(node_id);
   const std::string current_host = node.host;
-  return std::ranges::any_of(deployment_.hosts, [&](const HostConfig& host) {
-    if (host.name == current_host || !is_local_address(host.address) ||
-        (!host_.empty() && host.name != host_)) {
-      return false;
+  std::vector<pid_t> pids;
+  for (const HostConfig& host : deployment_.hosts) {
+    if (host.name != current_host && is_local_address(host.address) &&
+        (host_.empty() || host.name == host_)) {
+      node.host = host.name;
+      if (const auto status = fetch_node_status(deployment_, node, kSlowStatusTimeout)) {
+        pids.push_back(*status->pid);
+      }
     }
-    node.host = host.name;
-    const auto status = fetch_node_status(deployment_, node, kSlowStatusTimeout);
-    return status && status->pid == pid;
-  });
+  }
+  return pids;
 }
 
 std::optional<pid_t> LocalCluster::find_pid(NodeId node_id) const {
@@ -281,6 +288,16 @@ Result<> LocalCluster::end_processes(const std::vector<NodeId>& node_ids, int si
   return {};
 }
 
+/// A blocked event loop never acts on SIGTERM. A gateway stores nothing, so SIGKILL loses nothing.
+Result<> LocalCluster::stop_gateways(const std::vector<NodeId>& node_ids) const {
+  for (const NodeId node_id : node_ids) {
+    if (is_local_node(node_id) && fetch_status(node_id).state == kHungState) {
+      KESTREL_RETURN_IF_ERROR(end_processes({node_id}, SIGKILL));
+    }
+  }
+  return end_processes(node_ids, SIGTERM) ? Result<>{} : end_processes(node_ids, SIGKILL);
+}
+
 /// A node that something else started has no pid file, and still uses its shared-memory files.
 Result<> LocalCluster::check_no_foreground_nodes() const {
   for (const NodeId node_id : local_nodes_) {
@@ -302,8 +319,9 @@ Result<> LocalCluster::restart_crashed_replicas() const {
   for (const NodeId node_id : local_nodes_) {
     const NodeConfig& node = *deployment_.find_node(node_id);
     // A start without the files that the marker continues, as on an unmounted disk, gains nothing.
+    const MarkerStatus status = read_marker_status(node);
     if (is_replicated(node_id.role) && fs::exists(node.marker_path) &&
-        (find_stored_node_id(node.data_directory) || !is_marker_needed(node))) {
+        (status == MarkerStatus::kUnstored || status == MarkerStatus::kUnneeded)) {
       KESTREL_RETURN_IF_ERROR(start_node(node_id));
       std::ignore = signal_node(node_id, SIGCONT);  // wait_for_nodes reports an exit.
       replicas.push_back(node_id);
@@ -323,7 +341,8 @@ Result<> LocalCluster::restart_crashed_replicas() const {
 Result<> LocalCluster::check_clean_stops() const {
   for (const NodeId node_id : local_nodes_) {
     const NodeConfig& node = *deployment_.find_node(node_id);
-    if (is_replicated(node_id.role) && is_marker_needed(node)) {
+    if (const MarkerStatus status = read_marker_status(node);
+        status == MarkerStatus::kUnstored || status == MarkerStatus::kDirectoryMissing) {
       return make_error("{} has no such record in {}", format_node_name(node_id),
                         node.data_directory.string());
     }
@@ -331,7 +350,7 @@ Result<> LocalCluster::check_clean_stops() const {
   return {};
 }
 
-Result<> LocalCluster::remove_shared_memory(bool keeps_audit_spools) const {
+Result<> LocalCluster::remove_shared_memory(bool keeps_unstored_data) const {
   // Several hosts of one cluster may share this machine, and with it the files that no node owns.
   bool is_shared = false;
   std::vector<fs::path> paths;
@@ -344,9 +363,14 @@ Result<> LocalCluster::remove_shared_memory(bool keeps_audit_spools) const {
   }
   std::error_code error;
   for (const fs::path& path : fs::directory_iterator{kSharedMemoryDirectory, error}) {
-    if (!is_shared && !(keeps_audit_spools && path.extension() == kAuditSpoolExtension) &&
+    if (!is_shared && !(keeps_unstored_data && path.extension() == kAuditSpoolExtension) &&
         path.filename().string().starts_with(deployment_.shared_memory_prefix + '-')) {
       paths.push_back(path);
+    }
+  }
+  for (const NodeConfig& node : deployment_.nodes) {
+    if (keeps_unstored_data && read_marker_status(node) == MarkerStatus::kForeign) {
+      std::erase(paths, node.marker_path);
     }
   }
   for (const fs::path& path : paths) {

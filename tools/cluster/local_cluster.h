@@ -39,7 +39,7 @@ class LocalCluster {
   [[nodiscard]] Result<> wait_until_healthy(Duration timeout) const;
   [[nodiscard]] Result<> wait_until_healthy(std::vector<NodeId> node_ids, Duration timeout) const;
   /// Stops the local nodes cleanly and removes the cluster's shared-memory files. Fails, and keeps
-  /// those files, if a replica still needs its marker.
+  /// those files, if a replica still needs its marker. A foreign marker is kept without a failure.
   [[nodiscard]] Result<> stop_all() const;
   /// As stop_all, but with SIGKILL. Replicas treat the next start as one after a power loss.
   [[nodiscard]] Result<> kill_all() const;
@@ -48,12 +48,15 @@ class LocalCluster {
   [[nodiscard]] Result<> start_node(NodeId node_id) const;
   /// Fails if the node is not running. For SIGKILL, returns after the process has exited.
   [[nodiscard]] Result<> signal_node(NodeId node_id, int signal_number) const;
-  /// Stops the node cleanly, even if it is paused, and waits for its exit.
+  /// Stops the node cleanly, even if it is paused, and waits for its exit. Kills a hung gateway.
   [[nodiscard]] Result<> stop_node(NodeId node_id) const;
 
   [[nodiscard]] bool is_local_node(NodeId node_id) const;
   /// Returns whether this host runs a process of the node, which the config puts on another host.
   [[nodiscard]] bool has_moved_away(NodeId node_id) const;
+  /// Returns the processes that answer as the node at a local host other than its configured one,
+  /// with or without a pid file.
+  [[nodiscard]] std::vector<pid_t> fetch_misplaced_pids(NodeId node_id) const;
   [[nodiscard]] std::optional<pid_t> find_pid(NodeId node_id) const;
   /// Returns the status of every node, remote ones too, in the order of Deployment::nodes.
   [[nodiscard]] std::vector<NodeStatus> fetch_statuses() const;
@@ -72,10 +75,11 @@ class LocalCluster {
   [[nodiscard]] std::vector<NodeId> list_stoppable_nodes() const;
   [[nodiscard]] Result<> end_processes(const std::vector<NodeId>& node_ids,
                                        int signal_number) const;
+  [[nodiscard]] Result<> stop_gateways(const std::vector<NodeId>& node_ids) const;
   [[nodiscard]] Result<> check_no_foreground_nodes() const;
   [[nodiscard]] Result<> restart_crashed_replicas() const;
   [[nodiscard]] Result<> check_clean_stops() const;
-  [[nodiscard]] Result<> remove_shared_memory(bool keeps_audit_spools) const;
+  [[nodiscard]] Result<> remove_shared_memory(bool keeps_unstored_data) const;
 
   Deployment deployment_;
   std::filesystem::path executable_;

@@ -46,12 +46,10 @@ Result<> check_markers_are_empty(const LocalCluster& cluster) {
   for (const NodeId node_id : cluster.get_local_nodes()) {
     const NodeConfig& node = *deployment.find_node(node_id);
     if (deployment.cluster.replication.durability == Durability::kReplicated &&
-        is_replicated(node_id.role) && find_stored_node_id(node.data_directory) &&
-        is_marker_needed(node)) {
+        read_marker_status(node) == MarkerStatus::kUnstored) {
       return make_error(
           "{} has crashed, and its marker has the end of its log; `kestrel cluster down` stores "
-          "that, "
-          "and `down --force` discards it",
+          "that, and `down --force` discards it",
           format_node_name(node_id));
     }
   }

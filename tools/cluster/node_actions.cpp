@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
@@ -142,11 +143,44 @@ Result<> check_is_controlled(const LocalCluster& cluster, const NodeStatus& stat
   return {};
 }
 
+bool is_process_paused(pid_t pid) {
+  std::ifstream file{fmt::format("/proc/{}/status", pid)};
+  std::string line;
+  while (std::getline(file, line) && !line.starts_with("State:")) {
+  }
+  return line.starts_with("State:\tT");
+}
+
+/// A missing answer does not suffice: a node whose HTTP server is overloaded may still trade.
+bool is_inoperative(const LocalCluster& cluster, NodeId node_id) {
+  const auto pid = cluster.find_pid(node_id);
+  return !pid || is_process_paused(*pid) ||
+         fetch_status(cluster.get_deployment(), node_id).state == kHungState;
+}
+
+Result<> replace_process(const LocalCluster& cluster, NodeId node_id) {
+  const NodeStatus status = fetch_status(cluster.get_deployment(), node_id);
+  KESTREL_RETURN_IF_ERROR(check_is_controlled(cluster, status));
+  // A blocked event loop never acts on SIGTERM. A crash loses nothing, because the marker stays.
+  if (status.state == kHungState || !cluster.stop_node(node_id)) {
+    KESTREL_RETURN_IF_ERROR(stop_named_nodes(cluster, {&node_id, 1}, true));
+  }
+  return cluster.start_node(node_id);
+}
+
 Result<> reload_node(const LocalCluster& cluster, const NodeConfig& node) {
   const Deployment& deployment = cluster.get_deployment();
   // A node that moved between two addresses of this machine is local before and after the move.
   if (cluster.has_moved_away(node.id)) {
     return cluster.stop_node(node.id);
+  }
+  // A service manager would answer a signal with a restart.
+  if (const auto pids = cluster.fetch_misplaced_pids(node.id); !pids.empty()) {
+    return make_error(
+        "{} has moved to host {}, but still runs here (pid {}) and was not started from this "
+        "cluster "
+        "directory; stop and disable its service",
+        format_node_name(node.id), node.host, pids.front());
   }
   if (!cluster.is_local_node(node.id) ||
       (!cluster.find_pid(node.id) && !fetch_status(deployment, node.id).pid)) {
@@ -248,7 +282,26 @@ Result<> wait_for_redundancy(const Deployment& deployment, NodeId node_id, Durat
   if (list_peers(deployment, node_id).empty()) {
     return {};  // The only node of its role has no redundancy to wait for.
   }
-  return wait_until([&] { return check_redundancy(deployment, node_id); }, timeout);
+  const auto check_can_stop = [&] {
+    const auto result = check_redundancy(deployment, node_id);
+    return !result && fetch_status(deployment, node_id).state == kHungState ? Result<>{} : result;
+  };
+  return wait_until(check_can_stop, timeout);
+}
+
+Result<std::vector<NodeId>> restart_inoperative_nodes(const LocalCluster& cluster,
+                                                      std::span<const NodeId> node_ids,
+                                                      Duration timeout) {
+  std::vector<NodeId> restarted_ids;
+  for (const NodeId node_id : node_ids) {
+    if (is_inoperative(cluster, node_id)) {
+      KESTREL_RETURN_IF_ERROR(replace_process(cluster, node_id));
+      restarted_ids.push_back(node_id);
+    }
+  }
+  // Only now, because the health of one may depend on another.
+  KESTREL_RETURN_IF_ERROR(cluster.wait_until_healthy(restarted_ids, timeout));
+  return restarted_ids;
 }
 
 Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration timeout) {
@@ -261,11 +314,7 @@ Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration time
                                 ? drain_gateway(deployment, node_id, timeout)
                                 : end_sessions(deployment, node_id, timeout));
   }
-  // A blocked event loop never acts on SIGTERM. A crash loses nothing, because the marker stays.
-  if (status.state == "hung" || !cluster.stop_node(node_id)) {
-    KESTREL_RETURN_IF_ERROR(stop_named_nodes(cluster, {&node_id, 1}, true));
-  }
-  KESTREL_RETURN_IF_ERROR(cluster.start_node(node_id));
+  KESTREL_RETURN_IF_ERROR(replace_process(cluster, node_id));
   return cluster.wait_until_healthy({node_id}, timeout);
 }
 

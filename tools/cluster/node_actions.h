@@ -31,9 +31,14 @@ namespace kestrel {
 [[nodiscard]] Result<> undrain_gateway(const Deployment& deployment, NodeId node_id);
 
 /// Waits until the cluster can serve without `node_id`: both other replicas of its group are
-/// healthy, or else another node of its role is in service.
+/// healthy, or else another node of its role is in service. A hung node needs no replacement.
 [[nodiscard]] Result<> wait_for_redundancy(const Deployment& deployment, NodeId node_id,
                                            Duration timeout);
+
+/// Restarts and returns those of `node_ids` that are stopped, paused or hung, and waits for their
+/// health. They serve nothing, so they need no redundancy.
+[[nodiscard]] Result<std::vector<NodeId>> restart_inoperative_nodes(
+    const LocalCluster& cluster, std::span<const NodeId> node_ids, Duration timeout);
 
 /// Waits for redundancy, drains a gateway, restarts the local node and waits for its health.
 /// `timeout` applies to each wait.

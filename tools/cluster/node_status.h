@@ -12,6 +12,8 @@
 
 namespace kestrel {
 
+inline constexpr const char* kHungState = "hung";
+
 struct NodeStatus {
   NodeId node_id;
   std::optional<pid_t> pid;

@@ -35,14 +35,25 @@ std::optional<NodeId> find_stored_node_id(const std::filesystem::path& directory
   return record ? std::optional{record->node_id} : std::nullopt;
 }
 
-bool is_marker_needed(const NodeConfig& node) {
+MarkerStatus read_marker_status(const NodeConfig& node) {
+  if (!is_replicated(node.id.role)) {
+    return MarkerStatus::kUnneeded;
+  }
   const std::string header = read_file_range(node.marker_path, 0, kMarkerHeaderSize).value_or("");
   const auto marked = DurableState::read_marker_record(std::as_bytes(std::span{header}));
   if (!marked || marked->integrity != Integrity::kIntact) {
-    return false;
+    return MarkerStatus::kUnneeded;
   }
   const auto stored = find_record(node.data_directory);
-  return !stored || stored->integrity != Integrity::kClosed || stored->log_id != marked->log_id;
+  if (!stored) {
+    return MarkerStatus::kDirectoryMissing;
+  }
+  if (!DurableState::is_same_directory(*stored, *marked)) {
+    return MarkerStatus::kForeign;
+  }
+  return stored->integrity == Integrity::kClosed && stored->log_id == marked->log_id
+             ? MarkerStatus::kUnneeded
+             : MarkerStatus::kUnstored;
 }
 
 Result<LogPosition> read_log_position(DiskReader& disk, const Genesis& genesis) {

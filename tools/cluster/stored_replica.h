@@ -15,9 +15,16 @@ namespace kestrel {
 /// Returns the replica that `directory` belongs to, if it has a readable replica.state.
 [[nodiscard]] std::optional<NodeId> find_stored_node_id(const std::filesystem::path& directory);
 
-/// Returns whether the marker is the only proof that the replica has every entry that it has
-/// acknowledged, because the data directory has no record of a clean stop.
-[[nodiscard]] bool is_marker_needed(const NodeConfig& node);
+/// Unless it is kUnneeded, a marker may have the only copy of entries that were acknowledged.
+enum class MarkerStatus : std::uint8_t {
+  kUnneeded,          // It is missing, is no voter's, or a clean stop has superseded it.
+  kUnstored,          // It continues the data directory, so a start and a clean stop store it.
+  kDirectoryMissing,  // The data directory has no replica.state.
+  kForeign,           // It continues another data directory, so no start with this one stores it.
+};
+
+/// Accepts a `node` of any role.
+[[nodiscard]] MarkerStatus read_marker_status(const NodeConfig& node);
 
 /// Returns the end of the log on `disk`. Fails if the files belong to another genesis.
 [[nodiscard]] Result<LogPosition> read_log_position(DiskReader& disk, const Genesis& genesis);
