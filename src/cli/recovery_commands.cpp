@@ -91,6 +91,17 @@ Result<> check_consent(const GenerationOptions& options, const Genesis& next_gen
   return {};
 }
 
+/// Once an installation has archived the genesis, no generation can be derived from it again.
+Result<> add_retry_advice(const Result<>& result, const fs::path& genesis_path,
+                          unsigned generation) {
+  const fs::path next_path = get_archive_path(genesis_path, generation);
+  if (result || fs::exists(genesis_path) || !fs::exists(next_path)) {
+    return result;
+  }
+  return make_error("{}; correct that, then repeat with --genesis {}", result.error().message,
+                    next_path.string());
+}
+
 Result<> derive_generation(const LocalCluster& cluster, const GenerationOptions& options) {
   const Deployment& deployment = cluster.get_deployment();
   const auto genesis = load_genesis(deployment);
@@ -116,8 +127,9 @@ Result<> derive_generation(const LocalCluster& cluster, const GenerationOptions&
       deployment.get_directory() /
       fmt::format("voided-executions.generation-{}.csv", genesis->generation);
   KESTREL_RETURN_IF_ERROR(replace_whole_file(voided_path, voided.csv, kPrivateFileMode));
-  KESTREL_RETURN_IF_ERROR(start_generation(cluster, *state));
   const unsigned generation = state->next_genesis.generation;
+  KESTREL_RETURN_IF_ERROR(
+      add_retry_advice(start_generation(cluster, *state), deployment.genesis_path, generation));
   fmt::print("{} lists the voided executions.\n", voided_path.string());
   fmt::print(
       "Generation {} is installed on this host. Other hosts need --genesis with a copy of {}.\n",
@@ -130,7 +142,9 @@ Result<> adopt_generation(const LocalCluster& cluster, const GenerationOptions& 
       load_genesis(options.genesis_path, cluster.get_deployment().cluster.engine_count);
   KESTREL_RETURN_IF_ERROR(genesis);
   KESTREL_RETURN_IF_ERROR(check_consent(options, *genesis));
-  KESTREL_RETURN_IF_ERROR(install_generation(cluster, *genesis));
+  KESTREL_RETURN_IF_ERROR(add_retry_advice(install_generation(cluster, *genesis),
+                                           cluster.get_deployment().genesis_path,
+                                           genesis->generation));
   fmt::print("Generation {} is installed on this host.\n", genesis->generation);
   return {};
 }

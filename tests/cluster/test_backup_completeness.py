@@ -4,6 +4,7 @@ import concurrent.futures
 import itertools
 import json
 import shutil
+import subprocess
 
 import pytest
 
@@ -14,6 +15,7 @@ from support.recovery import (SMALL_JOURNALS, corrupt_file, expect_failure, pars
                               trade_and_wait)
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, PRICE, open_session
+from support.small_disk import SmallDisk
 from support.trader import BackgroundLoad
 from support.waiting import wait_until
 
@@ -338,3 +340,39 @@ def test_restore_repeats_no_generation_after_the_markers_are_removed(start_excha
     run_kestrel("cluster", "restore", tmp_path / "disk/cluster", backup, "--generation=1")
     remove_generation_markers(cluster.config_path)
     assert "--generation" in expect_failure("restore", tmp_path / "copy", backup)
+
+
+def test_failed_restore_gives_advice_that_works(start_exchange, tmp_path):
+    cluster = start_exchange()
+    trade_and_wait(cluster, 2)
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("down")
+    cluster.directory.rename(tmp_path / "old")
+    # This directory makes the installation fail after the journals are staged.
+    obstacle = cluster.directory / "genesis.bin.generation-1.new"
+    obstacle.mkdir(parents=True)
+    error = expect_failure("restore", cluster.directory, tmp_path / "backup")
+    obstacle.rmdir()
+    cluster.run_command("restore", tmp_path / "backup")
+    assert "repeat the restore" in error and "--genesis" not in error
+    cluster.start_nodes()
+    assert len(RiskDesk(cluster).export_trades()) == 2
+
+
+def test_backup_names_a_disk_that_fills_during_a_copy(start_exchange, tmp_path, capfd):
+    cluster = start_exchange()
+    trade_and_wait(cluster, 3000)
+    with SmallDisk(cluster, tmp_path / "disk", size="128k") as disk:
+        with pytest.raises(subprocess.CalledProcessError):
+            disk.run_command("backup", tmp_path / "disk/backup")
+    assert "No space left on device" in capfd.readouterr().err
+
+
+@pytest.mark.xfail(reason="runbook-12: a backup reads only this host's replicas")
+def test_backup_reads_a_corrupt_journal_block_from_another_host(init_exchange, watch_directory,
+                                                                tmp_path):
+    hosts = Hosts(init_exchange, watch_directory, *SMALL_JOURNALS)
+    trade_and_wait(hosts.cluster, 9000)
+    [directory] = hosts.directories["a"].glob("data/sequencer-*")
+    corrupt_file(wait_until(lambda: list_closed_files(directory), "a closed journal file")[0])
+    hosts.run_command("a", "backup", tmp_path / "backup")

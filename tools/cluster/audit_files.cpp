@@ -10,6 +10,7 @@
 
 #include "admin/audit_mirror.h"
 #include "admin/audit_spool.h"
+#include "cluster/file_copy.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
 
@@ -108,7 +109,7 @@ Result<> copy_node_files(const LocalCluster& cluster, const NodeConfig& node,
   fs::create_directories(directory);
   if (is_on_this_host) {
     for (const fs::path& path : list_audit_files(node.data_directory)) {
-      fs::copy_file(path, directory / path.filename(), fs::copy_options::overwrite_existing);
+      copy_regular_file(path, directory / path.filename());
     }
   }
   const auto store = admin::AuditStore::open(directory, "");

@@ -7,6 +7,7 @@
 
 #include "cluster/audit_files.h"
 #include "cluster/backup_manifest.h"
+#include "cluster/file_copy.h"
 #include "cluster/generation_record.h"
 #include "cluster/new_generation.h"
 #include "cluster/replica_copy.h"
@@ -29,9 +30,9 @@ constexpr const char* kAuditName = "audit";
 
 /// Operators may delete that file once its passwords are distributed.
 void copy_credentials(const fs::path& source, const fs::path& destination) {
-  if (fs::exists(source / kCredentialsFileName)) {
-    fs::copy_file(source / kCredentialsFileName, destination / kCredentialsFileName,
-                  fs::copy_options::skip_existing);
+  if (fs::exists(source / kCredentialsFileName) &&
+      !fs::exists(destination / kCredentialsFileName)) {
+    copy_regular_file(source / kCredentialsFileName, destination / kCredentialsFileName);
   }
 }
 
@@ -50,8 +51,8 @@ Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& d
   const auto genesis = load_genesis(deployment);
   KESTREL_RETURN_IF_ERROR(genesis);
   KESTREL_RETURN_IF_ERROR(write_marked_config(deployment.config_path, directory));
-  fs::copy_file(deployment.secrets_path, directory / kSecretsName);
-  fs::copy_file(deployment.genesis_path, directory / kGenesisName);
+  copy_regular_file(deployment.secrets_path, directory / kSecretsName);
+  copy_regular_file(deployment.genesis_path, directory / kGenesisName);
   copy_credentials(deployment.get_directory(), directory);
   const auto copy = copy_sequencer_replica(cluster, *genesis, directory / kBackupSequencerName);
   KESTREL_RETURN_IF_ERROR(copy);
@@ -179,11 +180,15 @@ Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
   for (const fs::path& path : {deployment.secrets_path, deployment.genesis_path}) {
     KESTREL_RETURN_IF_ERROR(create_durable_directories(path.parent_path()));
   }
-  fs::copy_file(backup_directory / kSecretsName, deployment.secrets_path);
+  copy_regular_file(backup_directory / kSecretsName, deployment.secrets_path);
   fs::permissions(deployment.secrets_path, kPrivateFileMode);
   copy_credentials(backup_directory, directory);
   KESTREL_RETURN_IF_ERROR(sync_file_system(directory));
-  KESTREL_RETURN_IF_ERROR(start_generation(*cluster, *state));
+  if (const auto result = start_generation(*cluster, *state); !result) {
+    return make_error(
+        "{}; correct that, empty any data directory that remains, and repeat the restore",
+        result.error().message);
+  }
   return summary;
 }
 
@@ -231,7 +236,10 @@ Result<BackupSummary> restore_backup(const fs::path& backup_directory, const fs:
                                      const LaunchOptions& options, unsigned min_generation) {
   // Directories, mount points and links may be prepared, so that each node is on its own disk.
   if (const auto files = list_data_files(directory); !files.empty()) {
-    return make_error("{} already exists", files.front().string());
+    return make_error(
+        "{} already exists; move {} aside if its cluster is given up or its restore was "
+        "interrupted",
+        files.front().string(), directory.string());
   }
   return create_directory_with(directory, [&] {
     return fill_cluster_directory(backup_directory, directory, options, min_generation);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/file_copy.h"
 #include "config/whole_file.h"
 #include "storage/posix_disk.h"
 #include "stream/journal/trade_journal_writer.h"
@@ -182,7 +183,11 @@ Result<> transfer_file(const fs::path& source, const fs::path& own_directory,
   if (fs::equivalent(source.parent_path(), own_directory, error)) {
     fs::create_hard_link(source, directory / source.filename(), error);
   } else {
-    fs::copy_file(source, directory / source.filename(), error);
+    try {
+      copy_regular_file(source, directory / source.filename());
+    } catch (const fs::filesystem_error& copy_error) {
+      error = copy_error.code();
+    }
   }
   return error ? make_error("cannot copy {} to {}: {}", source.string(), directory.string(),
                             error.message())

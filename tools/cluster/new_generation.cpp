@@ -318,10 +318,7 @@ Result<> install_generation(const LocalCluster& cluster, const Genesis& next_gen
   KESTREL_RETURN_IF_ERROR(check_directories_are_unlocked(cluster));
   KESTREL_RETURN_IF_ERROR(write_genesis(get_archive_path(genesis_path, generation), next_genesis));
   KESTREL_RETURN_IF_ERROR(remove_foreign_journals(cluster, generation));
-  if (const auto result = replace_directories(cluster, next_genesis); !result) {
-    return make_error("{}; correct that, then repeat with --genesis {}", result.error().message,
-                      get_archive_path(genesis_path, generation).string());
-  }
+  KESTREL_RETURN_IF_ERROR(replace_directories(cluster, next_genesis));
   fs::remove(get_staging_record_path(cluster.get_deployment(), generation));
   // This user may have more rights than the nodes'. A sequencer replica reports a failure.
   std::ignore = record_generation(cluster.get_deployment(), generation);

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "cluster/file_copy.h"
 #include "cluster/journal_carryover.h"
 #include "cluster/storage_routes.h"
 #include "cluster/stored_replica.h"
@@ -74,7 +75,7 @@ class DirectoryMirror {
       // A write in place within one tick of the file system's clock leaves the version unchanged.
       const bool is_recent = fs::file_time_type::clock::now() - version.second < 1s;
       if (versions_[name] != version || !fs::exists(destination_ / name)) {
-        fs::copy_file(source_ / name, destination_ / name, fs::copy_options::overwrite_existing);
+        copy_regular_file(source_ / name, destination_ / name);
       }
       versions_[name] = is_recent ? Version{} : version;
       return true;

@@ -16,9 +16,9 @@ NEEDS_USER_NAMESPACE = os.geteuid() != 0
 class SmallDisk:
     """Covers `directory` for the nodes that `start_nodes` starts. It ends with its last process."""
 
-    def __init__(self, cluster, directory):
+    def __init__(self, cluster, directory, size="64m"):
         directory.mkdir(parents=True, exist_ok=True)
-        script = 'mount -t tmpfs -o size=64m tmpfs "$0" && echo mounted && exec cat'
+        script = f'mount -t tmpfs -o size={size} tmpfs "$0" && echo mounted && exec cat'
         user_options = ["--map-root-user"] if NEEDS_USER_NAMESPACE else []
         self._process = subprocess.Popen(
             ["unshare", *user_options, "--mount", "sh", "-c", script, directory],
