@@ -47,15 +47,22 @@ ApiResult<Json> list_audit_records(Call& call) {
     filter["account_id"] = *account_id;
   }
   const std::vector<std::string> unreachable_names = call.get_audit().copy_from_peers();
-  auto records = call.get_audit().get_store().read_records(filter, limit);
+  // The extra record shows whether the limit omits any.
+  auto records = call.get_audit().get_store().read_records(filter, limit + 1);
   if (!records) {
     call.get_audit().repair_files();
-    records = call.get_audit().get_store().read_records(filter, limit);
+    records = call.get_audit().get_store().read_records(filter, limit + 1);
   }
   if (!records) {
     return make_api_error(kUnavailable, "{}", records.error().message);
   }
-  return Json{{"records", std::move(*records)}, {"unreachable_nodes", unreachable_names}};
+  const bool is_truncated = records->size() > limit;
+  Json result{{"records", std::move(*records)}, {"unreachable_nodes", unreachable_names}};
+  if (is_truncated) {
+    result["records"].erase(0);
+    result["truncated"] = true;
+  }
+  return result;
 }
 
 ApiResult<Json> list_nodes(Call& call) {

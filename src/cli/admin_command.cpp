@@ -105,6 +105,12 @@ Result<> print_response(const HttpResponse& response, bool is_json) {
   return response.status == 200 ? flush_output() : make_error("{}", get_error_message(response));
 }
 
+void warn_if_truncated(const HttpResponse& response) {
+  if (Json::parse(response.body, nullptr, false).contains("truncated")) {
+    fmt::print(stderr, "warning: older rows are omitted; raise --limit to list them\n");
+  }
+}
+
 Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
   auto client = create_client(options.client);
   KESTREL_RETURN_IF_ERROR(client);
@@ -121,7 +127,7 @@ Result<> run_endpoint(const Endpoint& endpoint, const CommandOptions& options) {
   const auto response = client->call_endpoint(endpoint, values, *upload);
   if (endpoint.kind == EndpointKind::kQuery || (response && response->status != 200)) {
     KESTREL_RETURN_IF_ERROR(response);
-    return print_response(*response, options.is_json);
+    return print_response(*response, options.is_json).map([&] { warn_if_truncated(*response); });
   }
   // Exit code 1 would say that nothing has changed.
   const Result<> result = response.and_then(

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import kill_nodes, run_kestrel
+from support.recovery import parse_sequence
 from support.risk_desk import RiskDesk
 from support.small_disk import SmallDisk
 from support.waiting import wait_for_value, wait_until
@@ -154,3 +155,54 @@ def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(sta
     cluster.run_command("down", "--force")
     cluster.start_nodes()
     assert "applied" in list_outcomes(RiskDesk(cluster))
+
+
+def test_list_says_whether_its_limit_omits_rows(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    for index in range(101):
+        desk.run_command(f"account deposit 1 1 --request-id deposit-{index}")
+    records = desk.fetch_audit_records("--limit=100000")
+    result = desk.run_command("audit list --json")
+    page = json.loads(result.stdout)
+    assert (len(page["records"]), page.get("truncated")) == (100, True)
+    assert records[0] not in page["records"]
+    assert "older rows are omitted" in result.stderr
+    result = desk.run_command("audit list --json --limit=100000")
+    assert "truncated" not in json.loads(result.stdout) and result.stderr == ""
+
+
+def test_runbook_repeats_the_kills_that_a_new_generation_lost(start_exchange, tmp_path):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    surviving_sequence = parse_sequence(cluster.run_command("backup", tmp_path / "backup"))
+    for command in ["create 5001 --balance 5", "kill 5001", "kill 1", "kill 2", "reinstate 2"]:
+        desk.run_command(f"account {command}")
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss",
+                        "--source", tmp_path / "backup/sequencer")
+    cluster.run_command("up", *(name for name in cluster.nodes if not name.startswith("gateway")))
+    rows = sorted({row["sequence"]: row for row in desk.fetch_audit_records("--limit=100000")
+                   if row["outcome"] in ("applied", "duplicate")
+                   and row["sequence"] > surviving_sequence}.items())
+    desk.run_command("account kill 1")
+    desk.expect_refusal("unknown_account", "account kill 5001")
+    cluster.start_nodes()
+    for _, row in rows:
+        body = row["arguments"] | {key: row[key] for key in ("account_id", "request_id")}
+        path = "/api/v1/" + row["action"].replace(" ", "/")
+        wait_until(lambda: cluster.nodes["admin-0"].send_request("POST", path,
+                                                                 json.dumps(body))[0] == 200, path)
+        if row["action"] == "account create":
+            desk.run_command("account kill", row["account_id"])
+    assert [desk.fetch_json("account show", account_id)["killed"]
+            for account_id in (5001, 1, 2)] == [True, True, False]
+
+
+@pytest.mark.xfail(reason="runbook-11: an import's record has no account ids", strict=True)
+def test_list_of_an_account_has_the_import_that_created_it(start_exchange, tmp_path):
+    desk = RiskDesk(start_exchange())
+    (tmp_path / "new.csv").write_text("account_id,balance\n5001,5\n")
+    desk.run_command("account import", tmp_path / "new.csv")
+    assert {row["action"] for row in desk.fetch_audit_records("--account-id=5001")} == {
+        "account import"}
