@@ -157,6 +157,11 @@ Result<Instrument> read_instrument(const CsvRow& row, std::size_t index, std::si
   if (index == to_underlying(kNoInstrument)) {
     return row.make_cell_error(kSymbol, fmt::format("the limit is {} instruments", index));
   }
+  if (symbol->front() == '#') {
+    return row.make_cell_error(kSymbol,
+                               "a symbol that starts with # could be a comment or a formula error; "
+                               "remove the row, or use `kestrel instrument add`");
+  }
   Price tick_size{};
   Price reference_price{};
   KESTREL_RETURN_IF_ERROR(read_price(row, kTickSize, tick_size));

@@ -117,3 +117,12 @@ def test_cluster_trades_with_every_size_at_its_bound(init_cluster, start_exchang
     open_session(cluster).generate_trade_reports(20)
     wait_for_value(lambda: len(RiskDesk(cluster).export_trades()), 20)
     cluster.run_command("down")
+
+
+@pytest.mark.parametrize("symbol", ["#OLD", "#N/A"])
+def test_instrument_row_that_could_be_a_comment_is_refused(tmp_path, symbol):
+    path = tmp_path / "instruments.csv"
+    path.write_text(f"symbol,tick_size,reference_price\nAAA,0.01,5\n{symbol},0.01,5\n")
+    error = run_kestrel("cluster", "init", tmp_path / "cluster", "--instruments", path,
+                        expected_exit_code=1).stderr
+    assert "row 3" in error and "starts with #" in error
