@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "client/execution_attribution.h"
 #include "fix/order_tracker.h"
 
 // A new OUCH session restates executions and open orders, but no other report. The others are
@@ -16,11 +17,6 @@ namespace {
 constexpr const char* kNotLive = "not_live_after_reconnect";
 constexpr const char* kHistoryUnavailable = "history_unavailable";
 constexpr const char* kOutcomeUnknown = "outcome_unknown";
-
-/// `counter` is an epoch, a match number or an entry of a cursor.
-int get_counter_generation(std::uint64_t counter) {
-  return static_cast<std::uint8_t>(counter / get_generation_base(1));
-}
 
 bool is_of_generation(const Order& order, int generation) {
   return order.generation == kUnknownGeneration || order.generation == generation;

@@ -5,10 +5,11 @@ import subprocess
 
 import pytest
 
+from kestrel_client import Client, OrderResolution, ResolvedState, SessionConfig, Side, parse_price
 from support.cluster import BUILD_DIRECTORY
-from support.session import FULL_QUANTITY, get_credentials, open_session
+from support.session import FULL_QUANTITY, SYMBOLS, get_credentials, open_session
 from support.trader import BackgroundLoad
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_SECONDS, wait_until
 
 
 @pytest.mark.parametrize("is_killed", [False, True], ids=["paused", "killed"])
@@ -62,3 +63,23 @@ def test_python_clients_leave_a_gateway_that_is_cut_off(start_exchange):
         for node in cluster.nodes.values():
             node.set_fault_rules()
         wait_until(lambda: gateway.fetch_status()["state"] == "ready")
+
+
+@pytest.mark.parametrize(("side", "symbol", "expected_state"), [
+    (Side.SELL, SYMBOLS[0], ResolvedState.NOT_LIVE), (Side.BUY, SYMBOLS[1], ResolvedState.NOT_LIVE),
+    (Side.BUY, SYMBOLS[0], ResolvedState.UNKNOWN)])
+def test_lost_order_does_not_get_another_clients_execution(start_exchange, side, symbol,
+                                                           expected_state):
+    cluster = start_exchange()
+    open_session(cluster, 2, 1).enter_order(10, side="S")
+    config = SessionConfig(silence_timeout=TIMEOUT_SECONDS, login_timeout=TIMEOUT_SECONDS)
+    with Client(cluster.gateway_addresses[:1], *get_credentials(cluster, 1),
+                config=config) as client:
+        client.wait_until_ready(TIMEOUT_SECONDS)
+        cluster.gateways[0].pause()
+        order_id = client.enter_order(symbol, side, 10, parse_price("100"))
+        cluster.gateways[0].kill()
+        assert open_session(cluster, 1, 1).execute_order(10).order_id == order_id
+        cluster.start_nodes()
+        resolution = client.wait_for_event(OrderResolution, TIMEOUT_SECONDS)
+        assert (resolution.state, resolution.executed_quantity) == (expected_state, 0)

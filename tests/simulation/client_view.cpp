@@ -88,6 +88,15 @@ void ClientView::on_order_resolved(const OrderResolution& resolution) {
       true_quantity <= resolution.open_quantity && resolution.open_quantity <= max_quantity,
       Check::kDurableAck, "order {} of account {} was restated with {} open; it has {} of {}",
       terms.order_id, account_id_, resolution.open_quantity, true_quantity, max_quantity);
+  const Quantity executed_quantity =
+      true_order != nullptr ? true_order->chain_executed_quantity : 0;
+  const bool is_exact = resolution.state == ResolvedState::kExecuted &&
+                        truth_.environment.scenario.config.stream.journal_retention_bytes == 0;
+  checks_.require(is_exact ? resolution.executed_quantity == executed_quantity
+                           : resolution.executed_quantity <= executed_quantity,
+                  Check::kDurableAck,
+                  "order {} of account {} was resolved with {} executed; it has {}", terms.order_id,
+                  account_id_, resolution.executed_quantity, executed_quantity);
   if (resolution.state != ResolvedState::kOpen) {
     truth_.closed_orders.insert(terms.client_order_id);
     orders_.erase(terms.order_id);

@@ -168,6 +168,9 @@ void ClientAccount::on_report(const ouch::AccountQueryResponse& report) {
     finish_recovery(report);
   } else if (pending_balance_query_count_ > 0) {
     --pending_balance_query_count_;
+    if (is_recovered()) {
+      epoch_ = report.epoch.value_or(epoch_);  // A reinstatement raises it within a session.
+    }
     listener_.on_balance(report);
   }
 }

@@ -133,8 +133,8 @@ class alignas(64) ClientAccount {
   void buffer_report(const OrderReport& report);
   void buffer_open_order(const ouch::Accepted& report);
   void finish_recovery(const ouch::AccountQueryResponse& end_marker);
-  void deliver_missed_executions(std::span<const ouch::Executed> reports,
-                                 const ouch::ExecutionCursor& fence_cursor, bool is_new_day);
+  void deliver_missed_executions(const Restatement& restatement,
+                                 const ouch::AccountQueryResponse& end_marker);
   std::vector<OrderResolution> resolve_orders(std::map<OrderId, ClientOrder>& open_orders,
                                               bool is_history_unavailable);
 
@@ -151,6 +151,7 @@ class alignas(64) ClientAccount {
   std::vector<ouch::EnterOrder> failed_replaces_;  // Empty between reports.
   std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
   std::size_t pending_balance_query_count_ = 0;
+  Epoch epoch_{};                  // The newest known to be this client's; 0 if unknown.
   std::uint32_t trading_day_ = 0;  // Of the table's orders; 0 if unknown.
   bool has_previous_day_requests_ = false;
   bool is_moved_ = false;

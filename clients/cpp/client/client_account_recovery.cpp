@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "client/client_account.h"
+#include "client/execution_attribution.h"
 
 namespace kestrel {
 namespace {
@@ -20,21 +21,9 @@ ClientOrder make_restated_order(const ouch::Accepted& report) {
           .executed_quantity = report.executed_quantity};
 }
 
-/// Another day, or another client of the account, may have used the id of `known` for `restated`.
-bool is_same_order(const ClientOrder& known, const ClientOrder& restated) {
-  return known.state != ClientOrder::State::kPendingMassCancel &&
-         known.terms.client_order_id == restated.terms.client_order_id &&
-         known.terms.symbol == restated.terms.symbol && known.terms.price == restated.terms.price &&
-         is_buy(known.terms.side) == is_buy(restated.terms.side);
-}
-
 OrderResolution resolve_open_order(const ClientOrder& order, bool was_unanswered) {
   return {order.terms, ResolvedState::kOpen, order.open_quantity, order.executed_quantity,
           was_unanswered};
-}
-
-std::uint8_t get_counter_generation(std::uint64_t counter) {
-  return static_cast<std::uint8_t>(counter / get_generation_base(1));
 }
 
 /// Returns the cursor value at the start of the generation of `report`, or 0 if that is unknown.
@@ -218,8 +207,8 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
     return;
   }
   has_unsent_reductions_ = false;  // Each was sent when its order was restated.
-  deliver_missed_executions(restatement->missed_executions, *end_marker.execution_cursor,
-                            is_new_day);
+  deliver_missed_executions(*restatement, end_marker);
+  epoch_ = end_marker.account_epoch.value_or(Epoch{});
   trading_day_ = end_marker.trading_day;
   set_execution_cursor(*end_marker.execution_cursor);
   for (const OrderResolution& resolution :
@@ -238,9 +227,12 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
                                               : RecoveryOutcome::kComplete);
 }
 
-void ClientAccount::deliver_missed_executions(std::span<const ouch::Executed> reports,
-                                              const ouch::ExecutionCursor& fence_cursor,
-                                              bool is_new_day) {
+void ClientAccount::deliver_missed_executions(const Restatement& restatement,
+                                              const ouch::AccountQueryResponse& end_marker) {
+  const std::vector<ouch::Executed>& reports = restatement.missed_executions;
+  const ouch::ExecutionCursor& fence_cursor = end_marker.execution_cursor.value();
+  ExecutionAttribution attribution{orders_, trading_day_, epoch_, restatement.open_orders,
+                                   end_marker};
   std::array<std::uint64_t, UINT8_MAX + 1> remaining_counts{};  // By a match number's top byte.
   for (const ouch::Executed& report : reports) {
     ++remaining_counts[to_underlying(get_engine_id(report.match_number))];
@@ -259,12 +251,7 @@ void ClientAccount::deliver_missed_executions(std::span<const ouch::Executed> re
     } else {
       count_execution(report, find_cursor_base(report, reports.back(), fence_cursor));
     }
-    ClientOrder* const order = orders_.find_order(report.order_id);
-    // An unanswered request may have arrived after the open, but an answered one preceded it.
-    if (order != nullptr &&
-        !(is_new_day && report.is_of_current_day && order->state == ClientOrder::State::kOpen)) {
-      order->executed_quantity += report.quantity;
-    }
+    attribution.attribute_execution(report);
     listener_.on_executed(report);
   }
 }
@@ -274,17 +261,21 @@ std::vector<OrderResolution> ClientAccount::resolve_orders(
     std::map<OrderId, ClientOrder>& open_orders, bool is_history_unavailable) {
   std::vector<OrderResolution> resolutions;
   for (ClientOrder* order : orders_.get_sorted_orders()) {
-    OrderResolution resolution{
-        .order = order->terms,
-        .state = is_history_unavailable ? ResolvedState::kUnknown : ResolvedState::kNotLive,
-        .was_unanswered = order->state != ClientOrder::State::kOpen};
+    OrderResolution resolution{.order = order->terms,
+                               .state = is_history_unavailable || order->has_ambiguous_execution
+                                            ? ResolvedState::kUnknown
+                                            : ResolvedState::kNotLive,
+                               .was_unanswered = order->state != ClientOrder::State::kOpen};
     const bool has_executed = order->executed_quantity > 0;
     if (order->state == ClientOrder::State::kPendingReplace) {
       // The original has a lower id, so it already holds the total of its chain.
-      order->executed_quantity += orders_.find_order(order->original_order_id)->executed_quantity;
+      const ClientOrder& original = *orders_.find_order(order->original_order_id);
+      order->executed_quantity += original.executed_quantity;
+      order->has_ambiguous_execution |= original.has_ambiguous_execution;
     }
     if (has_executed) {
-      resolution.state = ResolvedState::kExecuted;
+      resolution.state =
+          order->has_ambiguous_execution ? ResolvedState::kUnknown : ResolvedState::kExecuted;
       resolution.executed_quantity = order->executed_quantity;
     }
     const auto entry = open_orders.find(order->terms.order_id);

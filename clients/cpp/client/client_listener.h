@@ -11,7 +11,7 @@ enum class ResolvedState : std::uint8_t {
   kOpen,      // In the book.
   kExecuted,  // Closed after at least one execution, which the application has received.
   kNotLive,   // Closed without an execution, or never accepted. It cannot become live later.
-  kUnknown,   // Not live, but it may have executed: the history is unavailable.
+  kUnknown,   // Not live, but it may have executed. Reconcile with the trade export.
 };
 
 /// The state, at a new session's fence, of an order that was open or of an unanswered request.
@@ -51,7 +51,8 @@ class ClientListener {
   virtual void on_canceled(const ouch::Canceled& /*report*/) {}
   virtual void on_modified(const ouch::Modified& /*report*/) {}
   /// `is_restated` marks an execution that the previous session missed. Unless it
-  /// `is_of_current_day`, its order id is of an earlier trading day.
+  /// `is_of_current_day`, its order id is of an earlier trading day. Another client of the account
+  /// may have used that id: only an OrderResolution gives an order's outcome.
   virtual void on_executed(const ouch::Executed& /*report*/) {}
   /// With order id 0 and kStaleEpoch: another login has taken this account, but not all.
   virtual void on_rejected(const ouch::Rejected& /*report*/) {}

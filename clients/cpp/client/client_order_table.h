@@ -23,6 +23,7 @@ struct ClientOrder {
   OrderId original_order_id{};
   OrderId first_replace_id{};
   OrderId next_replace_id{};
+  bool has_ambiguous_execution = false;  // A restated one may be of another order with this id.
 
   [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
   [[nodiscard]] bool has_pending_reduction() const {

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from . import ouch
 from .errors import NotReadyError, UnknownOrderError
 from .events import AccountReady, Event, RecoveryOutcome
+from .execution_attribution import ExecutionAttribution
 from .messages import (
     Accepted, AccountQuery, AccountQueryResponse, Canceled, CancelOrder, EnterOrder, Executed,
     ExecutionCursor, MassCancel, Modified, ModifyOrder, Rejected, ReplaceOrder, Report, Request,
@@ -45,6 +46,7 @@ class Account:
         self._deferred_mass_cancels: set[MassCancel] = set()
         self._pending_balance_query_count = 0
         self._min_order_id = 1  # Lower than the next only before a day's first request.
+        self._epoch = 0  # The newest known to be this client's; 0 if unknown.
         self._trading_day = 0  # Of the table's orders; 0 if unknown.
         self._has_previous_day_requests = False
 
@@ -200,6 +202,8 @@ class Account:
             if self._pending_balance_query_count == 0:
                 return
             self._pending_balance_query_count -= 1
+            if isinstance(report, AccountQueryResponse) and report.epoch and not self.is_unfenced:
+                self._epoch = report.epoch  # A reinstatement raises it within a session.
         elif isinstance(report, Executed):
             if self.is_unfenced or self.execution_cursor is None:
                 return  # Its offset from the cursor is unknown. The next session restates it.
@@ -244,13 +248,12 @@ class Account:
             self.next_order_id = max(self.next_order_id, self._min_order_id)
             self._set_ready(RecoveryOutcome.NOT_FENCED)
             return
+        attribution = ExecutionAttribution(self._table.orders, self._trading_day, self._epoch,
+                                           restatement.open_orders, end_marker)
         for execution in restatement.missed_executions:
             self._emit_event(execution)
-            order = self._table.orders.get(execution.order_id)
-            # An unanswered request may have arrived after the open, but an answered one did not.
-            if order and (order.pending_request or not is_new_day
-                          or not execution.is_of_current_day):
-                order.executed_quantity += execution.quantity
+            attribution.attribute_execution(execution)
+        self._epoch = end_marker.account_epoch
         self.execution_cursor = dict(end_marker.execution_cursor)
         self._trading_day = end_marker.trading_day
         self.has_cancel_on_disconnect = end_marker.has_cancel_on_disconnect

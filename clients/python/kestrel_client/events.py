@@ -10,7 +10,7 @@ class ResolvedState(Enum):
     OPEN = auto()
     EXECUTED = auto()  # Closed after at least one execution, which the application has received.
     NOT_LIVE = auto()  # Closed without an execution, or never accepted.
-    UNKNOWN = auto()  # Not live, but it may have executed: the history is unavailable.
+    UNKNOWN = auto()  # Not live, but it may have executed. Reconcile with the trade export.
 
 
 class RecoveryOutcome(Enum):

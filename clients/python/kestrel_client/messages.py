@@ -209,6 +209,11 @@ class Executed(Report):
     match_number: int = _make_integer_field(8)
     is_restated: bool = False
     is_of_current_day: bool = False  # Only if `is_restated`. Another day may reuse `order_id`.
+    # These identify the order of an execution that was restated from a cursor.
+    order_side: str | None = None
+    order_symbol: str | None = None
+    execution_day: int = 0  # Of an earlier trading day, if the gateway knows it.
+    account_epoch: int = 0  # When the trade was sequenced, if the gateway knows it.
 
 
 @dataclass(frozen=True)
@@ -249,3 +254,4 @@ class AccountQueryResponse(Report):
     epoch: int | None = None
     trading_day: int = 0
     has_cancel_on_disconnect: bool = False
+    account_epoch: int = 0  # With `execution_cursor`: this session's, or a kill's.

@@ -26,6 +26,7 @@ class Order:
     pending_request: EnterOrder | ReplaceOrder | MassCancel | None = None
     pending_replace_ids: list[int] = field(default_factory=list)
     is_provisional: bool = False  # Known only from a restatement that has not been delivered.
+    has_ambiguous_execution: bool = False  # A restated one may be of another order with this id.
 
     def has_pending_reduction(self) -> bool:
         return (self.cancel_quantity < self.open_quantity
@@ -105,17 +106,22 @@ class OrderTable:
                        is_history_unavailable: bool) -> None:
         """Emit the outcome of each entry, and keep only `restated_orders`."""
         open_orders = {}
-        closed_state = ResolvedState.UNKNOWN if is_history_unavailable else ResolvedState.NOT_LIVE
         for order_id, order in sorted(self.orders.items()):
             request = order.pending_request
+            may_have_executed = is_history_unavailable or order.has_ambiguous_execution
+            closed_state = ResolvedState.UNKNOWN if may_have_executed else ResolvedState.NOT_LIVE
             resolution = OrderResolution(
                 self._account_index, order_id, closed_state, was_unanswered=request is not None)
             has_executed = order.executed_quantity > 0
             if isinstance(request, ReplaceOrder):
                 # The original has a lower id, so it already holds the total of its chain.
-                order.executed_quantity += self.orders[request.original_order_id].executed_quantity
+                original = self.orders[request.original_order_id]
+                order.executed_quantity += original.executed_quantity
+                order.has_ambiguous_execution |= original.has_ambiguous_execution
             if has_executed:
-                resolution = replace(resolution, state=ResolvedState.EXECUTED,
+                state = (ResolvedState.UNKNOWN if order.has_ambiguous_execution
+                         else ResolvedState.EXECUTED)
+                resolution = replace(resolution, state=state,
                                      executed_quantity=order.executed_quantity)
             report = restated_orders.get(order_id)
             is_open = report is not None and order.matches_report(report)

@@ -19,6 +19,7 @@ class _Option(NamedTuple):
 
 _OPTIONS = {
     "side_filter": _Option(27, 1, str),
+    "order_side": _Option(27, 1, str),
     "account_index": _Option(28, 1, int),
     "is_restated": _Option(100, 0, bool),
     "executed_quantity": _Option(101, 4, int),
@@ -31,13 +32,18 @@ _OPTIONS = {
     "stream_sequence": _Option(108, 8, int),
     "epoch": _Option(109, 8, int),
     "trading_day": _Option(110, 4, int),
+    "execution_day": _Option(110, 4, int),
     "is_of_current_day": _Option(111, 0, bool),
     "has_cancel_on_disconnect": _Option(112, 0, bool),
+    "order_symbol": _Option(120, 8, str),
+    "account_epoch": _Option(123, 8, int),
 }
-_OPTION_NAMES = {option.tag: name for name, option in _OPTIONS.items()}
 _SIGNED_FIELDS = {"balance", "reserved", "filled"}
 _REQUEST_CLASSES = {subclass.TYPE: subclass for subclass in Request.__subclasses__()}
 _REPORT_CLASSES = {subclass.TYPE: subclass for subclass in Report.__subclasses__()}
+_OPTION_NAMES = {(message_class, option.tag): name
+                 for message_class in (*_REQUEST_CLASSES.values(), *_REPORT_CLASSES.values())
+                 for name, option in _OPTIONS.items() if hasattr(message_class, name)}
 
 
 def encode_message(message: Message) -> bytes:
@@ -123,8 +129,8 @@ def _decode_message(payload: bytes, classes: Mapping[bytes, type[_MessageType]])
 def _decode_options(appendage: bytes, message_class: type[Message]) -> dict[str, Any]:
     values: dict[str, Any] = {"extra_options": ()}
     for tag, data in _split_options(appendage):
-        name = _OPTION_NAMES.get(tag)
-        if name is None or not hasattr(message_class, name):
+        name = _OPTION_NAMES.get((message_class, tag))
+        if name is None:
             values["extra_options"] += ((tag, data),)
         elif len(data) != _OPTIONS[name].size:
             raise DecodeError(f"option {name} has {len(data)} bytes, not {_OPTIONS[name].size}")

@@ -1,0 +1,109 @@
+#include "client/execution_attribution.h"
+
+#include <ranges>
+
+namespace kestrel {
+namespace {
+
+bool matches_terms(const ClientOrder& order, const ouch::Executed& report) {
+  const ouch::EnterOrder& terms = order.terms;
+  return report.quantity <= order.open_quantity &&
+         (is_buy(terms.side) ? report.price <= terms.price : report.price >= terms.price) &&
+         is_buy(report.order_side.value_or(terms.side)) == is_buy(terms.side) &&
+         report.order_symbol.value_or(terms.symbol) == terms.symbol;
+}
+
+/// Returns true if `epoch` is 0, which means unknown.
+bool matches_generation(const ouch::Executed& report, Epoch epoch) {
+  return epoch == Epoch{} || get_counter_generation(to_underlying(report.match_number)) ==
+                                 get_counter_generation(to_underlying(epoch));
+}
+
+}  // namespace
+
+bool is_same_order(const ClientOrder& known, const ClientOrder& restated) {
+  return known.state != ClientOrder::State::kPendingMassCancel &&
+         known.terms.client_order_id == restated.terms.client_order_id &&
+         known.terms.symbol == restated.terms.symbol && known.terms.price == restated.terms.price &&
+         is_buy(known.terms.side) == is_buy(restated.terms.side);
+}
+
+ExecutionAttribution::ExecutionAttribution(ClientOrderTable& orders, std::uint32_t trading_day,
+                                           Epoch epoch,
+                                           const std::map<OrderId, ClientOrder>& open_orders,
+                                           const ouch::AccountQueryResponse& end_marker)
+    : orders_{orders},
+      trading_day_{trading_day},
+      epoch_{epoch},
+      open_orders_{open_orders},
+      end_marker_{end_marker} {
+  for (const auto& [order_id, open_order] : open_orders | std::views::reverse) {
+    if (is_still_open(order_id)) {
+      highest_open_order_id_ = order_id;
+      break;
+    }
+  }
+}
+
+void ExecutionAttribution::attribute_execution(const ouch::Executed& report) {
+  ClientOrder* const order = orders_.find_order(report.order_id);
+  if (order == nullptr || is_of_other_order(*order, report)) {
+    return;
+  }
+  if (may_have_reused_id(*order, report) && may_follow_other_login(report)) {
+    order->has_ambiguous_execution = true;
+  } else {
+    order->executed_quantity += report.quantity;
+    order->open_quantity -= report.quantity;
+  }
+}
+
+bool ExecutionAttribution::is_still_open(OrderId order_id) const {
+  const ClientOrder* const order = orders_.find_order(order_id);
+  if (order == nullptr || order->is_provisional) {
+    return false;
+  }
+  const auto entry = open_orders_.find(order_id);
+  return entry != open_orders_.end() && is_same_order(*order, entry->second);
+}
+
+bool ExecutionAttribution::is_of_current_generation(const ouch::Executed& report) const {
+  return matches_generation(report, end_marker_.account_epoch.value_or(Epoch{}));
+}
+
+bool ExecutionAttribution::is_of_other_order(const ClientOrder& order,
+                                             const ouch::Executed& report) const {
+  if (!matches_terms(order, report) || !matches_generation(report, epoch_) ||
+      (order.state == ClientOrder::State::kPendingReplace &&
+       is_still_open(order.original_order_id))) {
+    return true;
+  }
+  if (report.is_of_current_day && is_of_current_generation(report) &&
+      open_orders_.contains(report.order_id)) {
+    return !is_still_open(report.order_id);
+  }
+  // An unanswered request may have arrived after a later open, but an answered one preceded it.
+  const std::uint32_t day =
+      report.is_of_current_day ? end_marker_.trading_day : report.execution_day;
+  return order.state == ClientOrder::State::kOpen && trading_day_ != 0 && day > trading_day_;
+}
+
+bool ExecutionAttribution::may_have_reused_id(const ClientOrder& order,
+                                              const ouch::Executed& report) const {
+  if (order.state != ClientOrder::State::kOpen) {
+    return !report.is_of_current_day || !is_of_current_generation(report) ||
+           report.order_id > highest_open_order_id_;
+  }
+  return !report.is_of_current_day && report.execution_day == 0 &&
+         (!is_of_current_generation(report) || end_marker_.trading_day != trading_day_ + 1);
+}
+
+/// The new session explains one epoch. Interrupted logins are not counted: each may have taken
+/// none.
+bool ExecutionAttribution::may_follow_other_login(const ouch::Executed& report) const {
+  const Epoch fence_epoch = end_marker_.account_epoch.value_or(Epoch{});
+  return epoch_ != Epoch{} && to_underlying(fence_epoch) > to_underlying(epoch_) + 1 &&
+         report.account_epoch.value_or(fence_epoch) > epoch_;
+}
+
+}  // namespace kestrel
