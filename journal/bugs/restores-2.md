@@ -2,7 +2,9 @@
 
 Status: fixed.
 
-Found by: a model tester. The export's case showed in a search for the same mistake.
+Found by: a model tester. The export's case showed in a search for the same mistake. A second model tester found it
+through FIX, with a restore of an older backup, a logon and a restore of the newest. That client now gets News
+`history_unavailable`, and finds the trade in the export.
 
 Symptom: an order executed after a backup while its client was offline. The backup was restored, and the client logged
 in. The operator then continued from the surviving directory, or from a newer backup. The export had the trade, but the
