@@ -74,7 +74,9 @@ void Adapter::poll_connection(Connection& connection) {
   }
   Session* const session = connection.get_session();
   if (session != nullptr && !connection.is_finished()) {
-    session->poll_gateway();
+    if (!must_suspend_session(connection)) {
+      session->poll_gateway();
+    }
     if (session->is_authenticated() && connection.is_authenticating()) {
       activate_session(connection);
     }
@@ -94,7 +96,7 @@ void Adapter::start_session(Connection& connection, const LogonCredentials& cred
       return connection.close(kAlreadyLoggedOn);
     }
     if (other->get_engine() != nullptr ||
-        (other->is_authenticating() && other->has_password(credentials.password))) {
+        (other->is_authenticating() && other->has_same_credentials(connection))) {
       return connection.postpone_logon("another connection of the login is in progress");
     }
   }
@@ -104,10 +106,18 @@ void Adapter::start_session(Connection& connection, const LogonCredentials& cred
   }
   connection.start_session();
   for (Connection* other : others) {
-    if (!connection.is_closed() && other->has_password(credentials.password)) {
-      other->discard_session();  // Its failover could take the account back.
+    if (must_suspend_session(*other)) {
+      other->get_session()->disconnect_gateway();
     }
   }
+}
+
+/// The failover of a closed connection could overtake the login for a new Logon. It therefore
+/// waits, and continues to pursue its cancels if that Logon fails.
+bool Adapter::must_suspend_session(const Connection& connection) const {
+  return connection.is_closed() && std::ranges::any_of(connections_, [&](const Connection& other) {
+           return other.is_authenticating() && other.has_same_credentials(connection);
+         });
 }
 
 /// The first logon to be authenticated ends the others, whose copies of the stored state become

@@ -30,10 +30,13 @@ class Adapter final : public ConnectionHandler {
   /// Processes input, commits and writes output. After a failure, the process must exit.
   [[nodiscard]] Result<> finish_round();
   void close_connections(const std::string& reason);
+  /// Includes the closed connections whose cancels are still pursued.
+  [[nodiscard]] bool has_connections() const { return !connections_.empty(); }
 
  private:
   void poll_connection(Connection& connection);
   void start_session(Connection& connection, const LogonCredentials& credentials);
+  [[nodiscard]] bool must_suspend_session(const Connection& connection) const;
   void activate_session(Connection& connection);
   void flush_socket(ConnectionId connection_id, Connection& connection);
   void update_metrics();

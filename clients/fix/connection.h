@@ -48,8 +48,10 @@ class Connection {
   [[nodiscard]] bool is_authenticating() const {
     return session_ && !is_activated_ && !is_closed();
   }
-  [[nodiscard]] bool has_password(const Password& password) const {
-    return credentials_ && credentials_->password == password;
+  [[nodiscard]] bool has_same_credentials(const Connection& other) const {
+    return credentials_ && other.credentials_ &&
+           credentials_->username == other.credentials_->username &&
+           credentials_->password == other.credentials_->password;
   }
   /// Returns whether the next on_poll has work that does not wait for an event.
   [[nodiscard]] bool has_pending_work() const { return has_pending_work_; }

@@ -207,9 +207,9 @@ void LoginStore::save_request(const std::string& client_order_id, std::uint64_t 
                               client_order_id, state_.day_index, order_key);
 }
 
-void LoginStore::save_rejection(const std::string& client_order_id,
-                                const OrderRejection& rejection) {
-  const int age = rejection.code == OrderRejectCode::kStaleOrder ? 1 : 0;
+void LoginStore::save_rejection(const std::string& client_order_id, const OrderRejection& rejection,
+                                bool is_of_earlier_day) {
+  const int age = is_of_earlier_day ? 1 : 0;
   database_.execute_statement("REPLACE INTO requests VALUES (?, ?, ?, 0, ?, ?)", username_,
                               client_order_id, state_.day_index - age, rejection.code,
                               rejection.text);

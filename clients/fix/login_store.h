@@ -61,8 +61,10 @@ class LoginStore final : public SessionStore {
   [[nodiscard]] Order create_order(const ouch::EnterOrder& entry, OrderTerms terms);
   void save_order(const Order& order);
   void save_request(const std::string& client_order_id, std::uint64_t order_key);
-  /// Records a NewOrderSingle that the adapter has refused. A stale one is of an earlier day.
-  void save_rejection(const std::string& client_order_id, const OrderRejection& rejection);
+  /// Records a NewOrderSingle that the adapter has refused. One that `is_of_earlier_day` uses
+  /// no ClOrdID of today.
+  void save_rejection(const std::string& client_order_id, const OrderRejection& rejection,
+                      bool is_of_earlier_day);
 
   /// Takes the exchange's day number, and the account's next UserRefNum at a fence if there is one.
   void set_trading_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,

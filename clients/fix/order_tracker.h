@@ -48,6 +48,10 @@ class OrderTracker final : public ClientListener {
   [[nodiscard]] bool is_awaiting_day() const { return is_awaiting_day_; }
   [[nodiscard]] bool has_cancel_on_disconnect() const { return has_cancel_on_disconnect_; }
 
+  /// Returns when a gateway last saw a trading day start, or WallTime{}. Unlike the store's start
+  /// time, it is never a later bound.
+  [[nodiscard]] WallTime get_observed_day_start_time() const { return observed_day_start_time_; }
+
   /// Sends the answer to a request that the adapter decides itself.
   void send_answer(Message message);
   /// Saves `order`, which has a new pending request, and sends the OUCH Cancel that this may need.
@@ -166,6 +170,7 @@ class OrderTracker final : public ClientListener {
   WallTime
       first_recovery_time_;     // Bounds a day's start in the first recovery; then WallTime::max().
   WallTime start_of_day_time_;  // When the last live start of day arrived.
+  WallTime observed_day_start_time_;
   std::size_t barrier_count_ = 0;  // Of the DayNumber and Reconciliation entries in events_.
   /// The filters of the mass cancels since the tracker was last current, for orders yet to import.
   std::vector<Message> import_filters_;

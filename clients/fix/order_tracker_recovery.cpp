@@ -65,6 +65,8 @@ void OrderTracker::on_connection_closed(std::size_t gateway_index, std::string_v
 
 void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
   has_cancel_on_disconnect_ = answer.has_cancel_on_disconnect;
+  observed_day_start_time_ =
+      std::max(observed_day_start_time_, WallTime{Duration{answer.day_start_time}});
   if (recovery_) {
     recovery_->reconciliation.end_marker = answer;
   } else if (std::exchange(is_awaiting_day_, false)) {

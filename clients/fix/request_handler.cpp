@@ -206,7 +206,11 @@ void RequestHandler::enter_order(const Message& request) {
   const auto result = check_new_order(request).and_then(
       [&](const ouch::EnterOrder& entry) { return submit_order(request, entry); });
   if (!result) {
-    store_.save_rejection(request.at(Tag::kClOrdId), result.error());
+    const bool is_of_earlier_day =
+        result.error().code == OrderRejectCode::kStaleOrder ||
+        (is_stale(request) &&
+         was_first_sent_before(request, tracker_.get_observed_day_start_time()));
+    store_.save_rejection(request.at(Tag::kClOrdId), result.error(), is_of_earlier_day);
     tracker_.send_answer(make_order_reject(request, result.error()));
   }
 }

@@ -25,6 +25,10 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
 
   /// Reads from the gateway and runs the OUCH session's timers.
   void poll_gateway();
+  /// The next poll_gateway reconnects.
+  void disconnect_gateway() {
+    client_.on_disconnect(context_.now.monotonic, "the login has a new Logon");
+  }
   /// Runs one slice of the work on stored orders. Requires an engine that has logged on.
   void process_slice();
   void process_mass_cancel_slice();

@@ -14,4 +14,5 @@ Fix: `possible_duplicate` comes first, and uses the ClOrdID on the current day.
 
 Test: `test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost`; it fails without the fix.
 
-Cost: On a day with unknown orders, a resend from before the roll also uses its ClOrdID.
+Cost: On a day with unknown orders, a resend from before the roll also uses its ClOrdID if the gateway has restarted
+since; see fix-stale-resend.md.

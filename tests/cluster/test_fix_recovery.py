@@ -9,11 +9,11 @@ import pytest
 
 from kestrel_client import Executed, parse_price
 from support.cluster import kill_nodes
-from support.fix import (format_time, log_on, make_cancel, make_mass_cancel, make_order,
-                         make_status_request, roll_day)
+from support.fix import (RawConnection, format_time, log_on, make_cancel, make_mass_cancel,
+                         make_order, make_status_request, roll_day)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
-from support.waiting import wait_for_value, wait_until
+from support.waiting import TIMEOUT_SECONDS, wait_for_value, wait_until
 
 
 def wait_for_empty_book(cluster):
@@ -110,6 +110,47 @@ def test_cancel_before_a_logout_survives_its_gateway(fix_adapter):
     connection.skip_to_message(MsgType=5)
     fix_adapter.cluster.gateways[0].kill()
     wait_for_empty_book(fix_adapter.cluster)
+
+
+def log_out_with_pending_cancel(fix_adapter):
+    """Leave every gateway down."""
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    for gateway in reversed(fix_adapter.cluster.gateways):  # The adapter's is last: no failover.
+        gateway.kill()
+    connection.send_message(make_cancel("b", "a"))
+    connection.log_out()
+    return connection
+
+
+def test_aborted_logon_does_not_end_a_pending_cancel(fix_adapter):
+    connection = log_out_with_pending_cancel(fix_adapter)
+    attempt = RawConnection(fix_adapter, connection.next_number).send_logon()
+    # This Logon is refused at once, and not before the adapter has read the earlier one.
+    assert RawConnection(fix_adapter).send_logon(Username="OTHER").receive_message() is None
+    attempt.socket.close()
+    fix_adapter.wait_for_log_message("disconnected")
+    fix_adapter.cluster.start_nodes()
+    wait_for_empty_book(fix_adapter.cluster)
+
+
+def test_stop_waits_for_a_pending_cancel(fix_adapter):
+    log_out_with_pending_cancel(fix_adapter)
+    fix_adapter.process.terminate()
+    fix_adapter.cluster.start_nodes()
+    assert fix_adapter.process.wait(TIMEOUT_SECONDS) == 0
+    assert open_session(fix_adapter.cluster).restated_orders == {}
+
+
+@pytest.mark.xfail(reason="fix-stop-drops-cancels: the restarted adapter has no password",
+                   strict=True)
+def test_pending_cancel_survives_a_crash_without_a_logon(fix_adapter):
+    log_out_with_pending_cancel(fix_adapter)
+    fix_adapter.stop_process()
+    fix_adapter.cluster.start_nodes()
+    fix_adapter.start_process()
+    fix_adapter.stop_process(signal.SIGTERM)  # Waits for the cancels that it pursues.
+    assert open_session(fix_adapter.cluster).restated_orders == {}
 
 
 def test_cancel_after_a_logout_does_not_take_the_account_from_a_later_login(fix_adapter):

@@ -101,6 +101,26 @@ def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter
         connection.expect_message(ExecType=8, OrdRejReason=6)
 
 
+@pytest.mark.parametrize("has_gateway_restart", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="fix-stale-resend: a restarted gateway has no start time of the day", strict=True))])
+def test_stale_resend_uses_no_client_order_id_after_an_ouch_order(fix_adapter, cluster,
+                                                                  has_gateway_restart):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    connection.log_out()
+    first_time = format_time(-1)
+    roll_day(cluster, open_session(cluster, 2))
+    open_session(cluster).enter_order(1)
+    if has_gateway_restart:
+        kill_nodes(cluster.gateways)
+        cluster.start_nodes()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="D")
+    connection.send_message(dict(PossDupFlag="Y", OrigSendingTime=first_time) | make_order("a"))
+    connection.expect_message(ExecType=8)
+    connection.enter_order("a")
+
+
 def test_late_reports_of_the_previous_day_use_no_client_order_id_of_today(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()

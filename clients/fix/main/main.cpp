@@ -36,13 +36,22 @@ Result<> serve_clients(AdapterContext& context, TcpServer& server) {
   LoopClock clock;
   context.metrics.set_state("ready", true);
   spdlog::info("listening on {}", format_socket_address(server.get_address()));
-  while (!is_stop_requested) {
+  bool is_stopping = false;
+  // The next process has no passwords, so this one pursues the pending cancels before it exits.
+  while (!is_stopping || adapter.has_connections()) {
     adapter.wait_for_event(server.get_descriptor());
     server.deliver_events(adapter, clock);
+    if (is_stopping) {
+      adapter.close_connections("the adapter is stopping");
+    }
     KESTREL_RETURN_IF_ERROR(adapter.finish_round());
+    if (!is_stopping && is_stop_requested) {
+      spdlog::info("stopping when no cancel is pending");
+      context.metrics.set_state("stopping", false);
+      is_stopping = true;
+    }
   }
-  adapter.close_connections("the adapter is stopping");
-  return adapter.finish_round();
+  return {};
 }
 
 Result<> run_adapter(const Options& options) {
