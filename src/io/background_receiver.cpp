@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+
 namespace kestrel {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr timespec kPollTimeout{.tv_nsec = 50'000'000};  // Bounds the wait for 
 /// A busy stream is read at this interval. A wakeup for each of its packets, at each subscriber on
 /// the host, would take 40% of the sender's time.
 constexpr timespec kStreamReadInterval{.tv_nsec = 200'000};
+/// One such read is still delivered a datagram at a time, so that no order waits for all of it.
+constexpr std::size_t kBatchSizeDivisor = 4;
 
 }  // namespace
 
@@ -32,13 +36,22 @@ BatchStatus BackgroundReceiver::receive(const UdpInput::Handler& handler) {
   if (!consumer_.has_record()) {
     return BatchStatus::kEmpty;
   }
-  const auto [tag, record] = consumer_.peek().value();
-  RecordHeader header;
-  std::memcpy(&header, record.data(), sizeof(header));
-  handler({header.source, static_cast<MessageKind>(tag), record.subspan(sizeof(header))},
-          header.source_address);
-  consumer_.pop();
-  return consumer_.has_record() ? BatchStatus::kFull : BatchStatus::kPartial;
+  const std::size_t batch_size =
+      std::clamp<std::size_t>(backlog_count_ / kBatchSizeDivisor, 1, UdpReceiver::kMaxBatchSize);
+  for (std::size_t count = 0; count < batch_size; ++count) {
+    const auto [tag, record] = consumer_.peek().value();
+    RecordHeader header;
+    std::memcpy(&header, record.data(), sizeof(header));
+    handler({header.source, static_cast<MessageKind>(tag), record.subspan(sizeof(header))},
+            header.source_address);
+    consumer_.pop();
+    if (!consumer_.has_record()) {
+      backlog_count_ = 0;
+      return BatchStatus::kPartial;
+    }
+  }
+  backlog_count_ += batch_size;
+  return BatchStatus::kFull;
 }
 
 void BackgroundReceiver::run_thread(const std::stop_token& stop_token) {

@@ -19,7 +19,8 @@ class BackgroundReceiver {
   [[nodiscard]] Result<> load_peers(const Deployment& deployment);
 
   [[nodiscard]] bool has_input() const { return consumer_.has_record(); }
-  /// Passes at most one datagram to `handler`.
+  /// Passes one batch to `handler`. Its size grows with the backlog, because the caller may serve
+  /// its clients between two batches for longer than the interval of the datagrams.
   BatchStatus receive(const UdpInput::Handler& handler);
 
  private:
@@ -33,6 +34,7 @@ class BackgroundReceiver {
 
   std::unique_ptr<RingMemory<8 << 20>> ring_memory_;
   RingConsumer consumer_;
+  std::size_t backlog_count_ = 0;  // Datagrams delivered since the ring was last empty.
   alignas(128) RingProducer producer_;
   Metric& drop_count_;
   std::mutex mutex_;  // Guards `input_`.

@@ -26,12 +26,13 @@ bool needs_link(const NodeConfig& first, const NodeConfig& second) {
           is_channel_client(second.id.role, first.id.role));
 }
 
-/// The address keeps a running copy of the cluster from sharing the file.
+/// The address keeps a running copy of the cluster from sharing the file, and the protocol version
+/// keeps another release from doing so.
 std::string format_link_name(const Deployment& deployment, const NodeConfig& lower,
                              const NodeConfig& higher) {
-  return fmt::format("/{}-link-v{}-{}-{}-{}-{}", deployment.shared_memory_prefix, kLayoutVersion,
-                     deployment.get_address(lower), lower.udp_port, format_node_name(lower.id),
-                     format_node_name(higher.id));
+  return fmt::format("/{}-link-v{}-protocol{}-{}-{}-{}-{}", deployment.shared_memory_prefix,
+                     kLayoutVersion, kProtocolVersion, deployment.get_address(lower),
+                     lower.udp_port, format_node_name(lower.id), format_node_name(higher.id));
 }
 
 }  // namespace

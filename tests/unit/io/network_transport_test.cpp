@@ -149,6 +149,51 @@ TEST(BackgroundReceiverTest, ServesTheSocketsOfAPollingGatewayOnRings) {
   EXPECT_THAT(receive_texts(*sequencer, 1), ElementsAre("request"));
 }
 
+// The event loop serves its clients after each batch, so a backlog must take few batches.
+TEST(BackgroundReceiverTest, BatchesGrowWithTheBacklog) {
+  constexpr std::size_t kDatagramCount = 2000;
+  TestNetwork network{TransportKind::kSharedMemory};
+  network.deployment.nodes[0].idle_mode = IdleMode::kSpin;
+  const auto gateway = network.open_node(kGateway);
+  const auto sequencer = network.open_node(kSequencer);
+  std::vector<std::string> expected_texts;
+  while (expected_texts.size() < kDatagramCount) {
+    expected_texts.push_back(std::to_string(expected_texts.size()));
+    send_text(*sequencer, kAllSubscribers, expected_texts.back(), MessageKind::kStream);
+    if (expected_texts.size() % 100 == 0) {  // The socket's buffer holds that many.
+      ASSERT_TRUE(wait_until([&] {
+        return network.metrics[kGateway].get_value("udp_packets_received_total") >=
+               expected_texts.size();
+      }));
+    }
+  }
+  std::vector<std::string> texts;
+  std::size_t batch_count = 0;
+  ASSERT_TRUE(wait_until([&] {
+    const BatchStatus status = gateway->receive_unicast(
+        [&](const Datagram& datagram) { texts.push_back(to_text(datagram.payload)); });
+    batch_count += status == BatchStatus::kEmpty ? 0 : 1;
+    return texts.size() == kDatagramCount;
+  }));
+  EXPECT_EQ(texts, expected_texts);
+  EXPECT_LT(batch_count, kDatagramCount / 10);
+}
+
+// A ring's records have no protocol version.
+TEST(RingLinksTest, EachProtocolVersionHasItsOwnFiles) {
+  TestNetwork network{TransportKind::kSharedMemory};
+  const auto gateway = network.open_node(kGateway);
+  std::size_t link_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator{"/dev/shm"}) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(network.deployment.shared_memory_prefix + "-link-")) {
+      EXPECT_THAT(name, HasSubstr(fmt::format("-protocol{}-", kProtocolVersion)));
+      ++link_count;
+    }
+  }
+  EXPECT_GT(link_count, 0);
+}
+
 TEST(PathProbeTest, NodeIsUnhealthyWhileOnlySmallProbesArrive) {
   TestNetwork network;
   network.deployment.hosts.push_back({"other", "127.0.0.2"});
