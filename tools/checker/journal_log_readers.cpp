@@ -8,6 +8,8 @@ namespace kestrel::history {
 namespace {
 
 constexpr std::size_t kMaxRecordsPerPoll = 32;
+/// An entry can be one order, and the poll of each idle source costs several system calls.
+constexpr std::size_t kMaxEntriesPerPoll = 256;
 
 class JournalStreamReader final : public StreamReader {
  public:
@@ -67,7 +69,7 @@ class EngineLogReader final : public LogReader {
   LogSource get_source() const override { return LogSource::kEngineLogs; }
 
   bool poll_log(LogRouter& router, MonotonicTime now) override {
-    return cursor_.poll_records(now, kMaxRecordsPerPoll,
+    return cursor_.poll_records(now, kMaxEntriesPerPoll,
                                 [&](CommittedLogReader& log) { return read_entry(log, &router); });
   }
 

@@ -11,9 +11,7 @@ namespace kestrel::history {
 using replication::kSegmentNames;
 
 Result<std::vector<std::string>> RetainingDiskReader::list_files() {
-  auto names = open_posix_disk_reader(directory_).and_then([](const auto& disk) {
-    return disk->list_files();
-  });
+  auto names = open_directory().and_then([](DiskReader* disk) { return disk->list_files(); });
   if (segments_.empty()) {
     return names;
   }
@@ -28,16 +26,17 @@ Result<std::vector<std::string>> RetainingDiskReader::list_files() {
 }
 
 Result<FilePointer> RetainingDiskReader::open_file(const std::string& name) {
-  auto file = open_posix_disk_reader(directory_).and_then([&](const auto& disk) {
-    return disk->open_file(name);
-  });
+  auto file = open_directory().and_then([&](DiskReader* disk) { return disk->open_file(name); });
+  if (file) {
+    return file;
+  }
   const auto segment = std::ranges::find(
       segments_, name, [](const auto& entry) { return kSegmentNames.format_name(entry.first); });
-  return file || segment == segments_.end() ? file : segment->second;
+  return segment == segments_.end() ? file : segment->second;
 }
 
 void RetainingDiskReader::retain_segments(std::uint64_t next_index) {
-  const auto disk = open_posix_disk_reader(directory_);
+  const auto disk = open_directory();
   const auto first_indexes =
       disk.and_then([](const auto& reader) { return kSegmentNames.list_numbers(*reader); });
   if (first_indexes && !first_indexes->empty()) {
@@ -55,6 +54,16 @@ void RetainingDiskReader::retain_segments(std::uint64_t next_index) {
   if (const auto later = segments_.upper_bound(next_index); later != segments_.begin()) {
     segments_.erase(segments_.begin(), std::prev(later));
   }
+}
+
+/// The reader holds only the path, so it stays valid if the directory is recreated.
+Result<DiskReader*> RetainingDiskReader::open_directory() {
+  if (!disk_) {
+    auto disk = open_posix_disk_reader(directory_);
+    KESTREL_RETURN_IF_ERROR(disk);
+    disk_ = std::move(*disk);
+  }
+  return disk_.get();
 }
 
 }  // namespace kestrel::history

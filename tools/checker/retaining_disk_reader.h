@@ -24,7 +24,10 @@ class RetainingDiskReader final : public DiskReader {
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
 
  private:
+  Result<DiskReader*> open_directory();
+
   std::filesystem::path directory_;
+  std::unique_ptr<DiskReader> disk_;
   std::map<std::uint64_t, FilePointer> segments_;  // By first index.
 };
 
