@@ -271,6 +271,9 @@ void LogStore::start_write(bool should_sync) {
   }
   const auto run_write = [task = task_] { task->result = task->writer.write(task->request); };
   operation_ = disk_.run_task(run_write, DiskQueue::kSync);
+  if (sync_duration_ >= group_.config.leader_timeout) {
+    disk_.wake_queue(DiskQueue::kSync);  // Handovers depend on this time, so it omits the queue's.
+  }
 }
 
 void LogStore::finish_write() {

@@ -80,9 +80,10 @@ class MemoryDisk final : public Disk {
   }
   [[nodiscard]] bool is_complete(DiskOperation operation) const override;
   void wait_for(DiskOperation operation) override;
-  void wake_queue(DiskQueue /*queue*/) override {}
+  void wake_queue(DiskQueue /*queue*/) override { ++wake_count_; }
   Result<MarkerPointer> map_marker(std::size_t min_size) override;
 
+  [[nodiscard]] std::size_t get_wake_count() const { return wake_count_; }
   /// Counts the calls of File::sync.
   [[nodiscard]] std::size_t get_sync_count() const { return sync_count_; }
 
@@ -114,6 +115,7 @@ class MemoryDisk final : public Disk {
   std::optional<std::string> failing_name_part_;
   std::size_t remaining_operation_count_ = SIZE_MAX;
   std::size_t sync_count_ = 0;
+  std::size_t wake_count_ = 0;
 };
 
 }  // namespace kestrel

@@ -170,6 +170,21 @@ TEST_F(SlowLeaderTest, LeaderWithAHungDiskHandsOverToSlowBackupsThatCanElect) {
   EXPECT_EQ(get_total("handovers"), 1);
 }
 
+TEST_F(SlowLeaderTest, QueueDelayDoesNotCountAsABackupsSyncTime) {
+  constexpr Duration kQueueDelay = 40ms;  // Of a task whose queue is not woken.
+  hosts[0].is_disk_stalled = true;
+  for (int round = 0; round < 40 && get_total("handovers") == 0; ++round) {
+    const std::size_t wake_count = hosts[1].disk.get_wake_count();
+    for (const std::uint8_t index : {1, 2}) {
+      hosts[index].is_disk_stalled = true;
+      hosts[index].disk.complete_all_operations();
+    }
+    run_for(2 * config.replication.leader_timeout - 10ms);
+    run_for(hosts[1].disk.get_wake_count() == wake_count ? kQueueDelay : 0ms);
+  }
+  EXPECT_EQ(get_total("handovers"), 1);
+}
+
 /// As on a saturated shared disk, on which an election would stop commits for several syncs.
 TEST_F(SlowLeaderTest, LeaderWithASlowDiskStaysWhileTheBackupsAreTooSlowToElect) {
   for (int round = 0; round < 16; ++round) {
