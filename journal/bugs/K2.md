@@ -23,3 +23,4 @@ Test: `LoginTest.OrderBehindALateLoginStaysDead` and `test_order_behind_a_login_
 the fix the order is accepted. `test_order_of_a_delayed_login_stays_dead` shows the remainder, as an expected failure.
 
 Cost: Such a login that waits over 100 ms, at a starting gateway too, is closed if its account has had another login.
+grants-4 narrows that.

@@ -18,6 +18,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Partly fixed
 
 - [fix-2](fix-2.md): another client's execution was reported as a trade of a FIX order
+- [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [journals-4](journals-4.md): a replaced password resumed a session at a gateway without the sequencer
 - [K2](K2.md): an order that an end marker had declared dead went live
 - [K5](K5.md): a lost FIX state directory lost execution reports
@@ -106,6 +107,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-13](fix-13.md): an overnight upgrade from 0.1.0 forgot the previous day's ClOrdIDs
 - [fix-14](fix-14.md): one oversized FIX message, or a large resend, blocked a session for good
 - [fix-15](fix-15.md): a stored FIX cancel waited for every engine, or canceled an order of the next day
+- [grants-1](grants-1.md): an order that an `IFEPOCH` login had declared dead went live
+- [grants-2](grants-2.md): two waiting logins at one gateway took the account from a later login
+- [grants-3](grants-3.md): a library repeated its superseded login, and ended the later session
+- [grants-4](grants-4.md): the later of two waiting logins was closed because of the earlier one
+- [grants-5](grants-5.md): an earlier login with a cancel made the sequencer refuse a later login
 - [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`

@@ -1,6 +1,6 @@
 # waiting-login: a login that waited for its credentials took the account from a later login
 
-Status: fixed. The fix of desk-2 had introduced it, and no release had it.
+Status: fixed. The fix of desk-2 had introduced it, and no release had it. grants-1 to grants-6 revise this fix.
 
 Found by: two model testers. The unchanged outside audit also failed, with single faults.
 

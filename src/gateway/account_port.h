@@ -23,15 +23,12 @@ class AccountPort {
  public:
   virtual ~AccountPort() = default;
 
-  /// Takes the account from any other session; the sequencer checks an `expected_epoch`. The result
+  /// Takes the account from any other session, if `terms` allow it. The result
   /// is valid until close_account.
   virtual Account& open_account(AccountId account_id, ClientAddress client,
-                                bool cancel_on_disconnect, Epoch expected_epoch,
-                                Duration login_wait) = 0;
+                                bool cancel_on_disconnect, const LoginTerms& terms) = 0;
   /// Returns whether this gateway holds or is acquiring the account, other than under `epoch`.
   [[nodiscard]] virtual bool has_other_owner(AccountId account_id, Epoch epoch) = 0;
-  /// See Ownership::backdate_login.
-  virtual void backdate_login(const Account& account, MonotonicTime time, Sequence sequence) = 0;
   virtual void close_account(Account& account) = 0;
 
   virtual void submit_request(Account& account, const ClientRequest& request) = 0;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "core/time.h"
 #include "wire/order_messages.h"
@@ -114,6 +115,17 @@ class ReportSink {
   PendingCounts pending_counts;  // Its accounts maintain them.
   /// The stream has started a day, but the client has not been told. Its accounts approve nothing.
   bool is_day_start_due = false;
+};
+
+/// What decides whether a login takes an account from another one.
+struct LoginTerms {
+  Epoch expected_epoch{};  // If set, the account must have had no later owner.
+  MonotonicTime arrival_time;
+  /// Set if requests preceded Login Accepted: the stream was applied through it at `arrival_time`.
+  std::optional<Sequence> early_request_sequence;
+  /// The connection has closed behind a cancel. Only an owner can apply that, and no client would
+  /// learn of a refusal, so the login yields to no other.
+  bool is_abandoned = false;
 };
 
 /// Where an account's reports go.

@@ -155,12 +155,11 @@ void Gateway::set_draining(bool is_draining) {
 }
 
 gateway::Account& Gateway::open_account(AccountId account_id, gateway::ClientAddress client,
-                                        bool cancel_on_disconnect, Epoch expected_epoch,
-                                        Duration login_wait) {
+                                        bool cancel_on_disconnect,
+                                        const gateway::LoginTerms& terms) {
   accounts_.flush_requests();
   renew_stamps();  // Its restated orders can be canceled before its ledger is loaded.
-  return ownership_.acquire_account(account_id, client, cancel_on_disconnect, expected_epoch,
-                                    login_wait);
+  return ownership_.acquire_account(account_id, client, cancel_on_disconnect, terms);
 }
 
 bool Gateway::has_other_owner(AccountId account_id, Epoch epoch) {
@@ -268,6 +267,7 @@ void Gateway::on_engine_datagram(EngineId engine_id, const Datagram& datagram) {
 void Gateway::on_sequencer_datagram(const Datagram& datagram) {
   accounts_.flush_responses();
   auto delivery = sequencer_.on_datagram(datagram, now_.monotonic);
+  ownership_.sample_sequencer_clock();
   if (delivery.is_reset) {
     spdlog::warn("the sequencer reset its channel");
     channel_reset_count_.add();

@@ -54,12 +54,8 @@ class Gateway final : public Node,
   using Account = gateway::Account;
 
   Account& open_account(AccountId account_id, gateway::ClientAddress client,
-                        bool cancel_on_disconnect, Epoch expected_epoch,
-                        Duration login_wait) override;
+                        bool cancel_on_disconnect, const gateway::LoginTerms& terms) override;
   [[nodiscard]] bool has_other_owner(AccountId account_id, Epoch epoch) override;
-  void backdate_login(const Account& account, MonotonicTime time, Sequence sequence) override {
-    ownership_.backdate_login(account, time, sequence);
-  }
   void close_account(Account& account) override;
   void submit_request(Account& account, const gateway::ClientRequest& request) override;
   void submit_query(Account& account, gateway::Client& client,

@@ -5,54 +5,43 @@
 #include "core/ids.h"
 #include "core/serialization.h"
 #include "core/time.h"
+#include "wire/sequencer_messages.h"
 
 namespace kestrel {
 
-struct LastLogin {
-  LogTime arrival_time = LogTime::min();  // At its gateway, or later by the transit time.
-  Sequence sequence{};                    // Of its grant; for a killed account, of the next event.
-};
-
-/// The newest login of each account. Logs of earlier releases leave it empty, and then it adds
+/// Orders the logins of each account by their arrival at the gateways, which a wait can make differ
+/// from the order of their requests. Logs of earlier releases leave it empty, and then it adds
 /// nothing to a checkpoint.
 class LastLogins {
  public:
-  void set_login(AccountId account_id, LastLogin login) { logins_[account_id] = login; }
-  [[nodiscard]] LastLogin get_login(AccountId account_id) const {
-    const auto entry = logins_.find(account_id);
-    return entry == logins_.end() ? LastLogin{} : entry->second;
-  }
+  /// Returns whether `request` must leave its account to a login that arrived later.
+  [[nodiscard]] bool is_superseded(GatewayId gateway_id, const LoginAcquireRequest& request,
+                                   EntryTime time) const;
+  /// Records a login that has taken its account, and describes the previous logins in `reply`.
+  /// `sequence` is that of its grant; for a killed account, of the next event.
+  void add_login(GatewayId gateway_id, const LoginAcquireRequest& request, EntryTime time,
+                 Sequence sequence, AcquireReply& reply);
 
   /// A count must follow it in the checkpoint.
-  void save_state(CheckpointWriter& checkpoint) const {
-    if (!logins_.empty()) {
-      save_fields(checkpoint, kSectionMarker, std::uint64_t{logins_.size()});
-    }
-    for (const auto& [account_id, login] : logins_) {
-      save_fields(checkpoint, account_id, login.arrival_time, login.sequence);
-    }
-  }
-
-  void load_state(Bytes& checkpoint) {
-    logins_.clear();
-    if (load_value<std::uint64_t>(checkpoint) != kSectionMarker) {
-      return;
-    }
-    std::uint64_t marker = 0;
-    std::uint64_t login_count = 0;
-    load_fields(checkpoint, marker, login_count);
-    while (logins_.size() < login_count) {
-      AccountId account_id{};
-      LastLogin login;
-      load_fields(checkpoint, account_id, login.arrival_time, login.sequence);
-      logins_.emplace(account_id, login);
-    }
-  }
+  void save_state(CheckpointWriter& checkpoint) const;
+  void load_state(Bytes& checkpoint);
 
  private:
-  static constexpr std::uint64_t kSectionMarker = UINT64_MAX;  // No count has this value.
+  struct Entry {
+    // The maxima over the account's logins, and over those without an expected epoch.
+    LogTime arrival_time = LogTime::min();
+    LogTime unconditional_arrival_time = LogTime::min();
+    /// The grants within kLateGrantDelay of this time are concurrent.
+    LogTime window_start_time = LogTime::min();
+    /// No login arrived later, and none that precedes the window was granted later.
+    LogTime conflict_time = LogTime::min();
+    // Of the newest grant to a login that was not abandoned.
+    LogTime grant_time = LogTime::min();
+    Sequence sequence{};
+    GatewayId gateway_id = kNoGateway;  // Of the newest grant to any login.
+  };
 
-  std::map<AccountId, LastLogin> logins_;
+  std::map<AccountId, Entry> entries_;
 };
 
 }  // namespace kestrel

@@ -80,6 +80,9 @@ void Sequencer::on_message(NodeId peer, Bytes message) {
   if (type == MessageType::kAcquireRequest && peer.role == Role::kGateway) {
     channels_.send_message(
         peer, acquire_account(GatewayId{peer.index}, load_value<AcquireRequest>(message)));
+  } else if (type == MessageType::kLoginAcquireRequest && peer.role == Role::kGateway) {
+    channels_.send_message(
+        peer, acquire_for_login(GatewayId{peer.index}, load_value<LoginAcquireRequest>(message)));
   } else if (type == MessageType::kWithdrawalDecision && peer.role == Role::kGateway) {
     admin_.on_withdrawal_decision(peer, load_value<WithdrawalDecision>(message));
   } else if (type == MessageType::kCommandApplied && peer.role == Role::kEngine &&
@@ -156,6 +159,21 @@ bool Sequencer::has_later_owner(const AccountLedger& ledger, GatewayId gateway_i
   return channels_.get_channel(make_gateway_node(owner.gateway_id)).state.is_open();
 }
 
+AcquireReply Sequencer::acquire_for_login(GatewayId gateway_id,
+                                          const LoginAcquireRequest& request) {
+  if (last_logins_.is_superseded(gateway_id, request, command_time_)) {
+    return {.status = RequestStatus::kStaleEpoch,
+            .account_id = request.acquire.account_id,
+            .tag = request.acquire.tag};
+  }
+  const Sequence sequence = state_.get_last_sequence() + 1;
+  AcquireReply reply = acquire_account(gateway_id, request.acquire);
+  if (reply.status == RequestStatus::kOk || reply.status == RequestStatus::kAccountKilled) {
+    last_logins_.add_login(gateway_id, request, command_time_, sequence, reply);
+  }
+  return reply;
+}
+
 // P2: each epoch goes out in exactly one reply, on the session of one gateway process.
 AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireRequest& request) {
   AcquireReply reply{.status = RequestStatus::kUnknownAccount,
@@ -167,17 +185,6 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
   }
   reply.epoch = ledger->epoch;
   const bool is_login = request.expected_epoch == Epoch{};
-  Sequence previous_sequence = ledger->last_sequence;
-  if (is_login && request.login_age > 0) {
-    const LastLogin previous = last_logins_.get_login(request.account_id);
-    const LogTime arrival_time = command_time_.log - (request.login_age - 1) * 1ms;
-    if (request.login_age > 1 && previous.arrival_time > arrival_time) {
-      reply.status = RequestStatus::kStaleEpoch;
-      return reply;
-    }
-    previous_sequence = previous.sequence;
-    last_logins_.set_login(request.account_id, {arrival_time, state_.get_last_sequence() + 1});
-  }
   if (!is_login && has_later_owner(*ledger, gateway_id, request.expected_epoch)) {
     reply.status = RequestStatus::kStaleEpoch;
   } else if (ledger->is_killed) {
@@ -194,7 +201,7 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
     event.owner = gateway_id;
     reply.status = RequestStatus::kOk;
     reply.epoch = change.epoch;
-    reply.previous_sequence = previous_sequence;
+    reply.previous_sequence = ledger->last_sequence;
     reply.grant_sequence = state_.publish_event(event);
     grant_count_.add();
   }

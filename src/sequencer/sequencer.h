@@ -42,6 +42,8 @@ class Sequencer final : public Service {
   void add_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
   void publish_reports();
   [[nodiscard]] AcquireReply acquire_account(GatewayId gateway_id, const AcquireRequest& request);
+  [[nodiscard]] AcquireReply acquire_for_login(GatewayId gateway_id,
+                                               const LoginAcquireRequest& request);
   /// Returns whether another session has taken the account since `expected_epoch`.
   [[nodiscard]] bool has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,
                                      Epoch expected_epoch);

@@ -42,6 +42,8 @@ enum class MessageType : std::uint8_t {
   kDayRequest,
   // Engine to gateway.
   kDayReply,
+  // Gateway to sequencer.
+  kLoginAcquireRequest,
 };
 
 extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.

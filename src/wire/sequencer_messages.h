@@ -57,21 +57,37 @@ struct CommandApplied {
 struct AcquireRequest {
   MessageType type = MessageType::kAcquireRequest;
   Flag is_sessionless = false;  // For a withdrawal.
-  /// For a login, 1 plus the milliseconds for which it has waited; earlier releases sent 0. A login
-  /// that has waited gets kStaleEpoch if a later one has the account.
-  std::uint16_t login_age = 0;
+  std::array<std::uint8_t, 2> padding{};
   AccountId account_id{};
   Epoch expected_epoch{};  // If non-zero, grant only if no later session has the account.
   std::uint64_t tag = 0;   // Echoed.
+};
+
+/// A login that is granted within this time of its arrival, or of another grant, is not late.
+/// A client that abandons its login sooner must get its disconnect through to the gateway.
+inline constexpr Duration kLateGrantDelay = 100ms;
+
+/// A session's first request for an account. If it is late, and a login that arrived later at
+/// another gateway has the account, it gets kStaleEpoch. See LastLogins.
+struct LoginAcquireRequest {
+  MessageType type = MessageType::kLoginAcquireRequest;
+  Flag has_early_requests = false;  // It yields to a later conditional login too.
+  Flag is_abandoned = false;        // It only applies cancels, and yields to no login.
+  std::uint8_t padding = 0;
+  std::uint32_t age_us = 0;  // From the login's arrival at the gateway to `send_time`.
+  WallTime send_time;
+  LogTime min_send_time = LogTime::max();  // A lower bound, by the sequencer's clock.
+  AcquireRequest acquire;
 };
 
 /// The only way in which a gateway learns that an epoch is its own.
 struct AcquireReply {
   MessageType type = MessageType::kAcquireReply;
   RequestStatus status{};  // kOk, kUnknownAccount, kAccountKilled or kStaleEpoch.
-  std::uint16_t padding = 0;
+  /// No other login can have declared a request dead that was younger than this at the grant.
+  std::uint16_t conflict_age_ms = 0;
   AccountId account_id{};
-  Epoch epoch{};  // The account's epoch after the request, granted or not.
+  Epoch epoch{};  // The account's epoch after the request; 0 for a superseded login.
   std::uint64_t tag = 0;
   Sequence grant_sequence{};
   Sequence previous_sequence{};  // No earlier login's grant is above it.

@@ -84,6 +84,23 @@ def test_order_of_a_delayed_login_stays_dead(start_exchange):
         assert packet.packet_type != soup.SEQUENCED_DATA or packet.payload[:1] != Accepted.TYPE
 
 
+@pytest.mark.xfail(reason="grants-6: the log time jumps at a restart of the group", strict=False)
+def test_login_that_waits_through_a_sequencer_restart_yields(start_exchange):
+    cluster = start_exchange()
+    cluster.gateways[0].pause()
+    earlier = send_login(cluster)
+    earlier.send_requests(AccountQuery())
+    sleep_until(time.monotonic() + 0.3)  # The gateway tolerates a delay of 100 ms.
+    later = open_session(cluster, 1, 1)
+    for replica in cluster.get_nodes("sequencer"):
+        replica.kill()
+    cluster.gateways[0].resume()
+    cluster.start_nodes()
+    earlier.expect_login()
+    earlier.expect_report(AccountQueryResponse)
+    later.enter_order(1)
+
+
 def test_client_returns_to_its_restarted_gateway(start_exchange):
     cluster = start_exchange()
     config = SessionConfig(return_interval=0.1, silence_timeout=10, login_timeout=10)

@@ -124,6 +124,10 @@ Json describe_fields(const AcquireRequest& request) {
           {"expected_epoch", request.expected_epoch}};
 }
 
+Json describe_fields(const LoginAcquireRequest& request) {
+  return describe_fields(request.acquire);
+}
+
 Json describe_fields(const AnyVersion<WithdrawalDecision, v1::WithdrawalDecision> auto& decision) {
   return describe_fenced_request(
       "withdrawal_decision", decision,
@@ -155,8 +159,8 @@ Json describe_one_of(Bytes message) {
 Json describe_message(Bytes message) {
   return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, ModifyRequest, Stamp,
                          RateLimitUpdate, DayRequest, MassCancelRequest, FenceRequest, Trade,
-                         CommandApplied, EngineCommand, AcquireRequest, WithdrawalDecision,
-                         AdminRequest>(message);
+                         CommandApplied, EngineCommand, AcquireRequest, LoginAcquireRequest,
+                         WithdrawalDecision, AdminRequest>(message);
 }
 
 Json describe_v1_message(Bytes message) {

@@ -28,6 +28,14 @@ Account& AccountTable::add_account(AccountId account_id, ClientAddress client) {
   return *current_[index];
 }
 
+Account& AccountTable::add_moved_account(AccountId account_id, ClientAddress client) {
+  auto account =
+      std::make_unique<Account>(context_, hold_totals_, account_id, client, RateLimiter{});
+  account->deactivate(AccountState::kMoved);
+  mark_changed(*account);
+  return *retired_.emplace(account_id, std::move(account))->second;
+}
+
 void AccountTable::retire_account(Account& account) {
   const AccountIndex index = indexes_.find_index(account.get_id());
   rate_limiters_[index] = account.get_rate_limiter();

@@ -22,6 +22,8 @@ class AccountTable {
   /// No other account with this id may be current. The new one inherits the rate limiter of the
   /// last, so that a new login does not refill it.
   Account& add_account(AccountId account_id, ClientAddress client);
+  /// Returns an account that has moved without ever having been current.
+  Account& add_moved_account(AccountId account_id, ClientAddress client);
   /// Leaves `account` visible to find_by_epoch only, so that its last responses still arrive.
   void retire_account(Account& account);
   /// No request of `account` may be waiting for a flush.

@@ -6,8 +6,6 @@ namespace {
 // The time between a killed account's probes, while a request waits for one and while none does.
 constexpr Duration kKillProbeInterval = 5ms;
 constexpr Duration kIdleKillProbeInterval = 1s;
-// A client that abandons its login sooner must get its disconnect through to the gateway.
-constexpr Duration kLateGrantDelay = 100ms;
 
 Epoch get_next_epoch(Epoch epoch) { return Epoch{to_underlying(epoch) + 1}; }
 
@@ -28,27 +26,37 @@ Ownership::Ownership(const NodeContext& node, const AccountContext& context, Acc
                                            "Accounts stopped by the kill switch")} {}
 
 Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
-                                    bool cancel_on_disconnect, Epoch expected_epoch,
-                                    Duration login_wait) {
+                                    bool cancel_on_disconnect, const LoginTerms& terms) {
   if (Account* const previous = accounts_.find_current(account_id)) {
-    if (context_.now.monotonic - claims_.at(account_id).login_time < login_wait) {
-      login_wait = {};  // That session ends here, so a refusal would leave the account to nobody.
+    if (is_superseded(terms, *previous)) {
+      move_count_.add();
+      return accounts_.add_moved_account(account_id, client);
     }
     deactivate_account(*previous, AccountState::kMoved);
   }
-  claims_[account_id] = {.expected_epoch = expected_epoch,
-                         .login_sequence = stream_.get_applied_sequence(),
-                         .login_time = context_.now.monotonic,
-                         .is_sessionless = client.sink == nullptr,
-                         .cancel_on_disconnect = cancel_on_disconnect};
-  send_acquire_request(account_id, login_wait > kLateGrantDelay ? login_wait : Duration{});
+  claims_[account_id] = {
+      .terms = terms,
+      .expected_epoch = terms.expected_epoch,
+      .login_sequence = terms.early_request_sequence.value_or(stream_.get_applied_sequence()),
+      .login_time = terms.early_request_sequence ? terms.arrival_time : context_.now.monotonic,
+      .is_sessionless = client.sink == nullptr,
+      .cancel_on_disconnect = cancel_on_disconnect};
+  if (client.sink == nullptr) {
+    send_acquire_request(account_id);
+  } else {
+    send_login_request(account_id, terms);
+  }
   return accounts_.add_account(account_id, client);
 }
 
-void Ownership::backdate_login(const Account& account, MonotonicTime time, Sequence sequence) {
-  Claim& claim = claims_.at(account.get_id());
-  claim.login_time = time;
-  claim.login_sequence = sequence;
+// A conditional login continues an earlier session, so it supersedes only a login whose requests
+// its end marker may have declared dead.
+bool Ownership::is_superseded(const LoginTerms& terms, const Account& owner) const {
+  const LoginTerms& owner_terms = claims_.at(owner.get_id()).terms;
+  return !terms.is_abandoned && terms.arrival_time < owner_terms.arrival_time &&
+         context_.now.monotonic - terms.arrival_time > kLateGrantDelay &&
+         (owner_terms.expected_epoch == Epoch{} ||
+          (terms.early_request_sequence && owner.get_epoch() != Epoch{}));
 }
 
 void Ownership::release_account(Account& account) {
@@ -86,9 +94,7 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
   } else if (reply.status == RequestStatus::kAccountKilled) {
     on_kill_confirmed(account, claim, reply.epoch);
   } else if (is_unconditional && reply.status == RequestStatus::kStaleEpoch) {
-    // The arrival times are estimates, so the client may log in again.
-    account.get_client().send_report({.type = ReportType::kOvertaken, .code = 1});
-    on_account_lost(account, /*may_be_withdrawal=*/true);
+    on_account_lost(account, /*may_be_withdrawal=*/false);
   } else {
     on_account_lost(account, may_have_missed_withdrawal(account));
   }
@@ -109,7 +115,8 @@ void Ownership::on_account_lost(Account& account, bool may_be_withdrawal) {
 void Ownership::check_overtaken_login(Account& account, const Claim& claim,
                                       const AcquireReply& grant) const {
   if (account.get_client().sink != nullptr && grant.previous_sequence > claim.login_sequence &&
-      context_.now.monotonic - claim.login_time > kLateGrantDelay) {
+      context_.now.monotonic - claim.login_time >
+          std::max<Duration>(kLateGrantDelay, grant.conflict_age_ms * 1ms)) {
     account.get_client().send_report(
         {.type = ReportType::kOvertaken, .code = account.has_held_requests()});
     account.abandon_held_orders();
@@ -232,18 +239,30 @@ void Ownership::run_timers() {
   }
 }
 
-void Ownership::send_acquire_request(AccountId account_id, Duration login_wait) {
-  const auto login_age =
-      static_cast<std::uint16_t>(std::min<std::int64_t>(1 + login_wait / 1ms, UINT16_MAX));
+AcquireRequest Ownership::start_request(AccountId account_id) {
   Claim& claim = claims_.at(account_id);
   claim.tag = ++acquire_count_;
   claim.send_time = context_.now.monotonic;
   claim.probe_time = MonotonicTime::max();
-  sequencer_.send_message(AcquireRequest{.is_sessionless = claim.is_sessionless,
-                                         .login_age = login_age,
-                                         .account_id = account_id,
-                                         .expected_epoch = claim.expected_epoch,
-                                         .tag = claim.tag});
+  return {.is_sessionless = claim.is_sessionless,
+          .account_id = account_id,
+          .expected_epoch = claim.expected_epoch,
+          .tag = claim.tag};
+}
+
+void Ownership::send_login_request(AccountId account_id, const LoginTerms& terms) {
+  const Duration age = context_.now.monotonic - terms.arrival_time;
+  sequencer_.send_message(LoginAcquireRequest{
+      .has_early_requests = terms.early_request_sequence.has_value(),
+      .is_abandoned = terms.is_abandoned,
+      .age_us = static_cast<std::uint32_t>(std::min<std::int64_t>(age / 1us, UINT32_MAX)),
+      .send_time = context_.now.wall,
+      .min_send_time = sequencer_clock_.get_min_time(context_.now.monotonic),
+      .acquire = start_request(account_id)});
+}
+
+void Ownership::send_acquire_request(AccountId account_id) {
+  sequencer_.send_message(start_request(account_id));
 }
 
 void Ownership::send_delayed_cancel(const DelayedCancel& cancel) {

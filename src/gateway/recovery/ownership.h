@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "gateway/account/account_table.h"
+#include "gateway/recovery/log_clock_bound.h"
 #include "stream/client/stream_subscriber.h"
 #include "wire/sequencer_messages.h"
 
@@ -21,13 +22,10 @@ class Ownership {
   Ownership(const NodeContext& node, const AccountContext& context, AccountTable& accounts,
             ChannelClient& sequencer, StreamSubscriber& stream);
 
-  /// Starts a takeover, which is conditional if `expected_epoch` is set. Otherwise it yields to the
-  /// logins of the last `login_wait`.
+  /// Starts a takeover. Of two logins, the one that arrived later gets the account: this gateway
+  /// orders its own, and the sequencer those of different gateways. The other's account has moved.
   Account& acquire_account(AccountId account_id, ClientAddress client, bool cancel_on_disconnect,
-                           Epoch expected_epoch = {}, Duration login_wait = {});
-  /// The client may have sent the login of `account` as early as `time`, when the stream was
-  /// applied through `sequence`. Call it directly after acquire_account.
-  void backdate_login(const Account& account, MonotonicTime time, Sequence sequence);
+                           const LoginTerms& terms);
   /// Destroys `account`.
   void release_account(Account& account);
 
@@ -40,6 +38,9 @@ class Ownership {
   /// Handles a kEpochGranted or kAccountKilled event.
   void on_epoch_event(Account& account, const StreamEvent& event);
   void on_sequencer_reset();
+  void sample_sequencer_clock() {
+    sequencer_clock_.add_reading(sequencer_.get_log_time(), context_.now.monotonic);
+  }
 
   /// Schedules the next question to the sequencer whether a killed account has been reinstated.
   void schedule_kill_probe(const Account& account, bool has_waiting_requests);
@@ -56,10 +57,11 @@ class Ownership {
  private:
   /// The state of a current account's acquire requests.
   struct Claim {
+    LoginTerms terms;
     Epoch expected_epoch{};     // Condition of the next: the epoch, or the kill that followed it.
     std::uint64_t tag = 0;      // Of the request in flight; 0 for none.
-    Sequence login_sequence{};  // The stream was applied through it at the login.
-    MonotonicTime login_time;
+    Sequence login_sequence{};  // The stream was applied through it at `login_time`.
+    MonotonicTime login_time;   // No request of the session arrived earlier.
     MonotonicTime send_time;
     MonotonicTime probe_time = MonotonicTime::max();  // Identifies its entry in `kill_probes_`.
     bool is_sessionless = false;
@@ -74,7 +76,12 @@ class Ownership {
     Epoch epoch{};
   };
 
-  void send_acquire_request(AccountId account_id, Duration login_wait = {});
+  /// Returns whether the login of `owner`, a current account, supersedes one with `terms`.
+  [[nodiscard]] bool is_superseded(const LoginTerms& terms, const Account& owner) const;
+  /// Returns the claim's next request, which the caller must send.
+  [[nodiscard]] AcquireRequest start_request(AccountId account_id);
+  void send_login_request(AccountId account_id, const LoginTerms& terms);
+  void send_acquire_request(AccountId account_id);
   void check_overtaken_login(Account& account, const Claim& claim, const AcquireReply& grant) const;
   void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
   void on_account_lost(Account& account, bool may_be_withdrawal);
@@ -88,6 +95,7 @@ class Ownership {
   AccountTable& accounts_;
   ChannelClient& sequencer_;
   StreamSubscriber& stream_;
+  LogClockBound sequencer_clock_;
   std::uint64_t acquire_count_ = 0;
   std::optional<MonotonicTime> channel_reset_time_;  // The sequencer channel's newest.
   boost::unordered_flat_map<AccountId, Claim> claims_;

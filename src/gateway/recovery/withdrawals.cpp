@@ -76,7 +76,7 @@ void Withdrawals::acquire_if_unowned(const WithdrawalRequest& request) {
     ownership_.release_account(*account);
   }
   account = &ownership_.acquire_account(request.account_id, {}, /*cancel_on_disconnect=*/false,
-                                        request.epoch);
+                                        {.expected_epoch = request.epoch});
 }
 
 bool Withdrawals::decide_request(WaitingRequest& waiting) {

@@ -104,19 +104,13 @@ inline void Session::send_report(const auto& report) {
   }
 }
 
-void Session::start(Epoch expected_epoch, Duration login_wait) {
-  expected_epoch_ = expected_epoch;
+void Session::start(const LoginTerms& terms) {
+  expected_epoch_ = terms.expected_epoch;
   report_market_phase(MarketPhase::kOpen);
   if (context_.reference_data.get_market_state().phase == MarketPhase::kClosed) {
     report_market_phase(MarketPhase::kClosed);
   }
-  open_accounts(login_wait);
-}
-
-void Session::backdate_login(MonotonicTime time, Sequence sequence) {
-  for (const Slot& slot : slots_) {
-    context_.accounts.backdate_login(*slot.account, time, sequence);
-  }
+  open_accounts(terms);
 }
 
 void Session::reject_request(const auto& request, RejectReason reason) {
@@ -143,7 +137,7 @@ void Session::dispatch_request(const Request& request) {
     }
   }
   if (request.account_index >= slots_.size()) [[unlikely]] {
-    open_accounts();
+    open_accounts({.expected_epoch = expected_epoch_, .arrival_time = context_.now.monotonic});
     if (request.account_index >= slots_.size()) {
       // The account's binding may be among the missing events.
       return reject_request(request, context_.accounts.has_stream_gap()
@@ -351,7 +345,7 @@ void Session::continue_replays() {
   }
 }
 
-void Session::open_accounts(Duration login_wait) {
+void Session::open_accounts(const LoginTerms& terms) {
   const Login& login = *context_.reference_data.find_login(username);
   const std::size_t account_count = expected_epoch_ == Epoch{} ? login.account_ids.size() : 1;
   for (std::size_t index = slots_.size(); index < account_count; ++index) {
@@ -361,9 +355,9 @@ void Session::open_accounts(Duration login_wait) {
       slot.max_resent_id = slot.recovery->get_max_resent_id();
       ++recovering_count_;
     }
-    slot.account = &context_.accounts.open_account(
-        login.account_ids[index], {this, static_cast<std::uint8_t>(index)}, cancel_on_disconnect_,
-        expected_epoch_, login_wait);
+    slot.account = &context_.accounts.open_account(login.account_ids[index],
+                                                   {this, static_cast<std::uint8_t>(index)},
+                                                   cancel_on_disconnect_, terms);
     if (mode_ == RecoveryMode::kPlain) {
       context_.accounts.replay_day(*slot.account, *this);
     }

@@ -48,12 +48,9 @@ class Session final : public Client, public ListHook<DirtyTag> {
   Session(const SessionContext& context, soup::SessionName session_name,
           const Credential& credential);
 
-  /// Reports the market's phase, and takes the login's accounts. With `expected_epoch`, it takes
+  /// Reports the market's phase, and takes the login's accounts. With an expected epoch, it takes
   /// only the first, and ends instead if that has had a later owner.
-  /// See Ownership::acquire_account for `login_wait`.
-  void start(Epoch expected_epoch, Duration login_wait);
-  /// Directly after start: the login arrived at `time`, with the stream applied through `sequence`.
-  void backdate_login(MonotonicTime time, Sequence sequence);
+  void start(const LoginTerms& terms);
   /// `message` is one OUCH request. An error closes the connection.
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
   void on_heartbeat();
@@ -118,7 +115,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   /// Rejects a request that cannot use up an order id.
   void reject_request(const auto& request, RejectReason reason);
   /// Takes the accounts of the login that this session does not have yet.
-  void open_accounts(Duration login_wait = {});
+  void open_accounts(const LoginTerms& terms);
   void on_account_moved(std::size_t account_index);
   void report_move(Slot& slot);
   void report_market_phase(MarketPhase phase);

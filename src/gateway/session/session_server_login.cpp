@@ -328,13 +328,17 @@ void SessionServer::start_session(Session& session, const PendingLogin& login) {
     return session.on_resume();
   }
   const bool is_conditional = login.request.session_name == soup::kConditionalSessionName;
-  // Only the account's owner can apply a cancel, so such a login yields to no later one.
-  session.start(is_conditional ? Epoch{login.request.sequence_number} : Epoch{},
-                login.has_cancel ? Duration{} : now_.monotonic - login.arrival.time);
+  LoginTerms terms{
+      .expected_epoch = is_conditional ? Epoch{login.request.sequence_number} : Epoch{},
+      .arrival_time = login.arrival.time,
+      .is_abandoned = login.connection == nullptr};
   // A client that sent requests before Login Accepted may since have been told that they are dead.
-  if (login.connection != nullptr && !login.early_packets.empty()) {
-    session.backdate_login(login.arrival.time, login.arrival.sequence);
+  // The unread input of a paused connection can hold some too.
+  if (!terms.is_abandoned &&
+      (login.has_order_id || login.early_packets.size() > kMaxEarlyPacketBytes)) {
+    terms.early_request_sequence = login.arrival.sequence;
   }
+  session.start(terms);
 }
 
 void SessionServer::attach_session(Connection& connection, Session& session,

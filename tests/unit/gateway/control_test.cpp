@@ -191,7 +191,10 @@ TEST_F(DayRollTest, GatewayThatLagsBehindTheRollCancelsRestatedOrdersAndUsesUpNo
   client.send_requests(ouch::AccountQuery{.is_restated = true});
   get_cluster().set_delay_filter(select_stream(kGateway1));
   roll_day();
-  start_session().execute_requests(make_buy(1, 1), make_buy(2, 1));
+  soup::LoginRequest login = make_login("TRADER");
+  login.session_name = soup::kConditionalSessionName;  // Any other would supersede `client`.
+  login.sequence_number = 1;
+  connect_client(login).execute_requests(make_buy(1, 1), make_buy(2, 1));
   get_cluster().set_drop_filter({});
   EXPECT_THAT(client.receive_packets(100ms), ElementsAre("open 1 1", "open 2 1"));
   EXPECT_THAT(

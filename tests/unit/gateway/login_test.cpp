@@ -31,6 +31,26 @@ class LoginTest : public GatewayTest {
     });
   }
 
+  /// Sends a login of TRADER to gateway 0 that has been in its socket for `age`.
+  TestClient connect_late_client(Duration age) {
+    TestClient client{get_cluster(), 0};
+    client.get_socket().input_age = age;
+    client.send_login(make_login("TRADER"));
+    return client;
+  }
+
+  /// Starts the account's second session, conditionally, one second after the first.
+  TestClient start_conditional_session(std::uint16_t gateway_index) {
+    start_session("TRADER", gateway_index);
+    get_cluster().run_for(1s);
+    soup::LoginRequest request = make_resume(soup::kConditionalSessionName);
+    request.sequence_number = 2;
+    TestClient client = connect_client(request, gateway_index);
+    EXPECT_THAT(client.execute_requests(kRestatedQuery),
+                ElementsAre("login 1", "event S", "next 1"));
+    return client;
+  }
+
   static soup::LoginRequest make_resume(soup::SessionName session_name) {
     soup::LoginRequest request = make_login("TRADER");
     request.session_name = session_name;
@@ -269,12 +289,93 @@ TEST_F(LoginTest, WaitingLoginTakesTheAccountOnlyFromAnEarlierLogin) {
   get_cluster().run_for(500ms);
   TestClient later = start_session("TRADER", 1);
   get_cluster().set_drop_filter({});
-  EXPECT_THAT(loser.receive_packets(500ms),
-              ElementsAre("login 1", "event S", StartsWith("+the account changed"), "closed"));
+  EXPECT_THAT(loser.receive_packets(500ms), ElementsAre("login 1", "event S", "Z", "closed"));
   EXPECT_THAT(later.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
   EXPECT_THAT(earlier.receive_packets(), ElementsAre("Z", "closed"));
   EXPECT_THAT(winner.execute_requests(make_buy(1, 1)),
               ElementsAre("login 1", "event S", "accepted 1 1"));
+}
+
+/// The parameter is the gateway of the login that competes with one at gateway 0.
+class LoginOrderTest : public LoginTest, public testing::WithParamInterface<std::uint16_t> {};
+INSTANTIATE_TEST_SUITE_P(Gateways, LoginOrderTest, testing::Values(0, 1));
+
+TEST_P(LoginOrderTest, OrderThatAConditionalLoginDeclaredDeadStaysDead) {
+  TestClient later = start_conditional_session(GetParam());
+  TestClient earlier = connect_late_client(500ms);
+  earlier.send_requests(make_buy(1, 1));
+  EXPECT_THAT(earlier.receive_packets(100ms), ElementsAre("login 1", "event S", "Z", "closed"));
+  EXPECT_THAT(later.execute_requests(make_buy(1, 2)), ElementsAre("accepted 1 2"));
+}
+
+TEST_P(LoginOrderTest, ConditionalLoginYieldsToAWaitingLoginWithoutRequests) {
+  TestClient conditional = start_conditional_session(GetParam());
+  EXPECT_THAT(connect_late_client(500ms).receive_packets(100ms), ElementsAre("login 1", "event S"));
+  EXPECT_THAT(conditional.receive_packets(), ElementsAre("Z", "closed"));
+}
+
+TEST_P(LoginOrderTest, EveryEarlierLoginGetsEndOfSession) {
+  get_cluster().run_for(1s);
+  TestClient later = start_session("TRADER", GetParam());
+  std::array clients{connect_late_client(700ms), connect_late_client(500ms),
+                     connect_late_client(600ms)};
+  clients[1].send_requests(make_cancel(1));
+  for (TestClient& client : clients) {
+    EXPECT_THAT(client.receive_packets(100ms), ElementsAre("login 1", "event S", "Z", "closed"));
+  }
+  EXPECT_THAT(later.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_P(LoginOrderTest, CancelOfAClosedConnectionPassesALaterLogin) {
+  get_cluster().run_for(1s);
+  start_session("TRADER", GetParam()).execute_requests(make_buy(1, 1));
+  TestClient earlier = connect_late_client(500ms);
+  earlier.send_requests(make_cancel(1));
+  earlier.disconnect();
+  get_cluster().run_for(100ms);
+  EXPECT_THAT(connect_client(make_login("TRADER"), 1).receive_packets(),
+              ElementsAre("login 1", "event S"));
+}
+
+TEST_P(LoginOrderTest, LaterOfTwoWaitingLoginsKeepsItsOrders) {
+  get_cluster().run_for(1s);
+  TestClient earlier{get_cluster(), GetParam()};
+  earlier.get_socket().input_age = 600ms;
+  earlier.send_login(make_login("TRADER"));
+  earlier.send_requests(make_cancel(9));
+  EXPECT_THAT(earlier.receive_packets(20ms), ElementsAre("login 1", "event S"));
+  TestClient later = connect_late_client(300ms);
+  EXPECT_THAT(later.execute_requests(make_buy(1, 1)),
+              ElementsAre("login 1", "event S", "accepted 1 1"));
+  EXPECT_THAT(earlier.receive_packets(), ElementsAre("Z", "closed"));
+}
+
+TEST_F(LoginTest, EndMarkerLongBeforeAGrantKeepsItsOrdersDead) {
+  get_cluster().run_for(1s);
+  // Both arrived before the late login. Only the second's grant is concurrent with its grant.
+  for (const Duration delay : {200ms, 20ms}) {
+    TestClient earlier{get_cluster(), 1};
+    earlier.get_socket().input_age = 800ms;
+    earlier.send_login(make_login("TRADER"));
+    EXPECT_THAT(earlier.receive_packets(delay), ElementsAre("login 1", "event S"));
+  }
+  TestClient late = connect_late_client(500ms);
+  late.send_requests(make_buy(1, 1));
+  EXPECT_THAT(late.receive_packets(100ms), testing::Contains(StartsWith("+the account changed")));
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
+}
+
+TEST_F(LoginTest, DelayedAcquireRequestYieldsToALaterLogin) {
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source == kGateway0 && destination.role == Role::kSequencer &&
+           kind == MessageKind::kChannel;
+  });
+  TestClient earlier = connect_client(make_login("TRADER"));
+  EXPECT_THAT(earlier.receive_packets(300ms), ElementsAre("login 1", "event S"));
+  TestClient later = start_session("TRADER", 1);
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(earlier.receive_packets(200ms), ElementsAre("Z", "closed"));
+  EXPECT_THAT(later.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
 }
 
 TEST_F(LoginTest, TradeDuringAWaitingLoginKeepsItsOrders) {

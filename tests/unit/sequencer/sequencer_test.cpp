@@ -122,16 +122,30 @@ class SequencerTest : public testing::Test {
 };
 
 TEST_F(SequencerTest, LoginThatHasWaitedYieldsToALaterOne) {
-  const auto log_in = [&](std::uint16_t login_age) {
-    send_message(kGatewayA, AcquireRequest{.login_age = login_age, .account_id = kAccount});
-    return harness_.take_messages<AcquireReply>(kGatewayA).at(0);
+  const auto log_in = [&](NodeId gateway, std::uint32_t age_ms) {
+    send_message(gateway,
+                 LoginAcquireRequest{.age_us = age_ms * 1000, .acquire = {.account_id = kAccount}});
+    return harness_.take_messages<AcquireReply>(gateway).at(0);
   };
-  const AcquireReply first = log_in(300);
+  const AcquireReply first = log_in(kGatewayA, 300);
   send_transfer(1, EventType::kDeposit, Money{1});
-  EXPECT_EQ(log_in(400).status, RequestStatus::kStaleEpoch);
-  const AcquireReply second = log_in(200);
+  EXPECT_EQ(log_in(kGatewayB, 400).status, RequestStatus::kStaleEpoch);
+  const AcquireReply second = log_in(kGatewayB, 200);
   EXPECT_EQ(second.status, RequestStatus::kOk);
   EXPECT_EQ(second.previous_sequence, first.grant_sequence);
+  EXPECT_EQ(second.conflict_age_ms, 300);
+}
+
+TEST_F(SequencerTest, LoginTrustsItsWallClockOnlyWithinTheRoundTrip) {
+  const auto log_in = [&](NodeId gateway, Duration round_trip) {
+    send_message(gateway, LoginAcquireRequest{.send_time = kNow - 5s,
+                                              .min_send_time = LogTime{} - round_trip,
+                                              .acquire = {.account_id = kAccount}});
+    return harness_.take_messages<AcquireReply>(gateway).at(0).status;
+  };
+  EXPECT_EQ(log_in(kGatewayA, 0ms), RequestStatus::kOk);
+  EXPECT_EQ(log_in(kGatewayB, 600ms), RequestStatus::kStaleEpoch);
+  EXPECT_EQ(log_in(kGatewayB, 1ms), RequestStatus::kOk);
 }
 
 TEST_F(SequencerTest, ConditionalAcquireNeverTakesAnAccountBack) {

@@ -1,0 +1,97 @@
+#include "sequencer/last_logins.h"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+constexpr std::uint64_t kSectionMarker = UINT64_MAX;  // No count has this value.
+constexpr Duration kMaxTransitDuration = 1min;
+
+// It assumes a transit time of zero, so it depends on no wall clock.
+LogTime get_max_arrival_time(const LoginAcquireRequest& request, EntryTime time) {
+  return time.log - request.age_us * 1us;
+}
+
+// The wall clocks give the transit time. They are trusted only within the round trip that ends with
+// `request`, which bounds the effect of their skew.
+LogTime estimate_arrival_time(const LoginAcquireRequest& request, EntryTime time) {
+  const Duration round_trip =
+      time.log - std::clamp(request.min_send_time, time.log - kMaxTransitDuration, time.log);
+  const Duration transit =
+      time.wall - std::clamp(request.send_time, time.wall - round_trip, time.wall);
+  return get_max_arrival_time(request, time) - transit;
+}
+
+}  // namespace
+
+// A gateway orders its own logins. It has already ended its previous session, so a refusal would
+// leave the account to nobody.
+bool LastLogins::is_superseded(GatewayId gateway_id, const LoginAcquireRequest& request,
+                               EntryTime time) const {
+  const auto iterator = entries_.find(request.acquire.account_id);
+  if (iterator == entries_.end() || iterator->second.gateway_id == gateway_id ||
+      request.is_abandoned || request.acquire.expected_epoch != Epoch{}) {
+    return false;
+  }
+  const Entry& entry = iterator->second;
+  const LogTime arrival_time = estimate_arrival_time(request, time);
+  return time.log - arrival_time > kLateGrantDelay &&
+         arrival_time <
+             (request.has_early_requests ? entry.arrival_time : entry.unconditional_arrival_time);
+}
+
+void LastLogins::add_login(GatewayId gateway_id, const LoginAcquireRequest& request, EntryTime time,
+                           Sequence sequence, AcquireReply& reply) {
+  Entry& entry = entries_[request.acquire.account_id];
+  reply.previous_sequence = entry.sequence;
+  if (entry.window_start_time < time.log - kLateGrantDelay) {
+    entry.window_start_time = time.log;
+    entry.conflict_time = entry.grant_time;
+  } else {
+    reply.conflict_age_ms = static_cast<std::uint16_t>(
+        std::clamp<std::int64_t>((time.log - entry.conflict_time) / 1ms, 0, UINT16_MAX));
+  }
+  const LogTime arrival_time = estimate_arrival_time(request, time);
+  entry.arrival_time = std::max(entry.arrival_time, arrival_time);
+  if (request.acquire.expected_epoch == Epoch{}) {
+    entry.unconditional_arrival_time = std::max(entry.unconditional_arrival_time, arrival_time);
+  }
+  if (!request.is_abandoned) {  // Otherwise no client reads its end marker.
+    entry.conflict_time = std::max(entry.conflict_time, get_max_arrival_time(request, time));
+    entry.grant_time = time.log;
+    entry.sequence = sequence;
+  }
+  entry.gateway_id = gateway_id;
+}
+
+void LastLogins::save_state(CheckpointWriter& checkpoint) const {
+  if (!entries_.empty()) {
+    save_fields(checkpoint, kSectionMarker, std::uint64_t{entries_.size()});
+  }
+  for (const auto& [account_id, entry] : entries_) {
+    save_fields(checkpoint, account_id, entry.arrival_time, entry.unconditional_arrival_time,
+                entry.window_start_time, entry.conflict_time, entry.grant_time, entry.sequence,
+                entry.gateway_id);
+  }
+}
+
+void LastLogins::load_state(Bytes& checkpoint) {
+  entries_.clear();
+  if (load_value<std::uint64_t>(checkpoint) != kSectionMarker) {
+    return;
+  }
+  std::uint64_t marker = 0;
+  std::uint64_t entry_count = 0;
+  load_fields(checkpoint, marker, entry_count);
+  while (entries_.size() < entry_count) {
+    AccountId account_id{};
+    Entry entry;
+    load_fields(checkpoint, account_id, entry.arrival_time, entry.unconditional_arrival_time,
+                entry.window_start_time, entry.conflict_time, entry.grant_time, entry.sequence,
+                entry.gateway_id);
+    entries_.emplace(account_id, entry);
+  }
+}
+
+}  // namespace kestrel
