@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "client/client_socket.h"
 #include "core/metrics.h"
 #include "fix/database.h"
@@ -16,9 +14,6 @@ struct AdapterContext {
   Metrics& metrics;
   ClockReading now = read_clocks();  // Read before the input of each round.
 
-  /// By username, the gateway logins that AccountOwnership has yet to count. A session may write no
-  /// row before its authentication or after its close.
-  std::map<std::string, std::int64_t> unsaved_login_counts{};
   Metric& session_count = metrics.add_gauge("fix_sessions", "Authenticated FIX connections");
   Metric& unready_session_count =
       metrics.add_gauge("fix_unready_sessions", "FIX sessions without a ready gateway session");

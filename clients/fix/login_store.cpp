@@ -76,6 +76,15 @@ void LoginStore::save_state() {
   });
 }
 
+void LoginStore::add_login_count(int delta) {
+  database_.query_rows(
+      "UPDATE logins SET later_login_count = max(later_login_count + ?2, 0) WHERE username = ?1 "
+      "RETURNING later_login_count",
+      [&](SQLite::Statement& row) { read_columns(row, state_.ownership.later_login_count); },
+      username_, delta);
+  saved_state_.ownership.later_login_count = state_.ownership.later_login_count;
+}
+
 void LoginStore::save_message(int sequence_number, const std::string& text) {
   database_.execute_statement("REPLACE INTO messages VALUES (?, ?, ?)", username_, sequence_number,
                               text);

@@ -96,6 +96,9 @@ class LoginStore final : public SessionStore {
   [[nodiscard]] std::string allocate_identifier();
 
   [[nodiscard]] const std::string& get_username() const { return username_; }
+  /// Adds `delta` to the stored `later_login_count`, and reloads it. Any instance may call this
+  /// while no other one calls save_state.
+  void add_login_count(int delta);
   // save_state stores changes to these three.
   [[nodiscard]] AccountOwnership& get_ownership() { return state_.ownership; }
   [[nodiscard]] auto& get_execution_cursor() { return state_.execution_cursor; }

@@ -232,15 +232,17 @@ void OrderTracker::process_missed_execution(const ouch::Executed& report,
   if (attribution != Attribution::kStoredOrder) {
     order.reset();
   }
+  const int generation = get_counter_generation(to_underlying(report.match_number));
   if (report.is_of_current_day && order) {
-    const int generation = get_counter_generation(to_underlying(report.match_number));
     store_.assign_current_day(*order);
     order->generation = generation;
   } else if (report.is_of_current_day) {
     store_.record_unknown_order();
-    auto& [quantity, notional] = reconciliation.unknown_executions[report.order_id];
-    quantity += report.quantity;
-    notional += compute_notional(static_cast<Price>(report.price), report.quantity);
+    if (generation == store_.get_generation()) {  // An earlier one has no open orders.
+      auto& [quantity, notional] = reconciliation.unknown_executions[report.order_id];
+      quantity += report.quantity;
+      notional += compute_notional(static_cast<Price>(report.price), report.quantity);
+    }
   }
   process_execution(std::move(order), report);
 }

@@ -87,10 +87,6 @@ bool Session::has_pending_cancels() {
 
 void Session::save_state() {
   if (engine_) {
-    if (const auto entry = context_.unsaved_login_counts.extract(get_username())) {
-      std::int64_t& count = store_.get_ownership().later_login_count;
-      count = std::max<std::int64_t>(count + entry.mapped(), 0);
-    }
     store_.save_state();
   }
 }
@@ -117,7 +113,7 @@ std::size_t Session::write(Bytes bytes) {
   const std::size_t byte_count = is_flushing_ ? socket_.write(bytes) : 0;
   if (byte_count > 0 && std::exchange(is_login_unsent_, false) &&
       store_.get_ownership().exclusive_epoch != Epoch{}) {
-    ++context_.unsaved_login_counts[get_username()];
+    store_.add_login_count(1);
     is_login_counted_ = true;
   }
   return byte_count;
@@ -126,7 +122,7 @@ std::size_t Session::write(Bytes bytes) {
 /// The last login took no epoch.
 void Session::discount_login() {
   if (std::exchange(is_login_counted_, false)) {
-    --context_.unsaved_login_counts[get_username()];
+    store_.add_login_count(-1);
   }
 }
 

@@ -6,8 +6,8 @@
 
 namespace kestrel::fix {
 
-/// Joins one FIX session to one OUCH session with the same credentials. It writes nothing to the
-/// database before `start_engine`, and nothing to a socket outside `flush_gateway_output`.
+/// Joins one FIX session to one OUCH session with the same credentials. Before `start_engine`, it
+/// stores only its count of logins. It writes nothing to a socket outside `flush_gateway_output`.
 class Session final : SessionListener, OrderTracker::Output, ClientTransport, ClientTap {
  public:
   /// Appends FIX output to `output`.
@@ -17,7 +17,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Call once, if `is_authenticated` and no other Session of this login has an engine.
   void start_engine() {
     engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
-    save_state();  // The first recovery needs the count of logins.
+    store_.add_login_count(0);  // Reloads it: other Sessions of the login may have changed it.
   }
   /// Saves the state for the last time. Only the OUCH session continues.
   void stop_engine();

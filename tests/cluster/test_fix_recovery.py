@@ -278,7 +278,8 @@ def log_out_unanswered(fix_adapter, connection, *requests):
         pytest.skip("the host was so slow that the adapter read the messages separately")
 
 
-def test_adapters_own_login_after_a_logout_leaves_an_execution_certain(fix_adapter):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_adapters_own_login_after_a_logout_leaves_an_execution_certain(fix_adapter, has_restart):
     cluster = fix_adapter.cluster
     connection = log_on(fix_adapter)
     connection.enter_order("other", Symbol=SYMBOLS[1])
@@ -289,6 +290,9 @@ def test_adapters_own_login_after_a_logout_leaves_an_execution_certain(fix_adapt
     kill_nodes(cluster.gateways[:1])
     cluster.start_nodes()
     wait_until(lambda: fix_adapter.fetch_metric("fix_recoveries_total") >= 2)
+    if has_restart:
+        fix_adapter.stop_process(signal.SIGTERM)
+        fix_adapter.start_process()
     open_session(cluster, 2).execute_order(10, side="S")
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(ExecType=0, ClOrdID="a")

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from kestrel_client import parse_price
 from support.cluster import kill_nodes
 from support.fix import (format_time, log_on, make_cancel, make_mass_cancel, make_order,
                          make_status_request, roll_day, sell_single_shares)
@@ -172,6 +173,21 @@ def test_missed_execution_of_an_earlier_day_and_generation_is_a_trade(fix_adapte
         cluster.start_nodes()
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(ExecType="F", ClOrdID="a", OrdStatus=2)
+
+
+def test_restated_order_gets_no_average_price_from_an_earlier_generation(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    connection.log_out()
+    open_session(cluster, 2).enter_order(4, side="S", price=parse_price("95"))
+    assert open_session(cluster).execute_order(4).order_id == 1
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss")
+    cluster.start_nodes()
+    open_session(cluster, 2).enter_order(4, side="S")
+    assert open_session(cluster).enter_order(10) == 1
+    connection = log_on(fix_adapter, connection.next_number)
+    assert connection.skip_to_message(ExecType="D", CumQty=4)["AvgPx"] == "100.00000000"
 
 
 def test_day_roll_during_missed_executions_loses_none(fix_adapter, cluster):
