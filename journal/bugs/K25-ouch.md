@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by: a model fixer, as the twin of the same fault in the admin node.
+Found by: a model, as the twin of the same fault in the admin node.
 
 Symptom: Beside more than 16 clients with a wrong password at its address, a login with the right one was closed with
 "too many failed logins from this address".
