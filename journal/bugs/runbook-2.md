@@ -14,6 +14,6 @@ Fix: `audit list` returns `truncated` and prints a warning. The early kills use 
 again after its creation, and gateways start only after the early kills.
 
 Test: `test_list_says_whether_its_limit_omits_rows` in tests/cluster/test_audit_record.py fails without the fix.
-`test_runbook_repeats_the_kills_that_a_new_generation_lost` follows the new steps for (a); (c) has no test.
+tests/cluster/test_lost_actions.py follows the steps, which markers-1 changed again, for (a); (c) has no test.
 
 Cost: One more record is read for each list.

@@ -1,0 +1,78 @@
+"""Follows steps 5 and 6 of "Starting a new generation" in docs/runbook.md."""
+
+import json
+
+from kestrel_client import parse_price, soup
+from kestrel_client.values import RejectReason
+from support.recovery import parse_sequence
+from support.risk_desk import RiskDesk
+from support.session import BALANCE, PRICE, open_session, send_login
+from support.waiting import wait_until
+
+LOST_COMMANDS = [
+    "account create 5001 --balance 5", "account withdraw 5001 2", "account kill 5001",
+    "account kill 1", "account kill 2", "account reinstate 2",
+    "account kill 3", "account deposit 3 1000", "account withdraw 3 1000500", "account reinstate 3",
+    "account restrict 4 SYM000", "account set-limits 5 --max-order-quantity 1",
+    "login update U00006 --enabled false", "day end", "day start", "instrument halt SYM001",
+    "account withdraw 7 1",
+]
+
+
+def repeat_actions(cluster, rows):
+    admin = cluster.nodes["admin-0"]
+    for row in rows:
+        body = row["arguments"] | {key: row[key] for key in ("account_id", "request_id")
+                                   if row.get(key) is not None}
+        path = "/api/v1/" + row["action"].replace(" ", "/")
+        wait_until(lambda: admin.send_request("POST", path, json.dumps(body))[0] == 200, path)
+
+
+def test_runbook_lets_no_order_violate_a_lost_action(start_exchange, tmp_path):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    desk.run_command("account kill 7")
+    surviving_sequence = parse_sequence(cluster.run_command("backup", tmp_path / "backup"))
+    for command in LOST_COMMANDS:
+        desk.run_command(command)
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss",
+                        "--source", tmp_path / "backup/sequencer")
+
+    # Steps 5 to 6.3.
+    cluster.run_command("up", *(name for name in cluster.nodes if not name.startswith("gateway")))
+    rows_by_sequence = {row["sequence"]: row for row in desk.fetch_audit_records("--limit=100000")
+                        if row["outcome"] in ("applied", "duplicate")
+                        and row["sequence"] > surviving_sequence}
+    rows = [row for _, row in sorted(rows_by_sequence.items())]
+    assert len(rows) == len(LOST_COMMANDS)
+    withdrawals = [row for row in rows if row["action"] == "account withdraw"]
+    repeat_actions(cluster, [row for row in rows if row not in withdrawals])
+
+    # Steps 6.4 and 6.5.
+    suspended_ids = {row["account_id"] for row in withdrawals
+                     if not desk.fetch_json("account show", row["account_id"])["killed"]}
+    for account_id in suspended_ids:
+        desk.run_command("account kill", account_id)
+    cluster.start_nodes()
+
+    open_session(cluster, 1).expect_order_reject(RejectReason.ACCOUNT_KILLED)
+    open_session(cluster, 3).expect_order_reject(RejectReason.ACCOUNT_KILLED)
+    open_session(cluster, 4).expect_order_reject(RejectReason.RESTRICTED_SYMBOL)
+    open_session(cluster, 5).expect_order_reject(RejectReason.ORDER_QUANTITY_LIMIT, 2)
+    send_login(cluster, 6).expect_packet(soup.LOGIN_REJECTED)
+    session = open_session(cluster, 2)
+    session.expect_order_reject(RejectReason.HALTED, symbol="SYM001")
+    session.enter_order(1)
+
+    # Steps 6.6 and 6.7.
+    repeat_actions(cluster, withdrawals)
+    for account_id in suspended_ids:
+        desk.apply_action("account reinstate", account_id)
+
+    for account_id, is_killed, balance in [
+            (5001, True, parse_price("3")), (1, True, BALANCE), (2, False, BALANCE),
+            (3, False, 5 * PRICE), (7, True, BALANCE - parse_price("1"))]:
+        account = desk.fetch_json("account show", account_id)
+        assert (account["killed"], parse_price(account["balance"])) == (is_killed, balance)
+    open_session(cluster, 3).spend_remaining_balance(5)
