@@ -23,13 +23,13 @@ Result<> AuditSpool::append_record(const Json& record) const {
   return {};
 }
 
-Result<std::vector<Json>> AuditSpool::read_records() const {
+Result<std::vector<Json>> AuditSpool::read_records(uid_t trusted_owner) const {
   const std::string path = kSharedMemoryDirectory + name_;
   std::vector<Json> records;
   if (std::error_code error; !std::filesystem::exists(path, error)) {
     return records;
   }
-  KESTREL_RETURN_IF_ERROR(open_shared_file(name_, false));  // Checks the owner.
+  KESTREL_RETURN_IF_ERROR(open_shared_file(name_, false, trusted_owner));  // Checks the owner.
   std::ifstream stream{path};
   for (std::string line; std::getline(stream, line);) {
     if (Json record = Json::parse(line, nullptr, false); record.is_object()) {

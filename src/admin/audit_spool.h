@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <string>
 #include <vector>
 
@@ -15,8 +17,8 @@ class AuditSpool {
   AuditSpool(const Deployment& deployment, NodeId node_id);
 
   [[nodiscard]] Result<> append_record(const Json& record) const;
-  /// Returns the whole records, oldest first.
-  [[nodiscard]] Result<std::vector<Json>> read_records() const;
+  /// Returns the whole records, oldest first. The file must belong to this user or `trusted_owner`.
+  [[nodiscard]] Result<std::vector<Json>> read_records(uid_t trusted_owner = ::geteuid()) const;
   void remove_file() const;
 
  private:

@@ -6,16 +6,18 @@
 
 namespace kestrel {
 
-Result<FileDescriptor> open_shared_file(const std::string& name, bool should_create) {
+Result<FileDescriptor> open_shared_file(const std::string& name, bool should_create,
+                                        uid_t trusted_owner) {
   FileDescriptor file{
       ::shm_open(name.c_str(), should_create ? O_RDWR | O_CREAT : O_RDWR, S_IRUSR | S_IWUSR)};
   struct stat status{};
   if (!file.is_open() || ::fstat(file.get(), &status) != 0) {
     return make_errno_error("cannot open /dev/shm{}", name);
   }
-  if (status.st_uid != ::geteuid() || (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+  if ((status.st_uid != ::geteuid() && status.st_uid != trusted_owner) ||
+      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     return make_error("/dev/shm{} has owner {} and mode {:04o}; expected owner {} and mode 0600",
-                      name, status.st_uid, status.st_mode & ALLPERMS, ::geteuid());
+                      name, status.st_uid, status.st_mode & ALLPERMS, trusted_owner);
   }
   return file;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <memory>
 #include <string>
 
@@ -8,8 +10,10 @@
 
 namespace kestrel {
 
-/// Opens the file `name` in /dev/shm for reading and writing. Fails if another user may access it.
-[[nodiscard]] Result<FileDescriptor> open_shared_file(const std::string& name, bool should_create);
+/// Opens the file `name` in /dev/shm for reading and writing. Fails unless it is private to this
+/// user or to `trusted_owner`.
+[[nodiscard]] Result<FileDescriptor> open_shared_file(const std::string& name, bool should_create,
+                                                      uid_t trusted_owner = ::geteuid());
 
 /// Maps and pre-faults `size` bytes of the file `name` in /dev/shm, which only this user may
 /// access. Every step is idempotent, so several processes may run it at once.

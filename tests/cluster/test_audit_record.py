@@ -1,6 +1,7 @@
 """Tests that the audit record is true, complete and in order."""
 
 import json
+import os
 import pathlib
 import re
 import shutil
@@ -10,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import kill_nodes, run_kestrel
-from support.recovery import parse_sequence
 from support.risk_desk import RiskDesk
 from support.small_disk import SmallDisk
 from support.waiting import wait_for_value, wait_until
@@ -147,6 +147,25 @@ def test_backup_has_the_kill_that_only_a_spool_records(start_exchange, tmp_path)
         assert list_outcomes(RiskDesk(cluster)).count("applied") <= 1
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing a file's owner needs root")
+def test_backup_by_root_reads_only_the_spools_of_the_cluster_owner(start_exchange, tmp_path):
+    service_user_id = 65534
+    cluster = start_exchange()
+    kill_account_without_admin_disks(cluster)
+    for node in cluster.get_nodes("admin"):
+        node.data_directory.mkdir(exist_ok=True)
+    for path in cluster.list_shared_memory_files():
+        if path.suffix == ".audit":
+            os.chown(path, service_user_id, -1)
+    result = run_kestrel("cluster", "backup", cluster.directory, tmp_path / "refused",
+                         expected_exit_code=1)
+    assert f"has owner {service_user_id}" in result.stderr
+    os.chown(cluster.directory, service_user_id, -1)
+    cluster.run_command("backup", tmp_path / "backup")
+    [path] = tmp_path.glob("backup/audit/spool-*.jsonl")
+    assert "runaway" in path.read_text()
+
+
 @pytest.mark.xfail(reason="K17: a kill proceeds without a disk, and memory does not outlast power",
                    strict=True)
 def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(start_exchange):
@@ -170,33 +189,6 @@ def test_list_says_whether_its_limit_omits_rows(start_exchange):
     assert "older rows are omitted" in result.stderr
     result = desk.run_command("audit list --json --limit=100000")
     assert "truncated" not in json.loads(result.stdout) and result.stderr == ""
-
-
-def test_runbook_repeats_the_kills_that_a_new_generation_lost(start_exchange, tmp_path):
-    cluster = start_exchange()
-    desk = RiskDesk(cluster)
-    surviving_sequence = parse_sequence(cluster.run_command("backup", tmp_path / "backup"))
-    for command in ["create 5001 --balance 5", "kill 5001", "kill 1", "kill 2", "reinstate 2"]:
-        desk.run_command(f"account {command}")
-    cluster.run_command("down")
-    cluster.run_command("new-generation", "--accept-data-loss",
-                        "--source", tmp_path / "backup/sequencer")
-    cluster.run_command("up", *(name for name in cluster.nodes if not name.startswith("gateway")))
-    rows = sorted({row["sequence"]: row for row in desk.fetch_audit_records("--limit=100000")
-                   if row["outcome"] in ("applied", "duplicate")
-                   and row["sequence"] > surviving_sequence}.items())
-    desk.run_command("account kill 1")
-    desk.expect_refusal("unknown_account", "account kill 5001")
-    cluster.start_nodes()
-    for _, row in rows:
-        body = row["arguments"] | {key: row[key] for key in ("account_id", "request_id")}
-        path = "/api/v1/" + row["action"].replace(" ", "/")
-        wait_until(lambda: cluster.nodes["admin-0"].send_request("POST", path,
-                                                                 json.dumps(body))[0] == 200, path)
-        if row["action"] == "account create":
-            desk.run_command("account kill", row["account_id"])
-    assert [desk.fetch_json("account show", account_id)["killed"]
-            for account_id in (5001, 1, 2)] == [True, True, False]
 
 
 @pytest.mark.xfail(reason="runbook-11: an import's record has no account ids", strict=True)

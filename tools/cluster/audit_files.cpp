@@ -1,5 +1,7 @@
 #include "cluster/audit_files.h"
 
+#include <sys/stat.h>
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -118,11 +120,18 @@ Result<> copy_node_files(const LocalCluster& cluster, const NodeConfig& node,
   return is_on_this_host ? Result<>{} : result;
 }
 
+/// Also accepts the spools of the cluster directory's owner, because root may take the backup.
 Result<std::vector<Json>> read_spooled_records(const LocalCluster& cluster) {
+  const fs::path directory = cluster.get_deployment().get_directory();
+  struct stat status{};
+  if (::stat(directory.c_str(), &status) != 0) {
+    return make_errno_error("cannot read the owner of {}", directory.native());
+  }
   std::vector<Json> records;
   for (const NodeId node_id : cluster.get_local_nodes()) {
     if (node_id.role == Role::kAdmin) {
-      const auto node_records = admin::AuditSpool{cluster.get_deployment(), node_id}.read_records();
+      const auto node_records =
+          admin::AuditSpool{cluster.get_deployment(), node_id}.read_records(status.st_uid);
       KESTREL_RETURN_IF_ERROR(node_records);
       records.insert(records.end(), node_records->begin(), node_records->end());
     }
