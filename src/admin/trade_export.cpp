@@ -36,7 +36,7 @@ ApiResult<SequenceRange> find_generation_rest(const Genesis& genesis, Sequence a
   // generation, it may have started from an older state, and the export lacks the trades since.
   if (after > get_oldest_sequence(genesis) &&
       after == get_generation_range(get_generation(after)).after &&
-      std::ranges::binary_search(genesis.previous_last_sequences, after)) {
+      is_skipped_generation(genesis, get_generation(after))) {
     return make_api_error(kHistoryMismatch,
                           "after: {} is void, because this history has no event of generation {}; "
                           "continue after the last exported row",

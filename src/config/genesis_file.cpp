@@ -14,8 +14,8 @@ namespace {
 // The file is a FileHeader, a BodyHeader, the firms, the earlier generations' last sequences, the
 // completed requests, the filter, the instruments, the accounts and the logins. The ids that an
 // account or login record counts follow that record. Version 3 has neither of the first two arrays,
-// and shorter records. Version 5 appends a TotalsHeader and the execution totals. A genesis without
-// `first_counted_generation` is still written as version 4.
+// and shorter records. Version 5 appends a TotalsHeader, the execution totals and the empty
+// ancestor generations. A genesis without `first_counted_generation` is still written as version 4.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
 constexpr std::uint64_t kFormatVersion = 5;
@@ -73,7 +73,8 @@ struct LoginRecord {
 };
 
 struct TotalsHeader {
-  std::uint32_t first_counted_generation = 0;
+  std::uint16_t first_counted_generation = 0;
+  std::uint16_t empty_ancestor_count = 0;
   std::uint32_t total_count = 0;
 };
 
@@ -128,9 +129,12 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
     append_raw(body, std::as_bytes(std::span{login.account_ids}));
   }
   if (genesis.first_counted_generation) {
-    append_raw(body, to_bytes(TotalsHeader{*genesis.first_counted_generation,
+    const auto ancestor_count =
+        static_cast<std::uint16_t>(genesis.empty_ancestor_generations.size());
+    append_raw(body, to_bytes(TotalsHeader{*genesis.first_counted_generation, ancestor_count,
                                            get_count(genesis.execution_totals)}));
     append_raw(body, std::as_bytes(std::span{genesis.execution_totals}));
+    append_raw(body, std::as_bytes(std::span{genesis.empty_ancestor_generations}));
   }
   return body;
 }
@@ -235,7 +239,8 @@ class BodyDecoder {
       return !has_totals_;
     }
     genesis.first_counted_generation = header.first_counted_generation;
-    return consume_elements(header.total_count, genesis.execution_totals);
+    return consume_elements(header.total_count, genesis.execution_totals) &&
+           consume_elements(header.empty_ancestor_count, genesis.empty_ancestor_generations);
   }
 
   Bytes bytes_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -136,8 +137,18 @@ struct Genesis {
   /// without the counts wrote this genesis, so that its checkpoints keep their format.
   std::optional<std::uint8_t> first_counted_generation = 0;
   std::vector<ExecutionTotal> execution_totals;  // Ascending by generation, then by account.
+  /// The earlier generations that have no valid event, but were not skipped: this genesis derives
+  /// from theirs. Ascending. Has none that a release without `first_counted_generation` ended.
+  std::vector<std::uint8_t> empty_ancestor_generations;
   /// Identifies the state that starts from this genesis, in every file format. 0 until written.
   std::uint64_t id = 0;
 };
+
+/// Returns whether `generation` is an earlier one from which `genesis` is not known to derive.
+[[nodiscard]] inline bool is_skipped_generation(const Genesis& genesis, std::uint8_t generation) {
+  return std::ranges::binary_search(genesis.previous_last_sequences,
+                                    Sequence{get_generation_base(generation)}) &&
+         !std::ranges::binary_search(genesis.empty_ancestor_generations, generation);
+}
 
 }  // namespace kestrel

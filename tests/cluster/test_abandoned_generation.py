@@ -77,3 +77,23 @@ def test_export_does_not_continue_from_the_start_of_a_skipped_generation(start_e
     assert len(rows) == 4
     for after in (rows[1]["sequence"], 2 * GENERATION_SIZE):
         assert desk.export_trades("--after", after) == rows[2:]
+
+
+def test_restored_generation_without_events_is_not_abandoned(start_exchange, tmp_path):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    execute_self_trade(cluster, 2)
+    cluster.run_command("backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup", 1)
+    cluster.run_command("backup", tmp_path / "empty")
+    cursor = query_executions(cluster, 1, {0: 0})[1].execution_cursor
+    restore_backup(cluster, tmp_path / "empty", 3)
+    execute_self_trade(cluster, 4)
+    cluster.run_command("backup", tmp_path / "newest")
+    restore_backup(cluster, tmp_path / "newest", 4)
+
+    rows = desk.export_trades()
+    assert len(rows) == 4 and desk.export_trades("--after", GENERATION_SIZE) == rows[2:]
+    desk.run_command("trades export --after", 2 * GENERATION_SIZE, expected_exit_code=1)
+    generations, marker = query_executions(cluster, 1, cursor)
+    assert (generations, marker.is_history_unavailable) == ([3, 3], False)

@@ -252,6 +252,10 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
   requests.copy_to_genesis(genesis);
   genesis.previous_last_sequences = context.genesis.previous_last_sequences;
   genesis.previous_last_sequences.push_back(result.last_sequence);
+  genesis.empty_ancestor_generations = context.genesis.empty_ancestor_generations;
+  if (result.last_sequence == get_generation_range(context.genesis.generation).after) {
+    genesis.empty_ancestor_generations.push_back(context.genesis.generation);
+  }
   genesis.first_counted_generation =
       context.genesis.first_counted_generation.value_or(genesis.generation);
   genesis.execution_totals = context.genesis.execution_totals;

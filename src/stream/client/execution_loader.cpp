@@ -37,12 +37,14 @@ std::span<const ExecutionTotal> find_totals(const Genesis& genesis, std::uint8_t
       [](const ExecutionTotal& total) { return std::pair{total.generation, total.account_id}; });
 }
 
-/// Returns whether this history has no event of the cursor's `generation`. That generation may have
-/// started from any earlier state, such as an older backup, and the cursor does not identify it.
+/// Returns whether this history does not contain the cursor's `generation`. That generation may
+/// have started from any earlier state, such as an older backup, and the cursor does not identify
+/// it.
 bool is_abandoned_generation(const Genesis& genesis, std::uint8_t generation) {
   const auto& last_sequences = genesis.previous_last_sequences;
-  return generation < last_sequences.size() ? is_generation_base(last_sequences[generation])
-                                            : generation > last_sequences.size();
+  return generation < last_sequences.size()
+             ? is_skipped_generation(genesis, get_generation(last_sequences[generation]))
+             : generation > last_sequences.size();
 }
 
 /// Returns false if the account has no execution in the earlier generations that precede the

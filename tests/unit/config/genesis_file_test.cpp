@@ -38,7 +38,8 @@ class GenesisFileTest : public ScratchFilesTest {
       .previous_last_sequences = {Sequence{18}},
       .day_start_sequence = Sequence{19},
       .first_counted_generation = 2,
-      .execution_totals = {{AccountId{7}, 2, EngineId{1}, 0, 20, Sequence{21}, Epoch{22}}}};
+      .execution_totals = {{AccountId{7}, 2, EngineId{1}, 0, 20, Sequence{21}, Epoch{22}}},
+      .empty_ancestor_generations = {1}};
 };
 
 TEST_F(GenesisFileTest, PreservesEveryField) {
@@ -51,6 +52,7 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
   EXPECT_EQ(loaded.previous_last_sequences, genesis_.previous_last_sequences);
   EXPECT_EQ(loaded.day_start_sequence, Sequence{19});
   EXPECT_EQ(loaded.first_counted_generation, 2);
+  EXPECT_THAT(loaded.empty_ancestor_generations, testing::ElementsAre(1));
   EXPECT_THAT(loaded.execution_totals.at(0),
               testing::FieldsAre(AccountId{7}, 2, EngineId{1}, 0, 20, Sequence{21}, Epoch{22}));
   EXPECT_EQ(loaded.logins.at(0).firm_id, FirmId{1});
