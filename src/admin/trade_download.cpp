@@ -123,13 +123,45 @@ Result<TradePage> fetch_page(ApiClient& client, const Endpoint& endpoint, const 
   return parse_page(client.call_endpoint(endpoint, values));
 }
 
+/// If a new generation has voided the "after" of `saved_values`, lowers it to the last valid
+/// sequence of its generation. The valid sequences are a prefix, so a binary search finds that one.
+Result<> clamp_checkpoint(ApiClient& client, const Endpoint& endpoint, Json& saved_values) {
+  const auto saved_sequence = saved_values.at("after").get<Sequence>();
+  const Sequence base = get_generation_range(get_generation(saved_sequence)).after;
+  // The number of valid sequences from `base` through `saved_sequence` is in [min_count,
+  // max_count].
+  std::uint64_t min_count = 0;
+  std::uint64_t max_count = to_underlying(saved_sequence) - to_underlying(base) + 1;
+  for (std::uint64_t offset = max_count - 1; min_count < max_count;
+       offset = (min_count + max_count) / 2) {
+    const auto response =
+        client.call_endpoint(endpoint, {{"after", base + offset}, {"through", base + offset}});
+    if (response && response->status == kHistoryMismatch.http_status) {
+      max_count = offset;
+    } else {
+      KESTREL_RETURN_IF_ERROR(parse_page(response));
+      min_count = offset + 1;
+    }
+  }
+  if (min_count == 0) {
+    return make_error(
+        "the file's checkpoint is of generation {}, which the cluster has skipped; export to a new "
+        "file",
+        get_generation(saved_sequence));
+  }
+  if (const Sequence last = base + (min_count - 1); last < saved_sequence) {
+    saved_values = {{"after", last}};
+  }
+  return {};
+}
+
 /// Continues after the file's last row, if the journal has that row. Its time and match number tell
 /// it apart from the row of any other history. If retention has removed the row, or the start of an
 /// export without rows, continues at `checkpoint`.
 Result<> resume_export(ApiClient& client, const Endpoint& endpoint, const ExportOutput& output,
                        const ExportCheckpoint& checkpoint, Json& values) {
   const auto sequence = output.get_resume_sequence();
-  const auto saved_values = checkpoint.load_values(output.get_resume_row());
+  auto saved_values = checkpoint.load_values(output.get_resume_row());
   if (!sequence && !saved_values) {
     return {};
   }
@@ -141,6 +173,7 @@ Result<> resume_export(ApiClient& client, const Endpoint& endpoint, const Export
   }
   const auto response = client.call_endpoint(endpoint, row_values);
   if (saved_values && response && response->status == kNotRetained.http_status) {
+    KESTREL_RETURN_IF_ERROR(clamp_checkpoint(client, endpoint, *saved_values));
     values.update(*saved_values);
     return {};
   }

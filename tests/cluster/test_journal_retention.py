@@ -185,6 +185,48 @@ def test_account_export_resumes_after_retention(start_exchange, tmp_path, row_co
     assert len(new_rows) == 2 and output_path.read_text() == "".join(old_lines + new_rows)
 
 
+def test_account_export_resumes_after_a_restore_voids_its_checkpoint(start_exchange, tmp_path):
+    cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1",
+                             "stream.retention_event_count=256")
+    desk = RiskDesk(cluster)
+    command = "trades export --account-id 1 --resume --output"
+    output_path = tmp_path / "trades"
+
+    def resume_copy(name):
+        for suffix in ("", ".checkpoint"):
+            shutil.copy(tmp_path / f"trades{suffix}", tmp_path / f"{name}{suffix}")
+        desk.run_command(command, tmp_path / name)
+
+    def restore_backup(generation):
+        cluster.run_command("down")
+        shutil.rmtree(cluster.directory)
+        cluster.run_command("restore", tmp_path / "backup", f"--generation={generation}")
+        cluster.start_nodes()
+
+    generate_reports(cluster, 2, account_id=1)
+    generate_reports(cluster, 20_000)
+    desk.run_command(command, output_path)
+    roll_day(desk)
+    trim_first_file(cluster)
+    cluster.run_command("backup", tmp_path / "backup")
+    desk.run_command("account deposit 2 1")
+    desk.run_command(command, output_path)
+    old_text = output_path.read_text()
+    generate_reports(cluster, 2, account_id=1)
+    resume_copy("void-row")
+    restore_backup(1)
+    resume_copy("skipped")
+    restore_backup(2)
+    generate_reports(cluster, 2, account_id=1)
+
+    for name, expected_message in [("void-row", "is void"), ("skipped", "has skipped")]:
+        result = desk.run_command(command, tmp_path / name, expected_exit_code=1)
+        assert expected_message in result.stderr
+    desk.run_command(command, output_path)
+    _, *new_rows = desk.run_command("trades export --after", 2 << 48).stdout.splitlines(True)
+    assert len(new_rows) == 2 and output_path.read_text() == old_text + "".join(new_rows)
+
+
 def test_export_names_a_range_that_every_replica_lost(start_exchange):
     cluster = start_exchange(*SMALL_FILES, "stream.retention_event_count=256")
     generate_reports(cluster, 20_000)
