@@ -368,7 +368,7 @@ def test_backup_names_a_disk_that_fills_during_a_copy(start_exchange, tmp_path, 
     assert "No space left on device" in capfd.readouterr().err
 
 
-@pytest.mark.xfail(reason="runbook-12: a backup reads only this host's replicas")
+@pytest.mark.xfail(reason="runbook-12: a backup reads only this host's replicas", strict=True)
 def test_backup_reads_a_corrupt_journal_block_from_another_host(init_exchange, watch_directory,
                                                                 tmp_path):
     hosts = Hosts(init_exchange, watch_directory, *SMALL_JOURNALS)

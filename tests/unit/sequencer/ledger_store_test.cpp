@@ -38,6 +38,11 @@ TEST(LedgerStoreTest, ExecutionCountsSurviveACheckpoint) {
   Sequence sequence{get_generation_base(1)};
   for (const std::uint32_t id : {9, 4, 5}) {
     store.add_ledger(make_ledger({AccountId{id}}, 1));
+    StreamEvent event = make_event(EventType::kEpochGranted, AccountId{id},
+                                   EpochChange{.epoch = Epoch{get_generation_base(1) + id}});
+    event.sequence = sequence = sequence + 1;
+    event.owner = GatewayId{0};
+    store.link_event(event);
   }
   for (const auto& [id, engine_id] :
        {std::pair{9U, EngineId{0}}, {5U, EngineId{63}}, {5U, EngineId{63}}}) {
@@ -53,9 +58,9 @@ TEST(LedgerStoreTest, ExecutionCountsSurviveACheckpoint) {
   EXPECT_THAT(
       loaded_store.list_execution_totals(),
       testing::ElementsAre(testing::FieldsAre(AccountId{5}, 1, EngineId{63}, 0, 2, sequence,
-                                              store.find_ledger(AccountId{5}).value().epoch),
+                                              Epoch{get_generation_base(1) + 5}),
                            testing::FieldsAre(AccountId{9}, 1, EngineId{0}, 0, 1, sequence - 2,
-                                              store.find_ledger(AccountId{9}).value().epoch)));
+                                              Epoch{get_generation_base(1) + 9})));
 }
 
 }  // namespace
