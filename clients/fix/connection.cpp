@@ -233,13 +233,14 @@ void Connection::drain_cancels() {
   if (SessionEngine* engine = get_engine()) {
     const OrderTracker& tracker = session_->get_tracker();
     const auto has_cancel = [&] { return engine->is_logged_on() && input_.has_cancel(); };
+    const std::size_t output_size = output_.size();
     for (int count = 0; count < kMaxMessagesPerPoll && has_cancel() && !tracker.has_mass_cancel();
          ++count) {
       engine->abandon_resend();
       input_.process_message(*engine);
-      output_.clear();  // Only the loss of the socket leaves the engine logged on.
     }
     session_->process_mass_cancel_slice();
+    output_.resize(output_size);  // The client gets these messages by a resend, if at all.
     has_pending_work_ = has_cancel() || tracker.has_mass_cancel();
     if (has_pending_work_) {
       return;
@@ -261,7 +262,12 @@ void Connection::close(const std::string& reason) {
   }
   is_closed_ = true;
   if (SessionEngine* engine = get_engine()) {
-    engine->end_session(reason);
+    if (input_.has_cancel()) {  // drain_cancels requires an engine that is logged on.
+      spdlog::info("login {} is logged out: {:.200}", session_->get_username(), reason);
+      engine->end_output(reason);
+    } else {
+      engine->end_session(reason);
+    }
     return;
   }
   spdlog::info("refusing the logon of {:.16}: {:.200}", client_comp_id_, reason);

@@ -48,12 +48,10 @@ void Session::poll_gateway() {
   std::array<std::byte, kReadSize> buffer;
   const Result<Bytes> input = socket_.read(buffer);
   if (!input) {
+    discount_login();  // A draining or isolated gateway refuses a login by closing its connection.
     client_.on_disconnect(context_.now.monotonic, input.error().message);
   } else if (!input->empty()) {
     client_.on_data(*input, std::chrono::steady_clock::now());
-  }
-  if (client_.get_stop_reason() == ClientStopReason::kNotAuthorized) {
-    discount_login();
   }
   tracker_.repeat_cancels(std::exchange(restated_order_ids_, {}));
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
@@ -111,7 +109,7 @@ void Session::connect(std::size_t gateway_index) {
 /// A login may take an epoch although its answer never arrives.
 std::size_t Session::write(Bytes bytes) {
   const std::size_t byte_count = is_flushing_ ? socket_.write(bytes) : 0;
-  if (byte_count > 0 && std::exchange(is_login_unsent_, false) &&
+  if (byte_count > 0 && std::exchange(is_login_unsent_, false) && !client_.can_resume_session() &&
       store_.get_ownership().exclusive_epoch != Epoch{}) {
     store_.add_login_count(1);
     is_login_counted_ = true;
@@ -119,7 +117,8 @@ std::size_t Session::write(Bytes bytes) {
   return byte_count;
 }
 
-/// The last login took no epoch.
+/// Has no effect after Login Accepted. If the login did take an epoch, that epoch counts as another
+/// client's, which can give `outcome_unknown` but no wrong Trade.
 void Session::discount_login() {
   if (std::exchange(is_login_counted_, false)) {
     store_.add_login_count(-1);
@@ -155,9 +154,8 @@ void Session::on_fix_disconnect(const std::string& cause) {
 void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginAccepted& /*login*/,
                                bool is_resumed) {
   is_authenticated_ = true;
-  if (is_resumed) {
-    discount_login();
-  } else {
+  is_login_counted_ = false;
+  if (!is_resumed) {
     context_.recovery_count.add();
     tracker_.start_recovery();
   }

@@ -72,6 +72,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
 
   void on_session_start(std::size_t gateway_index, const soup::LoginAccepted& login,
                         bool is_resumed) override;
+  void on_login_rejected() override { discount_login(); }
   void on_session_end() override {}
   void on_request(Bytes /*message*/) override {}
   void on_report(Bytes message) override;
@@ -93,7 +94,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   bool is_disconnected_ = false;
   bool is_flushing_ = false;
   bool is_login_unsent_ = false;
-  bool is_login_counted_ = false;
+  bool is_login_counted_ = false;  // Refers to the login that awaits its answer.
   bool is_day_requested_ = false;
   MonotonicTime log_interval_end_;
   int logged_refusal_count_ = 0;  // In that interval.

@@ -142,6 +142,28 @@ def test_stop_waits_for_a_pending_cancel(fix_adapter):
     assert open_session(fix_adapter.cluster).restated_orders == {}
 
 
+@pytest.mark.parametrize("cancel", [make_cancel("b", "a"), make_mass_cancel("b")])
+def test_stop_pursues_the_held_cancel_of_a_connected_client(fix_adapter, cancel):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    for gateway in reversed(fix_adapter.cluster.gateways):  # The adapter's is last: no failover.
+        gateway.kill()
+    fix_adapter.wait_for_log_message("lost gateway")
+    connection.send_message(cancel)
+    # This Logon is refused at once, and not before the adapter has read the cancel.
+    assert RawConnection(fix_adapter).send_logon(Username="OTHER").receive_message() is None
+    fix_adapter.process.terminate()
+    connection.skip_to_message(MsgType=5, Text="the adapter is stopping")
+    assert connection.receive_message() is None
+    fix_adapter.cluster.start_nodes()
+    assert fix_adapter.process.wait(TIMEOUT_SECONDS) == 0
+    assert open_session(fix_adapter.cluster).restated_orders == {}
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(dict(MsgType=0))
+    connection.skip_to_message(ExecType=4, LeavesQty=0)
+
+
 @pytest.mark.xfail(reason="fix-stop-drops-cancels: the restarted adapter has no password",
                    strict=True)
 def test_pending_cancel_survives_a_crash_without_a_logon(fix_adapter):
@@ -234,9 +256,8 @@ def test_resends_are_not_executed_before_the_first_recovery(fix_adapter):
     connection.expect_message(ExecType="D", LeavesQty=10)
 
 
-@pytest.mark.parametrize(("is_filled", "symbol"),
-                         [(False, SYMBOLS[0]), (True, SYMBOLS[1]), (True, SYMBOLS[0])])
-def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, is_filled, symbol):
+def store_lost_order(fix_adapter):
+    """Leave the order "lost" in the stopped adapter's database, and in no gateway."""
     cluster = fix_adapter.cluster
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
@@ -252,6 +273,14 @@ def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, 
     fix_adapter.stop_process()
     kill_nodes(cluster.gateways)
     cluster.start_nodes()
+    return connection
+
+
+@pytest.mark.parametrize(("is_filled", "symbol"),
+                         [(False, SYMBOLS[0]), (True, SYMBOLS[1]), (True, SYMBOLS[0])])
+def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, is_filled, symbol):
+    cluster = fix_adapter.cluster
+    connection = store_lost_order(fix_adapter)
     if is_filled:
         open_session(cluster, 2).enter_order(10, side="S", symbol=symbol)
         assert open_session(cluster).execute_order(10, symbol=symbol).order_id == 1
@@ -265,6 +294,51 @@ def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, 
         connection.expect_message(ExecType=3, ClOrdID="lost", CumQty=0, Text="outcome_unknown")
     else:
         connection.expect_message(ExecType=8, ClOrdID="lost", CumQty=0)
+
+
+def skip_after_slow_logon(start_time):
+    if time.monotonic() - start_time >= 1:
+        pytest.skip("the host was so slow that a gateway login may have timed out")
+
+
+def test_drained_gateway_does_not_hide_an_ouch_login(fix_adapter):
+    cluster = fix_adapter.cluster
+    connection = store_lost_order(fix_adapter)
+    cluster.run_command("drain", "gateway-0")
+    open_session(cluster, 2, gateway_index=1).enter_order(10, side="S")
+    assert open_session(cluster, gateway_index=1).execute_order(10).order_id == 1
+    fix_adapter.start_process()
+    start_time = time.monotonic()
+    connection = log_on(fix_adapter, connection.next_number)
+    skip_after_slow_logon(start_time)
+    connection.expect_message(Headline="unknown_execution")
+    connection.expect_message(ExecType=3, ClOrdID="lost", CumQty=0, Text="outcome_unknown")
+
+
+@pytest.mark.parametrize("answer", [
+    pytest.param(b"\x00\x02JS", id="login_rejected"),
+    pytest.param(b"", id="timeout", marks=pytest.mark.xfail(
+        reason="fix-2: a login that times out is counted although it took no epoch"))])
+def test_failed_gateway_login_does_not_hide_an_ouch_login(fix_adapter, answer):
+    cluster = fix_adapter.cluster
+    connection = store_lost_order(fix_adapter)
+    open_session(cluster, 2).enter_order(10, side="S")
+    assert open_session(cluster).execute_order(10).order_id == 1
+    with socket.create_server((fix_adapter.host, 0)) as mock_gateway:
+        mock_gateway.settimeout(TIMEOUT_SECONDS)
+        addresses = ["%s:%d" % mock_gateway.getsockname(), *cluster.gateway_addresses]
+        fix_adapter.command[fix_adapter.command.index("--gateways") + 1] = ",".join(addresses)
+        fix_adapter.start_process()
+        start_time = time.monotonic()
+        connection = RawConnection(fix_adapter, connection.next_number).send_logon()
+        gateway_socket, _ = mock_gateway.accept()
+    with gateway_socket:
+        assert gateway_socket.recv(1024)
+        gateway_socket.sendall(answer)
+        connection.expect_message(MsgType="A")
+    if answer:
+        skip_after_slow_logon(start_time)
+    connection.expect_message(Headline="unknown_execution")
 
 
 def log_out_unanswered(fix_adapter, connection, *requests):

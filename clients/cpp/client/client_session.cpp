@@ -172,7 +172,7 @@ void ClientSession::on_packet(const soup::Packet& packet, MonotonicTime now) {
 
 void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
   const auto login = soup::decode_login_accepted(payload);
-  const bool is_resumed = resumable_gateway_index_ == gateway_index_;
+  const bool is_resumed = can_resume_session();
   if (!login || (is_resumed ? *login != position_ : login->sequence_number != 1)) {
     on_protocol_error("Login Accepted does not match the login request", now);
     return;
@@ -200,9 +200,12 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
 
 void ClientSession::on_login_rejected(Bytes payload, MonotonicTime now) {
   is_login_written_ = false;  // A rejected login acquires no account.
+  if (tap_ != nullptr) {
+    tap_->on_login_rejected();
+  }
   if (soup::decode_login_rejected(payload) == soup::LoginRejectReason::kNotAuthorized) {
     stop_session(ClientStopReason::kNotAuthorized, "the username or password was rejected");
-  } else if (resumable_gateway_index_ == gateway_index_) {
+  } else if (can_resume_session()) {
     restart_session("the session cannot be resumed", now);
   } else {
     fail_over("the gateway does not accept sessions", now);

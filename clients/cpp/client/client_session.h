@@ -97,6 +97,10 @@ class ClientSession {
   /// Returns whether an accepted Cancel, Modify or Mass Cancel has yet to take effect.
   [[nodiscard]] bool has_pending_reductions() const;
   [[nodiscard]] std::optional<ClientStopReason> get_stop_reason() const { return stop_reason_; }
+  /// Returns whether a login at the current gateway is a resume, which takes no epoch.
+  [[nodiscard]] bool can_resume_session() const {
+    return resumable_gateway_index_ == gateway_index_;
+  }
   [[nodiscard]] std::size_t get_gateway_index() const { return gateway_index_; }
   [[nodiscard]] std::size_t get_output_size() const { return writer_.get_size(); }
   [[nodiscard]] OrderId get_next_order_id(std::uint8_t account_index) const {

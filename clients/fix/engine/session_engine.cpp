@@ -320,14 +320,18 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   }
 
   /// A QuickFIX initiator counts a Logout that is ahead of sequence, and so skips a message.
-  void end_session(const std::string& reason) {
+  void end_output(const std::string& reason) {
     if (is_resending() || may_request_resend_) {
       logout_text_ = reason;
       abandon_resend();
-      session_.disconnect();
     } else {
-      send_logout(reason);
+      send_message({{Tag::kMsgType, FIX::MsgType_Logout}, {Tag::kText, reason}});
     }
+  }
+
+  void end_session(const std::string& reason) {
+    end_output(reason);
+    session_.disconnect();
   }
 
  private:
@@ -609,6 +613,8 @@ void SessionEngine::abandon_resend() { implementation_->abandon_resend(); }
 bool SessionEngine::is_logged_on() const { return implementation_->get_session().isLoggedOn(); }
 
 void SessionEngine::send_message(const Message& message) { implementation_->send_message(message); }
+
+void SessionEngine::end_output(const std::string& reason) { implementation_->end_output(reason); }
 
 void SessionEngine::end_session(const std::string& reason) { implementation_->end_session(reason); }
 

@@ -87,6 +87,8 @@ class SessionEngine {
   void send_message(const Message& message);
   /// Disconnects, after a Logout with `reason` unless the client may still be missing messages.
   void end_session(const std::string& reason);
+  /// Like end_session, but the engine still processes input. The client must get no later output.
+  void end_output(const std::string& reason);
   bool is_logged_on() const;
   /// Returns whether the Logon was ahead of sequence, and nothing has arrived in sequence since.
   /// The client may then refuse the adapter's sequence numbers too.
