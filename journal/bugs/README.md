@@ -5,6 +5,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
+- [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
+- [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [K8](K8.md): Accepted timestamps of two gateways can contradict the log's order
 - [K9](K9.md): an order executed long after its 1 s deadline
@@ -17,6 +19,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Partly fixed
 
+- [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
 - [fix-2](fix-2.md): another client's execution was reported as a trade of a FIX order
 - [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [journals-4](journals-4.md): a replaced password resumed a session at a gateway without the sequencer
@@ -40,6 +43,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [adapter-1](adapter-1.md): after a lost FIX state directory, a live order was rejected as stale and then entered again
 - [adapter-2](adapter-2.md): the FIX adapter's own login made an execution `outcome_unknown`
 - [adapter-3](adapter-3.md): the FIX adapter's query of its epoch was dropped, or sent during a day roll
+- [arrivals-1](arrivals-1.md): a login after a gateway's pause was dated at the pause's start and got End of Session
+- [arrivals-2](arrivals-2.md): a library's immediate next login at a paused gateway stopped it
+- [arrivals-3](arrivals-3.md): a forward step of the wall clock stopped a library that was failing over
+- [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
 - [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
 - [clients-2](clients-2.md): cancels that preceded a logout were discarded
 - [clients-3](clients-3.md): the automatic return left a working session for a gateway where no login could complete

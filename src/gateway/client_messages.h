@@ -119,11 +119,12 @@ class ReportSink {
 
 /// What decides whether a login takes an account from another one.
 struct LoginTerms {
-  Epoch expected_epoch{};  // If set, the account must have had no later owner.
-  MonotonicTime arrival_time;
+  Epoch expected_epoch{};      // If set, the account must have had no later owner.
+  MonotonicTime arrival_time;  // The earliest possible.
+  MonotonicTime max_arrival_time = arrival_time;  // The login yields only to a later arrival.
   /// Set if requests preceded Login Accepted: the stream was applied through it at `arrival_time`.
   std::optional<Sequence> early_request_sequence;
-  /// The connection has closed behind a cancel. Only an owner can apply that, and no client would
+  /// The connection closes behind a cancel. Only an owner can apply that, and no client would
   /// learn of a refusal, so the login yields to no other.
   bool is_abandoned = false;
 };

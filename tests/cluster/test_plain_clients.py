@@ -101,6 +101,53 @@ def test_login_that_waits_through_a_sequencer_restart_yields(start_exchange):
     later.enter_order(1)
 
 
+@pytest.mark.parametrize("is_sent_during_pause", [False, True])
+def test_next_login_on_an_older_connection_gets_the_account(start_exchange, is_sent_during_pause):
+    cluster = start_exchange()
+    standby = RawSession(cluster.gateways[0])
+    cluster.gateways[0].pause()
+    sleep_until(time.monotonic() + 0.3)  # The gateway tolerates a delay of 100 ms.
+    open_session(cluster, 1, 1).socket.close()
+    if not is_sent_during_pause:
+        cluster.gateways[0].resume()
+    standby.socket.sendall(soup.encode_login_request(*get_credentials(cluster, 1)))
+    if is_sent_during_pause:
+        sleep_until(time.monotonic() + 0.3)
+        cluster.gateways[0].resume()
+    standby.expect_login()
+    standby.receive_restatement()
+    assert standby.restated_orders == {}
+
+
+def test_undated_login_with_an_order_is_closed_and_takes_no_account(start_exchange):
+    cluster = start_exchange()
+    cluster.gateways[0].pause()
+    earlier = send_login(cluster)
+    earlier.send_order(1)
+    sleep_until(time.monotonic() + 0.3)  # The gateway tolerates a delay of 100 ms.
+    later = open_session(cluster, 1, 1)
+    earlier.socket.sendall(soup.encode_packet(soup.CLIENT_HEARTBEAT))  # Replaces the timestamp.
+    cluster.gateways[0].resume()
+    while packet := earlier.receive_packet():
+        assert packet.packet_type != soup.END_OF_SESSION
+    later.send_requests(AccountQuery())
+    later.expect_report(AccountQueryResponse, next_order_id=1)
+
+
+@pytest.mark.xfail(reason="arrivals-6: the login dates from the start of the pause", strict=False)
+def test_own_previous_login_does_not_close_the_next(start_exchange):
+    cluster = start_exchange()
+    cluster.gateways[0].pause()
+    open_session(cluster, 1, 1).socket.close()
+    sleep_until(time.monotonic() + 0.3)  # The gateway tolerates a delay of 100 ms.
+    session = send_login(cluster)
+    session.send_order(1)
+    sleep_until(time.monotonic() + 0.2)
+    cluster.gateways[0].resume()
+    session.expect_login()
+    session.expect_report(Accepted)
+
+
 def test_client_returns_to_its_restarted_gateway(start_exchange):
     cluster = start_exchange()
     config = SessionConfig(return_interval=0.1, silence_timeout=10, login_timeout=10)

@@ -9,6 +9,13 @@ constexpr Duration kIdleKillProbeInterval = 1s;
 
 Epoch get_next_epoch(Epoch epoch) { return Epoch{to_underlying(epoch) + 1}; }
 
+// Such a login is closed if its earliest possible arrival loses, so that its client can retry. A
+// grant would end both sessions, because the other login may have declared its requests dead.
+bool has_undated_requests(const LoginTerms& terms) {
+  return terms.early_request_sequence &&
+         terms.max_arrival_time - terms.arrival_time > kLateGrantDelay;
+}
+
 }  // namespace
 
 Ownership::Ownership(const NodeContext& node, const AccountContext& context, AccountTable& accounts,
@@ -29,6 +36,9 @@ Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
                                     bool cancel_on_disconnect, const LoginTerms& terms) {
   if (Account* const previous = accounts_.find_current(account_id)) {
     if (is_superseded(terms, *previous)) {
+      if (has_undated_requests(terms)) {
+        client.send_report({.type = ReportType::kOvertaken, .code = 1});
+      }
       move_count_.add();
       return accounts_.add_moved_account(account_id, client);
     }
@@ -53,7 +63,9 @@ Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
 // its end marker may have declared dead.
 bool Ownership::is_superseded(const LoginTerms& terms, const Account& owner) const {
   const LoginTerms& owner_terms = claims_.at(owner.get_id()).terms;
-  return !terms.is_abandoned && terms.arrival_time < owner_terms.arrival_time &&
+  const MonotonicTime arrival_time =
+      has_undated_requests(terms) ? terms.arrival_time : terms.max_arrival_time;
+  return !terms.is_abandoned && arrival_time < owner_terms.arrival_time &&
          context_.now.monotonic - terms.arrival_time > kLateGrantDelay &&
          (owner_terms.expected_epoch == Epoch{} ||
           (terms.early_request_sequence && owner.get_epoch() != Epoch{}));
@@ -94,10 +106,23 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
   } else if (reply.status == RequestStatus::kAccountKilled) {
     on_kill_confirmed(account, claim, reply.epoch);
   } else if (is_unconditional && reply.status == RequestStatus::kStaleEpoch) {
-    on_account_lost(account, /*may_be_withdrawal=*/false);
+    on_login_refused(account, claim.terms);
   } else {
     on_account_lost(account, may_have_missed_withdrawal(account));
   }
+}
+
+// The first request has the earliest possible arrival, so that its record supersedes no later
+// login. End of Session is final, so it requires that the latest possible arrival loses too.
+void Ownership::on_login_refused(Account& account, LoginTerms& terms) {
+  if (has_undated_requests(terms)) {
+    account.mark_move_unconfirmed();
+    account.get_client().send_report({.type = ReportType::kOvertaken, .code = 1});
+  } else if (terms.arrival_time < terms.max_arrival_time && account.get_client().sink != nullptr) {
+    terms.arrival_time = terms.max_arrival_time;
+    return send_login_request(account.get_id(), terms);
+  }
+  on_account_lost(account, /*may_be_withdrawal=*/false);
 }
 
 // The sequencer gives a withdrawal to another gateway once the owner's channel has closed. End of

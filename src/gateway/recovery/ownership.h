@@ -84,6 +84,7 @@ class Ownership {
   void send_acquire_request(AccountId account_id);
   void check_overtaken_login(Account& account, const Claim& claim, const AcquireReply& grant) const;
   void on_grant(Account& account, Claim& claim, const AcquireReply& grant);
+  void on_login_refused(Account& account, LoginTerms& terms);
   void on_account_lost(Account& account, bool may_be_withdrawal);
   [[nodiscard]] bool may_have_missed_withdrawal(const Account& account) const;
   void on_kill_confirmed(Account& account, Claim& claim, Epoch epoch);

@@ -51,6 +51,27 @@ class AppliedPositions {
   boost::circular_buffer<AppliedPosition> samples_{256};
 };
 
+/// Detects forward steps of the wall clock. A slew changes the monotonic clock equally.
+class ClockSteps {
+ public:
+  static constexpr Duration kMinStep = 5ms;  // A smaller step is not detected.
+
+  void add_reading(const ClockReading& now) {
+    const Duration offset = now.wall.time_since_epoch() - now.monotonic.time_since_epoch();
+    if (offset_ && offset - *offset_ >= kMinStep) {
+      last_step_time_ = now.monotonic;
+    }
+    offset_ = offset;
+  }
+
+  /// Returns the time of the first reading after the newest step, or MonotonicTime::min().
+  [[nodiscard]] MonotonicTime get_last_step_time() const { return last_step_time_; }
+
+ private:
+  std::optional<Duration> offset_;
+  MonotonicTime last_step_time_ = MonotonicTime::min();
+};
+
 /// Recently rejected pairs of username and password. A pair replaces the one with the same hash.
 class FailedLogins {
  public:

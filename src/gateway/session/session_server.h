@@ -43,6 +43,7 @@ class SessionServer {
   }
   /// Call it every few milliseconds.
   void sample_stream_position() {
+    clock_steps_.add_reading(now_);
     positions_.add_sample({now_.monotonic, stream_.get_applied_sequence()});
   }
   /// While draining, a login closes its connection and sessions are ended one at a time, so
@@ -91,9 +92,11 @@ class SessionServer {
     std::uint32_t peer_address = 0;
     ReadBarrier barrier;
     AppliedPosition arrival;
+    MonotonicTime max_arrival_time;
     ByteBuffer early_packets;                 // They followed the request.
     bool has_cancel = false;                  // Among `early_packets`.
     bool has_order_id = false;                // Likewise: any request but a query.
+    bool has_logout_after_cancel = false;     // Likewise.
     bool has_heartbeats = false;              // See soup::kReportWaitsText.
     bool has_throttle_slot = false;           // See LoginThrottle::Entry::begin_wait.
     std::optional<MonotonicTime> check_time;  // Set in `delayed_logins_`.
@@ -124,6 +127,7 @@ class SessionServer {
 
   bool on_login_request(Connection& connection, Bytes payload);
   [[nodiscard]] AppliedPosition estimate_arrival(const Connection& connection) const;
+  [[nodiscard]] MonotonicTime estimate_max_arrival_time(const Connection& connection);
   void queue_early_packet(PendingLogin& login, const soup::Packet& packet);
   void decide_due_logins();
   void decide_delayed_logins();
@@ -200,6 +204,7 @@ class SessionServer {
   std::size_t abandoned_login_count_ = 0;   // Of both lists.
   Sequence rejoin_sequence_{};
   Sequence day_start_sequence_{};  // Of the newest market open since the first join.
+  ClockSteps clock_steps_;
   AppliedPositions positions_;
   LoginThrottle login_throttle_;
   FailedLogins failed_logins_;

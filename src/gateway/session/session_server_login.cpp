@@ -55,9 +55,10 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
   if (request->session_name == kProbeSessionName) {
     health_.probe_account_services(now_.monotonic);
   }
-  connection.pending_login = waiting_logins_.insert(
-      waiting_logins_.end(),
-      {*request, &connection, connection.peer_address, stream_.request_read_barrier(), arrival});
+  connection.pending_login =
+      waiting_logins_.insert(waiting_logins_.end(), {*request, &connection, connection.peer_address,
+                                                     stream_.request_read_barrier(), arrival,
+                                                     estimate_max_arrival_time(connection)});
   if (sessions_.contains(request->session_name)) {
     health_.request_credential_changes(now_.monotonic);
     (*connection.pending_login)->service_reply_deadline = now_.monotonic + kServiceReplyTimeout;
@@ -79,6 +80,14 @@ AppliedPosition SessionServer::estimate_arrival(const Connection& connection) co
                                           : AppliedPosition{now, stream_.get_applied_sequence()};
 }
 
+// The kernel's timestamp is a wall time, so a later forward step of that clock overstates the age.
+MonotonicTime SessionServer::estimate_max_arrival_time(const Connection& connection) {
+  clock_steps_.add_reading(now_);
+  const MonotonicTime time =
+      now_.monotonic - transport_.get_input_age(connection.id) + ClockSteps::kMinStep;
+  return std::min(std::max(time, clock_steps_.get_last_step_time()), now_.monotonic);
+}
+
 void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& packet) {
   const bool was_paused = login.early_packets.size() > kMaxEarlyPacketBytes;
   soup::append_packet(login.early_packets, packet.type, packet.payload);
@@ -87,6 +96,8 @@ void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& 
       login.has_cancel |= is_cancel(*request);
       login.has_order_id |= !std::holds_alternative<ouch::AccountQuery>(*request);
     }
+  } else if (packet.type == soup::PacketType::kLogoutRequest) {
+    login.has_logout_after_cancel = login.has_cancel;
   }
   if (!was_paused && login.early_packets.size() > kMaxEarlyPacketBytes) {
     transport_.set_reading_paused(login.connection->id, true);
@@ -331,7 +342,8 @@ void SessionServer::start_session(Session& session, const PendingLogin& login) {
   LoginTerms terms{
       .expected_epoch = is_conditional ? Epoch{login.request.sequence_number} : Epoch{},
       .arrival_time = login.arrival.time,
-      .is_abandoned = login.connection == nullptr};
+      .max_arrival_time = std::max(login.max_arrival_time, login.arrival.time),
+      .is_abandoned = login.connection == nullptr || login.has_logout_after_cancel};
   // A client that sent requests before Login Accepted may since have been told that they are dead.
   // The unread input of a paused connection can hold some too.
   if (!terms.is_abandoned &&

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/password.h"
 #include "io/login_throttle.h"
 #include "unit/gateway/gateway_fixture.h"
@@ -28,6 +30,19 @@ class LoginTest : public GatewayTest {
   void start_sequencer_outage() {
     get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
       return source.role == Role::kSequencer && destination.role == Role::kGateway;
+    });
+  }
+
+  static void send_logout(TestClient& client) {
+    ByteBuffer bytes;
+    soup::append_packet(bytes, soup::PacketType::kLogoutRequest);
+    client.send_bytes(bytes);
+  }
+
+  void delay_acquire_requests() {
+    get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
+      return source == kGateway0 && destination.role == Role::kSequencer &&
+             kind == MessageKind::kChannel;
     });
   }
 
@@ -337,6 +352,80 @@ TEST_P(LoginOrderTest, CancelOfAClosedConnectionPassesALaterLogin) {
               ElementsAre("login 1", "event S"));
 }
 
+TEST_P(LoginOrderTest, CancelBeforeAQueuedLogoutPassesALaterLogin) {
+  get_cluster().run_for(1s);
+  start_session("TRADER", GetParam()).execute_requests(make_buy(1, 1));
+  TestClient earlier = connect_late_client(500ms);
+  earlier.send_requests(make_cancel(1), make_buy(2, 1));
+  send_logout(earlier);
+  get_cluster().run_for(100ms);
+  EXPECT_THAT(connect_client(make_login("TRADER"), 1).receive_packets(),
+              ElementsAre("login 1", "event S"));
+}
+
+/// Expected to fail: arrivals-4 in journal/bugs.
+TEST_F(LoginTest, KnownBugCancelBeforeALogoutDuringTheTakeoverPassesALaterLogin) {
+  start_session("TRADER", 1).execute_requests(make_buy(1, 1));
+  delay_acquire_requests();
+  TestClient earlier = connect_client(make_login("TRADER"));
+  EXPECT_THAT(earlier.receive_packets(), ElementsAre("login 1", "event S"));
+  earlier.send_requests(make_cancel(1));
+  send_logout(earlier);
+  get_cluster().run_for(300ms);
+  connect_client(make_login("TRADER"), 1).receive_packets();
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(200ms);
+  const Packets packets = connect_client(make_login("TRADER"), 1).receive_packets();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("login 1", "event S")), "packets");
+}
+
+TEST_P(LoginOrderTest, WallClockStepDoesNotEndTheLaterLogin) {
+  TestClient earlier = start_session("TRADER", GetParam());
+  get_cluster().run_for(500ms);
+  get_cluster().step_wall_clock(2s);
+  get_cluster().run_for(10ms);
+  EXPECT_THAT(connect_late_client(2s).receive_packets(100ms), ElementsAre("login 1", "event S"));
+  EXPECT_THAT(earlier.receive_packets(), ElementsAre("Z", "closed"));
+}
+
+TEST_P(LoginOrderTest, OrderForASupersededAccountClosesAPlainSession) {
+  get_cluster().run_for(1s);
+  start_session("BROKER", GetParam());
+  get_cluster().run_for(1s);
+  // A conditional login takes only the first account.
+  soup::LoginRequest request = make_login("BROKER");
+  request.session_name = soup::kConditionalSessionName;
+  request.sequence_number = 2;
+  connect_client(request, GetParam()).receive_packets();
+  TestClient broker{get_cluster(), 0};
+  broker.get_socket().input_age = 500ms;
+  broker.send_login(make_login("BROKER"));
+  broker.send_requests(ouch::CancelOrder{.order_id = OrderId{1}, .account_index = 1});
+  EXPECT_THAT(broker.receive_packets(100ms), ElementsAre("login 1", "event S"));
+  EXPECT_THAT(broker.execute_requests(make_buy(1, 1)),
+              ElementsAre(StartsWith("+an order is for an account that moved"), "closed"));
+}
+
+/// Expected to fail: arrivals-7 in journal/bugs.
+TEST_F(LoginTest, KnownBugOneOfTwoSimultaneousLoginsKeepsTheAccount) {
+  get_cluster().run_for(1s);
+  delay_acquire_requests();
+  TestClient earlier = connect_late_client(0ms);
+  earlier.send_requests(make_buy(1, 1));
+  get_cluster().run_for(10ms);
+  TestClient later = connect_client(make_login("TRADER"), 1);
+  get_cluster().run_for(10ms);
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
+    return source.role == Role::kSequencer && destination == kGateway0 &&
+           kind == MessageKind::kChannel;
+  });
+  get_cluster().run_for(120ms);
+  get_cluster().set_delay_filter({});
+  get_cluster().run_for(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(earlier.get_socket().is_closed, later.get_socket().is_closed),
+                          "true vs true");
+}
+
 TEST_P(LoginOrderTest, LaterOfTwoWaitingLoginsKeepsItsOrders) {
   get_cluster().run_for(1s);
   TestClient earlier{get_cluster(), GetParam()};
@@ -366,10 +455,7 @@ TEST_F(LoginTest, EndMarkerLongBeforeAGrantKeepsItsOrdersDead) {
 }
 
 TEST_F(LoginTest, DelayedAcquireRequestYieldsToALaterLogin) {
-  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
-    return source == kGateway0 && destination.role == Role::kSequencer &&
-           kind == MessageKind::kChannel;
-  });
+  delay_acquire_requests();
   TestClient earlier = connect_client(make_login("TRADER"));
   EXPECT_THAT(earlier.receive_packets(300ms), ElementsAre("login 1", "event S"));
   TestClient later = start_session("TRADER", 1);

@@ -63,6 +63,7 @@ class TestCluster {
   TestCluster(const ClusterConfig& config, Genesis genesis);
 
   void run_for(Duration duration);
+  void step_wall_clock(Duration step) { now_.wall += step; }
 
   /// Matching datagrams are lost.
   void set_drop_filter(DatagramFilter filter) { drop_filter_ = std::move(filter); }

@@ -1,0 +1,18 @@
+# arrivals-6: a client's own finished login gets its next one closed
+
+Status: open. 22a83c2 does not have it. The client can log in again.
+
+Found by: a model tester.
+
+Symptom: During a gateway's pause, a client logs in elsewhere, disconnects, and sends Login and Enter to the paused
+gateway. That closes the session: 34 of 13,436 logins under a load with pauses.
+
+Cause: `check_overtaken_login` compares the previous grant with the gateway's stream position at the pause's start. The
+reply has that grant's age only if it is below 100 ms.
+
+Fix: None was tried. The reply could always have the age, but that loosens the guard that keeps dead orders dead, and
+the log time jumps at a restart of the group.
+
+Test: `test_own_previous_login_does_not_close_the_next`, as an expected failure.
+
+Cost: None.
