@@ -164,6 +164,55 @@ def test_stop_pursues_the_held_cancel_of_a_connected_client(fix_adapter, cancel)
     connection.skip_to_message(ExecType=4, LeavesQty=0)
 
 
+def stop_with_held_input(fix_adapter, connection):
+    """Send SIGTERM once the adapter has read `connection`'s input, and restart the killed nodes."""
+    # This Logon is refused at once, and not before the adapter has read the earlier input.
+    assert RawConnection(fix_adapter).send_logon(Username="OTHER").receive_message() is None
+    fix_adapter.process.terminate()
+    wait_until(lambda: connection.receive_message() is None, "the close of the FIX connection")
+    fix_adapter.cluster.start_nodes()
+    assert fix_adapter.process.wait(TIMEOUT_SECONDS) == 0
+
+
+@pytest.mark.xfail(reason="ancestors-1: a close processes the resend before the first recovery",
+                   strict=False)
+def test_stop_does_not_reject_a_held_resent_mass_cancel(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    lost_number, sending_time = connection.next_number, format_time()
+    connection.socket.close()
+    fix_adapter.wait_for_log_message("disconnected")
+
+    def resend_mass_cancel(logon_number):
+        connection = log_on(fix_adapter, logon_number)
+        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.resend_message(make_mass_cancel("m"), lost_number, sending_time)
+        connection.send_gap_fill(lost_number + 1, connection.next_number)
+        return connection
+
+    stop_second_engine(fix_adapter.cluster)
+    connection = resend_mass_cancel(lost_number + 1)
+    stop_with_held_input(fix_adapter, connection)
+    fix_adapter.start_process()
+    connection = resend_mass_cancel(connection.next_number)  # Ignored if already processed.
+    connection.send_message(dict(MsgType=2, BeginSeqNo=1, EndSeqNo=0))
+    assert "possible_duplicate" not in connection.skip_to_message(MsgType="r").get("Text", "")
+    wait_for_empty_book(fix_adapter.cluster)
+
+
+@pytest.mark.xfail(reason="ancestors-2: a close processes held input only through its last cancel",
+                   strict=False)
+def test_stop_pursues_a_held_size_reduction(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    for gateway in reversed(fix_adapter.cluster.gateways):  # The adapter's is last: no failover.
+        gateway.kill()
+    fix_adapter.wait_for_log_message("lost gateway")
+    connection.send_message(make_order("b", MsgType="G", OrigClOrdID="a", OrderQty=1))
+    stop_with_held_input(fix_adapter, connection)
+    assert open_session(fix_adapter.cluster).restated_orders == {1: 1}
+
+
 @pytest.mark.xfail(reason="fix-stop-drops-cancels: the restarted adapter has no password",
                    strict=True)
 def test_pending_cancel_survives_a_crash_without_a_logon(fix_adapter):

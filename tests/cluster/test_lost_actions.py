@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from kestrel_client import parse_price, soup
 from kestrel_client.values import RejectReason
 from support.recovery import parse_sequence
@@ -28,24 +30,34 @@ def repeat_actions(cluster, rows):
         wait_until(lambda: admin.send_request("POST", path, json.dumps(body))[0] == 200, path)
 
 
-def test_runbook_lets_no_order_violate_a_lost_action(start_exchange, tmp_path):
-    cluster = start_exchange()
+def roll_back_actions(cluster, commands, tmp_path):
+    """Run `commands`, restore an earlier backup, and return their audit rows in sequence order."""
     desk = RiskDesk(cluster)
-    desk.run_command("account kill 7")
     surviving_sequence = parse_sequence(cluster.run_command("backup", tmp_path / "backup"))
-    for command in LOST_COMMANDS:
+    for command in commands:
         desk.run_command(command)
     cluster.run_command("down")
     cluster.run_command("new-generation", "--accept-data-loss",
                         "--source", tmp_path / "backup/sequencer")
 
-    # Steps 5 to 6.3.
+    # Steps 5 to 6.2.
     cluster.run_command("up", *(name for name in cluster.nodes if not name.startswith("gateway")))
     rows_by_sequence = {row["sequence"]: row for row in desk.fetch_audit_records("--limit=100000")
                         if row["outcome"] in ("applied", "duplicate")
                         and row["sequence"] > surviving_sequence}
     rows = [row for _, row in sorted(rows_by_sequence.items())]
-    assert len(rows) == len(LOST_COMMANDS)
+    assert len(rows) == len(commands)
+    return rows
+
+
+def test_runbook_lets_no_order_violate_a_lost_action(start_exchange, tmp_path):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    desk.run_command("account kill 7")
+    rows = roll_back_actions(cluster, LOST_COMMANDS, tmp_path)
+    desk.expect_refusal("unknown_account", "account kill 5001")
+
+    # Step 6.3.
     withdrawals = [row for row in rows if row["action"] == "account withdraw"]
     repeat_actions(cluster, [row for row in rows if row not in withdrawals])
 
@@ -76,3 +88,16 @@ def test_runbook_lets_no_order_violate_a_lost_action(start_exchange, tmp_path):
         account = desk.fetch_json("account show", account_id)
         assert (account["killed"], parse_price(account["balance"])) == (is_killed, balance)
     open_session(cluster, 3).spend_remaining_balance(5)
+
+
+@pytest.mark.xfail(reason="ancestors-3: step 6 repeats deposits before earlier withdrawals",
+                   raises=AssertionError, strict=True)
+def test_runbook_repeats_deposits_whose_sum_exceeds_the_maximum_balance(start_exchange, tmp_path):
+    cluster = start_exchange()
+    commands = [f"account {verb} 1 60000000000000" for verb in ("deposit", "withdraw", "deposit")]
+    rows = roll_back_actions(cluster, commands, tmp_path)
+
+    # Step 6.3. run_command asserts exit code 0.
+    for command, row in zip(commands, rows):
+        if row["action"] != "account withdraw":
+            RiskDesk(cluster).run_command(command, "--request-id", row["request_id"])
