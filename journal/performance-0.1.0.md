@@ -220,3 +220,16 @@ accept p99 with its range; and round-trip p99.
   bottleneck.
 - The target of ten times the Redis script's rate is met, at 13 times. Against the same operation as a
   plain Redis command, the factor is 6.
+
+## Beside 22a83c2
+
+The two alternated at 3M orders/s with TCP clients. Times are in µs, for each run.
+
+| Profile | Between nodes | Code | Accept p50 | Accept p99 | Round trip p99 |
+|---|---|---|---|---|---|
+| `pinned` | Shared memory | 0.1.0 | 41, 33 | 429, 200 | 1,792, 1,254 |
+| | | 22a83c2 | 28, 28, 28 | 123, 125, 117 | 2,253, 1,574, 1,664 |
+| `pinned` | UDP | 0.1.0 | 94, 82 | 365, 266 | 1,690, 1,498 |
+| | | 22a83c2 | 102, 88, 100 | 294, 269, 291 | 2,074, 1,997, 1,946 |
+| `fleet` | UDP | 0.1.0 | 285, 230 | 960, 627 | 2,637, 1,971 |
+| | | 22a83c2 | 368, 355 | 1,472, 1,421 | 4,403, 4,301 |

@@ -147,3 +147,14 @@ the simulator's and the audit's seeds draw other traffic.
 The reviewer made four changes of its own: the simulator's [wait for an isolated gateway](bugs/isolated-gateway-wait.md), the
 seed of the fuzz target `packet_trailer`, the checker's rule for a [late restatement](bugs/late-restatement.md), and a
 [flaky test](bugs/flaky-snapshot-count.md). Another model read the first two, and judged them as strict.
+
+Model testers who wrote none of them judged the last changes by reading:
+
+| Change | Judgment |
+|---|---|
+| `test_export_spans_pages_and_both_formats_agree` requires an error beyond the stream | As strict, and it pins the boundary |
+| Four calls of `new-generation` pass `--generation=1` | As strict for the data. They no longer show that the released command works on released data; the changelog has that step |
+| K13's expected failure removes the markers | As strict; it models another machine |
+| `WaitingLoginTakesTheAccountOnlyFromAnEarlierLogin` requires End of Session, and `GatewayThatLagsBehindTheRoll...` uses `IFEPOCH` | As strict |
+| `LoginThatHasWaitedYieldsToALaterOne` uses two gateways | Narrower. `EveryEarlierLoginGetsEndOfSession` covers one gateway |
+| `test_lost_actions.py` replaces the test of repeated kills | Stricter on outcomes. Its check that the actions were lost had gone, and was restored |

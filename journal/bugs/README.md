@@ -5,6 +5,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
+- [ancestors-1](ancestors-1.md): stopping the FIX adapter rejects a held, resent mass cancel
+- [ancestors-2](ancestors-2.md): the FIX adapter does not pursue a held size reduction after a close
+- [ancestors-3](ancestors-3.md): the runbook's order of lost actions can make a confirmed deposit fail
 - [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
@@ -14,13 +17,19 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
+- [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 - [rate-after-group-restart](rate-after-group-restart.md): the restart of a whole engine group refills the rate limit's bucket
+- [runbook-11](runbook-11.md): `audit list --account-id` omits the import that created the account
+- [runbook-12](runbook-12.md): one corrupt block of a host's only sequencer replica fails that host's backup
 
 ## Partly fixed
 
 - [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
+- [drains-2](drains-2.md): a refused gateway login hid another client's login from the FIX adapter
 - [fix-2](fix-2.md): another client's execution was reported as a trade of a FIX order
+- [fix-stale-resend](fix-stale-resend.md): the previous day's resent order used a ClOrdID of today
+- [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
 - [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [journals-4](journals-4.md): a replaced password resumed a session at a gateway without the sequencer
 - [K2](K2.md): an order that an end marker had declared dead went live
@@ -36,6 +45,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [leads-14](leads-14.md): a FIX order of the previous day entered the new one, and one of the new day was rejected as stale
 - [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
+- [restores-1](restores-1.md): match numbers repeated on one host without a refusal
 - [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
 
 ## Fixed
@@ -47,6 +57,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-2](arrivals-2.md): a library's immediate next login at a paused gateway stopped it
 - [arrivals-3](arrivals-3.md): a forward step of the wall clock stopped a library that was failing over
 - [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
+- [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
 - [clients-2](clients-2.md): cancels that preceded a logout were discarded
 - [clients-3](clients-3.md): the automatic return left a working session for a gateway where no login could complete
@@ -58,7 +69,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [clients-12](clients-12.md): a plain client's resends grew a gateway's memory without bound
 - [clients-13](clients-13.md): cancels that were sent during a login were dropped if the connection then closed
 - [closed-day-hole](closed-day-hole.md): a new generation dropped executions of a day that 0.1.0 had closed, without the flag
-- [connectors-1](connectors-1.md): a FIX cancel waited for as long as executions kept arriving
+- [connectors-1](connectors-1.md): after a restore or a new generation, a kept fill got no FIX Trade
 - [connectors-3](connectors-3.md): a confirmed FIX mass cancel missed the orders that a recovery had yet to import
 - [connectors-4](connectors-4.md): a FIX cancel before a Logout or a close was lost
 - [connectors-7](connectors-7.md): a resume dropped the last Modify
@@ -101,6 +112,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [desk-19](desk-19.md): a 2.4 MB upload occupied an admin node for minutes
 - [desk-22](desk-22.md): retries during an engine outage disabled the kill switch on every admin node
 - [desk-24](desk-24.md): queries and exports succeeded with stale state, or with no rows
+- [drains-1](drains-1.md): stopping the FIX adapter dropped the held cancel of a connected client
 - [first-election](first-election.md): a group that lost two disks could start again as a new one
 - [fix-0](fix-0.md): one unauthenticated Logon aborted the FIX adapter
 - [fix-1](fix-1.md): a FIX session of a login with several accounts continued after losing its account
@@ -114,11 +126,15 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-13](fix-13.md): an overnight upgrade from 0.1.0 forgot the previous day's ClOrdIDs
 - [fix-14](fix-14.md): one oversized FIX message, or a large resend, blocked a session for good
 - [fix-15](fix-15.md): a stored FIX cancel waited for every engine, or canceled an order of the next day
+- [fix-average-price](fix-average-price.md): a restated order's AvgPx included an execution of an earlier generation
+- [fix-refused-logon](fix-refused-logon.md): a refused or aborted Logon ended the pursuit of a cancel
+- [flaky-snapshot-count](flaky-snapshot-count.md): a test counted background reconciliation as requests of the order path
 - [grants-1](grants-1.md): an order that an `IFEPOCH` login had declared dead went live
 - [grants-2](grants-2.md): two waiting logins at one gateway took the account from a later login
 - [grants-3](grants-3.md): a library repeated its superseded login, and ended the later session
 - [grants-4](grants-4.md): the later of two waiting logins was closed because of the earlier one
 - [grants-5](grants-5.md): an earlier login with a cancel made the sequencer refuse a later login
+- [grants-7](grants-7.md): a leader with a hung disk stayed beside backups whose syncs took 70 to 90 ms
 - [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
@@ -140,8 +156,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K28](K28.md): `kestrel bench` could not see an order that was approved during a gap
 - [K29](K29.md): `kestrel verify` passed some histories with a doubled, lost or overspending order
 - [K31](K31.md): fault tests had been changed since 0.1.0, and their earlier conditions were no longer run
+- [K32](K32.md): the sanitizers, the fuzzer and a long sweep had not run on this code
 - [K37](K37.md): a plain client got no reject while an engine was down
-- [late-restatement](late-restatement.md): the history checker reported a false overspend after a login during a kill
+- [late-restatement](late-restatement.md): the history checker reported a false overspend for a restatement that was read late
 - [leads-1](leads-1.md): after an abandoned login took one of a login's accounts, its cancels and executions were lost silently
 - [leads-2](leads-2.md): both libraries dropped a deferred `cancel_orders` at an end marker without a cursor
 - [leads-5](leads-5.md): under overload a later order overtook a partial Cancel or a Modify
@@ -165,6 +182,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [libraries-closed-login](libraries-closed-login.md): a closed login with over 4 KiB of orders behind it took the accounts
 - [libraries-outage-reclaim](libraries-outage-reclaim.md): after a sequencer outage, a client took its account back from a later login
 - [libraries-slow-handler](libraries-slow-handler.md): a slow application was disconnected during a burst of executions
+- [library-foreign-execution](library-foreign-execution.md): both client libraries resolved an order with another order's execution
 - [links-1](links-1.md): after a new generation, a FIX logon during a kill lost Trade reports
 - [links-2](links-2.md): a FIX session that had logged out took the account back, and its mass cancel hit later orders
 - [links-5](links-5.md): after a lost FIX state directory, a resent mass cancel ran again while an engine was down
@@ -175,6 +193,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [login-crosses-day](login-crosses-day.md): requests behind a waiting login took effect on the next trading day
 - [login-is-no-outage](login-is-no-outage.md): an ordinary login refused early orders after 50 ms if a Cancel waited behind them
 - [logout-after-move](logout-after-move.md): `log_out` reported success for a cancel that a move had prevented
+- [markers-1](markers-1.md): step 6 of a new generation opened trading before it repeated lost withdrawals and controls
+- [markers-2](markers-2.md): root's backup failed while an admin node of the service user had a spool
+- [markers-3](markers-3.md): the changelog omitted breaking changes
+- [markers-4](markers-4.md): the sequence that `restore` printed was refused as void
+- [markers-5](markers-5.md): an export's checkpoint did not resume after a restore
 - [memory-1](memory-1.md): FIX integers were read modulo 2^32
 - [next-id-of-held-request](next-id-of-held-request.md): an Account Query gave the next UserRefNum 0
 - [obsolete-marker-tail](obsolete-marker-tail.md): an older marker's unacknowledged entries counted as a loss
@@ -239,6 +262,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [replication-10](replication-10.md): a start dropped the clean-stop position, so corruption lost acked orders silently
 - [replication-11](replication-11.md): a disk that filled during the conversion from 0.1.0 failed the replica until its restart
 - [restore-subdirectory](restore-subdirectory.md): `restore` failed if the secrets or the genesis were in a subdirectory
+- [restores-2](restores-2.md): a cursor of an abandoned generation missed valid executions without HistoryUnavailable
+- [restores-3](restores-3.md): a backup omitted a kill's audit record that was only in the spool
+- [restores-4](restores-4.md): the console rounded sequences and epochs from generation 32 on
+- [restores-5](restores-5.md): a misleading error and two incomplete steps in the procedure for a new generation
 - [risk-1](risk-1.md): a sell or a Replace that fitted was canceled with `K` or refused
 - [risk-2](risk-2.md): after a self-trade cancel, a Replace that could not fit stalled the account
 - [risk-3](risk-3.md): an order that fitted after a self-trade cancel got `insufficient_balance`
@@ -251,6 +278,15 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [risk-13](risk-13.md): with a long `channel.heartbeat_interval`, an idle cluster rejected orders as `expired`
 - [risk-15](risk-15.md): a Mass Cancel that was a resend, or was rejected, still canceled orders
 - [risk-16](risk-16.md): a request of the old day used up the new day's numbers
+- [runbook-1](runbook-1.md): after two lost disks, `down` and `new-generation` refused each other's precondition
+- [runbook-2](runbook-2.md): step 6 of a new generation lost a confirmed kill
+- [runbook-3](runbook-3.md): an applied kill or deposit exited with 1
+- [runbook-4](runbook-4.md): a hung gateway blocked `restart` and `down`
+- [runbook-6](runbook-6.md): a failed restore gave advice that could not work, and a full disk was reported as an I/O error
+- [runbook-7](runbook-7.md): nodes of two releases exchanged packets over rings, and an intact replica recorded a divergence
+- [runbook-8](runbook-8.md): an export could not resume once retention had removed its last row
+- [runbook-9](runbook-9.md): `reload` exited with 0 and left a moved service running
+- [runbook-10](runbook-10.md): a commented-out row created an instrument
 - [slow-disk-handover](slow-disk-handover.md): on a saturated shared disk, leaders handed over to backups that could not sync a view
 - [stall-timeout](stall-timeout.md): the pause of one engine leader gave `unavailable` to orders that fitted
 - [stream-1](stream-1.md): the balance in an end marker included trades after its StreamSequence
@@ -261,6 +297,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [stream-8](stream-8.md): a retention limit removed nothing on a full disk
 - [stream-10](stream-10.md): a gateway with a delayed stream rejected an order that a confirmed deposit covered
 - [stream-11](stream-11.md): reading the newest trades reported corruption on healthy disks
+- [stream-starvation](stream-starvation.md): at peak load on rings, a gateway that paused for 120 ms could refuse orders for as long as the load lasted
 - [tools-1](tools-1.md): `add-gateway`, `add-admin` and `move` repointed other hosts' data directories
 - [tools-2](tools-2.md): editing a shared setting in cluster.toml broke every query of the running admin nodes
 - [tools-3](tools-3.md): a reload applied settings other than addresses, and stopped trading

@@ -163,5 +163,19 @@ TEST_F(ClockTest, KnownBugTimestampsAreRightAfterEveryClockWasAhead) {
   EXPECT_NONFATAL_FAILURE(expect_true_timestamps(), "get_wall_time");
 }
 
+// monotonic-step
+TEST(GroupClockTest, KnownBugJumpOfABackupsClockDoesNotMoveTheLogTime) {
+  replication::GroupClock clock;
+  const auto receive_heartbeat = [&](LogTime time, MonotonicTime now) {
+    clock.on_leader_time(time, now);
+    clock.add_upper_bound(1, time, now - 1ms);
+  };
+  receive_heartbeat(LogTime{10s}, MonotonicTime{100s});
+  receive_heartbeat(LogTime{11s}, MonotonicTime{103s});
+  clock.start_leading(2, 1, LogTime{11s}, MonotonicTime{103s});
+  const Duration jump = clock.get_time(MonotonicTime{103s}) - LogTime{11s};
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(jump, 1s), "jump");
+}
+
 }  // namespace
 }  // namespace kestrel
