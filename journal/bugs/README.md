@@ -8,6 +8,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [ancestors-1](ancestors-1.md): stopping the FIX adapter rejects a held, resent mass cancel
 - [ancestors-2](ancestors-2.md): the FIX adapter does not pursue a held size reduction after a close
 - [ancestors-3](ancestors-3.md): the runbook's order of lost actions can make a confirmed deposit fail
+- [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
 - [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
@@ -56,7 +57,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-1](arrivals-1.md): a login after a gateway's pause was dated at the pause's start and got End of Session
 - [arrivals-2](arrivals-2.md): a library's immediate next login at a paused gateway stopped it
 - [arrivals-3](arrivals-3.md): a forward step of the wall clock stopped a library that was failing over
-- [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
 - [clients-2](clients-2.md): cancels that preceded a logout were discarded

@@ -1,6 +1,6 @@
 # arrivals-5: orders for a superseded account of a plain login with several accounts got no reply
 
-Status: fixed. No release had it.
+Status: open. 22a83c2 accepted those orders, because its earlier login took the account.
 
 Found by: a model tester.
 
@@ -10,8 +10,10 @@ had no reply.
 Cause: A plain session withholds a reject until a fence shows that the order is no resend. A moved account gets no
 fence.
 
-Fix: Such an order closes the session, with a message. A reject would be wrong for the resend of a live order.
+Fix: A reject would be wrong for the resend of a live order. Closing the session with a debug packet was tried and
+reverted: the audit met the case, and takes any new debug packet for a malformed request. That fix needs an audit rule for
+this close, with an independent review.
 
-Test: `LoginOrderTest.OrderForASupersededAccountClosesAPlainSession` fails without the fix.
+Test: `LoginOrderTest.KnownBugOrderForASupersededAccountClosesAPlainSession`.
 
-Cost: The client must log in again for its other accounts too.
+Cost: None.

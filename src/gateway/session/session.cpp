@@ -154,10 +154,6 @@ void Session::dispatch_request(const Request& request) {
         converted.order_id != OrderId{}) [[unlikely]] {
       slot.recovery->on_request(converted, context_.now.wall);
       flush_recovery(slot);
-      if (slot.is_moved && slot.recovery->find_unfenced_request(converted.order_id) != nullptr) {
-        // No fence will show whether it is the resend of a live order, so a reject could be wrong.
-        return abort("an order is for an account that moved before its takeover ended");
-      }
     }
     if (slot.is_move_due && converted.type >= RequestType::kCancel) [[unlikely]] {
       report_move(slot);
