@@ -23,6 +23,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [rate-after-group-restart](rate-after-group-restart.md): the restart of a whole engine group refills the rate limit's bucket
 - [runbook-11](runbook-11.md): `audit list --account-id` omits the import that created the account
 - [runbook-12](runbook-12.md): one corrupt block of a host's only sequencer replica fails that host's backup
+- [verdicts-1](verdicts-1.md): an order that a resumed session's end marker omitted executes
+- [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel
+- [verdicts-4](verdicts-4.md): an order behind a login that is refused one of its accounts gets no reply
+- [verdicts-5](verdicts-5.md): the later login gets End of Session after both gateways paused
 
 ## Partly fixed
 
@@ -308,6 +312,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [tools-11](tools-11.md): `day show` gave `closed` with a sequence before the last trades of the day
 - [tools-paused-node](tools-paused-node.md): `new-generation` took a paused node for stopped
 - [upgrade-edit-order](upgrade-edit-order.md): the upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
+- [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
 - [verify-exit-code](verify-exit-code.md): `kestrel verify` exited with 0 for a history that failed `kestrel bench`
 - [waiting-login](waiting-login.md): a login that waited for its credentials took the account from a later login
 - [walk-stops-at-hole](walk-stops-at-hole.md): a short or cursor replay ended at a hole that had only a login of the account

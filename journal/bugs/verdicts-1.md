@@ -1,0 +1,17 @@
+# verdicts-1: an order that a resumed session's end marker omitted executes
+
+Status: open
+
+Found by: a model tester.
+
+Symptom: A client sends Login, Cancel and Logout in one write, resumes that session and reads its end marker. An order
+that waited at another gateway, in a pause or a gap, then goes live. 22a83c2 does the same; the commits between them did
+not, until the fix of [arrivals-4](arrivals-4.md).
+
+Cause: The Logout marks the login as abandoned although it can resume, so the sequencer does not record its grant.
+
+Fix: None was tried. The fix of arrivals-4 stays, because that bug loses a cancel with fewer conditions.
+
+Test: `test_order_that_a_resumed_marker_omitted_stays_dead` is expected to fail.
+
+Cost: None.

@@ -1,0 +1,16 @@
+# verdicts-4: an order behind a login that is refused one of its accounts gets no reply
+
+Status: open
+
+Found by: a model tester.
+
+Symptom: A login of two accounts and an order for each wait at a paused gateway. A later login takes one account. Its
+order gets no reply, and the session stays open.
+
+Cause: That of [arrivals-5](arrivals-5.md).
+
+Fix: None was tried.
+
+Test: That of arrivals-5.
+
+Cost: None.

@@ -1,0 +1,84 @@
+"""Shows the open bugs of logins that compete for one account. Each is a race, so none is strict."""
+
+import time
+
+import pytest
+
+from kestrel_client import ouch, soup
+from kestrel_client.messages import Accepted, AccountQuery, AccountQueryResponse, CancelOrder
+
+from support.session import RawSession, get_credentials, open_session, send_login
+from support.waiting import sleep_until
+
+LOGIN_DELAY_SECONDS = 0.3  # The gateway tolerates a delay of 100 ms.
+
+
+def send_cancel_and_logout(cluster, order_id):
+    session = RawSession(cluster.gateways[0])
+    session.socket.sendall(soup.encode_login_request(*get_credentials(cluster, 1))
+                           + ouch.encode_packet(CancelOrder(order_id, 0))
+                           + soup.encode_packet(soup.LOGOUT_REQUEST))
+    return session
+
+
+def wait_for_close(session):
+    while session.receive_packet():
+        pass
+
+
+@pytest.mark.xfail(reason="verdicts-1: an abandoned login's grant is not recorded", strict=False)
+def test_order_that_a_resumed_marker_omitted_stays_dead(start_exchange):
+    cluster = start_exchange()
+    order_id = open_session(cluster).enter_order(1)
+    for gateway in cluster.gateways:
+        gateway.pause()
+    canceler = send_cancel_and_logout(cluster, order_id)
+    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
+    trader = send_login(cluster, 1, 1)
+    trader.next_order_id = order_id + 1
+    trader.send_order(1)
+    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
+    cluster.gateways[0].resume()
+    canceler.expect_login()
+    wait_for_close(canceler)
+    resumed = send_login(cluster, position=canceler.position)
+    resumed.expect_login()
+    resumed.send_requests(AccountQuery(is_restated=True))
+    while not isinstance(marker := resumed.receive_report(), AccountQueryResponse):
+        pass
+    assert marker.next_order_id == order_id + 1
+    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
+    cluster.gateways[1].resume()
+    while packet := trader.receive_packet():
+        if packet.packet_type == soup.SEQUENCED_DATA:
+            assert not isinstance(ouch.decode_report(packet.payload), Accepted)
+
+
+@pytest.mark.xfail(reason="verdicts-3: the next login ends the cancel's takeover", strict=False)
+def test_next_login_drops_no_cancel_that_preceded_a_logout(start_exchange):
+    cluster = start_exchange()
+    session = open_session(cluster)
+    for _ in range(20):
+        wait_for_close(send_cancel_and_logout(cluster, session.enter_order(1)))
+        session = open_session(cluster)
+        assert session.restated_orders == {}
+
+
+@pytest.mark.xfail(reason="verdicts-5: a grant records only the earliest arrival", strict=False)
+def test_later_login_on_an_older_connection_keeps_the_account(start_exchange):
+    cluster = start_exchange()
+    later = RawSession(cluster.gateways[1])
+    open_session(cluster, 2, 1)  # The gateway has then accepted the first connection too.
+    for gateway in cluster.gateways:
+        gateway.pause()
+    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
+    earlier = send_login(cluster)
+    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
+    later.socket.sendall(soup.encode_login_request(*get_credentials(cluster, 1)))
+    cluster.gateways[1].resume()
+    later.expect_login()
+    later.receive_restatement()
+    cluster.gateways[0].resume()
+    earlier.expect_login()
+    earlier.send_requests(AccountQuery())
+    earlier.expect_packet(soup.END_OF_SESSION)
