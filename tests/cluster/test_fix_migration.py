@@ -12,7 +12,7 @@ from support.session import open_session
 from test_stored_data import (FIXTURE_DIRECTORY, archive_name, release,  # noqa: F401
                               stopped_cluster, stored_cluster)
 
-STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1"}
+STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1", "452669b": "U00005-1"}
 BACKDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2000')"
 POSTDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2200')"
 

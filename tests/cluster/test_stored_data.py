@@ -21,7 +21,7 @@ from support.waiting import wait_until
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
 
 
-@pytest.fixture(params=["cb9feb4", "22a83c2"])
+@pytest.fixture(params=["cb9feb4", "22a83c2", "452669b"])
 def release(request):
     return request.param
 
@@ -151,7 +151,9 @@ def test_stored_orders_trade_and_stored_transfers_do_not_apply_again(stored_clus
     open_session(stored_cluster, 2).wait_for_exposure(filled=4 * parse_price("108") + 35 * price)
 
 
+@pytest.mark.parametrize("release", ["cb9feb4", "22a83c2"])
 def test_stored_request_id_returns_its_outcome_but_no_password(stored_cluster):
+    """Only these releases wrote such an id to the audit record."""
     desk = RiskDesk(stored_cluster)
     record, = [record for record in desk.fetch_audit_records("--limit", 1000)
                if record["action"] == "login create"]

@@ -9,12 +9,13 @@ add_executable(allocation_test allocation_test.cpp allocation_counter.cpp)
 target_link_libraries(allocation_test PRIVATE kestrel_node_replay GTest::gtest_main)
 add_test(NAME allocation_test COMMAND allocation_test --gtest_brief=1)
 
-set(released_log_directory ${CMAKE_CURRENT_BINARY_DIR}/22a83c2)
-file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/fixtures/22a83c2/logs.tar.xz
-     DESTINATION ${released_log_directory})
+foreach(release 22a83c2 452669b)
+  file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/fixtures/${release}/logs.tar.xz
+       DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/${release})
+endforeach()
 add_executable(released_log_test released_log_test.cpp)
 target_compile_definitions(released_log_test
-                           PRIVATE KESTREL_RELEASED_LOG_DIRECTORY="${released_log_directory}")
+                           PRIVATE KESTREL_RELEASED_LOG_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
 target_link_libraries(released_log_test PRIVATE kestrel_config kestrel_engine kestrel_sequencer
                       kestrel_test_support GTest::gtest_main)
 add_test(NAME released_log_test COMMAND released_log_test --gtest_brief=1)

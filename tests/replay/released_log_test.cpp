@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <xxhash.h>
 
+#include <filesystem>
 #include <map>
 
 #include "channel/service_machine.h"
@@ -52,7 +53,20 @@ class OutputHasher final : public ServiceMachine {
   std::uint64_t digest_ = 0;
 };
 
-class ReleasedLogTest : public testing::Test {
+struct Digests {
+  std::uint64_t output;
+  std::uint64_t state;
+};
+
+struct Release {
+  const char* commit;
+  Digests first_engine;
+  Digests second_engine;
+  Digests sequencer;
+  std::uint64_t event_digest;
+};
+
+class ReleasedLogTest : public testing::TestWithParam<Release> {
  protected:
   NodeContext make_context(const char* node_name) {
     return {deployment_.find_node(node_name)->id,
@@ -63,39 +77,38 @@ class ReleasedLogTest : public testing::Test {
             metrics_};
   }
 
-  void expect_digests(const NodeContext& context, Service& service, std::uint64_t output_digest,
-                      std::uint64_t state_digest) {
+  void expect_digests(const NodeContext& context, Service& service, Digests expected) {
     OutputHasher machine{context, channels_, service};
     const auto disk = open_posix_disk_reader(deployment_.get_directory() / "data" /
                                              format_node_name(context.node_id));
     ASSERT_TRUE(replay_stored_log(*disk.value(), machine));
-    EXPECT_EQ(machine.hash_new_messages(), output_digest);
-    EXPECT_EQ(extend_digest(0, serialize_state(machine)), state_digest);
+    EXPECT_EQ(machine.hash_new_messages(), expected.output);
+    EXPECT_EQ(extend_digest(0, serialize_state(machine)), expected.state);
   }
 
-  void expect_engine_digests(const char* node_name, std::uint64_t output_digest,
-                             std::uint64_t state_digest) {
+  void expect_engine_digests(const char* node_name, Digests expected) {
     const NodeContext context = make_context(node_name);
-    expect_digests(context, *std::make_unique<Engine>(context, channels_), output_digest,
-                   state_digest);
+    expect_digests(context, *std::make_unique<Engine>(context, channels_), expected);
   }
 
-  Deployment deployment_ = load_layout(KESTREL_RELEASED_LOG_DIRECTORY).value();
+  Deployment deployment_ =
+      load_layout(std::filesystem::path{KESTREL_RELEASED_LOG_DIRECTORY} / GetParam().commit)
+          .value();
   Genesis genesis_ = load_genesis(deployment_).value();
   RecordingTransport transport_;
   Metrics metrics_;
   ChannelTable channels_;
 };
 
-TEST_F(ReleasedLogTest, FirstEngineReplaysToTheSameStateAndOutput) {
-  expect_engine_digests("engine-0-0", 14538374534507633099U, 9530718948279945409U);
+TEST_P(ReleasedLogTest, FirstEngineReplaysToTheSameStateAndOutput) {
+  expect_engine_digests("engine-0-0", GetParam().first_engine);
 }
 
-TEST_F(ReleasedLogTest, SecondEngineReplaysToTheSameStateAndOutput) {
-  expect_engine_digests("engine-1-0", 2813856354522560898U, 2545927919884692489U);
+TEST_P(ReleasedLogTest, SecondEngineReplaysToTheSameStateAndOutput) {
+  expect_engine_digests("engine-1-0", GetParam().second_engine);
 }
 
-TEST_F(ReleasedLogTest, SequencerReplaysToTheSameStateAndOutput) {
+TEST_P(ReleasedLogTest, SequencerReplaysToTheSameStateAndOutput) {
   const NodeContext context = make_context("sequencer-0");
   std::uint64_t event_digest = 0;
   Sequencer sequencer{context, channels_, [&](EventSpan events) {
@@ -103,9 +116,23 @@ TEST_F(ReleasedLogTest, SequencerReplaysToTheSameStateAndOutput) {
                           event_digest = extend_digest(event_digest, to_bytes(event));
                         }
                       }};
-  expect_digests(context, sequencer, 2937332652067411546U, 11261834285493665615U);
-  EXPECT_EQ(event_digest, 1679864263155890030U);
+  expect_digests(context, sequencer, GetParam().sequencer);
+  EXPECT_EQ(event_digest, GetParam().event_digest);
 }
+
+INSTANTIATE_TEST_SUITE_P(
+    Releases, ReleasedLogTest,
+    testing::Values(Release{.commit = "22a83c2",
+                            .first_engine = {14538374534507633099U, 9530718948279945409U},
+                            .second_engine = {2813856354522560898U, 2545927919884692489U},
+                            .sequencer = {2937332652067411546U, 11261834285493665615U},
+                            .event_digest = 1679864263155890030U},
+                    Release{.commit = "452669b",
+                            .first_engine = {5608747475558955492U, 12507621595349615404U},
+                            .second_engine = {11694380444187177358U, 17461468669190800662U},
+                            .sequencer = {9050046364249504586U, 13732672613724444144U},
+                            .event_digest = 7122693108020171427U}),
+    [](const auto& test) { return test.param.commit; });
 
 }  // namespace
 }  // namespace kestrel
