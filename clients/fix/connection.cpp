@@ -219,7 +219,7 @@ void Connection::run_timers(SessionEngine& engine, bool is_holding) {
 /// before it could receive one. The next session reports the outcomes instead.
 void Connection::drain_cancels() {
   drain_deadline_ = drain_deadline_.value_or(context_.now.monotonic + kDrainTimeout);
-  session_->restrict_logins();
+  session_->on_connection_end();
   const bool has_cancel_on_disconnect = session_->get_tracker().has_cancel_on_disconnect();
   if (session_->get_stop_reason() || has_cancel_on_disconnect) {
     if (!has_cancel_on_disconnect && session_->has_pending_cancels()) {
@@ -232,16 +232,16 @@ void Connection::drain_cancels() {
   }
   if (SessionEngine* engine = get_engine()) {
     const OrderTracker& tracker = session_->get_tracker();
-    const auto has_cancel = [&] { return engine->is_logged_on() && input_.has_cancel(); };
+    const auto has_input = [&] { return engine->is_logged_on() && input_.may_have_reduction(); };
     const std::size_t output_size = output_.size();
-    for (int count = 0; count < kMaxMessagesPerPoll && has_cancel() && !tracker.has_mass_cancel();
+    for (int count = 0; count < kMaxMessagesPerPoll && has_input() && !tracker.has_mass_cancel();
          ++count) {
       engine->abandon_resend();
       input_.process_message(*engine);
     }
     session_->process_mass_cancel_slice();
     output_.resize(output_size);  // The client gets these messages by a resend, if at all.
-    has_pending_work_ = has_cancel() || tracker.has_mass_cancel();
+    has_pending_work_ = has_input() || tracker.has_mass_cancel();
     if (has_pending_work_) {
       return;
     }
@@ -262,7 +262,7 @@ void Connection::close(const std::string& reason) {
   }
   is_closed_ = true;
   if (SessionEngine* engine = get_engine()) {
-    if (input_.has_cancel()) {  // drain_cancels requires an engine that is logged on.
+    if (input_.may_have_reduction()) {  // drain_cancels requires an engine that is logged on.
       spdlog::info("login {} is logged out: {:.200}", session_->get_username(), reason);
       engine->end_output(reason);
     } else {

@@ -9,7 +9,7 @@
 namespace kestrel::fix {
 namespace {
 
-constexpr int kSchemaVersion = 3;
+constexpr int kSchemaVersion = 4;
 
 // A new file is created in version 2 and then converted. The columns after `username` in `logins`
 // and `orders` are those of the visit functions in login_store.cpp. The `order_key` of a request
@@ -88,6 +88,11 @@ constexpr const char* kConvertVersion2Tables = R"(
   ALTER TABLE requests ADD reject_text DEFAULT '';
 )";
 
+constexpr const char* kConvertVersion3Tables = R"(
+  CREATE TABLE deferred_messages (position INTEGER PRIMARY KEY, username, queue, fields, time);
+  CREATE INDEX deferred_messages_by_queue ON deferred_messages (username, queue);
+)";
+
 constexpr char kFieldDelimiter = '\x01';
 
 }  // namespace
@@ -114,9 +119,10 @@ Database::Database(const std::filesystem::path& path, Durability durability)
   const int version = connection_.execAndGet("PRAGMA user_version").getInt();
   if (version >= 0 && version < kSchemaVersion) {
     connection_.exec(fmt::format(
-        "BEGIN; {} {} {} {} PRAGMA user_version = {}; COMMIT",
+        "BEGIN; {} {} {} {} {} PRAGMA user_version = {}; COMMIT",
         version == 1 ? kRenameVersion1Tables : "", version <= 1 ? kVersion2Schema : "",
-        version == 1 ? kConvertVersion1Tables : "", kConvertVersion2Tables, kSchemaVersion));
+        version == 1 ? kConvertVersion1Tables : "", version <= 2 ? kConvertVersion2Tables : "",
+        kConvertVersion3Tables, kSchemaVersion));
   } else if (version != kSchemaVersion) {
     throw std::runtime_error{
         fmt::format("schema version is {}; expected {}", version, kSchemaVersion)};
@@ -146,7 +152,9 @@ Result<> Database::commit() {
 std::string encode_fields(const Message& fields) {
   std::string text;
   for (const auto& [tag, value] : fields) {
-    text += fmt::format("{}={}{}", static_cast<int>(tag), value, kFieldDelimiter);
+    // Only a data field can contain the delimiter, and the adapter uses the value of none.
+    text += fmt::format("{}={}{}", static_cast<int>(tag),
+                        value.substr(0, value.find(kFieldDelimiter)), kFieldDelimiter);
   }
   return text;
 }

@@ -38,17 +38,20 @@ class InputQueue {
   [[nodiscard]] const InboundMessage& get_first_message() const { return messages_.front(); }
   [[nodiscard]] std::ptrdiff_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] bool has_cancel() const { return cancel_count_ > 0; }
+  [[nodiscard]] bool may_have_reduction() const { return possible_reduction_count_ > 0; }
 
  private:
   void count_message(const InboundMessage& message, int sign) {
     // The overhead is counted too, because a garbled message may have only a few bytes.
     byte_count_ += sign * static_cast<std::ptrdiff_t>(message.text.size() + sizeof(message));
     cancel_count_ += is_cancel_message(message.text) ? sign : 0;
+    possible_reduction_count_ += may_reduce_orders(message.text) ? sign : 0;
   }
 
   std::deque<InboundMessage> messages_;
   std::ptrdiff_t byte_count_ = 0;
   std::ptrdiff_t cancel_count_ = 0;
+  std::ptrdiff_t possible_reduction_count_ = 0;
   std::size_t held_count_ = 0;  // The leading messages that the engine has seen as held.
 };
 

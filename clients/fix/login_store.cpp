@@ -106,6 +106,24 @@ void LoginStore::reset_session() {
   may_have_expired_rows_ = true;
 }
 
+void LoginStore::push_message(MessageQueue queue, const DeferredMessage& message) {
+  database_.execute_statement("INSERT INTO deferred_messages VALUES (NULL, ?, ?, ?, ?)", username_,
+                              queue, message.fields, message.time);
+}
+
+std::optional<DeferredMessage> LoginStore::pop_message(MessageQueue queue) {
+  std::optional<DeferredMessage> message;
+  database_.query_rows(
+      "DELETE FROM deferred_messages WHERE position = (SELECT min(position) FROM deferred_messages "
+      "WHERE username = ? AND queue = ?) RETURNING fields, time",
+      [&](SQLite::Statement& row) {
+        auto& [fields, time] = message.emplace();
+        read_columns(row, fields, time);
+      },
+      username_, queue);
+  return message;
+}
+
 void LoginStore::delete_expired_rows() {
   may_have_expired_rows_ = false;
   const auto delete_rows = [&](const char* sql, std::int64_t bound) {

@@ -36,6 +36,14 @@ struct AccountOwnership {
   bool operator==(const AccountOwnership&) const = default;
 };
 
+/// What a connection leaves to the login's next one. The values are stored.
+enum class MessageQueue : std::uint8_t { kRequests = 0 };
+
+struct DeferredMessage {
+  Message fields;
+  WallTime time;  // When a request arrived.
+};
+
 /// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every
 /// method does a bounded amount of work.
 class LoginStore final : public SessionStore {
@@ -46,6 +54,10 @@ class LoginStore final : public SessionStore {
   void save_message(int sequence_number, const std::string& text) override;
   std::map<int, std::string> load_messages(int first_number, int last_number) override;
   void reset_session() override;
+
+  void push_message(MessageQueue queue, const DeferredMessage& message);
+  /// Removes and returns the oldest message of `queue`.
+  [[nodiscard]] std::optional<DeferredMessage> pop_message(MessageQueue queue);
 
   [[nodiscard]] std::optional<StoredRequest> find_request(const std::string& client_order_id);
   /// Finds the open order whose current or pending terms have `order_id`. Closed orders are

@@ -9,6 +9,8 @@ constexpr std::size_t kMaxGatewayOutputSize = 4 << 20;
 constexpr std::size_t kMaxEventCount = 1 << 18;
 constexpr const char* kStaleText =
     "stale_order: the request was first sent before this trading day began";
+constexpr const char* kConnectionClosedText =
+    "connection_closed: the request was still waiting when its connection ended";
 constexpr const char* kDuplicateText = "ClOrdID (11) is already used";
 constexpr const char* kPossibleDuplicate =
     "possible_duplicate: the account may have orders that this adapter has not stored";
@@ -118,6 +120,16 @@ void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
   }
 }
 
+void RequestHandler::process_deferred_requests() {
+  while (may_have_deferred_requests_ && tracker_.has_reconciled() && !tracker_.has_mass_cancel()) {
+    const std::optional<DeferredMessage> request = store_.pop_message(MessageQueue::kRequests);
+    may_have_deferred_requests_ = request.has_value();
+    if (request) {
+      on_request(request->fields, request->time);
+    }
+  }
+}
+
 void RequestHandler::answer_status_request(const Message& request,
                                            const StoredRequest& stored_request) {
   const std::optional<Order>& order = stored_request.order;
@@ -157,6 +169,16 @@ void RequestHandler::answer_duplicate(const Message& request, const std::optiona
                                             find_original_order(request),
                                             {CancelRejectCode::kDuplicateClOrdId, kDuplicateText}));
   }
+}
+
+tl::expected<void, OrderRejection> RequestHandler::check_availability() const {
+  if (is_connection_closed_) {
+    return tl::unexpected{OrderRejection{OrderRejectCode::kOther, kConnectionClosedText}};
+  }
+  if (!tracker_.is_current()) {
+    return tl::unexpected{convert_reject_reason(RejectReason::kUnavailable)};
+  }
+  return {};
 }
 
 bool RequestHandler::may_be_duplicate(const Message& request) const {
@@ -217,9 +239,7 @@ void RequestHandler::enter_order(const Message& request) {
 
 tl::expected<void, OrderRejection> RequestHandler::submit_order(const Message& request,
                                                                 ouch::EnterOrder entry) {
-  if (!tracker_.is_current()) {
-    return tl::unexpected{convert_reject_reason(RejectReason::kUnavailable)};
-  }
+  KESTREL_RETURN_IF_ERROR(check_availability());
   const Order order = store_.create_order(entry, make_request_terms(request, entry));
   entry.client_order_id = get_ouch_client_order_id(order);
   KESTREL_RETURN_IF_ERROR(client_.enter_order(entry).map_error(convert_submit_error));
@@ -268,10 +288,10 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
                             terms.time_in_force == order.terms.time_in_force &&
                             terms.quantity <= order.terms.quantity;
   // A replace that changes nothing is confirmed from the store alone.
-  if (!tracker_.is_current() &&
+  if (const auto availability = check_availability();
+      !availability &&
       (!is_reduction || terms.quantity >= order.executed_quantity + order.open_quantity)) {
-    return make_rejection(CancelRejectCode::kOther,
-                          convert_reject_reason(RejectReason::kUnavailable).text);
+    return make_rejection(CancelRejectCode::kOther, availability.error().text);
   }
   if (is_reduction) {
     terms.order_id = order.terms.order_id;  // See Order::has_pending_reduction.
@@ -295,6 +315,11 @@ RequestHandler::AmendResult RequestHandler::replace_order(const Message& request
 void RequestHandler::start_mass_cancel(const Message& request) {
   if (const auto result = check_mass_cancel(request, expected_values_); !result) {
     tracker_.send_answer(make_mass_cancel_reject(request, result.error()));
+    return;
+  }
+  // Only a recovery shows whether it is a duplicate, and no client would see a reject and retry.
+  if (is_connection_closed_ && !tracker_.has_reconciled() && is_resend(request)) {
+    store_.push_message(MessageQueue::kRequests, {request, arrival_time_});
     return;
   }
   if (is_stale(request) || may_be_duplicate(request)) {  // It would cancel later orders.

@@ -23,6 +23,11 @@ class RequestHandler {
 
   /// `request` satisfies the contract of SessionListener::on_fix_request.
   void on_request(const Message& request, WallTime arrival_time);
+  /// From now on, a request can only reduce orders.
+  void on_connection_end() { is_connection_closed_ = true; }
+  /// Handles the mass cancels that an earlier connection could not decide. Call it after each slice
+  /// of the tracker, so that they precede every new order.
+  void process_deferred_requests();
 
  private:
   using AmendResult = tl::expected<void, CancelRejection>;
@@ -37,6 +42,8 @@ class RequestHandler {
   void start_mass_cancel(const Message& request);
   void submit_mass_cancel(const Message& filter);
 
+  /// Fails if only requests that reduce an order are allowed now.
+  [[nodiscard]] tl::expected<void, OrderRejection> check_availability() const;
   [[nodiscard]] bool may_be_duplicate(const Message& request) const;
   /// Returns whether `request` was first sent before the current trading day began.
   [[nodiscard]] bool is_stale(const Message& request) const;
@@ -54,6 +61,8 @@ class RequestHandler {
   const WallTime& now_;
   ExpectedValues expected_values_;
   WallTime arrival_time_;  // Of the request in progress.
+  bool is_connection_closed_ = false;
+  bool may_have_deferred_requests_ = true;
 };
 
 }  // namespace kestrel::fix

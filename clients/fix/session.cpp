@@ -68,6 +68,7 @@ void Session::poll_gateway() {
 
 void Session::process_slice() {
   tracker_.process_slice();
+  request_handler_.process_deferred_requests();
   if (store_.may_have_expired_rows()) {
     store_.delete_expired_rows();
   }
@@ -76,6 +77,7 @@ void Session::process_slice() {
 void Session::process_mass_cancel_slice() {
   if (tracker_.has_mass_cancel()) {
     tracker_.process_slice();
+    request_handler_.process_deferred_requests();
   }
 }
 

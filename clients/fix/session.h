@@ -32,8 +32,12 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Runs one slice of the work on stored orders. Requires an engine that has logged on.
   void process_slice();
   void process_mass_cancel_slice();
-  /// From now on, a failover takes the account only if no other session has had it.
-  void restrict_logins() { client_.restrict_logins(epoch_); }
+  /// From now on, requests can only reduce orders, and a failover takes the account only if no
+  /// other session has had it.
+  void on_connection_end() {
+    request_handler_.on_connection_end();
+    client_.restrict_logins(epoch_);
+  }
   /// Must precede each commit.
   void save_state();
   /// Must directly follow a commit.

@@ -1,6 +1,6 @@
 # ancestors-1: stopping the FIX adapter rejects a held, resent mass cancel
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -11,9 +11,12 @@ Its orders stay open and can trade. The fix of drains-1 introduced this; before,
 Cause: `Connection::close` drains the input before the first recovery has ended, when the request handler treats every
 resend as a possible duplicate.
 
-Fix: None was tried. The drain could stop at a resent order or mass cancel until that recovery ends, but that would
-delay a cancel behind it.
+Fix: A closed connection stores such a mass cancel, and the login's next recovery decides it before any new order.
+Stopping the drain at that message was rejected, because it would delay a cancel behind it. The drain also entered the
+orders that preceded a cancel, after the Logout. It now rejects every request that does not reduce an order.
 
-Test: `test_stop_does_not_reject_a_held_resent_mass_cancel` is expected to fail.
+Test: `test_stop_does_not_reject_a_held_resent_mass_cancel`, `test_next_logon_decides_a_held_resent_mass_cancel` and
+`test_waiting_order_is_not_entered_after_a_close` fail without the fix.
+`test_held_resent_mass_cancel_does_not_delay_a_later_cancel` covers the rejected alternative.
 
-Cost: None.
+Cost: The FIX database has version 4, which 0.2.0 cannot open. The orders stay open until the next logon, as in 22a83c2.

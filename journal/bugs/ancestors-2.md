@@ -1,6 +1,6 @@
 # ancestors-2: the FIX adapter does not pursue a held size reduction after a close
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -9,8 +9,8 @@ SIGTERM. All 10 shares can execute after the gateways return. The next logon req
 
 Cause: A close processes the input only through its last cancel, and `is_cancel_message` matches only MsgType F and q.
 
-Fix: None was tried. docs/fix.md states the limit.
+Fix: A close processes the input through its last cancel, mass cancel or replace, and accepts only reductions.
 
-Test: `test_stop_pursues_a_held_size_reduction` is expected to fail.
+Test: `test_stop_pursues_a_held_size_reduction` fails without the fix.
 
-Cost: None.
+Cost: Another waiting replace, and the orders before it, get `connection_closed` instead of being resent.

@@ -16,4 +16,4 @@ through its last cancel, as after the loss of the socket.
 Test: `test_stop_pursues_the_held_cancel_of_a_connected_client`, for a cancel and a mass cancel; both fail without the
 fix.
 
-Cost: Requests that precede the cancel are processed after the Logout too. Their answers wait for the next logon.
+Cost: Requests that precede the cancel are processed after the Logout too; see ancestors-1.md.

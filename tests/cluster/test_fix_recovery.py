@@ -9,8 +9,8 @@ import pytest
 
 from kestrel_client import Executed, parse_price
 from support.cluster import kill_nodes
-from support.fix import (RawConnection, format_time, log_on, make_cancel, make_mass_cancel,
-                         make_order, make_status_request, roll_day)
+from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
+                         make_mass_cancel, make_order, make_status_request, roll_day)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
 from support.waiting import TIMEOUT_SECONDS, wait_for_value, wait_until
@@ -174,8 +174,6 @@ def stop_with_held_input(fix_adapter, connection):
     assert fix_adapter.process.wait(TIMEOUT_SECONDS) == 0
 
 
-@pytest.mark.xfail(reason="ancestors-1: a close processes the resend before the first recovery",
-                   strict=False)
 def test_stop_does_not_reject_a_held_resent_mass_cancel(fix_adapter):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
@@ -200,8 +198,72 @@ def test_stop_does_not_reject_a_held_resent_mass_cancel(fix_adapter):
     wait_for_empty_book(fix_adapter.cluster)
 
 
-@pytest.mark.xfail(reason="ancestors-2: a close processes held input only through its last cancel",
-                   strict=False)
+@pytest.mark.parametrize("is_state_lost", [False, True])
+def test_next_logon_decides_a_held_resent_mass_cancel(fix_adapter, is_state_lost):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    fix_adapter.stop_process()
+    if is_state_lost:  # The mass cancels may then have preceded "a".
+        shutil.rmtree(fix_adapter.state_directory)
+    stop_second_engine(fix_adapter.cluster)
+    fix_adapter.start_process()
+    start_time = time.monotonic()
+    connection = log_on_with_reset(fix_adapter)
+    resend = dict(PossResend="Y")
+    connection.send_message(resend | make_mass_cancel("sells") | dict(Side=2))
+    # The delimiter within the data field must not start a field Side when the request is stored.
+    connection.send_message(resend | make_mass_cancel("all")
+                            | dict(EncodedTextLen=6, EncodedText="x\x0154=2"))
+    connection.socket.shutdown(socket.SHUT_WR)
+    fix_adapter.wait_for_log_message("disconnected")
+    if time.monotonic() - start_time >= 5:
+        pytest.skip("the host was so slow that the requests were no longer held")
+    fix_adapter.cluster.start_nodes()
+    open_session(fix_adapter.cluster, 2)  # Waits for every engine.
+    connection = log_on_with_reset(fix_adapter)
+    connection.send_message(make_order("new"))
+    report = connection.skip_to_message(MsgType="r", ClOrdID="all")
+    assert ("possible_duplicate" in report.get("Text", "")) == is_state_lost
+    connection.skip_to_message(ExecType=0, ClOrdID="new")
+    connection.send_message(dict(MsgType=5))
+    connection.skip_to_message(MsgType=5)
+    open_orders = open_session(fix_adapter.cluster).restated_orders
+    assert (1 in open_orders, len(open_orders)) == (is_state_lost, 1 + is_state_lost)
+
+
+def test_held_resent_mass_cancel_does_not_delay_a_later_cancel(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    stop_second_engine(fix_adapter.cluster)
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(dict(PossResend="Y") | make_mass_cancel("m"))
+    connection.send_message(make_cancel("b", "a"))
+    connection.socket.shutdown(socket.SHUT_WR)
+    wait_for_empty_book(fix_adapter.cluster)
+
+
+def test_waiting_order_is_not_entered_after_a_close(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    start_time = time.monotonic()
+    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)  # One segment has all.
+    for fields in [make_order("b"), make_order("c", MsgType="G", OrigClOrdID="a", OrderQty=20),
+                   make_cancel("d", "a")]:
+        connection.send_message(fields)
+    connection.socket.sendall(b"8=FIX.4.4\x019=x\x01")
+    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+    if time.monotonic() - start_time >= 0.15:
+        pytest.skip("the host was so slow that TCP_CORK's limit of 200 ms may have passed")
+    connection.expect_message(MsgType=5)
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(dict(MsgType=2, BeginSeqNo=1, EndSeqNo=0))
+    for client_order_id in "bc":
+        report = connection.skip_to_message(ClOrdID=client_order_id)
+        assert "connection_closed" in report.get("Text", "")
+    wait_for_empty_book(fix_adapter.cluster)
+
+
 def test_stop_pursues_a_held_size_reduction(fix_adapter):
     connection = log_on(fix_adapter)
     connection.enter_order("a")

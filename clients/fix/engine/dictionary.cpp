@@ -174,6 +174,11 @@ bool is_cancel_message(const std::string& text) {
   return type == message_type::kOrderCancelRequest || type == message_type::kOrderMassCancelRequest;
 }
 
+bool may_reduce_orders(const std::string& text) {
+  return is_cancel_message(text) ||
+         find_message_type(text) == message_type::kOrderCancelReplaceRequest;
+}
+
 bool is_logout_message(const std::string& text) {
   return find_message_type(text) == FIX::MsgType_Logout;
 }

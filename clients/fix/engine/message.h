@@ -120,6 +120,8 @@ bool is_session_message(const std::string& text);
 
 /// Returns whether `text` is an OrderCancelRequest or an OrderMassCancelRequest.
 bool is_cancel_message(const std::string& text);
+/// Also true for a replace: only the stored order shows whether that is a size reduction.
+bool may_reduce_orders(const std::string& text);
 
 bool is_logout_message(const std::string& text);
 

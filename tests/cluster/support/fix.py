@@ -253,6 +253,12 @@ def log_on(adapter, next_number=1, login=1, **expected_fields):
     return connection
 
 
+def log_on_with_reset(adapter):
+    connection = RawConnection(adapter).send_logon(ResetSeqNumFlag="Y")
+    connection.expect_message(MsgType="A")
+    return connection
+
+
 def roll_day(cluster, observer):
     for command, expected_code in [("end", "E"), ("start", "S")]:
         run_kestrel("day", command, "--config", cluster.directory)
