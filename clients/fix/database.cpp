@@ -1,5 +1,7 @@
 #include "fix/database.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <charconv>
 #include <utility>
@@ -91,6 +93,8 @@ constexpr const char* kConvertVersion2Tables = R"(
 constexpr const char* kConvertVersion3Tables = R"(
   CREATE TABLE deferred_messages (position INTEGER PRIMARY KEY, username, queue, fields, time);
   CREATE INDEX deferred_messages_by_queue ON deferred_messages (username, queue);
+  CREATE TABLE identity AS SELECT random() AS value;
+  ALTER TABLE logins DROP later_login_count;
 )";
 
 constexpr char kFieldDelimiter = '\x01';
@@ -127,6 +131,11 @@ Database::Database(const std::filesystem::path& path, Durability durability)
     throw std::runtime_error{
         fmt::format("schema version is {}; expected {}", version, kSchemaVersion)};
   }
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) {
+    throw std::system_error{errno, std::generic_category(), "stat"};
+  }
+  client_token_ = connection_.execAndGet("SELECT value FROM identity").getInt64() ^ status.st_ino;
 }
 
 SQLite::Statement& Database::prepare_statement(const char* sql) {

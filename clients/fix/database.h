@@ -54,6 +54,10 @@ class Database {
 
   [[nodiscard]] Result<> commit();
 
+  /// Identifies this file at the gateways. A copy of it can enter other orders, so the token
+  /// depends on the inode number.
+  [[nodiscard]] std::uint64_t get_client_token() const { return client_token_; }
+
  private:
   Database(const std::filesystem::path& path, Durability durability);
 
@@ -76,6 +80,7 @@ class Database {
 
   SQLite::Database connection_;
   std::map<const char*, SQLite::Statement> statements_;
+  std::uint64_t client_token_ = 0;
   bool is_in_transaction_ = false;
   std::optional<std::string> error_;
 };

@@ -35,8 +35,8 @@ void visit_login_columns(auto& state, const auto& visitor) {
           state.next_order_id, state.last_serial_number, state.trading_day, state.day_index,
           state.day_start_time, state.unknown_order_day_index, state.mass_cancel.report,
           state.mass_cancel.last_order_key, state.mass_cancel.order_count, state.generation,
-          state.first_order_id_of_day, state.last_sending_time, state.ownership.exclusive_epoch,
-          state.ownership.later_login_count, state.last_accepted_order_id);
+          state.first_order_id_of_day, state.last_sending_time, state.exclusive_epoch,
+          state.last_accepted_order_id);
 }
 
 std::optional<Order> get_first_order(std::vector<Order> orders) {
@@ -70,19 +70,9 @@ void LoginStore::save_state() {
   const auto& cursor = state_.execution_cursor;
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
   visit_login_columns(state_, [&](const auto&... fields) {
-    database_.execute_statement(
-        "REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)", username_,
-        cursor_bytes, fields...);
+    database_.execute_statement("REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
+                                username_, cursor_bytes, fields...);
   });
-}
-
-void LoginStore::add_login_count(int delta) {
-  database_.query_rows(
-      "UPDATE logins SET later_login_count = max(later_login_count + ?2, 0) WHERE username = ?1 "
-      "RETURNING later_login_count",
-      [&](SQLite::Statement& row) { read_columns(row, state_.ownership.later_login_count); },
-      username_, delta);
-  saved_state_.ownership.later_login_count = state_.ownership.later_login_count;
 }
 
 void LoginStore::save_message(int sequence_number, const std::string& text) {

@@ -28,14 +28,6 @@ struct DayOrigin {
   WallTime start_time;                        // No earlier than the day's start.
 };
 
-/// Shows whether another client can have used the account since the stored orders were sent.
-struct AccountOwnership {
-  Epoch exclusive_epoch{};  // None can have through this epoch. Epoch{} if that is unknown.
-  std::int64_t later_login_count = 0;  // The adapter's own, each of which may take one epoch.
-
-  bool operator==(const AccountOwnership&) const = default;
-};
-
 /// What a connection leaves to the login's next one. The values are stored.
 enum class MessageQueue : std::uint8_t { kRequests = 0 };
 
@@ -108,11 +100,9 @@ class LoginStore final : public SessionStore {
   [[nodiscard]] std::string allocate_identifier();
 
   [[nodiscard]] const std::string& get_username() const { return username_; }
-  /// Adds `delta` to the stored `later_login_count`, and reloads it. Any instance may call this
-  /// while no other one calls save_state.
-  void add_login_count(int delta);
   // save_state stores changes to these three.
-  [[nodiscard]] AccountOwnership& get_ownership() { return state_.ownership; }
+  /// No other client can have used the UserRefNum of a stored order through this epoch.
+  [[nodiscard]] Epoch& get_exclusive_epoch() { return state_.exclusive_epoch; }
   [[nodiscard]] auto& get_execution_cursor() { return state_.execution_cursor; }
   [[nodiscard]] MassCancel& get_mass_cancel() { return state_.mass_cancel; }
 
@@ -138,7 +128,7 @@ class LoginStore final : public SessionStore {
     int generation = kUnknownGeneration;
     OrderId first_order_id_of_day{1};  // The adapter has used no lower one today.
     std::string last_sending_time;  // Of the last message in database version 1, as FIX formats it.
-    AccountOwnership ownership;
+    Epoch exclusive_epoch{};
     OrderId last_accepted_order_id{};  // A higher one may be in flight at a start of day.
 
     bool operator==(const State&) const = default;

@@ -74,7 +74,7 @@ void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
         DayNumber{answer.trading_day, find_day_start_time(answer, start_of_day_time_)});
     ++barrier_count_;
   } else if (answer.epoch && is_current()) {
-    store_.get_ownership() = {*answer.epoch};  // A gateway may renew it within a session.
+    store_.get_exclusive_epoch() = *answer.epoch;  // A gateway may renew it within a session.
   }
 }
 
@@ -173,11 +173,11 @@ bool OrderTracker::is_restated_order(const Order& order, const OrderTerms& terms
 
 bool OrderTracker::may_follow_other_login(const ouch::Executed& report,
                                           const Reconciliation& reconciliation) const {
-  const auto [exclusive_epoch, later_login_count] = store_.get_ownership();
-  const Epoch epoch = reconciliation.end_marker.account_epoch.value_or(Epoch{});
-  return exclusive_epoch != Epoch{} &&
-         to_underlying(epoch) > to_underlying(exclusive_epoch) + later_login_count &&
-         report.account_epoch.value_or(epoch) > exclusive_epoch;
+  const ouch::AccountQueryResponse& marker = reconciliation.end_marker;
+  const Epoch epoch = marker.account_epoch.value_or(Epoch{UINT64_MAX});
+  // Without PriorEpoch, only the marker's own epoch is known not to be another client's.
+  const Epoch prior_epoch = marker.prior_epoch.value_or(Epoch{to_underlying(epoch) - 1});
+  return std::min(prior_epoch, report.account_epoch.value_or(epoch)) > store_.get_exclusive_epoch();
 }
 
 /// Another client may have used the UserRefNum of `order`: on a later day, in a later generation,
@@ -207,8 +207,11 @@ OrderTracker::Attribution OrderTracker::attribute_execution(
     if (order.trading_day != 0 && report.execution_day > last_day) {
       return kOtherOrder;
     }
-    is_certain &= report.execution_day != 0 ||
-                  (is_of_current_generation && store_.get_trading_day() == order.trading_day + 1);
+    // An order from database version 1 has no day, but none precedes day 1.
+    const std::uint32_t order_day = std::max(order.trading_day, 1U);
+    is_certain &= report.execution_day != 0
+                      ? report.execution_day <= order_day
+                      : is_of_current_generation && store_.get_trading_day() == order_day + 1;
   } else if (const OrderResolution* const entry = find_entry(report.order_id);
              entry != nullptr && is_of_current_generation) {  // An earlier one has no open orders.
     return is_restated_order(order, terms, *entry) ? kStoredOrder : kOtherOrder;
@@ -271,7 +274,7 @@ bool OrderTracker::process_event(const std::unique_ptr<Reconciliation>& event) {
       return false;
     }
   }
-  store_.get_ownership() = {reconciliation.end_marker.account_epoch.value_or(Epoch{})};
+  store_.get_exclusive_epoch() = reconciliation.end_marker.account_epoch.value_or(Epoch{});
   has_reconciled_ = true;
   --barrier_count_;
   return true;

@@ -28,14 +28,14 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials,
       store_{context.database, std::string{trim_text(credentials.username)}, context.now.wall},
       tracker_{store_, context.now.wall, *this, connect_time},
       socket_{context.gateway_addresses},
-      client_{
-          {.username = credentials.username,
-           .password = credentials.password,
-           .gateway_count = context.gateway_addresses.size(),
-           .max_output_bytes = SIZE_MAX},  // No cancel is refused; RequestHandler limits orders.
-          *this,
-          tracker_,
-          this},
+      client_{{.username = credentials.username,
+               .password = credentials.password,
+               .gateway_count = context.gateway_addresses.size(),
+               .max_output_bytes = SIZE_MAX,  // No cancel is refused; RequestHandler limits orders.
+               .client_token = context.database.get_client_token()},
+              *this,
+              tracker_,
+              this},
       request_handler_{store_, tracker_, client_, context.now.wall, context.currency} {
   if (const auto& cursor = store_.get_execution_cursor()) {
     client_.set_execution_cursor(0, *cursor);
@@ -48,7 +48,6 @@ void Session::poll_gateway() {
   std::array<std::byte, kReadSize> buffer;
   const Result<Bytes> input = socket_.read(buffer);
   if (!input) {
-    discount_login();  // A draining or isolated gateway refuses a login by closing its connection.
     client_.on_disconnect(context_.now.monotonic, input.error().message);
   } else if (!input->empty()) {
     client_.on_data(*input, std::chrono::steady_clock::now());
@@ -102,31 +101,6 @@ void Session::flush_gateway_output() {
   is_flushing_ = false;
 }
 
-void Session::connect(std::size_t gateway_index) {
-  is_login_unsent_ = true;
-  is_login_counted_ = false;
-  socket_.connect(gateway_index);
-}
-
-/// A login may take an epoch although its answer never arrives.
-std::size_t Session::write(Bytes bytes) {
-  const std::size_t byte_count = is_flushing_ ? socket_.write(bytes) : 0;
-  if (byte_count > 0 && std::exchange(is_login_unsent_, false) && !client_.can_resume_session() &&
-      store_.get_ownership().exclusive_epoch != Epoch{}) {
-    store_.add_login_count(1);
-    is_login_counted_ = true;
-  }
-  return byte_count;
-}
-
-/// Has no effect after Login Accepted. If the login did take an epoch, that epoch counts as another
-/// client's, which can give `outcome_unknown` but no wrong Trade.
-void Session::discount_login() {
-  if (std::exchange(is_login_counted_, false)) {
-    store_.add_login_count(-1);
-  }
-}
-
 void Session::on_fix_request(const Message& request, WallTime arrival_time) {
   context_.request_count.add();
   request_handler_.on_request(request, arrival_time);
@@ -156,7 +130,6 @@ void Session::on_fix_disconnect(const std::string& cause) {
 void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginAccepted& /*login*/,
                                bool is_resumed) {
   is_authenticated_ = true;
-  is_login_counted_ = false;
   if (!is_resumed) {
     context_.recovery_count.add();
     tracker_.start_recovery();

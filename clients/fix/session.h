@@ -7,7 +7,7 @@
 namespace kestrel::fix {
 
 /// Joins one FIX session to one OUCH session with the same credentials. Before `start_engine`, it
-/// stores only its count of logins. It writes nothing to a socket outside `flush_gateway_output`.
+/// stores nothing. It writes nothing to a socket outside `flush_gateway_output`.
 class Session final : SessionListener, OrderTracker::Output, ClientTransport, ClientTap {
  public:
   /// Appends FIX output to `output`.
@@ -17,7 +17,6 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Call once, if `is_authenticated` and no other Session of this login has an engine.
   void start_engine() {
     engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
-    store_.add_login_count(0);  // Reloads it: other Sessions of the login may have changed it.
   }
   /// Saves the state for the last time. Only the OUCH session continues.
   void stop_engine();
@@ -66,17 +65,15 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void on_fix_message_lost(int sequence_number) override;
   void on_fix_disconnect(const std::string& cause) override;
 
-  void discount_login();
   void send_report(const Message& report) override;
   void send_cancel(const Order& order, Quantity open_quantity) override;
 
-  void connect(std::size_t gateway_index) override;
-  std::size_t write(Bytes bytes) override;
+  void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
+  std::size_t write(Bytes bytes) override { return is_flushing_ ? socket_.write(bytes) : 0; }
   void close() override { socket_.close(); }
 
   void on_session_start(std::size_t gateway_index, const soup::LoginAccepted& login,
                         bool is_resumed) override;
-  void on_login_rejected() override { discount_login(); }
   void on_session_end() override {}
   void on_request(Bytes /*message*/) override {}
   void on_report(Bytes message) override;
@@ -97,8 +94,6 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;
-  bool is_login_unsent_ = false;
-  bool is_login_counted_ = false;  // Refers to the login that awaits its answer.
   bool is_day_requested_ = false;
   MonotonicTime log_interval_end_;
   int logged_refusal_count_ = 0;  // In that interval.

@@ -9,13 +9,12 @@ Symptom: After a link failure or an aborted Logon, an unanswered order that had 
 Cause: The adapter counted only the accepted logins of a connected client, so the epochs of its others looked like
 another client's.
 
-Fix: It counts every login that it sends, and stores the count with the next commit, also without a connected client.
-At first that count was in memory until the login's next connection, so a restart of the adapter lost it. An open order
-with a higher UserRefNum also proves that a number was not reused.
+Fix: The sequencer identifies the adapter's logins by a client token (fix-2.md). Counting every login that the adapter
+sent had hidden other clients (drains-2.md). An open order with a higher UserRefNum also proves that a number
+was not reused.
 
 Test: `test_adapters_own_login_after_a_logout_leaves_an_execution_certain` and
 `OpenOrderWithAHigherNumberProvesThatNoneWasReused`; both fail without the fix. The first runs with and without a
 restart.
 
-Cost: See the status of fix-2.md. A crash in the one round between a login and its commit leaves it uncounted, which can
-give `outcome_unknown`. Counting it earlier could hide another client's login.
+Cost: See fix-2.md.

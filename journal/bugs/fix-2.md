@@ -1,9 +1,6 @@
 # fix-2: another client's execution was reported as a trade of a FIX order
 
-Status: partly fixed. It remains at a login's first logon after an upgrade of the adapter, whose database has no epoch.
-An execution that fits every term of an unanswered order, or of one whose day the gateway cannot tell, is then still
-taken for it. So it is if as many of the adapter's own logins went unanswered and took no epoch as other clients made.
-leads-11 and leads-21 have the same cause.
+Status: fixed. leads-11 and leads-21 had the same cause.
 
 Found by: a model tester.
 
@@ -18,8 +15,11 @@ Fix: Executions that are restated from a cursor carry Symbol, Side, ExecutionTim
 its bounds, TradingDay. Each stored order has its day and generation, and a unique OUCH ClOrdID, which identifies it
 while it is open. For a closed order, the epochs show whether another client can have had the account before the
 execution. If so, and the number can have been reused, the adapter reports `unknown_execution` and `outcome_unknown`.
-The adapter counts each login that it has sent. Counting only the accepted ones of a connected client gave
-`outcome_unknown` after a link failure, without any other client. An exact answer would need the ClOrdID in each trade
+The adapter cannot count its own logins, because an unanswered one may or may not have taken an epoch: counting them
+hid other clients (drains-2.md), and not counting them hid its own fills (adapter-2.md). So each login has a client
+token, and the sequencer records since which epoch only that token has had the account. A database without an epoch
+proves nothing, and gets `outcome_unknown`.
+An exact answer would need the ClOrdID in each trade
 report, whose 40 bytes are full. Reserving numbers ahead at an engine was rejected, because it would hide an old state
 directory.
 
@@ -29,8 +29,10 @@ Test: `test_execution_of_another_earlier_day_is_unknown`, `test_execution_of_a_l
 `test_execution_of_an_unknown_day_after_an_ouch_login_is_unknown` fails without the epochs.
 `test_unanswered_order_gets_its_execution_from_before_an_ouch_login` and
 `test_adapters_own_login_after_a_logout_leaves_an_execution_certain` show that a certain execution is still reported.
-`test_upgraded_unanswered_order_is_not_taken_for_an_equal_ouch_order` is expected to fail.
+`test_upgraded_unanswered_order_is_not_taken_for_an_equal_ouch_order` fails on 0.2.0.
+`test_only_another_client_makes_an_execution_ambiguous` and `OnlyAnotherClientRaisesThePriorEpochOfAToken` cover tokens.
 
 Cost: Such an execution is up to 39 bytes longer. A session that enters orders sends up to ten balance queries a second,
-for its epoch. An unanswered order's own fill gets `outcome_unknown` if another login, a kill or a withdrawal preceded
-it. The FIX database has version 3, which 22a83c2 cannot open.
+for its epoch. An unanswered order's own fill gets `outcome_unknown` if another client's login preceded it. So it does at
+the first logon after an upgrade from before 0.2.0, as does an earlier day's fill of a 0.1.0 order. The sequencer has a
+new message and a checkpoint section, which 0.2.0 cannot read.

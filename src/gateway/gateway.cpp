@@ -279,6 +279,9 @@ void Gateway::on_sequencer_datagram(const Datagram& datagram) {
     const MessageType type = get_message_type(message);
     if (type == MessageType::kAcquireReply) {
       ownership_.on_acquire_reply(load_value<AcquireReply>(message));
+    } else if (type == MessageType::kTokenAcquireReply) {
+      const auto reply = load_value<TokenAcquireReply>(message);
+      ownership_.on_acquire_reply(reply.acquire, reply.prior_epoch);
     } else if (type == MessageType::kWithdrawalRequest) {
       withdrawals_.on_request(load_value<WithdrawalRequest>(message));
     } else if (type == MessageType::kAdminReply) {

@@ -26,6 +26,7 @@ void Sequencer::resume_command() {
 void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   state_.save_state(checkpoint);
   last_logins_.save_state(checkpoint);
+  client_tokens_.save_state(checkpoint);
   suspended_owners_.save_state(checkpoint);
   admin_.save_state(checkpoint);
 }
@@ -33,6 +34,7 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
 void Sequencer::load_state(Bytes& checkpoint) {
   state_.load_state(checkpoint);
   last_logins_.load_state(checkpoint);
+  client_tokens_.load_state(checkpoint);
   suspended_owners_.load_state(checkpoint);
   admin_.load_state(checkpoint);
 }
@@ -40,6 +42,7 @@ void Sequencer::load_state(Bytes& checkpoint) {
 void Sequencer::load_v1_state(Bytes& checkpoint) {
   state_.load_v1_state(checkpoint);
   last_logins_ = {};
+  client_tokens_ = {};
   suspended_owners_.load_state(checkpoint);
   admin_.load_v1_state(checkpoint);
   send_market_data_to_engines();
@@ -78,11 +81,19 @@ void Sequencer::apply_messages(Bytes& messages) {
 void Sequencer::on_message(NodeId peer, Bytes message) {
   const MessageType type = get_message_type(message);
   if (type == MessageType::kAcquireRequest && peer.role == Role::kGateway) {
-    channels_.send_message(
-        peer, acquire_account(GatewayId{peer.index}, load_value<AcquireRequest>(message)));
+    const auto request = load_value<AcquireRequest>(message);
+    const AcquireReply reply = acquire_account(GatewayId{peer.index}, request);
+    if (reply.status == RequestStatus::kOk) {
+      client_tokens_.on_grant(GatewayId{peer.index}, request);
+    }
+    channels_.send_message(peer, reply);
   } else if (type == MessageType::kLoginAcquireRequest && peer.role == Role::kGateway) {
+    const auto request = load_value<LoginAcquireRequest>(message);
+    channels_.send_message(peer, acquire_for_login(GatewayId{peer.index}, request).acquire);
+  } else if (type == MessageType::kTokenAcquireRequest && peer.role == Role::kGateway) {
+    const auto request = load_value<TokenAcquireRequest>(message);
     channels_.send_message(
-        peer, acquire_for_login(GatewayId{peer.index}, load_value<LoginAcquireRequest>(message)));
+        peer, acquire_for_login(GatewayId{peer.index}, request.login, request.client_token));
   } else if (type == MessageType::kWithdrawalDecision && peer.role == Role::kGateway) {
     admin_.on_withdrawal_decision(peer, load_value<WithdrawalDecision>(message));
   } else if (type == MessageType::kCommandApplied && peer.role == Role::kEngine &&
@@ -159,19 +170,25 @@ bool Sequencer::has_later_owner(const AccountLedger& ledger, GatewayId gateway_i
   return channels_.get_channel(make_gateway_node(owner.gateway_id)).state.is_open();
 }
 
-AcquireReply Sequencer::acquire_for_login(GatewayId gateway_id,
-                                          const LoginAcquireRequest& request) {
+TokenAcquireReply Sequencer::acquire_for_login(GatewayId gateway_id,
+                                               const LoginAcquireRequest& request,
+                                               std::uint64_t client_token) {
   if (last_logins_.is_superseded(gateway_id, request, command_time_)) {
-    return {.status = RequestStatus::kStaleEpoch,
-            .account_id = request.acquire.account_id,
-            .tag = request.acquire.tag};
+    return {.acquire = {.status = RequestStatus::kStaleEpoch,
+                        .account_id = request.acquire.account_id,
+                        .tag = request.acquire.tag}};
   }
   const Sequence sequence = state_.get_last_sequence() + 1;
   AcquireReply reply = acquire_account(gateway_id, request.acquire);
-  if (reply.status == RequestStatus::kOk || reply.status == RequestStatus::kAccountKilled) {
-    last_logins_.add_login(gateway_id, request, command_time_, sequence, reply);
+  const bool is_granted = reply.status == RequestStatus::kOk;
+  if (!is_granted && reply.status != RequestStatus::kAccountKilled) {
+    return {.acquire = reply};
   }
-  return reply;
+  last_logins_.add_login(gateway_id, request, command_time_, sequence, reply);
+  const Epoch previous_epoch{to_underlying(reply.epoch) - (is_granted ? 1 : 0)};
+  return {.prior_epoch =
+              client_tokens_.add_login(reply.account_id, gateway_id, client_token, previous_epoch),
+          .acquire = reply};
 }
 
 // P2: each epoch goes out in exactly one reply, on the session of one gateway process.

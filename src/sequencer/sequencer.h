@@ -4,6 +4,7 @@
 
 #include "channel/service.h"
 #include "sequencer/admin_processor.h"
+#include "sequencer/client_tokens.h"
 #include "sequencer/exchange_state.h"
 #include "sequencer/last_logins.h"
 #include "sequencer/suspended_owners.h"
@@ -42,8 +43,9 @@ class Sequencer final : public Service {
   void add_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
   void publish_reports();
   [[nodiscard]] AcquireReply acquire_account(GatewayId gateway_id, const AcquireRequest& request);
-  [[nodiscard]] AcquireReply acquire_for_login(GatewayId gateway_id,
-                                               const LoginAcquireRequest& request);
+  [[nodiscard]] TokenAcquireReply acquire_for_login(GatewayId gateway_id,
+                                                    const LoginAcquireRequest& request,
+                                                    std::uint64_t client_token = 0);
   /// Returns whether another session has taken the account since `expected_epoch`.
   [[nodiscard]] bool has_later_owner(const AccountLedger& ledger, GatewayId gateway_id,
                                      Epoch expected_epoch);
@@ -51,6 +53,7 @@ class Sequencer final : public Service {
   ChannelTable& channels_;
   ExchangeState state_;
   LastLogins last_logins_;
+  ClientTokens client_tokens_;
   SuspendedOwners suspended_owners_;
   AdminProcessor admin_;
   NodeId command_peer_;

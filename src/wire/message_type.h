@@ -44,6 +44,9 @@ enum class MessageType : std::uint8_t {
   kDayReply,
   // Gateway to sequencer.
   kLoginAcquireRequest,
+  // Gateway to sequencer, and back.
+  kTokenAcquireRequest,
+  kTokenAcquireReply,
 };
 
 extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.

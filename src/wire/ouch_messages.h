@@ -74,6 +74,7 @@ enum class OptionTag : std::uint8_t {
   kDayStartTime = 122,
   kAccountEpoch = 123,
   kDayStartSequence = 124,
+  kPriorEpoch = 127,
 };
 
 [[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
@@ -303,6 +304,8 @@ struct AccountQueryResponse {
   std::uint64_t day_start_time = 0;
   std::optional<Epoch> account_epoch;  // With `execution_cursor`: this session's, or a kill's.
   std::optional<Sequence> day_start_sequence;  // Likewise, if the stream has it.
+  /// Likewise, if the login had a client token: no other client has had a later epoch.
+  std::optional<Epoch> prior_epoch;
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

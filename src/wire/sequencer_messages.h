@@ -93,6 +93,21 @@ struct AcquireReply {
   Sequence previous_sequence{};  // No earlier login's grant is above it.
 };
 
+/// The first request of a session whose client has named itself. See ClientTokens.
+struct TokenAcquireRequest {
+  MessageType type = MessageType::kTokenAcquireRequest;
+  std::array<std::uint8_t, 7> padding{};
+  std::uint64_t client_token = 0;
+  LoginAcquireRequest login;
+};
+
+struct TokenAcquireReply {
+  MessageType type = MessageType::kTokenAcquireReply;
+  std::array<std::uint8_t, 7> padding{};
+  Epoch prior_epoch{};  // No other client has had a later one. Only with kOk and kAccountKilled.
+  AcquireReply acquire;
+};
+
 /// Asks a gateway to reserve `amount`. A gateway that does not hold `epoch` first acquires the
 /// account, with `epoch` as the expected epoch.
 struct WithdrawalRequest {

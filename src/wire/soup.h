@@ -77,6 +77,8 @@ inline constexpr std::string_view kReportMovesText = "report_moves";
 /// A debug packet behind a Login Request that requests Server Heartbeats while the login waits.
 /// Other clients may take the first packet for the answer.
 inline constexpr std::string_view kReportWaitsText = "report_waits";
+/// Starts a debug packet behind a Login Request. The client's token follows in hexadecimal.
+inline constexpr std::string_view kClientTokenPrefix = "client_token=";
 
 struct LoginAccepted {
   SessionName session_name = kBlankSessionName;

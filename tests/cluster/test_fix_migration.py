@@ -92,7 +92,6 @@ def test_roll_before_the_stored_orders_does_not_end_their_day(fix_adapter, is_re
     log_on(fix_adapter, next_number=10).expect_message(ExecType="F", ClOrdID="second", CumQty=5)
 
 
-@pytest.mark.xfail(reason="fix-2: a database of an earlier release has no epoch", strict=True)
 def test_upgraded_unanswered_order_is_not_taken_for_an_equal_ouch_order(fix_adapter):
     restart_with_pending_requests(fix_adapter)
     open_session(fix_adapter.cluster, 2).enter_order(10, side="S")

@@ -407,11 +407,6 @@ def test_lost_order_is_not_taken_for_an_ouch_order_with_its_number(fix_adapter, 
         connection.expect_message(ExecType=8, ClOrdID="lost", CumQty=0)
 
 
-def skip_after_slow_logon(start_time):
-    if time.monotonic() - start_time >= 1:
-        pytest.skip("the host was so slow that a gateway login may have timed out")
-
-
 def test_drained_gateway_does_not_hide_an_ouch_login(fix_adapter):
     cluster = fix_adapter.cluster
     connection = store_lost_order(fix_adapter)
@@ -419,18 +414,12 @@ def test_drained_gateway_does_not_hide_an_ouch_login(fix_adapter):
     open_session(cluster, 2, gateway_index=1).enter_order(10, side="S")
     assert open_session(cluster, gateway_index=1).execute_order(10).order_id == 1
     fix_adapter.start_process()
-    start_time = time.monotonic()
     connection = log_on(fix_adapter, connection.next_number)
-    skip_after_slow_logon(start_time)
     connection.expect_message(Headline="unknown_execution")
     connection.expect_message(ExecType=3, ClOrdID="lost", CumQty=0, Text="outcome_unknown")
 
 
-@pytest.mark.parametrize("answer", [
-    pytest.param(b"\x00\x02JS", id="login_rejected"),
-    pytest.param(b"", id="timeout", marks=pytest.mark.xfail(
-        reason="fix-2: a login that times out is counted although it took no epoch"))])
-def test_failed_gateway_login_does_not_hide_an_ouch_login(fix_adapter, answer):
+def test_unanswered_gateway_login_does_not_hide_an_ouch_login(fix_adapter):
     cluster = fix_adapter.cluster
     connection = store_lost_order(fix_adapter)
     open_session(cluster, 2).enter_order(10, side="S")
@@ -440,15 +429,11 @@ def test_failed_gateway_login_does_not_hide_an_ouch_login(fix_adapter, answer):
         addresses = ["%s:%d" % mock_gateway.getsockname(), *cluster.gateway_addresses]
         fix_adapter.command[fix_adapter.command.index("--gateways") + 1] = ",".join(addresses)
         fix_adapter.start_process()
-        start_time = time.monotonic()
         connection = RawConnection(fix_adapter, connection.next_number).send_logon()
         gateway_socket, _ = mock_gateway.accept()
     with gateway_socket:
         assert gateway_socket.recv(1024)
-        gateway_socket.sendall(answer)
         connection.expect_message(MsgType="A")
-    if answer:
-        skip_after_slow_logon(start_time)
     connection.expect_message(Headline="unknown_execution")
 
 
@@ -482,6 +467,48 @@ def test_adapters_own_login_after_a_logout_leaves_an_execution_certain(fix_adapt
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(ExecType=0, ClOrdID="a")
     connection.expect_message(ExecType="F", ClOrdID="a", CumQty=10)
+
+
+@pytest.mark.parametrize("event", ["unanswered_login", "kill", "copy_of_state"])
+def test_only_another_client_makes_an_execution_ambiguous(fix_adapter, tmp_path, event):
+    cluster = fix_adapter.cluster
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    if event == "kill":
+        RiskDesk(cluster).apply_action("account kill 1")
+        balance = int(float(RiskDesk(cluster).fetch_json("account show 1")["balance"]))
+        RiskDesk(cluster).apply_action(f"account withdraw 1 {balance - 10_000}")
+        RiskDesk(cluster).apply_action("account reinstate 1")
+        # The balance check waits for the new epoch, and its reject causes no query of that epoch.
+        connection.send_message(make_order("rejected", OrderQty=999_999))
+        connection.expect_message(ExecType=8, Text="insufficient_balance")
+    log_out_unanswered(fix_adapter, connection, make_order("a"))
+    wait_for_value(lambda: max(cluster.fetch_metrics("engine-0", "engine_open_orders")), 1)
+    if event == "unanswered_login":  # It takes an epoch, but gets no end marker.
+        stop_second_engine(cluster)
+        connection = log_on(fix_adapter, connection.next_number)
+        wait_until(lambda: max(cluster.fetch_metrics("sequencer",
+                                                     "sequencer_epoch_grants_total")) >= 2)
+        fix_adapter.stop_process()
+        cluster.start_nodes()
+        fix_adapter.start_process()
+    elif event == "copy_of_state":
+        fix_adapter.stop_process()
+        original_directory = fix_adapter.state_directory.rename(tmp_path / "original")
+        shutil.copytree(original_directory, fix_adapter.state_directory)
+        fix_adapter.start_process()
+        log_on(fix_adapter, connection.next_number).expect_message(ExecType=0)
+        fix_adapter.stop_process()
+        shutil.rmtree(fix_adapter.state_directory)
+        original_directory.rename(fix_adapter.state_directory)
+        fix_adapter.start_process()
+    open_session(cluster, 2).execute_order(10, side="S")
+    connection = log_on(fix_adapter, connection.next_number)
+    if event == "copy_of_state":
+        connection.expect_message(Headline="unknown_execution")
+    else:
+        connection.expect_message(ExecType=0, ClOrdID="a")
+        connection.expect_message(ExecType="F", ClOrdID="a", CumQty=10)
 
 
 @pytest.mark.parametrize("is_reinstated", [False, True])

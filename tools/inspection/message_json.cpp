@@ -128,6 +128,8 @@ Json describe_fields(const LoginAcquireRequest& request) {
   return describe_fields(request.acquire);
 }
 
+Json describe_fields(const TokenAcquireRequest& request) { return describe_fields(request.login); }
+
 Json describe_fields(const AnyVersion<WithdrawalDecision, v1::WithdrawalDecision> auto& decision) {
   return describe_fenced_request(
       "withdrawal_decision", decision,
@@ -160,7 +162,7 @@ Json describe_message(Bytes message) {
   return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, ModifyRequest, Stamp,
                          RateLimitUpdate, DayRequest, MassCancelRequest, FenceRequest, Trade,
                          CommandApplied, EngineCommand, AcquireRequest, LoginAcquireRequest,
-                         WithdrawalDecision, AdminRequest>(message);
+                         TokenAcquireRequest, WithdrawalDecision, AdminRequest>(message);
 }
 
 Json describe_v1_message(Bytes message) {

@@ -200,9 +200,6 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
 
 void ClientSession::on_login_rejected(Bytes payload, MonotonicTime now) {
   is_login_written_ = false;  // A rejected login acquires no account.
-  if (tap_ != nullptr) {
-    tap_->on_login_rejected();
-  }
   if (soup::decode_login_rejected(payload) == soup::LoginRejectReason::kNotAuthorized) {
     stop_session(ClientStopReason::kNotAuthorized, "the username or password was rejected");
   } else if (can_resume_session()) {

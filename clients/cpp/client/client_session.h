@@ -26,6 +26,8 @@ struct ClientSessionConfig {
   /// How long a login that this session abandoned may still take its accounts away.
   Duration abandoned_login_timeout = 30s;
   std::size_t max_output_bytes = 4 << 20;
+  /// If not 0, each end marker has a PriorEpoch. No other client may use the same value.
+  std::uint64_t client_token = 0;
 };
 
 /// The client side of one login, with resume and failover, as a deterministic state machine. The

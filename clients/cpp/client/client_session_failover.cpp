@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <boost/crc.hpp>
 #include <utility>
@@ -124,6 +126,9 @@ void ClientSession::open_connection(MonotonicTime now) {
   }
   writer_.append_login(request);
   writer_.append_debug(soup::kReportWaitsText);
+  if (config_.client_token != 0) {
+    writer_.append_debug(fmt::format("{}{:x}", soup::kClientTokenPrefix, config_.client_token));
+  }
   login_hold_deadline_ = {};
   transport_.connect(gateway_index_);
 }

@@ -15,8 +15,6 @@ class ClientTap {
 
   virtual void on_session_start(std::size_t gateway_index, const soup::LoginAccepted& login,
                                 bool is_resumed) = 0;
-  /// The gateway has answered Login Rejected, so that login took no epoch.
-  virtual void on_login_rejected() {}
   /// The connection of the last on_session_start has closed. The session may yet be resumed.
   virtual void on_session_end() = 0;
   /// Called when `message` is queued for output. Includes resends and the session's own queries.

@@ -141,6 +141,9 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   [[nodiscard]] AccountState get_state() const { return state_; }
   /// Returns the latest grant; 0 before the first.
   [[nodiscard]] Epoch get_epoch() const { return orders_.get_epoch(); }
+  /// See TokenAcquireReply. Absent if the login had no client token.
+  [[nodiscard]] std::optional<Epoch> get_prior_epoch() const { return prior_epoch_; }
+  void set_prior_epoch(Epoch epoch) { prior_epoch_ = epoch; }
   [[nodiscard]] const ClientAddress& get_client() const { return orders_.get_client(); }
   [[nodiscard]] const OrderTracker& get_orders() const { return orders_; }
   [[nodiscard]] const AccountLedger& get_ledger() const { return ledger_; }
@@ -268,6 +271,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   std::uint32_t day_number_;
   RejectReason move_reject_reason_ = RejectReason::kStaleEpoch;
   Epoch first_epoch_{};
+  std::optional<Epoch> prior_epoch_;
   KillFence kill_fence_;
   MonotonicTime kill_confirmation_time_;
   MonotonicTime fence_time_;  // When the fences were sent; before that, the time of the login.

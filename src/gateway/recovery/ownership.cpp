@@ -88,7 +88,7 @@ void Ownership::reacquire_account(Account& account) {
   }
 }
 
-void Ownership::on_acquire_reply(const AcquireReply& reply) {
+void Ownership::on_acquire_reply(const AcquireReply& reply, std::optional<Epoch> prior_epoch) {
   const auto entry = claims_.find(reply.account_id);
   if (entry == claims_.end() || entry->second.tag != reply.tag) {
     return;
@@ -96,6 +96,9 @@ void Ownership::on_acquire_reply(const AcquireReply& reply) {
   Account& account = *accounts_.find_current(reply.account_id);
   Claim& claim = entry->second;
   claim.tag = 0;
+  if (prior_epoch) {
+    account.set_prior_epoch(*prior_epoch);
+  }
   // The sequencer grants a conditional request only if no later login has superseded this one.
   const bool is_unconditional = std::exchange(claim.expected_epoch, reply.epoch) == Epoch{};
   if (reply.status == RequestStatus::kOk) {
@@ -277,13 +280,19 @@ AcquireRequest Ownership::start_request(AccountId account_id) {
 
 void Ownership::send_login_request(AccountId account_id, const LoginTerms& terms) {
   const Duration age = context_.now.monotonic - terms.arrival_time;
-  sequencer_.send_message(LoginAcquireRequest{
+  const LoginAcquireRequest request{
       .has_early_requests = terms.early_request_sequence.has_value(),
       .is_abandoned = terms.is_abandoned,
       .age_us = static_cast<std::uint32_t>(std::min<std::int64_t>(age / 1us, UINT32_MAX)),
       .send_time = context_.now.wall,
       .min_send_time = sequencer_clock_.get_min_time(context_.now.monotonic),
-      .acquire = start_request(account_id)});
+      .acquire = start_request(account_id)};
+  if (terms.client_token == 0) {
+    sequencer_.send_message(request);
+  } else {
+    sequencer_.send_message(
+        TokenAcquireRequest{.client_token = terms.client_token, .login = request});
+  }
 }
 
 void Ownership::send_acquire_request(AccountId account_id) {

@@ -33,7 +33,7 @@ class Ownership {
   /// that the epoch is still this gateway's. The session and its reports continue.
   void reacquire_account(Account& account);
 
-  void on_acquire_reply(const AcquireReply& reply);
+  void on_acquire_reply(const AcquireReply& reply, std::optional<Epoch> prior_epoch = std::nullopt);
   void on_ledger_loaded(Account& account, const AccountLedger& ledger);
   /// Handles a kEpochGranted or kAccountKilled event.
   void on_epoch_event(Account& account, const StreamEvent& event);

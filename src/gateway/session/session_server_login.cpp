@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <charconv>
 #include <string>
 #include <utility>
 
@@ -36,6 +37,21 @@ bool is_cancel(const ouch::Request& request) {
   return std::holds_alternative<ouch::CancelOrder>(request) ||
          std::holds_alternative<ouch::ModifyOrder>(request) ||
          std::holds_alternative<ouch::MassCancel>(request);
+}
+
+/// Returns 0 unless one of `packets` is a debug packet with a valid client token.
+std::uint64_t find_client_token(Bytes packets) {
+  while (const auto packet = soup::PacketReader::consume_packet(packets)) {
+    const std::string_view text{reinterpret_cast<const char*>(packet->payload.data()),
+                                packet->payload.size()};
+    if (packet->type == soup::PacketType::kDebug && text.starts_with(soup::kClientTokenPrefix)) {
+      std::uint64_t token = 0;
+      const auto result =
+          std::from_chars(text.begin() + soup::kClientTokenPrefix.size(), text.end(), token, 16);
+      return result.ptr == text.end() ? token : 0;
+    }
+  }
+  return 0;
 }
 
 }  // namespace
@@ -350,6 +366,7 @@ void SessionServer::start_session(Session& session, const PendingLogin& login) {
       (login.has_order_id || login.early_packets.size() > kMaxEarlyPacketBytes)) {
     terms.early_request_sequence = login.arrival.sequence;
   }
+  terms.client_token = find_client_token(login.early_packets);
   session.start(terms);
 }
 

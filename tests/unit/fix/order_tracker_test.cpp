@@ -60,7 +60,8 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
     tracker_.on_query_answer({.next_order_id = OrderId{1},
                               .execution_cursor = fence_cursor_,
                               .trading_day = store_.get_trading_day(),
-                              .account_epoch = account_epoch_});
+                              .account_epoch = account_epoch_,
+                              .prior_epoch = prior_epoch_});
     tracker_.on_account_ready(0, outcome);
   }
 
@@ -92,6 +93,7 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
   LoginStore store_{*database_, "U1", now_};
   ouch::ExecutionCursor fence_cursor_{};
   Epoch account_epoch_{};
+  std::optional<Epoch> prior_epoch_;
   std::vector<std::string> output_;
   std::vector<std::string> times_;
   OrderTracker tracker_{store_, now_, *this};
@@ -378,7 +380,8 @@ TEST_F(OrderTrackerTest, StartOfDayDoesNotOvertakeQueuedExecutions) {
 }
 
 TEST_F(OrderTrackerTest, OwnAbortedLoginsLeaveAnUnansweredOrdersExecutionCertain) {
-  store_.get_ownership() = {Epoch{5}, 2};
+  store_.get_exclusive_epoch() = Epoch{5};
+  prior_epoch_ = Epoch{5};
   tracker_.start_recovery();
   account_epoch_ = Epoch{7};
   execute_order(1, 10);
@@ -389,7 +392,7 @@ TEST_F(OrderTrackerTest, OwnAbortedLoginsLeaveAnUnansweredOrdersExecutionCertain
 TEST_F(OrderTrackerTest, ExecutionOfAnUnansweredReplaceAfterAnotherLoginIsAmbiguous) {
   order_.status = OrderStatus::kNew;
   request_replace(20);
-  store_.get_ownership() = {Epoch{5}};
+  store_.get_exclusive_epoch() = Epoch{5};
   tracker_.start_recovery();
   account_epoch_ = Epoch{7};
   execute_order(2, 20);
@@ -402,7 +405,7 @@ TEST_F(OrderTrackerTest, OpenOrderWithAHigherNumberProvesThatNoneWasReused) {
   later_order.ouch_client_order_id.clear();
   store_.save_order(later_order);
   store_.skip_used_order_ids(OrderId{3});
-  store_.get_ownership() = {Epoch{5}};
+  store_.get_exclusive_epoch() = Epoch{5};
   account_epoch_ = Epoch{7};
   tracker_.start_recovery();
   tracker_.on_executed({.order_id = OrderId{1},

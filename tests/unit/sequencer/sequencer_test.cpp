@@ -148,6 +148,30 @@ TEST_F(SequencerTest, LoginTrustsItsWallClockOnlyWithinTheRoundTrip) {
   EXPECT_EQ(log_in(kGatewayB, 1ms), RequestStatus::kOk);
 }
 
+TEST_F(SequencerTest, OnlyAnotherClientRaisesThePriorEpochOfAToken) {
+  const LoginAcquireRequest login{.acquire = {.account_id = kAccount}};
+  const auto log_in = [&](NodeId gateway, std::uint64_t token) {
+    send_message(gateway, TokenAcquireRequest{.client_token = token, .login = login});
+    return harness_.take_messages<TokenAcquireReply>(gateway).at(0).prior_epoch;
+  };
+  EXPECT_EQ(log_in(kGatewayA, 8), Epoch{1});
+  EXPECT_EQ(log_in(kGatewayA, 9), Epoch{2});
+  EXPECT_EQ(log_in(kGatewayB, 9), Epoch{2});
+  EXPECT_EQ(acquire_account(kGatewayB, Epoch{4}).epoch, Epoch{5});  // A renewal.
+  EXPECT_EQ(log_in(kGatewayA, 9), Epoch{2});
+  send_message(kGatewayA, login);
+  EXPECT_EQ(harness_.take_messages<AcquireReply>(kGatewayA).at(0).epoch, Epoch{7});
+
+  // The session at A regains the account after a login during the kill, whose gateway is gone.
+  send_request(1, {.account_id = kAccount, .type = EventType::kAccountKilled});
+  confirm_all_commands();
+  EXPECT_EQ(log_in(kGatewayB, 9), Epoch{8});
+  harness_.channels.get_channel(kGatewayB).state.nonce = 0;
+  send_request(2, {.account_id = kAccount, .type = EventType::kAccountReinstated});
+  EXPECT_EQ(acquire_account(kGatewayA, Epoch{7}).epoch, Epoch{9});
+  EXPECT_EQ(log_in(kGatewayA, 9), Epoch{9});
+}
+
 TEST_F(SequencerTest, ConditionalAcquireNeverTakesAnAccountBack) {
   const AcquireReply first = acquire_account(kGatewayA);
   const AcquireReply second = acquire_account(kGatewayB);
