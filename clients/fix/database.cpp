@@ -95,6 +95,7 @@ constexpr const char* kConvertVersion3Tables = R"(
   CREATE INDEX deferred_messages_by_queue ON deferred_messages (username, queue);
   CREATE TABLE identity AS SELECT random() AS value;
   ALTER TABLE logins DROP later_login_count;
+  ALTER TABLE logins ADD account_id DEFAULT 4294967295;  -- kNoAccount
 )";
 
 constexpr char kFieldDelimiter = '\x01';

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "fix/reports.h"
 
@@ -36,7 +37,7 @@ void visit_login_columns(auto& state, const auto& visitor) {
           state.day_start_time, state.unknown_order_day_index, state.mass_cancel.report,
           state.mass_cancel.last_order_key, state.mass_cancel.order_count, state.generation,
           state.first_order_id_of_day, state.last_sending_time, state.exclusive_epoch,
-          state.last_accepted_order_id);
+          state.last_accepted_order_id, state.account_id);
 }
 
 std::optional<Order> get_first_order(std::vector<Order> orders) {
@@ -70,8 +71,9 @@ void LoginStore::save_state() {
   const auto& cursor = state_.execution_cursor;
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
   visit_login_columns(state_, [&](const auto&... fields) {
-    database_.execute_statement("REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
-                                username_, cursor_bytes, fields...);
+    database_.execute_statement(
+        "REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)", username_,
+        cursor_bytes, fields...);
   });
 }
 
@@ -274,6 +276,11 @@ void LoginStore::set_trading_day(std::uint32_t trading_day, std::optional<OrderI
   if (next_order_id > state_.next_order_id) {
     skip_used_order_ids(*next_order_id);
   }
+}
+
+bool LoginStore::update_account_id(AccountId account_id) {
+  const AccountId previous_id = std::exchange(state_.account_id, account_id);
+  return previous_id != kNoAccount && previous_id != account_id;
 }
 
 void LoginStore::assign_current_day(Order& order) {

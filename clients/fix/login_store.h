@@ -73,6 +73,8 @@ class LoginStore final : public SessionStore {
   /// Takes the exchange's day number, and the account's next UserRefNum at a fence if there is one.
   void set_trading_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
                        const DayOrigin& origin = {});
+  /// Stores `account_id`. Returns whether the login's rows are known to be of another account.
+  [[nodiscard]] bool update_account_id(AccountId account_id);
   /// Records that `order` has been live on the current day, or on the one that has just started.
   void assign_current_day(Order& order);
   /// An engine has accepted `order_id`, as an order or a replace.
@@ -130,6 +132,7 @@ class LoginStore final : public SessionStore {
     std::string last_sending_time;  // Of the last message in database version 1, as FIX formats it.
     Epoch exclusive_epoch{};
     OrderId last_accepted_order_id{};  // A higher one may be in flight at a start of day.
+    AccountId account_id = kNoAccount;
 
     bool operator==(const State&) const = default;
   };

@@ -89,6 +89,7 @@ class OrderTracker final : public ClientListener {
     std::map<OrderId, std::pair<Quantity, Money>> unknown_executions;
     bool is_market_closed = false;
     bool is_history_unavailable = false;
+    bool has_account_changed = false;  // The stored orders and cursor are of another account.
     bool is_started = false;
     bool is_cursor_contiguous = false;  // Each missed execution adds 1 to the stored cursor.
     OrderId first_unused_order_id{};    // By this login, on any day.

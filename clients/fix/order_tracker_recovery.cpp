@@ -127,6 +127,9 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
       .start_generation =
           get_counter_generation(to_underlying(marker.day_start_sequence.value_or(Sequence{}))),
       .start_time = find_day_start_time(marker, reconciliation.receive_time)};
+  reconciliation.has_account_changed =
+      marker.account_id && store_.update_account_id(*marker.account_id);
+  reconciliation.is_history_unavailable |= reconciliation.has_account_changed;
   reconciliation.first_unused_order_id = store_.get_next_order_id();
   is_market_closed_ = reconciliation.is_market_closed;
   store_.set_trading_day(marker.trading_day, marker.next_order_id, origin);
@@ -195,7 +198,8 @@ OrderTracker::Attribution OrderTracker::attribute_execution(
   };
   const OrderResolution* const original =
       is_of_replace ? find_entry(order.terms.order_id) : nullptr;
-  if (!is_possible_execution(order, terms, report) || !is_of_generation(order, generation) ||
+  if (reconciliation.has_account_changed || !is_possible_execution(order, terms, report) ||
+      !is_of_generation(order, generation) ||
       (original != nullptr && is_restated_order(order, order.terms, *original))) {
     return kOtherOrder;
   }

@@ -74,6 +74,7 @@ enum class OptionTag : std::uint8_t {
   kDayStartTime = 122,
   kAccountEpoch = 123,
   kDayStartSequence = 124,
+  kAccountId = 126,
   kPriorEpoch = 127,
 };
 
@@ -306,6 +307,7 @@ struct AccountQueryResponse {
   std::optional<Sequence> day_start_sequence;  // Likewise, if the stream has it.
   /// Likewise, if the login had a client token: no other client has had a later epoch.
   std::optional<Epoch> prior_epoch;
+  std::optional<AccountId> account_id;  // With `prior_epoch`.
 
   bool operator==(const AccountQueryResponse&) const = default;
 };

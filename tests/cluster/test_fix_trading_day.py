@@ -7,8 +7,8 @@ import pytest
 
 from kestrel_client import parse_price
 from support.cluster import kill_nodes
-from support.fix import (format_time, log_on, make_cancel, make_mass_cancel, make_order,
-                         make_status_request, roll_day, sell_single_shares)
+from support.fix import (RawConnection, format_time, log_on, make_cancel, make_mass_cancel,
+                         make_order, make_status_request, roll_day, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
 from support.waiting import wait_for_value
@@ -242,6 +242,33 @@ def test_logon_after_an_abandoned_generation_gets_history_unavailable(fix_adapte
     connection.log_out()
     restore_backup(fix_adapter, cluster, tmp_path / "newer")
     log_on(fix_adapter, connection.next_number).skip_to_message(Headline="history_unavailable")
+
+
+def test_username_of_another_account_gets_no_trade_for_its_old_order(fix_adapter, cluster,
+                                                                     tmp_path):
+    def log_on_with_password(password):
+        connection = RawConnection(fix_adapter)
+        connection.username, connection.password = "NEW", password
+        connection.send_logon(ResetSeqNumFlag="Y").expect_message(MsgType="A")
+        return connection
+
+    def create_login(account_id):
+        return RiskDesk(cluster).fetch_json(f"login create NEW {account_id}")["password"]
+
+    open_session(cluster, 3).enter_order(10, side="S")
+    assert open_session(cluster, 2).execute_order(10).order_id == 1  # With the terms of "a".
+    wait_for_value(lambda: len(RiskDesk(cluster).export_trades()), 2)
+    cluster.run_command("backup", tmp_path / "backup")
+    log_on_with_password(create_login(1)).enter_order("a")
+    restore_backup(fix_adapter, cluster, tmp_path / "backup")
+    connection = log_on_with_password(create_login(2))
+    connection.expect_message(Headline="history_unavailable")
+    connection.expect_message(Headline="unknown_execution")
+    connection.expect_message(ExecType=3, ClOrdID="a", CumQty=0)
+    connection.enter_order("b")
+    connection.log_out()
+    open_session(cluster, 3).execute_order(10, side="S")
+    log_on_with_password(connection.password).expect_message(ExecType="F", ClOrdID="b")
 
 
 def test_ouch_use_on_a_later_day_makes_a_resend_a_possible_duplicate(fix_adapter, cluster):

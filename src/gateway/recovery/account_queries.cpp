@@ -323,6 +323,7 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
     response.execution_cursor = make_fence_cursor(account, stream_.get_cursor_generation());
     response.account_epoch = account.get_ledger().epoch;
     response.prior_epoch = account.get_prior_epoch();
+    response.account_id = response.prior_epoch ? std::optional{account.get_id()} : std::nullopt;
     const TradingDay& day = stream_.get_trading_day();
     response.day_start_sequence = day.is_start_omitted() ? std::nullopt : day.start_sequence;
   }
