@@ -18,6 +18,13 @@ constexpr std::size_t kRequestPauseSize = 8 << 20;
 constexpr int kMaxMessagesPerPoll = 256;
 constexpr int kMaxSilentIntervalCount = 3;
 
+/// Only its Text, which FIX recommends, tells such a Logout from that of a client that has read
+/// every report.
+bool is_sequence_number_refusal(const std::string& text) {
+  return is_logout_message(text) &&
+         get_field(parse_message(text), Tag::kText).find("too low") != std::string::npos;
+}
+
 }  // namespace
 
 Connection::Connection(AdapterContext& context, std::uint32_t address)
@@ -33,6 +40,9 @@ void Connection::on_data(Bytes bytes) {
       framer_.split_messages({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, messages);
   for (InboundMessage& message : messages) {
     message.arrival_time = context_.now.wall;
+    if (++received_message_count_ == 2) {  // A disconnect may prevent its processing.
+      is_logon_refused_ = is_sequence_number_refusal(message.text);
+    }
     input_.push_message(std::move(message));
   }
   if (!result) {
@@ -108,6 +118,10 @@ void Connection::discard_session() {
 
 void Connection::on_poll() {
   has_pending_work_ = false;
+  if (is_logon_refused_ && get_engine() != nullptr) {
+    session_->on_logon_answer(*is_logon_refused_);
+    is_logon_refused_.reset();
+  }
   if (!is_closed()) {
     serve_client();
   }

@@ -85,6 +85,8 @@ class Connection {
   std::optional<MonotonicTime> drain_deadline_;
   std::optional<LogonCredentials> credentials_;
   std::unique_ptr<Session> session_;
+  std::size_t received_message_count_ = 0;
+  std::optional<bool> is_logon_refused_;  // By the second message, until the session has that.
   bool has_pending_work_ = false;
   bool is_reset_requested_ = false;
   bool is_logon_accepted_ = false;  // By the client.

@@ -103,6 +103,17 @@ void LoginStore::push_message(MessageQueue queue, const DeferredMessage& message
                               queue, message.fields, message.time);
 }
 
+void LoginStore::move_messages(MessageQueue source, MessageQueue destination) {
+  database_.execute_statement(
+      "UPDATE deferred_messages SET queue = ? WHERE username = ? AND queue = ?", destination,
+      username_, source);
+}
+
+void LoginStore::delete_messages(MessageQueue queue) {
+  database_.execute_statement("DELETE FROM deferred_messages WHERE username = ? AND queue = ?",
+                              username_, queue);
+}
+
 std::optional<DeferredMessage> LoginStore::pop_message(MessageQueue queue) {
   std::optional<DeferredMessage> message;
   database_.query_rows(

@@ -29,7 +29,11 @@ struct DayOrigin {
 };
 
 /// What a connection leaves to the login's next one. The values are stored.
-enum class MessageQueue : std::uint8_t { kRequests = 0 };
+enum class MessageQueue : std::uint8_t {
+  kRequests = 0,
+  kUnconfirmedReports = 1,  // Sent before the client showed whether it accepts the Logon.
+  kRefusedReports = 2,      // Sent behind a Logon that the client then refused.
+};
 
 struct DeferredMessage {
   Message fields;
@@ -48,6 +52,8 @@ class LoginStore final : public SessionStore {
   void reset_session() override;
 
   void push_message(MessageQueue queue, const DeferredMessage& message);
+  void move_messages(MessageQueue source, MessageQueue destination);
+  void delete_messages(MessageQueue queue);
   /// Removes and returns the oldest message of `queue`.
   [[nodiscard]] std::optional<DeferredMessage> pop_message(MessageQueue queue);
 

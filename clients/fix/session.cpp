@@ -65,7 +65,27 @@ void Session::poll_gateway() {
   client_.on_poll(context_.now.monotonic);
 }
 
+void Session::on_logon_answer(bool is_refusal) {
+  has_logon_answer_ = true;
+  if (is_refusal) {
+    store_.move_messages(MessageQueue::kUnconfirmedReports, MessageQueue::kRefusedReports);
+  } else {
+    store_.delete_messages(MessageQueue::kUnconfirmedReports);
+  }
+}
+
+void Session::repeat_refused_reports() {
+  while (std::optional<DeferredMessage> report =
+             store_.pop_message(MessageQueue::kRefusedReports)) {
+    report->fields.emplace(Tag::kPossResend, "Y");
+    send_report(report->fields);
+  }
+}
+
 void Session::process_slice() {
+  if (!std::exchange(has_repeated_reports_, true)) {
+    repeat_refused_reports();
+  }
   tracker_.process_slice();
   request_handler_.process_deferred_requests();
   if (store_.may_have_expired_rows()) {
@@ -178,6 +198,9 @@ void Session::send_report(const Message& report) {
         fmt::format("ClOrdID {:.64} was refused: {}",
                     get_field(report, Tag::kClOrdId, get_field(report, Tag::kBusinessRejectRefId)),
                     report.at(Tag::kText)));
+  }
+  if (!has_logon_answer_) {
+    store_.push_message(MessageQueue::kUnconfirmedReports, {report});
   }
   engine_->send_message(report);
 }

@@ -17,7 +17,10 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Call once, if `is_authenticated` and no other Session of this login has an engine.
   void start_engine() {
     engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
+    store_.delete_messages(MessageQueue::kUnconfirmedReports);
   }
+  /// Takes the outcome of the client's first message after its Logon. Requires an engine.
+  void on_logon_answer(bool is_refusal);
   /// Saves the state for the last time. Only the OUCH session continues.
   void stop_engine();
   [[nodiscard]] SessionEngine* get_engine() { return engine_ ? &*engine_ : nullptr; }
@@ -65,6 +68,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void on_fix_message_lost(int sequence_number) override;
   void on_fix_disconnect(const std::string& cause) override;
 
+  void repeat_refused_reports();
   void send_report(const Message& report) override;
   void send_cancel(const Order& order, Quantity open_quantity) override;
 
@@ -94,6 +98,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;
+  bool has_logon_answer_ = false;
+  bool has_repeated_reports_ = false;
   bool is_day_requested_ = false;
   MonotonicTime log_interval_end_;
   int logged_refusal_count_ = 0;  // In that interval.

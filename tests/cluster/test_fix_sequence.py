@@ -12,8 +12,8 @@ import time
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import (RawConnection, log_on, make_cancel, make_mass_cancel, make_order,
-                         make_status_request, sell_single_shares)
+from support.fix import (RawConnection, log_on, log_on_with_reset, make_cancel, make_mass_cancel,
+                         make_order, make_status_request, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import wait_until
@@ -217,7 +217,30 @@ def test_client_has_time_to_refuse_a_logon_without_a_gap(fix_adapter):
     assert time.monotonic() - start_time >= 0.5
 
 
-@pytest.mark.xfail(reason="links-4: the wait for a refusal of the Logon is bounded", strict=True)
+@pytest.mark.parametrize("text", ["MsgSeqNum too low, expecting 9 but received 4", "end of shift"])
+def test_only_a_refusal_repeats_reports_and_only_once(fix_adapter, text):
+    connection = log_on(fix_adapter)
+    connection.log_out()
+    open_session(fix_adapter.cluster).enter_order(10)
+    connection = log_on(fix_adapter, connection.next_number)
+    execution_id = connection.expect_message(ExecType="D")["ExecID"]
+    # QuickFIX disconnects directly after its Logout, so the adapter can read both at once.
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    connection.send_message(dict(MsgType=5, Text=text))
+    connection.socket.shutdown(socket.SHUT_WR)
+    fix_adapter.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: connection.receive_message() is None, "the close of the FIX connection")
+    assert fix_adapter.stop_process(signal.SIGTERM) == 0
+    fix_adapter.start_process()
+    if "too low" in text:
+        connection = log_on_with_reset(fix_adapter)
+        connection.send_message(make_status_request("OUCH-1"))
+        connection.expect_message(ExecType="D", ExecID=execution_id, PossResend="Y")
+        connection.expect_message(ExecType="I")
+        connection.log_out()
+    log_on_with_reset(fix_adapter).wait_until_recovered()
+
+
 def test_report_survives_a_late_refusal_of_the_logon(fix_adapter):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
