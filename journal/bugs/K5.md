@@ -14,6 +14,13 @@ Fix: An Account Query with CurrentDay restates the day's executions, and the ada
 `unknown_execution`, with its symbol, side and match number. Executions among which the cursor cannot name a position
 are applied in one transaction.
 
+Failed attempt: Requesting from cursor 0 made the expected-to-fail test pass, but reported the executions of earlier
+days again, so `test_executions_of_the_day_are_reported_once_after_the_state_is_lost` failed. No other start is right
+either. Only the lost directory recorded which executions the client had received, and a client that resets its sequence
+numbers sends the same Logon whether it has all or none, or has never logged on. So every first logon would have to
+replay the account's whole history. The journal keeps that without limit by default, and the adapter holds a recovery in
+memory until its end marker, so one busy account could exhaust the memory that all sessions share.
+
 Test: `test_executions_of_the_day_are_reported_once_after_the_state_is_lost`, which gets no News without the fix,
 `FirstRecoveryStoresACursorWithinTheDaysExecutions` and `CursorIsNeverStoredWithinExecutionsThatItCannotCount`.
 `test_execution_of_an_earlier_day_is_reported_after_the_state_is_lost` is expected to fail.

@@ -12,6 +12,12 @@ Cause: The adapter ran one more round after SIGTERM.
 
 Fix: It ends every session, refuses new ones, and runs until each pursuit has ended.
 
+No fix exists for a crash. The cancel has reached no gateway, so only the state directory has it, and a gateway accepts a
+cancel only after a login or a resume, both of which need the password. Anything stored in its place, such as a ticket or
+an encrypted password with its key, would let a reader of the directory take the account or cancel its orders. The
+directory is promised to hold no password, and the adapter no cluster secret. Cancel on disconnect covers a crash of the
+adapter while its gateway is up.
+
 Test: `test_stop_waits_for_a_pending_cancel` fails without the fix.
 `test_pending_cancel_survives_a_crash_without_a_logon` is expected to fail.
 
