@@ -36,6 +36,15 @@ def restore_backup(cluster, backup_directory, generation):
     cluster.start_nodes()
 
 
+def start_restored_exchange(start_exchange, backup_directory, generation):
+    """Return a cluster in `generation` that has one trade of generation 0."""
+    cluster = start_exchange()
+    execute_self_trade(cluster, 2)
+    cluster.run_command("backup", backup_directory)
+    restore_backup(cluster, backup_directory, generation)
+    return cluster
+
+
 @pytest.mark.parametrize("generation", [3, 40])
 def test_restore_of_a_newer_backup_reports_that_executions_may_be_missing(start_exchange, tmp_path,
                                                                           generation):
@@ -64,11 +73,8 @@ def test_restore_of_a_newer_backup_reports_that_executions_may_be_missing(start_
 
 
 def test_export_does_not_continue_from_the_start_of_a_skipped_generation(start_exchange, tmp_path):
-    cluster = start_exchange()
+    cluster = start_restored_exchange(start_exchange, tmp_path / "backup", 2)
     desk = RiskDesk(cluster)
-    execute_self_trade(cluster, 2)
-    cluster.run_command("backup", tmp_path / "backup")
-    restore_backup(cluster, tmp_path / "backup", 2)
     execute_self_trade(cluster, 4)
     # An export ends at this sequence while generation 1 has no event.
     result = desk.run_command("trades export --after", GENERATION_SIZE, expected_exit_code=1)
@@ -80,11 +86,8 @@ def test_export_does_not_continue_from_the_start_of_a_skipped_generation(start_e
 
 
 def test_restored_generation_without_events_is_not_abandoned(start_exchange, tmp_path):
-    cluster = start_exchange()
+    cluster = start_restored_exchange(start_exchange, tmp_path / "backup", 1)
     desk = RiskDesk(cluster)
-    execute_self_trade(cluster, 2)
-    cluster.run_command("backup", tmp_path / "backup")
-    restore_backup(cluster, tmp_path / "backup", 1)
     cluster.run_command("backup", tmp_path / "empty")
     cursor = query_executions(cluster, 1, {0: 0})[1].execution_cursor
     restore_backup(cluster, tmp_path / "empty", 3)

@@ -282,12 +282,18 @@ def test_new_generation_without_a_generation_record_needs_the_generation(start_e
     assert "Generation 1 is installed" in start_new_generation(cluster)
 
 
-def test_generation_in_another_parent_directory_invalidates_the_record(start_exchange, tmp_path):
+def restore_in_another_parent_directory(start_exchange, tmp_path):
+    """Return the stopped original cluster, and the directory of its backup."""
     cluster = start_exchange()
     backup = tmp_path / "backup"
     cluster.run_command("backup", backup)
     cluster.run_command("down")
     run_kestrel("cluster", "restore", tmp_path / "disk/cluster", backup, "--generation=1")
+    return cluster, backup
+
+
+def test_generation_in_another_parent_directory_invalidates_the_record(start_exchange, tmp_path):
+    cluster, backup = restore_in_another_parent_directory(start_exchange, tmp_path)
     assert "--generation 2" in expect_failure("restore", tmp_path / "copy", backup)
     assert "--generation 2" in expect_failure("new-generation", cluster.directory,
                                               "--accept-data-loss")
@@ -333,11 +339,7 @@ def test_restore_repeats_no_number_of_a_restore_on_another_machine(start_exchang
 @pytest.mark.xfail(reason="restores-1: only /var/tmp is common to all parent directories",
                    strict=True)
 def test_restore_repeats_no_generation_after_the_markers_are_removed(start_exchange, tmp_path):
-    cluster = start_exchange()
-    backup = tmp_path / "backup"
-    cluster.run_command("backup", backup)
-    cluster.run_command("down")
-    run_kestrel("cluster", "restore", tmp_path / "disk/cluster", backup, "--generation=1")
+    cluster, backup = restore_in_another_parent_directory(start_exchange, tmp_path)
     remove_generation_markers(cluster.config_path)
     assert "--generation" in expect_failure("restore", tmp_path / "copy", backup)
 
