@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from kestrel_client import parse_price, soup
 from kestrel_client.values import RejectReason
 from support.recovery import parse_sequence
@@ -22,12 +20,19 @@ LOST_COMMANDS = [
 
 
 def repeat_actions(cluster, rows):
-    admin = cluster.nodes["admin-0"]
+    """Step 6.3."""
+    admin, desk = cluster.nodes["admin-0"], RiskDesk(cluster)
     for row in rows:
         body = row["arguments"] | {key: row[key] for key in ("account_id", "request_id")
                                    if row.get(key) is not None}
+        needs_kill = (row["action"] == "account withdraw"
+                      and not desk.fetch_json("account show", row["account_id"])["killed"])
+        if needs_kill:
+            desk.run_command("account kill", row["account_id"])
         path = "/api/v1/" + row["action"].replace(" ", "/")
         wait_until(lambda: admin.send_request("POST", path, json.dumps(body))[0] == 200, path)
+        if needs_kill:
+            desk.run_command("account reinstate", row["account_id"])
 
 
 def roll_back_actions(cluster, commands, tmp_path):
@@ -57,30 +62,16 @@ def test_runbook_lets_no_order_violate_a_lost_action(start_exchange, tmp_path):
     rows = roll_back_actions(cluster, LOST_COMMANDS, tmp_path)
     desk.expect_refusal("unknown_account", "account kill 5001")
 
-    # Step 6.3.
-    withdrawals = [row for row in rows if row["action"] == "account withdraw"]
-    repeat_actions(cluster, [row for row in rows if row not in withdrawals])
-
-    # Steps 6.4 and 6.5.
-    suspended_ids = {row["account_id"] for row in withdrawals
-                     if not desk.fetch_json("account show", row["account_id"])["killed"]}
-    for account_id in suspended_ids:
-        desk.run_command("account kill", account_id)
+    repeat_actions(cluster, rows)
     cluster.start_nodes()
 
     open_session(cluster, 1).expect_order_reject(RejectReason.ACCOUNT_KILLED)
-    open_session(cluster, 3).expect_order_reject(RejectReason.ACCOUNT_KILLED)
     open_session(cluster, 4).expect_order_reject(RejectReason.RESTRICTED_SYMBOL)
     open_session(cluster, 5).expect_order_reject(RejectReason.ORDER_QUANTITY_LIMIT, 2)
     send_login(cluster, 6).expect_packet(soup.LOGIN_REJECTED)
     session = open_session(cluster, 2)
     session.expect_order_reject(RejectReason.HALTED, symbol="SYM001")
     session.enter_order(1)
-
-    # Steps 6.6 and 6.7.
-    repeat_actions(cluster, withdrawals)
-    for account_id in suspended_ids:
-        desk.apply_action("account reinstate", account_id)
 
     for account_id, is_killed, balance in [
             (5001, True, parse_price("3")), (1, True, BALANCE), (2, False, BALANCE),
@@ -90,14 +81,10 @@ def test_runbook_lets_no_order_violate_a_lost_action(start_exchange, tmp_path):
     open_session(cluster, 3).spend_remaining_balance(5)
 
 
-@pytest.mark.xfail(reason="ancestors-3: step 6 repeats deposits before earlier withdrawals",
-                   raises=AssertionError, strict=True)
 def test_runbook_repeats_deposits_whose_sum_exceeds_the_maximum_balance(start_exchange, tmp_path):
     cluster = start_exchange()
     commands = [f"account {verb} 1 60000000000000" for verb in ("deposit", "withdraw", "deposit")]
-    rows = roll_back_actions(cluster, commands, tmp_path)
-
-    # Step 6.3. run_command asserts exit code 0.
-    for command, row in zip(commands, rows):
-        if row["action"] != "account withdraw":
-            RiskDesk(cluster).run_command(command, "--request-id", row["request_id"])
+    repeat_actions(cluster, roll_back_actions(cluster, commands, tmp_path))
+    account = RiskDesk(cluster).fetch_json("account show 1")
+    assert parse_price(account["balance"]) == BALANCE + parse_price("60000000000000")
+    assert not account["killed"]
