@@ -98,6 +98,7 @@ void AdminNode::send_batch(const RequestKey& key, std::span<const AdminRequest> 
     request.request_id = key.id;
     request.request_id_high = key.id_high;
     request.request_date = key.date;
+    request.request_hour = key.hour;
     request.is_date_recent = key.is_date_recent;
     request.attempt_id = key.attempt_id;
     request.engine_count = engine_count_;

@@ -130,7 +130,7 @@ ApiResult<Json> list_instruments(Call& call) {
 }
 
 ApiResult<Json> end_day(Call& call) {
-  return submit_phase(call, MarketPhase::kClosing, "only an open day can end");
+  return submit_phase(call, MarketPhase::kClosing, "only an open day can end, and only once");
 }
 
 ApiResult<Json> start_day(Call& call) {

@@ -45,6 +45,12 @@ Result<> check_request_id_encoding(const std::string& request_id) {
              : make_error("request_id: {} is not UTF-8", quoted_id);
 }
 
+bool has_random_form(std::string request_id) {
+  static const std::regex kPattern{"[0-9a-fA-F]{32}"};
+  std::erase(request_id, '-');
+  return std::regex_search(request_id, kPattern);
+}
+
 RequestKey make_request_key(std::string_view request_id) {
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(),
@@ -52,9 +58,11 @@ RequestKey make_request_key(std::string_view request_id) {
                      nullptr, 0);
   const Date date = parse_date(request_id);
   return {RequestId{XXH3_64bits(request_id.data(), request_id.size())},
-          load_value<std::uint64_t>(to_bytes(hash)), date,
+          load_value<std::uint64_t>(to_bytes(hash)),
+          date,
           to_underlying(date) + kRequestLifetimeDays >= to_underlying(get_date(read_clocks().wall)),
-          1 + randombytes_uniform(UINT32_MAX)};
+          1 + randombytes_uniform(UINT32_MAX),
+          get_cyclic_hour(read_clocks().wall)};
 }
 
 }  // namespace kestrel::admin

@@ -17,6 +17,7 @@ struct RequestKey {
   Date date{};                // Only of an id in the form of generate_request_id.
   bool is_date_recent = false;
   std::uint32_t attempt_id = 0;  // Random and non-zero.
+  CyclicHour hour{};             // Of this attempt.
 };
 
 /// Returns "auto-YYYYMMDD-" and 32 random hexadecimal digits. The console makes the same form.
@@ -24,6 +25,10 @@ struct RequestKey {
 
 /// Fails unless `request_id` is UTF-8. JSON would replace other bytes, and so merge different ids.
 [[nodiscard]] Result<> check_request_id_encoding(const std::string& request_id);
+
+/// Returns whether `request_id` contains 32 consecutive hexadecimal digits, not counting hyphens,
+/// as a generated id and a UUID do. A name, a counter or a time does not.
+[[nodiscard]] bool has_random_form(std::string request_id);
 
 /// Each call gives another `attempt_id`.
 [[nodiscard]] RequestKey make_request_key(std::string_view request_id);

@@ -145,7 +145,7 @@ void AdminProcessor::load_v1_state(Bytes& checkpoint) {
 }
 
 void AdminProcessor::hash_part(std::size_t index) {
-  const Bytes bytes = get_hashed_bytes(active_->batch[index]);
+  const auto bytes = get_hashed_bytes(active_->batch[index]);
   XXH3_64bits_update(hash_state_.get(), bytes.data(), bytes.size());
   if (index + 1 == active_->batch.size()) {
     active_->outcome.request_hash = XXH3_64bits_digest(hash_state_.get());

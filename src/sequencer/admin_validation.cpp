@@ -194,6 +194,13 @@ RequestStatus complete_market_change(StreamEvent& event, const AdminRequest& req
   if (request.has_day_number && market.day_number != event.get_body<MarketState>().day_number) {
     return kWrongMarketPhase;
   }
+  if (phase == MarketPhase::kClosing && !request.has_day_number && request.request_date != Date{}) {
+    if (market.unnamed_end_hour != CyclicHour{} &&
+        get_hour_distance(market.unnamed_end_hour, request.request_hour) <= kDayEndRepeatWindow) {
+      return kRepeatedDayEnd;
+    }
+    market.unnamed_end_hour = request.request_hour;
+  }
   market.phase = phase;
   event.set_body(market);
   return market.engine_count <= kMaxEngineCount ? kOk : kInvalidArgument;

@@ -30,6 +30,9 @@ const char* describe_status(RequestStatus status) {
       return "a capacity limit was reached";
     case RequestStatus::kWrongMarketPhase:
       return "the market is in the wrong phase";
+    case RequestStatus::kRepeatedDayEnd:
+      return "the same command ended a day within the last 12 hours; to end the current day too, "
+             "pass its day_number";
     case RequestStatus::kRequestIdConflict:
       return "the request id was already used for a different request";
     case RequestStatus::kRequestIdExpired:

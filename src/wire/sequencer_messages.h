@@ -157,6 +157,9 @@ struct KeptFields {
 /// Bounds the memory of a batch, and the time for which it delays trade reports.
 inline constexpr std::size_t kMaxAdminBatchSize = 100'000;
 
+/// Half the period of a daily job, so that a run counts for the nearer of two days.
+inline constexpr std::chrono::hours kDayEndRepeatWindow{12};
+
 /// Asks the sequencer to validate, complete and publish `event`. Every outcome but kUnavailable is
 /// final for the request's id: a duplicate gets the original status and sequence.
 ///
@@ -173,10 +176,13 @@ struct AdminRequest {
   Flag is_new_login = false;    // kCredentialChanged fails if the login exists.
   Flag is_continued = false;    // The next request belongs to the same batch.
   Flag has_day_number = false;  // kMarketChanged fails unless it ends or starts that day.
-  std::array<std::uint8_t, 2> padding{};
+  /// By the sender's clock; 0 in the logs of earlier releases. An end of a day is unnamed if it has
+  /// neither a day number nor a chosen id. Within kDayEndRepeatWindow of the last unnamed one, it
+  /// is a rerun of that job, and gets kRepeatedDayEnd.
+  CyclicHour request_hour{};
   RequestId request_id{};
   StreamEvent event;
-  // CompletedRequest::request_hash covers only the fields above, as it did in the first release.
+  // CompletedRequest::request_hash covers no field below, as in the first release.
   std::uint64_t request_id_high = 0;  // See CompletedRequest.
   Date request_date{};
   std::uint8_t engine_count = 0;  // In the sender's config. A market open adds the new engines.
@@ -186,8 +192,10 @@ struct AdminRequest {
 };
 
 /// Returns the part of `request` that tells a duplicate from another request with the same id.
-[[nodiscard]] inline Bytes get_hashed_bytes(const AdminRequest& request) {
-  return to_bytes(request).first(offsetof(AdminRequest, request_id_high));
+[[nodiscard]] inline auto get_hashed_bytes(AdminRequest request) {
+  request.request_hour = {};
+  return load_value<std::array<std::byte, offsetof(AdminRequest, request_id_high)>>(
+      to_bytes(request));
 }
 
 /// The final reply is sent once the request has taken effect at every engine that it concerns.

@@ -102,7 +102,7 @@ def test_balance_as_of_a_sequence_is_exact_across_days(cluster, desk):
         session.wait_for_exposure(filled=report_count * PRICE)
         for command in ["account deposit 1 7", "account withdraw 1 3", "day end", "day start"]:
             responses.append(session.query_balance())
-            desk.apply_action(command)
+            desk.apply_action(command, "--request-id", len(responses))
             if command.startswith("day"):
                 session.expect_report(SystemEvent)
     for response in responses:
@@ -122,7 +122,7 @@ def test_trimmed_history_is_refused_instead_of_omitted(start_exchange):
     desk = RiskDesk(cluster)
 
     def trade_and_export():
-        desk.apply_action("day end")
+        desk.end_day()
         desk.apply_action("day start")
         open_session(cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(50_000)
         return cluster.nodes["admin-0"].send_request("GET", "/api/v1/trades/export?through=9")[0]

@@ -53,7 +53,7 @@ def trim_first_file(cluster):
 
 def roll_day(desk):
     """Return the sequence of the close."""
-    desk.apply_action("day end")
+    desk.end_day()
     sequence = desk.fetch_last_sequence()
     desk.apply_action("day start")
     return sequence

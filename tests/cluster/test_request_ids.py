@@ -6,6 +6,7 @@ import os
 import pytest
 
 from support.cluster import Cluster, run_kestrel
+from support.recovery import start_new_generation
 from support.risk_desk import RiskDesk
 from test_controls import format_engine_nodes
 
@@ -97,12 +98,22 @@ def test_repeated_roll_with_day_numbers_is_refused(desk):
     assert (day["day_number"], day["phase"]) == (2, "open")
 
 
-@pytest.mark.xfail(reason="K15: without --day-number, a rerun looks like the next day's roll",
-                   strict=True)
-def test_repeated_roll_without_day_numbers_is_refused(desk):
-    desk.run_command("day end")
+def test_repeated_roll_without_day_numbers_is_refused(cluster, desk):
+    def expect_refused_rerun():
+        assert "day_number" in desk.expect_refusal("wrong_market_phase", "day end")
+        desk.expect_refusal("wrong_market_phase", "day start")
+
+    reply = desk.fetch_json("day end")
     desk.run_command("day start")
-    desk.expect_refusal("wrong_market_phase", "day end")
+    expect_refused_rerun()
+    assert desk.fetch_json("day end --request-id", reply["request_id"])["duplicate"]
+    for option in ["--day-number=2", "--request-id=close-3"]:
+        desk.run_command("day end", option)
+        desk.run_command("day start")
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    expect_refused_rerun()
+    assert desk.fetch_json("day show")["day_number"] == 4
 
 
 def test_config_option_overrides_the_environment(cluster, desk, start_exchange):

@@ -55,7 +55,7 @@ std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& even
   } else if (event.type == kAccountKilled) {
     request.event.body = {};
   }
-  const Bytes hashed_bytes = get_hashed_bytes(request);
+  const auto hashed_bytes = get_hashed_bytes(request);
   return XXH3_64bits(hashed_bytes.data(), hashed_bytes.size());
 }
 

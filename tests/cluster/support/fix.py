@@ -11,6 +11,7 @@ import socket
 import subprocess
 import threading
 import time
+import uuid
 from xml.etree import ElementTree
 
 from kestrel_client import SystemEvent
@@ -261,7 +262,7 @@ def log_on_with_reset(adapter):
 
 def roll_day(cluster, observer):
     for command, expected_code in [("end", "E"), ("start", "S")]:
-        run_kestrel("day", command, "--config", cluster.directory)
+        run_kestrel("day", command, "--config", cluster.directory, "--request-id", uuid.uuid4())
         observer.expect_report(SystemEvent, code=expected_code)
 
 

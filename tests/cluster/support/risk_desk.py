@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import subprocess
+import uuid
 
 from .cluster import KESTREL, run_kestrel
 from .waiting import TIMEOUT_SECONDS, wait_until
@@ -34,6 +35,10 @@ class RiskDesk:
                 self._cluster.nodes[node["name"]].wait_for_metric("stream_applied_sequence",
                                                                   result["sequence"])
         return result
+
+    def end_day(self):
+        """End the day, however recently the previous one ended."""
+        return self.apply_action("day end --request-id", uuid.uuid4())
 
     def expect_refusal(self, expected_code, command, *arguments):
         """Return the error message."""

@@ -30,7 +30,7 @@ class GenesisFileTest : public ScratchFilesTest {
       .logins = {{{.username = *pad_text<Username>("B1"), .password_hash = {5}},
                   {AccountId{8}, AccountId{7}},
                   FirmId{1}}},
-      .market = {6, MarketPhase::kClosed, Date{16}},
+      .market = {6, MarketPhase::kClosed, CyclicHour{16}},
       .completed_requests = {{RequestId{11}, 12, Sequence{13}}},
       .expired_transfer_filter = {14, 15},
       .firms = {{}, {*pad_text<FirmName>("north"), Money{17}, FirmId{1}}},
@@ -46,7 +46,7 @@ TEST_F(GenesisFileTest, PreservesEveryField) {
   const Genesis loaded = load_genesis(path_, 3).value();
   EXPECT_EQ(loaded.instruments, genesis_.instruments);
   EXPECT_EQ(loaded.generation, 3);
-  EXPECT_THAT(loaded.market, testing::FieldsAre(6, MarketPhase::kClosed, Date{16}, 0, 0));
+  EXPECT_THAT(loaded.market, testing::FieldsAre(6, MarketPhase::kClosed, CyclicHour{16}, 0, 0));
   EXPECT_EQ(loaded.firms, genesis_.firms);
   EXPECT_EQ(loaded.engine_count, 3);
   EXPECT_EQ(loaded.previous_last_sequences, genesis_.previous_last_sequences);
