@@ -2,6 +2,7 @@
 
 #include "admin/call.h"
 #include "admin/handlers.h"
+#include "admin/request_id.h"
 #include "core/password.h"
 
 namespace kestrel::admin {
@@ -44,7 +45,17 @@ ApiResult<Json> submit_login_batch(Call& call, const std::vector<AdminRequest>& 
 
 ApiResult<Json> submit_new_password(Call& call, AdminRequest request, Credential credential) {
   credential.username = call.get_value<Username>("username");
-  const bool is_of_earlier_release = call.select_variant(2) == 1;
+  const bool is_guessable = !has_random_form(call.get_value<std::string>("request_id"));
+  const std::size_t variant_count = is_guessable ? 3 : 2;
+  const std::size_t variant_index = call.select_variant(variant_count);
+  if (is_guessable && variant_index == 0) {
+    // The sequencer refuses a deposit without an account, unless an earlier release has used the
+    // id. The other variants then get its outcome.
+    return call.submit_request({.event = {.type = EventType::kDeposit}},
+                               "request_id: its repeat returns the password, so it needs 32 random "
+                               "hexadecimal digits or a UUID");
+  }
+  const bool is_of_earlier_release = variant_index + 1 == variant_count;
   const Password password = derive_password(call, credential.username, is_of_earlier_release);
   const SecretKey& key = call.get_cluster().get_initial_deployment().cluster.password_key;
   credential.password_hash = hash_password(key, credential.username, password);
@@ -55,7 +66,8 @@ ApiResult<Json> submit_new_password(Call& call, AdminRequest request, Credential
   KESTREL_RETURN_IF_ERROR(result);
   (*result)["username"] = trim_text(credential.username);
   // The audit record of an earlier release shows the request id to every holder of the token.
-  (*result)["password"] = is_of_earlier_release ? Json() : Json(trim_text(password));
+  (*result)["password"] =
+      is_of_earlier_release || is_guessable ? Json() : Json(trim_text(password));
   return result;
 }
 

@@ -102,7 +102,7 @@ def test_login_lifecycle(cluster, desk):
     desk.expect_refusal("unknown_account", "login create firm 1 777")
     desk.expect_refusal("unknown_login", "login show firm")
     desk.run_command("account create 777 --balance 300")
-    create_command = "login create firm 777 --cancel-on-disconnect true --request-id new"
+    create_command = f"login create firm 777 --cancel-on-disconnect true --request-id {'1f' * 16}"
     password = cluster.passwords["FIRM"] = desk.apply_action(create_command)["password"]
     assert desk.fetch_json(create_command)["password"] == password
     desk.expect_refusal("already_exists", "login create firm 1")

@@ -77,7 +77,7 @@ def test_actions_that_only_the_journal_has_do_not_apply_again(start_exchange):
     commands = [f"{action} --request-id id-{index}" for index, action in enumerate(actions)]
     results = [desk.fetch_json(command) for command in commands]
     halt = "instrument halt SYM000 --request-id halt"
-    reset = "login reset-password U00003 --request-id reset"
+    reset = f"login reset-password U00003 --request-id {'1f' * 16}"
     for command in [halt, reset, "instrument resume SYM000", "account kill 1"]:
         desk.run_command(command)
     stop_and_remove(cluster, "log-*")

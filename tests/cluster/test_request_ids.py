@@ -2,6 +2,7 @@
 
 import json
 import os
+import uuid
 
 import pytest
 
@@ -38,8 +39,8 @@ def test_repeat_keeps_its_outcome_after_a_new_engine_and_a_new_token(cluster, de
     path = tmp_path / "instruments.csv"
     path.write_text("symbol,tick_size,reference_price\nA,1,100\nB,1,100\nC,1,100\n")
     commands = [f"{command} --request-id ticket-{index}" for index, command in enumerate([
-        f"instrument import {path}", "login create firm 1",
-        *(f"instrument add NEW{index} 1 100" for index in range(6))])]
+        f"instrument import {path}", *(f"instrument add NEW{index} 1 100" for index in range(6))])]
+    commands.append(f"login create firm 1 --request-id {uuid.uuid4()}")
     replies = [desk.fetch_json(command) for command in commands]
     refused_command = "instrument add LATE 1 100 --engine 2 --request-id late"
     desk.expect_refusal("invalid_argument", refused_command)
@@ -55,7 +56,7 @@ def test_repeat_keeps_its_outcome_after_a_new_engine_and_a_new_token(cluster, de
     assert [desk.fetch_json(command) for command in commands] == [
         reply | {"duplicate": True} for reply in replies]
     desk.expect_refusal("invalid_argument", refused_command)
-    desk.expect_refusal("request_id_conflict", "instrument add NEW0 1 101 --request-id ticket-2")
+    desk.expect_refusal("request_id_conflict", "instrument add NEW0 1 101 --request-id ticket-1")
 
 
 def test_request_id_is_never_altered(cluster, desk):
@@ -137,9 +138,13 @@ def test_audit_record_does_not_reveal_the_id_that_returns_a_password(cluster, de
         assert command.startswith(record["action"])
 
 
-@pytest.mark.xfail(reason="K24: callers share one token, and a repeat returns the password",
-                   strict=True)
-def test_guessed_request_id_does_not_return_a_password(desk):
-    command = "login create firm 1 --request-id ticket-1 --operator"
-    password = desk.fetch_json(command, "first")["password"]
-    assert desk.fetch_json(command, "second").get("password") != password
+def test_guessable_request_id_sets_no_password(desk):
+    for command in ["login create firm 1", "login reset-password firm"]:
+        sequence = desk.fetch_last_sequence()
+        for _ in range(2):
+            assert "UUID" in desk.expect_refusal("invalid_argument", command, "--request-id",
+                                                 f"provisioning-ticket-2027-01-09-{sequence}")
+        assert desk.fetch_last_sequence() == sequence
+        option = f"--request-id=ticket-{uuid.uuid4()}"
+        reply = desk.fetch_json(command, option)
+        assert reply["password"] and desk.fetch_json(command, option) == reply | {"duplicate": True}
