@@ -40,6 +40,7 @@ bool ActionAttempt::record_attempt() {
       key_.date = {};  // A kill is never refused as expired, so its id must never expire.
     }
     set_attempt_identity(record_, key_, submission_.batch);
+    set_account_ranges(record_, submission_.batch);
     append_record(&ActionAttempt::check_attempt_record);
   } else {
     record_outcome();

@@ -14,7 +14,7 @@ namespace {
 constexpr const char* kSizesPath = "/internal/v1/audit-sizes";
 constexpr const char* kLinesPath = "/internal/v1/audit-lines";
 constexpr WorkerPool kPeerPool{4};
-constexpr std::size_t kMaxLinesBytes = 2 << 20;
+constexpr std::size_t kMaxLinesBytes = 2 * AuditStore::kChunkSize;
 constexpr Duration kPollInterval = 2s;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kRepairInterval = 10s;

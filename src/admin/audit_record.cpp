@@ -2,6 +2,9 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+#include <sstream>
+
 namespace kestrel::admin {
 
 void set_attempt_identity(Json& record, const RequestKey& key,
@@ -24,6 +27,40 @@ std::optional<AttemptIdentity> find_attempt_identity(const Json& record) {
   }
   return AttemptIdentity{
       {values->at(0).get<RequestId>(), values->at(1)}, record.at("request_hash"), values->at(2)};
+}
+
+void set_account_ranges(Json& record, std::span<const AdminRequest> batch) {
+  std::vector<std::uint64_t> account_ids;
+  for (const AdminRequest& request : batch) {
+    if (request.event.type == EventType::kAccountCreated) {
+      account_ids.push_back(to_underlying(request.event.account_id));
+    }
+  }
+  if (account_ids.empty() || !record["account_id"].is_null()) {
+    return;
+  }
+  std::ranges::sort(account_ids);
+  std::string text;
+  for (auto id = account_ids.begin(); id != account_ids.end(); ++id) {
+    const std::uint64_t first_id = *id;
+    while (id + 1 != account_ids.end() && id[1] == *id + 1) {
+      ++id;
+    }
+    text += fmt::format("{}{}", text.empty() ? "" : ",", first_id);
+    text += *id == first_id ? "" : fmt::format("-{}", *id);
+  }
+  record[kAccountRangesKey] = std::move(text);
+}
+
+bool is_in_account_ranges(const Json& record, std::uint64_t account_id) {
+  std::istringstream stream{record.value(kAccountRangesKey, "")};
+  char separator = ',';
+  for (std::uint64_t bound = 0; stream >> bound; stream >> separator) {
+    if (bound >= account_id) {
+      return bound == account_id || separator == '-';
+    }
+  }
+  return false;
 }
 
 void add_outcome(Json& record, const ApiResult<Json>& result) {

@@ -21,6 +21,14 @@ void set_attempt_identity(Json& record, const RequestKey& key, std::span<const A
 /// Returns std::nullopt for an attempt that was never sent, and for a record of an earlier release.
 [[nodiscard]] std::optional<AttemptIdentity> find_attempt_identity(const Json& record);
 
+/// The field with the accounts of an import, ascending, such as "1-500,7001". It is one string,
+/// so that parsing 100,000 ids allocates once.
+inline constexpr const char* kAccountRangesKey = "account_ranges";
+
+/// Sets kAccountRangesKey to the accounts that `batch` creates, unless `record` has an account id.
+void set_account_ranges(Json& record, std::span<const AdminRequest> batch);
+[[nodiscard]] bool is_in_account_ranges(const Json& record, std::uint64_t account_id);
+
 /// A `result` that is no error has "sequence" and "duplicate".
 void add_outcome(Json& record, const ApiResult<Json>& result);
 

@@ -8,14 +8,13 @@
 #include <set>
 
 #include "admin/arguments.h"
+#include "admin/audit_record.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
 #include "core/file_descriptor.h"
 
 namespace kestrel::admin {
 namespace {
-
-constexpr std::uint64_t kChunkSize = 1 << 20;  // Far above the size of one line.
 
 constexpr const char* kReserveFileName = "reserved-space";
 constexpr std::size_t kReserveSize = 256 << 10;
@@ -74,6 +73,9 @@ std::size_t find_last_line(std::string_view lines) {
 
 /// The arguments are as the caller sent them: one value or an array, of numbers or strings.
 bool lists_account(const Json& record, const Json& account_id) {
+  if (is_in_account_ranges(record, account_id.get<std::uint64_t>())) {
+    return true;
+  }
   const Json listed_ids = record.value(Json::json_pointer{"/arguments/account_ids"}, Json());
   return std::ranges::any_of(listed_ids, [&](const Json& listed_id) {
     return listed_id.is_string()
@@ -344,11 +346,13 @@ Result<> AuditStore::collect_records(const FileSizes::value_type& file, const Js
   KESTREL_RETURN_IF_ERROR(visit_lines_backward(file.first, file.second, [&](std::string_view line) {
     is_valid = has_valid_end(line.substr(0, line.size() - 1));
     if (is_valid && (line.find(required_text) != std::string_view::npos ||
+                     line.find(kAccountRangesKey) != std::string_view::npos ||
                      line.find("\"account_ids\":") != std::string_view::npos)) {
       Json record = Json::parse(line, nullptr, false);
       is_valid = record.is_object() && record["version"] <= kFormatVersion;
       if (is_valid && matches_filter(record, filter) &&
           numbers.insert(record.at("number").get<std::uint64_t>()).second) {
+        record.erase(kAccountRangesKey);
         records.push_back(std::move(record));
       }
     }

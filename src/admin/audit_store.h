@@ -22,6 +22,8 @@ class AuditStore {
   /// Version 2 added "order". Records of version 1 come first, and are ordered by time.
   /// Version 3 ends each line with its "checksum", and identifies an "attempt" across files.
   static constexpr int kFormatVersion = 3;
+  /// Of one read. It holds a whole line and a torn one; that of an import has up to 1.1 MB.
+  static constexpr std::uint64_t kChunkSize = 3 << 20;
 
   /// Returns whether `line`, with or without its newline, is an intact record of a known version.
   [[nodiscard]] static bool is_valid_line(std::string_view line);
@@ -44,13 +46,13 @@ class AuditStore {
   [[nodiscard]] Result<> sync_before_exit();
 
   /// Returns the newest `limit` records whose top-level fields include `filter`, oldest first.
-  /// A filter's "account_id" also matches an element of the argument "account_ids".
+  /// A filter's "account_id" also matches the argument "account_ids", and an import's accounts.
   [[nodiscard]] Result<std::vector<Json>> read_records(const Json& filter, std::size_t limit) const;
 
   [[nodiscard]] const std::string& get_own_file_name() const { return own_file_name_; }
   /// Sizes cover whole lines, which are durable except in this process's own file.
   [[nodiscard]] FileSizes get_file_sizes() const;
-  /// Returns intact lines from `offset`, about 1 MiB at most. Fails if the first is corrupt.
+  /// Returns intact lines from `offset`, kChunkSize at most. Fails if the first is corrupt.
   [[nodiscard]] Result<std::string> read_lines(const std::string& file_name,
                                                std::uint64_t offset) const;
   /// Durably appends another node's `lines`. Does nothing unless the local copy ends at `offset`.

@@ -191,10 +191,29 @@ def test_list_says_whether_its_limit_omits_rows(start_exchange):
     assert "truncated" not in json.loads(result.stdout) and result.stderr == ""
 
 
-@pytest.mark.xfail(reason="runbook-11: an import's record has no account ids", strict=True)
 def test_list_of_an_account_has_the_import_that_created_it(start_exchange, tmp_path):
-    desk = RiskDesk(start_exchange())
-    (tmp_path / "new.csv").write_text("account_id,balance\n5001,5\n")
-    desk.run_command("account import", tmp_path / "new.csv")
-    assert {row["action"] for row in desk.fetch_audit_records("--account-id=5001")} == {
-        "account import"}
+    cluster = start_exchange(options=["--admins", 2])
+    desk = RiskDesk(cluster)
+    sparse_ids = range(4_000_000_000, 4_000_200_000, 2)  # They give the longest possible line.
+    for name, account_ids in [("dense", [5003, 5001, 5002, 50050]), ("sparse", sparse_ids)]:
+        rows = "".join(f"{account_id},5\n" for account_id in account_ids)
+        (tmp_path / name).write_text("account_id,balance\n" + rows)
+        desk.run_command("account import", tmp_path / name)
+
+    def check_lists():
+        for account_ids, expected_names in [([5001, 5002, 5003, 50050], {"dense"}),
+                                            ([sparse_ids[0], sparse_ids[-1]], {"sparse"}),
+                                            ([5000, 5004, 5005, sparse_ids[0] + 1], set())]:
+            for account_id in account_ids:
+                records = desk.fetch_audit_records("--account-id", account_id)
+                assert {record["arguments"]["file"] for record in records} == expected_names
+                assert not any("account_ranges" in record for record in records)
+
+    check_lists()
+    first_admin, second_admin = cluster.get_nodes("admin")
+    wait_until(lambda: json.loads(second_admin.send_request("GET", "/api/v1/audit/list")[1]).get(
+        "unreachable_nodes") == [], "the second node's copy")
+    kill_nodes([first_admin, second_admin])
+    shutil.rmtree(first_admin.data_directory)
+    cluster.start_nodes()
+    check_lists()

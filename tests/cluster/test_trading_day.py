@@ -134,6 +134,7 @@ def test_trading_day(start_exchange, tmp_path, transport, has_failover):
     cluster.start_nodes()
     assert [(record["action"], record["outcome"])
             for record in desk.fetch_audit_records("--account-id", BUYER_ID)] == [
+        ("account import", "applied"),
         ("login create", "applied"), ("account set-limits", "applied"), ("account kill", "applied"),
         ("account reinstate", "applied"), ("account withdraw", "refused"),
         ("account withdraw", "applied"), ("account withdraw", "duplicate")]
