@@ -336,11 +336,10 @@ def test_restore_repeats_no_number_of_a_restore_on_another_machine(start_exchang
     assert len(sequences) == 2
 
 
-@pytest.mark.xfail(reason="restores-1: only /var/tmp is common to all parent directories",
-                   strict=True)
 def test_restore_repeats_no_generation_after_the_markers_are_removed(start_exchange, tmp_path):
     cluster, backup = restore_in_another_parent_directory(start_exchange, tmp_path)
     remove_generation_markers(cluster.config_path)
+    cluster.run_command("backup", tmp_path / "later-backup")
     assert "--generation" in expect_failure("restore", tmp_path / "copy", backup)
 
 

@@ -31,14 +31,13 @@ void create_marker(const fs::path& path) {
   }
 }
 
-/// Returns 0 if there is no marker.
-unsigned find_highest_marked_generation(const Deployment& deployment) {
-  unsigned generation = UINT8_MAX;
-  std::error_code error;
-  while (generation > 0 && !fs::exists(get_marker_path(deployment, generation), error)) {
-    --generation;
+std::optional<unsigned> find_highest_marked_generation(const Deployment& deployment) {
+  for (int generation = UINT8_MAX; generation >= 0; --generation) {
+    if (std::error_code error; fs::exists(get_marker_path(deployment, generation), error)) {
+      return generation;
+    }
   }
-  return generation;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -61,27 +60,30 @@ Result<> check_generation_is_known(const Deployment& deployment, unsigned source
                                    unsigned min_generation) {
   const auto recorded_generation = read_highest_generation(deployment);
   KESTREL_RETURN_IF_ERROR(recorded_generation);
-  const unsigned marked_generation = find_highest_marked_generation(deployment);
-  if (min_generation > 0 || *recorded_generation >= marked_generation) {
+  const std::optional<unsigned> marked_generation = find_highest_marked_generation(deployment);
+  if (min_generation > 0 || (marked_generation && *recorded_generation == marked_generation)) {
     return {};
   }
-  const unsigned known_generation = std::max(source_generation, marked_generation);
+  std::string problem = *recorded_generation ? "outdated" : "missing";
+  if (*recorded_generation > marked_generation) {
+    problem = fmt::format("unconfirmed without {}",
+                          get_marker_path(deployment, **recorded_generation).string());
+  }
+  const unsigned known_generation = std::max(
+      {source_generation, recorded_generation->value_or(0), marked_generation.value_or(0)});
   return make_error(
       "the generation record {} is {}; pass --generation {} if no restore or new generation has "
       "followed generation {} on any host, and otherwise a number above all of them",
-      get_record_path(deployment).string(), *recorded_generation ? "outdated" : "missing",
-      known_generation + 1, known_generation);
+      get_record_path(deployment).string(), problem, known_generation + 1, known_generation);
 }
 
 Result<> record_generation(const Deployment& deployment, unsigned generation) {
-  if (generation > 0) {
-    create_marker(get_marker_path(deployment, generation));
-  }
   const std::optional<unsigned> recorded_generation =
       read_highest_generation(deployment).value_or(std::nullopt);
   if (recorded_generation >= generation) {
-    return {};
+    return {};  // A removed marker stays removed, because a later one may have gone with it.
   }
+  create_marker(get_marker_path(deployment, generation));
   const fs::path path = get_record_path(deployment);
   const auto result = replace_whole_file(path, fmt::format("{}\n", generation), kPublicFileMode);
   if (result || !recorded_generation) {

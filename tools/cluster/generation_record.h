@@ -9,14 +9,15 @@
 // A host without a record knows nothing, so a missing record is safe and an outdated one is not.
 // A generation in another parent directory outdates the record too. To show that, each generation
 // leaves an empty marker in /var/tmp. Any user can create one, so a marker only invalidates a
-// record, and never selects a generation.
+// record, and never selects a generation. A record without its own marker is invalid too: a later
+// marker may have been removed with it, or /var/tmp may be read-only or private.
 
 namespace kestrel {
 
 /// Returns std::nullopt if there is no record.
 [[nodiscard]] Result<std::optional<unsigned>> read_highest_generation(const Deployment& deployment);
 
-/// Fails if `min_generation` is 0 and the record is missing or outdated, because neither a backup
+/// Fails if `min_generation` is 0 and the record is missing or invalid, because neither a backup
 /// nor a data directory shows which generations have followed its `source_generation`.
 [[nodiscard]] Result<> check_generation_is_known(const Deployment& deployment,
                                                  unsigned source_generation,
