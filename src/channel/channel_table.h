@@ -6,6 +6,7 @@
 #include "channel/channel_state.h"
 #include "channel/peer_map.h"
 #include "core/node_context.h"
+#include "wire/order_messages.h"
 
 namespace kestrel {
 
@@ -16,13 +17,20 @@ struct Channel {
       : peer{get_replica(node_id, 0)}, state{.nonce = is_replicated(node_id.role) ? 1U : 0U} {}
 
   NodeId peer;
-  bool is_dirty = false;  // Not replicated.
+  bool is_dirty = false;           // Not replicated.
+  std::uint64_t stamp_number = 0;  // Of its newest EntryStamp. Not replicated.
   ChannelState state;
 };
 
 /// A replica's channels to its peers, and the only output of a replicated service.
 class ChannelTable {
  public:
+  /// Starts a command whose output for each gateway begins with an EntryStamp of `time`.
+  void start_stamped_command(WallTime time) {
+    ++stamp_number_;
+    entry_time_ = time;
+  }
+
   /// Queues `message`, or drops it if `peer` is a client with no open session.
   template <WireValue Message>
   void send_message(NodeId peer, const Message& message) {
@@ -39,6 +47,10 @@ class ChannelTable {
       return nullptr;
     }
     mark_dirty(channel);
+    if (peer.role == Role::kGateway && channel.stamp_number != stamp_number_) {
+      channel.stamp_number = stamp_number_;
+      channel.state.outbound.push_message(EntryStamp{.time = entry_time_});
+    }
     return &channel.state.outbound;
   }
 
@@ -82,6 +94,8 @@ class ChannelTable {
 
   PeerMap<Channel> channels_;
   std::vector<Channel*> dirty_channels_;
+  std::uint64_t stamp_number_ = 0;
+  WallTime entry_time_;
 };
 
 }  // namespace kestrel

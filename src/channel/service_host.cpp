@@ -111,9 +111,9 @@ GroupInput* ServiceHost::find_input() {
   return is_current ? &*input_ : nullptr;
 }
 
-/// Output is stamped when it has been applied, not when it is sent or resent, so timestamps follow
-/// the order of the log. A replay keeps the times of its entries.
-/// So does a host whose wall clock disagrees with the one that the group has chosen.
+/// Output gets its commit time when it has been applied, not when it is sent or resent. A replay
+/// keeps the times of its entries. So does a host whose wall clock disagrees with the one that the
+/// group has chosen.
 void ServiceHost::update_commit_time(ClockReading now) {
   const auto is_clock_right = [&] {
     const WallTime group_time = entry_time_.wall + (replica_.get_log_time(now) - entry_time_.log);

@@ -57,6 +57,9 @@ void ServiceMachine::apply_command(Command command, EntryTime time) {
   KESTREL_ASSERT(is_valid_peer(peer), "tag {} has no peer", command.tag);
   Channel& channel = channels_.get_channel(peer);
   channels_.mark_dirty(channel);
+  if (command.rule_version >= RuleVersion::kEntryStamps && context_.node_id.role == Role::kEngine) {
+    channels_.start_stamped_command(time.wall);
+  }
   switch (get_command_type(command.tag)) {
     [[likely]] case CommandType::kMessages:
       channel.state.received_count += count_messages(command.body);

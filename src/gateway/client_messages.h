@@ -29,6 +29,7 @@ struct ClientRequest {
   TimeInForce time_in_force = TimeInForce::kDay;
   bool has_symbol = true;  // Otherwise a kMassCancel selects every instrument.
   RejectReason invalid_reason{};
+  bool requests_commit_time = false;  // kEnter
   OrderId order_id{};
   OrderId original_order_id{};  // kReplace
   Quantity quantity = 0;        // For kCancel and kModify, the open quantity to leave.
@@ -78,6 +79,7 @@ struct ClientReport {
   std::uint64_t reference = 0;
   OrderAttributes attributes;
   Epoch account_epoch{};  // See ouch::Executed.
+  WallTime commit_time;   // See ouch::Accepted.
 };
 
 /// A session's requests that are held, or that engines have yet to answer.

@@ -118,7 +118,7 @@ void Applier::apply_entry(const StoredEntry& entry) {
     return;
   }
   iterator_.advance(entry);
-  state_machine_.apply_command({entry.header.tag, entry.get_body()}, get_cursor().get_time());
+  state_machine_.apply_command(get_cursor().get_command(entry), get_cursor().get_time());
   is_command_unfinished_ = state_machine_.get_application().has_unfinished_command();
 }
 

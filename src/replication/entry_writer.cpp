@@ -85,7 +85,8 @@ bool EntryWriter::append_context(std::uint8_t responder_index) {
                      .interval_bytes = is_checkpoint ? 0 : get_interval_bytes(),
                      .responder_index = responder_index,
                      .is_checkpoint = is_checkpoint,
-                     .is_wall_frozen = true};
+                     .is_wall_frozen = true,
+                     .rule_version = kCurrentRuleVersion};
   // Until the first command, no backup may have reported its clock.
   if (has_commands_) {
     set_wall_time(context);

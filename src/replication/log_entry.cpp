@@ -88,7 +88,7 @@ Bytes take_intact_entries(Bytes bytes, LogCursor& cursor) {
 LogEntry decode_entry(const LogCursor& cursor, const StoredEntry& entry) {
   LogEntry decoded{cursor.index, cursor.context.view, cursor.context.history_id, cursor.get_time()};
   if (entry.is_command()) {
-    decoded.command = {entry.header.tag, entry.get_body()};
+    decoded.command = cursor.get_command(entry);
   } else if (entry.header.tag == kV1Tag) {
     decoded.kind = EntryKind::kV1Commands;
     decoded.command.body = entry.get_body().subspan(sizeof(V1Prefix));

@@ -51,7 +51,8 @@ struct LogContext {
   std::uint8_t responder_index = 0;
   Flag is_checkpoint = false;   // Every replica takes a checkpoint after this entry.
   Flag is_wall_frozen = false;  // The leader's wall clock is behind the log's.
-  std::array<std::uint8_t, 5> padding{};
+  RuleVersion rule_version{};
+  std::array<std::uint8_t, 4> padding{};
 };
 
 /// The header of an entry that was imported from log format 1.
@@ -116,6 +117,10 @@ struct LogCursor {
   [[nodiscard]] EntryTime get_time() const {
     return {context.base_time.wall + (context.is_wall_frozen ? Duration{} : time_offset),
             context.base_time.log + time_offset};
+  }
+  /// `entry` is the one that this cursor is just past.
+  [[nodiscard]] Command get_command(const StoredEntry& entry) const {
+    return {entry.header.tag, entry.get_body(), context.rule_version};
   }
   /// Returns whether the entry is of log format 1.
   [[nodiscard]] bool is_v1() const { return index > 0 && context.history_id == HistoryId{}; }

@@ -16,7 +16,7 @@ using IndexPredicate = std::function<bool(std::uint64_t)>;
 void apply_entry(StateMachine& state_machine, const LogCursor& previous, const LogCursor& cursor,
                  const StoredEntry& entry) {
   if (entry.is_command()) {
-    state_machine.apply_command({entry.header.tag, entry.get_body()}, cursor.get_time());
+    state_machine.apply_command(cursor.get_command(entry), cursor.get_time());
   } else {
     apply_control_entry(state_machine, previous, cursor, entry);
   }

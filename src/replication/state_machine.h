@@ -14,9 +14,18 @@ namespace kestrel {
 using CommandTag = std::uint16_t;
 inline constexpr CommandTag kFirstReservedTag = 0xFF00;
 
+/// The rules by which a command is applied. Its leader logs them, so that a stored log keeps its
+/// results. Each version includes the earlier ones.
+enum class RuleVersion : std::uint8_t {
+  kInitial,
+  kEntryStamps,  // An engine's output for a gateway starts with an EntryStamp.
+};
+inline constexpr RuleVersion kCurrentRuleVersion = RuleVersion::kEntryStamps;
+
 struct Command {
   CommandTag tag = 0;
   Bytes body;  // Unaligned; valid only during the call that receives it.
+  RuleVersion rule_version{};
 };
 
 /// How a replica schedules its work around the logic that a StateMachine's commands drive.

@@ -20,6 +20,7 @@ constinit const std::array<std::uint8_t, 256> kMessageSizes =
                     OrderResponse, OpenOrder, FenceReply, Trade, CommandApplied, EngineCommand,
                     AcquireRequest, WithdrawalDecision, AcquireReply, WithdrawalRequest,
                     AdminRequest, AdminReply, Stamp, ModifyRequest, RateLimitUpdate, DayRequest,
-                    DayReply, LoginAcquireRequest, TokenAcquireRequest, TokenAcquireReply>();
+                    DayReply, LoginAcquireRequest, TokenAcquireRequest, TokenAcquireReply,
+                    EntryStamp>();
 
 }  // namespace kestrel

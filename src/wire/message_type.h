@@ -47,6 +47,8 @@ enum class MessageType : std::uint8_t {
   // Gateway to sequencer, and back.
   kTokenAcquireRequest,
   kTokenAcquireReply,
+  // Engine to gateway.
+  kEntryStamp,
 };
 
 extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.

@@ -11,7 +11,7 @@
 #include "wire/message_type.h"
 
 // Messages on the channel between a gateway and an engine. The frequent ones use bit-fields, so
-// that each fits one cache line together with its ring and channel headers.
+// that a request fits one cache line together with its ring and channel headers.
 
 namespace kestrel {
 
@@ -184,6 +184,14 @@ struct DayReply {
   MessageType type = MessageType::kDayReply;
   std::array<std::uint8_t, 3> padding{};
   std::uint32_t day_number = 0;  // Of the newest market open that the engine has applied.
+};
+
+/// The time of the log entry that caused the messages that follow on its channel. Unlike a commit
+/// time, it is equal on all replicas, so it follows the log across a change of responder.
+struct EntryStamp {
+  MessageType type = MessageType::kEntryStamp;
+  std::array<std::uint8_t, 7> padding{};
+  WallTime time;
 };
 
 /// Each comment names the OrderResponse fields that the outcome sets.

@@ -35,6 +35,7 @@ template <typename Message>
 inline constexpr std::size_t kMaxPacketSize =
     requires(Message message) { message.execution_cursor; } ? soup::kMaxPacketSize
     : requires(Message message) { message.execution_time; } ? 96
+    : requires(Message message) { message.commit_time; }    ? 88
                                                             : 80;
 
 namespace detail {

@@ -74,6 +74,7 @@ enum class OptionTag : std::uint8_t {
   kDayStartTime = 122,
   kAccountEpoch = 123,
   kDayStartSequence = 124,
+  kCommitTime = 125,
   kAccountId = 126,
   kPriorEpoch = 127,
 };
@@ -99,6 +100,7 @@ struct EnterOrder {
   ClientOrderId client_order_id = kBlankClientOrderId;
   std::uint8_t account_index = 0;
   std::optional<OptionTag> unsupported_option;
+  bool requests_commit_time = false;
 
   bool operator==(const EnterOrder&) const = default;
 };
@@ -200,6 +202,8 @@ struct Accepted {
   std::uint8_t account_index = 0;
   bool is_restated = false;
   Quantity executed_quantity = 0;  // Of the replace chain; only if `is_restated`.
+  /// If the order requested it and is not restated. Nanoseconds since the Unix epoch.
+  std::uint64_t commit_time = 0;
 
   bool operator==(const Accepted&) const = default;
 };

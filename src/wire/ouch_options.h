@@ -32,6 +32,12 @@ void visit_options(auto& message, auto&& visitor) {
   if constexpr (requires { message.executed_quantity; }) {
     visitor(OptionTag::kExecutedQuantity, message.executed_quantity);
   }
+  if constexpr (requires { message.requests_commit_time; }) {
+    visitor(OptionTag::kCommitTime, message.requests_commit_time);
+  }
+  if constexpr (requires { message.commit_time; }) {
+    visitor(OptionTag::kCommitTime, message.commit_time);
+  }
   if constexpr (requires { message.execution_cursor; }) {
     visitor(OptionTag::kExecutionCursor, message.execution_cursor);
   }

@@ -22,6 +22,10 @@ void ClientView::on_acknowledged(const auto& report) {
   checks_.require(is_committed, Check::kDurableAck,
                   "order {} of account {} was acked ({} at {}), but no engine has committed that",
                   report.order_id, account_id_, report.quantity, report.price);
+  checks_.require(!is_committed || report.timestamp == ouch::to_timestamp(true_order->entry_time),
+                  Check::kProtocol,
+                  "order {} of account {} has timestamp {}, not that of its log entry",
+                  report.order_id, account_id_, report.timestamp);
   if (Order* const order = find_pending_request(report.order_id)) {
     order->is_answered = true;
     order->open_quantity = report.quantity;

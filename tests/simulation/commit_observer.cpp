@@ -50,8 +50,7 @@ void CommitObserver::observe_log(NodeId node_id, const replication::ReplicatedLo
     check_quorum(node_id, group, entries.get_cursor().get_position());
     if (is_engine && entry->is_command()) {
       apply_engine_command(static_cast<EngineId>(node_id.index),
-                           {entry->header.tag, entry->get_body()},
-                           entries.get_cursor().get_time().log);
+                           {entry->header.tag, entry->get_body()}, entries.get_cursor().get_time());
     }
   }
 }
@@ -88,9 +87,9 @@ void CommitObserver::check_quorum(NodeId node_id, const Group& group, LogPositio
       get_role_name(node_id.role), node_id.index, position.index, position.view, copy_count);
 }
 
-void CommitObserver::apply_engine_command(EngineId engine_id, Command command, LogTime time) {
+void CommitObserver::apply_engine_command(EngineId engine_id, Command command, EntryTime time) {
   ModelEngine& engine = engines_[to_underlying(engine_id)];
-  engine.set_log_time(time);
+  engine.set_entry_time(time);
   std::set<NodeId>& open_peers = groups_[to_underlying(engine_id)].open_peers;
   const NodeId peer = get_command_peer(command.tag);
   const CommandType type = get_command_type(command.tag);
@@ -102,7 +101,7 @@ void CommitObserver::apply_engine_command(EngineId engine_id, Command command, L
   } else if (type == CommandType::kPeerSilent) {
     engine.on_peer_silent(peer);
   } else if (type == CommandType::kMessages) {
-    history_.get_router().on_engine_messages(engine_id, peer, command.body, time);
+    history_.get_router().on_engine_messages(engine_id, peer, command.body, time.log);
     while (!command.body.empty()) {
       engine.on_message(peer, consume_message(command.body));
     }

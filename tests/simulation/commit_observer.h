@@ -37,7 +37,7 @@ class CommitObserver {
   };
 
   void check_quorum(NodeId node_id, const Group& group, LogPosition position) const;
-  void apply_engine_command(EngineId engine_id, Command command, LogTime time);
+  void apply_engine_command(EngineId engine_id, Command command, EntryTime time);
   void observe_event(const StreamEvent& event);
 
   GroundTruth& truth_;

@@ -28,6 +28,7 @@ struct TrueOrder {
   Quantity open_quantity = 0;
   Quantity canceled_quantity = 0;
   Quantity chain_executed_quantity = 0;  // Includes the orders that it replaced.
+  WallTime entry_time;
 };
 
 /// One side of a match.

@@ -103,7 +103,7 @@ void ModelEngine::on_peer_silent(NodeId peer) {
 bool ModelEngine::is_acceptable(const auto& request, InstrumentId instrument_id) {
   auto& coverage = truth_.environment.coverage;
   const Stamp& stamp = stamps_[fences_[request.account_id].owner];
-  if (std::chrono::abs(log_time_ - stamp.log_time) > 1s) {
+  if (std::chrono::abs(entry_time_.log - stamp.log_time) > 1s) {
     ++coverage["sim_expired_orders"];
     return false;
   }
@@ -142,6 +142,7 @@ void ModelEngine::accept_order(TrueOrder terms, const auto& request) {
   terms.order_id = request.order_id;
   terms.client_order_id = request.attributes.client_order_id;
   terms.day_number = day_number_;
+  terms.entry_time = entry_time_.wall;
   terms.price = to_underlying(request.price);
   const Checks& checks = truth_.environment.checks;
   TrueAccount& account = truth_.accounts[terms.account_id];

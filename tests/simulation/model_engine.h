@@ -15,8 +15,8 @@ class ModelEngine {
  public:
   ModelEngine(GroundTruth& truth, EngineId engine_id);
 
-  /// `log_time` is that of the entry whose messages follow.
-  void set_log_time(LogTime log_time) { log_time_ = log_time; }
+  /// `time` is that of the entry whose messages follow.
+  void set_entry_time(EntryTime time) { entry_time_ = time; }
   void on_message(NodeId peer, Bytes message);
   void on_peer_silent(NodeId peer);
   void on_channel_closed(NodeId peer);
@@ -60,7 +60,7 @@ class ModelEngine {
   std::uint64_t last_match_number_;
   bool is_market_open_ = true;
   std::uint32_t day_number_ = truth_.environment.scenario.genesis.market.day_number;
-  LogTime log_time_;
+  EntryTime entry_time_;
   Sequence open_sequence_{};
   std::map<InstrumentId, Instrument> instruments_;
   std::map<GatewayId, Stamp> stamps_;

@@ -171,11 +171,14 @@ void LoadSession::on_accepted(const ouch::Accepted& report) {
   if (!context_.start_time || scheduled_time > now) [[unlikely]] {
     return;  // Not a tag of this run. The checker reports the message.
   }
+  KESTREL_ASSERT(report.commit_time != 0, "the Accepted of order {} has no CommitTime",
+                 to_underlying(report.order_id));
   context_.sockets.send_times.prefetch_send_time(serial_number);
   const bool is_interrupted = scheduled_time < last_ready_time_ &&
                               scheduled_time < accounts_[report.account_index].ready_time;
-  context_.acks.emplace_back(RequestTag{scheduled_time, serial_number}, report.timestamp,
-                             client_.get_gateway_index(), is_interrupted, report.account_index,
+  context_.acks.emplace_back(RequestTag{scheduled_time, serial_number},
+                             WallTime{Duration{report.commit_time}}, client_.get_gateway_index(),
+                             is_interrupted, report.account_index,
                              get_engine_id(MatchNumber{report.order_reference}));
 }
 
@@ -186,7 +189,7 @@ void LoadSession::record_ack(const ReceivedAck& ack) {
   const WallTime scheduled_wall_time = context_.start_time->wall + scheduled_time;
   const WallTime send_time =
       context_.sockets.send_times.find_send_time(serial_number).value_or(scheduled_wall_time);
-  const Duration accept_latency = compute_time_until(send_time, ack.timestamp);
+  const Duration accept_latency = ack.commit_time - send_time;
   const Duration round_trip = now - scheduled_time;
   const auto record_latencies = [&](Latencies& latencies) {
     latencies.accept.record_latency(accept_latency);

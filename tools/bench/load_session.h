@@ -19,7 +19,7 @@ inline constexpr std::size_t kMaxSlowOrderCount = 1 << 18;  // Later ones count 
 /// An Accepted report whose latencies have yet to be recorded.
 struct ReceivedAck {
   RequestTag tag;
-  ouch::Timestamp timestamp = 0;
+  WallTime commit_time;
   std::uint32_t gateway_index = 0;
   bool is_interrupted = false;
   std::uint8_t account_index = 0;

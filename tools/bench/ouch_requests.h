@@ -15,7 +15,8 @@ namespace kestrel::bench {
           .price = to_underlying(request.price),
           .time_in_force = request.time_in_force,
           .client_order_id = tag,
-          .account_index = account_index};
+          .account_index = account_index,
+          .requests_commit_time = true};
 }
 
 [[nodiscard]] inline ouch::ReplaceOrder make_replace_order(

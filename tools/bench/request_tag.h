@@ -42,10 +42,4 @@ inline constexpr std::size_t kTimeDigitCount = 8;
           static_cast<std::uint32_t>(decode_digits(kTimeDigitCount, text.size()))};
 }
 
-/// Returns the time from `start_time` to the nearest instant whose time of day is `timestamp`.
-[[nodiscard]] inline Duration compute_time_until(WallTime start_time, ouch::Timestamp timestamp) {
-  const Duration difference{static_cast<std::int64_t>(timestamp - ouch::to_timestamp(start_time))};
-  return (difference + 36h) % 24h - 12h;
-}
-
 }  // namespace kestrel::bench

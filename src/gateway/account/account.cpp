@@ -236,7 +236,8 @@ Account::HoldReason Account::decide_enter(const ClientRequest& request,
                       .attributes = request.attributes,
                       .arrival_time_us = to_wrapping_microseconds(arrival_time),
                       .time_in_force = request.time_in_force,
-                      .may_take_liquidity = true};
+                      .may_take_liquidity = true,
+                      .requests_commit_time = request.requests_commit_time};
     orders_.send_enter(order, *reservation, limits.self_trade_prevention);
   }
   return HoldReason::kNone;
@@ -514,7 +515,7 @@ void Account::on_response(Epoch epoch, const EngineResponse& response) {
   }
 }
 
-void Account::on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time) {
+void Account::on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime entry_time) {
   // After its first fence reply, an engine's responses have kept the orders current.
   if (get_client().sink == nullptr || !unrestated_engines_[to_underlying(engine_id)]) {
     return;
@@ -524,7 +525,7 @@ void Account::on_open_order(EngineId engine_id, const OpenOrder& open_order, Wal
     return;
   }
   login_progress_time_ = context_.now.monotonic;
-  orders_.restate_order(engine_id, open_order, commit_time);
+  orders_.restate_order(engine_id, open_order, entry_time);
 }
 
 void Account::on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time) {

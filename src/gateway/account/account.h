@@ -53,7 +53,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   // Input from engines. The account has held the epoch of each message.
 
   void on_response(Epoch epoch, const EngineResponse& response);
-  void on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time);
+  void on_open_order(EngineId engine_id, const OpenOrder& open_order, WallTime entry_time);
   void on_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);
   /// The account need not have held the epoch of `reply`.
   void on_kill_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);

@@ -87,8 +87,13 @@ void AccountTable::submit_requests() {
 }
 
 void AccountTable::on_engine_messages(EngineId engine_id, ChannelClient::Delivery& delivery) {
+  EngineLink& engine = context_.get_engine(engine_id);
   for (Bytes bytes = consume_message(delivery.messages); !bytes.empty();
        bytes = consume_message(delivery.messages)) {
+    if (get_message_type(bytes) == MessageType::kEntryStamp) {
+      engine.on_entry_stamp(load_value<EntryStamp>(bytes));
+      continue;
+    }
     const WallTime commit_time = delivery.commit_times.get_commit_time(bytes);
     if (get_message_type(bytes) != MessageType::kOrderResponse) [[unlikely]] {
       flush_responses();
@@ -99,9 +104,8 @@ void AccountTable::on_engine_messages(EngineId engine_id, ChannelClient::Deliver
     if (const Account* const account = find_current(message.account_id)) [[likely]] {
       account->prefetch_order_fields();
     }
-    responses_.push_back({engine_id, message,
-                          context_.get_engine(engine_id).take_pending_request(message),
-                          commit_time});
+    responses_.push_back({engine_id, message, engine.take_pending_request(message),
+                          engine.get_entry_time(), commit_time});
     if (responses_.size() == kPrefetchBatchSize) [[unlikely]] {
       apply_responses();
     }
@@ -142,7 +146,7 @@ void AccountTable::on_rare_message(EngineId engine_id, Bytes message, WallTime c
   if (get_message_type(message) == MessageType::kOpenOrder) {
     const auto order = load_value<OpenOrder>(message);
     if (Account* const account = find_by_epoch(order.account_id, order.epoch)) {
-      account->on_open_order(engine_id, order, commit_time);
+      account->on_open_order(engine_id, order, context_.get_engine(engine_id).get_entry_time());
     }
   } else if (get_message_type(message) == MessageType::kDayReply) {
     context_.get_engine(engine_id).on_day_reply(load_value<DayReply>(message).day_number);

@@ -107,6 +107,10 @@ class EngineLink {
     }
   }
 
+  void on_entry_stamp(const EntryStamp& stamp) { entry_time_ = stamp.time; }
+  /// Returns the time of the log entry whose output is being read.
+  [[nodiscard]] WallTime get_entry_time() const { return entry_time_; }
+
   /// Returns the request that `response` completes, if any.
   [[nodiscard]] std::optional<PendingRequest> take_pending_request(const OrderResponse& response) {
     if (response.completed_request == MessageType::kFenceRequest) [[unlikely]] {
@@ -189,6 +193,7 @@ class EngineLink {
   /// Longer than a leader change. After it, orders for other engines no longer wait for this one.
   Duration stall_timeout_;
   Stamp stamp_;
+  WallTime entry_time_;
   const ClockReading& now_;
   RequestWindow window_;
   boost::circular_buffer<PendingRequest> pending_requests_{256};

@@ -443,13 +443,14 @@ inline ClientReport OrderTracker::describe_order(ReportType type, const Order& o
 inline void OrderTracker::update_order(Order& order, const EngineResponse& response) {
   const OrderResponse& message = response.message;
   const bool is_reduction_answer = is_reduction(message.completed_request);
-  ClientReport report = describe_order({}, order, message.reference, response.commit_time);
+  ClientReport report = describe_order({}, order, message.reference, response.entry_time);
   report.code = message.code;
   report.quantity = message.quantity;
   bool has_report = true;
   switch (message.outcome) {
     case Outcome::kAccepted:
       report.type = ReportType::kAccepted;
+      report.commit_time = order.requests_commit_time ? response.commit_time : WallTime{};
       context_.metrics.latency_histogram.record_value(
           to_wrapping_microseconds(context_.now.monotonic) - order.arrival_time_us);
       break;
@@ -493,7 +494,7 @@ inline void OrderTracker::update_order(Order& order, const EngineResponse& respo
 }
 
 void OrderTracker::restate_order(EngineId engine_id, const OpenOrder& open_order,
-                                 WallTime commit_time) {
+                                 WallTime entry_time) {
   const Order order{.id = open_order.order_id,
                     .instrument_id = open_order.instrument_id,
                     .engine_id = engine_id,
@@ -504,7 +505,7 @@ void OrderTracker::restate_order(EngineId engine_id, const OpenOrder& open_order
                     .attributes = open_order.attributes};
   insert_order(order);
   ClientReport report =
-      describe_order(ReportType::kAccepted, order, open_order.order_reference, commit_time);
+      describe_order(ReportType::kAccepted, order, open_order.order_reference, entry_time);
   report.is_restated = true;
   report.executed_quantity = order.executed_quantity;
   client_.send_report(report);

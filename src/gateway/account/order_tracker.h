@@ -35,6 +35,7 @@ struct EngineResponse {
   EngineId engine_id{};
   OrderResponse message;
   std::optional<PendingRequest> request;  // Which it completes.
+  WallTime entry_time;
   WallTime commit_time;
 };
 
@@ -80,7 +81,7 @@ class OrderTracker {
 
   /// Returns the id of today's Replace that the response shows to be used up, or else 0.
   OrderId on_response(const EngineResponse& response);
-  void restate_order(EngineId engine_id, const OpenOrder& open_order, WallTime commit_time);
+  void restate_order(EngineId engine_id, const OpenOrder& open_order, WallTime entry_time);
 
   /// An engine answers kStaleEpoch after both a kill and a move, so on_response withholds such a
   /// reject. This sends them all, with `reason`.

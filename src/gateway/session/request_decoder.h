@@ -61,6 +61,7 @@ template <typename Request>
           .side = request.side,
           .time_in_force = request.time_in_force,
           .invalid_reason = validate_enter(request),
+          .requests_commit_time = request.requests_commit_time,
           .order_id = request.order_id,
           .quantity = request.quantity,
           .price = static_cast<Price>(request.price),

@@ -32,6 +32,7 @@ Message make_order_message(const ClientReport& report) {
   } else {
     message.is_restated = report.is_restated;
     message.executed_quantity = report.executed_quantity;
+    message.commit_time = report.commit_time.time_since_epoch().count();
   }
   return message;
 }

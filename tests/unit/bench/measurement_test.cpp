@@ -50,12 +50,6 @@ TEST(SendTimeLogTest, NeverReturnsTheTimeOfAnotherRequest) {
   EXPECT_EQ(log.find_send_time(last_number), std::nullopt);
 }
 
-TEST(ComputeTimeUntilTest, HandlesMidnight) {
-  const WallTime midnight{20'000 * 24h};
-  EXPECT_EQ(compute_time_until(midnight - 5us, ouch::to_timestamp(midnight + 10us)), 15us);
-  EXPECT_EQ(compute_time_until(midnight + 1us, ouch::to_timestamp(midnight - 1us)), -2us);
-}
-
 TEST(LoadStatisticsTest, RecoveryTimeCoversWaitsAndOutagesInsideTheRange) {
   LoadStatistics statistics;
   statistics.get_period(2s).uninterrupted.round_trip.record_latency(80ms);

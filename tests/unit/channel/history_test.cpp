@@ -115,8 +115,9 @@ TEST_P(HistoryTest, NewLeaderServesWithoutTheOtherGroup) {
 
 TEST_P(HistoryTest, ConfirmationPastTheQueuesEndStopsTheGroup) {
   TestClient& client = *network_.clients.at(kGateway);
+  const ChannelState& state = client.channel->get_state();
   const Probe probe{
-      .confirmation = {.session = client.channel->get_state().session, .received_count = 2}};
+      .confirmation = {.session = state.session, .received_count = state.received_count + 1}};
   client.harness.transport.send(network_.find_leader(GetParam()), MessageKind::kChannel,
                                 to_bytes(probe), {});
   network_.run_for(1s);

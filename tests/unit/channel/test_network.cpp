@@ -163,6 +163,11 @@ void TestNetwork::deliver_datagram(NodeId source, const RecordedDatagram& record
   client.reset_count += delivery.is_reset ? 1 : 0;
   while (!delivery.messages.empty()) {
     const Bytes message = consume_message(delivery.messages);
+    if (get_message_type(message) == MessageType::kEntryStamp) {
+      client.last_stamp = load_value<EntryStamp>(message);
+      continue;
+    }
+    client.entry_times.push_back(client.last_stamp.time);
     client.replies.push_back(load_value<AcquireReply>(message));
     client.commit_times.push_back(delivery.commit_times.get_commit_time(message));
   }

@@ -59,6 +59,8 @@ struct TestClient {
   bool is_paused = false;
   std::vector<AcquireReply> replies;
   std::vector<WallTime> commit_times;
+  std::vector<WallTime> entry_times;
+  EntryStamp last_stamp;
   int reset_count = 0;
 };
 

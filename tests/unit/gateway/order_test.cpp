@@ -40,6 +40,31 @@ TEST_F(OrderTest, AcceptedEchoesTheRequest) {
   EXPECT_EQ(report, expected);
 }
 
+TEST_F(OrderTest, TimestampIsTheEntryTimeAndTheRequestedCommitTimeIncludesReplication) {
+  TestClient client = start_session();
+  for (const bool requests_commit_time : {false, true}) {
+    ouch::EnterOrder order = make_buy(requests_commit_time ? 2 : 1, 1);
+    order.requests_commit_time = requests_commit_time;
+    const WallTime send_time = get_cluster().get_time().wall;
+    get_cluster().set_delay_filter([](NodeId source, NodeId /*destination*/, MessageKind kind) {
+      return source.role == Role::kEngine && kind == MessageKind::kReplication;
+    });
+    client.send_requests(order);
+    ASSERT_THAT(client.receive_packets(10ms), IsEmpty());
+    get_cluster().set_delay_filter({});
+    ASSERT_THAT(client.receive_packets(), ElementsAre(StartsWith("accepted")));
+    const auto report = client.get_last_report<ouch::Accepted>();
+    EXPECT_GE(report.timestamp, ouch::to_timestamp(send_time));
+    EXPECT_LT(report.timestamp, ouch::to_timestamp(send_time + 5ms));
+    if (requests_commit_time) {
+      EXPECT_GE(WallTime{Duration{report.commit_time}}, send_time + 10ms);
+      EXPECT_LT(WallTime{Duration{report.commit_time}}, send_time + 15ms);
+    } else {
+      EXPECT_EQ(report.commit_time, 0U);
+    }
+  }
+}
+
 TEST_F(OrderTest, PipelinedOrdersMayUseExactlyTheBalance) {
   genesis.accounts[0].balance = Money{1089};
   TestClient client = start_session();
