@@ -12,10 +12,15 @@ transfer ids only in a Bloom filter.
 
 Fix: The id of a kill is stored without its date, so it never expires.
 
-Open: The sequencer has only the filter for the ids that 0.1.0 evicted, so it cannot return their outcomes or tell a
-false positive from a repeat. Accepting them would apply a transfer twice; the refusal changes nothing, and a dated id
-never gets it. Once 8 million chosen ids are stored, a repeated kill applies again: memory is bounded, and the
-alternative is to refuse the kill switch.
+Open: Two cases remain, and no rule at the sequencer can close either.
+
+- Once 8 million chosen ids are stored, a repeated kill applies again. A bounded state is equal after two different sets
+  of kills, so some id is a repeat in one history and new in the other. Applying it repeats a kill, and refusing it
+  refuses the kill switch. Without the bound, a loop of kills exhausts the memory of all three replicas. A repeated kill
+  is the least harm of the three, and a reinstatement ends it.
+- 0.1.0 left only the filter of its evicted ids, in which a repeat and a false positive set the same bits. Accepting
+  both would apply a transfer twice. The trade journal has the ids too, but it can be trimmed or have holes, differently
+  on each replica, so a replicated decision cannot read it. The refusal changes nothing, and a dated id never gets it.
 
 Test: `test_kill_is_not_repeated_after_its_id_would_have_expired` in tests/cluster/test_request_ids.py; on
 22a83c2 the account was killed again. `RequestLogTest.KnownBugNewTransferIdThatMatchesTheFrozenFilterIsAccepted` shows

@@ -22,4 +22,6 @@ Open: Numbers still repeat if the operator passes a generation that has run, or 
 after a later generation ran only on others. The backup and that host are then the same as if it had never run, so no
 rule on them can tell. Nor can a clock or a random value keep the two apart: a generation has 8 bits, and a time offset
 within its 2^48 sequences would, at the peak rate, use them up within a few years.
+Asking the other hosts cannot help either: a restore requires that no node runs, and the hosts that knew the generation
+may be the ones that were lost. Every case that this host can see is refused (restores-1).
 `test_restore_repeats_no_number_of_a_restore_on_another_machine` is expected to fail.
