@@ -51,6 +51,7 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   std::jthread record_thread;
   if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
+    add_repair_routes(runtime, *node);
     if (const unsigned generation = runtime.get_context().genesis.generation; generation > 0) {
       KESTREL_RETURN_IF_ERROR(record_generation(runtime.get_deployment(), generation));
     } else if (const auto record = read_highest_generation(runtime.get_deployment());

@@ -50,6 +50,11 @@ class Replica {
   void on_stop();
   /// The process of `node_id` with `nonce` has ended. Only a hint: it replaces a timeout.
   void on_peer_crashed(NodeId node_id, std::uint64_t nonce);
+  /// Another process could not read the log through `index`. A checkpoint replaces the applied
+  /// part.
+  void on_log_read_error(std::uint64_t index) {
+    applier_.replace_log_prefix(std::min(index, get_applied_index()));
+  }
   [[nodiscard]] bool has_deferred_work() const { return has_deferred_work_; }
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 

@@ -25,6 +25,13 @@ class SequencerNode final : public Node, private Service {
     return host_.has_deferred_work() || (!has_failed() && stream_server_->has_deferred_work());
   }
   void on_stop() override;
+  void on_log_read_error(std::uint64_t index) { host_.get_replica().on_log_read_error(index); }
+  /// Another process could not read `sequence` in this replica's trade journal.
+  void on_journal_read_error(Sequence sequence) {
+    if (!has_failed()) {
+      stream_server_->on_read_error(sequence);
+    }
+  }
 
   [[nodiscard]] const auto& get_replica() const { return host_.get_replica(); }
   /// For inspection by the simulator, once the replica is open.

@@ -1,6 +1,7 @@
 """A backup or restore that exits with 0 is whole and current, and harms no other data."""
 
 import concurrent.futures
+import contextlib
 import itertools
 import json
 import shutil
@@ -369,11 +370,20 @@ def test_backup_names_a_disk_that_fills_during_a_copy(start_exchange, tmp_path, 
     assert "No space left on device" in capfd.readouterr().err
 
 
-@pytest.mark.xfail(reason="runbook-12: a backup reads only this host's replicas", strict=True)
-def test_backup_reads_a_corrupt_journal_block_from_another_host(init_exchange, watch_directory,
-                                                                tmp_path):
+@pytest.mark.parametrize("pattern", ["trades.*.segment", "trades.*.open", "log-*"])
+def test_backup_reads_a_corrupt_block_from_another_host(init_exchange, watch_directory, tmp_path,
+                                                        pattern):
     hosts = Hosts(init_exchange, watch_directory, *SMALL_JOURNALS)
     trade_and_wait(hosts.cluster, 9000)
-    [directory] = hosts.directories["a"].glob("data/sequencer-*")
-    corrupt_file(wait_until(lambda: list_closed_files(directory), "a closed journal file")[0])
-    hosts.run_command("a", "backup", tmp_path / "backup")
+    [directory] = hosts.directories["b"].glob("data/sequencer-*")
+    wait_until(lambda: list_closed_files(directory), "a closed journal file")
+    for path in wait_until(lambda: list(directory.glob(pattern)), pattern):
+        with contextlib.suppress(FileNotFoundError):  # The replica has trimmed or closed it.
+            corrupt_file(path)
+    sequence = RiskDesk(hosts.cluster).fetch_json("account deposit 1 100")["sequence"]
+    assert parse_sequence(hosts.run_command("b", "backup", tmp_path / "backup").stdout) >= sequence
+    for name in "abc":
+        hosts.run_command(name, "down")
+    shutil.rmtree(hosts.directories["b"])
+    hosts.run_command("b", "restore", tmp_path / "backup", "--generation=1")
+    run_kestrel("journal", "summary", directory, "--verify")

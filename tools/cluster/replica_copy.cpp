@@ -10,8 +10,11 @@
 #include "cluster/storage_routes.h"
 #include "cluster/stored_replica.h"
 #include "replication/committed_log_reader.h"
+#include "replication/log_segment.h"
 #include "storage/posix_disk.h"
 #include "stream/journal/journal_layout.h"
+#include "stream/journal/trade_journal_reader.h"
+#include "stream/server/journal_catalog.h"
 #include "stream/server/lost_ranges.h"
 
 // Every commit is in the logs of two replicas. The more recent of any two intact logs therefore has
@@ -25,8 +28,9 @@ namespace fs = std::filesystem;
 constexpr std::size_t kQuorumSize = kReplicaCount - 1;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kElectionTimeout = 60s;
-constexpr int kMaxCopyCount = 20;   // A copy of changing files can be inconsistent.
-constexpr int kMaxWaitCount = 200;  // For files that lag behind the replica's memory.
+constexpr Duration kRepairTimeout = 60s;  // For one file.
+constexpr int kMaxCopyCount = 20;         // A copy of changing files can be inconsistent.
+constexpr int kMaxWaitCount = 200;        // For files that lag behind the replica's memory.
 
 enum class FileGroup : std::uint8_t { kLog, kJournal };
 
@@ -93,8 +97,8 @@ class DirectoryMirror {
 };
 
 struct ReplicaChoice {
-  std::vector<fs::path> directories;  // Any one will do.
-  LogPosition min_position;           // A log that reaches it has every commit.
+  std::vector<const NodeConfig*> nodes;  // Any one will do.
+  LogPosition min_position;              // A log that reaches it has every commit.
   bool is_running = false;
 };
 
@@ -105,7 +109,7 @@ Result<ReplicaChoice> choose_replicas(const LocalCluster& cluster, const Genesis
                 [](const auto& status) { return status.node_id.role != Role::kSequencer; });
   ReplicaChoice choice{.is_running = std::ranges::any_of(
                            statuses, [](const auto& status) { return status.pid.has_value(); })};
-  std::multimap<LogPosition, fs::path> positions;
+  std::multimap<LogPosition, const NodeConfig*> positions;
   std::string faults;
   for (const NodeStatus& status : statuses) {
     const NodeConfig& node = *deployment.find_node(status.node_id);
@@ -117,12 +121,12 @@ Result<ReplicaChoice> choose_replicas(const LocalCluster& cluster, const Genesis
       position = read_intact_position(node.data_directory, genesis);
     }
     if (position) {
-      positions.emplace(*position, node.data_directory);
+      positions.emplace(*position, &node);
     } else {
       faults += fmt::format("; {}: {}", format_node_name(node.id), position.error().message);
     }
     if (is_local && status.is_healthy) {
-      choice.directories.push_back(node.data_directory);
+      choice.nodes.push_back(&node);
     }
   }
   if (positions.size() < kQuorumSize) {
@@ -132,12 +136,12 @@ Result<ReplicaChoice> choose_replicas(const LocalCluster& cluster, const Genesis
         faults);
   }
   choice.min_position = positions.rbegin()->first;
-  for (const auto& [position, directory] : positions) {
+  for (const auto& [position, node] : positions) {
     if (!choice.is_running && position == choice.min_position) {
-      choice.directories.push_back(directory);
+      choice.nodes.push_back(node);
     }
   }
-  if (choice.directories.empty()) {
+  if (choice.nodes.empty()) {
     return make_error("this host has no healthy sequencer replica");
   }
   return choice;
@@ -154,24 +158,52 @@ auto repeat_until_success(int max_count, const Step& try_step) {
   return result;
 }
 
+/// Has the running `node` rebuild its files of `hole`. Returns once each event is readable, trimmed
+/// or recorded as lost there.
+Result<> repair_journal_hole(const Deployment& deployment, const NodeConfig& node,
+                             SequenceRange hole) {
+  MonotonicTime deadline = read_clocks().monotonic + kRepairTimeout;
+  while (!hole.is_empty()) {
+    const Sequence first = hole.after + 1;
+    const auto disk = open_posix_disk_reader(node.data_directory);
+    KESTREL_RETURN_IF_ERROR(disk);
+    auto reader = TradeJournalReader::open(**disk, get_generation(first));
+    KESTREL_RETURN_IF_ERROR(reader);
+    for (std::size_t count = 1; count > 0 && !hole.is_empty(); hole.after = hole.after + count) {
+      count = reader->find_events(hole.after + 1).size();
+    }
+    hole.after =
+        std::max({hole.after, JournalCatalog::load_progress(**disk).trimmed_sequence,
+                  LostRanges::load(**disk).find_range(first).value_or(SequenceRange{}).last});
+    if (hole.after >= first) {
+      deadline = read_clocks().monotonic + kRepairTimeout;
+    } else if (read_clocks().monotonic >= deadline) {
+      return make_error("no peer supplied sequence {} within {} s", first, kRepairTimeout / 1s);
+    } else {
+      KESTREL_RETURN_IF_ERROR(request_journal_repair(deployment, node, first));
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+  return {};
+}
+
 /// Copies the log first, because only a log has whole commands and their request ids.
 class ReplicaCopier {
  public:
-  ReplicaCopier(const ClusterConfig& config, const Genesis& genesis, const ReplicaChoice& choice,
-                const fs::path& source, const fs::path& destination)
-      : config_{config},
+  ReplicaCopier(const Deployment& deployment, const Genesis& genesis, const ReplicaChoice& choice,
+                const NodeConfig& source, const fs::path& destination)
+      : deployment_{deployment},
         genesis_{genesis},
         choice_{choice},
+        source_{source},
         destination_{destination},
-        mirror_{source, destination} {}
+        mirror_{source.data_directory, destination} {}
 
   Result<ReplicaCopy> copy_replica() {
     Result<> wait_result;
     auto copy = repeat_until_success(limit_count(kMaxCopyCount), [&]() -> Result<ReplicaCopy> {
       // A wait that has timed out is not repeated.
-      wait_result = wait_result.and_then([&] {
-        return repeat_until_success(limit_count(kMaxWaitCount), [&] { return copy_log(); });
-      });
+      wait_result = wait_result.and_then([&] { return copy_log_or_checkpoint(); });
       KESTREL_RETURN_IF_ERROR(wait_result);
       auto state = copy_journal();
       for (int count = 1; state && is_unconfirmed(*state); ++count) {
@@ -185,6 +217,12 @@ class ReplicaCopier {
       }
       KESTREL_RETURN_IF_ERROR(state);
       auto lost_ranges = verify_journals(*state);
+      if (!lost_ranges && choice_.is_running) {
+        wait_result = repair_source(*state).map_error([&](const Error& error) {
+          return Error{fmt::format("{}, and its repair failed: {}", lost_ranges.error().message,
+                                   error.message)};
+        });
+      }
       KESTREL_RETURN_IF_ERROR(lost_ranges);
       return ReplicaCopy{std::move(*state), std::move(*lost_ranges)};
     });
@@ -204,11 +242,27 @@ class ReplicaCopier {
     return choice_.is_running && state.sources.front().journal_sequence < state.log_sequence;
   }
 
+  /// A running replica never rereads its log, but can store the state that a corrupt log led to.
+  Result<> copy_log_or_checkpoint() {
+    auto result = repeat_until_success(limit_count(kMaxWaitCount), [&] { return copy_log(); });
+    if (!result && choice_.is_running && !std::exchange(is_log_unusable_, true)) {
+      result = repeat_until_success(kMaxWaitCount, [&] { return copy_log(); });
+    }
+    return result;
+  }
+
   Result<> copy_log() {
     mirror_.copy_changes(FileGroup::kLog);
     const auto disk = open_posix_disk_reader(destination_);
     KESTREL_RETURN_IF_ERROR(disk);
-    if (choice_.is_running) {  // A half-written end would later look like corruption.
+    if (is_log_unusable_) {
+      KESTREL_RETURN_IF_ERROR(request_log_repair(deployment_, source_, choice_.min_position.index));
+      const auto first_indexes = replication::kSegmentNames.list_numbers(**disk);
+      KESTREL_RETURN_IF_ERROR(first_indexes);
+      for (const std::uint64_t first_index : *first_indexes) {
+        fs::remove(destination_ / replication::kSegmentNames.format_name(first_index));
+      }
+    } else if (choice_.is_running) {  // A half-written end would later look like corruption.
       KESTREL_RETURN_IF_ERROR(summarize_log(**disk, true));
     }
     const auto position = read_log_position(**disk, genesis_);
@@ -221,20 +275,32 @@ class ReplicaCopier {
     return {};
   }
 
+  /// The replica's scrub would find the damage too, but a pass can take hours.
+  [[nodiscard]] Result<> repair_source(const SurvivingState& state) const {
+    const auto holes = find_journal_holes(state);
+    KESTREL_RETURN_IF_ERROR(holes);
+    for (const SequenceRange& hole : *holes) {
+      KESTREL_RETURN_IF_ERROR(repair_journal_hole(deployment_, source_, hole));
+    }
+    return {};
+  }
+
   Result<SurvivingState> copy_journal() {
     mirror_.copy_changes(FileGroup::kJournal);
     return recover_state();
   }
 
   [[nodiscard]] Result<SurvivingState> recover_state() const {
-    return recover_surviving_state(config_, genesis_, {&destination_, 1});
+    return recover_surviving_state(deployment_.cluster, genesis_, {&destination_, 1});
   }
 
-  const ClusterConfig& config_;
+  const Deployment& deployment_;
   const Genesis& genesis_;
   const ReplicaChoice& choice_;
+  const NodeConfig& source_;
   fs::path destination_;
   DirectoryMirror mirror_;
+  bool is_log_unusable_ = false;  // The copy then has checkpoints only.
 };
 
 }  // namespace
@@ -255,15 +321,14 @@ Result<ReplicaCopy> copy_sequencer_replica(const LocalCluster& cluster, const Ge
   }
   KESTREL_RETURN_IF_ERROR(choice);
   std::string faults;
-  for (const fs::path& source : choice->directories) {
-    auto copy =
-        ReplicaCopier{cluster.get_deployment().cluster, genesis, *choice, source, destination}
-            .copy_replica();
+  for (const NodeConfig* source : choice->nodes) {
+    auto copy = ReplicaCopier{cluster.get_deployment(), genesis, *choice, *source, destination}
+                    .copy_replica();
     if (copy) {
       return copy;
     }
-    faults += fmt::format("{}cannot copy {}: {}", faults.empty() ? "" : "; ", source.string(),
-                          copy.error().message);
+    faults += fmt::format("{}cannot copy {}: {}", faults.empty() ? "" : "; ",
+                          source->data_directory.string(), copy.error().message);
     fs::remove_all(destination);
   }
   return make_error("{}", faults);

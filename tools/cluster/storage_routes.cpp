@@ -2,18 +2,46 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/arguments.h"
 #include "io/http_client.h"
+#include "sequencer/sequencer_node.h"
 
 namespace kestrel {
 namespace {
 
 constexpr const char* kDirectoryPath = "/internal/v1/data-directory";
 constexpr const char* kPositionPath = "/internal/v1/log-position";
+constexpr const char* kJournalRepairPath = "/internal/v1/journal-repair";
+constexpr const char* kLogRepairPath = "/internal/v1/log-repair";
 constexpr Duration kRequestTimeout = 10s;
 constexpr WorkerPool kPositionPool{1};
 
 std::string get_directory_name(const NodeConfig& node) {
   return (node.data_directory / "").lexically_normal().parent_path().filename();
+}
+
+/// The body is a positive number, which `start_repair` gets on the event loop.
+void add_repair_route(NodeRuntime& runtime, const char* path,
+                      const std::function<void(std::uint64_t)>& start_repair) {
+  constexpr std::size_t kMaxDigitCount = 20;
+  const auto serve_request = [&runtime, start_repair](const ReceivedRequest& request) {
+    const auto number = admin::parse_unsigned(request.body);
+    if (!number || *number == 0) {
+      return make_error_response(400, "the body is not a positive number");
+    }
+    runtime.get_event_loop().execute_task([&] { start_repair(*number); });
+    return HttpResponse{};
+  };
+  runtime.get_http_router().add_route(
+      "POST", path,
+      {.handler = serve_request, .pool = &kPositionPool, .max_body_bytes = kMaxDigitCount});
+}
+
+Result<> send_repair_request(const Deployment& deployment, const NodeConfig& node, const char* path,
+                             std::uint64_t number) {
+  return send_node_request(deployment, node, {"POST", path, std::to_string(number)},
+                           kRequestTimeout)
+      .map([](const auto&) {});
 }
 
 }  // namespace
@@ -54,6 +82,23 @@ Result<LogPosition> fetch_intact_position(const Deployment& deployment, const No
   } catch (const nlohmann::json::exception& error) {
     return make_error("GET {} returned an invalid body: {}", kPositionPath, error.what());
   }
+}
+
+void add_repair_routes(NodeRuntime& runtime, SequencerNode& node) {
+  add_repair_route(runtime, kJournalRepairPath,
+                   [&node](std::uint64_t number) { node.on_journal_read_error(Sequence{number}); });
+  add_repair_route(runtime, kLogRepairPath,
+                   [&node](std::uint64_t index) { node.on_log_read_error(index); });
+}
+
+Result<> request_journal_repair(const Deployment& deployment, const NodeConfig& node,
+                                Sequence sequence) {
+  return send_repair_request(deployment, node, kJournalRepairPath, to_underlying(sequence));
+}
+
+Result<> request_log_repair(const Deployment& deployment, const NodeConfig& node,
+                            std::uint64_t index) {
+  return send_repair_request(deployment, node, kLogRepairPath, index);
 }
 
 }  // namespace kestrel

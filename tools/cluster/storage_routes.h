@@ -10,6 +10,8 @@
 
 namespace kestrel {
 
+class SequencerNode;
+
 void add_data_directory_route(NodeRuntime& runtime);
 /// Returns whether the process at the address of `node` has opened the configured data directory.
 /// Only the last component is compared, because each host has its own cluster directory.
@@ -22,5 +24,15 @@ void add_log_position_route(NodeRuntime& runtime, const Replica& replica);
 /// every entry that the replica has acknowledged.
 [[nodiscard]] Result<LogPosition> fetch_intact_position(const Deployment& deployment,
                                                         const NodeConfig& node, Duration timeout);
+
+/// `node` must outlive NodeRuntime::run.
+void add_repair_routes(NodeRuntime& runtime, SequencerNode& node);
+/// Makes the sequencer replica `node` read `sequence`, and rebuild its file from the peers if that
+/// fails. Does not wait for either.
+[[nodiscard]] Result<> request_journal_repair(const Deployment& deployment, const NodeConfig& node,
+                                              Sequence sequence);
+/// Makes it store a checkpoint that covers the applied entries through `index`. Does not wait.
+[[nodiscard]] Result<> request_log_repair(const Deployment& deployment, const NodeConfig& node,
+                                          std::uint64_t index);
 
 }  // namespace kestrel
