@@ -48,7 +48,7 @@ class OrderTracker final : public ClientListener {
   [[nodiscard]] bool is_awaiting_day() const { return is_awaiting_day_; }
   [[nodiscard]] bool has_cancel_on_disconnect() const { return has_cancel_on_disconnect_; }
 
-  /// Returns when a gateway last saw a trading day start, or WallTime{}. Unlike the store's start
+  /// Returns the newest DayStartTime of any answer, or WallTime{}. Unlike the store's start
   /// time, it is never a later bound.
   [[nodiscard]] WallTime get_observed_day_start_time() const { return observed_day_start_time_; }
 

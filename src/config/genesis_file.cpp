@@ -15,10 +15,12 @@ namespace {
 // completed requests, the filter, the instruments, the accounts and the logins. The ids that an
 // account or login record counts follow that record. Version 3 has neither of the first two arrays,
 // and shorter records. Version 5 appends a TotalsHeader, the execution totals and the empty
-// ancestor generations. A genesis without `first_counted_generation` is still written as version 4.
+// ancestor generations. Version 6 appends the day's start time. A genesis is written in the oldest
+// version from 4 that holds it, so that its fingerprint stays the same.
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'G', 'E', 'N', '\n'};
-constexpr std::uint64_t kFormatVersion = 5;
+constexpr std::uint64_t kFormatVersion = 6;
+constexpr std::uint64_t kUntimedFormatVersion = 5;
 constexpr std::uint64_t kUncountedFormatVersion = 4;
 constexpr std::uint64_t kOldestFormatVersion = 3;
 
@@ -136,7 +138,17 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
     append_raw(body, std::as_bytes(std::span{genesis.execution_totals}));
     append_raw(body, std::as_bytes(std::span{genesis.empty_ancestor_generations}));
   }
+  if (genesis.day_start_time != WallTime{}) {
+    append_raw(body, to_bytes(genesis.day_start_time));
+  }
   return body;
+}
+
+std::uint64_t select_format_version(const Genesis& genesis) {
+  if (genesis.day_start_time != WallTime{}) {
+    return kFormatVersion;
+  }
+  return genesis.first_counted_generation ? kUntimedFormatVersion : kUncountedFormatVersion;
 }
 
 std::uint64_t compute_hash(Bytes body, std::uint64_t seed) {
@@ -152,7 +164,10 @@ std::uint64_t compute_content_hash(const Genesis& genesis, std::uint64_t seed) {
 class BodyDecoder {
  public:
   BodyDecoder(Bytes body, std::uint64_t version)
-      : bytes_{body}, is_version_3_{version == 3}, has_totals_{version > kUncountedFormatVersion} {}
+      : bytes_{body},
+        is_version_3_{version == 3},
+        has_totals_{version > kUncountedFormatVersion},
+        has_day_start_time_{version > kUntimedFormatVersion} {}
 
   bool decode_body(Genesis& genesis) {
     BodyHeader header;
@@ -171,7 +186,7 @@ class BodyDecoder {
            consume_elements(header.instrument_count, genesis.instruments) &&
            consume_elements(header.account_count, genesis.accounts) &&
            consume_elements(header.login_count, genesis.logins) && consume_totals(genesis) &&
-           bytes_.empty();
+           (!has_day_start_time_ || consume_element(genesis.day_start_time)) && bytes_.empty();
   }
 
  private:
@@ -246,6 +261,7 @@ class BodyDecoder {
   Bytes bytes_;
   bool is_version_3_;
   bool has_totals_;
+  bool has_day_start_time_;
 };
 
 struct GenesisFile {
@@ -313,8 +329,7 @@ Result<> upgrade_genesis(const Deployment& deployment) {
 Result<> write_genesis(const std::filesystem::path& path, const Genesis& genesis) {
   const std::string body =
       encode_body(genesis, genesis.id != 0 ? genesis.id : compute_content_hash(genesis, 0));
-  const std::uint64_t version =
-      genesis.first_counted_generation ? kFormatVersion : kUncountedFormatVersion;
+  const std::uint64_t version = select_format_version(genesis);
   std::string contents;
   append_raw(contents,
              to_bytes(FileHeader{kMagic, version, XXH3_64bits(body.data(), body.size())}));

@@ -133,6 +133,7 @@ struct Genesis {
   /// The last valid sequence of each earlier generation whose journal is kept, ascending.
   std::vector<Sequence> previous_last_sequences;
   Sequence day_start_sequence{};  // Of this day's market open, if an earlier generation has it.
+  WallTime day_start_time;  // Likewise; WallTime{} if unknown. Requires `first_counted_generation`.
   /// The sequencer counts executions in this generation and all later ones. Unset if a release
   /// without the counts wrote this genesis, so that its checkpoints keep their format.
   std::optional<std::uint8_t> first_counted_generation = 0;

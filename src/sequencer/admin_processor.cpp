@@ -45,7 +45,7 @@ void AdminProcessor::on_request(NodeId peer, const AdminRequest& request, WallTi
                                  .is_transfer = is_transfer(request.event),
                                  .request_date = get_expiry_date(request, time),
                                  .request_id_high = request.request_id_high};
-  active_.emplace(ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count()});
+  active_.emplace(ActiveRequest{peer, batch, outcome, state_.get_ledgers().get_count(), time});
   XXH3_64bits_reset(hash_state_.get());
   resume_request();
 }
@@ -176,6 +176,10 @@ void AdminProcessor::apply_part(std::size_t index) {
   }
   if (is_market_open(*event)) {
     active_->market_open = *event;
+    if (active_->batch[index].request_hour != CyclicHour{}) {  // Earlier logs replay unchanged.
+      active_->market_open.set_body(
+          MarketOpen{.market = event->get_body<MarketState>(), .time = active_->time});
+    }
     return begin_phase(&AdminProcessor::prepare_market_open);
   }
   const AccountIndex account_index = state_.get_ledgers().find_index(event->account_id);

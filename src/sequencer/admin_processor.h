@@ -52,6 +52,7 @@ class AdminProcessor {
     Batch& batch;
     CompletedRequest outcome;
     AccountIndex existing_account_count = 0;
+    WallTime time;  // Of the log entry.
     Step step = &AdminProcessor::hash_part;
     std::size_t next_index = 0;
     std::unique_ptr<DryRun> dry_run;

@@ -305,7 +305,7 @@ struct AccountQueryResponse {
   std::optional<Epoch> epoch;
   std::uint32_t trading_day = 0;          // From 1; only in the response to a Kestrel extension.
   bool has_cancel_on_disconnect = false;  // Likewise.
-  /// Likewise, if the gateway saw `trading_day` start. Nanoseconds since the Unix epoch.
+  /// Likewise, if the start of `trading_day` is known. Nanoseconds since the Unix epoch.
   std::uint64_t day_start_time = 0;
   std::optional<Epoch> account_epoch;  // With `execution_cursor`: this session's, or a kill's.
   std::optional<Sequence> day_start_sequence;  // Likewise, if the stream has it.

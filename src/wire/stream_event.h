@@ -31,7 +31,7 @@ enum class EventType : std::uint8_t {
   kInstrumentChanged = 64,  // Instrument
   kCredentialChanged,       // Credential
   kAccountBound,            // AccountBinding
-  kMarketChanged,           // MarketState
+  kMarketChanged,           // MarketState; an open extends it to MarketOpen.
 };
 
 struct TradeReport {
@@ -55,6 +55,12 @@ struct EpochChange {
   Flag is_confirmation_due = false;  // A kKillConfirmed will follow this kill.
   Flag is_sessionless = false;       // The grant is for a withdrawal, not for a login.
   std::array<std::uint8_t, 4> padding{};
+};
+
+struct MarketOpen {
+  MarketState market;
+  std::uint32_t padding = 0;
+  WallTime time;  // Of the request's log entry. WallTime{} in the events of earlier releases.
 };
 
 struct FilledReset {

@@ -3,10 +3,11 @@
 import contextlib
 import shutil
 import sqlite3
+import time
 
 import pytest
 
-from support.fix import Adapter, log_on, make_order, make_status_request, roll_day
+from support.fix import Adapter, format_time, log_on, make_order, make_status_request, roll_day
 from support.risk_desk import RiskDesk
 from support.session import open_session
 from test_stored_data import (FIXTURE_DIRECTORY, archive_name, release,  # noqa: F401
@@ -14,7 +15,6 @@ from test_stored_data import (FIXTURE_DIRECTORY, archive_name, release,  # noqa:
 
 STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1", "452669b": "U00005-1"}
 BACKDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2000')"
-POSTDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2200')"
 
 
 def test_stored_session_and_order_continue(release, stored_cluster):  # noqa: F811
@@ -80,6 +80,8 @@ def test_stored_order_does_not_get_an_execution_of_the_next_day(fix_adapter):
 def test_roll_before_the_stored_orders_does_not_end_their_day(fix_adapter, is_restarted):
     cluster = fix_adapter.cluster
     roll_day(cluster, open_session(cluster, 2))
+    time.sleep(1)  # FIX times are compared by the second.
+    sending_time = format_time()
     buyer = open_session(cluster)
     buyer.next_order_id = 4
     buyer.enter_order(20)  # The stored buy "second".
@@ -87,8 +89,8 @@ def test_roll_before_the_stored_orders_does_not_end_their_day(fix_adapter, is_re
     if is_restarted:  # The gateways then apply the roll after the stored messages were sent.
         cluster.run_command("down")
         cluster.start_nodes()
-    restart_with_pending_requests(fix_adapter,
-                                  BACKDATE_MESSAGES if is_restarted else POSTDATE_MESSAGES)
+    restart_with_pending_requests(fix_adapter, f"""UPDATE messages SET text = replace(
+        text, substr(text, instr(text, char(1) || '52=') + 4, 21), '{sending_time}.000')""")
     log_on(fix_adapter, next_number=10).expect_message(ExecType="F", ClOrdID="second", CumQty=5)
 
 

@@ -33,6 +33,25 @@ def restore_backup(fix_adapter, cluster, backup_directory):
     fix_adapter.start_process()
 
 
+def restart_gateways(cluster):
+    kill_nodes(cluster.gateways)
+    cluster.start_nodes()
+
+
+def restart_cluster(cluster):
+    cluster.run_command("down")
+    cluster.start_nodes()
+
+
+def start_generation(cluster):
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss")
+    cluster.start_nodes()
+
+
+RESTART_FUNCTIONS = [restart_gateways, restart_cluster, start_generation]
+
+
 def wait_for_next_second():
     """Return a FIX time after all earlier events. Stale requests are compared by the second."""
     time.sleep(1)
@@ -90,8 +109,7 @@ def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter
     log_on(fix_adapter).enter_order("a")
     fix_adapter.stop_process()
     shutil.rmtree(fix_adapter.state_directory)
-    kill_nodes(cluster.gateways)  # They then do not know when the day started.
-    cluster.start_nodes()
+    restart_gateways(cluster)
     fix_adapter.start_process()
     wait_for_next_second()
     connection = log_on(fix_adapter)
@@ -102,19 +120,16 @@ def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter
         connection.expect_message(ExecType=8, OrdRejReason=6)
 
 
-@pytest.mark.parametrize("has_gateway_restart", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="fix-stale-resend: a restarted gateway has no start time of the day", strict=True))])
-def test_stale_resend_uses_no_client_order_id_after_an_ouch_order(fix_adapter, cluster,
-                                                                  has_gateway_restart):
+@pytest.mark.parametrize("restart", [None, *RESTART_FUNCTIONS])
+def test_stale_resend_uses_no_client_order_id_after_an_ouch_order(fix_adapter, cluster, restart):
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
     connection.log_out()
     first_time = format_time(-1)
     roll_day(cluster, open_session(cluster, 2))
+    if restart:
+        restart(cluster)
     open_session(cluster).enter_order(1)
-    if has_gateway_restart:
-        kill_nodes(cluster.gateways)
-        cluster.start_nodes()
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(ExecType="D")
     connection.send_message(dict(PossDupFlag="Y", OrigSendingTime=first_time) | make_order("a"))
@@ -333,16 +348,15 @@ def test_status_does_not_describe_another_order_of_the_previous_day(fix_adapter,
     assert "previous_day" in connection.expect_message(ExecType="I", OrdStatus="C")["Text"]
 
 
-@pytest.mark.xfail(reason="leads-14: the stream does not record when a day started", strict=True)
-def test_order_of_today_is_not_stale_after_the_gateways_restart(fix_adapter, cluster):
+@pytest.mark.parametrize("restart", RESTART_FUNCTIONS)
+def test_order_of_today_is_not_stale_after_the_gateways_restart(fix_adapter, cluster, restart):
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
     connection.log_out()
     roll_day(cluster, open_session(cluster, 2))
     first_time = wait_for_next_second()
     wait_for_next_second()
-    kill_nodes(cluster.gateways)
-    cluster.start_nodes()
+    restart(cluster)
     connection = log_on(fix_adapter, connection.next_number)
     connection.send_message(dict(PossResend="Y") | make_order("a", TransactTime=first_time))
     connection.expect_message(ExecType=0)

@@ -51,7 +51,7 @@ std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& even
   if (is_transfer(event) || event.type == kAccountCreated) {
     request.event.set_body(Transfer{.amount = event.get_body<Transfer>().amount});
   } else if (event.type == kMarketChanged) {
-    request.event.set_body(MarketState{.phase = event.get_body<MarketState>().phase});
+    request.event.set_body(MarketOpen{{.phase = event.get_body<MarketState>().phase}});
   } else if (event.type == kAccountKilled) {
     request.event.body = {};
   }

@@ -263,6 +263,7 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
                     std::back_inserter(genesis.execution_totals));
   const std::optional<Sequence> day_start = service.get_trading_day().start_sequence;
   genesis.day_start_sequence = day_start ? *day_start : find_day_start(sources, result);
+  genesis.day_start_time = service.get_trading_day().start_time;
   return result;
 }
 

@@ -333,7 +333,7 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   if (request.is_restated || request.is_balance_query) {
     response.trading_day = get_day_number();
     response.day_start_time = day_history_.find_start_time(get_day_number())
-                                  .value_or(WallTime{})
+                                  .value_or(stream_.get_trading_day().start_time)
                                   .time_since_epoch()
                                   .count();
   }

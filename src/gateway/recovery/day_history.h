@@ -8,8 +8,8 @@
 
 namespace kestrel::gateway {
 
-/// What a gateway has seen of the trading days since it started. The stream keeps only the first
-/// sequence of the current day, and no time.
+/// What a gateway has seen of the trading days since it started. The stream keeps only the start
+/// of the current day.
 class DayHistory {
  public:
   /// `day` includes the kMarketChanged event with `sequence`. `time` is absent if that event may
