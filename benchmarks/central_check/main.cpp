@@ -8,6 +8,7 @@
 #include "central_check/checked_gateway.h"
 #include "cli/bench_command.h"
 #include "cli/cluster_command.h"
+#include "cli/command_line.h"
 #include "cli/node_command.h"
 #include "io/node_runtime.h"
 
@@ -78,8 +79,7 @@ int run_command_line(int argc, char** argv) {
   add_node_commands(app);
   replace_node_command(app, {Role::kGateway}, *settings, run_checked_gateway);
   replace_node_command(app, {Role::kAdmin}, *settings, run_admin_with_service);
-  CLI11_PARSE(app, argc, argv);
-  return EXIT_SUCCESS;
+  return run_application(app, argc, argv);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "cli/admin_command.h"
 #include "cli/bench_command.h"
 #include "cli/cluster_command.h"
+#include "cli/command_line.h"
 #include "cli/doctor_command.h"
 #include "cli/journal_command.h"
 #include "cli/node_command.h"
@@ -37,14 +38,11 @@ int run_command(int argc, char** argv) {
   kestrel::add_doctor_command(app);
 
   try {
-    app.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error);
+    return kestrel::run_application(app, argc, argv);
   } catch (const std::exception& error) {
     kestrel::print_error(error.what());
     return EXIT_FAILURE;
   }
-  return EXIT_SUCCESS;
 }
 
 }  // namespace

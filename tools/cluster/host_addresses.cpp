@@ -43,6 +43,9 @@ Result<std::string> resolve_host_name(const std::string& name) {
 
 Result<> add_host(std::vector<HostConfig>& hosts, const std::string& entry) {
   const auto separator_index = entry.find('=');
+  if (entry.starts_with('=') || entry.ends_with('=')) {
+    return make_error("host \"{}\" has an empty name or address; expected NAME=ADDRESS", entry);
+  }
   const bool has_address = separator_index != std::string::npos;
   const auto address = resolve_host_name(has_address ? entry.substr(separator_index + 1) : entry);
   KESTREL_RETURN_IF_ERROR(address);

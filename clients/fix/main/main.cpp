@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cli/command_line.h"
 #include "fix/adapter.h"
 #include "io/http_server.h"
 #include "io/json_logging.h"
@@ -116,6 +117,5 @@ int main(int argc, char** argv) {
   Options options;
   add_options(app, options);
   kestrel::set_action(app, [&] { return run_adapter(options); });
-  CLI11_PARSE(app, argc, argv);
-  return EXIT_SUCCESS;
+  return kestrel::run_application(app, argc, argv);
 }
