@@ -28,8 +28,8 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
   on_leader_time(heartbeat.send_time);
   if (heartbeat.echoed_nonce == group_.node.nonce) {
     confirmed_ack_time_ = std::max(confirmed_ack_time_, heartbeat.echoed_ack_time);
-    group_.clock.add_upper_bound(view_, heartbeat.send_time,
-                                 group_.clock.find_earliest_instant(heartbeat.echoed_ack_time));
+    group_.clock.on_leader_round_trip(
+        view_, heartbeat.send_time, group_.clock.find_earliest_instant(heartbeat.echoed_ack_time));
   }
   leader_commit_index_ = std::max(leader_commit_index_, heartbeat.commit_index);
   leader_quorum_index_ = std::max(leader_quorum_index_, heartbeat.quorum_index);

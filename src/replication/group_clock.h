@@ -9,7 +9,7 @@
 namespace kestrel::replication {
 
 /// A replica's reading of its group's LogTime: the monotonic clock, pauses included, plus an offset
-/// that only rises.
+/// that only rises, except when the replica starts to lead.
 class GroupClock {
  public:
   /// A leader appends an entry at least this often, so no reading is far ahead of the log.
@@ -23,7 +23,18 @@ class GroupClock {
   }
 
   void on_leader_time(LogTime time, MonotonicTime now) {
-    offset_ = std::max(offset_, subtract_duration(time, now.time_since_epoch()));
+    leader_offset_ = std::max(leader_offset_, subtract_duration(time, now.time_since_epoch()));
+    offset_ = std::max(offset_, leader_offset_);
+  }
+
+  /// Like add_upper_bound, for a reading from that leader itself. It also shows what this clock has
+  /// gained on the leader's, which a peer's report cannot, because the peer may be behind.
+  void on_leader_round_trip(std::uint64_t view, LogTime time, MonotonicTime earliest_time) {
+    add_upper_bound(view, time, earliest_time);
+    const Duration offset = subtract_duration(time, earliest_time.time_since_epoch());
+    if (offset < leader_offset_ - kLagTolerance) {
+      leader_offset_ = std::max(offset, kUnknownOffset);
+    }
   }
 
   /// The clock of the leader of `view` read at most `time` at `earliest_time`. That takes a round
@@ -41,9 +52,9 @@ class GroupClock {
   /// Returns a reading that is not behind that view's leader. Requires such a view.
   [[nodiscard]] LogTime get_bounded_time(MonotonicTime now) const {
     return LogTime{now.time_since_epoch() +
-                   (max_offset_ > offset_ + kLagTolerance ? max_offset_ : offset_)};
+                   (max_offset_ > leader_offset_ + kLagTolerance ? max_offset_ : leader_offset_)};
   }
-  /// Returns the earliest instant at which this clock can have read `time`.
+  /// Returns the earliest instant at which this clock can have read `time` since it last led.
   [[nodiscard]] MonotonicTime find_earliest_instant(LogTime time) const {
     return MonotonicTime{subtract_duration(time, offset_)};
   }
@@ -56,6 +67,7 @@ class GroupClock {
     } else {
       on_leader_time(std::max(last_entry_time, get_time(now)) + kUnknownDowntime, now);
     }
+    offset_ = leader_offset_;
     add_upper_bound(view, get_time(now), now);
   }
 
@@ -75,6 +87,7 @@ class GroupClock {
   }
 
   Duration offset_ = kUnknownOffset;
+  Duration leader_offset_ = kUnknownOffset;  // Without what this clock is known to have gained.
   std::uint64_t bounded_view_ = 0;
   Duration max_offset_ = kUnknownOffset;
 };

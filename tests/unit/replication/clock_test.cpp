@@ -105,6 +105,31 @@ TEST_F(ClockTest, BackupWhoseClockHasGainedKnowsWhetherItsLeaderContactIsRecent)
   EXPECT_FALSE(has_contact());
 }
 
+/// A gateway has readings of the leader's clock, so only its jump must last.
+TEST_F(ClockTest, NewLeaderContinuesTheLastLeadersLogTimeWhicheverClocksJumped) {
+  for (const Duration leader_step : {0s, 1s, 5s}) {
+    for (const bool restarts_successor : {false, true}) {
+      SimulatedGroup group;
+      group.start_missing_replicas();
+      group.run_for(1s);
+      group.hosts[1].monotonic_clock_offset = 2s;
+      group.hosts[2].monotonic_clock_offset = 3s;
+      group.run_for(200ms);
+      group.hosts[0].monotonic_clock_offset = leader_step;
+      group.run_for(200ms);
+      ASSERT_TRUE(group.get_replica(0).is_leader());
+      const LogTime last_time = group.get_replica(0).get_log_time(group.read_clocks(0));
+      group.kill_replica(0);
+      if (restarts_successor) {
+        group.kill_replica(1);
+        group.start_replica(1);
+      }
+      group.run_for(1s);
+      EXPECT_LT(abs(group.get_chain(2).get_last_time().log - (last_time + 1s)), 30ms);
+    }
+  }
+}
+
 TEST_F(ClockTest, LeaderWhoseClockStepsIsOutvoted) {
   for (const Duration offset : {-30h, 30h}) {
     hosts[0].wall_clock_offset = offset;
@@ -163,18 +188,28 @@ TEST_F(ClockTest, KnownBugTimestampsAreRightAfterEveryClockWasAhead) {
   EXPECT_NONFATAL_FAILURE(expect_true_timestamps(), "get_wall_time");
 }
 
-// monotonic-step
-TEST(GroupClockTest, KnownBugJumpOfABackupsClockDoesNotMoveTheLogTime) {
+/// Expected to fail: monotonic-step in journal/bugs.
+TEST_F(ClockTest, KnownBugJumpDuringAnElectionDoesNotMoveTheLogTime) {
+  const LogTime start_time = get_log_time(0);
+  kill_replica(0);
+  hosts[1].monotonic_clock_offset = hosts[2].monotonic_clock_offset = 2s;
+  run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_chain(2).get_last_time().log, start_time + 2s),
+                          "start_time");
+}
+
+TEST(GroupClockTest, JumpOfABackupsClockDoesNotMoveTheLogTime) {
   replication::GroupClock clock;
   const auto receive_heartbeat = [&](LogTime time, MonotonicTime now) {
     clock.on_leader_time(time, now);
-    clock.add_upper_bound(1, time, now - 1ms);
+    clock.on_leader_round_trip(1, time, now - 1ms);
   };
   receive_heartbeat(LogTime{10s}, MonotonicTime{100s});
   receive_heartbeat(LogTime{11s}, MonotonicTime{103s});
   clock.start_leading(2, 1, LogTime{11s}, MonotonicTime{103s});
   const Duration jump = clock.get_time(MonotonicTime{103s}) - LogTime{11s};
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(jump, 1s), "jump");
+  EXPECT_GE(jump, 0s);
+  EXPECT_LE(jump, 1ms);
 }
 
 }  // namespace
