@@ -81,6 +81,14 @@ void Engine::resume_command() {
   run_slice();
 }
 
+void Engine::on_log_time_skipped(std::uint32_t milliseconds) {
+  for (AccountIndex index = 0; index < accounts_.get_account_count(); ++index) {
+    if (const std::uint32_t time_ms = accounts_.read_control(index).refill_time_ms; time_ms != 0) {
+      accounts_.get_control(index).refill_time_ms = std::max(1U, time_ms + milliseconds);
+    }
+  }
+}
+
 void Engine::on_peer_silent(NodeId peer) {
   if (peer.role == Role::kGateway) {
     fences_.cancel_on_disconnect(GatewayId{peer.index});

@@ -26,6 +26,7 @@ class Engine final : public Service {
   [[nodiscard]] bool can_leader_defer_apply() const override { return true; }
   [[nodiscard]] bool has_unfinished_command() const override { return steps_.has_queued_steps(); }
   void resume_command() override;
+  void on_log_time_skipped(std::uint32_t milliseconds) override;
   void on_peer_silent(NodeId peer) override;
   void on_channel_closed(NodeId peer) override;
 

@@ -17,6 +17,16 @@ HistoryId make_history_id(std::uint64_t nonce, std::uint64_t view) {
   return HistoryId{XXH3_64bits_withSeed(&view, sizeof(view), nonce) | 1};
 }
 
+/// Only a jump separates two entries by kUnknownDowntime, unless the whole group was paused.
+std::uint32_t compute_skipped_milliseconds(EntryTime last_time, EntryTime time) {
+  const Duration jump = time.log - last_time.log;
+  if (jump < GroupClock::kUnknownDowntime) {
+    return 0;
+  }
+  const Duration elapsed = std::clamp<Duration>(time.wall - last_time.wall, {}, jump);
+  return static_cast<std::uint32_t>((jump - elapsed) / 1ms);
+}
+
 }  // namespace
 
 EntryWriter::EntryWriter(GroupContext& group, ReplicatedLog& log, const Applier& applier,
@@ -87,6 +97,10 @@ bool EntryWriter::append_context(std::uint8_t responder_index) {
                      .is_checkpoint = is_checkpoint,
                      .is_wall_frozen = true,
                      .rule_version = kCurrentRuleVersion};
+  if (log_.get_last_index() < view_start_.index) {
+    context.skipped_milliseconds = compute_skipped_milliseconds(
+        log_.get_tail().get_time(), {group_.now.wall, context.base_time.log});
+  }
   // Until the first command, no backup may have reported its clock.
   if (has_commands_) {
     set_wall_time(context);

@@ -110,6 +110,9 @@ void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
   if (previous.is_v1()) {
     state_machine.upgrade_state();
   }
+  if (cursor.context.skipped_milliseconds != 0) {
+    state_machine.get_application().on_log_time_skipped(cursor.context.skipped_milliseconds);
+  }
   if (cursor.context.history_id != previous.context.history_id) {
     state_machine.on_history_started(cursor.context.history_id);
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -52,7 +51,9 @@ struct LogContext {
   Flag is_checkpoint = false;   // Every replica takes a checkpoint after this entry.
   Flag is_wall_frozen = false;  // The leader's wall clock is behind the log's.
   RuleVersion rule_version{};
-  std::array<std::uint8_t, 4> padding{};
+  /// In a view's first entry, the part of a jump of the log time that the leader's wall clock does
+  /// not show to have passed. Modulo 2^32.
+  std::uint32_t skipped_milliseconds = 0;
 };
 
 /// The header of an entry that was imported from log format 1.

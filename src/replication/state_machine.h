@@ -38,6 +38,10 @@ class Application {
   /// Runs one bounded step of the unfinished command: one in each poll, or more in a backlog.
   virtual void resume_command() {}
 
+  /// The log time has jumped by `milliseconds`, modulo 2^32, more than the time that passed. Every
+  /// replica gets this call at the same entry.
+  virtual void on_log_time_skipped(std::uint32_t /*milliseconds*/) {}
+
   /// Returns whether only the responder's output matters. A leader that does not respond then
   /// applies commands when it is idle, and otherwise as soon as they are committed.
   [[nodiscard]] virtual bool can_leader_defer_apply() const { return false; }

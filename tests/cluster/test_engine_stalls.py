@@ -70,7 +70,6 @@ def test_engine_serves_other_accounts_while_it_restates_a_large_book(start_excha
     assert max(round_trips[baseline_count:]) < 2 * max(round_trips[:baseline_count])
 
 
-@pytest.mark.xfail(reason="rate-after-group-restart: the log time jumps", strict=False)
 def test_rate_limit_continues_across_a_group_restart(start_exchange):
     rate = 100
     cluster = start_exchange()

@@ -95,6 +95,24 @@ TEST_F(ClockTest, RestartedGroupIsPastEveryEarlierReading) {
   EXPECT_GT(get_chain(0).get_last_time().log, idle_time + 1min);
 }
 
+TEST_F(ClockTest, RestartedGroupLogsTheTimeThatItSkips) {
+  for (const Duration outage : {100ms, 3000ms}) {
+    const EntryTime before = get_chain(0).get_last_time();
+    for (const std::uint8_t index : {0, 1, 2}) {
+      kill_replica(index);
+    }
+    run_for(outage);
+    start_missing_replicas();
+    run_for(2s);
+    for (const std::uint8_t index : {0, 1, 2}) {
+      const EntryTime after = get_chain(index).get_last_time();
+      ASSERT_GT(after.log, before.log + 1h);
+      const Duration elapsed = after.log - before.log - get_chain(index).last_skipped_time;
+      EXPECT_LT(abs(elapsed - (after.wall - before.wall)), 5ms);
+    }
+  }
+}
+
 TEST_F(ClockTest, BackupWhoseClockHasGainedKnowsWhetherItsLeaderContactIsRecent) {
   const auto has_contact = [&] { return get_replica(2).has_recent_leader_contact(read_clocks(2)); };
   hosts[2].monotonic_clock_offset = 1s;

@@ -49,6 +49,9 @@ class HashChain final : public Application, public StateMachine {
   bool has_unfinished_command() const override { return remaining_step_count > 0; }
   void resume_command() override { --remaining_step_count; }
   void on_history_started(HistoryId history_id) override { history_ids.push_back(history_id); }
+  void on_log_time_skipped(std::uint32_t milliseconds) override {
+    last_skipped_time = milliseconds * 1ms;
+  }
   bool can_leader_defer_apply() const override { return can_defer_apply; }
 
   void load_v1_state(Bytes checkpoint) override { load_state(checkpoint); }
@@ -82,6 +85,7 @@ class HashChain final : public Application, public StateMachine {
   std::size_t remaining_step_count = 0;
   std::size_t upgrade_count = 0;
   std::vector<HistoryId> history_ids;
+  Duration last_skipped_time{};
   bool can_defer_apply = false;
   bool is_checked = true;
   bool is_installable = true;
