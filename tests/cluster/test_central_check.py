@@ -67,7 +67,8 @@ def test_refusal_waits_for_a_release_in_transit(cluster):
     session = open_session(cluster)
     cluster.gateways[0].set_fault_rules({"sources": ["engine"], "drop": 1})
     improved_order_id = session.send_order(100, price=PRICE * 11 // 10)
-    cluster.gateways[0].wait_for_metric("central_operations_total", 2)
+    # The sell made the first two: its reservation, and the release of its surplus.
+    cluster.gateways[0].wait_for_metric("central_operations_total", 3)
     order_id = session.send_order(FULL_QUANTITY - 100)
     cluster.gateways[0].wait_for_metric("central_repeats_total")
     cluster.gateways[0].set_fault_rules()
