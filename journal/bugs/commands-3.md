@@ -15,7 +15,8 @@ drops a list's empty elements. The commands took an empty string for an absent o
 Fix: `run_application` checks the arguments before CLI11 parses them. It refuses an empty argument, value or list
 element, and an option in the position of a value. Usage errors now exit with 1, which the manual defines as "nothing
 changed", instead of CLI11's codes above 100. An empty environment variable still counts as unset, because `NAME=`
-is the usual way to clear one for a command. A host entry with an empty name, `=ADDRESS`, is refused too.
+is the usual way to clear one for a command. A host entry with an empty name, `=ADDRESS`, is refused too,
+and so is `--set key=`, which selected the default of a path.
 
 Test: `tests/cluster/test_command_line.py`, which tries each option in `--help`; it fails on 0.2.0.
 

@@ -145,7 +145,7 @@ Settings bind_node_settings(NodeConfig& node) {
 
 Result<> apply_assignment(Deployment& deployment, std::string_view assignment) {
   const auto separator_index = assignment.find('=');
-  if (separator_index == std::string_view::npos) {
+  if (separator_index == std::string_view::npos || separator_index + 1 == assignment.size()) {
     return make_error("setting \"{}\" must have the form section.key=value", assignment);
   }
   auto key = assignment.substr(0, separator_index);

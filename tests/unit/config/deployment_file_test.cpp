@@ -146,6 +146,7 @@ TEST_F(DeploymentFileTest, RejectsFileWithoutSize) {
 TEST_F(DeploymentFileTest, RejectsInvalidAssignments) {
   const std::pair<const char*, const char*> test_cases[] = {
       {"mtu", "must have the form"},
+      {"nodes.admin-0.data_directory=", "must have the form"},
       {"mtu=1279", "mtu must be from 1280"},
       {"replication.segment_bytes=2147483648", "must be from"},
       {"transport=tcp", R"(must be one of "udp", "shm")"},
