@@ -84,6 +84,18 @@ bool is_split_number(std::string_view left, std::string_view right) {
          std::min(right.find_first_not_of("0123456789"), right.size()) == 3;
 }
 
+/// Returns whether `text` has one to three digits, of which the first is not 0.
+bool is_leading_group(std::string_view text) {
+  const auto is_digit = [](unsigned char byte) { return std::isdigit(byte) != 0; };
+  const auto first_digit = std::ranges::find_if(text, is_digit);
+  return first_digit != text.end() && *first_digit != '0' &&
+         std::ranges::count_if(text, is_digit) <= 3;
+}
+
+bool has_text(Cells cells) {
+  return std::ranges::any_of(cells, [](const std::string& cell) { return !cell.empty(); });
+}
+
 struct HeaderCandidate {
   char delimiter = ',';
   std::uint64_t row_number = 0;
@@ -182,6 +194,8 @@ class CsvReader {
         return make_row_error(fmt::format(
             "column \"{}\" has a unit; convert its cells to plain values, and rename it to {}",
             name, column.name));
+      } else if (column.is_required) {
+        required_cell_count_ = std::max(required_cell_count_, cell_indexes_.back() + 1);
       }
     }
     for (std::size_t index = 0; index < names.size(); ++index) {
@@ -242,9 +256,7 @@ class CsvReader {
   }
 
   Result<> read_data(Cells cells) {
-    const bool has_excess_text =
-        std::ranges::any_of(cells.subspan(std::min(header_width_, cells.size())),
-                            [](const std::string& cell) { return !cell.empty(); });
+    const bool has_excess_text = has_text(cells.subspan(std::min(header_width_, cells.size())));
     if (has_excess_text || (cells.size() > header_cell_count_ && has_split_number(cells))) {
       return make_row_error(fmt::format(
           "found {} cells but the header has {}; quote any cell that contains the delimiter",
@@ -262,7 +274,39 @@ class CsvReader {
       const std::size_t index = cell_indexes_[column];
       row_.cells_[column] = index < cells.size() ? cells[index] : std::string_view{};
     }
+    KESTREL_RETURN_IF_ERROR(check_split_columns(cells));
     return handle_row_(row_);
+  }
+
+  /// A row may omit its last optional cells, so an unquoted number need not make it too long. In a
+  /// row as wide as the header, only leading zeros show a split.
+  [[nodiscard]] Result<> check_split_columns(Cells cells) const {
+    if (row_.delimiter_ != ',' || cells.size() <= required_cell_count_) {
+      return {};
+    }
+    for (std::size_t column = 0; column < cell_indexes_.size(); ++column) {
+      const std::size_t index = cell_indexes_[column];
+      const SplitCheck check = row_.columns_[column].split_check;
+      if (check == SplitCheck::kNone || index >= cells.size() - 1 ||
+          (check == SplitCheck::kAtRowEnd && has_text(cells.subspan(index + 2))) ||
+          !is_leading_group(cells[index]) || !is_split_number(cells[index], cells[index + 1])) {
+        continue;
+      }
+      // An ignored column may hold codes such as 007.
+      const bool is_next_ignored = std::ranges::count(cell_indexes_, index + 1) == 0;
+      const bool has_leading_zeros = cells[index + 1].starts_with(is_next_ignored ? "000" : "0");
+      if (has_leading_zeros || cells.size() < header_width_) {
+        return row_.make_cell_error(
+            column,
+            fmt::format("\"{},{}\" can be one number or two cells; for one number remove "
+                        "its commas, and for two cells {}",
+                        cells[index], cells[index + 1],
+                        has_leading_zeros ? "remove the leading zeros"
+                                          : fmt::format("append commas until the row has {} cells",
+                                                        header_width_)));
+      }
+    }
+    return {};
   }
 
   /// The first cell is an id or a symbol, which has no grouping.
@@ -285,6 +329,7 @@ class CsvReader {
   std::map<std::uint64_t, std::vector<std::string>> title_rows_;  // By row number.
   std::size_t header_width_ = 0;  // Without the empty cells at its end.
   std::size_t header_cell_count_ = 0;
+  std::size_t required_cell_count_ = 0;  // Through the last required column.
   Result<> result_;
 };
 

@@ -14,9 +14,14 @@
 
 namespace kestrel {
 
+/// Where to refuse two cells that can be one unquoted number, such as 250,000. A column needs no
+/// check where the split would make its row invalid.
+enum class SplitCheck : std::uint8_t { kNone, kAtRowEnd, kAnywhere };
+
 struct CsvColumn {
   std::string_view name;  // Headers match regardless of case, spaces and punctuation.
   bool is_required = true;
+  SplitCheck split_check = SplitCheck::kNone;
 };
 
 /// One data row. `column` is an index into the columns given to read_csv, whatever their order in

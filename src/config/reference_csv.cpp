@@ -20,11 +20,11 @@ enum AccountColumn : std::uint8_t {
 };
 constexpr std::array<CsvColumn, 7> kAccountColumns{{
     {"account_id"},
-    {"balance"},
-    {"max_order_notional", false},
-    {"max_order_quantity", false},
-    {"max_open_orders", false},
-    {"max_messages_per_second", false},
+    {"balance", true, SplitCheck::kAnywhere},
+    {"max_order_notional", false, SplitCheck::kAnywhere},
+    {"max_order_quantity", false, SplitCheck::kAnywhere},
+    {"max_open_orders", false, SplitCheck::kAnywhere},
+    {"max_messages_per_second", false, SplitCheck::kAnywhere},
     {"self_trade_prevention", false},
 }};
 
@@ -39,7 +39,8 @@ enum InstrumentColumn : std::uint8_t {
 constexpr std::array<CsvColumn, 6> kInstrumentColumns{{
     {"symbol"},
     {"tick_size"},
-    {"reference_price"},
+    // With both bands after it, as in 150,135,165, the price is a cell of its own.
+    {"reference_price", true, SplitCheck::kAtRowEnd},
     {"lower_band", false},
     {"upper_band", false},
     {"engine", false},

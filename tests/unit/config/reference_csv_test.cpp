@@ -96,6 +96,39 @@ TEST_F(ReferenceCsvTest, ErrorsNameFileRowAndColumn) {
   }
 }
 
+TEST_F(ReferenceCsvTest, RefusesOnlyRowsThatCanHoldAnUnquotedGroupedNumber) {
+  const std::string header =
+      "account_id,balance,max_order_notional,max_order_quantity,max_open_orders\n";
+  const TextPair test_cases[] = {
+      {header + "101,1,250.00", "row 2, column balance: \"1,250.00\" can be one number or two"},
+      {header + "101,250,000", "column balance: \"250,000\" can be"},
+      {header + "101,$2,500,000", "column balance: \"$2,500\" can be"},
+      {header + "101,2,500 \u20ac,", "column balance: \"2,500 \u20ac\" can be"},
+      {header + "101,90000,2,500", "column max_order_notional: \"2,500\" can be"},
+      {header + "101,250,000,10,500", "column balance: \"250,000\" can be"},
+      {header + "101,1,050.00,,", "column balance: \"1,050.00\" can be"},
+      {"account_id,balance,#note\n101,250,000", "column balance: \"250,000\" can be"},
+      {"balance,account_id,#firm,#note\n1,250,7", "column balance: \"1,250\" can be"},
+      {header + "101,500", "101=500.0000"},
+      {header + "101,500,100,,", "101=500.0000"},
+      {header + "101,500.00,100", "101=500.0000"},
+      {header + "101,5000,100", "101=5000.0000"},
+      {header + "101,0,100", "101=0.0000"},
+      {header + "101,500,50,1000", "101=500.0000"},
+      {header + "101,\"1,250.00\",100", "101=1250.0000"},
+      {"account_id,balance,#branch\n101,500,007", "101=500.0000"},
+      {"balance,account_id,max_open_orders\n500,007", "7=500.0000"},
+      {"#row,account_id,balance,max_open_orders,#note\n1,101,500,5", "101=500.0000"},
+      {"account_id;balance;max_open_orders;#note\n101;500;100", "101=500.0000"},
+  };
+  for (const auto& [contents, expected_text] : test_cases) {
+    EXPECT_THAT(describe_accounts(contents), HasSubstr(expected_text)) << contents;
+  }
+  EXPECT_THAT(get_error_text(load_instrument_rows("A,0.01,150,100")),
+              HasSubstr("column reference_price: \"150,100\" can be"));
+  EXPECT_EQ(load_instrument_rows("A,1,100\nB,0.01,100,90,110\nC,1,150,135,165").value().size(), 3);
+}
+
 TEST_F(ReferenceCsvTest, IgnoresOnlyColumnsThatCannotBeLimits) {
   EXPECT_EQ(
       describe_accounts(",account_id,balance,firm,opened,#max phone\n0,1,5,3M Co,2024-01-02,55"),
