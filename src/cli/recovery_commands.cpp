@@ -164,6 +164,7 @@ void add_generation_command(CLI::App& parent) {
           .add_option(
               "--source", options->source_directories,
               "A sequencer's, engine's or admin node's data directory, or a copy; repeatable")
+          ->check(CLI::ExistingDirectory)
           ->allow_extra_args(false);
   command
       .add_option("--genesis", options->genesis_path, "Install the genesis that another host made")

@@ -63,3 +63,14 @@ def test_action_applies_only_with_its_stated_values(start_exchange):
         run_kestrel("account", "deposit", 1, 500, *options, env=environment)
         record, = desk.fetch_audit_records("--limit=1")
         assert record["arguments"]["reason"] == options[-1].removeprefix("--reason=")
+
+
+def test_new_generation_refuses_a_source_that_does_not_exist(start_exchange, tmp_path):
+    cluster = start_exchange()
+    cluster.run_command("down")
+    sources = [f"--source={path}" for path in cluster.directory.glob("data/sequencer-?")]
+    for name in ["engine-0-2", "admin-1"]:
+        path = tmp_path / "mistyped" / name
+        result = run_kestrel("cluster", "new-generation", cluster.directory, *sources,
+                             f"--source={path}", "--accept-data-loss", expected_exit_code=1)
+        assert str(path) in result.stderr
