@@ -28,6 +28,7 @@ class LoginThrottle {
       // The surplus keeps the address throttled between two delayed checks.
       refill_time_ = std::min(std::max(refill_time_, now) + kRefillInterval,
                               now + (kBurstCount + 1) * kRefillInterval);
+      check_credit_count_ = std::max(check_credit_count_ - 1, 0);
     }
 
     /// Returns false if too many checks wait. Otherwise, call end_wait after kCheckDelay.
@@ -38,9 +39,17 @@ class LoginThrottle {
     }
     void end_wait() { --waiting_count_; }
 
+    /// Call it when a wait has lasted kCheckDelay. Only a failure uses the credit up, so until then
+    /// any number of delayed checks may proceed, and the rate of guesses is still bounded.
+    void add_check_credit() {
+      check_credit_count_ = std::min(check_credit_count_ + 1, kMaxWaitingCount);
+    }
+    [[nodiscard]] bool has_check_credit() const { return check_credit_count_ > 0; }
+
    private:
     MonotonicTime refill_time_;  // When the whole burst is available again.
     int waiting_count_ = 0;
+    int check_credit_count_ = 0;
   };
 
   [[nodiscard]] Entry& get_entry(std::uint32_t address) {

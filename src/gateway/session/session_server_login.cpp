@@ -129,8 +129,12 @@ void SessionServer::decide_due_logins() {
 void SessionServer::decide_delayed_logins() {
   while (!delayed_logins_.empty() && *delayed_logins_.front().check_time <= now_.monotonic) {
     const auto login = delayed_logins_.begin();
+    LoginThrottle::Entry& throttle = login_throttle_.get_entry(login->peer_address);
+    if (login->has_throttle_slot) {
+      throttle.add_check_credit();
+    }
     // A repeated guess reveals nothing, so stale clients leave the slots to the others.
-    if (login->has_throttle_slot || failed_logins_.has_request(login->request)) {
+    if (throttle.has_check_credit() || failed_logins_.has_request(login->request)) {
       decide_login(login);
     } else {
       delay_login(login);

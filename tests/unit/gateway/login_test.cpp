@@ -517,6 +517,18 @@ TEST_F(LoginTest, ProbeIsAnsweredOnlyIfALoginCouldComplete) {
   EXPECT_THAT(connect_client(probe).receive_packets(500ms), ElementsAre("closed"));
 }
 
+TEST_F(LoginTest, SuccessfulLoginsOfAThrottledAddressDoNotDelayEachOther) {
+  for (int count = 0; count <= LoginThrottle::kBurstCount; ++count) {
+    connect_client({*pad_text<Username>("TRADER"), *pad_text<Password>("WRONG")});
+  }
+  for (int count = 0; count < 3 * LoginThrottle::kMaxWaitingCount; ++count) {
+    connect_client(make_login("TRADER"));
+  }
+  EXPECT_THAT(
+      connect_client(make_login("TRADER")).receive_packets(LoginThrottle::kCheckDelay + 50ms),
+      ElementsAre("login 1", "event S"));
+}
+
 TEST_F(LoginTest, ThrottleBoundsGuessesAndNeverRefusesTheRightPassword) {
   const auto connect_clients = [&](int count) {
     for (int index = 0; index < count; ++index) {
