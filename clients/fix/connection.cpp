@@ -31,15 +31,20 @@ Connection::Connection(AdapterContext& context, std::uint32_t address)
     : context_{context},
       address_{address},
       connect_time_{context.now.wall},
-      logon_deadline_{context.now.monotonic + kLogonTimeout} {}
+      logon_deadline_{context.now.monotonic + kLogonTimeout},
+      socket_empty_time_{context.now.monotonic} {}
 
 void Connection::on_data(Bytes bytes) {
   last_transfer_time_ = context_.now.monotonic;
+  has_read_input_ = true;
+  const MonotonicTime read_time = std::chrono::steady_clock::now();
   std::vector<InboundMessage> messages;
   const Result<> result =
       framer_.split_messages({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, messages);
   for (InboundMessage& message : messages) {
     message.arrival_time = context_.now.wall;
+    message.min_receive_time = socket_empty_time_;
+    message.read_time = read_time;
     if (++received_message_count_ == 2) {  // A disconnect may prevent its processing.
       is_logon_refused_ = is_sequence_number_refusal(message.text);
     }
@@ -118,6 +123,11 @@ void Connection::discard_session() {
 
 void Connection::on_poll() {
   has_pending_work_ = false;
+  // After a pause, the server may need several rounds to read every socket.
+  if (!std::exchange(has_read_input_, false) && !is_reading_paused_ &&
+      context_.now.monotonic >= timer_start_time_) {
+    socket_empty_time_ = context_.now.monotonic;
+  }
   if (is_logon_refused_ && get_engine() != nullptr) {
     session_->on_logon_answer(*is_logon_refused_);
     is_logon_refused_.reset();

@@ -77,6 +77,7 @@ class Connection {
   std::string client_comp_id_ = "UNKNOWN";
   const char* logon_delay_cause_ = "";
   MonotonicTime logon_deadline_;
+  MonotonicTime socket_empty_time_;  // No unread input had reached the socket by then.
   MonotonicTime refusal_wait_start_time_;
   MonotonicTime recovery_deadline_;   // Until this, requests wait for a recovery.
   MonotonicTime backlog_deadline_;    // Until this, requests wait for queued reports.
@@ -88,6 +89,7 @@ class Connection {
   std::size_t received_message_count_ = 0;
   std::optional<bool> is_logon_refused_;  // By the second message, until the session has that.
   bool has_pending_work_ = false;
+  bool has_read_input_ = false;  // In this round.
   bool is_reset_requested_ = false;
   bool is_logon_accepted_ = false;  // By the client.
   bool is_reading_paused_ = false;

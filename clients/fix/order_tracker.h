@@ -61,8 +61,8 @@ class OrderTracker final : public ClientListener {
   void start_recovery() { recovery_ = Recovery{}; }
   /// Takes an end marker, before on_account_ready, or the answer to a balance query.
   void on_query_answer(const ouch::AccountQueryResponse& answer);
-  /// Repeats the pending cancels of restated orders, without waiting for every engine's.
-  void repeat_cancels(std::span<const OrderId> restated_order_ids);
+  /// Repeats the pending cancels of `order_ids`, without waiting for the end of a recovery.
+  void repeat_cancels(std::span<const OrderId> order_ids);
 
   void on_accepted(const ouch::Accepted& report) override { receive_report(report); }
   void on_replaced(const ouch::Replaced& report) override { receive_report(report); }

@@ -78,11 +78,11 @@ void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
   }
 }
 
-void OrderTracker::repeat_cancels(std::span<const OrderId> restated_order_ids) {
-  if (restated_order_ids.empty() || !store_.has_pending_cancels()) {
+void OrderTracker::repeat_cancels(std::span<const OrderId> order_ids) {
+  if (order_ids.empty() || !store_.has_pending_cancels()) {
     return;
   }
-  for (const OrderId order_id : restated_order_ids) {
+  for (const OrderId order_id : order_ids) {
     const std::optional<Order> order = store_.find_open_order(order_id);
     if (const auto limit = order ? order->get_open_quantity_limit() : std::nullopt) {
       output_.send_cancel(*order, *limit);

@@ -100,7 +100,7 @@ void RequestHandler::on_request(const Message& request, WallTime arrival_time) {
   } else if (type == message_type::kOrderStatusRequest) {
     // The client may be asking about a lost order of today that reuses the ClOrdID.
     const bool is_other_order =
-        order && !earlier->is_in_scope && !has_symbol_and_side(request, *order);
+        earlier && !earlier->is_in_scope && (!order || !has_symbol_and_side(request, *order));
     answer_status_request(request, earlier && !is_other_order ? *earlier : StoredRequest{});
   } else if (is_repeated && is_rejected_order &&
              earlier->rejection->code == OrderRejectCode::kDuplicateOrder) {

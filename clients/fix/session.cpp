@@ -52,7 +52,7 @@ void Session::poll_gateway() {
   } else if (!input->empty()) {
     client_.on_data(*input, std::chrono::steady_clock::now());
   }
-  tracker_.repeat_cancels(std::exchange(restated_order_ids_, {}));
+  tracker_.repeat_cancels(std::exchange(changed_order_ids_, {}));
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance().has_value();
   }
@@ -152,6 +152,7 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
   is_authenticated_ = true;
   if (!is_resumed) {
     context_.recovery_count.add();
+    recovery_executed_quantities_.clear();
     tracker_.start_recovery();
   }
 }
@@ -163,14 +164,20 @@ void Session::on_report(Bytes message) {
     if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
       is_day_requested_ = false;
       epoch_ = report.epoch.value_or(epoch_);
+      recovery_executed_quantities_.clear();
       tracker_.on_query_answer(report);
     } else if constexpr (std::is_same_v<Report, ouch::Rejected>) {
       is_day_requested_ &= report.order_id != OrderId{};  // A query has no order id.
     } else if constexpr (std::is_same_v<Report, ouch::Accepted>) {
       if (report.is_restated) {
-        restated_order_ids_.push_back(report.order_id);
+        changed_order_ids_.push_back(report.order_id);
+        recovery_executed_quantities_[report.order_id] += report.executed_quantity;
       } else {
         is_epoch_query_due_ = true;
+      }
+    } else if constexpr (std::is_same_v<Report, ouch::Executed>) {
+      if (!report.is_restated) {
+        on_live_execution(report);
       }
     } else if constexpr (std::is_same_v<Report, ouch::SystemEvent>) {
       is_market_closed_ = report.code == ouch::EventCode::kEndOfDay;
@@ -178,12 +185,34 @@ void Session::on_report(Bytes message) {
   });
 }
 
+void Session::on_live_execution(const ouch::Executed& report) {
+  if (!tracker_.is_ready()) {
+    recovery_executed_quantities_[report.order_id] += report.quantity;
+  }
+  if (!tracker_.is_current() || !engine_) {
+    changed_order_ids_.push_back(report.order_id);
+  }
+}
+
+Quantity Session::get_executed_quantity(const ClientOrder& order) const {
+  const auto entry = recovery_executed_quantities_.find(order.terms.order_id);
+  return std::max(order.executed_quantity,
+                  entry == recovery_executed_quantities_.end() ? 0 : entry->second);
+}
+
 /// The library's orders are those of the book. It keeps a cancel pending across failovers.
 void Session::send_cancel(const Order& order, Quantity open_quantity) {
   for (const OrderTerms* terms : {&order.terms, &order.new_terms}) {
     const ClientOrder* const live_order = client_.get_orders(0).find_order(terms->order_id);
-    if (live_order != nullptr && order.matches_entry(*terms, live_order->terms) &&
-        open_quantity < std::min(live_order->cancel_quantity, live_order->open_quantity)) {
+    if (live_order == nullptr || !order.matches_entry(*terms, live_order->terms)) {
+      continue;
+    }
+    if (order.has_pending_reduction()) {  // The stored order may lack executions.
+      open_quantity = std::min(
+          open_quantity,
+          subtract_saturating(order.new_terms.quantity, get_executed_quantity(*live_order)));
+    }
+    if (open_quantity < std::min(live_order->cancel_quantity, live_order->open_quantity)) {
       // It refuses only if the session has stopped.
       std::ignore = client_.cancel_order({.order_id = terms->order_id, .quantity = open_quantity});
     }

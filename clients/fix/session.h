@@ -69,6 +69,9 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void on_fix_disconnect(const std::string& cause) override;
 
   void repeat_refused_reports();
+  void on_live_execution(const ouch::Executed& report);
+  /// Includes the executions that are received but not yet applied.
+  [[nodiscard]] Quantity get_executed_quantity(const ClientOrder& order) const;
   void send_report(const Message& report) override;
   void send_cancel(const Order& order, Quantity open_quantity) override;
 
@@ -90,7 +93,10 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   ClientSession client_;
   RequestHandler request_handler_;
   std::optional<SessionEngine> engine_;
-  std::vector<OrderId> restated_order_ids_;  // Of the current read from the gateway.
+  // Restated or executed in the current read from the gateway, while the tracker cannot apply that.
+  std::vector<OrderId> changed_order_ids_;
+  // By the reports of an unfinished recovery, which neither the library nor the store has applied.
+  std::map<OrderId, Quantity> recovery_executed_quantities_;
   bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.
   bool is_market_closed_ = false;    // Unlike the tracker's, as of the last report received.
   Epoch epoch_{};                    // The newest that a gateway has reported for this session.

@@ -246,15 +246,9 @@ def test_held_resent_mass_cancel_does_not_delay_a_later_cancel(fix_adapter):
 def test_waiting_order_is_not_entered_after_a_close(fix_adapter):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
-    start_time = time.monotonic()
-    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)  # One segment has all.
-    for fields in [make_order("b"), make_order("c", MsgType="G", OrigClOrdID="a", OrderQty=20),
-                   make_cancel("d", "a")]:
-        connection.send_message(fields)
-    connection.socket.sendall(b"8=FIX.4.4\x019=x\x01")
-    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
-    if time.monotonic() - start_time >= 0.15:
-        pytest.skip("the host was so slow that TCP_CORK's limit of 200 ms may have passed")
+    connection.send_before_framing_error(
+        make_order("b"), make_order("c", MsgType="G", OrigClOrdID="a", OrderQty=20),
+        make_cancel("d", "a"))
     connection.expect_message(MsgType=5)
     connection = log_on(fix_adapter, connection.next_number)
     connection.send_message(dict(MsgType=2, BeginSeqNo=1, EndSeqNo=0))
@@ -273,6 +267,27 @@ def test_stop_pursues_a_held_size_reduction(fix_adapter):
     connection.send_message(make_order("b", MsgType="G", OrigClOrdID="a", OrderQty=1))
     stop_with_held_input(fix_adapter, connection)
     assert open_session(fix_adapter.cluster).restated_orders == {1: 1}
+
+
+@pytest.mark.parametrize("is_execution_restated", [False, True])
+def test_size_reduction_counts_the_executions_of_an_unfinished_recovery(fix_adapter,
+                                                                        is_execution_restated):
+    cluster = fix_adapter.cluster
+    seller = open_session(cluster, 2)
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.enter_order("other", Price=99)
+    connection.log_out()
+    stop_second_engine(cluster)
+    if is_execution_restated:
+        seller.execute_order(4, side="S")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(make_cancel("c", "other"))  # It takes effect after the fence.
+    wait_for_value(lambda: max(cluster.fetch_metrics("engine-0", "engine_open_orders")), 1)
+    if not is_execution_restated:
+        seller.execute_order(4, side="S")
+    connection.send_message(make_order("b", MsgType="G", OrigClOrdID="a", OrderQty=4))
+    wait_for_empty_book(cluster)
 
 
 @pytest.mark.xfail(reason="fix-stop-drops-cancels: the restarted adapter has no password",

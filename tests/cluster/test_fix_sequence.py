@@ -12,8 +12,8 @@ import time
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import (RawConnection, log_on, log_on_with_reset, make_cancel, make_mass_cancel,
-                         make_order, make_status_request, sell_single_shares)
+from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
+                         make_mass_cancel, make_order, make_status_request, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import wait_until
@@ -254,3 +254,53 @@ def test_report_survives_a_late_refusal_of_the_logon(fix_adapter):
     connection.expect_message(MsgType="A")
     connection.send_message(make_status_request("a"))
     connection.expect_message(ExecType="F")
+
+
+def test_pause_of_the_adapter_does_not_count_as_clock_skew(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    connection.send_message(dict(SendingTime=format_time(-118)) | make_cancel("b", "a"))
+    time.sleep(4)  # The message is then older than the limit of 120 s.
+    fix_adapter.process.send_signal(signal.SIGCONT)
+    connection.expect_message(ExecType=4, ClOrdID="b")
+
+
+def test_reject_is_resent(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.send_message(make_cancel("b", "a"), suffix="5000=x\x01")
+    text = connection.expect_message(MsgType=3)["Text"]
+    connection.log_out()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(dict(MsgType=2, BeginSeqNo=1, EndSeqNo=0))
+    connection.expect_message(MsgType=4, NewSeqNo=2)
+    connection.expect_message(MsgType=3, MsgSeqNum=2, PossDupFlag="Y", RefTagID=5000, Text=text)
+    connection.expect_message(MsgType=4, MsgSeqNum=3, NewSeqNo=5)
+
+
+def test_one_resend_answers_the_waiting_requests_that_it_covers(fix_adapter):
+    connection = log_on(fix_adapter)
+    for client_order_id in "abc":
+        connection.enter_order(client_order_id)
+    ranges = [(3, 3), (3, 3), (3, 0), (3, 0), (4, 4), (2, 2)]
+    requests = [dict(MsgType=2, BeginSeqNo=first, EndSeqNo=last) for first, last in ranges]
+    connection.socket.sendall(b"".join(map(connection.encode_message, requests)))
+    for number in [3, 3, 4, 2]:
+        connection.expect_message(MsgSeqNum=number)
+    connection.send_message(requests[-1])  # It follows the resend, so it needs another.
+    connection.expect_message(MsgSeqNum=2)
+
+
+def test_closed_connection_builds_no_resend(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    fix_adapter.stop_process()
+    path = fix_adapter.state_directory / "fix.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript("DELETE FROM messages")  # A resend then logs an error.
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_before_framing_error(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=2),
+                                         make_cancel("b", "unknown"))
+    fix_adapter.wait_for_log_message("ClOrdID b was refused")
+    assert "corrupt or missing" not in fix_adapter.log_path.read_text()

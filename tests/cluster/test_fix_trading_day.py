@@ -348,6 +348,17 @@ def test_status_does_not_describe_another_order_of_the_previous_day(fix_adapter,
     assert "previous_day" in connection.expect_message(ExecType="I", OrdStatus="C")["Text"]
 
 
+def test_status_does_not_describe_a_rejection_of_the_previous_day(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.send_message(make_order("a", OrdType=1))
+    connection.expect_message(ExecType=8, OrdRejReason=11)
+    connection.log_out()
+    roll_day(cluster, open_session(cluster, 2))
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(make_status_request("a", Symbol=SYMBOLS[1]))
+    connection.expect_message(ExecType="I", OrdRejReason=5)
+
+
 @pytest.mark.parametrize("restart", RESTART_FUNCTIONS)
 def test_order_of_today_is_not_stale_after_the_gateways_restart(fix_adapter, cluster, restart):
     connection = log_on(fix_adapter)

@@ -108,6 +108,9 @@ struct InboundMessage {
   bool is_truncated = false;  // It exceeds kMaxMessageSize, and `text` is only its start.
   bool is_answered = false;   // It is a TestRequest that was answered while it was held.
   std::chrono::system_clock::time_point arrival_time;
+  // It reached the socket between these times.
+  std::chrono::steady_clock::time_point min_receive_time;
+  std::chrono::steady_clock::time_point read_time;
 };
 
 // The functions below use the FIX 4.4 dictionary.

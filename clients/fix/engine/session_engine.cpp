@@ -21,6 +21,9 @@ constexpr int kResendSliceSize = 512;
 // A client that finds a gap at the adapter's Logon requests the resend before any message that it
 // sends this much later.
 constexpr std::chrono::seconds kResendRequestDelay{1};
+// QuickFIX replaces every session message with a GapFill, but a Reject is the only answer to its
+// request. So it has this application MsgType from StoreBridge::get until toApp.
+constexpr const char* kResentRejectType = "U3";
 
 std::string get_text(const FIX::FieldMap& fields, int tag) {
   return fields.isSetField(tag) ? fields.getField(tag) : "";
@@ -168,13 +171,19 @@ class StoreBridge final : public FIX::MessageStore, public FIX::MessageStoreFact
     std::map<int, std::string> texts = store_.load_messages(first, last);
     for (int number = first; number <= last; ++number) {
       std::string& text = texts[number];
-      if (!has_valid_checksum(text) || parse_message(text).empty()) {
+      const std::string type =
+          has_valid_checksum(text) ? get_field(parse_message(text), Tag::kMsgType) : "";
+      if (type.empty()) {
         listener_.on_fix_message_lost(number);
         text = format_message(
             make_news("message_lost",
                       "the stored message " + std::to_string(number) +
                           " is corrupt; reconcile with Order Status and the trade export"),
             client_comp_id_, number);
+      } else if (type == FIX::MsgType_Reject) {
+        FIX::Message reject = decode_message(text).message;
+        reject.getHeader().setField(FIX::MsgType{kResentRejectType});
+        text = reject.toString();
       }
       messages.push_back(std::move(text));
     }
@@ -258,6 +267,10 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
 
   void on_message(const InboundMessage& input) {
     arrival_time_ = input.arrival_time;
+    // QuickFIX compares SendingTime with the current time, but a wait in this host is no skew.
+    const auto wait_duration = std::chrono::steady_clock::now() - input.min_receive_time;
+    session_.setMaxLatency(kMaxClockSkewSeconds +
+                           static_cast<int>(wait_duration / std::chrono::seconds{1}));
     try {
       DecodedMessage decoded = decode_message(input.text, input.is_truncated);
       process_message(decoded, input);
@@ -305,6 +318,7 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   }
 
   void abandon_resend() {
+    is_output_ended_ = true;
     next_resend_number_ = 0;
     deferred_output_.clear();
   }
@@ -337,6 +351,11 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
  private:
   static constexpr int kAcceptorHeartbeatInterval = 0;  // Taken from the client's Logon.
 
+  struct ResendRange {
+    int first = 0;
+    int last = 0;
+  };
+
   void process_message(DecodedMessage& decoded, const InboundMessage& input) {
     FIX::Message& message = decoded.message;
     const std::string type = get_type(message);
@@ -356,7 +375,7 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
       reject_message(message, decoded.error);
     } else if (type == FIX::MsgType_ResendRequest) {
       may_request_resend_ = false;
-      check_resend_request(message);
+      check_resend_request(message, input.read_time);
     } else {
       if (input.is_answered) {
         message.getHeader().setField(FIX::MsgType{FIX::MsgType_Heartbeat});
@@ -426,7 +445,8 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   }
 
   /// QuickFIX would answer an impossible range with a GapFill that moves backward.
-  void check_resend_request(FIX::Message& request) {
+  void check_resend_request(FIX::Message& request,
+                            std::chrono::steady_clock::time_point read_time) {
     if (find_dictionary_error(request).empty()) {
       constexpr int kReason = FIX::SessionRejectReason_VALUE_IS_INCORRECT;
       const int first_number = get_number(request, FIX::FIELD::BeginSeqNo);
@@ -443,7 +463,18 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
       if (first_number == numbers_.next_outbound) {
         return count_message(request);  // The range is empty.
       }
-      request.setField(FIX::BeginSeqNo{std::max(first_number, 1)});
+      const ResendRange range{std::max(first_number, 1), end_number == 0 ? INT_MAX : end_number};
+      // Some clients repeat their request for each message that they receive ahead of the gap.
+      const bool is_answered = read_time < resend_start_time_ &&
+                               range.first >= resend_range_.first &&
+                               range.last <= resend_range_.last;
+      if (is_output_ended_ ||
+          (is_answered && get_sequence_number(request) >= numbers_.next_inbound)) {
+        return count_message(request);
+      }
+      resend_range_ = range;
+      resend_start_time_ = std::chrono::steady_clock::now();
+      request.setField(FIX::BeginSeqNo{range.first});
     }
     process_resend_request(request);
   }
@@ -500,7 +531,10 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   }
 
   void toApp(FIX::Message& message, const FIX::SessionID&) noexcept override {
-    if (get_type(message) == FIX::MsgType_BusinessMessageReject && !refused_request_.isEmpty()) {
+    if (get_type(message) == kResentRejectType) {
+      message.getHeader().setField(FIX::MsgType{FIX::MsgType_Reject});
+    } else if (get_type(message) == FIX::MsgType_BusinessMessageReject &&
+               !refused_request_.isEmpty()) {
       for (const auto& field : reverse_route(convert_message(refused_request_))) {
         message.getHeader().setField(static_cast<int>(field.first), field.second);
       }
@@ -565,6 +599,9 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   FIX::Message resend_request_;
   int next_resend_number_ = 0;  // 0 outside a sliced resend, and while a slice is being sent.
   std::string deferred_output_;
+  ResendRange resend_range_;  // Of the newest resend.
+  std::chrono::steady_clock::time_point resend_start_time_;
+  bool is_output_ended_ = false;
 
   // Passed between a call to session_ and its callbacks.
   std::chrono::system_clock::time_point arrival_time_;

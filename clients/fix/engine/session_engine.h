@@ -80,7 +80,8 @@ class SessionEngine {
   /// A long resend proceeds in slices, and new output follows the last one.
   bool is_resending() const;
   void resend_next_slice();
-  /// Also discards the output that was to follow it. Requires that the client gets no more output.
+  /// Also discards the output that was to follow it, and serves no later ResendRequest.
+  /// Requires that the client gets no more output.
   void abandon_resend();
 
   /// Stores `message` for resending, and outputs it if the client is logged on.

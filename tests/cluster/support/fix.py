@@ -188,13 +188,20 @@ class RawConnection:
         self.next_number = next_number
         self._input = ""
 
-    def send_message(self, fields, suffix=""):
+    def encode_message(self, fields, suffix=""):
         header = dict(MsgType=None, MsgSeqNum=self.next_number, SenderCompID=self.username,
                       SendingTime=format_time(), TargetCompID="KESTREL")
         self.next_number += 1
         body = format_fields(header | fields, "\x01") + suffix
         data = f"8=FIX.4.4\x019={len(body)}\x01{body}".encode()
-        self.socket.sendall(data + b"10=%03d\x01" % (sum(data) % 256))
+        return data + b"10=%03d\x01" % (sum(data) % 256)
+
+    def send_message(self, fields, suffix=""):
+        self.socket.sendall(self.encode_message(fields, suffix))
+
+    def send_before_framing_error(self, *messages):
+        """Make the adapter close the connection while `messages` are in its input queue."""
+        self.socket.sendall(b"".join(map(self.encode_message, messages)) + b"8=FIX.4.4\x019=x\x01")
 
     def send_logon(self, **fields):
         self.send_message(dict(MsgType="A", EncryptMethod=0, HeartBtInt=300, Username=self.username,
