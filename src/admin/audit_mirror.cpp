@@ -40,22 +40,36 @@ Result<AuditStore::FileSizes> fetch_file_sizes(const Deployment& deployment,
   return sizes.get<AuditStore::FileSizes>();
 }
 
-}  // namespace
-
-Result<> copy_audit_files(const Deployment& deployment, const NodeConfig& peer, AuditStore& store) {
+/// Calls `visit_lines` with the lines of `peer` that follow the result of `get_sizes`.
+Result<> fetch_lines(const Deployment& deployment, const NodeConfig& peer, const auto& get_sizes,
+                     const auto& visit_lines) {
   const auto peer_sizes = fetch_file_sizes(deployment, peer);
   KESTREL_RETURN_IF_ERROR(peer_sizes);
-  AuditStore::FileSizes sizes = store.get_file_sizes();
+  AuditStore::FileSizes sizes = get_sizes();  // Read last: the own file is never behind its copy.
   for (const auto& [file_name, peer_size] : *peer_sizes) {
     for (std::uint64_t offset = sizes[file_name]; offset < peer_size;) {
       const auto lines = send_node_request(
           deployment, peer, {"GET", format_lines_target(file_name, offset)}, kPeerTimeout);
       KESTREL_RETURN_IF_ERROR(lines);
-      KESTREL_RETURN_IF_ERROR(store.copy_lines(file_name, offset, *lines));
+      KESTREL_RETURN_IF_ERROR(visit_lines(file_name, offset, *lines));
       offset += lines->size();
     }
   }
   return {};
+}
+
+}  // namespace
+
+Result<> copy_audit_files(const Deployment& deployment, const NodeConfig& peer, AuditStore& store) {
+  return fetch_lines(
+      deployment, peer, [&] { return store.get_file_sizes(); },
+      std::bind_front(&AuditStore::copy_lines, &store));
+}
+
+Result<> verify_audit_files(const Deployment& deployment, const NodeConfig& peer) {
+  return fetch_lines(
+      deployment, peer, [] { return AuditStore::FileSizes{}; },
+      [](const auto&...) { return Result<>{}; });
 }
 
 AuditMirror::~AuditMirror() {

@@ -16,6 +16,8 @@ namespace kestrel::admin {
 /// Appends to `store` what the running admin node `peer` has and it lacks.
 [[nodiscard]] Result<> copy_audit_files(const Deployment& deployment, const NodeConfig& peer,
                                         AuditStore& store);
+/// Reads every line that `peer` has. A corrupt one is an error, and makes `peer` start its repair.
+[[nodiscard]] Result<> verify_audit_files(const Deployment& deployment, const NodeConfig& peer);
 
 /// Makes this node's audit records durable on its own disk and on its peers', independently, and
 /// copies and repairs files from the other admin nodes. No caller waits for a disk.

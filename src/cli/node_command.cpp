@@ -49,7 +49,9 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   KESTREL_RETURN_IF_ERROR(disk);
   const auto node = std::make_unique<NodeType>(runtime.get_context(), **disk);
   std::jthread record_thread;
-  if constexpr (std::is_same_v<NodeType, SequencerNode>) {
+  if constexpr (std::is_same_v<NodeType, EngineNode>) {
+    add_delivery_route(runtime, *node);
+  } else if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
     add_repair_routes(runtime, *node);
     if (const unsigned generation = runtime.get_context().genesis.generation; generation > 0) {

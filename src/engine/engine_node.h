@@ -34,6 +34,9 @@ class EngineNode final : public Node {
   void on_stop() override { host_.on_stop(); }
 
   [[nodiscard]] const auto& get_replica() const { return host_.get_replica(); }
+  [[nodiscard]] const MessageQueue& get_sequencer_queue() {
+    return channels_.get_channel(make_sequencer_node()).state.outbound;
+  }
   void set_slice_size(std::int32_t slice_size) { engine_.set_slice_size(slice_size); }
 
  private:

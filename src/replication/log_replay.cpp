@@ -59,8 +59,10 @@ Result<LogCursor> follow_log(DiskReader& disk, const LogCursor& checkpoint,
 }
 
 Result<LogCursor> follow_stored_state(DiskReader& disk, StateMachine* state_machine,
-                                      const IndexPredicate& should_apply) {
-  auto checkpoint = read_newest_checkpoint(disk, kStateCheckpointName, kCheckpointVersions);
+                                      const IndexPredicate& should_apply,
+                                      std::uint64_t max_checkpoint_index) {
+  auto checkpoint =
+      read_newest_checkpoint(disk, kStateCheckpointName, kCheckpointVersions, max_checkpoint_index);
   KESTREL_RETURN_IF_ERROR(checkpoint);
   if (!*checkpoint) {
     return follow_log(disk, {}, state_machine, should_apply);
@@ -75,20 +77,37 @@ Result<LogCursor> follow_stored_state(DiskReader& disk, StateMachine* state_mach
 }  // namespace
 
 Result<LogCursor> find_last_stored_cursor(DiskReader& disk) {
-  return follow_stored_state(disk, nullptr, {});
+  return follow_stored_state(disk, nullptr, {}, UINT64_MAX);
 }
 
 Result<LogPosition> find_last_stored_position(DiskReader& disk) {
   return find_last_stored_cursor(disk).map(&LogCursor::get_position);
 }
 
-Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine,
-                           const IndexPredicate& should_apply) {
-  return follow_stored_state(disk, &state_machine, should_apply).map([&](const LogCursor& end) {
-    if (end.is_v1()) {
-      state_machine.upgrade_state();
+Result<std::uint64_t> find_oldest_replay_index(DiskReader& disk) {
+  const auto end = find_last_stored_position(disk);
+  KESTREL_RETURN_IF_ERROR(end);
+  std::uint64_t oldest_index = UINT64_MAX;
+  for (std::uint64_t index = UINT64_MAX; index > 0;) {
+    const auto checkpoint =
+        read_newest_checkpoint(disk, kStateCheckpointName, kCheckpointVersions, index - 1);
+    index = checkpoint && *checkpoint ? (*checkpoint)->index : 0;
+    if (const auto cursor = follow_stored_state(disk, nullptr, {}, index);
+        cursor && cursor->get_position() == *end) {
+      oldest_index = index;
     }
-  });
+  }
+  return oldest_index;
+}
+
+Result<> replay_stored_log(DiskReader& disk, StateMachine& state_machine,
+                           const IndexPredicate& should_apply, std::uint64_t max_checkpoint_index) {
+  return follow_stored_state(disk, &state_machine, should_apply, max_checkpoint_index)
+      .map([&](const LogCursor& end) {
+        if (end.is_v1()) {
+          state_machine.upgrade_state();
+        }
+      });
 }
 
 }  // namespace kestrel

@@ -12,11 +12,14 @@ namespace kestrel {
 
 [[nodiscard]] Result<LogCursor> find_last_stored_cursor(DiskReader& disk);
 [[nodiscard]] Result<LogPosition> find_last_stored_position(DiskReader& disk);
+/// Returns the lowest `max_checkpoint_index` with which a replay still reaches that position.
+[[nodiscard]] Result<std::uint64_t> find_oldest_replay_index(DiskReader& disk);
 
 /// Leaves `state_machine` in the current format, with no unfinished command. If `should_apply` is
 /// set, the replay ends before the first index that it refuses.
 [[nodiscard]] Result<> replay_stored_log(
     DiskReader& disk, StateMachine& state_machine,
-    const std::function<bool(std::uint64_t)>& should_apply = {});
+    const std::function<bool(std::uint64_t)>& should_apply = {},
+    std::uint64_t max_checkpoint_index = UINT64_MAX);
 
 }  // namespace kestrel

@@ -25,9 +25,11 @@ Result<> remove_other_checkpoints(Disk& disk, const std::string& name, std::uint
 }  // namespace
 
 Result<std::optional<Checkpoint>> read_newest_checkpoint(DiskReader& disk, const std::string& name,
-                                                         VersionRange versions) {
-  const auto indexes = make_pattern(name).list_numbers(disk);
+                                                         VersionRange versions,
+                                                         std::uint64_t max_index) {
+  auto indexes = make_pattern(name).list_numbers(disk);
   KESTREL_RETURN_IF_ERROR(indexes);
+  std::erase_if(*indexes, [=](std::uint64_t index) { return index > max_index; });
   for (auto index = indexes->rbegin(); index != indexes->rend(); ++index) {
     const std::string file_name = make_pattern(name).format_name(*index);
     auto file = read_checksummed_file(disk, file_name, versions);

@@ -20,10 +20,10 @@ struct Checkpoint {
   std::uint32_t version = 0;
 };
 
-/// Returns the intact checkpoint of store `name` with the highest index, if any. Blocks.
-[[nodiscard]] Result<std::optional<Checkpoint>> read_newest_checkpoint(DiskReader& disk,
-                                                                       const std::string& name,
-                                                                       VersionRange versions);
+/// Returns the intact checkpoint of store `name` with the highest index up to `max_index`. Blocks.
+[[nodiscard]] Result<std::optional<Checkpoint>> read_newest_checkpoint(
+    DiskReader& disk, const std::string& name, VersionRange versions,
+    std::uint64_t max_index = UINT64_MAX);
 
 /// Keeps the two most recently saved checkpoints, as files "<name>-<index>.checkpoint".
 class CheckpointStore {

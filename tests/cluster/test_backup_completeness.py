@@ -41,6 +41,7 @@ def test_slow_backup_under_load_has_whole_matches_and_every_request_id(start_exc
     sequence = parse_sequence(command.result().stdout)
     trades = desk.export_trades("--through", sequence)
     assert len(trades) % 2 == 0
+    run_kestrel("journal", "summary", backup / "sequencer", "--verify")
 
     restore_backup(cluster, backup)
     assert desk.export_trades() == trades
@@ -382,6 +383,7 @@ def test_backup_reads_a_corrupt_block_from_another_host(init_exchange, watch_dir
             corrupt_file(path)
     sequence = RiskDesk(hosts.cluster).fetch_json("account deposit 1 100")["sequence"]
     assert parse_sequence(hosts.run_command("b", "backup", tmp_path / "backup").stdout) >= sequence
+    run_kestrel("journal", "trades", tmp_path / "backup/sequencer")  # Fails at a gap.
     for name in "abc":
         hosts.run_command(name, "down")
     shutil.rmtree(hosts.directories["b"])

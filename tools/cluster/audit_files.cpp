@@ -13,6 +13,7 @@
 #include "admin/audit_mirror.h"
 #include "admin/audit_spool.h"
 #include "cluster/file_copy.h"
+#include "cluster/new_generation.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
 
@@ -107,7 +108,9 @@ Result<> merge_copies(std::span<FileCopy> copies, const fs::path& path) {
 /// Brings `directory` up to date with the files of `node`.
 Result<> copy_node_files(const LocalCluster& cluster, const NodeConfig& node,
                          const fs::path& directory) {
-  const bool is_on_this_host = cluster.is_local_node(node.id) && fs::exists(node.data_directory);
+  // A node that has run leaves a file, so an empty directory is a lost or an unmounted disk.
+  const bool is_on_this_host =
+      cluster.is_local_node(node.id) && !list_data_files(node.data_directory).empty();
   fs::create_directories(directory);
   if (is_on_this_host) {
     for (const fs::path& path : list_audit_files(node.data_directory)) {

@@ -11,6 +11,7 @@
 #include "cluster/generation_record.h"
 #include "cluster/new_generation.h"
 #include "cluster/replica_copy.h"
+#include "cluster/trade_delivery.h"
 #include "config/credentials.h"
 #include "config/deployment_file.h"
 #include "config/genesis_file.h"
@@ -54,9 +55,14 @@ Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& d
   copy_regular_file(deployment.secrets_path, directory / kSecretsName);
   copy_regular_file(deployment.genesis_path, directory / kGenesisName);
   copy_credentials(deployment.get_directory(), directory);
+  const auto leaderless_ids = wait_for_trade_delivery(cluster);
+  KESTREL_RETURN_IF_ERROR(leaderless_ids);
   const auto copy = copy_sequencer_replica(cluster, *genesis, directory / kBackupSequencerName);
   KESTREL_RETURN_IF_ERROR(copy);
   BackupSummary summary = make_summary(copy->state, copy->lost_ranges);
+  const auto warnings = check_logged_trades(cluster, *genesis, copy->state, *leaderless_ids);
+  KESTREL_RETURN_IF_ERROR(warnings);
+  std::ranges::copy(*warnings, std::back_inserter(summary.warnings));
   // Copied last, so that it has an attempt for every action in the backup.
   const auto unread_names = copy_audit_record(cluster, copy->state.next_genesis.completed_requests,
                                               directory / kAuditName);

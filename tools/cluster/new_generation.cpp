@@ -267,8 +267,19 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
                               {read_audited_requests(sources.audit_directories),
                                sources.is_backup || has_quorum(sources.sequencer_directories)});
   KESTREL_RETURN_IF_ERROR(state);
-  KESTREL_RETURN_IF_ERROR(skip_generations(
-      state->next_genesis, std::max(sources.min_generation, highest_generation->value_or(0) + 1)));
+  const unsigned next_generation =
+      std::max<unsigned>(state->next_genesis.generation, highest_generation->value_or(0) + 1);
+  // Skipped numbers are used up, and the last generation can be neither backed up nor followed.
+  constexpr unsigned kMaxFreeGeneration = 200;
+  constexpr unsigned kMaxLateSkipCount = 10;
+  if (const unsigned limit = std::max(kMaxFreeGeneration, next_generation + kMaxLateSkipCount);
+      sources.min_generation > limit) {
+    return make_error(
+        "--generation {} leaves too few of the {} generations for later restores; the limit is {}",
+        sources.min_generation, UINT8_MAX, limit);
+  }
+  KESTREL_RETURN_IF_ERROR(
+      skip_generations(state->next_genesis, std::max(sources.min_generation, next_generation)));
   return state;
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "admin/audit_mirror.h"
 #include "cluster/storage_routes.h"
 #include "io/http_client.h"
 
@@ -106,7 +107,13 @@ Result<> check_runs_as_configured(const Deployment& deployment, const NodeConfig
 Result<> check_has_copy(const Deployment& deployment, const NodeConfig& peer, NodeId node_id) {
   KESTREL_RETURN_IF_ERROR(check_runs_as_configured(deployment, peer));
   KESTREL_RETURN_IF_ERROR(check_is_in_service(deployment, peer));
-  if (node_id.role != Role::kAdmin || !fetch_status(deployment, node_id).pid) {
+  if (node_id.role != Role::kAdmin) {
+    return {};
+  }
+  constexpr Duration kRepairTimeout = 15s;
+  KESTREL_RETURN_IF_ERROR(
+      wait_until([&] { return admin::verify_audit_files(deployment, peer); }, kRepairTimeout));
+  if (!fetch_status(deployment, node_id).pid) {
     return {};
   }
   // This query first copies the other nodes' audit files.

@@ -45,7 +45,12 @@ class DirectoryMirror {
   /// Copies the files that have changed. The result may be inconsistent, so the caller verifies it.
   void copy_changes(FileGroup group) {
     std::set<fs::path> names = list_files(source_, group);
-    std::erase_if(names, [this](const fs::path& name) { return !copy_file(name); });
+    // A tail file that is newer than its open file could start after that file's end.
+    for (const bool is_tail : {true, false}) {
+      std::erase_if(names, [&](const fs::path& name) {
+        return (name.extension() == ".tail") == is_tail && !copy_file(name);
+      });
+    }
     // This record explains the files that were trimmed during the copy, so it must be the newest.
     if (group == FileGroup::kJournal && copy_file(kJournalProgressName)) {
       names.insert(kJournalProgressName);
@@ -216,6 +221,9 @@ class ReplicaCopier {
         state = copy_journal();
       }
       KESTREL_RETURN_IF_ERROR(state);
+      if (choice_.is_running) {
+        state->unjournaled_events.clear();  // The log must not hide a gap that the copy has caused.
+      }
       auto lost_ranges = verify_journals(*state);
       if (!lost_ranges && choice_.is_running) {
         wait_result = repair_source(*state).map_error([&](const Error& error) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/arguments.h"
+#include "engine/engine_node.h"
 #include "io/http_client.h"
 #include "sequencer/sequencer_node.h"
 
@@ -13,6 +14,7 @@ constexpr const char* kDirectoryPath = "/internal/v1/data-directory";
 constexpr const char* kPositionPath = "/internal/v1/log-position";
 constexpr const char* kJournalRepairPath = "/internal/v1/journal-repair";
 constexpr const char* kLogRepairPath = "/internal/v1/log-repair";
+constexpr const char* kDeliveryPath = "/internal/v1/trade-delivery";
 constexpr Duration kRequestTimeout = 10s;
 constexpr WorkerPool kPositionPool{1};
 
@@ -44,6 +46,19 @@ Result<> send_repair_request(const Deployment& deployment, const NodeConfig& nod
       .map([](const auto&) {});
 }
 
+template <std::size_t kCount>
+Result<std::array<std::uint64_t, kCount>> fetch_numbers(const Deployment& deployment,
+                                                        const NodeConfig& node, const char* path,
+                                                        Duration timeout) {
+  const auto body = send_node_request(deployment, node, {"GET", path}, timeout);
+  KESTREL_RETURN_IF_ERROR(body);
+  try {
+    return nlohmann::json::parse(*body).get<std::array<std::uint64_t, kCount>>();
+  } catch (const nlohmann::json::exception& error) {
+    return make_error("GET {} returned an invalid body: {}", path, error.what());
+  }
+}
+
 }  // namespace
 
 void add_data_directory_route(NodeRuntime& runtime) {
@@ -73,15 +88,9 @@ void add_log_position_route(NodeRuntime& runtime, const Replica& replica) {
 
 Result<LogPosition> fetch_intact_position(const Deployment& deployment, const NodeConfig& node,
                                           Duration timeout) {
-  const auto body = send_node_request(deployment, node, {"GET", kPositionPath}, timeout);
-  KESTREL_RETURN_IF_ERROR(body);
-  try {
-    const auto [view, index, history_id] =
-        nlohmann::json::parse(*body).get<std::array<std::uint64_t, 3>>();
-    return LogPosition{view, index, static_cast<HistoryId>(history_id)};
-  } catch (const nlohmann::json::exception& error) {
-    return make_error("GET {} returned an invalid body: {}", kPositionPath, error.what());
-  }
+  return fetch_numbers<3>(deployment, node, kPositionPath, timeout).map([](const auto& numbers) {
+    return LogPosition{numbers[0], numbers[1], static_cast<HistoryId>(numbers[2])};
+  });
 }
 
 void add_repair_routes(NodeRuntime& runtime, SequencerNode& node) {
@@ -99,6 +108,31 @@ Result<> request_journal_repair(const Deployment& deployment, const NodeConfig& 
 Result<> request_log_repair(const Deployment& deployment, const NodeConfig& node,
                             std::uint64_t index) {
   return send_repair_request(deployment, node, kLogRepairPath, index);
+}
+
+void add_delivery_route(NodeRuntime& runtime, EngineNode& node) {
+  const auto get_progress = [&runtime, &node](const ReceivedRequest&) {
+    std::optional<std::array<std::uint64_t, 4>> numbers;
+    runtime.get_event_loop().execute_task([&] {
+      if (const Replica& replica = node.get_replica();
+          replica.is_leadership_confirmed(read_clocks())) {
+        const MessageQueue& queue = node.get_sequencer_queue();
+        numbers = {replica.get_applied_index(), replica.get_log().get_last_index(),
+                   queue.get_begin_count(), queue.get_end_count()};
+      }
+    });
+    return numbers ? make_json_response(200, nlohmann::json(*numbers))
+                   : make_error_response(409, "the replica is not the leader");
+  };
+  runtime.get_http_router().add_route("GET", kDeliveryPath,
+                                      {.handler = get_progress, .pool = &kPositionPool});
+}
+
+Result<DeliveryProgress> fetch_delivery_progress(const Deployment& deployment,
+                                                 const NodeConfig& node) {
+  return fetch_numbers<4>(deployment, node, kDeliveryPath, 2s).map([](const auto& numbers) {
+    return DeliveryProgress{numbers[0], numbers[1], numbers[2], numbers[3]};
+  });
 }
 
 }  // namespace kestrel

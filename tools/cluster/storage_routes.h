@@ -10,6 +10,7 @@
 
 namespace kestrel {
 
+class EngineNode;
 class SequencerNode;
 
 void add_data_directory_route(NodeRuntime& runtime);
@@ -34,5 +35,19 @@ void add_repair_routes(NodeRuntime& runtime, SequencerNode& node);
 /// Makes it store a checkpoint that covers the applied entries through `index`. Does not wait.
 [[nodiscard]] Result<> request_log_repair(const Deployment& deployment, const NodeConfig& node,
                                           std::uint64_t index);
+
+/// Of an engine's log, and of its messages to the sequencer as of `applied_index`.
+struct DeliveryProgress {
+  std::uint64_t applied_index = 0;
+  std::uint64_t last_index = 0;
+  std::uint64_t confirmed_count = 0;  // The sequencer has committed these.
+  std::uint64_t queued_count = 0;     // Including the confirmed ones.
+};
+
+/// `node` must outlive NodeRuntime::run.
+void add_delivery_route(NodeRuntime& runtime, EngineNode& node);
+/// Fails unless the engine replica `node` is its group's confirmed leader.
+[[nodiscard]] Result<DeliveryProgress> fetch_delivery_progress(const Deployment& deployment,
+                                                               const NodeConfig& node);
 
 }  // namespace kestrel

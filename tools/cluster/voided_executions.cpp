@@ -65,6 +65,7 @@ struct EngineLog {
   MatchNumber base_match_number{};  // Precedes the generation's first.
   MatchNumber last_match_number{};
   std::vector<Trade> trades;  // The newest ones.
+  bool is_confirmed = false;  // The sequencer has confirmed every message.
 };
 
 Result<EngineLog> replay_engine(const NodeContext& context, DiskReader& disk) {
@@ -72,19 +73,23 @@ Result<EngineLog> replay_engine(const NodeContext& context, DiskReader& disk) {
   const auto engine = std::make_unique<Engine>(context, channels);
   const MatchNumber base_match_number = engine->get_last_match_number();
   TradeRecorder recorder{context, channels, *engine};
-  KESTREL_RETURN_IF_ERROR(replay_stored_log(disk, recorder));
-  return EngineLog{base_match_number, engine->get_last_match_number(), recorder.take_trades()};
+  const auto start_index = find_oldest_replay_index(disk);
+  KESTREL_RETURN_IF_ERROR(start_index);
+  KESTREL_RETURN_IF_ERROR(replay_stored_log(disk, recorder, {}, *start_index));
+  const MessageQueue& queue = channels.get_channel(make_sequencer_node()).state.outbound;
+  return EngineLog{base_match_number, engine->get_last_match_number(), recorder.take_trades(),
+                   queue.get_begin_count() == queue.get_end_count()};
 }
 
-Result<EngineLog> read_newest_log(const NodeContext& context,
-                                  const EngineDirectories& directories) {
+Result<EngineLog> read_newest_log(const ClusterConfig& config, const Genesis& genesis,
+                                  const EngineDirectories& directories, EngineId engine_id) {
   Result<std::unique_ptr<DiskReader>> newest_disk = make_error("no data directory was given");
   LogPosition newest_position;
-  auto [entry, end] = directories.equal_range(static_cast<EngineId>(context.node_id.index));
+  auto [entry, end] = directories.equal_range(engine_id);
   for (; entry != end; ++entry) {
     auto disk = open_posix_disk_reader(entry->second);
-    const auto position = disk.and_then(
-        [&](const auto& reader) { return read_log_position(*reader, context.genesis); });
+    const auto position =
+        disk.and_then([&](const auto& reader) { return read_log_position(*reader, genesis); });
     if (position && newest_position < *position) {
       newest_disk = std::move(disk);
       newest_position = *position;
@@ -94,7 +99,11 @@ Result<EngineLog> read_newest_log(const NodeContext& context,
     }
   }
   KESTREL_RETURN_IF_ERROR(newest_disk);
-  return replay_engine(context, **newest_disk);
+  DiscardingTransport transport;
+  Metrics metrics;
+  return replay_engine(
+      {{Role::kEngine, 0, to_underlying(engine_id)}, 1, config, genesis, transport, metrics},
+      **newest_disk);
 }
 
 /// Searches the surviving trade journals backward, only as far as is needed.
@@ -210,17 +219,11 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
   VoidedExecutions result{std::string{admin::kTradeCsvHeader}};
   SurvivorFinder finder{genesis, state};
   for (std::size_t index = 0; index < config.engine_count; ++index) {
-    DiscardingTransport transport;
-    Metrics metrics;
-    const NodeContext context{{Role::kEngine, 0, static_cast<std::uint16_t>(index)},
-                              1,
-                              config,
-                              genesis,
-                              transport,
-                              metrics};
-    const auto summary = read_newest_log(context, directories).and_then([&](const EngineLog& log) {
-      return list_engine_executions(log, finder, state.next_genesis, result.csv);
-    });
+    const auto summary =
+        read_newest_log(config, genesis, directories, static_cast<EngineId>(index))
+            .and_then([&](const EngineLog& log) {
+              return list_engine_executions(log, finder, state.next_genesis, result.csv);
+            });
     result.summaries.push_back(
         summary ? fmt::format("engine-{}: {}", index, *summary)
                 : fmt::format("engine-{}: cannot list its voided executions ({}); any that the "
@@ -228,6 +231,20 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
                               index, summary.error().message));
   }
   return result;
+}
+
+Result<std::uint64_t> count_unsequenced_matches(const ClusterConfig& config, const Genesis& genesis,
+                                                const SurvivingState& state,
+                                                const EngineDirectories& directories,
+                                                EngineId engine_id) {
+  const auto log = read_newest_log(config, genesis, directories, engine_id);
+  KESTREL_RETURN_IF_ERROR(log);
+  if (log->is_confirmed || log->last_match_number == log->base_match_number) {
+    return 0;
+  }
+  return SurvivorFinder{genesis, state}.find_last_survivor(*log).map([&](MatchNumber survivor) {
+    return to_underlying(std::max(log->last_match_number, survivor)) - to_underlying(survivor);
+  });
 }
 
 }  // namespace kestrel

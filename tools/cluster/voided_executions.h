@@ -26,4 +26,12 @@ using EngineDirectories = std::multimap<EngineId, std::filesystem::path>;
                                                       const SurvivingState& state,
                                                       const EngineDirectories& directories);
 
+/// Likewise, but returns how many matches of `engine_id` are not in `state`, which must have all
+/// that the sequencer has confirmed.
+[[nodiscard]] Result<std::uint64_t> count_unsequenced_matches(const ClusterConfig& config,
+                                                              const Genesis& genesis,
+                                                              const SurvivingState& state,
+                                                              const EngineDirectories& directories,
+                                                              EngineId engine_id);
+
 }  // namespace kestrel
