@@ -81,7 +81,7 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request) {
 SubmitResult<> ClientAccount::submit_request(const ouch::CancelOrder& request) {
   ClientOrder* const order = orders_.find_order(request.order_id);
   if (order != nullptr) {
-    order->cancel_quantity = std::min(order->cancel_quantity, request.quantity);
+    record_cancel(*order, request.quantity);
   } else if (!is_ready()) {
     return tl::unexpected{SubmitError::kNotReady};
   }
@@ -99,7 +99,7 @@ SubmitResult<> ClientAccount::submit_request(const ouch::ModifyOrder& request) {
   if (is_buy(request.side) != is_buy(order->terms.side)) {
     return tl::unexpected{SubmitError::kInvalidSide};
   }
-  order->cancel_quantity = std::min(order->cancel_quantity, request.quantity);
+  record_cancel(*order, request.quantity);
   order->has_overlapping_modifies |= order->get_final_side() != order->terms.side;
   order->modified_side = request.side;
   if (admit_reduction(order)) {
@@ -134,6 +134,21 @@ SubmitResult<> ClientAccount::allocate_order_id(OrderId& order_id) {
   next_order_id_ = OrderId{to_underlying(order_id) + 1};
   min_order_id_ = next_order_id_;
   return {};
+}
+
+void ClientAccount::record_cancel(ClientOrder& order, Quantity quantity) {
+  order.cancel_quantity = std::min(order.cancel_quantity, quantity);
+  if (quantity > 0) {
+    return;
+  }
+  for (ClientOrder* original = orders_.find_original_order(order);
+       original != nullptr && original->cancel_quantity > 0;
+       original = orders_.find_original_order(*original)) {
+    original->cancel_quantity = 0;
+    if (!is_ready() && admit_reduction(original)) {
+      send_pending_reduction(*original, *original);
+    }
+  }
 }
 
 bool ClientAccount::admit_reduction(const ClientOrder* order) {
@@ -274,9 +289,14 @@ bool ClientAccount::is_resolved(OrderId order_id) {
 
 void ClientAccount::erase_pending_request(OrderId order_id) {
   ClientOrder* order = orders_.find_order(order_id);
-  if (order != nullptr && order->state != ClientOrder::State::kOpen) {
-    orders_.erase_order(*order, failed_replaces_);
+  if (order == nullptr || order->state == ClientOrder::State::kOpen) {
+    return;
   }
+  const ClientOrder* const original = orders_.find_original_order(*order);
+  if (original != nullptr && original->cancel_quantity == 0 && order->cancel_quantity == 0) {
+    send_pending_reduction(*original, *original);  // See record_cancel.
+  }
+  orders_.erase_order(*order, failed_replaces_);
 }
 
 void ClientAccount::count_execution(const ouch::Executed& report, std::uint64_t generation_base) {

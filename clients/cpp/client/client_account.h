@@ -105,6 +105,9 @@ class alignas(64) ClientAccount {
   SubmitResult<> allocate_order_id(OrderId& order_id);
   /// Sends the Cancel or Modify that has yet to change `order`, which is in the state `current`.
   void send_pending_reduction(const ClientOrder& order, const ClientOrder& current);
+  /// A `quantity` of 0 also applies to the orders that `order` has yet to replace. Their cancels
+  /// are sent once a reject or a restatement shows that the replace has failed.
+  void record_cancel(ClientOrder& order, Quantity quantity);
   /// Returns whether a reduction of `order` can be sent now. Otherwise it is recorded as unsent.
   [[nodiscard]] bool admit_reduction(const ClientOrder* order);
   /// Returns whether a request with the id of `order` would reach that order and no other.

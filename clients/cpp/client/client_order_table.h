@@ -56,6 +56,12 @@ class ClientOrderTable {
     return entry == nullptr ? nullptr : &pool_.orders[entry->pool_index];
   }
 
+  /// Returns null unless `order` is a pending replace.
+  [[nodiscard]] ClientOrder* find_original_order(const ClientOrder& order) {
+    return order.state == ClientOrder::State::kPendingReplace ? find_order(order.original_order_id)
+                                                              : nullptr;
+  }
+
   void prefetch_id(OrderId order_id) const { entries_.prefetch(order_id); }
   /// Best called some time after prefetch_id.
   void prefetch_order(OrderId order_id) const {

@@ -100,6 +100,8 @@ class Account:
             if isinstance(request, ModifyOrder):
                 order.has_overlapping_modifies |= order.modified_side not in ("", order.side)
                 order.modified_side = request.side
+            if request.quantity == 0:
+                self._cancel_original_orders(order)
 
     def cancel_orders(self, request: MassCancel) -> int:
         if self.is_ready:
@@ -185,6 +187,28 @@ class Account:
         report = self._restatement.open_orders.get(order_id) if self._restatement else None
         return report is not None and self._table.orders[order_id].matches_report(report)
 
+    def _cancel_original_orders(self, order: Order) -> None:
+        """Record a cancel for each order that `order` has yet to replace.
+
+        It is sent once a reject or a restatement shows that the replace has failed.
+        """
+        while isinstance(order.pending_request, ReplaceOrder):
+            order_id = order.pending_request.original_order_id
+            order = self._table.orders[order_id]
+            if order.cancel_quantity == 0:
+                return
+            order.cancel_quantity = 0
+            if self._is_addressable(order_id):
+                self._send_pending_reduction(order_id, order, order)
+
+    def _send_original_cancel(self, rejected_order_id: int) -> None:
+        order = self._table.orders.get(rejected_order_id)
+        if order and order.cancel_quantity == 0 and isinstance(order.pending_request, ReplaceOrder):
+            original_order_id = order.pending_request.original_order_id
+            original = self._table.orders[original_order_id]
+            if original.cancel_quantity == 0:
+                self._send_pending_reduction(original_order_id, original, original)
+
     def _send_pending_reduction(self, order_id: int, order: Order, current: Order) -> None:
         """Send the Cancel or Modify that has yet to change `order`, whose state is `current`."""
         quantity = min(order.cancel_quantity, _MAX_QUANTITY)
@@ -211,8 +235,10 @@ class Account:
             self.execution_cursor[engine_id] = self.execution_cursor.get(engine_id, 0) + 1
         elif isinstance(report, (Canceled, Modified)) and self.is_unfenced:
             return  # The application has not seen the restatement. The next session resolves it.
-        elif isinstance(report, Rejected) and self._is_resolved(report.order_id):
-            return  # A replace whose original order closed first already has its outcome.
+        elif isinstance(report, Rejected):
+            if self._is_resolved(report.order_id):
+                return  # A replace whose original order closed first already has its outcome.
+            self._send_original_cancel(report.order_id)
         self._emit_event(report)
         self._table.apply_report(report)
 

@@ -47,6 +47,8 @@ class Client:
         return self
 
     def __exit__(self, exception_type: object, *exception_info: object) -> None:
+        if self._session.has_logged_out():
+            return  # That call has reported any pending cancel.
         try:
             self.log_out()
         except (TimeoutError, StoppedError):
@@ -155,14 +157,16 @@ class Client:
     def log_out(self, timeout: float = 5.0) -> None:
         """Wait until the pending cancels and modifies have taken effect, and close the connection.
 
-        Raise TimeoutError if some have not after `timeout`, or StoppedError if the session stops.
+        Raise TimeoutError if some have not after `timeout`, or StoppedError after a stop.
         """
         session = self._session
         try:
             # A close discards unwritten output, and the next login fences requests in flight.
-            if session.is_running() and session.has_pending_reductions():
+            if session.has_pending_reductions():
                 self._wait_until(lambda: not session.has_pending_reductions(), timeout,
                                  "effect of a cancel or modify")
+        except StoppedError as error:
+            raise StoppedError(f"a cancel or modify is still pending: {error}") from None
         finally:
             session.log_out()
 

@@ -69,6 +69,9 @@ class Session:
     def is_running(self) -> bool:
         return self._stop_reason is None
 
+    def has_logged_out(self) -> bool:
+        return self._stop_reason is StopReason.LOGGED_OUT
+
     def require_running(self) -> None:
         if self._stop_reason is not None:
             raise StoppedError(self._stop_reason.value)

@@ -178,3 +178,34 @@ def test_unfenced_account_does_not_reuse_the_id_of_a_provisional_order(account):
     account.on_report(Accepted(5, "S", 9, "A", 5, is_restated=True))
     account.on_report(AccountQueryResponse(next_order_id=5))
     assert account.submit_request(EnterOrder()) == 6
+
+
+@pytest.mark.parametrize("is_canceled_during_recovery", [False, True])
+def test_cancel_of_a_lost_replace_applies_to_the_original_order(is_canceled_during_recovery):
+    recorded = RecordedAccount()
+    recorded.account.submit_request(ReplaceOrder(1, 2, 9, 6))
+    if not is_canceled_during_recovery:
+        recorded.account.reduce_order(CancelOrder(2))
+    recorded.start_session()
+    recorded.account.on_report(Accepted(1, "S", 9, "A", 5, is_restated=True))
+    if is_canceled_during_recovery:
+        recorded.account.reduce_order(CancelOrder(2))
+    assert recorded.requests == [CancelOrder(1)]
+    recorded.send_marker(2, trading_day=1)
+    assert recorded.account.has_pending_reductions()
+    recorded.account.on_report(Canceled(1, 9))
+    assert not recorded.account.has_pending_reductions()
+
+
+@pytest.mark.parametrize("quantity, expected_requests", [(0, [CancelOrder(1)]), (4, [])])
+def test_only_a_full_cancel_of_a_rejected_replace_chain_applies_to_the_original_order(
+        quantity, expected_requests):
+    recorded = RecordedAccount()
+    recorded.account.submit_request(ReplaceOrder(1, 2, 9, 6))
+    recorded.account.submit_request(ReplaceOrder(2, 3, 9, 7))
+    recorded.requests.clear()
+    recorded.account.reduce_order(CancelOrder(3, quantity))
+    assert recorded.requests == [CancelOrder(3, quantity)]
+    recorded.account.on_report(Rejected(2))
+    assert recorded.requests[1:] == expected_requests
+    assert recorded.account.has_pending_reductions() == bool(expected_requests)

@@ -275,3 +275,16 @@ def test_stops_once_every_account_that_it_uses_has_moved(addresses, exchange):
         with exchange.lock:
             exchange.send_report(Rejected(0, RejectReason.STALE_EPOCH))
         assert client.wait_for_event(Stopped).reason is StopReason.SESSION_ENDED
+
+
+def test_logout_after_a_stop_reports_a_cancel_without_effect(addresses, exchange):
+    client = Client(addresses, "USER", PASSWORD, config=CONFIG)
+    client.wait_until_ready()
+    order_id = open_order(client)
+    exchange.drops_requests = True
+    client.cancel_order(order_id)
+    with exchange.lock:
+        exchange.send_packet(soup.encode_packet(soup.END_OF_SESSION))
+    client.wait_for_event(Stopped)
+    with pytest.raises(StoppedError, match="cancel"):
+        client.log_out()

@@ -352,5 +352,39 @@ TEST_F(RecoveryTest, LoginWhoseHeartbeatsStoppedJustifiesAReclaim) {
   EXPECT_EQ(session_.get_stop_reason(), std::nullopt);
 }
 
+TEST_F(RecoveryTest, CancelOfALostReplaceAppliesToTheOriginalOrder) {
+  complete_login();
+  for (const bool is_canceled_during_recovery : {false, true}) {
+    const OrderId order_id = open_order();
+    const OrderId replace_id = session_.replace_order({order_id, OrderId{}, 50}).value();
+    ASSERT_TRUE(is_canceled_during_recovery || session_.cancel_order({replace_id}));
+    start_move(1);
+    take_requests();
+    restate_order(order_id, 100);
+    ASSERT_TRUE(!is_canceled_during_recovery || session_.cancel_order({replace_id}));
+    EXPECT_EQ(take_requests(), Requests{ouch::CancelOrder{order_id}});
+    receive_end_marker();
+    EXPECT_TRUE(session_.has_pending_reductions());
+    receive_report(ouch::Canceled{.order_id = order_id, .quantity = 100});
+    EXPECT_FALSE(session_.has_pending_reductions());
+  }
+}
+
+TEST_F(RecoveryTest, OnlyAFullCancelOfARejectedReplaceChainAppliesToTheOriginalOrder) {
+  complete_login();
+  for (const Quantity quantity : {10, 0}) {
+    const OrderId order_id = open_order();
+    const OrderId first_id = session_.replace_order({order_id, OrderId{}, 50}).value();
+    const OrderId last_id = session_.replace_order({first_id, OrderId{}, 60}).value();
+    take_requests();
+    const ouch::CancelOrder cancel{last_id, quantity};
+    ASSERT_TRUE(session_.cancel_order(cancel));
+    EXPECT_EQ(take_requests(), Requests{cancel});
+    receive_report(ouch::Rejected{.order_id = first_id});
+    EXPECT_EQ(take_requests(), quantity == 0 ? Requests{ouch::CancelOrder{order_id}} : Requests{});
+    EXPECT_EQ(session_.has_pending_reductions(), quantity == 0);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel
