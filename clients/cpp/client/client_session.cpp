@@ -94,7 +94,7 @@ bool ClientSession::are_all_accounts_ready() const {
 }
 
 bool ClientSession::can_move_without_loss() const {
-  return !has_cancel_on_disconnect_ && !is_logout_requested_ &&
+  return !has_cancel_on_disconnect_ && !is_logout_requested_ && !has_moved_account_ &&
          std::ranges::all_of(accounts_, [](const ClientAccount& account) {
            return account.is_recovered() && account.get_orders().count_unanswered_requests() == 0;
          });
@@ -194,6 +194,7 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
     }
   }
   if (!is_resumed) {
+    has_moved_account_ = false;
     writer_.append_debug(soup::kReportMovesText);
   }
 }
@@ -219,6 +220,11 @@ void ClientSession::on_report(const ouch::SystemEvent& report, MonotonicTime /*n
 
 template <typename Report>
 void ClientSession::on_report(const Report& report, MonotonicTime now) {
+  if constexpr (std::is_same_v<Report, ouch::Rejected>) {
+    if (report.order_id == OrderId{} && report.reason == RejectReason::kStaleEpoch) {
+      return on_account_moved(report, now);
+    }
+  }
   if (report.account_index >= accounts_.size()) {
     return;  // The login has more accounts than the application uses.
   }
@@ -238,9 +244,6 @@ void ClientSession::on_report(const Report& report, MonotonicTime now) {
       stop_session(ClientStopReason::kNotAuthorized,
                    "the login has fewer accounts than account_count");
       return;
-    }
-    if (report.order_id == OrderId{} && report.reason == RejectReason::kStaleEpoch) {
-      return on_account_moved(report, now);
     }
     if (report.order_id == OrderId{} && !account.is_ready()) {
       return fail_over("the gateway rejected the query for a restatement", now);

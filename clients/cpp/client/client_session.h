@@ -94,7 +94,8 @@ class ClientSession {
     return accounts_.at(account_index).is_ready();
   }
   [[nodiscard]] bool are_all_accounts_ready() const;
-  /// Returns whether a move would neither cancel an order nor leave a request in doubt.
+  /// Returns whether a move would cancel no order, leave no request in doubt, and take no account
+  /// from another login.
   [[nodiscard]] bool can_move_without_loss() const;
   /// Returns whether an accepted Cancel, Modify or Mass Cancel has yet to take effect.
   [[nodiscard]] bool has_pending_reductions() const;
@@ -175,6 +176,7 @@ class ClientSession {
   bool is_logout_requested_ = false;
   bool is_deadline_extended_ = false;
   bool has_cancel_on_disconnect_ = false;
+  bool has_moved_account_ = false;  // Includes the login's accounts beyond account_count.
   std::optional<Epoch> expected_epoch_;
   std::optional<ClientStopReason> stop_reason_;
   std::optional<std::size_t> requested_gateway_index_;

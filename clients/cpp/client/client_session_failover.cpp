@@ -229,7 +229,8 @@ bool ClientSession::reclaim_accounts(MonotonicTime now) {
 
 /// The gateway sends no End of Session while the login has an account left, even an unused one.
 void ClientSession::on_account_moved(const ouch::Rejected& report, MonotonicTime now) {
-  if (reclaim_accounts(now)) {
+  has_moved_account_ = true;
+  if (report.account_index >= accounts_.size() || reclaim_accounts(now)) {
     return;
   }
   accounts_[report.account_index].mark_moved();

@@ -48,6 +48,7 @@ class Session:
         self._resumable_gateway_index: int | None = None
         self._stop_reason: StopReason | None = None
         self._is_logged_in = False
+        self._has_moved_account = False  # Includes the login's accounts beyond account_count.
         self._login_hold_deadline = 0.0  # Until then, the gateway is known to hold the login.
         self._home_gateway_index = 0  # The application's choice.
         self._probe = GatewayProbe(credentials, config.return_interval)
@@ -125,6 +126,7 @@ class Session:
         if self.gateway_index == self._home_gateway_index or not self._config.return_interval:
             self._probe.reset()
         elif (self._probe.poll_gateway(self._addresses[self._home_gateway_index])
+              and not self._has_moved_account  # A new session would take it back.
               and all(account.can_move_without_loss() for account in self.accounts)):
             self.move_to_gateway(self._home_gateway_index)
 
@@ -196,6 +198,7 @@ class Session:
             else:
                 account.on_session_start()
         if not is_resumed:
+            self._has_moved_account = False
             self._send_packet(soup.encode_packet(soup.DEBUG, soup.REPORT_MOVES))
 
     def _on_login_rejected(self, reason: bytes) -> None:
@@ -214,6 +217,10 @@ class Session:
                     account.on_day_start()
             self.events.append(report)
             return
+        if (isinstance(report, Rejected) and report.order_id == 0
+                and report.reason == RejectReason.STALE_EPOCH):
+            self._on_account_moved(report)
+            return
         if report.account_index >= len(self.accounts):
             return  # The login has more accounts than the application uses.
         account = self.accounts[report.account_index]
@@ -223,20 +230,17 @@ class Session:
         if isinstance(report, Rejected) and report.reason == RejectReason.ACCOUNT_NOT_AUTHORIZED:
             self._stop_session(StopReason.NOT_AUTHORIZED)  # No end marker will follow.
             return
-        if isinstance(report, Rejected) and report.order_id == 0:
-            if report.reason == RejectReason.STALE_EPOCH:
-                self._on_account_moved(report)
-                return
-            if not account.is_ready:
-                self._fail_over("the gateway rejected the query for a restatement")
-                return
+        if isinstance(report, Rejected) and report.order_id == 0 and not account.is_ready:
+            self._fail_over("the gateway rejected the query for a restatement")
+            return
         account.on_report(report)
         if isinstance(report, Rejected) and report.reason == RejectReason.STALE_EPOCH:
             self._reclaim_accounts()
 
     def _on_account_moved(self, report: Rejected) -> None:
         """No End of Session follows while the login has an account left, even an unused one."""
-        if self._reclaim_accounts():
+        self._has_moved_account = True
+        if report.account_index >= len(self.accounts) or self._reclaim_accounts():
             return
         self.accounts[report.account_index].is_moved = True
         if all(account.is_moved for account in self.accounts):

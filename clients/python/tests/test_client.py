@@ -14,6 +14,7 @@ from kestrel_client import (
     NotReadyError, OrderResolution, Rejected, RejectReason, ResolvedState, SessionConfig, Side,
     Stopped, StoppedError, StopReason, UnknownOrderError, soup,
 )
+from kestrel_client.probe import GatewayProbe
 
 PACKAGE_DIRECTORY = Path(__file__).resolve().parents[1]
 CONFIG = SessionConfig(silence_timeout=30, login_timeout=30, retry_interval=0)
@@ -288,3 +289,21 @@ def test_logout_after_a_stop_reports_a_cancel_without_effect(addresses, exchange
     client.wait_for_event(Stopped)
     with pytest.raises(StoppedError, match="cancel"):
         client.log_out()
+
+
+@pytest.mark.parametrize("account_count", [1, 2])
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_moved_account_prevents_the_return(addresses, exchange, monkeypatch, account_count,
+                                           is_moved):
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        with Client(["{}:{}".format(*closed_socket.getsockname()), addresses[0]], "USER", PASSWORD,
+                    account_count=account_count, config=CONFIG) as client:
+            if is_moved:
+                with exchange.lock:
+                    exchange.send_report(Rejected(0, RejectReason.STALE_EPOCH, account_index=1))
+            open_order(client)
+            monkeypatch.setattr(GatewayProbe, "poll_gateway", lambda probe, address: True)
+            has_left = any(isinstance(event, ConnectionClosed) and event.gateway_index == 1
+                           for event in client.poll_events())
+            assert has_left != is_moved

@@ -123,5 +123,19 @@ TEST_F(FailoverTest, LogoutFollowsQueuedRequests) {
   EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kLoggedOut);
 }
 
+TEST_F(FailoverTest, MovedAccountPreventsTheReturnUntilTheNextSession) {
+  complete_login();
+  EXPECT_TRUE(session_.can_move_without_loss());
+  receive_report(ouch::Rejected{.reason = RejectReason::kStaleEpoch, .account_index = 1});
+  EXPECT_FALSE(session_.can_move_without_loss());
+  drop_connection();
+  accept_login();
+  ASSERT_TRUE(session_.are_all_accounts_ready());
+  EXPECT_FALSE(session_.can_move_without_loss());
+  start_move(1);
+  receive_end_marker();
+  EXPECT_TRUE(session_.can_move_without_loss());
+}
+
 }  // namespace
 }  // namespace kestrel

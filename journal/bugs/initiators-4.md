@@ -1,0 +1,18 @@
+# initiators-4: the automatic return took back an account that another login had
+
+Status: fixed.
+
+Found by: a model tester.
+
+Symptom: A login with two accounts failed over, and another login took one of them. When the first gateway was back, the
+first client returned to it with a new session, and the second client stopped.
+
+Cause: Neither library's condition for the return considered moved accounts.
+
+Fix: After the report of a move, the client does not return until its next new session. That includes the login's
+accounts beyond `account_count`, whose reports were ignored. A failover still takes every account, as does a return in
+the second before the report: the protocol has no login for a chosen subset of accounts.
+
+Test: `FailoverTest.MovedAccountPreventsTheReturnUntilTheNextSession` and `test_moved_account_prevents_the_return`.
+
+Cost: Such a client stays away from its first gateway.
