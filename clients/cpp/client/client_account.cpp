@@ -133,6 +133,7 @@ SubmitResult<> ClientAccount::allocate_order_id(OrderId& order_id) {
   }
   next_order_id_ = OrderId{to_underlying(order_id) + 1};
   min_order_id_ = next_order_id_;
+  is_id_restart_due_ = false;
   return {};
 }
 
@@ -277,8 +278,11 @@ void ClientAccount::confirm_order(ClientOrder& order, ouch::OrderState state,
 void ClientAccount::reduce_order(ClientOrder& order, Quantity quantity) {
   if (quantity < order.open_quantity) {
     order.open_quantity -= quantity;
-  } else {
-    orders_.erase_order(order, failed_replaces_);
+    return;
+  }
+  orders_.erase_order(order, failed_replaces_);
+  if (is_id_restart_due_ && orders_.get_order_count() == 0) [[unlikely]] {
+    restart_order_ids(OrderId{1});
   }
 }
 

@@ -151,6 +151,7 @@ class alignas(64) ClientAccount {
   OrderId min_order_id_{1};  // Lower than the next only before a day's first request.
   std::uint8_t account_index_;
   State state_ = State::kDisconnected;
+  bool is_id_restart_due_ = false;                 // Waits for the previous day's orders to close.
   std::vector<ouch::EnterOrder> failed_replaces_;  // Empty between reports.
   std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
   std::size_t pending_balance_query_count_ = 0;

@@ -80,6 +80,10 @@ void ClientAccount::on_day_start() {
   }
   trading_day_ += trading_day_ != 0 ? 1 : 0;
   // An unanswered request may have reached the gateway after the open, and used its id today.
+  // An open order only occupies its id until its expiry, which a query's answer can overtake.
+  is_id_restart_due_ = std::ranges::all_of(orders_.get_sorted_orders(), [](const auto* order) {
+    return order->state == ClientOrder::State::kOpen;
+  });
   has_previous_day_requests_ = orders_.get_order_count() > 0;
   if (!has_previous_day_requests_) {
     restart_order_ids(OrderId{1});
@@ -88,6 +92,7 @@ void ClientAccount::on_day_start() {
 
 // Automatic ids keep rising, so that they stay unique for the application, until half are used.
 void ClientAccount::restart_order_ids(OrderId first_order_id) {
+  is_id_restart_due_ = false;
   min_order_id_ = first_order_id;
   if (next_order_id_ > OrderId{INT32_MAX}) {
     next_order_id_ = first_order_id;
@@ -186,9 +191,8 @@ void ClientAccount::buffer_open_order(const ouch::Accepted& report) {
 
 void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker) {
   const std::unique_ptr<Restatement> restatement = std::move(restatement_);
-  const bool is_new_day =
-      end_marker.execution_cursor && trading_day_ != 0 && trading_day_ != end_marker.trading_day;
-  if (is_new_day) {
+  const bool is_new_day = trading_day_ != 0 && trading_day_ != end_marker.trading_day;
+  if (end_marker.execution_cursor && (is_new_day || is_id_restart_due_)) {
     restart_order_ids(end_marker.next_order_id);
   }
   // An id that no engine has seen would leave a gap.

@@ -49,6 +49,7 @@ class Account:
         self._epoch = 0  # The newest known to be this client's; 0 if unknown.
         self._trading_day = 0  # Of the table's orders; 0 if unknown.
         self._has_previous_day_requests = False
+        self._is_id_restart_due = False  # Waits for the previous day's orders to close.
 
     def is_resumable(self) -> bool:
         """A resume resends requests. A query has no id; a resend must keep its outcome."""
@@ -80,6 +81,7 @@ class Account:
         self._send_request(request)
         self._table.insert_request(request)
         self.next_order_id = self._min_order_id = request.order_id + 1
+        self._is_id_restart_due = False
         return request.order_id
 
     def reduce_order(self, request: CancelOrder | ModifyOrder) -> None:
@@ -155,6 +157,9 @@ class Account:
             return  # The next end marker has the day.
         self._trading_day += 1 if self._trading_day else 0
         # An unanswered request may have reached the gateway after the open, and used its id today.
+        # An open order only occupies its id until its expiry, which a query's answer can overtake.
+        self._is_id_restart_due = not any(
+            order.pending_request for order in self._table.orders.values())
         self._has_previous_day_requests = bool(self._table.orders)
         if not self._has_previous_day_requests:
             self._restart_order_ids(1)
@@ -178,6 +183,7 @@ class Account:
 
     def _restart_order_ids(self, first_order_id: int) -> None:
         """Automatic ids keep rising, and so stay unique, until half of them are used."""
+        self._is_id_restart_due = False
         self._min_order_id = first_order_id
         if self.next_order_id >= 2**31:
             self.next_order_id = first_order_id
@@ -241,6 +247,8 @@ class Account:
             self._send_original_cancel(report.order_id)
         self._emit_event(report)
         self._table.apply_report(report)
+        if self._is_id_restart_due and not self._table.orders:
+            self._restart_order_ids(1)
 
     def _is_resolved(self, order_id: int) -> bool:
         return order_id < self.next_order_id and order_id not in self._table.orders
@@ -258,9 +266,8 @@ class Account:
 
     def _finish_recovery(self, restatement: _Restatement, end_marker: AccountQueryResponse) -> None:
         self._restatement = None
-        is_new_day = (end_marker.execution_cursor is not None
-                      and self._trading_day not in (0, end_marker.trading_day))
-        if is_new_day:
+        is_new_day = self._trading_day not in (0, end_marker.trading_day)
+        if end_marker.execution_cursor is not None and (is_new_day or self._is_id_restart_due):
             self._restart_order_ids(end_marker.next_order_id)
         if end_marker.execution_cursor is not None:  # An id that no engine has seen leaves a gap.
             self._min_order_id = min(self._min_order_id, _FIRST_DENSE_ORDER_ID)

@@ -71,13 +71,15 @@ def test_modify_is_resent_until_it_has_taken_effect():
 
 def test_ids_may_restart_only_if_no_request_crosses_the_open():
     account = RecordedAccount().account
+    account.submit_request(EnterOrder(2))
     account.on_day_start()
     assert not account.is_resumable()
+    account.on_report(Rejected(2))
     account.on_report(Canceled(1, 9))
-    with pytest.raises(ValueError, match="below 2"):
+    with pytest.raises(ValueError, match="below 3"):
         account.submit_request(EnterOrder(1))
     account.on_day_start()
-    assert account.next_order_id == 2
+    assert account.next_order_id == 3
     assert account.submit_request(EnterOrder(1)) == 1
 
 
@@ -209,3 +211,26 @@ def test_only_a_full_cancel_of_a_rejected_replace_chain_applies_to_the_original_
     recorded.account.on_report(Rejected(2))
     assert recorded.requests[1:] == expected_requests
     assert recorded.account.has_pending_reductions() == bool(expected_requests)
+
+
+@pytest.mark.parametrize("has_new_session", [False, True])
+def test_ids_may_restart_after_an_expiry_that_follows_the_open(has_new_session):
+    recorded = RecordedAccount()
+    recorded.account.on_day_start()
+    with pytest.raises(ValueError, match="below 2"):
+        recorded.account.submit_request(EnterOrder(1))
+    if has_new_session:
+        recorded.start_session()
+        recorded.send_marker(1, trading_day=2)
+    else:
+        recorded.account.on_report(Canceled(1, 9))
+    assert recorded.account.submit_request(EnterOrder(1)) == 1
+
+
+def test_request_between_the_open_and_the_expiry_prevents_the_restart_of_ids():
+    account = RecordedAccount().account
+    account.on_day_start()
+    account.on_report(Rejected(account.submit_request(EnterOrder())))
+    account.on_report(Canceled(1, 9))
+    with pytest.raises(ValueError, match="below 3"):
+        account.submit_request(EnterOrder(1))

@@ -61,5 +61,29 @@ TEST_F(ClientTradingDayTest, UnansweredOrderMayHaveExecutedOnTheNewDay) {
   EXPECT_EQ(take_events(), (Events{"executed 1 x100", "resolved 1 executed 0/100", "ready"}));
 }
 
+TEST_F(ClientTradingDayTest, ExplicitIdsMayRestartAfterAnExpiryThatFollowsTheOpen) {
+  const OrderId order_id = open_order();
+  receive_report(ouch::SystemEvent{});
+  EXPECT_EQ(session_.enter_order({order_id}).error(), SubmitError::kInvalidOrderId);
+  receive_report(ouch::Canceled{.order_id = order_id, .quantity = 100});
+  EXPECT_EQ(session_.enter_order({order_id}), order_id);
+}
+
+TEST_F(ClientTradingDayTest, ExplicitIdsMayRestartIfANewSessionResolvesTheExpiry) {
+  const OrderId order_id = open_order();
+  receive_report(ouch::SystemEvent{});
+  start_move(1);
+  receive_marker(2, OrderId{1});
+  EXPECT_EQ(session_.enter_order({order_id}), order_id);
+}
+
+TEST_F(ClientTradingDayTest, RequestBetweenTheOpenAndTheExpiryPreventsTheRestartOfIds) {
+  const OrderId order_id = open_order();
+  receive_report(ouch::SystemEvent{});
+  receive_execution(open_order(), 100);
+  receive_report(ouch::Canceled{.order_id = order_id, .quantity = 100});
+  EXPECT_FALSE(session_.enter_order({order_id}));
+}
+
 }  // namespace
 }  // namespace kestrel
