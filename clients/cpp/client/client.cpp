@@ -83,6 +83,13 @@ void Client::poll(Duration timeout) {
   }
 }
 
+// Only on_poll writes the login request, because the login's deadline depends on that time.
+void Client::flush() {
+  if (is_logged_in()) {
+    ClientSession::flush();
+  }
+}
+
 void Client::poll_once(Duration timeout) {
   flush();
   if (process_events() || timeout <= 0s) {

@@ -36,6 +36,9 @@ class Client : private ClientSession {
   /// Sends queued requests, waits at most `timeout` for input, and delivers it to the listener.
   void poll(Duration timeout);
 
+  /// Sends queued requests.
+  void flush();
+
   /// Polls until `condition` holds. Fails if `timeout` expires or the session stops first.
   [[nodiscard]] Result<> wait_until(const std::function<bool()>& condition, Duration timeout);
   [[nodiscard]] Result<> wait_until_ready(Duration timeout);
@@ -51,7 +54,6 @@ class Client : private ClientSession {
   using ClientSession::cancel_order;
   using ClientSession::cancel_orders;
   using ClientSession::enter_order;
-  using ClientSession::flush;
   using ClientSession::modify_order;
   using ClientSession::query_balance;
   using ClientSession::replace_order;

@@ -90,6 +90,7 @@ class ClientSession {
   /// Returns when on_poll next has a timer to run. Every other call may change it.
   [[nodiscard]] MonotonicTime get_poll_deadline() const;
 
+  [[nodiscard]] bool is_logged_in() const { return state_ == State::kLoggedIn; }
   [[nodiscard]] bool is_account_ready(std::uint8_t account_index) const {
     return accounts_.at(account_index).is_ready();
   }

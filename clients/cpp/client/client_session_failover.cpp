@@ -26,6 +26,14 @@ void ClientSession::on_poll(MonotonicTime now) {
   if (stop_reason_) {
     return;
   }
+  if (state_ == State::kLoggingIn && !is_login_written_) {
+    // The first poll after the connect may be at the deadline. The gateway needs time to answer.
+    flush();
+    if (is_login_written_) {
+      deadline_ =
+          std::max(deadline_, now + std::min(config_.silence_timeout, config_.login_timeout));
+    }
+  }
   if (state_ != State::kDisconnected && now >= deadline_) {
     on_timeout(now);
   }

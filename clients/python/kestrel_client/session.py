@@ -97,13 +97,18 @@ class Session:
             self._send_packet(soup.encode_packet(soup.CLIENT_HEARTBEAT))
         if self._is_logged_in:
             timeout = min(timeout, self._heartbeat_deadline - now)
+        was_login_written = self._connection.has_written
         self._transfer_data(self._connection, min(timeout, self._deadline - now))
+        if self._connection is not None and self._connection.has_written and not was_login_written:
+            # The first poll after the connect may be at the deadline. The answer needs time.
+            answer_timeout = min(self._config.silence_timeout, self._config.login_timeout)
+            self._deadline = max(self._deadline, time.monotonic() + answer_timeout)
         # `now` precedes the read, so a pause of this process does not count as silence.
         if self._connection is not None and now >= self._deadline:
             self._on_timeout(now)
 
     def flush_output(self) -> None:
-        if self._connection is not None and not self.is_batching:
+        if self._connection is not None and self._is_logged_in and not self.is_batching:
             self._connection.flush()
 
     def move_to_gateway(self, gateway_index: int) -> None:

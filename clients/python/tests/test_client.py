@@ -14,6 +14,7 @@ from kestrel_client import (
     NotReadyError, OrderResolution, Rejected, RejectReason, ResolvedState, SessionConfig, Side,
     Stopped, StoppedError, StopReason, UnknownOrderError, soup,
 )
+from kestrel_client.connection import Connection
 from kestrel_client.probe import GatewayProbe
 
 PACKAGE_DIRECTORY = Path(__file__).resolve().parents[1]
@@ -307,3 +308,16 @@ def test_moved_account_prevents_the_return(addresses, exchange, monkeypatch, acc
             has_left = any(isinstance(event, ConnectionClosed) and event.gateway_index == 1
                            for event in client.poll_events())
             assert has_left != is_moved
+
+
+def test_login_that_is_written_at_its_deadline_can_be_answered(addresses, exchange, monkeypatch):
+    client = Client(addresses, "USER", PASSWORD, config=CONFIG)
+    with monkeypatch.context() as patch:
+        patch.setattr(Connection, "flush", lambda connection: None)  # As during the TCP handshake.
+        client.poll_events()
+    monkeypatch.setattr(time, "monotonic",
+                        lambda get_time=time.monotonic: get_time() + CONFIG.login_timeout)
+    with exchange.lock:  # Delays Login Accepted.
+        assert client.poll_events() == []
+    with client:
+        assert client.gateway_index == 0

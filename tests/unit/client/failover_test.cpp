@@ -137,5 +137,24 @@ TEST_F(FailoverTest, MovedAccountPreventsTheReturnUntilTheNextSession) {
   EXPECT_TRUE(session_.can_move_without_loss());
 }
 
+TEST_F(FailoverTest, LoginThatIsWrittenAtItsDeadlineGetsOneSilenceTimeout) {
+  transport_.max_write_size = 0;
+  advance_time(0s);
+  transport_.max_write_size = SIZE_MAX;
+  advance_time(kConfig.login_timeout);
+  advance_time(kConfig.silence_timeout - 1ns);
+  EXPECT_EQ(transport_.gateway_index, 0);
+  EXPECT_TRUE(transport_.login);
+  advance_time(1ns);
+  EXPECT_EQ(transport_.gateway_index, 1);
+}
+
+TEST_F(FailoverTest, LoginThatCannotBeWrittenFailsAtLoginTimeout) {
+  transport_.max_write_size = 0;
+  advance_time(0s);
+  advance_time(kConfig.login_timeout);
+  EXPECT_EQ(transport_.gateway_index, 1);
+}
+
 }  // namespace
 }  // namespace kestrel
