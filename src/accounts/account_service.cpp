@@ -34,7 +34,7 @@ AccountService::AccountService(const NodeContext& context, Disk& disk)
     : context_{context},
       disk_{disk},
       table_{context.genesis},
-      receiver_{context, [this](EventSpan events, Sequence) { apply_events(events); }},
+      receiver_{context, [this](EventSpan events, Sequence) { table_.apply_events(events); }},
       checkpoints_{disk, kCheckpointName, kCheckpointVersion},
       saved_sequence_{get_base_sequence(context.genesis)},
       snapshot_count_{
@@ -55,10 +55,6 @@ void AccountService::on_datagram(const Datagram& datagram, ClockReading now) {
       break;
     case MessageKind::kLedgerTransfer:
       is_valid = !is_ready_ || send_page(datagram.source, datagram.payload);
-      break;
-    case MessageKind::kBarrierRequest:
-      context_.transport.send(datagram.source, MessageKind::kBarrierReply,
-                              to_bytes(BarrierReply{.credentials = credentials_}), {});
       break;
     case MessageKind::kSnapshotReply:
       on_transfer_reply(datagram, now.monotonic);
@@ -92,15 +88,6 @@ MonotonicTime AccountService::get_next_deadline(MonotonicTime now) const {
 }
 
 void AccountService::on_stop() { save_checkpoint(); }
-
-void AccountService::apply_events(EventSpan events) {
-  table_.apply_events(events);
-  for (const StreamEvent& event : events) {
-    if (event.type == EventType::kCredentialChanged) [[unlikely]] {
-      credentials_.add_event(event);
-    }
-  }
-}
 
 /// The ledgers can be recomputed, so an unusable checkpoint only costs time.
 void AccountService::load_checkpoint() {

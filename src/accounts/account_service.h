@@ -33,7 +33,6 @@ class AccountService final : public Node {
   [[nodiscard]] const LedgerTable& get_ledger_table() const { return table_; }
 
  private:
-  void apply_events(EventSpan events);
   void load_checkpoint();
   void install_ledgers(const LedgerCopy& copy);
   void save_checkpoint();
@@ -49,7 +48,6 @@ class AccountService final : public Node {
   NodeContext context_;
   Disk& disk_;
   LedgerTable table_;
-  CredentialSequences credentials_;  // Of the events that this process has applied.
   StreamReceiver receiver_;
   CheckpointStore checkpoints_;
   /// Reused, because page faults would take longer than the copy.

@@ -111,6 +111,9 @@ void Engine::save_state(CheckpointWriter& checkpoint) const {
   matcher_.save_state(checkpoint);
   accounts_.save_state(checkpoint);
   orders_.save_state(checkpoint);
+  if (credentials_.select_changed_classes({}) != 0) {  // Earlier releases' checkpoints end here.
+    save_field(checkpoint, credentials_.sequences);
+  }
 }
 
 void Engine::load_state(Bytes& checkpoint) {
@@ -122,6 +125,10 @@ void Engine::load_state(Bytes& checkpoint) {
   matcher_.load_state(checkpoint);
   accounts_.load_state(checkpoint);
   orders_.load_state(checkpoint);
+  credentials_ = {};
+  if (!checkpoint.empty()) {
+    load_field(checkpoint, credentials_.sequences);
+  }
   orders_.reserve_accounts(accounts_.get_account_count());
   for (std::uint16_t index = 0; const InstrumentRules& rules : market_.get_instruments()) {
     orders_.add_instrument(InstrumentId{index++}, std::max(rules.tick_size, Price{1}));
@@ -262,6 +269,11 @@ void Engine::on_gateway_message(GatewayId gateway_id, Bytes message) {
   } else if (type == MessageType::kDayRequest) {
     channels_.send_message(make_gateway_node(gateway_id),
                            DayReply{.day_number = market_.get_day_number()});
+  } else if (type == MessageType::kCredentialRequest) {
+    const Sequence sequence = load_value<CredentialRequest>(message).sequence;
+    channels_.send_message(
+        make_gateway_node(gateway_id),
+        CredentialReply{.changed_classes = credentials_.select_changed_classes(sequence)});
   }
 }
 
@@ -455,6 +467,8 @@ void Engine::on_command(const StreamEvent& event) {
     canceler_.cancel_orders(get_account_index(event.account_id),
                             {event.get_body<MassCancelOrder>().instrument_id},
                             CancelReason::kSupervisory);
+  } else if (event.type == EventType::kCredentialChanged) {
+    credentials_.add_event(event);
   } else if (event.account_id != kNoAccount) {
     stamps_.on_control(accounts_.get_control(get_account_index(event.account_id)), event.sequence);
   }

@@ -6,6 +6,7 @@
 #include "engine/fence_handler.h"
 #include "engine/stamp_table.h"
 #include "wire/sequencer_messages.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel {
 
@@ -105,6 +106,7 @@ class Engine final : public Service {
   Metric& open_order_count_;
 
   StampTable stamps_;
+  CredentialSequences credentials_;
   ByteBuffer deferred_buffer_;
   Bytes deferred_messages_;  // What the unfinished command has yet to apply; in deferred_buffer_.
   MassCanceler canceler_{accounts_, orders_, matcher_, steps_};

@@ -66,9 +66,6 @@ void Gateway::on_datagram(const Datagram& datagram, ClockReading now) {
                                      health_.find_unavailable_state() == nullptr, node_.transport);
   } else if (datagram.kind == MessageKind::kExposureReply) [[unlikely]] {
     health_.on_peer_reply(datagram, now.monotonic);
-  } else if (datagram.kind == MessageKind::kBarrierReply &&
-             datagram.source.role == Role::kAccountService) [[unlikely]] {
-    health_.on_credential_changes(datagram);
   } else {
     if (datagram.kind == MessageKind::kSnapshotReply) [[unlikely]] {
       health_.on_snapshot_reply(datagram, now.monotonic);

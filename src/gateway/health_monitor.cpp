@@ -36,7 +36,7 @@ const char* get_unavailable_state(std::size_t engine_index) {
 }  // namespace
 
 HealthMonitor::HealthMonitor(const NodeContext& node, const ChannelClient& sequencer,
-                             std::span<const EngineLink> engines)
+                             std::span<EngineLink> engines)
     : node_{node},
       sequencer_{sequencer},
       engines_{engines},
@@ -99,24 +99,17 @@ void HealthMonitor::on_snapshot_reply(const Datagram& datagram, MonotonicTime no
   }
 }
 
-void HealthMonitor::request_credential_changes(MonotonicTime now) {
-  for (std::size_t index = 0; index < service_links_.size(); ++index) {
-    node_.transport.send(make_account_service_node(index), MessageKind::kBarrierRequest,
-                         to_bytes(BarrierRequest{now, node_.node_id}), {});
+void HealthMonitor::request_credential_changes(Sequence sequence) {
+  if (is_sequencer_down()) {
+    for (EngineLink& engine : engines_) {
+      engine.request_credential_changes(sequence);
+    }
   }
 }
 
-void HealthMonitor::on_credential_changes(const Datagram& datagram) {
-  Bytes payload = datagram.payload;
-  const auto reply = consume_value<BarrierReply>(payload);
-  if (reply && datagram.source.index < service_links_.size()) {
-    service_links_[datagram.source.index].credentials = reply->credentials;
-  }
-}
-
-bool HealthMonitor::has_credential_change(const Username& username, Sequence sequence) const {
-  return std::ranges::any_of(service_links_, [&](const ServiceLink& link) {
-    return link.credentials.get_bound(username) > sequence;
+bool HealthMonitor::is_credential_confirmed(const Username& username, MonotonicTime time) const {
+  return std::ranges::any_of(engines_, [&](const EngineLink& engine) {
+    return engine.is_credential_confirmed(username, time);
   });
 }
 

@@ -16,7 +16,7 @@ namespace kestrel::gateway {
 class HealthMonitor {
  public:
   HealthMonitor(const NodeContext& node, const ChannelClient& sequencer,
-                std::span<const EngineLink> engines);
+                std::span<EngineLink> engines);
 
   void on_group_datagram() { silence_ = Duration{}; }
   /// Handles another gateway's kExposureReply.
@@ -33,11 +33,10 @@ class HealthMonitor {
   }
   /// Returns whether the sequencer is silent, and no other gateway reports that it has every group.
   [[nodiscard]] bool is_sequencer_down() const;
-  /// Asks each account service for the changes of logins that it has seen.
-  void request_credential_changes(MonotonicTime now);
-  void on_credential_changes(const Datagram& datagram);
-  /// Returns whether an account service has reported a change of `username` above `sequence`.
-  [[nodiscard]] bool has_credential_change(const Username& username, Sequence sequence) const;
+  /// If the sequencer is down, asks each engine which logins have changed above `sequence`.
+  void request_credential_changes(Sequence sequence);
+  /// Returns whether any engine gives EngineLink::is_credential_confirmed.
+  [[nodiscard]] bool is_credential_confirmed(const Username& username, MonotonicTime time) const;
 
   /// Returns the state that names the first group that does not answer, or null if all do.
   [[nodiscard]] const char* find_unavailable_state() const;
@@ -48,7 +47,6 @@ class HealthMonitor {
   struct ServiceLink {
     int unanswered_count = 0;      // Of consecutive periodic probes.
     Metric* down_gauge = nullptr;  // Appears at the first fault.
-    CredentialSequences credentials;
   };
 
   /// Probes once a second, because only a login would otherwise use these links.
@@ -56,7 +54,7 @@ class HealthMonitor {
 
   const NodeContext& node_;
   const ChannelClient& sequencer_;
-  std::span<const EngineLink> engines_;
+  std::span<EngineLink> engines_;
   Duration silence_timeout_;
   std::optional<Duration> silence_;  // Of all groups. Absent until the first datagram.
   MonotonicTime last_time_;

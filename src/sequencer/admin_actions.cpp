@@ -17,11 +17,13 @@ bool is_control(const StreamEvent& event) {
 
 }  // namespace
 
-void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account) {
+void AdminActions::commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account,
+                                bool is_login_change) {
   if (event.type == kAccountKilled) {
     suspended_owners_.on_kill(*state_.find_ledger(event.account_id));
   }
-  publish_and_forward(request, event, is_new_account ? 0 : select_engines(event));
+  const bool is_forwarded = event.type == kCredentialChanged ? is_login_change : !is_new_account;
+  publish_and_forward(request, event, is_forwarded ? select_engines(event) : 0);
   if (event.type == kMarketChanged) {
     market_sequence_ = event.sequence;
   } else if (event.type == kAccountKilled) {
@@ -113,7 +115,7 @@ EngineMask AdminActions::select_engines(const StreamEvent& event) const {
   }
   const bool is_market_change = event.type == kMarketChanged;
   if (!is_market_change && !is_control(event) && event.type != kAccountKilled &&
-      event.type != kMassCancelOrdered) {
+      event.type != kMassCancelOrdered && event.type != kCredentialChanged) {
     return 0;
   }
   const MarketState market = is_market_change ? event.get_body<MarketState>() : state_.get_market();

@@ -21,8 +21,10 @@ class AdminActions {
         withdrawals_{withdrawals} {}
 
   /// Records in `request` the last sequence and the engines that its reply has to await. No order
-  /// can exist for an account that `is_new_account`, so its controls are not forwarded.
-  void commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account = false);
+  /// can exist for an account that `is_new_account`, so its controls are not forwarded. If
+  /// `is_login_change`, the engines get the credential's event; see CredentialRequest.
+  void commit_event(CompletedRequest& request, StreamEvent event, bool is_new_account = false,
+                    bool is_login_change = false);
   /// Prepares one account or instrument for a market open. Returns false, and does nothing, if
   /// `index` is past the last.
   [[nodiscard]] bool reset_for_new_day(std::size_t index);

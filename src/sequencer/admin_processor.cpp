@@ -185,7 +185,10 @@ void AdminProcessor::apply_part(std::size_t index) {
   const AccountIndex account_index = state_.get_ledgers().find_index(event->account_id);
   const bool is_new_account =
       account_index != kNoAccountIndex && account_index >= active_->existing_account_count;
-  actions_.commit_event(active_->outcome, *event, is_new_account);
+  // The requests of earlier releases have no hour, so their logs replay unchanged.
+  const AdminRequest& request = active_->batch[index];
+  actions_.commit_event(active_->outcome, *event, is_new_account,
+                        !request.is_new_login && request.request_hour != CyclicHour{});
   if (index + 1 == active_->batch.size()) {
     complete_active_request(kOk);
   }

@@ -49,6 +49,9 @@ enum class MessageType : std::uint8_t {
   kTokenAcquireReply,
   // Engine to gateway.
   kEntryStamp,
+  // Gateway to engine, and back.
+  kCredentialRequest,
+  kCredentialReply,
 };
 
 extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.

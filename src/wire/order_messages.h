@@ -194,6 +194,20 @@ struct EntryStamp {
   WallTime time;
 };
 
+/// Asks which logins have changed above `sequence`. A change is confirmed only once every engine
+/// has applied it, so one engine's reply has all that were confirmed before the request.
+struct CredentialRequest {
+  MessageType type = MessageType::kCredentialRequest;
+  std::array<std::uint8_t, 7> padding{};
+  Sequence sequence{};
+};
+
+struct CredentialReply {
+  MessageType type = MessageType::kCredentialReply;
+  std::array<std::uint8_t, 7> padding{};
+  std::uint64_t changed_classes = 0;  // See CredentialSequences.
+};
+
 /// Each comment names the OrderResponse fields that the outcome sets.
 enum class Outcome : std::uint8_t {
   kAccepted,  // quantity; reference is the order reference number.

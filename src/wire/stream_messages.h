@@ -142,9 +142,12 @@ struct BarrierRequest {
   std::array<std::uint8_t, 4> padding{};
 };
 
-/// The sequence of the newest kCredentialChanged, for each class of usernames.
+/// The sequence of the newest kCredentialChanged, for each class of usernames. Engine checkpoints
+/// store it.
 struct CredentialSequences {
-  std::array<Sequence, 61> sequences{};
+  static constexpr std::size_t kClassCount = 61;
+
+  std::array<Sequence, kClassCount> sequences{};
 
   void add_event(const StreamEvent& event) {
     sequences[get_index(event.get_body<Credential>().username)] = event.sequence;
@@ -153,19 +156,25 @@ struct CredentialSequences {
   [[nodiscard]] Sequence get_bound(const Username& username) const {
     return sequences[get_index(username)];
   }
+  /// Bit i of the result is set if class i has a change above `sequence`.
+  [[nodiscard]] std::uint64_t select_changed_classes(Sequence sequence) const {
+    std::uint64_t mask = 0;
+    for (std::size_t index = 0; index < kClassCount; ++index) {
+      mask |= std::uint64_t{sequences[index] > sequence} << index;
+    }
+    return mask;
+  }
 
- private:
-  [[nodiscard]] std::size_t get_index(const Username& username) const {
+  [[nodiscard]] static std::size_t get_index(const Username& username) {
     std::uint64_t value = 0;
     for (const unsigned char character : username) {
       value = value << 8 | character;
     }
-    return value % sequences.size();
+    return value % kClassCount;
   }
 };
 
-/// MessageKind::kBarrierReply. An account service sets only `credentials`, to the changes that it
-/// has seen. Its reply passes no barrier.
+/// MessageKind::kBarrierReply.
 struct BarrierReply {
   MonotonicTime request_time;
   Sequence last_sequence{};  // No event that was committed before the request is above this.

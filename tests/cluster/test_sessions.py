@@ -3,8 +3,6 @@
 import contextlib
 import socket
 
-import pytest
-
 from kestrel_client import Client, Rejected, RejectReason, SessionConfig, soup
 from kestrel_client.messages import Accepted, AccountQuery, AccountQueryResponse, Executed
 from support.risk_desk import RiskDesk
@@ -51,7 +49,6 @@ def test_library_learns_that_one_of_its_accounts_has_moved(start_cluster):
     client.log_out()
 
 
-@pytest.mark.xfail(reason="journals-4: a partition looks like an outage", strict=False)
 def test_replaced_password_cannot_resume_at_a_gateway_that_hears_only_engines(start_exchange):
     cluster = start_exchange("gateway.client_timeout=5s", options=["--gateways", 1])
     position = open_session(cluster).position

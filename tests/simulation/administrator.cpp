@@ -180,7 +180,8 @@ void Administrator::import_account() {
 void Administrator::disable_login() {
   Credential credential = random_.draw_element(truth_.credentials).second;
   credential.is_enabled = false;
-  client_.submit_event(kCredentialChanged, kNoAccount, credential);
+  client_.submit_request({.request_hour = CyclicHour{1},
+                          .event = make_event(kCredentialChanged, kNoAccount, credential)});
 }
 
 void Administrator::close_market() {

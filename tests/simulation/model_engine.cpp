@@ -56,6 +56,7 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
       return on_fence(gateway_id, load_value<FenceRequest>(message));
     case MessageType::kRateLimitUpdate:
     case MessageType::kDayRequest:
+    case MessageType::kCredentialRequest:
       return;
     case MessageType::kEngineCommand:
       return on_command(load_value<EngineCommand>(message).event);
@@ -235,7 +236,7 @@ void ModelEngine::on_command(const StreamEvent& event) {
     raise_fence(event.account_id, {event.get_body<EpochChange>().epoch});
   } else if (event.type == EventType::kMassCancelOrdered) {
     cancel_account_orders(event.account_id, event.get_body<MassCancelOrder>().instrument_id);
-  } else {
+  } else if (event.type != EventType::kCredentialChanged) {
     control_sequences_[event.account_id] = event.sequence;
   }
 }

@@ -97,6 +97,10 @@ Json describe_fields(const RateLimitUpdate& update) {
 
 Json describe_fields(const DayRequest& /*request*/) { return {{"type", "day_request"}}; }
 
+Json describe_fields(const CredentialRequest& request) {
+  return {{"type", "credential_request"}, {"sequence", request.sequence}};
+}
+
 Json describe_fields(const Trade& trade) {
   return {{"type", "trade"},
           {"match_number", std::to_string(to_underlying(trade.match_number))},
@@ -160,9 +164,10 @@ Json describe_one_of(Bytes message) {
 
 Json describe_message(Bytes message) {
   return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, ModifyRequest, Stamp,
-                         RateLimitUpdate, DayRequest, MassCancelRequest, FenceRequest, Trade,
-                         CommandApplied, EngineCommand, AcquireRequest, LoginAcquireRequest,
-                         TokenAcquireRequest, WithdrawalDecision, AdminRequest>(message);
+                         RateLimitUpdate, DayRequest, CredentialRequest, MassCancelRequest,
+                         FenceRequest, Trade, CommandApplied, EngineCommand, AcquireRequest,
+                         LoginAcquireRequest, TokenAcquireRequest, WithdrawalDecision,
+                         AdminRequest>(message);
 }
 
 Json describe_v1_message(Bytes message) {

@@ -4,11 +4,13 @@
 #include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <utility>
 
 #include "channel/channel_client.h"
 #include "gateway/account/release_bound.h"
 #include "gateway/account/request_window.h"
 #include "wire/order_messages.h"
+#include "wire/stream_messages.h"
 
 namespace kestrel::gateway {
 
@@ -70,6 +72,23 @@ class EngineLink {
   void on_day_reply(std::uint32_t day_number) {
     day_number_ = day_number;
     day_request_time_ = now_.monotonic + (is_day_overdue() ? kDayRequestInterval : Duration{});
+  }
+
+  /// Asks which logins have changed above `sequence`, unless such a request is unanswered.
+  void request_credential_changes(Sequence sequence) {
+    if (!credential_request_time_) {
+      credential_request_time_ = now_.monotonic;
+      channel_.send_message(CredentialRequest{.sequence = sequence});
+    }
+  }
+  void on_credential_reply(const CredentialReply& reply) {
+    answered_credential_request_time_ = std::exchange(credential_request_time_, std::nullopt);
+    changed_credential_classes_ = reply.changed_classes;
+  }
+  /// Returns whether the gateway has every change of `username` that was confirmed before `time`.
+  [[nodiscard]] bool is_credential_confirmed(const Username& username, MonotonicTime time) const {
+    return answered_credential_request_time_ >= time &&
+           !changed_credential_classes_[CredentialSequences::get_index(username)];
   }
 
   /// An engine restates the account's whole book for each fence. So if it `may_wait`, a fence waits
@@ -140,6 +159,7 @@ class EngineLink {
       window_ = {};
       fences_.clear();
       day_request_time_ = now;
+      credential_request_time_.reset();
       is_stamp_queued_ = false;
     }
     const LogTime log_time = channel_.get_log_time();
@@ -199,6 +219,9 @@ class EngineLink {
   boost::circular_buffer<PendingRequest> pending_requests_{256};
   ChannelClient channel_;
   boost::unordered_flat_map<AccountId, Fences> fences_;
+  std::optional<MonotonicTime> credential_request_time_;  // Of the unanswered one.
+  std::optional<MonotonicTime> answered_credential_request_time_;
+  std::bitset<CredentialSequences::kClassCount> changed_credential_classes_;  // In that answer.
 };
 
 }  // namespace kestrel::gateway

@@ -23,7 +23,6 @@ constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal
 constexpr Duration kMaxCurrentInputAge = 50ms;
 constexpr Duration kMaxBacklogDuration = 1s;  // Input of a pause is read within it.
 constexpr Duration kMaxStartDuration = 100ms;
-constexpr Duration kServiceReplyTimeout = 50ms;
 // The client libraries request this session before they leave a working one for this gateway.
 constexpr soup::SessionName kProbeSessionName = *pad_text<soup::SessionName>("PROBE");
 
@@ -76,8 +75,8 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
                                                      stream_.request_read_barrier(), arrival,
                                                      estimate_max_arrival_time(connection)});
   if (sessions_.contains(request->session_name)) {
-    health_.request_credential_changes(now_.monotonic);
-    (*connection.pending_login)->service_reply_deadline = now_.monotonic + kServiceReplyTimeout;
+    health_.request_credential_changes(stream_.get_applied_sequence());
+    (*connection.pending_login)->read_time = now_.monotonic;
   }
   return true;
 }
@@ -142,20 +141,19 @@ void SessionServer::decide_delayed_logins() {
   }
 }
 
-// Logged-in accounts can cancel during a gap, and without the sequencer. In the latter case the
-// session gains nothing that it would have lacked without its disconnect, and on_credential_changed
-// completes the check. The account services may still have the stream, so they can veto it.
+// Logged-in accounts can cancel during a gap, and without the sequencer. In the latter case an
+// engine has every confirmed change of the login, and on_credential_changed handles the others.
 void SessionServer::admit_resume_early(LoginIterator login) {
   if (login->check_time || !sessions_.contains(login->request.session_name)) {
     return;
   }
   const Username& username = login->request.username;
   if (stream_.has_current_credential(login->barrier, username) ||
-      (health_.is_sequencer_down() && now_.monotonic >= login->service_reply_deadline &&
-       !health_.has_credential_change(username, stream_.get_applied_sequence()))) {
+      (health_.is_sequencer_down() &&
+       health_.is_credential_confirmed(username, login->read_time))) {
     return admit_login(login);
   }
-  health_.request_credential_changes(now_.monotonic);
+  health_.request_credential_changes(stream_.get_applied_sequence());
 }
 
 void SessionServer::admit_login(LoginIterator login) {

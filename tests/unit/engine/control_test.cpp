@@ -51,6 +51,18 @@ TEST_F(EngineTest, NewSessionDoesNotInheritAStamp) {
   EXPECT_THAT(take_responses(), ElementsAre("rejected:10c 0/1 0 released 100"));
 }
 
+TEST_F(EngineTest, LoginChangesSurviveACheckpoint) {
+  const Username username = *pad_text<Username>("TRADER");
+  send_command(7, EventType::kCredentialChanged, kNoAccount, Credential{username});
+  restart_from_checkpoint();
+  const auto fetch_changed_classes = [&](std::uint64_t sequence) {
+    send_message(CredentialRequest{.sequence = Sequence{sequence}}, kGatewayB);
+    return harness_.take_messages<CredentialReply>(kGatewayB).at(0).changed_classes;
+  };
+  EXPECT_EQ(fetch_changed_classes(6), std::uint64_t{1} << CredentialSequences::get_index(username));
+  EXPECT_EQ(fetch_changed_classes(7), 0);
+}
+
 TEST_F(EngineTest, ControlRejectsOnlyItsAccountsOrdersWithOlderStamps) {
   send_stamp(6);
   send_stamp(9, kGatewayB);

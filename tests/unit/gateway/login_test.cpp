@@ -13,11 +13,15 @@ constexpr ouch::AccountQuery kRestatedQuery{.is_restated = true};
 
 class LoginTest : public GatewayTest {
  protected:
-  void reset_password() {
+  Credential make_new_credential() {
     Credential credential = make_credential("TRADER");
     credential.password_hash =
         hash_password(config.password_key, credential.username, kNewPassword);
-    change_reference_data(EventType::kCredentialChanged, credential);
+    return credential;
+  }
+
+  void reset_password() {
+    change_reference_data(EventType::kCredentialChanged, make_new_credential());
   }
 
   void delay_input_from(Role role) {
@@ -130,11 +134,13 @@ TEST_F(LoginTest, ResumeWithoutSequencerCanCancelAndEndsIfItsPasswordWasReset) {
   TestClient first = start_session();
   first.execute_requests(make_buy(1, 1));
   get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
-    return source.role == Role::kSequencer &&
-           (destination.role == Role::kGateway || destination.role == Role::kAccountService);
+    return source.role == Role::kSequencer && destination.role != Role::kSequencer &&
+           destination.role != Role::kAdmin;
   });
-  reset_password();
+  const RequestId request_id = get_cluster().send_admin_request(
+      make_event(EventType::kCredentialChanged, kNoAccount, make_new_credential()));
   get_cluster().run_for(1500ms);
+  EXPECT_NE(get_cluster().get_admin_status(request_id), RequestStatus::kOk);
   TestClient second = connect_client(make_resume(first.get_session_name()));
   second.send_requests(make_cancel(1));
   EXPECT_THAT(second.receive_packets(200ms), ElementsAre("login 3", "canceled 1 1 U"));
@@ -142,16 +148,21 @@ TEST_F(LoginTest, ResumeWithoutSequencerCanCancelAndEndsIfItsPasswordWasReset) {
   EXPECT_THAT(second.receive_packets(200ms), ElementsAre(StartsWith("+the login"), "closed"));
 }
 
-TEST_F(LoginTest, ResumeWithoutSequencerWaitsIfAnAccountServiceHasSeenItsLoginChange) {
+TEST_F(LoginTest, ResumeWithoutSequencerWaitsIfAnEngineHasItsLoginChange) {
   TestClient first = start_session();
   soup::LoginRequest unchanged = make_resume(start_session("LARGE").get_session_name());
   unchanged.username = *pad_text<Username>("LARGE");
-  start_sequencer_outage();
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kSequencer &&
+           (destination.role == Role::kGateway || destination.role == Role::kAccountService);
+  });
   get_cluster().run_for(1500ms);
-  reset_password();
+  // The engines' replies for this resume predate the reset.
   EXPECT_THAT(connect_client(unchanged).receive_packets(200ms), ElementsAre("login 2"));
+  reset_password();
   TestClient second = connect_client(make_resume(first.get_session_name()));
   EXPECT_THAT(second.receive_packets(1s), IsEmpty());
+  EXPECT_THAT(connect_client(unchanged).receive_packets(200ms), ElementsAre("login 2"));
   get_cluster().set_delay_filter({});
   EXPECT_THAT(second.receive_packets(200ms), ElementsAre("JA", "closed"));
 }

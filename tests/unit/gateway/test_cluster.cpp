@@ -62,8 +62,10 @@ void TestCluster::set_delay_filter(DatagramFilter filter) {
 
 RequestId TestCluster::send_admin_request(const StreamEvent& event, InstrumentChange change) {
   const RequestId request_id{admin_requests_.size() + 1};
-  admin_requests_[request_id] = {
-      .instrument_change = change, .request_id = request_id, .event = event};
+  admin_requests_[request_id] = {.instrument_change = change,
+                                 .request_hour = get_cyclic_hour(now_.wall),
+                                 .request_id = request_id,
+                                 .event = event};
   admin_channel_->send_message(admin_requests_[request_id]);
   return request_id;
 }
