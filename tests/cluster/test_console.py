@@ -329,7 +329,7 @@ def test_sign_out_works_without_the_node_that_served_the_page(cluster, console):
 
 def test_sequences_above_the_precision_of_a_double_are_exact(cluster, console):
     cluster.run_command("down")
-    start_new_generation(cluster, "--generation=255")
+    start_new_generation(cluster, "--generation=200")
     desk = RiskDesk(cluster)
     console.open_account(1)
     reason = r'wire \" 71776119061217281'
