@@ -27,7 +27,7 @@ ErrorKind get_error_kind(RequestStatus status) {
     case RequestStatus::kSequencesExhausted:
       return {kConflict, "capacity_exceeded"};
     case RequestStatus::kWrongMarketPhase:
-    case RequestStatus::kRepeatedDayEnd:
+    case RequestStatus::kRepeatedDayStart:
       return {kConflict, "wrong_market_phase"};
     case RequestStatus::kRequestIdConflict:
       return {kConflict, "request_id_conflict"};

@@ -130,11 +130,12 @@ ApiResult<Json> list_instruments(Call& call) {
 }
 
 ApiResult<Json> end_day(Call& call) {
-  return submit_phase(call, MarketPhase::kClosing, "only an open day can end, and only once");
+  return submit_phase(call, MarketPhase::kClosing, "only an open day can end");
 }
 
 ApiResult<Json> start_day(Call& call) {
-  return submit_phase(call, MarketPhase::kOpen, "the previous day must have ended");
+  return submit_phase(call, MarketPhase::kOpen,
+                      "the previous day must have ended, and a roll applies once");
 }
 
 ApiResult<Json> show_day(Call& call) {

@@ -47,7 +47,7 @@ struct BodyHeader {
   Sequence day_start_sequence{};
   std::uint16_t firm_count = 0;
   std::uint16_t previous_generation_count = 0;
-  CyclicHour unnamed_end_hour{};
+  CyclicHour unnamed_start_hour{};
   std::uint16_t engine_count = 0;
 };
 
@@ -111,7 +111,7 @@ std::string encode_body(const Genesis& genesis, std::uint64_t id) {
                                  .firm_count = static_cast<std::uint16_t>(genesis.firms.size()),
                                  .previous_generation_count = static_cast<std::uint16_t>(
                                      genesis.previous_last_sequences.size()),
-                                 .unnamed_end_hour = genesis.market.unnamed_end_hour,
+                                 .unnamed_start_hour = genesis.market.unnamed_start_hour,
                                  .engine_count = genesis.engine_count}));
   append_raw(body, std::as_bytes(std::span{genesis.firms}));
   append_raw(body, std::as_bytes(std::span{genesis.previous_last_sequences}));
@@ -175,7 +175,7 @@ class BodyDecoder {
       return false;
     }
     genesis.generation = header.generation;
-    genesis.market = {header.day_number, header.phase, header.unnamed_end_hour};
+    genesis.market = {header.day_number, header.phase, header.unnamed_start_hour};
     genesis.engine_count = header.engine_count;
     genesis.id = header.id;
     genesis.day_start_sequence = header.day_start_sequence;

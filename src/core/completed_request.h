@@ -31,7 +31,7 @@ enum class RequestStatus : std::uint8_t {
   kRequestTableFull,
   kSequencesExhausted,
   kUnconfirmed,  // Committed, but an engine has yet to apply it. A final reply follows.
-  kRepeatedDayEnd,
+  kRepeatedDayStart,
 };
 
 using EngineMask = std::uint64_t;  // Bit i stands for engine i.

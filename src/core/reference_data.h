@@ -92,8 +92,8 @@ enum class MarketPhase : std::uint32_t {
 struct MarketState {
   std::uint32_t day_number = 1;
   MarketPhase phase = MarketPhase::kOpen;
-  CyclicHour unnamed_end_hour{};  // See AdminRequest::request_hour.
-  std::uint8_t engine_count = 0;  // 0 leaves it unchanged, as in events of the first release.
+  CyclicHour unnamed_start_hour{};  // See AdminRequest::request_hour.
+  std::uint8_t engine_count = 0;    // 0 leaves it unchanged, as in events of the first release.
   std::uint8_t padding = 0;
 };
 

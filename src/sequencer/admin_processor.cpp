@@ -195,6 +195,12 @@ void AdminProcessor::apply_part(std::size_t index) {
 }
 
 void AdminProcessor::prepare_market_open(std::size_t index) {
+  // This precedes the first reset, so a refused request has published nothing.
+  if (const LedgerStore& ledgers = state_.get_ledgers();
+      is_repeated_start(active_->batch[0], state_.get_market()) && index < ledgers.get_count() &&
+      ledgers.get_ledger(index).filled != Money{}) {
+    return complete_active_request(kRepeatedDayStart);
+  }
   if (!actions_.reset_for_new_day(index)) {
     actions_.commit_event(active_->outcome, active_->market_open);
     complete_active_request(kOk);

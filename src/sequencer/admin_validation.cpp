@@ -178,6 +178,10 @@ RequestStatus complete_binding(StreamEvent& event, const ExchangeState& state) {
   return login->account_ids.size() < kMaxAccountsPerLogin ? kOk : kCapacityExceeded;
 }
 
+bool is_unnamed_start(const AdminRequest& request) {
+  return is_market_open(request.event) && !request.has_day_number && request.request_date != Date{};
+}
+
 RequestStatus complete_market_change(StreamEvent& event, const AdminRequest& request,
                                      const ExchangeState& state) {
   const MarketPhase phase = event.get_body<MarketState>().phase;
@@ -194,12 +198,8 @@ RequestStatus complete_market_change(StreamEvent& event, const AdminRequest& req
   if (request.has_day_number && market.day_number != event.get_body<MarketState>().day_number) {
     return kWrongMarketPhase;
   }
-  if (phase == MarketPhase::kClosing && !request.has_day_number && request.request_date != Date{}) {
-    if (market.unnamed_end_hour != CyclicHour{} &&
-        get_hour_distance(market.unnamed_end_hour, request.request_hour) <= kDayEndRepeatWindow) {
-      return kRepeatedDayEnd;
-    }
-    market.unnamed_end_hour = request.request_hour;
+  if (is_unnamed_start(request)) {
+    market.unnamed_start_hour = request.request_hour;
   }
   market.phase = phase;
   event.set_body(market);
@@ -252,6 +252,12 @@ tl::expected<StreamEvent, RequestStatus> validate_admin_request(const AdminReque
     return tl::unexpected{status};
   }
   return event;
+}
+
+bool is_repeated_start(const AdminRequest& request, const MarketState& market) {
+  return is_unnamed_start(request) && market.unnamed_start_hour != CyclicHour{} &&
+         get_hour_distance(market.unnamed_start_hour, request.request_hour) <=
+             kDayStartRepeatWindow;
 }
 
 DryRun::DryRun(const ExchangeState& source)

@@ -16,6 +16,9 @@ namespace kestrel {
          event.get_body<MarketState>().phase == MarketPhase::kOpen;
 }
 
+/// See AdminRequest::request_hour.
+[[nodiscard]] bool is_repeated_start(const AdminRequest& request, const MarketState& market);
+
 /// Tries the requests of a batch in order, on a copy of only what they name.
 class DryRun {
  public:

@@ -30,9 +30,10 @@ const char* describe_status(RequestStatus status) {
       return "a capacity limit was reached";
     case RequestStatus::kWrongMarketPhase:
       return "the market is in the wrong phase";
-    case RequestStatus::kRepeatedDayEnd:
-      return "the same command ended a day within the last 12 hours; to end the current day too, "
-             "pass its day_number";
+    case RequestStatus::kRepeatedDayStart:
+      return "the same command started a day within the last 12 hours, so the market stays closed; "
+             "to open it and grant the balances again, run `kestrel day start --day-number N`, "
+             "where N is the day_number of `kestrel day show` plus 1";
     case RequestStatus::kRequestIdConflict:
       return "the request id was already used for a different request";
     case RequestStatus::kRequestIdExpired:

@@ -158,7 +158,7 @@ struct KeptFields {
 inline constexpr std::size_t kMaxAdminBatchSize = 100'000;
 
 /// Half the period of a daily job, so that a run counts for the nearer of two days.
-inline constexpr std::chrono::hours kDayEndRepeatWindow{12};
+inline constexpr std::chrono::hours kDayStartRepeatWindow{12};
 
 /// Asks the sequencer to validate, complete and publish `event`. Every outcome but kUnavailable is
 /// final for the request's id: a duplicate gets the original status and sequence.
@@ -176,9 +176,9 @@ struct AdminRequest {
   Flag is_new_login = false;    // kCredentialChanged fails if the login exists.
   Flag is_continued = false;    // The next request belongs to the same batch.
   Flag has_day_number = false;  // kMarketChanged fails unless it ends or starts that day.
-  /// By the sender's clock; 0 in the logs of earlier releases. An end of a day is unnamed if it has
-  /// neither a day number nor a chosen id. Within kDayEndRepeatWindow of the last unnamed one, it
-  /// is a rerun of that job, and gets kRepeatedDayEnd.
+  /// By the sender's clock; 0 in the logs of earlier releases. A start of a day is unnamed if it
+  /// has neither a day number nor a chosen id. Within kDayStartRepeatWindow of the last unnamed
+  /// one, it is a rerun of that job, and gets kRepeatedDayStart if it would reset any `filled`.
   CyclicHour request_hour{};
   RequestId request_id{};
   StreamEvent event;

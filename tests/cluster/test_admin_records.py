@@ -122,8 +122,8 @@ def test_trimmed_history_is_refused_instead_of_omitted(start_exchange):
     desk = RiskDesk(cluster)
 
     def trade_and_export():
-        desk.end_day()
-        desk.apply_action("day start")
+        desk.apply_action("day end")
+        desk.start_day()
         open_session(cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(50_000)
         return cluster.nodes["admin-0"].send_request("GET", "/api/v1/trades/export?through=9")[0]
 

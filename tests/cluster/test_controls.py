@@ -76,7 +76,7 @@ def format_engine_nodes(config_text, engine_index):
 def test_engine_is_added_by_day_start_and_cannot_be_removed_by_the_config(start_exchange):
     cluster = start_exchange()
     desk = RiskDesk(cluster)
-    for command in ["day end", "day start", "day end --day-number 2"]:
+    for command in ["day end", "day start", "day end"]:
         desk.run_command(command)
     closed_day = desk.fetch_json("day show")
     cluster.run_command("down")

@@ -53,9 +53,9 @@ def trim_first_file(cluster):
 
 def roll_day(desk):
     """Return the sequence of the close."""
-    desk.end_day()
+    desk.apply_action("day end")
     sequence = desk.fetch_last_sequence()
-    desk.apply_action("day start")
+    desk.start_day()
     return sequence
 
 

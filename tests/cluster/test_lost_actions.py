@@ -25,8 +25,6 @@ def repeat_actions(cluster, rows):
     for row in rows:
         body = row["arguments"] | {key: row[key] for key in ("account_id", "request_id")
                                    if row.get(key) is not None}
-        if row["action"] == "day end":
-            body["day_number"] = desk.fetch_json("day show")["day_number"]
         needs_kill = (row["action"] == "account withdraw"
                       and not desk.fetch_json("account show", row["account_id"])["killed"])
         if needs_kill:

@@ -7,7 +7,7 @@ import uuid
 import pytest
 
 from support.cluster import Cluster, run_kestrel
-from support.recovery import start_new_generation
+from support.recovery import start_new_generation, trade_and_wait
 from support.risk_desk import RiskDesk
 from test_controls import format_engine_nodes
 
@@ -101,20 +101,21 @@ def test_repeated_roll_with_day_numbers_is_refused(desk):
 
 def test_repeated_roll_without_day_numbers_is_refused(cluster, desk):
     def expect_refused_rerun():
-        assert "day_number" in desk.expect_refusal("wrong_market_phase", "day end")
-        desk.expect_refusal("wrong_market_phase", "day start")
+        trade_and_wait(cluster, 2)
+        desk.run_command("day end")
+        assert "day_number" in desk.expect_refusal("wrong_market_phase", "day start")
 
-    reply = desk.fetch_json("day end")
-    desk.run_command("day start")
-    expect_refused_rerun()
-    assert desk.fetch_json("day end --request-id", reply["request_id"])["duplicate"]
-    for option in ["--day-number=2", "--request-id=close-3"]:
-        desk.run_command("day end", option)
-        desk.run_command("day start")
+    for _ in range(2):  # Without a trade, a rerun grants nothing.
+        desk.run_command("day end")
+        reply = desk.apply_action("day start")
+    for option in ["--day-number=4", "--request-id=open-5"]:
+        expect_refused_rerun()
+        desk.apply_action("day start", option)
+    assert desk.fetch_json("day start --request-id", reply["request_id"])["duplicate"]
     cluster.run_command("down")
     start_new_generation(cluster)
     expect_refused_rerun()
-    assert desk.fetch_json("day show")["day_number"] == 4
+    assert desk.fetch_json("day show")["day_number"] == 5
 
 
 def test_config_option_overrides_the_environment(cluster, desk, start_exchange):

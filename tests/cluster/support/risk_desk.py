@@ -36,9 +36,9 @@ class RiskDesk:
                                                                   result["sequence"])
         return result
 
-    def end_day(self):
-        """End the day, however recently the previous one ended."""
-        return self.apply_action("day end --request-id", uuid.uuid4())
+    def start_day(self):
+        """Start a day, however recently the previous one started."""
+        return self.apply_action("day start --request-id", uuid.uuid4())
 
     def expect_refusal(self, expected_code, command, *arguments):
         """Return the error message."""

@@ -349,31 +349,32 @@ TEST_F(SequencerTest, DayRollResetsFilledOnlyAfterEveryEnginesLastTrade) {
   EXPECT_EQ(events_.back().get_body<MarketState>().day_number, 2U);
 }
 
-TEST_F(SequencerTest, UnnamedDayEndIsRefusedOnlyNearTheLastUnnamedOne) {
+TEST_F(SequencerTest, UnnamedDayStartIsRefusedOnlyNearTheLastUnnamedOne) {
   const auto roll_day = [&](std::uint64_t id, std::uint16_t hour, Date date = Date{1}) {
-    send_message(kAdmin,
-                 AdminRequest{.request_hour = CyclicHour{hour},
-                              .request_id = RequestId{id},
-                              .event = make_event(EventType::kMarketChanged, kNoAccount,
-                                                  MarketState{.phase = MarketPhase::kClosing}),
-                              .request_date = date});
     const auto take_final_status = [&] {
       confirm_commands(0);
       confirm_commands(1);
       return take_reply().status;
     };
-    const RequestStatus status = take_final_status();
-    send_request(100 + id, make_event(EventType::kMarketChanged, kNoAccount, MarketState{}));
+    send_message(make_engine_node(EngineId{1}),
+                 Trade{.quantity = 1, .price = Price{5}, .maker = {kAccount}, .taker = {kAccount}});
+    send_request(100 + id, make_event(EventType::kMarketChanged, kNoAccount,
+                                      MarketState{.phase = MarketPhase::kClosing}));
     take_final_status();
-    return status;
+    send_message(kAdmin, AdminRequest{.request_hour = CyclicHour{hour},
+                                      .request_id = RequestId{id},
+                                      .event = make_event(EventType::kMarketChanged, kNoAccount,
+                                                          MarketState{}),
+                                      .request_date = date});
+    return take_final_status();
   };
   using enum RequestStatus;
   EXPECT_EQ(roll_day(1, 0), kOk);
   EXPECT_EQ(roll_day(2, 0), kOk);  // The log of an earlier release.
   EXPECT_EQ(roll_day(3, UINT16_MAX), kOk);
   EXPECT_EQ(roll_day(3, 1), kOk);  // A duplicate in the next hour.
-  EXPECT_EQ(roll_day(4, UINT16_MAX - 1), kRepeatedDayEnd);
-  EXPECT_EQ(roll_day(5, 12), kRepeatedDayEnd);
+  EXPECT_EQ(roll_day(4, UINT16_MAX - 1), kRepeatedDayStart);
+  EXPECT_EQ(roll_day(5, 12), kRepeatedDayStart);
   EXPECT_EQ(roll_day(6, 12, Date{}), kOk);
   EXPECT_EQ(roll_day(7, 13), kOk);
   EXPECT_EQ(events_.back().get_body<MarketState>().day_number, 6U);
