@@ -1,17 +1,18 @@
-# records-4: one bad block made a replica without a retention limit give up all that its peers had trimmed
+# records-4: a killed account's balance answer stopped advancing
 
 Status: fixed.
 
-Found by: a model tester of the recorded bugs.
+Found by: a model tester.
 
-Symptom: after one corrupt block, intact files were no longer exported or backed up.
+Symptom: after a kill, a withdrawal and a day roll, the session reported the old Balance and the previous day's Filled,
+with their old StreamSequence.
 
-Cause: `JournalBuilder` adopted a peer's whole trimmed range whenever the peers could not supply an event.
+Cause: a gateway does not get a killed account's events, and it loaded no snapshot once one had every trade.
 
-Fix: a peer's trimming is adopted only up to the oldest file that this replica retains. Anything later becomes a hole of
-its own size.
+Fix: every kill probe loads a snapshot. A balance query waits up to 250 ms for one that was requested after its arrival.
+If no account service replies, the answer is still exact at its older StreamSequence.
 
-Test: `TradeJournalTest.ReplicaWithoutRetentionLosesOnlyTheBlockThatItsPeersTrimmed`. Without the fix, the trimmed
-sequence is not 0.
+Test: `KilledLoginTest.BalanceFollowsAWithdrawalAndADayRoll` and
+`KilledLoginTest.BalanceKeepsItsSequenceWhileTheAccountServicesAreUnreachable`.
 
-Cost: none.
+Cost: one snapshot a second for each killed account with a session, and one more round trip for its balance query.

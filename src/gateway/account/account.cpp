@@ -576,8 +576,8 @@ void Account::on_ledger_loaded(const AccountLedger& ledger) {
   activate_if_complete();
 }
 
-void Account::on_killed_ledger_loaded(const AccountLedger& ledger) {
-  kill_fence_.set_ledger(ledger);
+void Account::on_killed_ledger_loaded(const AccountLedger& ledger, MonotonicTime load_time) {
+  kill_fence_.set_ledger(ledger, load_time);
   adopt_final_ledger();
 }
 

@@ -69,8 +69,9 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   }
   /// `ledger` has the account's epoch, and is exact at the applied sequence.
   void on_ledger_loaded(const AccountLedger& ledger);
-  /// The account is killed, so `ledger` is exact only at its own last event.
-  void on_killed_ledger_loaded(const AccountLedger& ledger);
+  /// The account is killed, so `ledger` is exact only at its own last event. It was requested at
+  /// `load_time`.
+  void on_killed_ledger_loaded(const AccountLedger& ledger, MonotonicTime load_time);
   /// The engines do not know the order ids that an earlier generation used today, so numbered
   /// requests wait for set_executed_order_id.
   void await_executed_order_id() { awaits_executed_order_id_ = true; }
@@ -120,6 +121,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   [[nodiscard]] bool has_final_ledger() const {
     return state_ == AccountState::kKilled && kill_fence_.is_ledger_final(ledger_);
   }
+  /// Returns when the newest snapshot of a killed account was requested.
+  [[nodiscard]] MonotonicTime get_killed_load_time() const { return kill_fence_.get_load_time(); }
   /// Returns whether the fence replies and the ledger locate every execution before the session.
   [[nodiscard]] bool can_replay_executions() const {
     return state_ == AccountState::kActive || has_final_ledger();

@@ -44,9 +44,11 @@ class KillFence {
   }
 
   /// `ledger` is a snapshot, which may predate the kill or the last trades.
-  void set_ledger(const AccountLedger& ledger) {
+  void set_ledger(const AccountLedger& ledger, MonotonicTime load_time) {
     ledger_ = std::make_unique<AccountLedger>(ledger);
+    load_time_ = load_time;
   }
+  [[nodiscard]] MonotonicTime get_load_time() const { return load_time_; }
 
   /// Returns the snapshot if it is final, or else null. Until then, the account's exposure belongs
   /// with its old ledger: it may count orders that a later withdrawal knew to be dead.
@@ -59,6 +61,7 @@ class KillFence {
   EngineSet unanswered_engines_;
   MoneyCounter net_reserved_;
   std::unique_ptr<AccountLedger> ledger_;
+  MonotonicTime load_time_;  // When `ledger_` was requested.
 };
 
 }  // namespace kestrel::gateway

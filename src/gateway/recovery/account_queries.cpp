@@ -10,6 +10,8 @@ namespace {
 // A query is rejected only if both limits are reached.
 constexpr std::size_t kMaxWaitingQueries = 1 << 14;
 constexpr std::size_t kGuaranteedQueriesPerAccount = 2;
+// Without a new snapshot by then, a killed account's balance is that of its older StreamSequence.
+constexpr Duration kKilledLedgerTimeout = 250ms;
 
 ouch::ExecutionCursor make_fence_cursor(const Account& account, std::uint8_t generation) {
   ouch::ExecutionCursor cursor{};
@@ -148,9 +150,12 @@ bool AccountQueries::can_answer_oldest_query(const Account& account, const Queue
   if (!account.was_killed_at(arrival_time)) {
     return account.get_state() == AccountState::kActive;
   }
+  if (account.has_final_ledger()) {
+    return !request.is_balance_query || account.get_killed_load_time() >= arrival_time ||
+           context_.now.monotonic - arrival_time >= kKilledLedgerTimeout;
+  }
   // A session that had recovered before the kill does not depend on every engine.
-  return account.has_final_ledger() ||
-         (account.get_reserved() && !request.is_restated && queue.day_replay == DayReplay::kNone);
+  return account.get_reserved() && !request.is_restated && queue.day_replay == DayReplay::kNone;
 }
 
 void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag, EventSpan reports,

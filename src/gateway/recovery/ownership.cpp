@@ -160,15 +160,16 @@ void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& gra
   accounts_.mark_changed(account);
 }
 
-// A snapshot may predate the kill or the last trades, so each probe loads another until one is
-// final.
+// A snapshot may predate the kill or the last trades, and the gateway does not get the account's
+// later events, so each probe loads another.
 void Ownership::on_kill_confirmed(Account& account, Claim& claim, Epoch epoch) {
   if (account.get_state() != AccountState::kKilled) {
     deactivate_account(account, AccountState::kKilled);
   }
   account.confirm_kill(epoch, claim.send_time);
-  if (account.get_client().sink != nullptr && !account.has_final_ledger() &&
+  if (account.get_client().sink != nullptr &&
       !std::exchange(claim.is_loading_killed_ledger, true)) {
+    claim.killed_load_time = context_.now.monotonic;
     stream_.load_ledger(account.get_id());
   }
   accounts_.mark_changed(account);
@@ -176,8 +177,9 @@ void Ownership::on_kill_confirmed(Account& account, Claim& claim, Epoch epoch) {
 
 void Ownership::on_ledger_loaded(Account& account, const AccountLedger& ledger) {
   if (account.get_state() == AccountState::kKilled) {
-    claims_.at(account.get_id()).is_loading_killed_ledger = false;
-    account.on_killed_ledger_loaded(ledger);
+    Claim& claim = claims_.at(account.get_id());
+    claim.is_loading_killed_ledger = false;
+    account.on_killed_ledger_loaded(ledger, claim.killed_load_time);
     return accounts_.mark_changed(account);
   }
   if (ledger.epoch != account.get_epoch()) {

@@ -68,6 +68,7 @@ class Ownership {
     bool cancel_on_disconnect = false;
     bool has_disconnected = false;  // Before the first grant.
     bool is_loading_killed_ledger = false;
+    MonotonicTime killed_load_time;  // When the newest such load started.
   };
 
   struct DelayedCancel {

@@ -137,6 +137,36 @@ TEST_F(KilledLoginTest, BalanceAfterAWithdrawalIsNotPairedWithOrdersInFlight) {
               ElementsAre("balance 1000 reserved 500 filled 0"));
 }
 
+TEST_F(KilledLoginTest, BalanceFollowsAWithdrawalAndADayRoll) {
+  start_session("LARGE").execute_requests(make_sell(1, 2));
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 2));
+  change_account(EventType::kAccountKilled, EpochChange{});
+  client.receive_packets(1500ms);
+  change_account(EventType::kWithdrawal, Transfer{.amount = Money{500}});
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("balance 500 reserved 0 filled 200"));
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  client.receive_packets();
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  EXPECT_THAT(client.execute_requests(kBalanceQuery),
+              ElementsAre("event S", "balance 500 reserved 0 filled 0"));
+}
+
+TEST_F(KilledLoginTest, BalanceKeepsItsSequenceWhileTheAccountServicesAreUnreachable) {
+  change_account(EventType::kAccountKilled, EpochChange{});
+  TestClient client = start_session();
+  client.execute_requests(kBalanceQuery);
+  get_cluster().set_drop_filter([](NodeId /*source*/, NodeId /*destination*/, MessageKind kind) {
+    return kind == MessageKind::kSnapshotReply;
+  });
+  change_account(EventType::kWithdrawal, Transfer{.amount = Money{500}});
+  EXPECT_THAT(client.execute_requests(kBalanceQuery), IsEmpty());
+  ASSERT_THAT(client.receive_packets(300ms), ElementsAre("balance 1000 reserved 0 filled 0"));
+  EXPECT_EQ(client.get_query_answers().back().stream_sequence,
+            client.get_query_answers().front().stream_sequence);
+}
+
 TEST_F(KilledLoginTest, OrderThatRacesAKillAndItsReinstatementGetsAccountKilled) {
   TestClient client = start_session();
   get_cluster().set_delay_filter(select_stream(kGateway0));
