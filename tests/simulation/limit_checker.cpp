@@ -112,22 +112,36 @@ std::size_t LimitChecker::count_open_orders(AccountId account_id, Epoch epoch) c
                                [](const TrueOrder& order) { return order.open_quantity > 0; });
 }
 
-/// Any interval may contain its own length's share of messages, plus a burst of one second's.
-void LimitChecker::check_message_rate(const Decision& decision) {
+Duration LimitChecker::compute_message_cost(const Decision& decision) const {
   Duration cost = Duration::max();
   for (const TrueLedger& ledger : get_ledgers(decision)) {
     const std::uint32_t limit = ledger.limits.max_messages_per_second;
     cost = std::min(cost, limit == 0 ? Duration{} : Duration{1s} / limit);
   }
+  return cost;
+}
+
+/// Any interval may contain its own length's share of messages, plus a burst of one second's.
+void LimitChecker::check_message_rate(const Decision& decision) {
+  const Duration cost = compute_message_cost(decision);
   if (cost == Duration{}) {
     return;
   }
   ++truth_.environment.coverage["sim_approvals_under_rate_limit"];
   std::vector<RateSample>& samples = rate_samples_[decision.account_id];
+  if (!samples.empty()) {
+    // After a raise of the limit, each earlier message counts as one token of the larger bucket.
+    Decision since_last_sample = decision;
+    since_last_sample.min_sequence = samples.back().min_sequence;
+    const Duration min_cost = compute_message_cost(since_last_sample);
+    for (RateSample& sample : samples) {
+      sample.cost = std::min(sample.cost, min_cost);
+    }
+  }
   // One step's approvals are observed by engine, not in the order of their arrival.
   samples.insert(
       std::ranges::upper_bound(samples, decision.arrival_time, {}, &RateSample::arrival_time),
-      {decision.arrival_time, cost});
+      {decision.arrival_time, cost, decision.min_sequence});
   Duration total_cost{};
   for (const RateSample& sample : samples | std::views::reverse) {
     total_cost += sample.cost;

@@ -34,12 +34,15 @@ class LimitChecker {
  private:
   struct RateSample {
     MonotonicTime arrival_time;
-    Duration cost{};  // One second divided by the limit.
+    Duration cost{};  // One second divided by the highest limit since the arrival.
+    Sequence min_sequence{};
   };
 
   /// Returns no ledgers if the ground truth does not yet reach `decision.max_sequence`.
   [[nodiscard]] std::span<const TrueLedger> get_ledgers(const Decision& decision) const;
   [[nodiscard]] std::size_t count_open_orders(AccountId account_id, Epoch epoch) const;
+  /// Returns one second divided by the highest message rate of the decision's ledgers.
+  [[nodiscard]] Duration compute_message_cost(const Decision& decision) const;
   void check_message_rate(const Decision& decision);
 
   GroundTruth& truth_;

@@ -570,8 +570,21 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply,
   reindex_held_requests();
 }
 
-void Account::on_ledger_loaded(const AccountLedger& ledger) {
+bool Account::apply_limits_event(const StreamEvent& event) {
+  AccountLedger ledger = ledger_;
+  const bool is_applied = kestrel::apply_event(ledger, event);
+  set_ledger(ledger);
+  return is_applied;
+}
+
+void Account::set_ledger(const AccountLedger& ledger) {
+  rate_limiter_.change_rate(ledger_.limits.max_messages_per_second,
+                            ledger.limits.max_messages_per_second, context_.now.monotonic);
   ledger_ = ledger;
+}
+
+void Account::on_ledger_loaded(const AccountLedger& ledger) {
+  set_ledger(ledger);
   has_ledger_ = true;
   activate_if_complete();
 }
@@ -585,7 +598,7 @@ void Account::on_killed_ledger_loaded(const AccountLedger& ledger, MonotonicTime
 void Account::adopt_final_ledger() {
   const AccountLedger* const ledger = kill_fence_.find_final_ledger();
   if (ledger != nullptr && ledger->last_sequence >= ledger_.last_sequence) {
-    ledger_ = *ledger;
+    set_ledger(*ledger);
     // A ledger of the genesis has no event, and reflects the earlier generations.
     const Sequence base{
         get_generation_base(get_generation(context_.stream.get_applied_sequence()))};

@@ -64,6 +64,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   [[nodiscard]] bool apply_event(const StreamEvent& event) {
     if (event.type == EventType::kWithdrawal) [[unlikely]] {
       release_withdrawal(event.get_body<Transfer>().request_id);
+    } else if (event.type == EventType::kLimitsChanged && has_ledger_) [[unlikely]] {
+      return apply_limits_event(event);
     }
     return !has_ledger_ || kestrel::apply_event(ledger_, event);
   }
@@ -253,6 +255,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   [[nodiscard]] std::optional<RejectReason> check_expiry(HoldReason reason);
 
   void on_first_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);
+  [[nodiscard]] bool apply_limits_event(const StreamEvent& event);
+  void set_ledger(const AccountLedger& ledger);
   void adopt_final_ledger();
   void activate_if_complete();
 

@@ -24,6 +24,14 @@ class RateLimiter {
     return true;
   }
 
+  /// A higher rate keeps the number of used tokens. A lower one keeps the used fraction of the
+  /// bucket.
+  void change_rate(std::uint32_t old_rate, std::uint32_t new_rate, MonotonicTime now) {
+    if (old_rate != 0 && (new_rate == 0 || new_rate > old_rate) && full_time_ > now) {
+      full_time_ = now + (new_rate == 0 ? Duration{} : (full_time_ - now) * old_rate / new_rate);
+    }
+  }
+
   /// Returns the time from `now` until the bucket is full.
   [[nodiscard]] Duration get_refill_duration(MonotonicTime now) const {
     return std::max(full_time_, now) - now;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -55,6 +57,23 @@ TEST_F(ControlTest, MoveToAnotherGatewayDoesNotRefillTheMessageRateBucket) {
                                    make_cancel(1), make_cancel(2));
   EXPECT_THAT(start_session("TRADER", 1).execute_requests(make_buy(3, 1), make_buy(4, 1)),
               ElementsAre("rejected 4 message_rate_limit", "accepted 3 1"));
+}
+
+TEST_F(ControlTest, RaisedMessageRateKeepsTheCountOfUsedTokens) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 1});
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 3});
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1), make_buy(3, 1), make_buy(4, 1)),
+              ElementsAre("rejected 4 message_rate_limit", "accepted 2 1", "accepted 3 1"));
+}
+
+TEST_F(ControlTest, KnownBugLoginAfterARaisedMessageRateKeepsTheCountOfUsedTokens) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 1});
+  start_session().execute_requests(make_buy(1, 1), make_cancel(1));
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 3});
+  const Packets packets = start_session().execute_requests(make_buy(2, 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("accepted 2 1")), "message_rate_limit");
 }
 
 TEST_F(ControlTest, OrdersThatWaitForALoginHaveTheWholeBurst) {
