@@ -46,6 +46,9 @@ class CheckedGateway final : public Node, private ConnectionTransport {
     exchange_operations();
     return connections_.write(connection_id, bytes);
   }
+  bool has_unread_input(ConnectionId connection_id) override {
+    return connections_.has_unread_input(connection_id);
+  }
   void close(ConnectionId connection_id) override { connections_.close(connection_id); }
 
   NetworkTransport& network_;

@@ -36,6 +36,9 @@ class ConnectionTransport {
   /// Before the first write, returns the time since the client connected, or 0 if that is unknown.
   [[nodiscard]] virtual Duration get_connection_age(ConnectionId /*connection_id*/) { return {}; }
 
+  /// Returns whether bytes have arrived that on_data has yet to deliver.
+  [[nodiscard]] virtual bool has_unread_input(ConnectionId connection_id) = 0;
+
   /// Returns true if on_disconnect is known to follow the connection's remaining input.
   [[nodiscard]] virtual bool has_peer_closed(ConnectionId /*connection_id*/) { return false; }
 

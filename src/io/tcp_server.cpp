@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include "core/ids.h"
 
@@ -245,6 +246,12 @@ Duration TcpServer::get_connection_age(ConnectionId connection_id) {
   ::getsockopt(get_open_connection(connection_id).socket.get(), IPPROTO_TCP, TCP_INFO, &info,
                &size);
   return std::chrono::milliseconds{info.tcpi_last_data_sent};
+}
+
+bool TcpServer::has_unread_input(ConnectionId connection_id) {
+  int byte_count = 0;
+  ::ioctl(get_open_connection(connection_id).socket.get(), FIONREAD, &byte_count);
+  return byte_count > 0;
 }
 
 bool TcpServer::has_peer_closed(ConnectionId connection_id) {

@@ -168,6 +168,8 @@ class PacketReader {
     return make_packet(std::exchange(bytes, bytes.subspan(packet_size)).first(packet_size));
   }
 
+  [[nodiscard]] bool has_partial_packet() const { return !partial_packet_.empty(); }
+
   /// Discards a partial packet, for reuse on a new connection.
   void reset() { partial_packet_.clear(); }
 

@@ -40,6 +40,9 @@ class ObservedGateway final : public Node, private ConnectionHandler, private Co
     gateway_.on_disconnect(connection_id, now);
   }
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
+  bool has_unread_input(ConnectionId connection_id) override {
+    return listener_.has_unread_input(connection_id);
+  }
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override {
     listener_.set_reading_paused(connection_id, is_paused);
   }

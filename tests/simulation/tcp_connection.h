@@ -22,6 +22,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   std::size_t write_bytes(TcpSide side, Bytes bytes);
   /// Returns a prefix of the bytes that have arrived.
   ByteBuffer read_bytes(TcpSide side);
+  bool has_unread_input(TcpSide side) { return get_endpoint(side).arrived_size > 0; }
   /// Returns true once after a short write, when the window has space again.
   bool take_writable_event(TcpSide side);
   bool is_at_end_of_stream(TcpSide side);

@@ -127,6 +127,17 @@ void Session::reject_request(const auto& request, RejectReason reason) {
   send_report(report);
 }
 
+// A reject would be wrong for a resend, and after the start of day it would name a new order.
+void Session::refuse_previous_day_request(const Slot& slot, const auto& request) {
+  if (is_day_start_due && request.order_id > slot.max_previous_day_id) {
+    reject_request(request, RejectReason::kMarketClosed);
+  } else {
+    has_previous_day_input = false;
+    try_report_day_start();  // It tells the client not to resend.
+    abort("the trading day changed while requests were unread");
+  }
+}
+
 template <typename Request>
 void Session::dispatch_request(const Request& request) {
   constexpr bool kIsQuery = std::same_as<Request, ouch::AccountQuery>;
@@ -151,6 +162,12 @@ void Session::dispatch_request(const Request& request) {
     dispatch_query(slot, request);
   } else {
     const ClientRequest converted = convert_request(request);
+    if (converted.type < RequestType::kCancel) {
+      if (has_previous_day_input) [[unlikely]] {
+        return refuse_previous_day_request(slot, request);
+      }
+      slot.max_received_id = std::max(slot.max_received_id, converted.order_id);
+    }
     if (converted.type < RequestType::kCancel && converted.order_id <= slot.max_resent_id &&
         converted.order_id != OrderId{}) [[unlikely]] {
       slot.recovery->on_request(converted, context_.now.wall);
@@ -220,6 +237,8 @@ void Session::on_market_changed(MarketPhase phase) {
       abort("the trading day changed directly after a resume");
     }
     for (Slot& slot : slots_) {
+      slot.max_previous_day_id =
+          std::max(std::exchange(slot.max_received_id, {}), slot.max_resent_id);
       if (slot.recovery && slot.recovery->has_withheld_reports()) {
         abort("the trading day changed during the restatement");
       } else if (slot.recovery) {
@@ -235,7 +254,7 @@ void Session::on_market_changed(MarketPhase phase) {
 }
 
 void Session::try_report_day_start() {
-  if (std::ranges::none_of(slots_, [this](const Slot& slot) {
+  if (!has_previous_day_input && std::ranges::none_of(slots_, [this](const Slot& slot) {
         return context_.accounts.has_previous_day_orders(*slot.account);
       })) {
     report_day_start();

@@ -95,6 +95,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   ReportLog reports;
   std::optional<ConnectionId> connection_id;
   SessionState state = SessionState::kOpen;
+  bool has_previous_day_input = false;  // A copy of its connection's.
   const soup::SessionName name;
   const Username username;
   MonotonicTime resume_deadline;  // Applies while there is no connection.
@@ -103,7 +104,9 @@ class Session final : public Client, public ListHook<DirtyTag> {
  private:
   struct Slot {
     Account* account = nullptr;
-    OrderId max_resent_id{};  // A copy of the recovery's, for the order path.
+    OrderId max_resent_id{};        // A copy of the recovery's, for the order path.
+    OrderId max_received_id{};      // Since the market open.
+    OrderId max_previous_day_id{};  // No higher id was used on the previous day.
     bool is_moved = false;
     bool is_move_due = false;                 // The client has not been told of the move.
     std::unique_ptr<PlainRecovery> recovery;  // Null for a client with a cursor.
@@ -114,12 +117,14 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void dispatch_query(Slot& slot, const ouch::AccountQuery& query);
   /// Rejects a request that cannot use up an order id.
   void reject_request(const auto& request, RejectReason reason);
+  /// `request` has an order id, and was unread at the market open.
+  void refuse_previous_day_request(const Slot& slot, const auto& request);
   /// Takes the accounts of the login that this session does not have yet.
   void open_accounts(const LoginTerms& terms);
   void on_account_moved(std::size_t account_index);
   void report_move(Slot& slot);
   void report_market_phase(MarketPhase phase);
-  /// Waits for the last reports of the previous day, whose order ids the event frees.
+  /// Waits for the last requests and reports of the previous day, whose order ids the event frees.
   void try_report_day_start();
   /// Does nothing unless the event is due.
   void report_day_start();

@@ -75,10 +75,14 @@ void SessionServer::on_data(ConnectionId connection_id, Bytes bytes) {
   const auto result = connection.reader.read_packets(
       bytes, [&](const soup::Packet& packet) { return is_open = on_packet(connection, packet); });
   if (!result) [[unlikely]] {
-    close_with_error(connection, soup::get_error_message(result.error()));
-  } else if (is_open && connection.session != nullptr &&
-             connection.session->pending_counts.total > RequestWindow::kMinSize &&
-             accounts_.is_window_exceeded(connection.session->pending_counts)) [[unlikely]] {
+    is_open = close_with_error(connection, soup::get_error_message(result.error()));
+  }
+  if (is_open && connection.has_previous_day_input) [[unlikely]] {
+    update_previous_day_input(connection);
+  }
+  if (is_open && connection.session != nullptr &&
+      connection.session->pending_counts.total > RequestWindow::kMinSize &&
+      accounts_.is_window_exceeded(connection.session->pending_counts)) [[unlikely]] {
     pause_count_.add();
     paused_connections_.add(connection);
     transport_.set_reading_paused(connection_id, true);
@@ -122,6 +126,11 @@ void SessionServer::on_reference_event(const StreamEvent& event) {
   } else if (event.type == EventType::kMarketChanged) {
     const MarketPhase phase = event.get_body<MarketState>().phase;
     day_start_sequence_ = phase == MarketPhase::kOpen ? event.sequence : day_start_sequence_;
+    for (const auto& connection : connections_) {
+      if (connection && phase == MarketPhase::kOpen) {
+        update_previous_day_input(*connection);
+      }
+    }
     for (auto& [name, session] : sessions_) {
       session.on_market_changed(phase);
       const Connection* const connection = find_connection(session.connection_id);
@@ -129,6 +138,15 @@ void SessionServer::on_reference_event(const StreamEvent& event) {
         session.abort("the trading day changed while requests were unread");
       }
     }
+  }
+}
+
+void SessionServer::update_previous_day_input(Connection& connection) {
+  connection.has_previous_day_input =
+      connection.reader.has_partial_packet() || transport_.has_unread_input(connection.id);
+  if (connection.session != nullptr) {
+    connection.session->has_previous_day_input = connection.has_previous_day_input;
+    connection.session->mark_dirty();  // Its start of day may be due.
   }
 }
 
@@ -466,6 +484,7 @@ void SessionServer::erase_connection(Connection& connection) {
 
 void SessionServer::detach_session(Session& session) {
   session.connection_id.reset();
+  session.has_previous_day_input = false;
   session.resume_deadline = now_.monotonic + config_.gateway.resume_timeout;
   resume_deadlines_.emplace_back(session.resume_deadline, session.name);
   next_deadline_ = std::min(next_deadline_, session.resume_deadline);

@@ -108,7 +108,8 @@ class SessionServer {
     [[nodiscard]] bool is_paused() const { return ListHook<PausedTag>::is_linked(); }
 
     ConnectionId id{};
-    bool is_blocked = false;  // Waiting for on_writable.
+    bool is_blocked = false;              // Waiting for on_writable.
+    bool has_previous_day_input = false;  // It has had unread input ever since the market open.
     Session* session = nullptr;
     MonotonicTime receive_time;
     MonotonicTime send_time;
@@ -120,6 +121,9 @@ class SessionServer {
   };
 
   using Timer = std::pair<MonotonicTime, ConnectionId>;
+
+  /// Sets `has_previous_day_input` to whether any input of `connection` is unread.
+  void update_previous_day_input(Connection& connection);
 
   // Functions that take a connection and return bool return false if they destroyed it.
   bool on_packet(Connection& connection, const soup::Packet& packet);

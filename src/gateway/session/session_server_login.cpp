@@ -386,6 +386,7 @@ void SessionServer::attach_session(Connection& connection, Session& session,
   connection.receive_time = now_.monotonic;
   soup::append_login_accepted(connection.control_output, {session.name, sequence_number});
   session.connection_id = connection.id;
+  session.has_previous_day_input = connection.has_previous_day_input;
   session.mark_dirty();
   spdlog::info("login {} from {} has session {} at sequence number {}", trim_text(session.username),
                format_address(connection.peer_address), trim_text(session.name), sequence_number);

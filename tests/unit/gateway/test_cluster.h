@@ -24,6 +24,7 @@ struct TestSocket {
   bool is_recording = true;  // Otherwise written bytes are discarded.
   bool is_paused = false;
   bool is_closed = false;
+  bool has_unread_input = false;
   bool has_peer_closed = false;
 };
 
@@ -34,6 +35,9 @@ struct TestSockets final : ConnectionTransport {
   }
   Duration get_input_age(ConnectionId connection_id) override {
     return sockets.at(to_underlying(connection_id)).input_age;
+  }
+  bool has_unread_input(ConnectionId connection_id) override {
+    return sockets.at(to_underlying(connection_id)).has_unread_input;
   }
   bool has_peer_closed(ConnectionId connection_id) override {
     return sockets.at(to_underlying(connection_id)).has_peer_closed;

@@ -86,6 +86,14 @@ TEST_F(RingServerTest, PausedConnectionDeliversNothingUntilResumed) {
   EXPECT_EQ(serve_clients(), "order");
 }
 
+TEST_F(RingServerTest, ReportsUnreadInputUntilItIsDelivered) {
+  connect_client();
+  client_.write(to_payload("order"));
+  EXPECT_TRUE(server_->has_unread_input(kFirstId));
+  EXPECT_EQ(serve_clients(), "order");
+  EXPECT_FALSE(server_->has_unread_input(kFirstId));
+}
+
 TEST_F(RingServerTest, ReportWakesASleepingClient) {
   connect_client();
   EXPECT_FALSE(is_client_ready_to_poll());

@@ -176,6 +176,15 @@ TEST_P(TcpServerTest, ResetOfPausedConnectionKeepsItsInput) {
   EXPECT_EQ(received_[kFirstId], "cancel");
 }
 
+TEST_P(TcpServerTest, ReportsUnreadInputUntilItIsDelivered) {
+  const FileDescriptor client = connect_client();
+  EXPECT_FALSE(server_->has_unread_input(kFirstId));
+  ASSERT_EQ(write_socket(client, to_payload("order")), 5);
+  ASSERT_TRUE(wait_until([&] { return server_->has_unread_input(kFirstId); }));
+  ASSERT_TRUE(serve_until([&] { return received_[kFirstId] == "order"; }));
+  EXPECT_FALSE(server_->has_unread_input(kFirstId));
+}
+
 TEST_P(TcpServerTest, ReportsTheAgeOfInputAndACloseBehindIt) {
   FileDescriptor client = connect_client();
   EXPECT_FALSE(server_->has_peer_closed(kFirstId));

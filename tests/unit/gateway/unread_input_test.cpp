@@ -1,0 +1,103 @@
+#include "unit/gateway/gateway_fixture.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using testing::HasSubstr;
+
+/// Input that has reached the gateway's transport, and is unread when the market opens.
+class UnreadInputTest : public GatewayTest {
+ protected:
+  void change_phase(MarketPhase phase) {
+    change_reference_data(EventType::kMarketChanged, MarketState{.phase = phase});
+  }
+
+  /// The next bytes that `client` sends stand for the unread input.
+  void roll_day_with_unread_input(TestClient& client) {
+    change_phase(MarketPhase::kClosing);
+    client.receive_packets();
+    client.get_socket().has_unread_input = true;
+    change_phase(MarketPhase::kOpen);
+    EXPECT_THAT(client.receive_packets(), IsEmpty());
+    client.get_socket().has_unread_input = false;
+  }
+};
+
+TEST_F(UnreadInputTest, IsRejectedBeforeTheStartOfDayAndUsesUpNoOrderId) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  roll_day_with_unread_input(client);
+  client.get_socket().has_unread_input = true;
+  EXPECT_THAT(client.execute_requests(make_buy(2, 1), make_cancel(1)),
+              ElementsAre("rejected 2 market_closed"));
+  client.get_socket().has_unread_input = false;
+  EXPECT_THAT(client.execute_requests(make_replace(2, 3, 1), ouch::MassCancel{OrderId{4}}),
+              ElementsAre("rejected 3 market_closed", "rejected 4 market_closed", "event S"));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(UnreadInputTest, HeartbeatOnlyDelaysTheStartOfDay) {
+  TestClient client = start_session();
+  roll_day_with_unread_input(client);
+  ByteBuffer heartbeat;
+  soup::append_packet(heartbeat, soup::PacketType::kClientHeartbeat);
+  client.send_bytes(heartbeat);
+  EXPECT_THAT(client.receive_packets(1ms), ElementsAre("event S"));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(UnreadInputTest, IncludesAPartlyReadPacket) {
+  TestClient client = start_session();
+  client.execute_requests(ouch::AccountQuery{});
+  ByteBuffer packet;
+  ouch::append_packet(packet, make_buy(1, 1));
+  client.send_bytes(Bytes{packet}.first(5));
+  change_phase(MarketPhase::kClosing);
+  client.receive_packets();
+  change_phase(MarketPhase::kOpen);
+  EXPECT_THAT(client.receive_packets(), IsEmpty());
+  client.send_bytes(Bytes{packet}.subspan(5));
+  EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 1 market_closed", "event S"));
+}
+
+TEST_F(UnreadInputTest, ResendOfAnEarlierSessionsOrderClosesTheSession) {
+  start_session().execute_requests(make_buy(1, 1), make_cancel(1));
+  TestClient client = start_session();
+  roll_day_with_unread_input(client);
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)),
+              ElementsAre("event S", HasSubstr("requests were unread"), "closed"));
+}
+
+TEST_F(UnreadInputTest, ResendOfTheSessionsOwnOrderClosesIt) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  roll_day_with_unread_input(client);
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)),
+              ElementsAre("event S", HasSubstr("requests were unread"), "closed"));
+}
+
+TEST_F(UnreadInputTest, OrderBehindAnAnswerOfTheNewDayClosesTheSession) {
+  TestClient client = start_session();
+  roll_day_with_unread_input(client);
+  EXPECT_THAT(
+      client.execute_requests(kBalanceQuery, make_buy(1, 1)),
+      ElementsAre("event S", StartsWith("balance"), HasSubstr("requests were unread"), "closed"));
+}
+
+TEST_F(UnreadInputTest, OrderBehindAPendingLoginClosesTheSession) {
+  change_phase(MarketPhase::kClosing);
+  get_cluster().run_for(20ms);
+  get_cluster().set_delay_filter([](NodeId /*source*/, NodeId destination, MessageKind /*kind*/) {
+    return destination == kGateway0;
+  });
+  TestClient client = connect_client(make_login("TRADER"));
+  client.get_socket().has_unread_input = true;
+  change_phase(MarketPhase::kOpen);
+  get_cluster().set_delay_filter({});
+  ASSERT_THAT(client.receive_packets(), ElementsAre("login 1", "event S"));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)),
+              ElementsAre(HasSubstr("requests were unread"), "closed"));
+}
+
+}  // namespace
+}  // namespace kestrel::gateway
