@@ -43,6 +43,9 @@ bool PlainRecovery::must_withhold(const ClientReport& report) {
     // The request may be the resend of an order that is live or has executed.
     return report.order_id != OrderId{} && report.order_id <= get_max_resent_id();
   }
+  if (is_suspended_) {
+    return false;
+  }
   // A restated open quantity reflects the order's executions, so it must follow them.
   // Live executions keep their order, because a cursor counts them.
   const bool is_execution = report.type == ReportType::kExecuted;
@@ -85,6 +88,7 @@ void PlainRecovery::discard_rejects() {
 }
 
 void PlainRecovery::suspend_replay() {
+  is_suspended_ = true;
   for (const ClientReport& report : std::exchange(withheld_reports_, {})) {
     due_reports_.push_back(report);
     if (report.type == ReportType::kRejected) {

@@ -83,6 +83,7 @@ class PlainRecovery {
   std::optional<OrderId> highest_order_id_;
   OrderId forgotten_order_id_{};  // The executions of this and lower ids are unknown.
   bool is_finished_ = false;
+  bool is_suspended_ = false;  // No more executions are replayed.
   bool has_replayed_executions_ = false;
   std::size_t restated_count_ = 0;     // Of `withheld_reports_`.
   std::size_t answer_count_ = 0;       // The resends in `answered_ids_`.

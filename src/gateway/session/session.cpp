@@ -337,6 +337,10 @@ inline void Session::encode_report(const ClientReport& report) {
 }
 
 void Session::on_query_answer(ouch::AccountQueryResponse answer) {
+  // Only a moved account answers before its replay has finished.
+  if (Slot& slot = slots_[answer.account_index]; slot.recovery && !slot.recovery->is_finished()) {
+    on_replay_report(slot, {.type = ReportType::kMoved});
+  }
   answer.has_cancel_on_disconnect = cancel_on_disconnect_ && answer.trading_day != 0;
   if (answer.trading_day != 0) {
     report_day_start();  // A client counts the days from its last answer.

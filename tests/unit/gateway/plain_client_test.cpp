@@ -129,6 +129,19 @@ TEST_F(PlainClientTest, AccountThatMovesBeforeItsReplayResolvesNothing) {
   EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 0 stale_epoch", "Z", "closed"));
 }
 
+TEST_F(PlainClientTest, WithheldReportsPrecedeTheBalanceAnswerOfAMovedAccount) {
+  start_session().execute_requests(make_buy(1, 3));
+  start_session("LARGE").execute_requests(make_sell(1, 1));
+  get_cluster().set_drop_filter([](NodeId /*source*/, NodeId destination, MessageKind kind) {
+    return destination == kGateway1 && kind == MessageKind::kSnapshotReply;
+  });
+  TestClient client = start_session("TRADER", 1);
+  ASSERT_THAT(client.execute_requests(kBalanceQuery), IsEmpty());
+  connect_client(make_login("TRADER")).receive_packets();
+  EXPECT_THAT(client.receive_packets(),
+              ElementsAre(StartsWith("open 1 2"), "next 2", "Z", "closed"));
+}
+
 TEST_F(PlainClientTest, LateCursorQueryGetsNoEndMarker) {
   TestClient seller = start_session("LARGE");
   seller.execute_requests(make_sell(1, 1));
