@@ -3,11 +3,24 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/durable_state.h"
+
 namespace kestrel {
 
 using replication::LogScanner;
 
+namespace {
+
+/// Fails if replica.state has an unknown version. A missing or corrupt file is no error.
+Result<> check_directory_version(DiskReader& disk) {
+  KESTREL_RETURN_IF_ERROR(replication::DurableState::read_file_record(disk));
+  return {};
+}
+
+}  // namespace
+
 Result<CommittedLogReader> CommittedLogReader::open(DiskReader& disk) {
+  KESTREL_RETURN_IF_ERROR(check_directory_version(disk));
   CommittedLogReader reader{disk};
   KESTREL_RETURN_IF_ERROR(reader.restart_scan());
   reader.scanner_.reset();  // The first read starts at the segment that seek_to_index selects.
@@ -90,6 +103,7 @@ Result<> CommittedLogReader::restart_scan() {
 }
 
 Result<std::optional<LogSummary>> summarize_log(DiskReader& disk, bool should_verify) {
+  KESTREL_RETURN_IF_ERROR(check_directory_version(disk));
   auto scanner = LogScanner::open(disk, 0);
   KESTREL_RETURN_IF_ERROR(scanner);
   const auto first_indexes = replication::kSegmentNames.list_numbers(disk);

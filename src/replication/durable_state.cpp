@@ -10,7 +10,12 @@ namespace kestrel::replication {
 namespace {
 
 constexpr const char* kFileName = "replica.state";
-constexpr VersionRange kVersions{1, kReplicationFormatVersion};
+/// Also covers the rules by which the directory's log replays. A replica stores it before it
+/// appends an entry, so a build that lacks those rules refuses the directory.
+constexpr std::uint32_t kFileVersion = 3;
+static_assert(kCurrentRuleVersion == RuleVersion::kEntryStamps,
+              "a new RuleVersion needs a new kFileVersion");
+constexpr VersionRange kVersions{1, kFileVersion};
 constexpr Duration kRetryInterval = 100ms;
 constexpr std::uint64_t kDirectoryIdMask = 0xFFFF'FFFF'0000'0000;
 /// After the record, a marker has the `log_id` that its process stores once it votes.
@@ -154,7 +159,7 @@ void DurableState::assess_log(LogPosition last_position, std::optional<LogPositi
 Result<> DurableState::replace_file() {
   update_record();
   KESTREL_RETURN_IF_ERROR(
-      replace_checksummed_file(disk_, kFileName, kReplicationFormatVersion, to_bytes(record_)));
+      replace_checksummed_file(disk_, kFileName, kFileVersion, to_bytes(record_)));
   auto file = disk_.open_writable_file(kFileName);
   KESTREL_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
@@ -236,7 +241,7 @@ void DurableState::write_marker() {
 void DurableState::start_write() {
   write_result_ = std::make_shared<Result<>>();
   const auto write_file = [file = file_, record = record_, result = write_result_] {
-    const ByteBuffer content = encode_checksummed_file(kReplicationFormatVersion, to_bytes(record));
+    const ByteBuffer content = encode_checksummed_file(kFileVersion, to_bytes(record));
     *result = file->write(0, content).and_then([&] { return file->sync(); });
   };
   write_operation_ = disk_.run_task(write_file, DiskQueue::kUrgent);

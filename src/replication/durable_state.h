@@ -28,7 +28,7 @@ class DurableState {
     std::uint8_t generation = 0;
     Integrity integrity = Integrity::kEmpty;  // In the file: the value if the marker is lost.
     Flag has_diverged = false;
-    std::uint8_t version = kReplicationFormatVersion;
+    std::uint8_t version = kReplicationFormatVersion;  // Of the directory's log.
     std::uint64_t genesis_id = 0;
   };
 
@@ -45,7 +45,7 @@ class DurableState {
   /// These fail if the file belongs to another replica or cluster. They block.
   [[nodiscard]] Result<> check_file() const;
   [[nodiscard]] Result<> load_file();
-  /// Returns whether the file is of the current format, which completes an upgrade.
+  /// Returns whether the file names the current log format, which completes an upgrade.
   [[nodiscard]] bool is_upgraded() const {
     return loaded_file_ && loaded_file_->version == kReplicationFormatVersion;
   }

@@ -12,7 +12,7 @@
 
 namespace kestrel {
 
-/// Version of log segments, checkpoints, the replica state file and the marker.
+/// Version of log segments, checkpoints and the marker.
 inline constexpr std::uint32_t kReplicationFormatVersion = 2;
 
 /// Identifies an entry and, because one leader writes each view, every entry before it. The log

@@ -68,15 +68,19 @@ Result<LogPosition> read_log_position(DiskReader& disk, const Genesis& genesis) 
 
 Result<LogPosition> read_intact_position(const std::filesystem::path& directory,
                                          const Genesis& genesis) {
-  const auto record = find_record(directory);
+  const auto disk = open_posix_disk_reader(directory);
+  if (!disk) {
+    return make_error("empty");
+  }
+  const auto file_record = DurableState::read_file_record(**disk);
+  KESTREL_RETURN_IF_ERROR(file_record);
+  const auto& record = *file_record;
   if (!record || record->has_diverged) {
     return make_error("{}", record ? "diverged" : "empty");
   }
   if (record->integrity != Integrity::kClosed && record->integrity != Integrity::kSynced) {
     return make_error("{}", describe_integrity(record->integrity));
   }
-  const auto disk = open_posix_disk_reader(directory);
-  KESTREL_RETURN_IF_ERROR(disk);
   auto position = read_log_position(**disk, genesis);
   if (position && *position < LogPosition{record->last_view, record->last_index}) {
     return make_error("{}", describe_integrity(Integrity::kDamaged));

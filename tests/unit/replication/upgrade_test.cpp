@@ -130,6 +130,43 @@ TEST(UpgradeTest, MarkersOfFormat1ProveThatACrashedGroupIsIntact) {
   EXPECT_EQ(group.get_total("recoveries") + group.get_total("group_restarts"), 0);
 }
 
+/// Releases without RuleVersion::kEntryStamps read versions 1 and 2.
+TEST(UpgradeTest, StateFileExcludesEarlierReleasesBeforeTheFirstNewEntry) {
+  V1Group group{false};
+  const auto is_readable = [&] {
+    return read_checksummed_file(group.hosts[0].disk, "replica.state", {1, 2}).has_value();
+  };
+  ASSERT_TRUE(is_readable());
+  group.start_replica(0);
+  group.run_step();
+  ASSERT_EQ(group.get_replica(0).get_log().get_last_index(), V1Group::kLastIndex);
+  EXPECT_FALSE(is_readable());
+  group.expect_upgrade();
+  group.stop_replica(0);
+  EXPECT_FALSE(is_readable());
+}
+
+TEST(UpgradeTest, StateFileOfAnUnknownVersionIsRefusedWithoutAWrite) {
+  V1Group group{false};
+  group.expect_upgrade();
+  group.stop_replica(0);
+  MemoryDisk& disk = group.hosts[0].disk;
+  MemoryDisk::Image image = disk.copy_image();
+  image["replica.state"] = encode_checksummed_file(99, {});
+  disk.restore_image(image);
+  group.start_replica(0);
+  group.run_for(100ms);
+  EXPECT_EQ(group.get_state(0), "failed");
+  EXPECT_TRUE(disk.copy_image() == image);
+
+  const auto expect_refusal = [](const auto& result) {
+    ASSERT_FALSE(result.has_value());
+    EXPECT_EQ(result.error().message, "replica.state has format version 99, expected 3");
+  };
+  expect_refusal(CommittedLogReader::open(disk));
+  expect_refusal(summarize_log(disk, false));
+}
+
 TEST(UpgradeTest, EmptyReplicaGetsACheckpointOfFormat1) {
   V1Group group{false};
   V1Directory{1, 100, V1Group::kLastIndex}.write_to(group.hosts[1].disk, false);
