@@ -38,10 +38,7 @@ EventLoop::EventLoop(NetworkTransport& transport, IdleMode idle_mode, Metrics& m
       request_event_{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)} {
   KESTREL_ASSERT(request_event_.is_open(), "eventfd failed with errno {}", errno);
   socket_handler_ = [this](const Datagram& datagram) {
-    if (!std::exchange(is_batch_timed_, true)) {
-      update_time();
-    }
-    node_->on_datagram(datagram, now_);
+    node_->on_datagram(datagram, read_input_time(socket_metrics_));
   };
 }
 
@@ -105,8 +102,8 @@ BatchStatus EventLoop::read_clients() {
   }
   BatchStatus status = BatchStatus::kEmpty;
   if (RingServer& rings = server_->get_ring_server(); rings.scan_rings()) {
-    update_time();
-    status = finish_batch(rings.deliver_input(*connection_handler_, ring_batch_size_, now_),
+    const auto read_time = [this] { return read_input_time(client_metrics_); };
+    status = finish_batch(rings.deliver_input(*connection_handler_, ring_batch_size_, read_time),
                           client_metrics_);
   }
   if (TcpServer& sockets = server_->get_tcp_server(); sockets.has_connections()) {
@@ -121,8 +118,9 @@ BatchStatus EventLoop::read_node_rings() {
   if (!transport_.scan_rings()) {
     return BatchStatus::kEmpty;
   }
-  update_time();
-  const auto deliver = [this](const Datagram& datagram) { node_->on_datagram(datagram, now_); };
+  const auto deliver = [this](const Datagram& datagram) {
+    node_->on_datagram(datagram, read_input_time(ring_metrics_));
+  };
   return finish_batch(transport_.receive_scanned(deliver, ring_batch_size_), ring_metrics_);
 }
 
@@ -134,7 +132,6 @@ BatchStatus EventLoop::read_node_sockets(BatchStatus client_status) {
   for (const auto receive_batch : kInputs) {
     BatchStatus status = BatchStatus::kFull;
     for (int count = 0; count < kMaxBatchesPerInput && status == BatchStatus::kFull; ++count) {
-      is_batch_timed_ = false;
       status = finish_batch((transport_.*receive_batch)(socket_handler_), socket_metrics_);
       // A new order waits for at most one batch of responses or stream events, unless clients have
       // a backlog. Reading that first would overflow the datagram sockets, and TCP loses nothing.
@@ -179,6 +176,13 @@ inline void EventLoop::update_time() {
   if (elapsed > StallLog::kMinDuration) [[unlikely]] {
     record_stall(elapsed, busy_time == nullptr && !node_->has_deferred_work());
   }
+}
+
+/// Follows the read of each input, because a batch can include input that arrived after its start.
+inline ClockReading EventLoop::read_input_time(InputMetrics& metrics) {
+  update_time();
+  unfinished_busy_time_ = &metrics.busy_time;
+  return now_;
 }
 
 void EventLoop::record_stall(Duration duration, bool was_idle) {

@@ -50,6 +50,7 @@ class EventLoop {
   BatchStatus finish_batch(BatchStatus status, InputMetrics& metrics);
   BatchStatus finish_client_events(BatchStatus status);
   void update_time();
+  ClockReading read_input_time(InputMetrics& metrics);
   void record_stall(Duration duration, bool was_idle);
   void poll_node();
   void flush_node();
@@ -71,7 +72,6 @@ class EventLoop {
   NetworkTransport::Handler socket_handler_;
   LoopClock clock_;
   ClockReading now_;
-  bool is_batch_timed_ = false;  // Whether a socket's batch has updated `now_`.
   std::size_t ring_batch_size_ = 1;
   MonotonicTime timer_time_;
   Duration sleep_timeout_{};  // Of the sleep in progress, which is no stall.

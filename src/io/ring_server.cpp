@@ -64,14 +64,14 @@ void RingServer::close(ConnectionId connection_id) {
 }
 
 BatchStatus RingServer::deliver_input(ConnectionHandler& handler, std::size_t max_count,
-                                      ClockReading now) {
+                                      const TimeReader& read_time) {
   for (const std::uint32_t index : scanner_.get_ready_indexes()) {
     connections_[index].rings->get_inbound_ring().prefetch_record();
   }
   for (const std::uint32_t index : scanner_.get_ready_indexes()) {
     // The handler may have closed or paused it since the scan.
     if (Connection& connection = connections_[index]; connection.is_polled()) [[likely]] {
-      read_connection(connection, handler, max_count, now);
+      read_connection(connection, handler, max_count, read_time);
       update_probe(connection);
     }
   }
@@ -79,8 +79,10 @@ BatchStatus RingServer::deliver_input(ConnectionHandler& handler, std::size_t ma
 }
 
 bool RingServer::read_connection(Connection& connection, ConnectionHandler& handler,
-                                 std::size_t max_count, ClockReading now) {
-  if (const auto bytes = connection.rings->read(read_buffer_, max_count)) [[likely]] {
+                                 std::size_t max_count, const TimeReader& read_time) {
+  const auto bytes = connection.rings->read(read_buffer_, max_count);
+  const ClockReading now = read_time();
+  if (bytes) [[likely]] {
     handler.on_data(get_id(connection), *bytes, now);
   } else {
     error_count_.report("closed a client whose ring holds an invalid record");
@@ -122,7 +124,7 @@ void RingServer::on_client_closed(Connection& connection, ConnectionHandler& han
   for (std::size_t count = 0;
        count < kMaxFinalReadCount && !connection.is_paused && connection.rings->has_input();
        ++count) {
-    if (!read_connection(connection, handler, SIZE_MAX, now)) {
+    if (!read_connection(connection, handler, SIZE_MAX, [now] { return now; })) {
       return;
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -20,6 +21,8 @@ namespace kestrel {
 /// as a socket's: they are copied before the handler sees them, and the login authenticates them.
 class RingServer final : public ConnectionTransport {
  public:
+  using TimeReader = std::function<ClockReading()>;
+
   /// Every round polls each connection. Their ids are below this.
   static constexpr std::size_t kMaxConnectionCount = 256;
 
@@ -40,8 +43,9 @@ class RingServer final : public ConnectionTransport {
   /// Returns whether a connection has input.
   bool scan_rings() { return scanner_.scan(); }
   /// Delivers at most `max_count` records of each connection that the last scan found. Makes no
-  /// system call.
-  BatchStatus deliver_input(ConnectionHandler& handler, std::size_t max_count, ClockReading now);
+  /// system call. `read_time` is called after each connection's records are read.
+  BatchStatus deliver_input(ConnectionHandler& handler, std::size_t max_count,
+                            const TimeReader& read_time);
   /// Delivers connects, disconnects and on_writable.
   BatchStatus deliver_events(ConnectionHandler& handler, LoopClock& clock);
 
@@ -69,7 +73,7 @@ class RingServer final : public ConnectionTransport {
   Result<ConnectionId> add_connection(FileDescriptor socket);
   /// Returns false if the connection has ended.
   bool read_connection(Connection& connection, ConnectionHandler& handler, std::size_t max_count,
-                       ClockReading now);
+                       const TimeReader& read_time);
   void on_client_closed(Connection& connection, ConnectionHandler& handler, ClockReading now);
   void disconnect(Connection& connection, ConnectionHandler& handler, ClockReading now);
   void set_socket_events(const Connection& connection, std::uint32_t events);

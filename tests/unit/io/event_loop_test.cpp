@@ -12,10 +12,13 @@ class ForwardingNode final : public Node, public ConnectionHandler {
  public:
   explicit ForwardingNode(Transport& transport) : transport_{transport} {}
 
-  void on_datagram(const Datagram& datagram, ClockReading) override {
-    input_ += to_text(datagram.payload);
+  void on_datagram(const Datagram& datagram, ClockReading now) override {
+    on_data({}, datagram.payload, now);
   }
-  void on_data(ConnectionId, Bytes bytes, ClockReading) override { input_ += to_text(bytes); }
+  void on_data(ConnectionId, Bytes bytes, ClockReading now) override {
+    on_input(now);
+    input_ += to_text(bytes);
+  }
   void on_poll(ClockReading) override {
     ++poll_count;
     if (!input_.empty()) {
@@ -28,6 +31,7 @@ class ForwardingNode final : public Node, public ConnectionHandler {
   void on_disconnect(ConnectionId, ClockReading) override {}
 
   std::atomic<int> poll_count = 0;
+  std::function<void(ClockReading)> on_input = [](ClockReading) {};
 
  private:
   Transport& transport_;
@@ -36,10 +40,29 @@ class ForwardingNode final : public Node, public ConnectionHandler {
 
 class EventLoopTest : public testing::TestWithParam<IdleMode> {
  protected:
-  EventLoopTest() { loop_.serve_clients(*server_, node_); }
+  explicit EventLoopTest(TransportKind transport = TransportKind::kUdp) : network_{transport} {
+    loop_.serve_clients(*server_, node_);
+  }
   ~EventLoopTest() override { loop_.request_stop(); }
 
   void start_loop() { thread_ = std::jthread{&EventLoop::run, &loop_, std::ref(node_)}; }
+
+  /// Stalls the loop in the handler of each input. Expects that the next input's time follows the
+  /// stall, during which it could have arrived, to within the 1 ms error of LoopClock.
+  void expect_clock_reading_per_input(int expected_count) {
+    std::atomic<int> input_count = 0;
+    MonotonicTime stall_end_time;
+    node_.on_input = [&](ClockReading now) {
+      EXPECT_GT(now.monotonic + 2ms, stall_end_time);
+      std::this_thread::sleep_for(10ms);
+      stall_end_time = read_clocks().monotonic;
+      ++input_count;
+    };
+    start_loop();
+    EXPECT_TRUE(wait_until([&] { return input_count == expected_count; }));
+    loop_.request_stop();
+    thread_.join();
+  }
 
   TestNetwork network_;
   Metrics metrics_;
@@ -115,6 +138,37 @@ TEST_P(EventLoopTest, ExecutesTasksOnItsThreadUntilStopped) {
   loop_.request_stop();
   EXPECT_FALSE(loop_.execute_task([] { ADD_FAILURE(); }));
   EXPECT_THAT(receive_texts(*engine_, 1), testing::ElementsAre("stopped"));
+}
+
+class RingEventLoopTest : public EventLoopTest {
+ protected:
+  RingEventLoopTest() : EventLoopTest{TransportKind::kSharedMemory} {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, RingEventLoopTest, testing::Values(IdleMode::kYield));
+
+TEST_P(RingEventLoopTest, ReadsTheClockForEachDatagramOfABatch) {
+  constexpr int kDatagramCount = 4;
+  for (int count = 0; count < kDatagramCount; ++count) {
+    send_text(*engine_, kGateway, "response");
+  }
+  engine_->flush();
+  expect_clock_reading_per_input(kDatagramCount);
+}
+
+TEST_P(RingEventLoopTest, ReadsTheClockForEachClientOfABatch) {
+  ClientSocket first{{{tcp_server_.get_address().native, true}}};
+  ClientSocket second{{{tcp_server_.get_address().native, true}}};
+  ByteBuffer buffer(RingConnection::kMaxRecordSize);
+  LoopClock clock;
+  for (ClientSocket* client : {&first, &second}) {
+    client->connect(0);
+    ASSERT_TRUE(wait_until([&] {
+      server_->get_ring_server().deliver_events(node_, clock);
+      return client->read(buffer) && client->write(to_payload("order")) > 0;
+    }));
+  }
+  expect_clock_reading_per_input(2);
 }
 
 }  // namespace

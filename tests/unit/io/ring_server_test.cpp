@@ -21,7 +21,7 @@ class RingServerTest : public testing::Test, public ConnectionHandler {
   std::string serve_clients() {
     server_->deliver_events(*this, clock_);
     server_->scan_rings();
-    server_->deliver_input(*this, SIZE_MAX, {});
+    server_->deliver_input(*this, SIZE_MAX, read_clocks);
     return std::exchange(events_, "");
   }
 
