@@ -59,6 +59,33 @@ TEST_F(ControlTest, MoveToAnotherGatewayDoesNotRefillTheMessageRateBucket) {
               ElementsAre("rejected 4 message_rate_limit", "accepted 3 1"));
 }
 
+TEST_F(ControlTest, MessageRateBucketRefillsByTheElapsedTimeAcrossAGroupRestart) {
+  constexpr std::uint32_t kRate = 100;
+  genesis.accounts[0].balance = Money{1'000'000};
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = kRate});
+  std::uint32_t order_id = 0;
+  const auto count_accepted_orders = [&](TestClient& client) {
+    for (std::uint32_t count = 0; count < kRate; ++count) {
+      client.send_requests(make_buy(++order_id, 1));
+    }
+    return std::ranges::count_if(client.receive_packets(),
+                                 testing::Matches(StartsWith("accepted")));
+  };
+  TestClient first = start_session();
+  const MonotonicTime start_time = get_cluster().get_time().monotonic;
+  ASSERT_EQ(count_accepted_orders(first), kRate);
+  get_cluster().restart_engines(200ms);
+  get_cluster().run_for(300ms);
+
+  TestClient second = connect_client(make_login("TRADER"), 1);
+  second.receive_packets(100ms);
+  const Duration elapsed = get_cluster().get_time().monotonic - start_time;
+  ASSERT_LT(elapsed, 900ms);
+  const auto accepted_count = count_accepted_orders(second);
+  EXPECT_LE(accepted_count, kRate * elapsed / 1s);
+  EXPECT_GE(accepted_count, kRate * elapsed / 1s - 1);
+}
+
 TEST_F(ControlTest, RaisedMessageRateKeepsTheCountOfUsedTokens) {
   change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 1});
   TestClient client = start_session();

@@ -53,6 +53,22 @@ void TestCluster::run_for(Duration duration) {
   }
 }
 
+void TestCluster::restart_engines(Duration downtime) {
+  for (auto& [node_id, process] : processes_) {
+    if (node_id.role == Role::kEngine) {
+      process.node.reset();
+    }
+  }
+  run_for(downtime);
+  for (auto& [node_id, process] : processes_) {
+    if (node_id.role == Role::kEngine) {
+      process.context.emplace(NodeContext{node_id, process.context->nonce + 1, config_, genesis_,
+                                          process.transport, restarted_metrics_.emplace_back()});
+      process.node = std::make_unique<EngineNode>(*process.context, process.disk);
+    }
+  }
+}
+
 void TestCluster::set_delay_filter(DatagramFilter filter) {
   delay_filter_ = std::move(filter);
   for (const Packet& packet : std::exchange(delayed_packets_, {})) {
@@ -116,8 +132,8 @@ void TestCluster::route_packet(const Packet& packet) {
     delayed_packets_.push_back(packet);
   } else if (destination.role == Role::kAdmin) {
     on_admin_datagram({packet.source, kind, payload});
-  } else {
-    processes_.at(destination).node->on_datagram({packet.source, kind, payload}, now_);
+  } else if (const auto& node = processes_.at(destination).node) {
+    node->on_datagram({packet.source, kind, payload}, now_);
   }
 }
 

@@ -67,6 +67,8 @@ class TestCluster {
   TestCluster(const ClusterConfig& config, Genesis genesis);
 
   void run_for(Duration duration);
+  /// Crashes every engine replica, and starts new processes after `downtime`.
+  void restart_engines(Duration downtime);
   void step_wall_clock(Duration step) { now_.wall += step; }
 
   /// Matching datagrams are lost.
@@ -99,6 +101,7 @@ class TestCluster {
   ClusterConfig config_;
   Genesis genesis_;
   ClockReading now_{MonotonicTime{1h}, WallTime{1h}};
+  std::deque<Metrics> restarted_metrics_;  // Each new process needs an empty registry.
   std::map<NodeId, Process> processes_;
   std::optional<ChannelClient> admin_channel_;
   std::map<RequestId, AdminRequest> admin_requests_;
