@@ -1,19 +1,18 @@
-# records-1: `cluster restore` accepted a truncated or incomplete backup
+# records-1: an old session took a newly bound account back from a later login
 
-Status: fixed.
+Status: fixed
 
 Found by: a model tester.
 
-Symptom: A restore exited with 0, and had half of the trades, an undone withdrawal and a live killed account.
+Symptom: An order for an account that was bound after the login waited at a paused gateway while its client failed over.
+It then went live, although the new session's end marker had omitted it. With cancel on disconnect, the new session's
+orders were canceled without a report.
 
-Cause: A backup stored neither its end nor its files, and the restore verified nothing.
+Cause: The takeover of a bound account was dated by the time at which the gateway read the request.
 
-Fix: A backup has a manifest with its last sequence and each file's hash, which the restore checks. A first line in its
-config shows that the manifest must exist. The restore also reads the whole trade journal and audit record.
+Fix: It is dated as a login with that request behind it, so the rules of competing logins apply. A plain client's order
+then gets no reply ([arrivals-5](arrivals-5.md)).
 
-Test: `test_restore_refuses_a_backup_with_any_missing_or_truncated_file` and
-`test_backup_without_a_manifest_restores_unless_its_journal_has_a_hole` in tests/cluster/test_backup_completeness.py.
-Without the fix the restores succeed.
+Test: `LoginOrderTest.DelayedRequestTakesNoBoundAccountFromALaterLogin` fails without the fix.
 
-Cost: Backup format 2; one more read of each file. A backup's config cannot be edited. A backup of 22a83c2 restores, but
-has no record of its end, so a truncation of both its log and its journal stays undetected.
+Cost: After a gateway's pause, such a request can close its session if the account has had another login.

@@ -1,19 +1,15 @@
-# records-3: a corrupt audit file went into the backup
+# records-3: a request with an unknown UserRefIdx ended another login's session
 
-Status: fixed.
+Status: fixed
 
 Found by: a model tester.
 
-Symptom: After a restore, no admin node could list the record. A flipped bit that left valid JSON showed a deposit of
-5000 as 1000.
+Symptom: The request got `account_not_authorized`, but took the accounts that had been bound since its login.
 
-Cause: Lines had no checksum, and the backup took the first copy of the greatest size without reading it.
+Cause: The session opened those accounts before it checked the index.
 
-Fix: Each line has a checksum, and an admin node repairs a corrupt one from a peer. Backup and restore take every line
-from a copy that has it intact, and fail if none has. Older lines have no checksum, so two valid copies that differ also
-fail.
+Fix: It checks the index first.
 
-Test: `test_backup_takes_each_audit_line_from_an_intact_copy` in tests/cluster/test_backup_completeness.py. Without the
-fix the backup accepts two corrupt copies.
+Test: `LoginTest.UnknownAccountIndexTakesNoBoundAccount` fails without the fix.
 
-Cost: Audit format 3. A line that is corrupt on every admin node fails each backup, which names its file and offset.
+Cost: None.

@@ -1,6 +1,6 @@
 # verdicts-1: an order that a resumed session's end marker omitted executes
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -10,8 +10,9 @@ not, until the fix of [arrivals-4](arrivals-4.md).
 
 Cause: The Logout marks the login as abandoned although it can resume, so the sequencer does not record its grant.
 
-Fix: None was tried. The fix of arrivals-4 stays, because that bug loses a cancel with fewer conditions.
+Fix: The request says whether its client has the session's name, and the sequencer then records the grant. The flag was
+padding, so earlier logs replay unchanged.
 
-Test: `test_order_that_a_resumed_marker_omitted_stays_dead` is expected to fail.
+Test: `test_order_that_a_resumed_marker_omitted_stays_dead` fails on 452669b.
 
-Cost: None.
+Cost: A login with orders behind it that has waited through such a session is closed, and must be repeated.

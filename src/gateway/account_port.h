@@ -39,6 +39,7 @@ class AccountPort {
 
   [[nodiscard]] virtual bool has_stream_gap() const = 0;
   [[nodiscard]] virtual bool is_active(const Account& account) const = 0;
+  [[nodiscard]] virtual bool has_unanswered_requests(const Account& account) = 0;
   [[nodiscard]] virtual bool has_previous_day_orders(const Account& account) const = 0;
   /// Returns whether the only engine that could have `request` has confirmed that it does not.
   [[nodiscard]] virtual bool is_new_request(const Account& account,

@@ -129,6 +129,7 @@ struct LoginTerms {
   /// The connection closes behind a cancel. Only an owner can apply that, and no client would
   /// learn of a refusal, so the login yields to no other.
   bool is_abandoned = false;
+  bool is_resumable = true;        // The client gets Login Accepted.
   std::uint64_t client_token = 0;  // 0 for none. See ClientTokens.
 };
 

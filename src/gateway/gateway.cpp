@@ -222,6 +222,11 @@ bool Gateway::is_window_exceeded(const gateway::PendingCounts& counts) const {
   return gateway::RequestWindow::is_hold_window_exceeded(counts, now_.monotonic);
 }
 
+bool Gateway::has_unanswered_requests(const Account& account) {
+  accounts_.flush_requests();
+  return account.has_unanswered_requests();
+}
+
 void Gateway::reject_held_requests(Account& account) {
   accounts_.flush_requests();
   account.abandon_held_orders();

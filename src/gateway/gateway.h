@@ -72,6 +72,7 @@ class Gateway final : public Node,
   }
   bool is_new_request(const Account& account, const gateway::ClientRequest& request) const override;
   bool is_window_exceeded(const gateway::PendingCounts& counts) const override;
+  [[nodiscard]] bool has_unanswered_requests(const Account& account) override;
   void reject_held_requests(Account& account) override;
   void cancel_all_orders(Account& account) override;
   void apply_executed_order_id(Account& account);

@@ -107,10 +107,17 @@ void HealthMonitor::request_credential_changes(Sequence sequence) {
   }
 }
 
-bool HealthMonitor::is_credential_confirmed(const Username& username, MonotonicTime time) const {
-  return std::ranges::any_of(engines_, [&](const EngineLink& engine) {
-    return engine.is_credential_confirmed(username, time);
-  });
+bool HealthMonitor::is_credential_confirmed(const Username& username, MonotonicTime time,
+                                            const MarketState& market) const {
+  // An added engine gets no changes before its first market open.
+  const std::size_t engine_count = std::max(node_.genesis.engine_count, market.engine_count);
+  const auto has_answer = [&](bool is_changed) {
+    return std::ranges::any_of(engines_.first(std::min(engine_count, engines_.size())),
+                               [&](const EngineLink& engine) {
+                                 return engine.find_credential_change(username, time) == is_changed;
+                               });
+  };
+  return has_answer(false) && !has_answer(true);
 }
 
 void HealthMonitor::check_service_links(MonotonicTime now) {

@@ -35,8 +35,10 @@ class HealthMonitor {
   [[nodiscard]] bool is_sequencer_down() const;
   /// If the sequencer is down, asks each engine which logins have changed above `sequence`.
   void request_credential_changes(Sequence sequence);
-  /// Returns whether any engine gives EngineLink::is_credential_confirmed.
-  [[nodiscard]] bool is_credential_confirmed(const Username& username, MonotonicTime time) const;
+  /// Returns whether, since `time`, an engine of `market` has answered that the gateway lacks no
+  /// change of `username`, and none has answered otherwise.
+  [[nodiscard]] bool is_credential_confirmed(const Username& username, MonotonicTime time,
+                                             const MarketState& market) const;
 
   /// Returns the state that names the first group that does not answer, or null if all do.
   [[nodiscard]] const char* find_unavailable_state() const;

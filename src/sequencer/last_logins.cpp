@@ -57,7 +57,7 @@ void LastLogins::add_login(GatewayId gateway_id, const LoginAcquireRequest& requ
   if (request.acquire.expected_epoch == Epoch{}) {
     entry.unconditional_arrival_time = std::max(entry.unconditional_arrival_time, arrival_time);
   }
-  if (!request.is_abandoned) {  // Otherwise no client reads its end marker.
+  if (!request.is_abandoned || request.is_resumable) {  // A client can read its end marker.
     entry.conflict_time = std::max(entry.conflict_time, get_max_arrival_time(request, time));
     entry.grant_time = time.log;
     entry.sequence = sequence;

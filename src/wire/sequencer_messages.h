@@ -73,8 +73,8 @@ struct LoginAcquireRequest {
   MessageType type = MessageType::kLoginAcquireRequest;
   Flag has_early_requests = false;  // It yields to a later conditional login too.
   Flag is_abandoned = false;        // It only applies cancels, and yields to no login.
-  std::uint8_t padding = 0;
-  std::uint32_t age_us = 0;  // From the login's arrival at the gateway to `send_time`.
+  Flag is_resumable = false;  // Its client has the session's name. Unset in the logs of 0.2.0.
+  std::uint32_t age_us = 0;   // From the login's arrival at the gateway to `send_time`.
   WallTime send_time;
   LogTime min_send_time = LogTime::max();  // A lower bound, by the sequencer's clock.
   AcquireRequest acquire;

@@ -1,4 +1,4 @@
-"""Shows the open bugs of logins that compete for one account. Each is a race, so none is strict."""
+"""Tests logins that compete for one account."""
 
 import time
 
@@ -26,7 +26,6 @@ def wait_for_close(session):
         pass
 
 
-@pytest.mark.xfail(reason="verdicts-1: an abandoned login's grant is not recorded", strict=False)
 def test_order_that_a_resumed_marker_omitted_stays_dead(start_exchange):
     cluster = start_exchange()
     order_id = open_session(cluster).enter_order(1)
@@ -54,7 +53,6 @@ def test_order_that_a_resumed_marker_omitted_stays_dead(start_exchange):
             assert not isinstance(ouch.decode_report(packet.payload), Accepted)
 
 
-@pytest.mark.xfail(reason="verdicts-3: the next login ends the cancel's takeover", strict=False)
 def test_next_login_drops_no_cancel_that_preceded_a_logout(start_exchange):
     cluster = start_exchange()
     session = open_session(cluster)

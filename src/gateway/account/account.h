@@ -160,6 +160,9 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   /// Returns whether the ledger is exact at the stream's applied sequence.
   [[nodiscard]] bool has_ledger() const { return has_ledger_; }
   [[nodiscard]] bool has_held_requests() const { return has_held_requests_; }
+  [[nodiscard]] bool has_unanswered_requests() const {
+    return has_held_requests_ || holds_.has_deferred_reductions() || orders_.has_pending_requests();
+  }
   /// Returns whether retry_requests may have a timeout to apply.
   [[nodiscard]] bool has_timeouts() const {
     return has_held_requests_ || orders_.has_withheld_rejects();

@@ -85,10 +85,14 @@ class EngineLink {
     answered_credential_request_time_ = std::exchange(credential_request_time_, std::nullopt);
     changed_credential_classes_ = reply.changed_classes;
   }
-  /// Returns whether the gateway has every change of `username` that was confirmed before `time`.
-  [[nodiscard]] bool is_credential_confirmed(const Username& username, MonotonicTime time) const {
-    return answered_credential_request_time_ >= time &&
-           !changed_credential_classes_[CredentialSequences::get_index(username)];
+  /// Returns whether the engine has a change of `username` that the gateway lacks, or std::nullopt
+  /// if it has answered no request since `time`.
+  [[nodiscard]] std::optional<bool> find_credential_change(const Username& username,
+                                                           MonotonicTime time) const {
+    if (answered_credential_request_time_ < time) {
+      return std::nullopt;
+    }
+    return changed_credential_classes_[CredentialSequences::get_index(username)];
   }
 
   /// An engine restates the account's whole book for each fence. So if it `may_wait`, a fence waits

@@ -119,6 +119,7 @@ class HoldQueue {
     return std::nullopt;
   }
 
+  [[nodiscard]] bool has_deferred_reductions() const { return !deferred_reductions_.empty(); }
   /// Returns false if there is no room.
   [[nodiscard]] bool defer_reduction(const ClientRequest& request) {
     if (totals_.deferred_count >= kMaxDeferredCount &&

@@ -285,6 +285,7 @@ void Ownership::send_login_request(AccountId account_id, const LoginTerms& terms
   const LoginAcquireRequest request{
       .has_early_requests = terms.early_request_sequence.has_value(),
       .is_abandoned = terms.is_abandoned,
+      .is_resumable = terms.is_resumable,
       .age_us = static_cast<std::uint32_t>(std::min<std::int64_t>(age / 1us, UINT32_MAX)),
       .send_time = context_.now.wall,
       .min_send_time = sequencer_clock_.get_min_time(context_.now.monotonic),

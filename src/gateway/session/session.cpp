@@ -149,7 +149,9 @@ void Session::dispatch_request(const Request& request) {
     }
   }
   if (request.account_index >= slots_.size()) [[unlikely]] {
-    open_accounts({.expected_epoch = expected_epoch_, .arrival_time = context_.now.monotonic});
+    if (request.account_index < context_.reference_data.find_login(username)->account_ids.size()) {
+      open_accounts(context_.estimate_request_terms(*this));
+    }
     if (request.account_index >= slots_.size()) {
       // The account's binding may be among the missing events.
       return reject_request(request, context_.accounts.has_stream_gap()
@@ -277,6 +279,12 @@ void Session::report_market_phase(MarketPhase phase) {
         ouch::to_timestamp(context_.now.wall),
         phase == MarketPhase::kOpen ? ouch::EventCode::kStartOfDay : ouch::EventCode::kEndOfDay});
   }
+}
+
+bool Session::has_unanswered_requests() const {
+  return std::ranges::any_of(slots_, [this](const Slot& slot) {
+    return context_.accounts.has_unanswered_requests(*slot.account);
+  });
 }
 
 void Session::close_accounts() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -39,6 +40,8 @@ struct SessionContext {
   WorkList<Session, DirtyTag>& dirty_sessions;
   ReportMemory& report_memory;
   std::size_t window_bytes = 0;
+  /// Dates the request that a session is handling, as a login with that request behind it.
+  std::function<LoginTerms(const Session&)> estimate_request_terms;
 };
 
 /// The OUCH side of a SoupBinTCP session: decodes requests for the login's accounts, and encodes
@@ -87,6 +90,10 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void abort(const char* cause);
 
   [[nodiscard]] std::ptrdiff_t get_account_count() const { return std::ssize(slots_); }
+  [[nodiscard]] bool has_unanswered_requests() const;
+  [[nodiscard]] bool has_moved_account() const {
+    return std::ranges::any_of(slots_, &Slot::is_moved);
+  }
   [[nodiscard]] RecoveryMode get_mode() const { return mode_; }
   /// Returns null unless abort was called.
   [[nodiscard]] const char* get_abort_cause() const { return abort_cause_; }

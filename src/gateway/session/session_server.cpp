@@ -70,6 +70,8 @@ void SessionServer::on_data(ConnectionId connection_id, Bytes bytes) {
   Connection& connection = *find_connection(connection_id);
   if (connection.session != nullptr) [[likely]] {
     connection.receive_time = now_.monotonic;
+  } else if (connection.logout_session_name) {
+    return;
   }
   bool is_open = true;
   const auto result = connection.reader.read_packets(
@@ -231,6 +233,7 @@ void SessionServer::flush_connections() {
       transport_.set_reading_paused(connection.id, false);
     }
   });
+  pending_logouts_.drain([this](Connection& connection) { continue_logout(connection); });
   if (const Duration age = now_.monotonic - history_division_time_;
       report_memory_.is_history_above_limit() ? age >= kHistoryDivisionInterval
                                               : report_memory_.history_share_bytes != SIZE_MAX &&
@@ -297,12 +300,44 @@ bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet
     return true;
   }
   if (packet.type == kLogoutRequest) {
-    close_connection(connection);
+    on_logout_request(connection);
     return false;
   }
   return close_with_error(connection, fmt::format("unexpected packet type {:#04x} {} login",
                                                   static_cast<std::uint8_t>(packet.type),
                                                   is_logged_in ? "after" : "before"));
+}
+
+// The session is detached at once. The close waits for its answers, because the client's next login
+// would fence the requests that are still on their way.
+void SessionServer::on_logout_request(Connection& connection) {
+  if (connection.session == nullptr || !connection.session->has_unanswered_requests()) {
+    return close_connection(connection);
+  }
+  while (write_output(connection)) {
+  }
+  Session& session = *std::exchange(connection.session, nullptr);
+  connection.logout_session_name = session.name;
+  connection.receive_time = now_.monotonic;
+  connection.has_partial_output = session.reports.has_backlog();
+  connection.ListHook<HeartbeatTag>::unlink();
+  connection.ListHook<PausedTag>::unlink();
+  pending_logouts_.add(connection);
+  detach_session(session);
+}
+
+void SessionServer::continue_logout(Connection& connection) {
+  const auto entry = sessions_.find(*connection.logout_session_name);
+  const bool has_accounts = entry != sessions_.end() && !entry->second.has_moved_account();
+  const bool is_answered = has_accounts && !entry->second.has_unanswered_requests();
+  if (has_accounts && !is_answered &&
+      now_.monotonic - connection.receive_time < config_.gateway.login_timeout) {
+    return pending_logouts_.add(connection);
+  }
+  if (!is_answered && !connection.has_partial_output) {
+    append_last_packet(connection, "a request before the logout may have had no effect");
+  }
+  close_connection(connection);
 }
 
 bool SessionServer::close_with_error(Connection& connection, std::string_view message) {

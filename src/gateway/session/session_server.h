@@ -76,11 +76,14 @@ class SessionServer {
     return !dirty_sessions_.is_empty() || !due_heartbeats_.is_empty();
   }
   /// Such a session needs a flush within RequestWindow::kStallTimeout.
-  [[nodiscard]] bool has_paused_sessions() const { return !paused_connections_.is_empty(); }
+  [[nodiscard]] bool has_paused_sessions() const {
+    return !paused_connections_.is_empty() || !pending_logouts_.is_empty();
+  }
 
  private:
   struct HeartbeatTag;
   struct PausedTag;
+  struct LogoutTag;
 
   struct Connection;
 
@@ -104,7 +107,7 @@ class SessionServer {
   };
   using LoginIterator = std::list<PendingLogin>::iterator;
 
-  struct Connection : ListHook<HeartbeatTag>, ListHook<PausedTag> {
+  struct Connection : ListHook<HeartbeatTag>, ListHook<PausedTag>, ListHook<LogoutTag> {
     [[nodiscard]] bool is_paused() const { return ListHook<PausedTag>::is_linked(); }
 
     ConnectionId id{};
@@ -116,7 +119,10 @@ class SessionServer {
     soup::PacketReader reader;
     ByteBuffer control_output;  // Unsequenced packets; they precede the session's backlog.
     std::optional<LoginIterator> pending_login;
-    MonotonicTime timer_deadline;  // Identifies the connection's entry in `timers_`.
+    /// The session that it left at `receive_time`, while its close waits for that one's answers.
+    std::optional<soup::SessionName> logout_session_name;
+    bool has_partial_output = false;  // At that logout. A further packet would corrupt a report.
+    MonotonicTime timer_deadline;     // Identifies the connection's entry in `timers_`.
     std::uint32_t peer_address = 0;
   };
 
@@ -128,10 +134,13 @@ class SessionServer {
   // Functions that take a connection and return bool return false if they destroyed it.
   bool on_packet(Connection& connection, const soup::Packet& packet);
   bool close_with_error(Connection& connection, std::string_view message);
+  void on_logout_request(Connection& connection);
+  void continue_logout(Connection& connection);
 
   bool on_login_request(Connection& connection, Bytes payload);
   [[nodiscard]] AppliedPosition estimate_arrival(const Connection& connection) const;
   [[nodiscard]] MonotonicTime estimate_max_arrival_time(const Connection& connection);
+  [[nodiscard]] LoginTerms estimate_request_terms(const Session& session);
   void queue_early_packet(PendingLogin& login, const soup::Packet& packet);
   void decide_due_logins();
   void decide_delayed_logins();
@@ -199,13 +208,15 @@ class SessionServer {
   WorkList<Session, DirtyTag> dirty_sessions_;
   WorkList<Connection, HeartbeatTag> due_heartbeats_;
   WorkList<Connection, PausedTag> paused_connections_;
+  WorkList<Connection, LogoutTag> pending_logouts_;
   std::map<soup::SessionName, Session> sessions_;
   std::vector<std::unique_ptr<Connection>> connections_;  // Indexed by ConnectionId.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   std::deque<std::pair<MonotonicTime, soup::SessionName>> resume_deadlines_;
-  std::list<PendingLogin> waiting_logins_;  // Ordered by barrier.
-  std::list<PendingLogin> delayed_logins_;  // Ordered by check_time.
-  std::size_t abandoned_login_count_ = 0;   // Of both lists.
+  std::list<PendingLogin> waiting_logins_;        // Ordered by barrier.
+  std::list<PendingLogin> delayed_logins_;        // Ordered by check_time.
+  const PendingLogin* replayed_login_ = nullptr;  // While its early packets are handled.
+  std::size_t abandoned_login_count_ = 0;         // Of both lists.
   Sequence rejoin_sequence_{};
   Sequence day_start_sequence_{};  // Of the newest market open since the first join.
   ClockSteps clock_steps_;

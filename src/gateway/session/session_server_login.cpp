@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
@@ -53,6 +54,12 @@ std::uint64_t find_client_token(Bytes packets) {
   return 0;
 }
 
+LoginTerms make_request_terms(AppliedPosition arrival, MonotonicTime max_arrival_time) {
+  return {.arrival_time = arrival.time,
+          .max_arrival_time = std::max(max_arrival_time, arrival.time),
+          .early_request_sequence = arrival.sequence};
+}
+
 }  // namespace
 
 bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
@@ -103,6 +110,14 @@ MonotonicTime SessionServer::estimate_max_arrival_time(const Connection& connect
   return std::min(std::max(time, clock_steps_.get_last_step_time()), now_.monotonic);
 }
 
+LoginTerms SessionServer::estimate_request_terms(const Session& session) {
+  if (replayed_login_ != nullptr) {
+    return make_request_terms(replayed_login_->arrival, replayed_login_->max_arrival_time);
+  }
+  const Connection& connection = *find_connection(session.connection_id);
+  return make_request_terms(estimate_arrival(connection), estimate_max_arrival_time(connection));
+}
+
 void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& packet) {
   const bool was_paused = login.early_packets.size() > kMaxEarlyPacketBytes;
   soup::append_packet(login.early_packets, packet.type, packet.payload);
@@ -150,7 +165,8 @@ void SessionServer::admit_resume_early(LoginIterator login) {
   const Username& username = login->request.username;
   if (stream_.has_current_credential(login->barrier, username) ||
       (health_.is_sequencer_down() &&
-       health_.is_credential_confirmed(username, login->read_time))) {
+       health_.is_credential_confirmed(username, login->read_time,
+                                       stream_.get_reference_data().get_market_state()))) {
     return admit_login(login);
   }
   health_.request_credential_changes(stream_.get_applied_sequence());
@@ -237,6 +253,8 @@ void SessionServer::decide_login(LoginIterator entry) {
   if (is_paused) {
     transport_.set_reading_paused(connection->id, false);
   }
+  replayed_login_ = &login;
+  const absl::Cleanup end_replay = [this] { replayed_login_ = nullptr; };
   Bytes packets = login.early_packets;
   while (const auto packet = soup::PacketReader::consume_packet(packets)) {
     if (!on_packet(*connection, *packet)) {
@@ -280,6 +298,8 @@ void SessionServer::run_abandoned_login(const PendingLogin& login, const Login& 
     return;
   }
   start_session(*session, login);
+  replayed_login_ = &login;
+  const absl::Cleanup end_replay = [this] { replayed_login_ = nullptr; };
   Bytes packets = login.early_packets;
   while (const auto packet = soup::PacketReader::consume_packet(packets)) {
     if (packet->type == soup::PacketType::kLogoutRequest ||
@@ -329,9 +349,14 @@ Session* SessionServer::select_session(const PendingLogin& login, const Login& c
   if (!request.is_resume()) {
     soup::SessionName name{};
     fmt::format_to(name.data(), "{:010X}", ++session_number_ & kSessionNumberMask);
-    const SessionContext context{now_,           stream_.get_reference_data(),
-                                 accounts_,      dirty_sessions_,
-                                 report_memory_, config_.gateway.resume_window_bytes};
+    const SessionContext context{
+        now_,
+        stream_.get_reference_data(),
+        accounts_,
+        dirty_sessions_,
+        report_memory_,
+        config_.gateway.resume_window_bytes,
+        [this](const Session& session) { return estimate_request_terms(session); }};
     const auto [entry, is_new] = sessions_.try_emplace(name, context, name, credentials.credential);
     KESTREL_ASSERT(is_new, "session number {} is in use", session_number_);
     session_count_.set(sessions_.size());
@@ -361,7 +386,8 @@ void SessionServer::start_session(Session& session, const PendingLogin& login) {
       .expected_epoch = is_conditional ? Epoch{login.request.sequence_number} : Epoch{},
       .arrival_time = login.arrival.time,
       .max_arrival_time = std::max(login.max_arrival_time, login.arrival.time),
-      .is_abandoned = login.connection == nullptr || login.has_logout_after_cancel};
+      .is_abandoned = login.connection == nullptr || login.has_logout_after_cancel,
+      .is_resumable = login.connection != nullptr};
   // A client that sent requests before Login Accepted may since have been told that they are dead.
   // The unread input of a paused connection can hold some too.
   if (!terms.is_abandoned &&

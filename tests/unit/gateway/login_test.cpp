@@ -58,6 +58,22 @@ class LoginTest : public GatewayTest {
     return client;
   }
 
+  /// Cancels order 1 and logs out, while the account's grant is delayed.
+  TestClient log_out_during_takeover() {
+    delay_acquire_requests();
+    TestClient client = connect_client(make_login("TRADER"));
+    EXPECT_THAT(client.receive_packets(), ElementsAre("login 1", "event S"));
+    client.send_requests(make_cancel(1));
+    send_logout(client);
+    return client;
+  }
+
+  void bind_account(std::string_view username) {
+    change_reference_data(
+        EventType::kAccountBound,
+        AccountBinding{.username = *pad_text<Username>(username), .account_id = kAccountId});
+  }
+
   /// Starts the account's second session, conditionally, one second after the first.
   TestClient start_conditional_session(std::uint16_t gateway_index) {
     start_session("TRADER", gateway_index);
@@ -165,6 +181,31 @@ TEST_F(LoginTest, ResumeWithoutSequencerWaitsIfAnEngineHasItsLoginChange) {
   EXPECT_THAT(connect_client(unchanged).receive_packets(200ms), ElementsAre("login 2"));
   get_cluster().set_delay_filter({});
   EXPECT_THAT(second.receive_packets(200ms), ElementsAre("JA", "closed"));
+}
+
+TEST_F(LoginTest, OneEngineWithALoginChangeVetoesAResume) {
+  const soup::SessionName session_name = start_session().get_session_name();
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kSequencer &&
+           (destination.role == Role::kGateway ||
+            (destination.role == Role::kEngine && destination.index == 0));
+  });
+  get_cluster().send_admin_request(
+      make_event(EventType::kCredentialChanged, kNoAccount, make_new_credential()));
+  get_cluster().run_for(1500ms);
+  EXPECT_THAT(connect_client(make_resume(session_name)).receive_packets(1s), IsEmpty());
+}
+
+TEST_F(LoginTest, EngineThatAwaitsItsFirstDayConfirmsNoResume) {
+  config.engine_count = 3;
+  const soup::SessionName session_name = start_session().get_session_name();
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return destination.role == Role::kGateway &&
+           (source.role == Role::kSequencer || (source.role == Role::kEngine && source.index < 2));
+  });
+  reset_password();
+  get_cluster().run_for(1500ms);
+  EXPECT_THAT(connect_client(make_resume(session_name)).receive_packets(1s), IsEmpty());
 }
 
 TEST_F(LoginTest, ResumeInAGapWaitsOnlyForItsOwnLogin) {
@@ -334,6 +375,57 @@ TEST_P(LoginOrderTest, OrderThatAConditionalLoginDeclaredDeadStaysDead) {
   EXPECT_THAT(later.execute_requests(make_buy(1, 2)), ElementsAre("accepted 1 2"));
 }
 
+TEST_P(LoginOrderTest, DelayedRequestTakesNoBoundAccountFromALaterLogin) {
+  TestClient earlier = start_session("LARGE");
+  bind_account("LARGE");
+  get_cluster().run_for(1s);
+  TestClient later = start_session("TRADER", GetParam());
+  ouch::EnterOrder order = make_buy(1, 1);
+  order.account_index = 1;
+  earlier.get_socket().input_age = 500ms;
+  earlier.send_requests(order);
+  EXPECT_THAT(earlier.receive_packets(200ms),
+              testing::Not(testing::Contains(StartsWith("accepted"))));
+  EXPECT_THAT(later.execute_requests(make_buy(1, 2)), ElementsAre("accepted 1 2"));
+}
+
+TEST_F(LoginTest, UnknownAccountIndexTakesNoBoundAccount) {
+  TestClient earlier = start_session("LARGE");
+  bind_account("LARGE");
+  TestClient later = start_session("TRADER", 1);
+  ouch::EnterOrder order = make_buy(1, 1);
+  order.account_index = 9;
+  EXPECT_THAT(earlier.execute_requests(order), ElementsAre("rejected 1 account_not_authorized"));
+  EXPECT_THAT(later.execute_requests(make_buy(1, 2)), ElementsAre("accepted 1 2"));
+}
+
+TEST_F(LoginTest, LogoutClosesTheConnectionOnlyAfterItsCancel) {
+  start_session("TRADER", 1).execute_requests(make_buy(1, 1));
+  TestClient client = log_out_during_takeover();
+  EXPECT_THAT(client.receive_packets(300ms), IsEmpty());
+  client.send_requests(make_buy(2, 1));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("closed"));
+  EXPECT_THAT(connect_client(make_login("TRADER"), 1).receive_packets(),
+              ElementsAre("login 1", "event S"));
+}
+
+TEST_F(LoginTest, LogoutReportsACancelThatIsStillUnanswered) {
+  TestClient client = log_out_during_takeover();
+  EXPECT_THAT(client.receive_packets(config.gateway.login_timeout + 100ms),
+              ElementsAre(StartsWith("+a request before the logout"), "closed"));
+}
+
+TEST_P(LoginOrderTest, LogoutReportsACancelThatALaterLoginHasDropped) {
+  start_session("TRADER", 1).execute_requests(make_buy(1, 1));
+  TestClient earlier = log_out_during_takeover();
+  get_cluster().run_for(300ms);
+  connect_client(make_login("TRADER"), GetParam()).receive_packets();
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(earlier.receive_packets(100ms),
+              ElementsAre(StartsWith("+a request before the logout"), "closed"));
+}
+
 TEST_P(LoginOrderTest, ConditionalLoginYieldsToAWaitingLoginWithoutRequests) {
   TestClient conditional = start_conditional_session(GetParam());
   EXPECT_THAT(connect_late_client(500ms).receive_packets(100ms), ElementsAre("login 1", "event S"));
@@ -377,11 +469,7 @@ TEST_P(LoginOrderTest, CancelBeforeAQueuedLogoutPassesALaterLogin) {
 /// Expected to fail: arrivals-4 in journal/bugs.
 TEST_F(LoginTest, KnownBugCancelBeforeALogoutDuringTheTakeoverPassesALaterLogin) {
   start_session("TRADER", 1).execute_requests(make_buy(1, 1));
-  delay_acquire_requests();
-  TestClient earlier = connect_client(make_login("TRADER"));
-  EXPECT_THAT(earlier.receive_packets(), ElementsAre("login 1", "event S"));
-  earlier.send_requests(make_cancel(1));
-  send_logout(earlier);
+  log_out_during_takeover();
   get_cluster().run_for(300ms);
   connect_client(make_login("TRADER"), 1).receive_packets();
   get_cluster().set_delay_filter({});
