@@ -14,6 +14,7 @@ Keeping only one replica's segments was tried, and did not help.
 
 Fix: The reader opens each directory once, and takes 256 entries in a poll.
 
-Test: The 60 s run of docs/performance.md. The suite has none, because the fault is one of speed.
+Test: `RetainingDiskReaderTest.OpensAFileWithoutListingTheDirectory`. Only the 60 s run of docs/performance.md covers
+the number of entries in a poll.
 
 Cost: None.

@@ -1,6 +1,9 @@
 #include "checker/retaining_disk_reader.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/inotify.h>
+#include <unistd.h>
 
 #include "replication/log_segment.h"
 #include "support/scratch_files.h"
@@ -56,6 +59,19 @@ TEST_F(RetainingDiskReaderTest, TruncatedSegmentIsDropped) {
   remove_segment(20);
   reader_.retain_segments(1);
   EXPECT_THAT(list_segments(), ElementsAre(1, 10));
+}
+
+TEST_F(RetainingDiskReaderTest, OpensAFileWithoutListingTheDirectory) {
+  // Each read of the directory's entries queues an IN_ACCESS event.
+  pollfd watch{.fd = inotify_init1(IN_CLOEXEC), .events = POLLIN, .revents = 0};
+  EXPECT_GE(inotify_add_watch(watch.fd, directory_.c_str(), IN_ACCESS), 0);
+  EXPECT_TRUE(reader_.open_file(kSegmentNames.format_name(10)));
+  EXPECT_FALSE(reader_.open_file(kSegmentNames.format_name(30)));
+  EXPECT_EQ(poll(&watch, 1, 0), 0);
+
+  EXPECT_THAT(list_segments(), ElementsAre(1, 10, 20));
+  EXPECT_EQ(poll(&watch, 1, 0), 1);
+  close(watch.fd);
 }
 
 }  // namespace
