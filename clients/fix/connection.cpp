@@ -43,6 +43,9 @@ void Connection::on_data(Bytes bytes) {
       framer_.split_messages({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, messages);
   for (InboundMessage& message : messages) {
     message.arrival_time = context_.now.wall;
+    if (context_.now.monotonic < timer_start_time_) {
+      message.max_pause_delay = context_.now.monotonic - socket_empty_time_;
+    }
     message.min_receive_time = socket_empty_time_;
     message.read_time = read_time;
     if (++received_message_count_ == 2) {  // A disconnect may prevent its processing.

@@ -54,9 +54,11 @@ class Database {
 
   [[nodiscard]] Result<> commit();
 
-  /// Identifies this file at the gateways. A copy of it can enter other orders, so the token
-  /// depends on the inode number.
-  [[nodiscard]] std::uint64_t get_client_token() const { return client_token_; }
+  /// Identifies one allocator of UserRefNums at the gateways. Each login and each copy of this file
+  /// allocates its own, so the token depends on `username` and on the inode number.
+  [[nodiscard]] std::uint64_t get_client_token(const std::string& username) const {
+    return client_token_ ^ std::hash<std::string>{}(username);
+  }
 
  private:
   Database(const std::filesystem::path& path, Durability durability);

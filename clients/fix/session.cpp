@@ -32,7 +32,7 @@ Session::Session(AdapterContext& context, const LogonCredentials& credentials,
                .password = credentials.password,
                .gateway_count = context.gateway_addresses.size(),
                .max_output_bytes = SIZE_MAX,  // No cancel is refused; RequestHandler limits orders.
-               .client_token = context.database.get_client_token()},
+               .client_token = context.database.get_client_token(store_.get_username())},
               *this,
               tracker_,
               this},
@@ -69,6 +69,9 @@ void Session::on_logon_answer(bool is_refusal) {
   has_logon_answer_ = true;
   if (is_refusal) {
     store_.move_messages(MessageQueue::kUnconfirmedReports, MessageQueue::kRefusedReports);
+    if (engine_ && first_unconfirmed_number_) {  // A resend would deliver a second copy.
+      engine_->discard_stored_messages(*first_unconfirmed_number_);
+    }
   } else {
     store_.delete_messages(MessageQueue::kUnconfirmedReports);
   }
@@ -230,6 +233,8 @@ void Session::send_report(const Message& report) {
   }
   if (!has_logon_answer_) {
     store_.push_message(MessageQueue::kUnconfirmedReports, {report});
+    first_unconfirmed_number_ =
+        first_unconfirmed_number_.value_or(store_.get_sequence_numbers().next_outbound);
   }
   engine_->send_message(report);
 }

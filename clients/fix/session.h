@@ -105,6 +105,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   bool is_disconnected_ = false;
   bool is_flushing_ = false;
   bool has_logon_answer_ = false;
+  std::optional<int>
+      first_unconfirmed_number_;  // MsgSeqNum of the first report before that answer.
   bool has_repeated_reports_ = false;
   bool is_day_requested_ = false;
   MonotonicTime log_interval_end_;

@@ -15,4 +15,5 @@ are resent.
 
 Test: `test_pause_of_the_adapter_does_not_count_as_clock_skew` and `test_reject_is_resent` fail without the fix.
 
-Cost: An order of a client that is still connected is entered after a pause of any length, unless the day has rolled.
+Cost: An order of a client that is still connected is entered after a pause of any length. That included a pause
+across a day roll, until the fix of tokens-2.md.

@@ -94,6 +94,20 @@ def test_roll_before_the_stored_orders_does_not_end_their_day(fix_adapter, is_re
     log_on(fix_adapter, next_number=10).expect_message(ExecType="F", ClOrdID="second", CumQty=5)
 
 
+def test_roll_without_a_recorded_time_does_not_end_the_stored_day(stored_cluster):  # noqa: F811
+    """The gateways apply the earlier release's roll after the stored messages were sent."""
+    buyer = open_session(stored_cluster, 10)
+    buyer.next_order_id = 4
+    buyer.enter_order(20)  # The stored buy "second".
+    open_session(stored_cluster, 9).execute_order(5, side="S")
+    statements = [f"UPDATE {table} SET username = 'U00010'"
+                  for table in ["logins", "messages", "orders", "requests"]]
+    with contextlib.closing(Adapter(stored_cluster)) as adapter:
+        restart_with_pending_requests(adapter, ";".join([BACKDATE_MESSAGES, *statements]))
+        connection = log_on(adapter, next_number=10, login=10)
+        connection.expect_message(ExecType="F", ClOrdID="second", CumQty=5)
+
+
 def test_upgraded_unanswered_order_is_not_taken_for_an_equal_ouch_order(fix_adapter):
     restart_with_pending_requests(fix_adapter)
     open_session(fix_adapter.cluster, 2).enter_order(10, side="S")

@@ -1,8 +1,10 @@
 """Cancels and answers of `kestrel-fix` while a gateway or an engine is down, and after a close."""
 
+import contextlib
 import shutil
 import signal
 import socket
+import sqlite3
 import time
 
 import pytest
@@ -434,7 +436,25 @@ def test_drained_gateway_does_not_hide_an_ouch_login(fix_adapter):
     connection.expect_message(ExecType=3, ClOrdID="lost", CumQty=0, Text="outcome_unknown")
 
 
-def test_unanswered_gateway_login_does_not_hide_an_ouch_login(fix_adapter):
+def test_lost_order_does_not_get_the_execution_of_another_fix_login(fix_adapter):
+    cluster = fix_adapter.cluster
+    password = RiskDesk(cluster).fetch_json("login create SECOND 1")["password"]
+    connection = store_lost_order(fix_adapter)
+    open_session(cluster, 2).enter_order(10, side="S")
+    fix_adapter.start_process()
+    other_connection = RawConnection(fix_adapter)
+    other_connection.username, other_connection.password = "SECOND", password
+    other_connection.send_logon().expect_message(MsgType="A")
+    assert other_connection.enter_order("other")["OrderID"] == "SECOND-1"
+    other_connection.expect_message(ExecType="F", CumQty=10)
+    other_connection.log_out()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(Headline="unknown_execution")
+    connection.expect_message(ExecType=3, ClOrdID="lost", CumQty=0, Text="outcome_unknown")
+
+
+@pytest.mark.parametrize("answer", [b"\x00\x02JS", b""], ids=["login_rejected", "timeout"])
+def test_failed_gateway_login_does_not_hide_an_ouch_login(fix_adapter, answer):
     cluster = fix_adapter.cluster
     connection = store_lost_order(fix_adapter)
     open_session(cluster, 2).enter_order(10, side="S")
@@ -448,6 +468,7 @@ def test_unanswered_gateway_login_does_not_hide_an_ouch_login(fix_adapter):
         gateway_socket, _ = mock_gateway.accept()
     with gateway_socket:
         assert gateway_socket.recv(1024)
+        gateway_socket.sendall(answer)
         connection.expect_message(MsgType="A")
     connection.expect_message(Headline="unknown_execution")
 
@@ -461,6 +482,36 @@ def log_out_unanswered(fix_adapter, connection, *requests):
     fix_adapter.process.send_signal(signal.SIGCONT)
     if connection.receive_message()["MsgType"] != "5":
         pytest.skip("the host was so slow that the adapter read the messages separately")
+
+
+def log_on_after_fill_without_stored_epoch(fix_adapter):
+    """The unanswered order "a" fills, and the database is as after a conversion from version 2."""
+    seller = open_session(fix_adapter.cluster, 2)
+    seller.enter_order(10, side="S")
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    log_out_unanswered(fix_adapter, connection, make_order("a"))
+    seller.expect_report(Executed)
+    fix_adapter.stop_process()
+    path = fix_adapter.state_directory / "fix.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript("UPDATE logins SET exclusive_epoch = 0; "
+                               "UPDATE identity SET value = ~value")
+    fix_adapter.start_process()
+    return log_on(fix_adapter, connection.next_number)
+
+
+def test_resend_is_entered_after_a_fill_without_a_stored_epoch(fix_adapter):
+    connection = log_on_after_fill_without_stored_epoch(fix_adapter)
+    connection.skip_to_message(ClOrdID="a", LeavesQty=0)
+    connection.send_message(dict(PossResend="Y") | make_order("b"))
+    connection.expect_message(ExecType=0, ClOrdID="b")
+
+
+@pytest.mark.xfail(reason="tokens-4: a converted database has no epoch", strict=True)
+def test_own_fill_is_a_trade_without_a_stored_epoch(fix_adapter):
+    connection = log_on_after_fill_without_stored_epoch(fix_adapter)
+    assert connection.skip_to_message(ClOrdID="a", LeavesQty=0)["ExecType"] == "F"
 
 
 @pytest.mark.parametrize("has_restart", [False, True])

@@ -241,6 +241,23 @@ def test_only_a_refusal_repeats_reports_and_only_once(fix_adapter, text):
     log_on_with_reset(fix_adapter).wait_until_recovered()
 
 
+def test_resend_omits_the_reports_behind_a_refused_logon(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="F")
+    connection.send_message(dict(MsgType=5, Text="MsgSeqNum too low"))
+    connection.expect_message(MsgType=5)
+    connection = log_on(fix_adapter, connection.next_number)
+    number = connection.expect_message(ExecType="F", PossResend="Y")["MsgSeqNum"]
+    connection.send_message(dict(MsgType=2, BeginSeqNo=2, EndSeqNo=0))
+    connection.expect_message(ExecType=0, ClOrdID="a")
+    connection.expect_message(MsgType=4, NewSeqNo=number)
+    connection.expect_message(ExecType="F", MsgSeqNum=number)
+
+
 def test_report_survives_a_late_refusal_of_the_logon(fix_adapter):
     connection = log_on(fix_adapter)
     connection.enter_order("a")

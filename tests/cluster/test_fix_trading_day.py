@@ -1,17 +1,21 @@
 """`kestrel-fix` across day rolls, new generations and restores."""
 
+import contextlib
 import shutil
+import signal
 import time
 
 import pytest
 
 from kestrel_client import parse_price
 from support.cluster import kill_nodes
-from support.fix import (RawConnection, format_time, log_on, make_cancel, make_mass_cancel,
-                         make_order, make_status_request, roll_day, sell_single_shares)
+from support.fix import (Adapter, RawConnection, format_time, log_on, make_cancel,
+                         make_mass_cancel, make_order, make_status_request, roll_day,
+                         sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
 from support.waiting import wait_for_value
+from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
 
 
 @pytest.fixture
@@ -103,16 +107,49 @@ def test_stored_client_order_id_gets_no_answer_while_the_day_is_unknown(fix_adap
         connection.expect_message(MsgType="j", BusinessRejectRefID="a", BusinessRejectReason=4)
 
 
+@pytest.mark.parametrize("clock_offset", [0, 60])
+def test_order_sent_to_a_paused_adapter_does_not_enter_the_next_day(fix_adapter, cluster,
+                                                                    clock_offset):
+    def send_order(client_order_id):
+        connection.send_message(make_order(client_order_id, SendingTime=format_time(clock_offset)))
+
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    start_time = time.monotonic()
+    send_order("a")
+    connection.expect_message(ExecType=0)
+    round_trip_seconds = time.monotonic() - start_time
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    send_order("before_roll")
+    time.sleep(2 + round_trip_seconds)  # The maximum error of the estimated arrival time.
+    roll_day(cluster, open_session(cluster, 2))
+    fix_adapter.process.send_signal(signal.SIGCONT)
+    # If the order overtakes SIGSTOP, it expires at the roll.
+    report = connection.skip_to_message(ClOrdID="before_roll", LeavesQty=0)
+    assert report["ExecType"] in ("8", "C")
+    send_order("after_roll")
+    assert connection.skip_to_message(ClOrdID="after_roll")["ExecType"] == "0"
+
+
 def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter, cluster):
     roll_day(cluster, open_session(cluster, 2))
+    check_resend_after_state_loss(fix_adapter, login=1)
+
+
+def test_resend_of_a_live_order_is_not_stale_without_a_day_start_time(stored_cluster):  # noqa: F811
+    with contextlib.closing(Adapter(stored_cluster)) as adapter:
+        check_resend_after_state_loss(adapter, login=10)
+
+
+def check_resend_after_state_loss(fix_adapter, login):
     first_time = format_time()
-    log_on(fix_adapter).enter_order("a")
+    log_on(fix_adapter, login=login).enter_order("a")
     fix_adapter.stop_process()
     shutil.rmtree(fix_adapter.state_directory)
-    restart_gateways(cluster)
+    restart_gateways(fix_adapter.cluster)
     fix_adapter.start_process()
     wait_for_next_second()
-    connection = log_on(fix_adapter)
+    connection = log_on(fix_adapter, login=login)
     connection.expect_message(ExecType="D")
     connection.send_message(dict(PossResend="Y") | make_order("a", TransactTime=first_time))
     connection.send_message(make_order("a"))

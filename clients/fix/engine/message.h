@@ -108,6 +108,8 @@ struct InboundMessage {
   bool is_truncated = false;  // It exceeds kMaxMessageSize, and `text` is only its start.
   bool is_answered = false;   // It is a TestRequest that was answered while it was held.
   std::chrono::system_clock::time_point arrival_time;
+  // It may have waited in the socket for this long because the adapter was paused.
+  std::chrono::nanoseconds max_pause_delay{};
   // It reached the socket between these times.
   std::chrono::steady_clock::time_point min_receive_time;
   std::chrono::steady_clock::time_point read_time;

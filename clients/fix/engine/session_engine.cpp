@@ -266,13 +266,13 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   std::chrono::seconds get_heartbeat_interval() const { return heartbeat_interval_; }
 
   void on_message(const InboundMessage& input) {
-    arrival_time_ = input.arrival_time;
     // QuickFIX compares SendingTime with the current time, but a wait in this host is no skew.
     const auto wait_duration = std::chrono::steady_clock::now() - input.min_receive_time;
     session_.setMaxLatency(kMaxClockSkewSeconds +
                            static_cast<int>(wait_duration / std::chrono::seconds{1}));
     try {
       DecodedMessage decoded = decode_message(input.text, input.is_truncated);
+      update_arrival_time(decoded.message, input);
       process_message(decoded, input);
     } catch (const FIX::InvalidMessage& error) {
       // FIX ignores a garbled message; the next one reveals the gap.
@@ -328,6 +328,14 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     session_.send(output);
   }
 
+  void discard_stored_messages(int first_number) {
+    const std::string& client_comp_id = session_.getSessionID().getTargetCompID();
+    for (int number = first_number; number < numbers_.next_outbound; ++number) {
+      store_.set(number,
+                 format_message({{Tag::kMsgType, FIX::MsgType_Heartbeat}}, client_comp_id, number));
+    }
+  }
+
   void send_logout(const std::string& reason) {
     send_message({{Tag::kMsgType, FIX::MsgType_Logout}, {Tag::kText, reason}});
     session_.disconnect();
@@ -355,6 +363,31 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     int first = 0;
     int last = 0;
   };
+
+  /// After a pause of the adapter, only SendingTime shows when within it a message arrived.
+  void update_arrival_time(const FIX::Message& message, const InboundMessage& input) {
+    using namespace std::chrono;
+    arrival_time_ = input.arrival_time;
+    const std::string text = get_text(message.getHeader(), FIX::FIELD::SendingTime);
+    FIX::UtcTimeStamp timestamp;
+    try {
+      timestamp = FIX::UtcTimeStampConvertor::convert(text);
+    } catch (const FIX::FieldConvertError&) {
+      return;  // The session layer rejects the message.
+    }
+    const auto now = system_clock::now();
+    const std::time_t skew_seconds = timestamp.getTimeT() - system_clock::to_time_t(now);
+    if (std::abs(skew_seconds) > session_.getMaxLatency()) {
+      return;  // Likewise. The time could overflow a time_point.
+    }
+    const auto sending_time =
+        system_clock::from_time_t(timestamp.getTimeT()) + milliseconds{timestamp.getMillisecond()};
+    min_clock_offset_ = std::max(min_clock_offset_, sending_time - now);
+    const milliseconds resolution{text.find('.') == std::string::npos ? 1000 : 1};
+    arrival_time_ =
+        std::min(arrival_time_, std::max(arrival_time_ - input.max_pause_delay,
+                                         sending_time + resolution - min_clock_offset_));
+  }
 
   void process_message(DecodedMessage& decoded, const InboundMessage& input) {
     FIX::Message& message = decoded.message;
@@ -592,6 +625,8 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   std::chrono::seconds heartbeat_interval_{};
   std::chrono::steady_clock::time_point last_output_time_;
   std::chrono::system_clock::time_point logon_time_;
+  std::chrono::nanoseconds
+      min_clock_offset_{};           // By which the client's clock was seen to be ahead.
   bool may_request_resend_ = false;  // The client may have found a gap at the Logon.
   int logon_gap_number_ = 0;         // The first number that was missing at the Logon, if any.
   GapQueue gap_queue_;
@@ -646,6 +681,10 @@ bool SessionEngine::is_resending() const { return implementation_->is_resending(
 void SessionEngine::resend_next_slice() { implementation_->resend_next_slice(); }
 
 void SessionEngine::abandon_resend() { implementation_->abandon_resend(); }
+
+void SessionEngine::discard_stored_messages(int first_number) {
+  implementation_->discard_stored_messages(first_number);
+}
 
 bool SessionEngine::is_logged_on() const { return implementation_->get_session().isLoggedOn(); }
 

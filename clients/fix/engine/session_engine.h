@@ -83,6 +83,8 @@ class SessionEngine {
   /// Also discards the output that was to follow it, and serves no later ResendRequest.
   /// Requires that the client gets no more output.
   void abandon_resend();
+  /// Makes a resend replace the messages sent so far, from `first_number` on, with a GapFill.
+  void discard_stored_messages(int first_number);
 
   /// Stores `message` for resending, and outputs it if the client is logged on.
   void send_message(const Message& message);

@@ -1,0 +1,20 @@
+# tokens-2: an order sent to a paused FIX adapter before a day roll executed on the next day
+
+Status: fixed
+
+Found by: a model tester.
+
+Symptom: A client sent a buy while the adapter was paused, and the day rolled. The buy got New on the next day. Since
+the fix of initiators-1, it also did after a pause of more than 120 s.
+
+Cause: A request's arrival time was the time of its read, which omits the wait in the socket.
+
+Fix: For 5 s after a pause of at least 1 s, the arrival time is SendingTime, limited to the interval since the socket
+was last seen empty. It is corrected by the most that the client's clock was seen to be ahead. The start of that
+interval alone would reject orders that were sent after the roll.
+
+Test: `test_order_sent_to_a_paused_adapter_does_not_enter_the_next_day` fails without the fix.
+
+Cost: After such a pause, a client whose clock is behind can get `stale_order` for an order of the new day. A
+SendingTime without a fraction is compared by the second, as for a resend, so an order from the roll's own second is
+entered; if that client's clock is also ahead, the error is up to 2 s.
