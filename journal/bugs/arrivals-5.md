@@ -10,10 +10,12 @@ had no reply.
 Cause: A plain session withholds a reject until a fence shows that the order is no resend. A moved account gets no
 fence.
 
-Fix: A reject would be wrong for the resend of a live order. Closing the session with a debug packet was tried and
-reverted: the audit met the case, and takes any new debug packet for a malformed request. That fix needs an audit rule for
-this close, with an independent review.
+Fix: A reject that names the order, even `outcome_unknown`, would be wrong for the resend of a live order. Two attempts
+failed. Closing the session cancels the other accounts' orders ([verdicts-2](verdicts-2.md)). An unrequested Rejected
+`stale_epoch` with UserRefNum 0 is not in the protocol of 22a83c2, and the outside audit's seed 20511 failed on it. A
+client can request that report with `+report_moves`. A full fix needs the account's highest UserRefNum, which an engine
+gives only in reply to a valid fence. A new engine request for it was not tried.
 
-Test: `LoginOrderTest.KnownBugOrderForASupersededAccountClosesAPlainSession`.
+Test: `SupersededAccountTest.KnownBugOrderAfterTheMoveIsRejected`.
 
 Cost: None.

@@ -11,6 +11,7 @@ Cause: The attempted fix of [arrivals-5](arrivals-5.md) also closed a session wh
 
 Fix: That attempt is reverted.
 
-Test: None of its own. `test_promises_hold_under_faults` failed on it once.
+Test: `SupersededAccountTest.OrderLeavesTheSessionOpen` fails with that attempt.
+`test_promises_hold_under_faults` failed on it once.
 
 Cost: None.

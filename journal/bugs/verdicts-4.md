@@ -9,8 +9,8 @@ order gets no reply, and the session stays open.
 
 Cause: That of [arrivals-5](arrivals-5.md).
 
-Fix: None was tried.
+Fix: The second attempt of arrivals-5 covered this case too.
 
-Test: That of arrivals-5.
+Test: `SupersededAccountTest.KnownBugOrderBehindTheLoginIsRejected`.
 
 Cost: None.

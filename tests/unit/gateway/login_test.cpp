@@ -487,23 +487,49 @@ TEST_P(LoginOrderTest, WallClockStepDoesNotEndTheLaterLogin) {
   EXPECT_THAT(earlier.receive_packets(), ElementsAre("Z", "closed"));
 }
 
+class SupersededAccountTest : public LoginOrderTest {
+ protected:
+  /// Returns a client whose unread login is superseded for the first of its accounts only.
+  TestClient send_superseded_login() {
+    get_cluster().run_for(1s);
+    start_session("BROKER", GetParam());
+    get_cluster().run_for(1s);
+    // A conditional login takes only the first account.
+    soup::LoginRequest request = make_login("BROKER");
+    request.session_name = soup::kConditionalSessionName;
+    request.sequence_number = 2;
+    connect_client(request, GetParam()).receive_packets();
+    TestClient broker{get_cluster(), 0};
+    broker.get_socket().input_age = 500ms;
+    broker.send_login(make_login("BROKER"));
+    broker.send_requests(ouch::CancelOrder{.order_id = OrderId{1}, .account_index = 1});
+    return broker;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Gateways, SupersededAccountTest, testing::Values(0, 1));
+
+TEST_P(SupersededAccountTest, OrderLeavesTheSessionOpen) {
+  TestClient broker = send_superseded_login();
+  ASSERT_THAT(broker.receive_packets(100ms), ElementsAre("login 1", "event S"));
+  EXPECT_THAT(broker.execute_requests(make_buy(1, 1)), testing::Not(testing::Contains("closed")));
+}
+
 /// Expected to fail: arrivals-5 in journal/bugs.
-TEST_P(LoginOrderTest, KnownBugOrderForASupersededAccountClosesAPlainSession) {
-  get_cluster().run_for(1s);
-  start_session("BROKER", GetParam());
-  get_cluster().run_for(1s);
-  // A conditional login takes only the first account.
-  soup::LoginRequest request = make_login("BROKER");
-  request.session_name = soup::kConditionalSessionName;
-  request.sequence_number = 2;
-  connect_client(request, GetParam()).receive_packets();
-  TestClient broker{get_cluster(), 0};
-  broker.get_socket().input_age = 500ms;
-  broker.send_login(make_login("BROKER"));
-  broker.send_requests(ouch::CancelOrder{.order_id = OrderId{1}, .account_index = 1});
-  EXPECT_THAT(broker.receive_packets(100ms), ElementsAre("login 1", "event S"));
+TEST_P(SupersededAccountTest, KnownBugOrderAfterTheMoveIsRejected) {
+  TestClient broker = send_superseded_login();
+  ASSERT_THAT(broker.receive_packets(100ms), ElementsAre("login 1", "event S"));
   const auto packets = broker.execute_requests(make_buy(1, 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre(StartsWith("+"), "closed")), "packets");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("rejected 1 stale_epoch")), "packets");
+}
+
+/// Expected to fail: verdicts-4 in journal/bugs.
+TEST_P(SupersededAccountTest, KnownBugOrderBehindTheLoginIsRejected) {
+  TestClient broker = send_superseded_login();
+  broker.send_requests(make_buy(1, 1));
+  const auto packets = broker.receive_packets(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, testing::Contains("rejected 1 stale_epoch")),
+                          "packets");
 }
 
 /// Expected to fail: arrivals-7 in journal/bugs.
