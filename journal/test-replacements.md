@@ -158,3 +158,16 @@ Model testers who wrote none of them judged the last changes by reading:
 | `WaitingLoginTakesTheAccountOnlyFromAnEarlierLogin` requires End of Session, and `GatewayThatLagsBehindTheRoll...` uses `IFEPOCH` | As strict |
 | `LoginThatHasWaitedYieldsToALaterOne` uses two gateways | Narrower. `EveryEarlierLoginGetsEndOfSession` covers one gateway |
 | `test_lost_actions.py` replaces the test of repeated kills | Stricter on outcomes. Its check that the actions were lost had gone, and was restored |
+
+## Changes since 452669b
+
+Model testers that wrote none of the changes judged them from the differences.
+
+| Change | Judgment |
+|---|---|
+| The tests of K8, monotonic-step, runbook-11 and runbook-12 lose their marks, and the simulator checks each ack's time | Stricter |
+| `ConfirmationPastTheQueuesEndStopsTheGroup` counts the entry's stamp, and `test_refusal_waits_for_a_release_in_transit` waits for one more operation | As strict |
+| `ResumeWithoutSequencerWaitsIfAnEngineHasItsLoginChange` replaces the test of the account services' veto | Weaker: no two nodes disagreed. `OneEngineWithALoginChangeVetoesAResume` restores that |
+| `test_ids_may_restart_only_if_no_request_crosses_the_open` has an unanswered order | As strict; the old form required initiators-7 |
+| K15's test requires that the rerun's `day start` is refused, not its `day end` | Weaker, as that fix's cost says: a second close on one day must stay possible |
+| Four testers' scripts that start two days without naming them now fail in their set-up | Copies that name the day pass |

@@ -5,52 +5,35 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
-- [ancestors-1](ancestors-1.md): stopping the FIX adapter rejects a held, resent mass cancel
-- [ancestors-2](ancestors-2.md): the FIX adapter does not pursue a held size reduction after a close
-- [ancestors-3](ancestors-3.md): the runbook's order of lost actions can make a confirmed deposit fail
 - [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
 - [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
-- [K8](K8.md): Accepted timestamps of two gateways can contradict the log's order
 - [K9](K9.md): an order executed long after its 1 s deadline
 - [K18](K18.md): Timestamps stand still after every clock of a group was ahead
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
-- [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
-- [rate-after-group-restart](rate-after-group-restart.md): the restart of a whole engine group refills the rate limit's bucket
-- [runbook-11](runbook-11.md): `audit list --account-id` omits the import that created the account
-- [runbook-12](runbook-12.md): one corrupt block of a host's only sequencer replica fails that host's backup
-- [verdicts-1](verdicts-1.md): an order that a resumed session's end marker omitted executes
-- [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel
 - [verdicts-4](verdicts-4.md): an order behind a login that is refused one of its accounts gets no reply
 - [verdicts-5](verdicts-5.md): the later login gets End of Session after both gateways paused
 
 ## Partly fixed
 
 - [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
-- [drains-2](drains-2.md): a refused gateway login hid another client's login from the FIX adapter
-- [fix-2](fix-2.md): another client's execution was reported as a trade of a FIX order
-- [fix-stale-resend](fix-stale-resend.md): the previous day's resent order used a ClOrdID of today
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
 - [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
-- [journals-4](journals-4.md): a replaced password resumed a session at a gateway without the sequencer
 - [K2](K2.md): an order that an end marker had declared dead went live
 - [K5](K5.md): a lost FIX state directory lost execution reports
 - [K11](K11.md): a gateway approved orders while it lacked events
-- [K15](K15.md): a repeated day roll granted the day's credit again
 - [K16](K16.md): a kill could apply twice after its id had expired
 - [K17](K17.md): the audit record could lack an action or its outcome
 - [K22](K22.md): the stream stalls when background work falls behind
-- [K24](K24.md): a holder of the admin token could recover a login's password
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
-- [leads-14](leads-14.md): a FIX order of the previous day entered the new one, and one of the new day was rejected as stale
-- [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
+- [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
-- [restores-1](restores-1.md): match numbers repeated on one host without a refusal
+- [records-5](records-5.md): a raised rate limit refused a burst within it
 - [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
 
 ## Fixed
@@ -58,10 +41,14 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [adapter-1](adapter-1.md): after a lost FIX state directory, a live order was rejected as stale and then entered again
 - [adapter-2](adapter-2.md): the FIX adapter's own login made an execution `outcome_unknown`
 - [adapter-3](adapter-3.md): the FIX adapter's query of its epoch was dropped, or sent during a day roll
+- [ancestors-1](ancestors-1.md): stopping the FIX adapter rejects a held, resent mass cancel
+- [ancestors-2](ancestors-2.md): the FIX adapter does not pursue a held size reduction after a close
+- [ancestors-3](ancestors-3.md): the runbook's order of lost actions can make a confirmed deposit fail
 - [arrivals-1](arrivals-1.md): a login after a gateway's pause was dated at the pause's start and got End of Session
 - [arrivals-2](arrivals-2.md): a library's immediate next login at a paused gateway stopped it
 - [arrivals-3](arrivals-3.md): a forward step of the wall clock stopped a library that was failing over
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
+- [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source
 - [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
 - [clients-2](clients-2.md): cancels that preceded a logout were discarded
 - [clients-3](clients-3.md): the automatic return left a working session for a gateway where no login could complete
@@ -73,6 +60,14 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [clients-12](clients-12.md): a plain client's resends grew a gateway's memory without bound
 - [clients-13](clients-13.md): cancels that were sent during a login were dropped if the connection then closed
 - [closed-day-hole](closed-day-hole.md): a new generation dropped executions of a day that 0.1.0 had closed, without the flag
+- [commands-1](commands-1.md): the list of voided executions omitted some that the log had
+- [commands-2](commands-2.md): `cluster move` abandoned the only intact copy of an audit line
+- [commands-3](commands-3.md): an empty `--reason=` consumed the next option, so a deposit applied twice
+- [commands-4](commands-4.md): an import split an unquoted amount in a row that omitted its empty cells
+- [commands-5](commands-5.md): a backup took empty mount points for the admin nodes' record
+- [commands-6](commands-6.md): `--generation 255` left no generation for a backup or restore
+- [commands-7](commands-7.md): a backup omitted executions that the engines had yet to deliver
+- [commands-8](commands-8.md): a backup under load could have a gap in its trade journal
 - [connectors-1](connectors-1.md): after a restore or a new generation, a kept fill got no FIX Trade
 - [connectors-3](connectors-3.md): a confirmed FIX mass cancel missed the orders that a recovery had yet to import
 - [connectors-4](connectors-4.md): a FIX cancel before a Logout or a close was lost
@@ -117,9 +112,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [desk-22](desk-22.md): retries during an engine outage disabled the kill switch on every admin node
 - [desk-24](desk-24.md): queries and exports succeeded with stale state, or with no rows
 - [drains-1](drains-1.md): stopping the FIX adapter dropped the held cancel of a connected client
+- [drains-2](drains-2.md): a refused gateway login hid another client's login from the FIX adapter
 - [first-election](first-election.md): a group that lost two disks could start again as a new one
 - [fix-0](fix-0.md): one unauthenticated Logon aborted the FIX adapter
 - [fix-1](fix-1.md): a FIX session of a login with several accounts continued after losing its account
+- [fix-2](fix-2.md): another client's execution was reported as a trade of a FIX order
 - [fix-4](fix-4.md): a killed account's FIX logon reported nothing, and a slow recovery described closed orders as open
 - [fix-5](fix-5.md): after a lost state directory, a FIX initiator never learned of its open orders
 - [fix-6](fix-6.md): a refused FIX Logon took the account
@@ -132,6 +129,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-15](fix-15.md): a stored FIX cancel waited for every engine, or canceled an order of the next day
 - [fix-average-price](fix-average-price.md): a restated order's AvgPx included an execution of an earlier generation
 - [fix-refused-logon](fix-refused-logon.md): a refused or aborted Logon ended the pursuit of a cancel
+- [fix-reused-username](fix-reused-username.md): another account's execution was reported as a Trade of a FIX order
+- [fix-stale-resend](fix-stale-resend.md): the previous day's resent order used a ClOrdID of today
 - [flaky-snapshot-count](flaky-snapshot-count.md): a test counted background reconciliation as requests of the order path
 - [grants-1](grants-1.md): an order that an `IFEPOCH` login had declared dead went live
 - [grants-2](grants-2.md): two waiting logins at one gateway took the account from a later login
@@ -142,17 +141,30 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
+- [initiators-1](initiators-1.md): a FIX cancel was discarded without an answer after a pause of the adapter
+- [initiators-2](initiators-2.md): redundant ResendRequests blocked a FIX session, and then every login
+- [initiators-3](initiators-3.md): two FIX clients with a wrong password made every login's failover take seconds
+- [initiators-4](initiators-4.md): the automatic return took back an account that another login had
+- [initiators-5](initiators-5.md): a FIX size reduction during a recovery let the order trade above its new OrderQty
+- [initiators-6](initiators-6.md): `log_out` reported success while the canceled order was open
+- [initiators-7](initiators-7.md): a balance query during a day roll kept explicit order ids from restarting
+- [initiators-9](initiators-9.md): a client that polled once a second never logged in over rings
+- [initiators-10](initiators-10.md): three FIX answers differed from the manual
 - [isolated-gateway-wait](isolated-gateway-wait.md): the simulator began its liveness steps before an isolated gateway was closed
 - [journal-hole-alert](journal-hole-alert.md): a replica that was down while its peers trimmed reported corruption on a healthy disk
+- [journals-4](journals-4.md): a replaced password resumed a session at a gateway without the sequencer
 - [journals-6](journals-6.md): a gap that held any reference event blocked resumes, and so their cancels
 - [K3](K3.md): some resends got no outcome
 - [K4](K4.md): a QuickFIX initiator skipped a report when the adapter stopped during a resend
 - [K6](K6.md): an order that had executed was resolved as not live
+- [K8](K8.md): Accepted timestamps of two gateways could contradict the log's order
 - [K10](K10.md): a reduction overtook a held request and changed its outcome
 - [K12](K12.md): retention could remove the only way to rebuild the ledgers
 - [K14](K14.md): a resent order executed again in a new generation
+- [K15](K15.md): a repeated day roll granted the day's credit again
 - [K20](K20.md): an account at its limit got `unavailable` under load
 - [K23](K23.md): the sequencer disks filled together without any report of free space
+- [K24](K24.md): a holder of the admin token could recover a login's password
 - [K25](K25.md): clients with a stale token blocked the kill switch with 429
 - [K25-ouch](K25-ouch.md): stale clients made a gateway refuse the right password
 - [K26](K26.md): an abandoned login took the accounts from the live one
@@ -168,6 +180,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [leads-5](leads-5.md): under overload a later order overtook a partial Cancel or a Modify
 - [leads-9](leads-9.md): an ignored Replace used up lower numbers, and lost the Cancel of an order that reused its own
 - [leads-12](leads-12.md): a resent FIX mass cancel canceled later orders
+- [leads-14](leads-14.md): a FIX order of the previous day entered the new one, and one of the new day was rejected as stale
 - [leads-18](leads-18.md): FIX Order Status described another order of the previous day
 - [leads-19](leads-19.md): two FIX orders had one OrderID, and a restated order a wrong AvgPx
 - [leads-23](leads-23.md): Python's `wait_until_ready` sent no heartbeat
@@ -189,6 +202,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [library-foreign-execution](library-foreign-execution.md): both client libraries resolved an order with another order's execution
 - [links-1](links-1.md): after a new generation, a FIX logon during a kill lost Trade reports
 - [links-2](links-2.md): a FIX session that had logged out took the account back, and its mass cancel hit later orders
+- [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
 - [links-5](links-5.md): after a lost FIX state directory, a resent mass cancel ran again while an engine was down
 - [links-7](links-7.md): an upgrade from 0.1.0 on a later trading day expired every open FIX order
 - [links-8](links-8.md): a FIX order in flight at a start of day was booked to the previous day
@@ -203,6 +217,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [markers-4](markers-4.md): the sequence that `restore` printed was refused as void
 - [markers-5](markers-5.md): an export's checkpoint did not resume after a restore
 - [memory-1](memory-1.md): FIX integers were read modulo 2^32
+- [moved-balance-marker](moved-balance-marker.md): a moved account's balance answer preceded its restated orders
 - [next-id-of-held-request](next-id-of-held-request.md): an Account Query gave the next UserRefNum 0
 - [obsolete-marker-tail](obsolete-marker-tail.md): an older marker's unacknowledged entries counted as a loss
 - [operator-1](operator-1.md): a backup or new generation ended inside a match or an import
@@ -236,12 +251,12 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [public-3](public-3.md): one corrupt stored FIX message silently ended every resend
 - [public-4](public-4.md): `new-generation` moved replicas off their disks if data directories were links
 - [public-5](public-5.md): a FIX ResendRequest with an impossible range got an invalid GapFill
+- [rate-after-group-restart](rate-after-group-restart.md): the restart of a whole engine group refilled the rate limit's bucket
 - [rate-after-slow-grant](rate-after-slow-grant.md): a slow login refilled the rate limit's bucket twice
-- [records-1](records-1.md): `cluster restore` accepted a truncated or incomplete backup
-- [records-2](records-2.md): `new-generation` installed another cluster's balances and trades
-- [records-3](records-3.md): a corrupt audit file went into the backup
-- [records-4](records-4.md): one bad block made a replica without a retention limit give up all that its peers had trimmed
-- [records-5](records-5.md): after `move`, `cluster down` on the old host stopped nothing
+- [records-1](records-1.md): an old session took a newly bound account back from a later login
+- [records-2](records-2.md): orders that were unread at a paused gateway went live on the next day
+- [records-3](records-3.md): a request with an unknown UserRefIdx ended another login's session
+- [records-4](records-4.md): a killed account's balance answer stopped advancing
 - [records-6](records-6.md): a withdrawal was sent to a broken, drained gateway although another was healthy
 - [records-7](records-7.md): an import read `Upper band (%)` as a price
 - [records-8](records-8.md): a column that was commented out with `#` was applied
@@ -266,6 +281,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [replication-10](replication-10.md): a start dropped the clean-stop position, so corruption lost acked orders silently
 - [replication-11](replication-11.md): a disk that filled during the conversion from 0.1.0 failed the replica until its restart
 - [restore-subdirectory](restore-subdirectory.md): `restore` failed if the secrets or the genesis were in a subdirectory
+- [restores-1](restores-1.md): match numbers repeated on one host without a refusal
 - [restores-2](restores-2.md): a cursor of an abandoned generation missed valid executions without HistoryUnavailable
 - [restores-3](restores-3.md): a backup omitted a kill's audit record that was only in the spool
 - [restores-4](restores-4.md): the console rounded sequences and epochs from generation 32 on
@@ -291,8 +307,14 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [runbook-8](runbook-8.md): an export could not resume once retention had removed its last row
 - [runbook-9](runbook-9.md): `reload` exited with 0 and left a moved service running
 - [runbook-10](runbook-10.md): a commented-out row created an instrument
+- [runbook-11](runbook-11.md): `audit list --account-id` omits the import that created the account
+- [runbook-12](runbook-12.md): one corrupt block of a host's only sequencer replica fails that host's backup
 - [slow-disk-handover](slow-disk-handover.md): on a saturated shared disk, leaders handed over to backups that could not sync a view
 - [stall-timeout](stall-timeout.md): the pause of one engine leader gave `unavailable` to orders that fitted
+- [stamps-1](stamps-1.md): one start of an earlier release on upgraded data marked its replicas as diverged
+- [stamps-2](stamps-2.md): an added engine let a replaced password resume
+- [stamps-3](stamps-3.md): an engine that lacked a login's change overruled one that had it
+- [stamps-4](stamps-4.md): on rings, an Accepted's timestamp could precede the order's send
 - [stream-1](stream-1.md): the balance in an end marker included trades after its StreamSequence
 - [stream-3](stream-3.md): a cursor recovery dropped an execution of the current day and reported HistoryUnavailable
 - [stream-5](stream-5.md): a login never completed if its executions were in a hole of the journal
@@ -312,7 +334,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [tools-11](tools-11.md): `day show` gave `closed` with a sequence before the last trades of the day
 - [tools-paused-node](tools-paused-node.md): `new-generation` took a paused node for stopped
 - [upgrade-edit-order](upgrade-edit-order.md): the upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
+- [verdicts-1](verdicts-1.md): an order that a resumed session's end marker omitted executes
 - [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
+- [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel
 - [verify-exit-code](verify-exit-code.md): `kestrel verify` exited with 0 for a history that failed `kestrel bench`
 - [waiting-login](waiting-login.md): a login that waited for its credentials took the account from a later login
 - [walk-stops-at-hole](walk-stops-at-hole.md): a short or cursor replay ended at a hole that had only a login of the account

@@ -13,6 +13,7 @@ Cause: The Logout marks the login as abandoned although it can resume, so the se
 Fix: The request says whether its client has the session's name, and the sequencer then records the grant. The flag was
 padding, so earlier logs replay unchanged.
 
-Test: `test_order_that_a_resumed_marker_omitted_stays_dead` fails on 452669b.
+Test: `test_order_that_a_resumed_marker_omitted_stays_dead` failed in 2 of 7 runs on 452669b.
+`LoginTest.OrderStaysDeadBehindASessionThatCanResumeAfterItsLogout` always fails without the fix.
 
 Cost: A login with orders behind it that has waited through such a session is closed, and must be repeated.

@@ -466,6 +466,20 @@ TEST_P(LoginOrderTest, CancelBeforeAQueuedLogoutPassesALaterLogin) {
               ElementsAre("login 1", "event S"));
 }
 
+TEST_F(LoginTest, OrderStaysDeadBehindASessionThatCanResumeAfterItsLogout) {
+  get_cluster().run_for(1s);
+  TestClient canceler{get_cluster(), 1};
+  canceler.get_socket().input_age = 800ms;
+  canceler.send_login(make_login("TRADER"));
+  canceler.send_requests(make_cancel(1));
+  send_logout(canceler);
+  get_cluster().run_for(300ms);
+  TestClient trader = connect_late_client(500ms);
+  trader.send_requests(make_buy(2, 1));
+  EXPECT_THAT(trader.receive_packets(100ms), testing::Not(testing::Contains("accepted 2 1")));
+  EXPECT_TRUE(trader.get_socket().is_closed);
+}
+
 /// Expected to fail: arrivals-4 in journal/bugs.
 TEST_F(LoginTest, KnownBugCancelBeforeALogoutDuringTheTakeoverPassesALaterLogin) {
   start_session("TRADER", 1).execute_requests(make_buy(1, 1));
