@@ -58,15 +58,22 @@ def test_resend_does_not_execute_again_in_a_new_generation(start_exchange):
     second.execute_order(1)
 
 
+def send_competing_logins(cluster):
+    """Returns a session whose login and order waited at a paused gateway, and a later session."""
+    cluster.gateways[0].pause()
+    earlier = send_login(cluster)
+    earlier.send_order(1)
+    sleep_until(time.monotonic() + 0.3)  # The gateway tolerates a delay of 100 ms.
+    later = open_session(cluster, 1, 1)
+    earlier.socket.sendall(soup.encode_packet(soup.CLIENT_HEARTBEAT))  # Replaces the timestamp.
+    cluster.gateways[0].resume()
+    return earlier, later
+
+
 def test_order_behind_a_login_at_a_paused_gateway_stays_dead(start_exchange):
     cluster = start_exchange()
-    cluster.gateways[0].pause()
-    abandoned = send_login(cluster)
-    abandoned.send_order(1)
-    sleep_until(time.monotonic() + 0.3)  # The gateway tolerates a delay of 100 ms.
-    assert open_session(cluster, 1, 1).restated_orders == {}
-    abandoned.socket.sendall(soup.encode_packet(soup.CLIENT_HEARTBEAT))
-    cluster.gateways[0].resume()
+    abandoned, later = send_competing_logins(cluster)
+    assert later.restated_orders == {}
     while packet := abandoned.receive_packet():
         assert packet.packet_type != soup.SEQUENCED_DATA or packet.payload[:1] != Accepted.TYPE
     assert open_session(cluster, 1, 1).restated_orders == {}
@@ -120,14 +127,7 @@ def test_next_login_on_an_older_connection_gets_the_account(start_exchange, is_s
 
 
 def test_undated_login_with_an_order_is_closed_and_takes_no_account(start_exchange):
-    cluster = start_exchange()
-    cluster.gateways[0].pause()
-    earlier = send_login(cluster)
-    earlier.send_order(1)
-    sleep_until(time.monotonic() + 0.3)  # The gateway tolerates a delay of 100 ms.
-    later = open_session(cluster, 1, 1)
-    earlier.socket.sendall(soup.encode_packet(soup.CLIENT_HEARTBEAT))  # Replaces the timestamp.
-    cluster.gateways[0].resume()
+    earlier, later = send_competing_logins(start_exchange())
     while packet := earlier.receive_packet():
         assert packet.packet_type != soup.END_OF_SESSION
     later.send_requests(AccountQuery())
