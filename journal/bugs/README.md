@@ -9,6 +9,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
+- [initiators-8](initiators-8.md): the market open closes a busy session that was resumed long before
 - [K9](K9.md): an order executed long after its 1 s deadline
 - [K18](K18.md): Timestamps stand still after every clock of a group was ahead
 - [K21](K21.md): one large account's login stalls other accounts at its engines

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "gateway/session/plain_recovery.h"
 #include "unit/gateway/gateway_fixture.h"
 
@@ -177,6 +179,23 @@ TEST_F(PlainClientTest, ResendsOfAResumeCannotCrossTheOpen) {
   change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
   change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
   EXPECT_EQ(client.receive_packets().back(), "closed");
+}
+
+/// Expected to fail: initiators-8 in journal/bugs.
+TEST_F(PlainClientTest, KnownBugBusySessionSurvivesAnOpenLongAfterItsResume) {
+  soup::LoginRequest request = make_login("TRADER");
+  request.session_name = start_session().get_session_name();
+  TestClient client = connect_client(request);
+  for (std::uint32_t order_id = 1; order_id <= 40; ++order_id) {
+    client.send_requests(make_buy(order_id, 1), make_cancel(order_id));
+    ASSERT_THAT(client.receive_packets(500ms), testing::Contains(StartsWith("accepted")));
+  }
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  ASSERT_THAT(client.receive_packets(), ElementsAre("event E"));
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  const auto packets = client.receive_packets();
+  EXPECT_THAT(packets, testing::Contains("event S"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("event S")), "after a resume");
 }
 
 TEST_F(PlainClientTest, ReplayAdvancesOnlyAsTheClientReads) {

@@ -1,0 +1,24 @@
+# initiators-8: the market open closes a busy session that was resumed long before
+
+Status: open. 22a83c2 has it too.
+
+Found by: a model tester.
+
+Symptom: A plain client resumes and sends a request every 0.5 s, so SoupBinTCP requires no heartbeat of it. An open 20 s
+later closes its session with "the trading day changed directly after a resume". It must log in again. One heartbeat
+after its resends avoids that.
+
+Cause: The open frees every UserRefNum, so a resend that arrives afterwards would be a new order and could execute a
+second time. OUCH does not mark a resend. The gateway takes only a heartbeat for the end of a resume's resends.
+
+Fix: None. Four rules were considered, and none was implemented, because each lets a resend enter the new day:
+
+- A timeout after the resume: a client that paces its resends, or a slow link, can exceed any timeout.
+- The check for unread input of [records-2](records-2.md): it cannot see a resend that is still in the network.
+- A query as the end of the resends: an unanswered query may itself be resent, ahead of an order.
+- A new UserRefNum as their end: it may be the resend of a lost request, and further resends may follow, also of other
+  accounts' orders that have executed.
+
+Test: `PlainClientTest.KnownBugBusySessionSurvivesAnOpenLongAfterItsResume`.
+
+Cost: None.
