@@ -11,7 +11,7 @@ Cause: a silent service stopped holding back the retention limit even if that le
 
 Fix: a silent service is ignored only while two others run. A hole, which takes the loss of all three copies, is now
 reported instead of retried (stream-5). Removing days that nobody archived is what the limit is for; a replica without a
-limit keeps them (records-4).
+limit keeps them (records-14).
 
 Test: `TradeJournalTest.RetainsTheCurrentDayAndWhatTheSecondServiceNeeds`, which replaces a test that required the old
 rule. Without the fix, the journal is trimmed while the service is down.

@@ -263,6 +263,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [records-8](records-8.md): a column that was commented out with `#` was applied
 - [records-9](records-9.md): the request id of an upload was cut at `=`
 - [records-10](records-10.md): `journal summary --verify` passed a journal without its oldest file
+- [records-11](records-11.md): `cluster restore` accepted a truncated or incomplete backup
+- [records-12](records-12.md): `new-generation` installed another cluster's balances and trades
+- [records-13](records-13.md): a corrupt audit file went into the backup
+- [records-14](records-14.md): one bad block made a replica without a retention limit give up all that its peers had trimmed
+- [records-15](records-15.md): after `move`, `cluster down` on the old host stopped nothing
 - [replace-behind-mass-cancel](replace-behind-mass-cancel.md): a Mass Cancel for a dead engine blocked a Replace at a healthy one
 - [replicas-1](replicas-1.md): the log time could go back, so an order was accepted seconds after its deadline
 - [replicas-3](replicas-3.md): an empty group's markers marked the restored logs as damaged
