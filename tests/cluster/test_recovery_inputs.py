@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from kestrel_client.messages import Executed
-from support.cluster import kill_nodes
+from support.cluster import kill_nodes, run_kestrel
 from support.hosts import Hosts
 from support.recovery import corrupt_file, expect_failure, restore_backup, trade_and_wait
 from support.risk_desk import RiskDesk
@@ -13,15 +13,19 @@ from support.session import open_session
 from support.waiting import wait_until
 
 
-@pytest.mark.parametrize("is_stopped", [False, True])
-def test_backup_needs_the_trades_that_only_an_engine_has(start_exchange, tmp_path, is_stopped):
-    cluster = start_exchange("fault_injection=true")
+def execute_unsequenced_match(cluster):
     buyer, seller = open_session(cluster, 1), open_session(cluster, 2)
     buyer.enter_order(1)
     seller.query_balance()
     cluster.set_fault_rules("sequencer", {"sources": ["engine"], "drop": 1})
     seller.send_order(1, side="S")
     buyer.expect_report(Executed)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_backup_needs_the_trades_that_only_an_engine_has(start_exchange, tmp_path, is_stopped):
+    cluster = start_exchange("fault_injection=true")
+    execute_unsequenced_match(cluster)
     if is_stopped:
         cluster.run_command("down")
     error = expect_failure("backup", cluster.directory, tmp_path / "backup")
@@ -32,6 +36,48 @@ def test_backup_needs_the_trades_that_only_an_engine_has(start_exchange, tmp_pat
     cluster.run_command("backup", tmp_path / "backup")
     restore_backup(cluster, tmp_path / "backup")
     assert len(RiskDesk(cluster).export_trades()) == 2
+
+
+def test_backup_needs_a_match_that_crashed_replicas_have_committed(start_exchange, tmp_path):
+    cluster = start_exchange("fault_injection=true", "replication.durability=fsync")
+    execute_unsequenced_match(cluster)
+    kill_nodes(cluster.get_nodes("engine-0"))
+    assert "1 matches that the sequencer lacks" in expect_failure("backup", cluster.directory,
+                                                                  tmp_path / "backup")
+
+
+def test_backup_needs_a_match_in_two_logs_that_are_not_intact(start_exchange, tmp_path):
+    cluster = start_exchange("fault_injection=true")
+    execute_unsequenced_match(cluster)
+    for node in cluster.get_nodes("engine-0"):  # In `replicated` mode, the files lag the commit.
+        wait_until(lambda: run_kestrel("journal", "log", node.data_directory,
+                                       "--json").stdout.count('"enter"') == 2, "both orders")
+    kill_nodes(cluster.get_nodes("engine-0"))
+    assert "1 matches that the sequencer lacks" in expect_failure("backup", cluster.directory,
+                                                                  tmp_path / "backup")
+
+
+def test_match_in_one_engine_log_does_not_block_a_backup(start_exchange, tmp_path):
+    cluster = start_exchange("fault_injection=true")
+    cluster.run_command("down")
+    replicas = cluster.get_nodes("engine-0")
+    for node in replicas:
+        shutil.copytree(node.data_directory, tmp_path / node.name)
+    cluster.start_nodes()
+    execute_unsequenced_match(cluster)
+    leader = cluster.find_leader("engine-0")
+    followers = [node for node in replicas if node is not leader]
+    cluster.run_command("down")
+    for node in followers:
+        shutil.rmtree(node.data_directory)
+    result = run_kestrel("cluster", "backup", cluster.directory, tmp_path / "one-log")
+    assert "1 matches that the sequencer lacks" in result.stdout + result.stderr
+
+    # These are the logs of followers that stopped before the match.
+    for node in followers:
+        shutil.copytree(tmp_path / node.name, node.data_directory)
+    result = run_kestrel("cluster", "backup", cluster.directory, tmp_path / "three-logs")
+    assert "may lack" not in result.stdout + result.stderr
 
 
 def test_backup_does_not_take_an_empty_directory_for_the_audit_record(start_exchange, tmp_path):
