@@ -322,7 +322,7 @@ def test_new_generation_continues_from_a_damaged_backup_alone(start_exchange, tm
     assert (desk.export_trades(), desk.fetch_audit_records()) == (trades, records)
 
 
-@pytest.mark.xfail(reason="K13: a host has no record of a generation that ran only elsewhere",
+@pytest.mark.xfail(reason="operator-9, K13: no record of a generation that ran only elsewhere",
                    strict=True)
 def test_restore_repeats_no_number_of_a_restore_on_another_machine(start_exchange, tmp_path):
     cluster = start_exchange()
@@ -389,3 +389,18 @@ def test_backup_reads_a_corrupt_block_from_another_host(init_exchange, watch_dir
     shutil.rmtree(hosts.directories["b"])
     hosts.run_command("b", "restore", tmp_path / "backup", "--generation=1")
     run_kestrel("journal", "summary", directory, "--verify")
+
+
+def test_repaired_open_journal_file_passes_verification(init_exchange, watch_directory, tmp_path):
+    hosts = Hosts(init_exchange, watch_directory)
+    trade_and_wait(hosts.cluster, 3000)
+    [directory] = hosts.directories["b"].glob("data/sequencer-*")
+    hosts.run_command("b", "backup", tmp_path / "intact")  # Waits for the journal's writes.
+    [path] = directory.glob("trades.*.open")
+    corrupt_file(path)
+    hosts.run_command("b", "backup", tmp_path / "backup")
+    hosts.run_command("b", "down")
+    for data_directory in (directory, tmp_path / "backup/sequencer"):
+        run_kestrel("journal", "summary", data_directory, "--verify")
+    corrupt_file(path)
+    run_kestrel("journal", "summary", directory, "--verify", expected_exit_code=1)

@@ -43,6 +43,22 @@ bool is_file_intact(const FilePointer& handle, SequenceRange range, JournalFileK
          ((kind == JournalFileKind::kOpen && end >= size) || file.has_intact_trailer());
 }
 
+/// A rebuild keeps the damaged original under the closed name until its open replacement is full.
+/// Returns whether `closed_file` is such an original, and its damage cannot shorten the journal.
+bool is_superseded(DiskReader& disk, JournalLayout layout, Sequence first,
+                   const FilePointer& closed_file) {
+  const SequenceRange range = layout.get_file_range(first);
+  const auto find_last_sequence = [&](const FilePointer& handle) {
+    JournalFile file{handle, range};
+    const auto blocks = file.list_blocks();
+    return blocks.empty() ? range.after : blocks.back().get_last_sequence();
+  };
+  const auto open_file = disk.open_file(layout.format_name(first, JournalFileKind::kOpen));
+  return open_file &&
+         (is_file_intact(closed_file, range, JournalFileKind::kOpen) ||
+          find_last_sequence(*open_file) >= std::max(first, find_last_sequence(closed_file)));
+}
+
 /// Returns the size of the generation's files. A running replica may remove one meanwhile.
 Result<std::uint64_t> inspect_files(DiskReader& disk, std::uint8_t generation, bool should_verify) {
   // A concurrent write can look like damage, but not repeatedly.
@@ -63,6 +79,9 @@ Result<std::uint64_t> inspect_files(DiskReader& disk, std::uint8_t generation, b
       size += (*file)->get_size().value_or(0);
       for (int count = 1;
            should_verify && !is_file_intact(*file, layout->get_file_range(first), kind); ++count) {
+        if (kind == JournalFileKind::kClosed && is_superseded(disk, *layout, first, *file)) {
+          break;
+        }
         if (count == kMaxAttemptCount) {
           return make_error("{} is corrupt", name);
         }
