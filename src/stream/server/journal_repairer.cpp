@@ -49,6 +49,13 @@ void JournalRepairer::on_read_error(Sequence sequence) {
       disk_.run_task(read_event, is_live ? DiskQueue::kJournal : DiskQueue::kRead)};
 }
 
+void JournalRepairer::on_repair_request(Sequence sequence) {
+  if (should_be_readable(sequence)) {
+    repaired_files_.erase(catalog_.get_valid_range(sequence).after);
+  }
+  on_read_error(sequence);
+}
+
 void JournalRepairer::complete_verifications() {
   std::erase_if(verifications_, [&](const auto& entry) {
     const auto& [sequence, is_readable, operation] = entry.second;

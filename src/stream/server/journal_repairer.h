@@ -20,6 +20,8 @@ class JournalRepairer {
 
   /// Reads `sequence` again, and rebuilds its file if that fails too.
   void on_read_error(Sequence sequence);
+  /// Likewise, even if that file has been rebuilt in this pass of the scrub.
+  void on_repair_request(Sequence sequence);
   void on_reply(const Datagram& datagram, MonotonicTime now) { builder_.on_reply(datagram, now); }
   void on_poll(MonotonicTime now);
 

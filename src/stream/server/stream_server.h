@@ -35,8 +35,8 @@ class StreamServer {
   void on_poll(MonotonicTime now, StreamRole role, LogProgress progress = {});
   /// Writes and syncs the journal before a clean stop.
   void on_stop() { store_.on_stop(); }
-  /// See JournalRepairer::on_read_error.
-  void on_read_error(Sequence sequence) { repairer_.on_read_error(sequence); }
+  /// See JournalRepairer::on_repair_request.
+  void on_read_error(Sequence sequence) { repairer_.on_repair_request(sequence); }
   [[nodiscard]] bool has_deferred_work() const { return publisher_.has_deferred_work(); }
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;
 

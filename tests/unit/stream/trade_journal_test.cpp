@@ -412,6 +412,23 @@ TEST_F(TradeJournalTest, ScrubRestoresTheBytesOfEveryDamagedOrLostFile) {
   expect_replica_serves_all_events_alone();
 }
 
+TEST_F(TradeJournalTest, RequestRebuildsAFileAgainWithinOnePassOfTheScrub) {
+  start_nodes();
+  commit_old_segments();
+  for (int count = 1; count <= 2; ++count) {
+    get_disk().corrupt_file(list_closed_files().front(), 1000);
+    auto reader = TradeJournalReader::open(get_disk(), genesis_.generation).value();
+    const auto unreadable_event = std::ranges::find_if(events_, [&](const StreamEvent& event) {
+      return reader.find_events(event.sequence, 1).empty();
+    });
+    ASSERT_NE(unreadable_event, events_.end());
+    servers_[kReplicaIndex]->on_read_error(unreadable_event->sequence);
+    run_for(300ms);
+    EXPECT_EQ(get_metric(kReplicaNode, "trade_journal_repairs_total"), count);
+  }
+  expect_equal_closed_files();
+}
+
 TEST_F(TradeJournalTest, ScrubReadsNewFilesFirstAfterARestart) {
   start_nodes();
   commit_old_segments();
