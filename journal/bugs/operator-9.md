@@ -14,7 +14,8 @@ still repeated numbers (ops-4). There `restore` now refuses without `--generatio
 
 Test: `test_no_order_of_restores_and_new_generations_repeats_a_number` and
 `test_restore_without_a_generation_record_needs_the_generation` in tests/cluster/test_backup_completeness.py. Both fail
-without the fix.
+without the fix. `test_restore_repeats_no_number_of_a_restore_on_another_machine`, in the same file, shows the open part
+and is expected to fail.
 
 Cost: One file beside the cluster directory, and one option for a restore on a new machine.
 
@@ -24,4 +25,3 @@ rule on them can tell. Nor can a clock or a random value keep the two apart: a g
 within its 2^48 sequences would, at the peak rate, use them up within a few years.
 Asking the other hosts cannot help either: a restore requires that no node runs, and the hosts that knew the generation
 may be the ones that were lost. Every case that this host can see is refused (restores-1).
-`test_restore_repeats_no_number_of_a_restore_on_another_machine` is expected to fail.

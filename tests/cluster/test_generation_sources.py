@@ -1,5 +1,7 @@
 """Tests what `kestrel cluster new-generation` takes from incomplete, damaged or foreign sources."""
 
+import concurrent.futures
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -10,7 +12,7 @@ from support.cluster import KESTREL, kill_nodes, run_kestrel
 from support.recovery import (SMALL_JOURNALS, corrupt_file, expect_failure, parse_sequence,
                               start_new_generation, trade_and_wait)
 from support.risk_desk import RiskDesk
-from support.session import BALANCE, PRICE, open_session
+from support.session import BALANCE, LARGE_ACCOUNT_IDS, PRICE, open_session
 from support.small_disk import SmallDisk
 from support.waiting import wait_until
 
@@ -38,6 +40,50 @@ def test_match_that_the_journal_has_in_part_is_void(start_exchange):
     assert "match numbers 128 to 150 are void" in start_new_generation(cluster)
     assert len(RiskDesk(cluster).export_trades()) == 254
     assert open_session(cluster).query_balance().filled == 254 * PRICE
+
+
+def cross_orders_until_disconnect(buyer, seller):
+    """Make 4,000 matches of one share in each batch, without a pause between batches."""
+    def send_batches():
+        with contextlib.suppress(OSError):
+            while True:
+                for session, side in [(buyer, "B"), (seller, "S")]:
+                    session.send_requests(*(session.make_order(1, side) for _ in range(4000)))
+
+    def discard_reports(session):
+        with contextlib.suppress(OSError):
+            while session.socket.recv(1 << 20):
+                pass
+
+    with concurrent.futures.ThreadPoolExecutor(2) as executor:
+        results = executor.map(discard_reports, [buyer, seller])
+        send_batches()
+        list(results)
+
+
+@pytest.mark.parametrize("deposit_count", [0, 1])  # In one case, a block ends inside a match.
+def test_power_loss_under_load_splits_no_match(start_exchange, deposit_count):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    account_ids = LARGE_ACCOUNT_IDS[:2]
+
+    def fetch_filled(account_id):
+        return desk.fetch_json("account show", account_id)["filled"]
+
+    for _ in range(3):
+        for _ in range(deposit_count):
+            desk.run_command("account deposit 3 1")
+        sessions = [open_session(cluster, account_id) for account_id in account_ids]
+        target_sequence = desk.fetch_last_sequence() + 20_000
+        with concurrent.futures.ThreadPoolExecutor(1) as executor:
+            load = executor.submit(cross_orders_until_disconnect, *sessions)
+            try:
+                wait_until(lambda: desk.fetch_last_sequence() >= target_sequence, "the load")
+            finally:
+                cluster.run_command("down", "--force")
+            load.result()
+        start_new_generation(cluster)
+        assert fetch_filled(account_ids[0]) == fetch_filled(account_ids[1])
 
 
 @pytest.mark.parametrize("lost_files, is_kept", [(["log-*"], True),

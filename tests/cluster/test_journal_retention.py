@@ -74,11 +74,15 @@ def fetch_free_bytes(node):
     return float(re.search(r"^kestrel_disk_free_bytes\S* (\S+)", text, re.MULTILINE)[1])
 
 
-def test_past_balance_needs_no_event_before_its_day(start_exchange):
+@pytest.mark.parametrize("first_day_action", ["deposit", "login"])
+def test_past_balance_needs_no_event_before_its_day(start_exchange, first_day_action):
     cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1",
                              "stream.retention_event_count=256")
     desk = RiskDesk(cluster)
-    desk.apply_action("account deposit", 1, 500)
+    if first_day_action == "deposit":
+        desk.apply_action("account deposit", 1, 500)
+    else:
+        open_session(cluster, 1).socket.close()
     generate_reports(cluster, 2, account_id=2)
     generate_reports(cluster, 20_000)
     first_close = roll_day(desk)
