@@ -17,7 +17,7 @@ the event types, or by the audit record. That also covers the start of a day, an
 Test: `test_match_that_the_journal_has_in_part_is_void`, `test_import_survives_whole_or_not_at_all` and
 `test_day_start_that_the_journal_has_in_part_resets_no_account` in tests/cluster/test_generation_sources.py; without the
 fix each ends at a block boundary. `test_slow_backup_under_load_has_whole_matches_and_every_request_id` in
-tests/cluster/test_backup_completeness.py.
+tests/cluster/test_backup_completeness.py. `test_power_loss_under_load_splits_no_match` repeats the race of operator-17.
 
 Cost: A last import or change of limits, instruments or logins that neither a log nor the audit record shows to be
 complete is voided.

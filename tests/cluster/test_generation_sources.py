@@ -61,8 +61,7 @@ def cross_orders_until_disconnect(buyer, seller):
         list(results)
 
 
-@pytest.mark.parametrize("deposit_count", [0, 1])  # In one case, a block ends inside a match.
-def test_power_loss_under_load_splits_no_match(start_exchange, deposit_count):
+def test_power_loss_under_load_splits_no_match(start_exchange):
     cluster = start_exchange()
     desk = RiskDesk(cluster)
     account_ids = LARGE_ACCOUNT_IDS[:2]
@@ -70,9 +69,8 @@ def test_power_loss_under_load_splits_no_match(start_exchange, deposit_count):
     def fetch_filled(account_id):
         return desk.fetch_json("account show", account_id)["filled"]
 
-    for _ in range(3):
-        for _ in range(deposit_count):
-            desk.run_command("account deposit 3 1")
+    for _ in range(40):  # The kill races the journal's writes, so most rounds end between matches.
+        desk.run_command("account deposit 3 1")  # A block then ends with a maker's report.
         sessions = [open_session(cluster, account_id) for account_id in account_ids]
         target_sequence = desk.fetch_last_sequence() + 20_000
         with concurrent.futures.ThreadPoolExecutor(1) as executor:
@@ -84,6 +82,8 @@ def test_power_loss_under_load_splits_no_match(start_exchange, deposit_count):
             load.result()
         start_new_generation(cluster)
         assert fetch_filled(account_ids[0]) == fetch_filled(account_ids[1])
+        for path in list(cluster.directory.glob("data/*.generation-*")):
+            shutil.rmtree(path)
 
 
 @pytest.mark.parametrize("lost_files, is_kept", [(["log-*"], True),
