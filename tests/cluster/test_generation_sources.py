@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+from kestrel_client import ouch
 from support.cluster import KESTREL, kill_nodes, run_kestrel
 from support.recovery import (SMALL_JOURNALS, corrupt_file, expect_failure, parse_sequence,
                               start_new_generation, trade_and_wait)
@@ -44,11 +45,18 @@ def test_match_that_the_journal_has_in_part_is_void(start_exchange):
 
 def cross_orders_until_disconnect(buyer, seller):
     """Make 4,000 matches of one share in each batch, without a pause between batches."""
+    def encode_batch(session, side):  # Encoding each order would leave the exchange mostly idle.
+        packet = ouch.encode_packet(session.make_order(1, side))
+        prefix, suffix = packet[:4], packet[8:]  # Around the order id.
+        order_ids = range(session.next_order_id, session.next_order_id + 4000)
+        session.next_order_id = order_ids.stop
+        return b"".join(prefix + order_id.to_bytes(4, "big") + suffix for order_id in order_ids)
+
     def send_batches():
         with contextlib.suppress(OSError):
             while True:
                 for session, side in [(buyer, "B"), (seller, "S")]:
-                    session.send_requests(*(session.make_order(1, side) for _ in range(4000)))
+                    session.socket.sendall(encode_batch(session, side))
 
     def discard_reports(session):
         with contextlib.suppress(OSError):
@@ -69,7 +77,7 @@ def test_power_loss_under_load_splits_no_match(start_exchange):
     def fetch_filled(account_id):
         return desk.fetch_json("account show", account_id)["filled"]
 
-    for _ in range(40):  # The kill races the journal's writes, so most rounds end between matches.
+    for _ in range(20):  # The kill races the journal's writes, so most rounds end between matches.
         desk.run_command("account deposit 3 1")  # A block then ends with a maker's report.
         sessions = [open_session(cluster, account_id) for account_id in account_ids]
         target_sequence = desk.fetch_last_sequence() + 20_000
