@@ -29,6 +29,8 @@ void TestSockets::close(ConnectionId connection_id) {
 
 TestCluster::TestCluster(const ClusterConfig& config, Genesis genesis)
     : config_{config}, genesis_{std::move(genesis)} {
+  genesis_.engine_count =
+      std::min(genesis_.engine_count, static_cast<std::uint8_t>(config.engine_count));
   for (std::uint16_t index = 0; index < 2; ++index) {
     Process& gateway = add_process(make_gateway_node(GatewayId{index}));
     gateway.node = std::make_unique<Gateway>(*gateway.context, gateway.connections);
