@@ -45,6 +45,7 @@ void Connection::on_data(Bytes bytes) {
     message.arrival_time = context_.now.wall;
     if (context_.now.monotonic < timer_start_time_) {
       message.max_pause_delay = context_.now.monotonic - socket_empty_time_;
+      message.pause_end_time = pause_end_time_;
     }
     message.min_receive_time = socket_empty_time_;
     message.read_time = read_time;
@@ -157,6 +158,7 @@ void Connection::serve_client() {
 }
 
 void Connection::on_adapter_pause() {
+  pause_end_time_ = context_.now.wall;
   last_transfer_time_ = context_.now.monotonic;
   logon_deadline_ = context_.now.monotonic + kLogonTimeout;
   refusal_wait_start_time_ = context_.now.monotonic;

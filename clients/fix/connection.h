@@ -71,6 +71,7 @@ class Connection {
   AdapterContext& context_;
   std::uint32_t address_;
   WallTime connect_time_;
+  WallTime pause_end_time_;
   MessageFramer framer_;
   InputQueue input_;
   std::string output_;

@@ -244,10 +244,7 @@ void OrderTracker::process_missed_execution(const ouch::Executed& report,
     store_.assign_current_day(*order);
     order->generation = generation;
   } else if (report.is_of_current_day) {
-    // A converted database has no epoch, so its ambiguity is no evidence of another client.
-    if (attribution != Attribution::kAmbiguous || store_.get_exclusive_epoch() != Epoch{}) {
-      store_.record_unknown_order();
-    }
+    store_.record_unknown_order();
     if (generation == store_.get_generation()) {  // An earlier one has no open orders.
       auto& [quantity, notional] = reconciliation.unknown_executions[report.order_id];
       quantity += report.quantity;

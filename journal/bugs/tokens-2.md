@@ -15,6 +15,7 @@ interval alone would reject orders that were sent after the roll.
 
 Test: `test_order_sent_to_a_paused_adapter_does_not_enter_the_next_day` fails without the fix.
 
-Cost: After such a pause, a client whose clock is behind can get `stale_order` for an order of the new day. A
+Cost: If such a pause contains the roll, a client whose clock is behind can get `stale_order` for a new day's order. A
 SendingTime without a fraction is compared by the second, as for a resend, so an order from the roll's own second is
-entered; if that client's clock is also ahead, the error is up to 2 s.
+entered; if that client's clock is also ahead, the error is up to 2 s. A pause below 1 s and a connection made during
+the pause are not covered ([versions-3](versions-3.md)).

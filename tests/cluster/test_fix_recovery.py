@@ -484,6 +484,33 @@ def log_out_unanswered(fix_adapter, connection, *requests):
         pytest.skip("the host was so slow that the adapter read the messages separately")
 
 
+def start_without_stored_epoch(fix_adapter):
+    path = fix_adapter.state_directory / "fix.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript("UPDATE logins SET exclusive_epoch = 0; "
+                               "UPDATE identity SET value = ~value")
+    fix_adapter.start_process()
+
+
+def test_executed_order_is_not_entered_again_without_a_stored_epoch(fix_adapter):
+    connection = store_lost_order(fix_adapter)
+    open_session(fix_adapter.cluster, 2).enter_order(20, side="S")
+    state_directory = fix_adapter.state_directory
+    saved_directory = state_directory.rename(state_directory.with_name("saved_fix"))
+    fix_adapter.start_process()  # A second adapter, which reuses the UserRefNum of "lost".
+    other_connection = log_on(fix_adapter)
+    other_connection.enter_order("buy")
+    other_connection.expect_message(ExecType="F", CumQty=10)
+    fix_adapter.stop_process()
+    shutil.rmtree(state_directory)
+    saved_directory.rename(state_directory)
+    start_without_stored_epoch(fix_adapter)
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.skip_to_message(ClOrdID="lost", Text="outcome_unknown")
+    connection.send_message(dict(PossResend="Y") | make_order("buy"))
+    assert "possible_duplicate" in connection.skip_to_message(ClOrdID="buy").get("Text", "")
+
+
 def log_on_after_fill_without_stored_epoch(fix_adapter):
     """The unanswered order "a" fills, and the database is as after a conversion from version 2."""
     seller = open_session(fix_adapter.cluster, 2)
@@ -493,14 +520,11 @@ def log_on_after_fill_without_stored_epoch(fix_adapter):
     log_out_unanswered(fix_adapter, connection, make_order("a"))
     seller.expect_report(Executed)
     fix_adapter.stop_process()
-    path = fix_adapter.state_directory / "fix.sqlite"
-    with contextlib.closing(sqlite3.connect(path)) as database:
-        database.executescript("UPDATE logins SET exclusive_epoch = 0; "
-                               "UPDATE identity SET value = ~value")
-    fix_adapter.start_process()
+    start_without_stored_epoch(fix_adapter)
     return log_on(fix_adapter, connection.next_number)
 
 
+@pytest.mark.xfail(reason="tokens-4: a converted database has no epoch", strict=True)
 def test_resend_is_entered_after_a_fill_without_a_stored_epoch(fix_adapter):
     connection = log_on_after_fill_without_stored_epoch(fix_adapter)
     connection.skip_to_message(ClOrdID="a", LeavesQty=0)

@@ -1,6 +1,7 @@
 """`kestrel-fix` across day rolls, new generations and restores."""
 
 import contextlib
+import datetime
 import shutil
 import signal
 import time
@@ -129,6 +130,39 @@ def test_order_sent_to_a_paused_adapter_does_not_enter_the_next_day(fix_adapter,
     assert report["ExecType"] in ("8", "C")
     send_order("after_roll")
     assert connection.skip_to_message(ClOrdID="after_roll")["ExecType"] == "0"
+
+
+def test_pause_before_a_roll_does_not_make_a_later_order_stale(fix_adapter, cluster):
+    observer = open_session(cluster, 2)
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    time.sleep(1.2)  # Above kMinPause.
+    fix_adapter.process.send_signal(signal.SIGCONT)
+    for request_id in ["first", "second"]:  # The second round has detected the pause.
+        connection.send_message(dict(MsgType=1, TestReqID=request_id))
+        connection.skip_to_message(TestReqID=request_id)
+    roll_day(cluster, observer)
+    connection.send_message(make_order("a", SendingTime=format_time(-30)))
+    assert connection.skip_to_message(ClOrdID="a")["ExecType"] == "0"
+
+
+@pytest.mark.xfail(reason="versions-3: the wait in the socket is not counted", strict=False)
+@pytest.mark.parametrize("variant", ["logon_during_pause", "short_pause"])
+def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter, cluster, variant):
+    observer = open_session(cluster, 2)
+    if variant == "short_pause":
+        connection = log_on(fix_adapter)
+        connection.wait_until_recovered()
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    if variant == "logon_during_pause":
+        connection = RawConnection(fix_adapter).send_logon()
+    sending_time = datetime.datetime.now(datetime.timezone.utc).strftime("%Y%m%d-%H:%M:%S.%f")[:-3]
+    connection.send_message(make_order("a", SendingTime=sending_time))
+    time.sleep(0.1 if variant == "short_pause" else 2)
+    roll_day(cluster, observer)
+    fix_adapter.process.send_signal(signal.SIGCONT)
+    assert connection.skip_to_message(ClOrdID="a")["ExecType"] == "8"
 
 
 def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter, cluster):

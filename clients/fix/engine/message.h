@@ -110,6 +110,7 @@ struct InboundMessage {
   std::chrono::system_clock::time_point arrival_time;
   // It may have waited in the socket for this long because the adapter was paused.
   std::chrono::nanoseconds max_pause_delay{};
+  std::chrono::system_clock::time_point pause_end_time;
   // It reached the socket between these times.
   std::chrono::steady_clock::time_point min_receive_time;
   std::chrono::steady_clock::time_point read_time;

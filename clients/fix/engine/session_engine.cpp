@@ -383,6 +383,9 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     const auto sending_time =
         system_clock::from_time_t(timestamp.getTimeT()) + milliseconds{timestamp.getMillisecond()};
     min_clock_offset_ = std::max(min_clock_offset_, sending_time - now);
+    if (input.pause_end_time < listener_.get_day_start_time()) {
+      return;  // The pause preceded the roll, and a slow client clock would make the request stale.
+    }
     const milliseconds resolution{text.find('.') == std::string::npos ? 1000 : 1};
     arrival_time_ =
         std::min(arrival_time_, std::max(arrival_time_ - input.max_pause_delay,
