@@ -16,12 +16,14 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
+- [reruns-1](reruns-1.md): an uncommitted order blocked the backup while an engine had no quorum
 - [verdicts-4](verdicts-4.md): an order behind a login that is refused one of its accounts gets no reply
 - [verdicts-5](verdicts-5.md): the later login gets End of Session after both gateways paused
 
 ## Partly fixed
 
 - [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
+- [commands-7](commands-7.md): a backup omitted executions that the engines had yet to deliver
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
 - [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [K2](K2.md): an order that an end marker had declared dead went live
@@ -67,7 +69,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [commands-4](commands-4.md): an import split an unquoted amount in a row that omitted its empty cells
 - [commands-5](commands-5.md): a backup took empty mount points for the admin nodes' record
 - [commands-6](commands-6.md): `--generation 255` left no generation for a backup or restore
-- [commands-7](commands-7.md): a backup omitted executions that the engines had yet to deliver
 - [commands-8](commands-8.md): a backup under load could have a gap in its trade journal
 - [connectors-1](connectors-1.md): after a restore or a new generation, a kept fill got no FIX Trade
 - [connectors-3](connectors-3.md): a confirmed FIX mass cancel missed the orders that a recovery had yet to import
@@ -344,6 +345,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
 - [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel
 - [verify-exit-code](verify-exit-code.md): `kestrel verify` exited with 0 for a history that failed `kestrel bench`
+- [versions-4](versions-4.md): one corrupt engine log made a backup omit a confirmed trade
 - [waiting-login](waiting-login.md): a login that waited for its credentials took the account from a later login
 - [walk-stops-at-hole](walk-stops-at-hole.md): a short or cursor replay ended at a hole that had only a login of the account
 

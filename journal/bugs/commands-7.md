@@ -1,6 +1,6 @@
 # commands-7: a backup omitted executions that the engines had yet to deliver
 
-Status: fixed
+Status: partly fixed
 
 Found by: a model tester.
 
@@ -14,7 +14,8 @@ an engine without a leader, it compares the copy with that engine's logs on this
 If those logs are too few to tell, it warns: a refusal would leave a cluster that has lost an engine without any backup.
 
 Test: `test_backup_needs_the_trades_that_only_an_engine_has` in tests/cluster/test_recovery_inputs.py, which fails
-without the fix.
+without the fix. `test_backup_needs_a_match_whose_logs_are_not_on_this_host` shows the case that only warns, and is
+expected to fail.
 
 Cost: One internal HTTP route. The backup of a stopped cluster replays the engines' logs, and after a stop with a
 backlog it needs an `up` first.

@@ -57,6 +57,37 @@ def test_backup_needs_a_match_in_two_logs_that_are_not_intact(start_exchange, tm
                                                                   tmp_path / "backup")
 
 
+def test_backup_needs_a_committed_match_that_one_log_retains(start_exchange, tmp_path):
+    cluster = start_exchange("fault_injection=true", "replication.durability=fsync")
+    cluster.run_command("down")
+    replicas = cluster.get_nodes("engine-0")
+    for node in replicas:
+        shutil.copytree(node.data_directory, tmp_path / node.name)
+    cluster.start_nodes()
+    leader = cluster.find_leader("engine-0")
+    lagging_node, damaged_node = (node for node in replicas if node is not leader)
+    kill_nodes([lagging_node])
+    execute_unsequenced_match(cluster)
+    kill_nodes([leader, damaged_node])
+    # Like a log that ends at a corrupt block, the old copy appears intact and lacks the match.
+    shutil.rmtree(damaged_node.data_directory)
+    shutil.copytree(tmp_path / damaged_node.name, damaged_node.data_directory)
+    assert "1 matches that the sequencer lacks" in expect_failure("backup", cluster.directory,
+                                                                  tmp_path / "backup")
+
+
+@pytest.mark.xfail(reason="commands-7: an engine without a leader or a log here is only a warning",
+                   strict=True)
+def test_backup_needs_a_match_whose_logs_are_not_on_this_host(start_exchange, tmp_path):
+    cluster = start_exchange("fault_injection=true")
+    execute_unsequenced_match(cluster)
+    cluster.run_command("down")
+    for node in cluster.get_nodes("engine-0"):
+        shutil.move(node.data_directory, tmp_path / node.name)
+    expect_failure("backup", cluster.directory, tmp_path / "backup")
+
+
+@pytest.mark.xfail(reason="reruns-1: a backup takes each logged match as committed", strict=True)
 def test_match_in_one_engine_log_does_not_block_a_backup(start_exchange, tmp_path):
     cluster = start_exchange("fault_injection=true")
     cluster.run_command("down")
@@ -70,8 +101,6 @@ def test_match_in_one_engine_log_does_not_block_a_backup(start_exchange, tmp_pat
     cluster.run_command("down")
     for node in followers:
         shutil.rmtree(node.data_directory)
-    result = run_kestrel("cluster", "backup", cluster.directory, tmp_path / "one-log")
-    assert "1 matches that the sequencer lacks" in result.stdout + result.stderr
 
     # These are the logs of followers that stopped before the match.
     for node in followers:

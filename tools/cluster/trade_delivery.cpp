@@ -49,27 +49,6 @@ Result<bool> wait_for_engine(const Deployment& deployment,
                     replicas.front()->id.index, kDeliveryTimeout / 1s);
 }
 
-/// Counts one engine's logs on this host by whether they have a match that the sequencer lacks.
-struct LogCounts {
-  std::size_t with_match_count = 0;
-  std::size_t intact_without_match_count = 0;
-};
-
-LogCounts count_logs(const ClusterConfig& config, const Genesis& genesis,
-                     const SurvivingState& state, const EngineDirectories& directories) {
-  LogCounts counts;
-  for (const auto& entry : directories) {
-    const auto match_count =
-        count_unsequenced_matches(config, genesis, state, {entry}, entry.first);
-    if (match_count.value_or(0) > 0) {
-      ++counts.with_match_count;
-    } else if (match_count && read_intact_position(entry.second, genesis)) {
-      ++counts.intact_without_match_count;
-    }
-  }
-  return counts;
-}
-
 }  // namespace
 
 Result<std::vector<EngineId>> wait_for_trade_delivery(const LocalCluster& cluster) {
@@ -114,25 +93,21 @@ Result<std::vector<std::string>> check_logged_trades(const LocalCluster& cluster
         intact_count += read_intact_position(directory, genesis) ? 1 : 0;
       }
     }
-    const auto match_count =
-        count_unsequenced_matches(deployment.cluster, genesis, state, directories, engine_id);
-    if (match_count.value_or(0) > 0) {
-      // Clients get only committed matches, and a commit is in kQuorumSize logs.
-      const LogCounts counts = count_logs(deployment.cluster, genesis, state, directories);
-      if (counts.intact_without_match_count >= kQuorumSize) {
-        continue;
-      }
-      if (std::max(counts.with_match_count, intact_count) >= kQuorumSize) {
+    // A corrupt log can look like a shorter intact one, so no log shows that a match in another
+    // is uncommitted. Each log is replayed, because the newest can be unreadable.
+    for (const auto& entry : directories) {
+      const auto unsequenced_count =
+          count_unsequenced_matches(deployment.cluster, genesis, state, {entry}, engine_id);
+      if (unsequenced_count.value_or(0) > 0) {
         return make_error(
             "engine-{} has {} matches that the sequencer lacks; start both groups, and repeat the "
             "backup",
-            engine_id, *match_count);
+            engine_id, *unsequenced_count);
       }
-      warnings.push_back(fmt::format(
-          "the backup may lack the last trades of engine-{}: it has no leader, and one of its logs "
-          "has {} matches that the sequencer lacks, which may be uncommitted",
-          engine_id, *match_count));
-    } else if (!match_count || intact_count < kQuorumSize) {
+    }
+    const auto match_count =
+        count_unsequenced_matches(deployment.cluster, genesis, state, directories, engine_id);
+    if (!match_count || intact_count < kQuorumSize) {
       warnings.push_back(fmt::format(
           "the backup may lack the last trades of engine-{}: it has no leader, and {}", engine_id,
           match_count ? "fewer than two of its replicas here stopped cleanly"

@@ -12,9 +12,8 @@ namespace kestrel {
 /// the engines that have no leader to ask.
 [[nodiscard]] Result<std::vector<EngineId>> wait_for_trade_delivery(const LocalCluster& cluster);
 
-/// Fails if the logs of `engine_ids` on this host have a trade that `state` lacks, unless they show
-/// that it is uncommitted. Returns a warning for each engine with fewer than two intact logs here;
-/// such an engine fails the check only if two of its logs have the trade.
+/// Fails if a log of `engine_ids` on this host has a trade that `state` lacks. Returns a warning
+/// for each engine whose logs here cannot show all of its trades.
 [[nodiscard]] Result<std::vector<std::string>> check_logged_trades(
     const LocalCluster& cluster, const Genesis& genesis, const SurvivingState& state,
     std::span<const EngineId> engine_ids);
