@@ -1,5 +1,6 @@
 """Tests logins that compete for one account."""
 
+import socket
 import time
 
 import pytest
@@ -60,6 +61,18 @@ def test_next_login_drops_no_cancel_that_preceded_a_logout(start_exchange):
         wait_for_close(send_cancel_and_logout(cluster, session.enter_order(1)))
         session = open_session(cluster)
         assert session.restated_orders == {}
+
+
+def test_half_close_does_not_end_the_wait_of_a_logout(start_exchange):
+    cluster = start_exchange("gateway.login_timeout=2s")
+    session = open_session(cluster)
+    order_id = session.enter_order(1)
+    for node in cluster.get_nodes("engine"):
+        node.pause()
+    session.socket.sendall(ouch.encode_packet(CancelOrder(order_id, 0))
+                           + soup.encode_packet(soup.LOGOUT_REQUEST))
+    session.socket.shutdown(socket.SHUT_WR)
+    assert b"may have had no effect" in session.expect_packet(soup.DEBUG)
 
 
 @pytest.mark.xfail(reason="verdicts-5: a grant records only the earliest arrival", strict=False)

@@ -322,6 +322,7 @@ void SessionServer::on_logout_request(Connection& connection) {
   connection.has_partial_output = session.reports.has_backlog();
   connection.ListHook<HeartbeatTag>::unlink();
   connection.ListHook<PausedTag>::unlink();
+  transport_.set_reading_paused(connection.id, true);  // The end of its input would close it.
   pending_logouts_.add(connection);
   detach_session(session);
 }

@@ -122,6 +122,7 @@ class SessionServer {
     /// The session that it left at `receive_time`, while its close waits for that one's answers.
     std::optional<soup::SessionName> logout_session_name;
     bool has_partial_output = false;  // At that logout. A further packet would corrupt a report.
+    MonotonicTime connect_time;       // Set at the Login Request, before the first write hides it.
     MonotonicTime timer_deadline;     // Identifies the connection's entry in `timers_`.
     std::uint32_t peer_address = 0;
   };

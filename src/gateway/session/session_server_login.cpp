@@ -73,6 +73,7 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
   }
   std::ranges::transform(request->username, request->username.begin(),
                          [](unsigned char character) { return std::toupper(character); });
+  connection.connect_time = now_.monotonic - transport_.get_connection_age(connection.id);
   const AppliedPosition arrival = estimate_arrival(connection);
   if (request->session_name == kProbeSessionName) {
     health_.probe_account_services(now_.monotonic);
@@ -93,10 +94,9 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
 AppliedPosition SessionServer::estimate_arrival(const Connection& connection) const {
   const MonotonicTime now = now_.monotonic;
   MonotonicTime time = now - transport_.get_input_age(connection.id);
-  const MonotonicTime connect_time = now - transport_.get_connection_age(connection.id);
-  if (const auto pause_start =
-          positions_.find_pause_start(std::max(connect_time, now - kMaxBacklogDuration), now)) {
-    time = std::min(time, std::max(connect_time, *pause_start));
+  if (const auto pause_start = positions_.find_pause_start(
+          std::max(connection.connect_time, now - kMaxBacklogDuration), now)) {
+    time = std::min(time, std::max(connection.connect_time, *pause_start));
   }
   return now - time > kMaxCurrentInputAge ? AppliedPosition{time, positions_.find_sequence(time)}
                                           : AppliedPosition{now, stream_.get_applied_sequence()};

@@ -68,6 +68,16 @@ class LoginTest : public GatewayTest {
     return client;
   }
 
+  /// `earlier` sends an order for its second account, which `later` has.
+  static void expect_bound_account_kept(TestClient& earlier, TestClient& later) {
+    ouch::EnterOrder order = make_buy(1, 1);
+    order.account_index = 1;
+    earlier.send_requests(order);
+    EXPECT_THAT(earlier.receive_packets(200ms),
+                testing::Not(testing::Contains(StartsWith("accepted"))));
+    EXPECT_THAT(later.execute_requests(make_buy(1, 2)), ElementsAre("accepted 1 2"));
+  }
+
   void bind_account(std::string_view username) {
     change_reference_data(
         EventType::kAccountBound,
@@ -380,13 +390,25 @@ TEST_P(LoginOrderTest, DelayedRequestTakesNoBoundAccountFromALaterLogin) {
   bind_account("LARGE");
   get_cluster().run_for(1s);
   TestClient later = start_session("TRADER", GetParam());
-  ouch::EnterOrder order = make_buy(1, 1);
-  order.account_index = 1;
   earlier.get_socket().input_age = 500ms;
-  earlier.send_requests(order);
-  EXPECT_THAT(earlier.receive_packets(200ms),
-              testing::Not(testing::Contains(StartsWith("accepted"))));
-  EXPECT_THAT(later.execute_requests(make_buy(1, 2)), ElementsAre("accepted 1 2"));
+  expect_bound_account_kept(earlier, later);
+}
+
+/// Like a ring, a test socket gives the age neither of its input nor of its connection.
+TEST_F(LoginTest, RequestFromAPauseTakesNoBoundAccountFromALaterLogin) {
+  TestClient earlier = start_session("LARGE");
+  bind_account("LARGE");
+  get_cluster().run_for(1s);
+  get_cluster().set_delay_filter([](NodeId /*source*/, NodeId destination, MessageKind /*kind*/) {
+    return destination == kGateway0;
+  });
+  auto paused_node = std::move(get_cluster().get_gateway(0).node);
+  get_cluster().run_for(200ms);
+  TestClient later = start_session("TRADER", 1);
+  get_cluster().run_for(200ms);
+  get_cluster().get_gateway(0).node = std::move(paused_node);
+  get_cluster().set_delay_filter({});
+  expect_bound_account_kept(earlier, later);
 }
 
 TEST_F(LoginTest, UnknownAccountIndexTakesNoBoundAccount) {
