@@ -171,3 +171,8 @@ Model testers that wrote none of the changes judged them from the differences.
 | `test_ids_may_restart_only_if_no_request_crosses_the_open` has an unanswered order | As strict; the old form required initiators-7 |
 | K15's test requires that the rerun's `day start` is refused, not its `day end` | Weaker, as that fix's cost says: a second close on one day must stay possible |
 | Four testers' scripts that start two days without naming them now fail in their set-up | Copies that name the day pass |
+| `test_power_loss_under_load_splits_no_match` replaces one of those scripts | The same fault and assertion, in 20 rounds instead of up to 40 |
+| Three FIX tests lost a case or their trigger when the day's start time was stored | Weaker. The case is back, and two new tests have the trigger |
+| The simulator's `limit_checker.cpp` counts messages before a raised limit against the larger bucket | As strict for a constant or lowered limit; looser after a raise, as records-5 requires |
+| `check-mutants` runs each seed in its own process | As strict for detection. A seed that crashes a mutant no longer fails the run |
+| `SupersededAccountTest` replaces the expected failure of arrivals-5 | Stricter. Like the old one, it accepts any wrong answer as the expected failure |
