@@ -15,6 +15,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
+- [logouts-6](logouts-6.md): a short pause across a day roll closes FIX and library sessions at the gateway
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 - [reruns-1](reruns-1.md): an uncommitted order blocked the backup while an engine had no quorum
 - [verdicts-4](verdicts-4.md): an order behind a login that is refused one of its accounts gets no reply
@@ -213,6 +214,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [login-crosses-day](login-crosses-day.md): requests behind a waiting login took effect on the next trading day
 - [login-is-no-outage](login-is-no-outage.md): an ordinary login refused early orders after 50 ms if a Cancel waited behind them
 - [logout-after-move](logout-after-move.md): `log_out` reported success for a cancel that a move had prevented
+- [logouts-2](logouts-2.md): orders written after the open got `market_closed` without a time limit
 - [markers-1](markers-1.md): step 6 of a new generation opened trading before it repeated lost withdrawals and controls
 - [markers-2](markers-2.md): root's backup failed while an admin node of the service user had a spool
 - [markers-3](markers-3.md): the changelog omitted breaking changes

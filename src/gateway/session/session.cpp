@@ -132,8 +132,7 @@ void Session::refuse_previous_day_request(const Slot& slot, const auto& request)
   if (is_day_start_due && request.order_id > slot.max_previous_day_id) {
     reject_request(request, RejectReason::kMarketClosed);
   } else {
-    has_previous_day_input = false;
-    try_report_day_start();  // It tells the client not to resend.
+    end_previous_day_input();  // The start of day tells the client not to resend.
     abort("the trading day changed while requests were unread");
   }
 }
@@ -253,6 +252,11 @@ void Session::on_market_changed(MarketPhase phase) {
   } else {
     report_market_phase(phase);
   }
+}
+
+void Session::end_previous_day_input() {
+  has_previous_day_input = false;
+  try_report_day_start();
 }
 
 void Session::try_report_day_start() {

@@ -76,6 +76,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
            sequence_number > day_start_sequence_number_;
   }
   void on_market_changed(MarketPhase phase);
+  /// Sends the start of day, if only that input delayed it.
+  void end_previous_day_input();
   /// Must precede the destruction.
   void close_accounts();
 

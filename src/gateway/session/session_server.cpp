@@ -11,6 +11,9 @@
 namespace kestrel::gateway {
 namespace {
 
+/// Exceeds a TCP backlog in a send buffer of 4 MiB and a receive buffer of 6 MiB.
+constexpr std::size_t kMaxPreviousDayBytes = 16 << 20;
+
 constexpr std::size_t kMaxTimersPerPoll = 16;
 // Limits the logins that a drain causes elsewhere to 10,000 accounts a second.
 constexpr Duration kDrainIntervalPerAccount = 100us;
@@ -74,12 +77,19 @@ void SessionServer::on_data(ConnectionId connection_id, Bytes bytes) {
     return;
   }
   bool is_open = true;
-  const auto result = connection.reader.read_packets(
-      bytes, [&](const soup::Packet& packet) { return is_open = on_packet(connection, packet); });
+  const auto result = connection.reader.read_packets(bytes, [&](const soup::Packet& packet) {
+    is_open = on_packet(connection, packet);
+    if (is_open && connection.has_previous_day_input && connection.max_previous_day_bytes == 0)
+        [[unlikely]] {
+      end_previous_day_input(connection);
+    }
+    return is_open;
+  });
   if (!result) [[unlikely]] {
     is_open = close_with_error(connection, soup::get_error_message(result.error()));
   }
   if (is_open && connection.has_previous_day_input) [[unlikely]] {
+    connection.max_previous_day_bytes -= std::min(connection.max_previous_day_bytes, bytes.size());
     update_previous_day_input(connection);
   }
   if (is_open && connection.session != nullptr &&
@@ -130,6 +140,7 @@ void SessionServer::on_reference_event(const StreamEvent& event) {
     day_start_sequence_ = phase == MarketPhase::kOpen ? event.sequence : day_start_sequence_;
     for (const auto& connection : connections_) {
       if (connection && phase == MarketPhase::kOpen) {
+        connection->max_previous_day_bytes = kMaxPreviousDayBytes;
         update_previous_day_input(*connection);
       }
     }
@@ -143,12 +154,25 @@ void SessionServer::on_reference_event(const StreamEvent& event) {
   }
 }
 
+// The transport's byte count at the open would omit a backlog in the client's send buffer.
 void SessionServer::update_previous_day_input(Connection& connection) {
-  connection.has_previous_day_input =
-      connection.reader.has_partial_packet() || transport_.has_unread_input(connection.id);
+  if (!transport_.has_unread_input(connection.id)) {
+    connection.max_previous_day_bytes = 0;
+  }
+  if (connection.max_previous_day_bytes == 0 && !connection.reader.has_partial_packet()) {
+    return end_previous_day_input(connection);
+  }
+  connection.has_previous_day_input = true;
   if (connection.session != nullptr) {
-    connection.session->has_previous_day_input = connection.has_previous_day_input;
-    connection.session->mark_dirty();  // Its start of day may be due.
+    connection.session->has_previous_day_input = true;
+  }
+}
+
+void SessionServer::end_previous_day_input(Connection& connection) {
+  connection.has_previous_day_input = false;
+  if (connection.session != nullptr) {
+    connection.session->end_previous_day_input();
+    connection.session->mark_dirty();
   }
 }
 

@@ -112,7 +112,7 @@ class SessionServer {
 
     ConnectionId id{};
     bool is_blocked = false;              // Waiting for on_writable.
-    bool has_previous_day_input = false;  // It has had unread input ever since the market open.
+    bool has_previous_day_input = false;  // Its next packet counts as sent before the market open.
     Session* session = nullptr;
     MonotonicTime receive_time;
     MonotonicTime send_time;
@@ -125,12 +125,16 @@ class SessionServer {
     MonotonicTime connect_time;       // Set at the Login Request, before the first write hides it.
     MonotonicTime timer_deadline;     // Identifies the connection's entry in `timers_`.
     std::uint32_t peer_address = 0;
+    /// How much more input can count as the previous day's. At 0, only a partly read packet does.
+    std::size_t max_previous_day_bytes = 0;
   };
 
   using Timer = std::pair<MonotonicTime, ConnectionId>;
 
-  /// Sets `has_previous_day_input` to whether any input of `connection` is unread.
+  /// The previous day's input ends with the packet at which the transport first drains, or at which
+  /// `max_previous_day_bytes` reaches 0.
   void update_previous_day_input(Connection& connection);
+  static void end_previous_day_input(Connection& connection);
 
   // Functions that take a connection and return bool return false if they destroyed it.
   bool on_packet(Connection& connection, const soup::Packet& packet);

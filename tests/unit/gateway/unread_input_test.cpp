@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -60,6 +62,36 @@ TEST_F(UnreadInputTest, IncludesAPartlyReadPacket) {
   EXPECT_THAT(client.receive_packets(), ElementsAre("rejected 1 market_closed", "event S"));
 }
 
+TEST_F(UnreadInputTest, EndsAlthoughNoReadEndsAtAPacketBoundary) {
+  TestClient client = start_session();
+  client.execute_requests(ouch::AccountQuery{});
+  roll_day_with_unread_input(client);
+  ByteBuffer packets;
+  for (const std::uint32_t order_id : {1, 2, 3}) {
+    ouch::append_packet(packets, make_buy(order_id, 1));
+  }
+  client.send_bytes(Bytes{packets}.first(5));
+  client.send_bytes(Bytes{packets}.subspan(5, packets.size() - 10));
+  EXPECT_THAT(client.receive_packets(),
+              ElementsAre("rejected 1 market_closed", "event S", "accepted 2 1"));
+}
+
+TEST_F(UnreadInputTest, EndsAfter16MiBIfTheTransportNeverDrains) {
+  TestClient client = start_session();
+  roll_day_with_unread_input(client);
+  client.get_socket().has_unread_input = true;
+  ByteBuffer block;
+  while (block.size() < 1 << 20) {
+    soup::append_debug(block, std::string(64 - soup::kHeaderSize, 'x'));
+  }
+  for (int block_count = 0; block_count < 15; ++block_count) {
+    client.send_bytes(block);
+  }
+  EXPECT_THAT(client.receive_packets(), IsEmpty());
+  client.send_bytes(block);
+  EXPECT_THAT(client.receive_packets(), ElementsAre("event S"));
+}
+
 TEST_F(UnreadInputTest, ResendOfAnEarlierSessionsOrderClosesTheSession) {
   start_session().execute_requests(make_buy(1, 1), make_cancel(1));
   TestClient client = start_session();
@@ -82,6 +114,16 @@ TEST_F(UnreadInputTest, OrderBehindAnAnswerOfTheNewDayClosesTheSession) {
   EXPECT_THAT(
       client.execute_requests(kBalanceQuery, make_buy(1, 1)),
       ElementsAre("event S", StartsWith("balance"), HasSubstr("requests were unread"), "closed"));
+}
+
+TEST_F(UnreadInputTest, KnownBugOrderBehindABalanceQueryIsRejectedWithoutAClose) {
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  roll_day_with_unread_input(client);
+  const Packets packets = client.execute_requests(kBalanceQuery, make_buy(2, 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("rejected 2 market_closed", "event S",
+                                                           StartsWith("balance"))),
+                          "requests were unread");
 }
 
 TEST_F(UnreadInputTest, OrderBehindAPendingLoginClosesTheSession) {
