@@ -18,7 +18,10 @@ class DecisionChecker {
   explicit DecisionChecker(GroundTruth& truth)
       : truth_{truth}, monitor_{truth.environment.scenario.config.stream.silence_timeout} {}
 
-  void set_time(MonotonicTime now) { now_ = now; }
+  void set_time(MonotonicTime now) {
+    limits_.record_step(monitor_.get_complete_sequence(), now_);
+    now_ = now;
+  }
 
   void on_datagram(const Datagram& datagram);
   /// `account_ids` belongs to the connection's login.

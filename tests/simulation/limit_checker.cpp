@@ -48,6 +48,13 @@ bool justifies_reject(RejectReason reason, const Decision& decision, const TrueL
 
 }  // namespace
 
+// A login's ledger can be ahead of the gateway's stream, and that stream ahead of the ground truth.
+void LimitChecker::record_step(Sequence complete_sequence, MonotonicTime time) {
+  min_apply_times_.try_emplace(
+      min_apply_times_.end(),
+      std::max({complete_sequence, truth_.get_last_sequence(), truth_.committed_sequence}), time);
+}
+
 void LimitChecker::check_approval(const Decision& decision, Epoch epoch) {
   const auto ledgers = get_ledgers(decision);
   if (ledgers.empty()) {
@@ -121,6 +128,35 @@ Duration LimitChecker::compute_message_cost(const Decision& decision) const {
   return cost;
 }
 
+/// The bucket refills at the old rate until a raise. One sample at the new rate then replaces the
+/// tokens that are still used.
+void LimitChecker::apply_rate_raises(RateHistory& history, const Decision& decision) const {
+  Decision unapplied_range = decision;
+  unapplied_range.min_sequence = history.samples.empty() ? decision.max_sequence : history.sequence;
+  history.sequence = std::max(history.sequence, decision.max_sequence);
+  const auto ledgers = get_ledgers(unapplied_range);
+  for (std::size_t index = 1; index < ledgers.size(); ++index) {
+    const std::uint32_t old_rate = ledgers[index - 1].limits.max_messages_per_second;
+    const std::uint32_t new_rate = ledgers[index].limits.max_messages_per_second;
+    if (old_rate == 0 || (new_rate != 0 && new_rate <= old_rate)) {
+      continue;
+    }
+    const auto entry = min_apply_times_.lower_bound(ledgers[index].sequence);
+    const MonotonicTime raise_time =
+        entry == min_apply_times_.end() ? decision.time : entry->second;
+    MonotonicTime full_time;
+    for (const RateSample& sample : history.samples) {
+      full_time = std::max(full_time, sample.arrival_time) + sample.cost;
+    }
+    if (full_time > raise_time) {
+      ++truth_.environment.coverage["sim_rate_raises_with_used_tokens"];
+      history.samples = {{raise_time, new_rate == 0
+                                          ? Duration{}
+                                          : (full_time - raise_time) * old_rate / new_rate}};
+    }
+  }
+}
+
 /// Any interval may contain its own length's share of messages, plus a burst of one second's.
 void LimitChecker::check_message_rate(const Decision& decision) {
   const Duration cost = compute_message_cost(decision);
@@ -128,20 +164,13 @@ void LimitChecker::check_message_rate(const Decision& decision) {
     return;
   }
   ++truth_.environment.coverage["sim_approvals_under_rate_limit"];
-  std::vector<RateSample>& samples = rate_samples_[decision.account_id];
-  if (!samples.empty()) {
-    // After a raise of the limit, each earlier message counts as one token of the larger bucket.
-    Decision since_last_sample = decision;
-    since_last_sample.min_sequence = samples.back().min_sequence;
-    const Duration min_cost = compute_message_cost(since_last_sample);
-    for (RateSample& sample : samples) {
-      sample.cost = std::min(sample.cost, min_cost);
-    }
-  }
+  RateHistory& history = rate_histories_[decision.account_id];
+  apply_rate_raises(history, decision);
+  std::vector<RateSample>& samples = history.samples;
   // One step's approvals are observed by engine, not in the order of their arrival.
   samples.insert(
       std::ranges::upper_bound(samples, decision.arrival_time, {}, &RateSample::arrival_time),
-      {decision.arrival_time, cost, decision.min_sequence});
+      {decision.arrival_time, cost});
   Duration total_cost{};
   for (const RateSample& sample : samples | std::views::reverse) {
     total_cost += sample.cost;

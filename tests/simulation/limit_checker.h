@@ -27,6 +27,8 @@ class LimitChecker {
 
   explicit LimitChecker(GroundTruth& truth) : truth_{truth} {}
 
+  /// Call before each step of the gateway, with the sequence and the time of its previous step.
+  void record_step(Sequence complete_sequence, MonotonicTime time);
   void check_approval(const Decision& decision, Epoch epoch);
   /// Ignores a `reason` that names no account limit.
   void check_reject(const Decision& decision, RejectReason reason) const;
@@ -34,8 +36,12 @@ class LimitChecker {
  private:
   struct RateSample {
     MonotonicTime arrival_time;
-    Duration cost{};  // One second divided by the highest limit since the arrival.
-    Sequence min_sequence{};
+    Duration cost{};  // The time in which the bucket refills it.
+  };
+
+  struct RateHistory {
+    std::vector<RateSample> samples;  // Sorted by arrival time.
+    Sequence sequence{};              // `samples` reflects the limit's raises through it.
   };
 
   /// Returns no ledgers if the ground truth does not yet reach `decision.max_sequence`.
@@ -43,10 +49,13 @@ class LimitChecker {
   [[nodiscard]] std::size_t count_open_orders(AccountId account_id, Epoch epoch) const;
   /// Returns one second divided by the highest message rate of the decision's ledgers.
   [[nodiscard]] Duration compute_message_cost(const Decision& decision) const;
+  void apply_rate_raises(RateHistory& history, const Decision& decision) const;
   void check_message_rate(const Decision& decision);
 
   GroundTruth& truth_;
-  std::map<AccountId, std::vector<RateSample>> rate_samples_;
+  std::map<AccountId, RateHistory> rate_histories_;
+  /// The earliest time at which the gateway can have applied an event after the previous key.
+  std::map<Sequence, MonotonicTime> min_apply_times_;
 };
 
 }  // namespace kestrel::simulation

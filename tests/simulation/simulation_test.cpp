@@ -3,6 +3,7 @@
 
 #include "core/cpu_affinity.h"
 #include "simulation/gap_monitor.h"
+#include "simulation/limit_checker.h"
 #include "simulation/sweep.h"
 
 namespace kestrel::simulation {
@@ -107,6 +108,29 @@ TEST(SimulationTest, FixedSeedsPassAndReachTheRarePaths) {
 TEST(SimulationTest, LargeTopologyPasses) {
   SweepResult result = run_passing_sweep({.run = {.is_large = true}});
   EXPECT_GT(result.coverage["engine_matches_total"], 0);
+}
+
+TEST(LimitCheckerTest, BucketRefillsAtTheOldRateUntilARaise) {
+  Environment environment{1, false, Check::kAccountLimit};
+  GroundTruth truth{environment};
+  LimitChecker checker{truth};
+  LimitChecker::Decision decision{.account_id = truth.accounts.begin()->first};
+  std::vector<TrueLedger>& ledgers = truth.accounts.at(decision.account_id).ledgers;
+  const auto check_approvals = [&](int approval_count) {
+    decision.min_sequence = decision.max_sequence = truth.get_last_sequence();
+    checker.record_step(decision.max_sequence, decision.time);
+    for (int index = 0; index < approval_count; ++index) {
+      checker.check_approval(decision, Epoch{1});
+    }
+  };
+  ledgers = {{.limits = {.max_messages_per_second = 10}}};
+  check_approvals(10);
+  decision.arrival_time = decision.time += 500ms;
+  truth.events.emplace_back();
+  ledgers.push_back(
+      {.sequence = truth.get_last_sequence(), .limits = {.max_messages_per_second = 20}});
+  EXPECT_NO_THROW(check_approvals(15));
+  EXPECT_THROW(check_approvals(1), CheckFailure);
 }
 
 TEST(GapMonitorTest, RequestRequiresTheStreamThatWasKnownAtItsArrival) {
