@@ -173,6 +173,6 @@ Model testers that wrote none of the changes judged them from the differences.
 | Four testers' scripts that start two days without naming them now fail in their set-up | Copies that name the day pass |
 | `test_power_loss_under_load_splits_no_match` replaces one of those scripts | The same fault and assertion, in 20 rounds instead of up to 40 |
 | Three FIX tests lost a case or their trigger when the day's start time was stored | Weaker. The case is back, and two new tests have the trigger |
-| The simulator's `limit_checker.cpp` counts messages before a raised limit against the larger bucket | As strict for a constant or lowered limit; looser after a raise, as records-5 requires |
+| The simulator's `limit_checker.cpp` counts messages before a raised limit against the larger bucket | As strict for a constant or lowered limit; looser after a raise than records-5 requires. `LimitCheckerTest` now pins the reviewer's bound |
 | `check-mutants` runs each seed in its own process | As strict for detection. A seed that crashes a mutant no longer fails the run |
 | `SupersededAccountTest` replaces the expected failure of arrivals-5 | Stricter. Like the old one, it accepts any wrong answer as the expected failure |

@@ -18,8 +18,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [logouts-6](logouts-6.md): a short pause across a day roll closes FIX and library sessions at the gateway
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
 - [reruns-1](reruns-1.md): an uncommitted order blocked the backup while an engine had no quorum
+- [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
 - [verdicts-4](verdicts-4.md): an order behind a login that is refused one of its accounts gets no reply
 - [verdicts-5](verdicts-5.md): the later login gets End of Session after both gateways paused
+- [versions-3](versions-3.md): an order that waits in a paused FIX adapter's socket can enter the next day
 
 ## Partly fixed
 
@@ -215,6 +217,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [login-is-no-outage](login-is-no-outage.md): an ordinary login refused early orders after 50 ms if a Cancel waited behind them
 - [logout-after-move](logout-after-move.md): `log_out` reported success for a cancel that a move had prevented
 - [logouts-2](logouts-2.md): orders written after the open got `market_closed` without a time limit
+- [logouts-3](logouts-3.md): records-1 remained on rings and at a busy gateway
+- [logouts-4](logouts-4.md): verdicts-3 remained for a client that half-closes
+- [logouts-5](logouts-5.md): the manual said that a Logout's silent close means that every request was applied
 - [markers-1](markers-1.md): step 6 of a new generation opened trading before it repeated lost withdrawals and controls
 - [markers-2](markers-2.md): root's backup failed while an admin node of the service user had a spool
 - [markers-3](markers-3.md): the changelog omitted breaking changes
@@ -289,6 +294,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [replication-9](replication-9.md): a marker older than its data directory erased acked orders
 - [replication-10](replication-10.md): a start dropped the clean-stop position, so corruption lost acked orders silently
 - [replication-11](replication-11.md): a disk that filled during the conversion from 0.1.0 failed the replica until its restart
+- [reruns-2](reruns-2.md): a backup could not repair a second corrupt block of one journal file
+- [reruns-3](reruns-3.md): `journal summary --verify` failed after the repair of an open journal file
+- [reruns-4](reruns-4.md): the runbook's "Adding engines" left the market closed
+- [reruns-5](reruns-5.md): a chosen request id of the dated form counted as no chosen id
 - [restore-subdirectory](restore-subdirectory.md): `restore` failed if the secrets or the genesis were in a subdirectory
 - [restores-1](restores-1.md): match numbers repeated on one host without a refusal
 - [restores-2](restores-2.md): a cursor of an abandoned generation missed valid executions without HistoryUnavailable
@@ -333,6 +342,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [stream-10](stream-10.md): a gateway with a delayed stream rejected an order that a confirmed deposit covered
 - [stream-11](stream-11.md): reading the newest trades reported corruption on healthy disks
 - [stream-starvation](stream-starvation.md): at peak load on rings, a gateway that paused for 120 ms could refuse orders for as long as the load lasted
+- [tokens-1](tokens-1.md): one FIX login's fill was also a Trade of another login's lost order
+- [tokens-2](tokens-2.md): an order sent to a paused FIX adapter before a day roll executed on the next day
+- [tokens-3](tokens-3.md): after a late refusal of a Logon, a FIX application got each Trade twice
 - [tools-1](tools-1.md): `add-gateway`, `add-admin` and `move` repointed other hosts' data directories
 - [tools-2](tools-2.md): editing a shared setting in cluster.toml broke every query of the running admin nodes
 - [tools-3](tools-3.md): a reload applied settings other than addresses, and stopped trading
@@ -347,6 +359,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
 - [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel
 - [verify-exit-code](verify-exit-code.md): `kestrel verify` exited with 0 for a history that failed `kestrel bench`
+- [versions-1](versions-1.md): a pause before the open made the FIX adapter reject the opening orders
+- [versions-2](versions-2.md): after an upgrade from 22a83c2, a resent FIX order executed twice
 - [versions-4](versions-4.md): one corrupt engine log made a backup omit a confirmed trade
 - [waiting-login](waiting-login.md): a login that waited for its credentials took the account from a later login
 - [walk-stops-at-hole](walk-stops-at-hole.md): a short or cursor replay ended at a hole that had only a login of the account
