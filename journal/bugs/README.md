@@ -9,6 +9,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
+- [closes-1](closes-1.md): a pause that has ended closes a session at its first order for a bound account
+- [closes-2](closes-2.md): a FIX backlog crosses a day roll if the adapter and its gateway pause together
+- [closes-3](closes-3.md): a former leader's log fails a stopped cluster's backup
+- [closes-4](closes-4.md): a half-close before Login Accepted lets the next login drop a cancel
 - [initiators-8](initiators-8.md): the market open closes a busy session that was resumed long before
 - [K9](K9.md): an order executed long after its 1 s deadline
 - [K18](K18.md): Timestamps stand still after every clock of a group was ahead

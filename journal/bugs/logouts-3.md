@@ -13,4 +13,4 @@ Fix: The connection stores its start at the Login Request.
 
 Test: `LoginTest.RequestFromAPauseTakesNoBoundAccountFromALaterLogin` fails without the fix.
 
-Cost: None.
+Cost: [closes-1](closes-1.md).

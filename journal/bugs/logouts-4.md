@@ -1,6 +1,6 @@
 # logouts-4: verdicts-3 remained for a client that half-closes
 
-Status: fixed
+Status: fixed after Login Accepted; [closes-4](closes-4.md) has the rest.
 
 Found by: a model tester.
 

@@ -19,6 +19,10 @@ The two releases alternated on 32 vCPUs. The wait is the time for which those vC
 | | d017a79 | 42, none, none | 9, 14, 19 | 140, 172, 179 |
 | Six busy loops, an earlier series | 22a83c2 | none, 31, 0.047 | 37, not noted | 170, 54, 3 |
 | | c6b173c | 44, 1.0, 2.3 | 21, not noted | 129, 8, 1 |
+| Six busy loops on a quiet host | 22a83c2 | 0.038, 0.037, 10.5 | 2, 2, 2 | 0.9, 0.8, 0.8 |
+| | c0fc9b8 | 0.62, 0.79, 0.64 | 2, 2, 2 | 0.8, 0.4, 0.7 |
+
+In the last series, c0fc9b8 gave `overloaded` to 3,317 to 25,360 orders in each run, and 22a83c2 to 24,750 in one.
 
 Cause: By the nodes' logs and counters, the profile leaves no CPU or disk bandwidth for a replica to catch up.
 
@@ -28,8 +32,8 @@ Cause: By the nodes' logs and counters, the profile leaves no CPU or disk bandwi
 3. Stalls of 50 ms start elections. Each election of a sequencer opens gaps at the gateways, whose repair adds load.
 4. Engine leaders handed over for a slow disk, and the election then failed on the same disk.
 
-Fix: Only the last loop and [one at gateways on rings](stream-starvation.md) are removed, and the busy series has not been
-repeated since. The others need less work for each
+Fix: Only the last loop and [one at gateways on rings](stream-starvation.md) are removed, and no series since
+has had a busy host. The others need less work for each
 order or more hardware, which is a matter of speed.
 
 Test: `test_sequencer_crash_at_peak_costs_one_failover`, expected to fail on a busy host. It needs a whole host, so it runs

@@ -9,7 +9,7 @@ matches that the sequencer lacks". No client had that execution.
 
 Cause: The fix of commands-7 took the whole of the newest log as committed.
 
-Fix: None. Start a second replica of the engine, and repeat the backup. An attempt took a match that two intact logs
+Fix: None. Repeat the backup while the engine runs and has a leader. An attempt took a match that two intact logs
 lack as uncommitted. It was reverted, because a corrupt log can appear intact, and a backup then omitted a confirmed
 trade (versions-4).
 

@@ -75,6 +75,18 @@ def test_half_close_does_not_end_the_wait_of_a_logout(start_exchange):
     assert b"may have had no effect" in session.expect_packet(soup.DEBUG)
 
 
+@pytest.mark.xfail(reason="closes-4: the end of input closes a waiting login", strict=False)
+def test_half_close_before_login_accepted_drops_no_cancel(start_exchange):
+    cluster = start_exchange()
+    session = open_session(cluster)
+    for _ in range(20):
+        canceler = send_cancel_and_logout(cluster, session.enter_order(1))
+        canceler.socket.shutdown(socket.SHUT_WR)
+        wait_for_close(canceler)
+        session = open_session(cluster)
+        assert session.restated_orders == {}
+
+
 @pytest.mark.xfail(reason="verdicts-5: a grant records only the earliest arrival", strict=False)
 def test_later_login_on_an_older_connection_keeps_the_account(start_exchange):
     cluster = start_exchange()

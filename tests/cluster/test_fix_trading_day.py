@@ -165,6 +165,27 @@ def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter,
     assert connection.skip_to_message(ClOrdID="a")["ExecType"] == "8"
 
 
+@pytest.mark.xfail(reason="closes-2: the gateway dates the roll after the pause", strict=False)
+def test_backlog_of_a_pause_with_the_gateway_does_not_enter_the_next_day(fix_adapter, cluster):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    for gateway in cluster.gateways:
+        gateway.pause()
+    order_count = 2000
+    connection.socket.sendall(b"".join(
+        connection.encode_message(make_order(f"buy{index}", OrderQty=1))
+        for index in range(order_count)))
+    time.sleep(2)  # SendingTime has whole seconds.
+    RiskDesk(cluster).run_command("day end")
+    RiskDesk(cluster).run_command("day start")
+    fix_adapter.process.send_signal(signal.SIGCONT)
+    for gateway in cluster.gateways:
+        gateway.resume()
+    for _ in range(order_count):
+        assert connection.skip_to_message(MsgType=8)["ExecType"] == "8"
+
+
 def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter, cluster):
     roll_day(cluster, open_session(cluster, 2))
     check_resend_after_state_loss(fix_adapter, login=1)

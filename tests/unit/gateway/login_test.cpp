@@ -411,6 +411,26 @@ TEST_F(LoginTest, RequestFromAPauseTakesNoBoundAccountFromALaterLogin) {
   expect_bound_account_kept(earlier, later);
 }
 
+/// Expected to fail: closes-1 in journal/bugs.
+TEST_F(LoginTest, KnownBugRequestAfterAPauseTakesABoundAccount) {
+  TestClient client = start_session("LARGE");
+  bind_account("LARGE");
+  auto paused_node = std::move(get_cluster().get_gateway(0).node);
+  get_cluster().set_drop_filter([](NodeId /*source*/, NodeId destination, MessageKind /*kind*/) {
+    return destination == kGateway0;
+  });
+  get_cluster().run_for(150ms);
+  get_cluster().get_gateway(0).node = std::move(paused_node);
+  get_cluster().set_drop_filter({});
+  get_cluster().run_for(200ms);
+  start_session("TRADER", 1).disconnect();
+  get_cluster().run_for(200ms);
+  ouch::EnterOrder order = make_buy(1, 1);
+  order.account_index = 1;
+  const Packets packets = client.execute_requests(order);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("accepted 1 1")), "closed");
+}
+
 TEST_F(LoginTest, UnknownAccountIndexTakesNoBoundAccount) {
   TestClient earlier = start_session("LARGE");
   bind_account("LARGE");
