@@ -308,6 +308,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [restores-3](restores-3.md): a backup omitted a kill's audit record that was only in the spool
 - [restores-4](restores-4.md): the console rounded sequences and epochs from generation 32 on
 - [restores-5](restores-5.md): a misleading error and two incomplete steps in the procedure for a new generation
+- [retention-test-race](retention-test-race.md): the test of a retention limit on a full disk failed now and then
 - [risk-1](risk-1.md): a sell or a Replace that fitted was canceled with `K` or refused
 - [risk-2](risk-2.md): after a self-trade cancel, a Replace that could not fit stalled the account
 - [risk-3](risk-3.md): an order that fitted after a self-trade cancel got `insufficient_balance`

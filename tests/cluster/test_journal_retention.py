@@ -283,4 +283,7 @@ def test_retention_limit_frees_a_full_disk(init_exchange, has_day_starts):
         config_path.write_text(config_path.read_text().replace("journal_retention_bytes = 0",
                                                                "journal_retention_bytes = 1"))
         disk.start_nodes()
-        assert fetch_free_bytes(node) > 0
+        # A replica that reuses an empty log file's block is healthy before it has trimmed.
+        wait_until(lambda: fetch_free_bytes(node) > 0, "free space")
+        directory = pathlib.Path(f"/proc/{node.read_pid()}/root{node.data_directory}")
+        wait_until(lambda: FIRST_FILE_NAME not in {path.name for path in directory.iterdir()})
