@@ -141,8 +141,14 @@ class Cluster:
         return run_kestrel("cluster", subcommand, self.directory, *options).stdout
 
     def start_nodes(self, timeout=TIMEOUT_SECONDS):
-        """Start the nodes that are not running. Unless `timeout` is 0, wait for their health."""
+        """Start the nodes that are not running, and wait for their health.
+
+        If `timeout` is 0, wait only until each running node answers status requests.
+        """
         self.run_command("up", "--timeout", timeout)
+        if timeout == 0:
+            wait_until(lambda: all(node["state"] != "unresponsive"
+                                   for node in self.fetch_running_nodes()), "each node's status")
 
     def fetch_running_nodes(self):
         """Return the entries of `cluster status --json` that have a process."""
