@@ -51,4 +51,22 @@ void save_fields(CheckpointWriter& checkpoint, const auto&... fields) {
 
 void load_fields(Bytes& checkpoint, auto&... fields) { (load_field(checkpoint, fields), ...); }
 
+/// Starts an optional section. An empty one has no bytes, as in the checkpoints of releases that
+/// lack it. `marker` must differ from the first 8 bytes of anything that can follow the section.
+inline void save_section_header(CheckpointWriter& checkpoint, std::uint64_t marker,
+                                std::uint64_t entry_count) {
+  if (entry_count != 0) {
+    save_fields(checkpoint, marker, entry_count);
+  }
+}
+
+/// Returns the section's entry count, or 0 without consuming input if the section is absent.
+inline std::uint64_t load_section_header(Bytes& checkpoint, std::uint64_t marker) {
+  std::uint64_t entry_count = 0;
+  if (load_value<std::uint64_t>(checkpoint) == marker) {
+    load_fields(checkpoint, marker, entry_count);
+  }
+  return entry_count;
+}
+
 }  // namespace kestrel

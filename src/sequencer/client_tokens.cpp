@@ -30,9 +30,7 @@ void ClientTokens::on_grant(GatewayId gateway_id, const AcquireRequest& request)
 }
 
 void ClientTokens::save_state(CheckpointWriter& checkpoint) const {
-  if (!entries_.empty()) {
-    save_fields(checkpoint, kSectionMarker, std::uint64_t{entries_.size()});
-  }
+  save_section_header(checkpoint, kSectionMarker, entries_.size());
   for (const auto& [account_id, entry] : entries_) {
     save_fields(checkpoint, account_id, entry.token, entry.prior_epoch, entry.gateway_id);
   }
@@ -40,12 +38,7 @@ void ClientTokens::save_state(CheckpointWriter& checkpoint) const {
 
 void ClientTokens::load_state(Bytes& checkpoint) {
   entries_.clear();
-  if (load_value<std::uint64_t>(checkpoint) != kSectionMarker) {
-    return;
-  }
-  std::uint64_t marker = 0;
-  std::uint64_t entry_count = 0;
-  load_fields(checkpoint, marker, entry_count);
+  const std::uint64_t entry_count = load_section_header(checkpoint, kSectionMarker);
   while (entries_.size() < entry_count) {
     AccountId account_id{};
     Entry entry;

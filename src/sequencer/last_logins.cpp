@@ -66,9 +66,7 @@ void LastLogins::add_login(GatewayId gateway_id, const LoginAcquireRequest& requ
 }
 
 void LastLogins::save_state(CheckpointWriter& checkpoint) const {
-  if (!entries_.empty()) {
-    save_fields(checkpoint, kSectionMarker, std::uint64_t{entries_.size()});
-  }
+  save_section_header(checkpoint, kSectionMarker, entries_.size());
   for (const auto& [account_id, entry] : entries_) {
     save_fields(checkpoint, account_id, entry.arrival_time, entry.unconditional_arrival_time,
                 entry.window_start_time, entry.conflict_time, entry.grant_time, entry.sequence,
@@ -78,12 +76,7 @@ void LastLogins::save_state(CheckpointWriter& checkpoint) const {
 
 void LastLogins::load_state(Bytes& checkpoint) {
   entries_.clear();
-  if (load_value<std::uint64_t>(checkpoint) != kSectionMarker) {
-    return;
-  }
-  std::uint64_t marker = 0;
-  std::uint64_t entry_count = 0;
-  load_fields(checkpoint, marker, entry_count);
+  const std::uint64_t entry_count = load_section_header(checkpoint, kSectionMarker);
   while (entries_.size() < entry_count) {
     AccountId account_id{};
     Entry entry;

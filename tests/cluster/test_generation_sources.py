@@ -77,7 +77,7 @@ def test_power_loss_under_load_splits_no_match(start_exchange):
     def fetch_filled(account_id):
         return desk.fetch_json("account show", account_id)["filled"]
 
-    for _ in range(20):  # The kill races the journal's writes, so most rounds end between matches.
+    for _ in range(40):  # The kill races the journal's writes, so most rounds end between matches.
         desk.run_command("account deposit 3 1")  # A block then ends with a maker's report.
         sessions = [open_session(cluster, account_id) for account_id in account_ids]
         target_sequence = desk.fetch_last_sequence() + 20_000

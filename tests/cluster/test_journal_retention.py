@@ -277,6 +277,7 @@ def test_retention_limit_frees_a_full_disk(init_exchange, has_day_starts):
         wait_until((directory / "trades.days").exists)
         if not has_day_starts:  # Only a checkpoint then has the day's start.
             (directory / "trades.days").unlink()
+        assert (directory / FIRST_FILE_NAME).exists()
         kill_nodes([node])
         disk.fill_free_space()
         config_path = cluster.directory / "cluster.toml"
@@ -287,3 +288,6 @@ def test_retention_limit_frees_a_full_disk(init_exchange, has_day_starts):
         wait_until(lambda: fetch_free_bytes(node) > 0, "free space")
         directory = pathlib.Path(f"/proc/{node.read_pid()}/root{node.data_directory}")
         wait_until(lambda: FIRST_FILE_NAME not in {path.name for path in directory.iterdir()})
+        generate_reports(cluster, 10)
+        node.wait_for_metric("stream_last_sequence", RiskDesk(cluster).fetch_last_sequence())
+        wait_until(lambda: node.fetch_status()["healthy"], f"the health of {node.name}")
