@@ -1,6 +1,6 @@
 # closes-1: a pause that has ended closes a session at its first order for a bound account
 
-Status: open
+Status: fixed. No release had it.
 
 Found by: a model tester.
 
@@ -9,9 +9,9 @@ first order for that account then closed it, and cancel on disconnect applied. 4
 
 Cause: Since [logouts-3](logouts-3.md), such a request is dated at the pause's start for 1 s after it.
 
-Fix: None was tried. The fix of logouts-3 stays, because that bug revived a dead order. The date could advance once the
-connection has been seen empty.
+Fix: A connection's heartbeat timer advances its earliest possible arrival whenever it has no unread input.
 
-Test: `LoginTest.KnownBugRequestAfterAPauseTakesABoundAccount`, expected to fail.
+Test: `LoginTest.RequestAfterAPauseTakesABoundAccount` fails without the fix.
 
-Cost: None.
+Cost: One `ioctl` per timer. A request that precedes the connection's first timer after a pause still dates from that
+pause. That timer is due at once, but for a plain client at a gateway with over 200 sessions after up to 0.8 s.

@@ -75,7 +75,6 @@ def test_half_close_does_not_end_the_wait_of_a_logout(start_exchange):
     assert b"may have had no effect" in session.expect_packet(soup.DEBUG)
 
 
-@pytest.mark.xfail(reason="closes-4: the end of input closes a waiting login", strict=False)
 def test_half_close_before_login_accepted_drops_no_cancel(start_exchange):
     cluster = start_exchange()
     session = open_session(cluster)

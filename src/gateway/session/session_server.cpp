@@ -420,6 +420,9 @@ void SessionServer::on_timer(Connection& connection) {
   if (connection.is_paused()) {
     connection.receive_time = now;
   }
+  if (!connection.reader.has_partial_packet() && !transport_.has_unread_input(connection.id)) {
+    connection.min_arrival_time = now;
+  }
   if (now - connection.receive_time >= config_.gateway.client_timeout) {
     close_with_error(connection,
                      connection.pending_login

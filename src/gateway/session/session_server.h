@@ -122,8 +122,9 @@ class SessionServer {
     /// The session that it left at `receive_time`, while its close waits for that one's answers.
     std::optional<soup::SessionName> logout_session_name;
     bool has_partial_output = false;  // At that logout. A further packet would corrupt a report.
-    MonotonicTime connect_time;       // Set at the Login Request, before the first write hides it.
-    MonotonicTime timer_deadline;     // Identifies the connection's entry in `timers_`.
+    /// No unread packet is older: the connection began then, or a timer found no unread input.
+    MonotonicTime min_arrival_time;
+    MonotonicTime timer_deadline;  // Identifies the connection's entry in `timers_`.
     std::uint32_t peer_address = 0;
     /// How much more input can count as the previous day's. At 0, only a partly read packet does.
     std::size_t max_previous_day_bytes = 0;

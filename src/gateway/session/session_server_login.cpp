@@ -73,7 +73,9 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
   }
   std::ranges::transform(request->username, request->username.begin(),
                          [](unsigned char character) { return std::toupper(character); });
-  connection.connect_time = now_.monotonic - transport_.get_connection_age(connection.id);
+  // The first write resets the connection's age.
+  connection.min_arrival_time = std::max(
+      connection.min_arrival_time, now_.monotonic - transport_.get_connection_age(connection.id));
   const AppliedPosition arrival = estimate_arrival(connection);
   if (request->session_name == kProbeSessionName) {
     health_.probe_account_services(now_.monotonic);
@@ -90,13 +92,13 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
 }
 
 // The kernel keeps only the time of the newest input. A login that was unread during a pause of
-// this process can be as old as that pause and its connection.
+// this process can be as old as that pause, but no older than `min_arrival_time`.
 AppliedPosition SessionServer::estimate_arrival(const Connection& connection) const {
   const MonotonicTime now = now_.monotonic;
   MonotonicTime time = now - transport_.get_input_age(connection.id);
   if (const auto pause_start = positions_.find_pause_start(
-          std::max(connection.connect_time, now - kMaxBacklogDuration), now)) {
-    time = std::min(time, std::max(connection.connect_time, *pause_start));
+          std::max(connection.min_arrival_time, now - kMaxBacklogDuration), now)) {
+    time = std::min(time, std::max(connection.min_arrival_time, *pause_start));
   }
   return now - time > kMaxCurrentInputAge ? AppliedPosition{time, positions_.find_sequence(time)}
                                           : AppliedPosition{now, stream_.get_applied_sequence()};
@@ -129,7 +131,9 @@ void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& 
   } else if (packet.type == soup::PacketType::kLogoutRequest) {
     login.has_logout_after_cancel = login.has_cancel;
   }
-  if (!was_paused && login.early_packets.size() > kMaxEarlyPacketBytes) {
+  // The end of input would close the connection before the Logout has waited for the cancel.
+  if (login.has_logout_after_cancel ||
+      (!was_paused && login.early_packets.size() > kMaxEarlyPacketBytes)) {
     transport_.set_reading_paused(login.connection->id, true);
   }
 }
@@ -208,8 +212,8 @@ void SessionServer::decide_login(LoginIterator entry) {
   const bool is_paused = entry->early_packets.size() > kMaxEarlyPacketBytes;
   // A resume's orders can take effect, so none of them may be discarded ahead of a later one.
   const bool can_discard_packets = !entry->has_cancel && !entry->request.is_resume();
-  if (entry->connection != nullptr && (!is_paused || can_discard_packets) &&
-      transport_.has_peer_closed(entry->connection->id)) {
+  if (entry->connection != nullptr && !entry->has_logout_after_cancel &&
+      (!is_paused || can_discard_packets) && transport_.has_peer_closed(entry->connection->id)) {
     // Its remaining input and its disconnect come first. Only a cancel in it can take effect.
     if (is_paused) {
       entry->early_packets.clear();

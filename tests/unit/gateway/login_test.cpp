@@ -411,8 +411,7 @@ TEST_F(LoginTest, RequestFromAPauseTakesNoBoundAccountFromALaterLogin) {
   expect_bound_account_kept(earlier, later);
 }
 
-/// Expected to fail: closes-1 in journal/bugs.
-TEST_F(LoginTest, KnownBugRequestAfterAPauseTakesABoundAccount) {
+TEST_F(LoginTest, RequestAfterAPauseTakesABoundAccount) {
   TestClient client = start_session("LARGE");
   bind_account("LARGE");
   auto paused_node = std::move(get_cluster().get_gateway(0).node);
@@ -427,8 +426,7 @@ TEST_F(LoginTest, KnownBugRequestAfterAPauseTakesABoundAccount) {
   get_cluster().run_for(200ms);
   ouch::EnterOrder order = make_buy(1, 1);
   order.account_index = 1;
-  const Packets packets = client.execute_requests(order);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("accepted 1 1")), "closed");
+  EXPECT_THAT(client.execute_requests(order), ElementsAre("accepted 1 1"));
 }
 
 TEST_F(LoginTest, UnknownAccountIndexTakesNoBoundAccount) {
@@ -448,6 +446,18 @@ TEST_F(LoginTest, LogoutClosesTheConnectionOnlyAfterItsCancel) {
   client.send_requests(make_buy(2, 1));
   get_cluster().set_delay_filter({});
   EXPECT_THAT(client.receive_packets(100ms), ElementsAre("closed"));
+  EXPECT_THAT(connect_client(make_login("TRADER"), 1).receive_packets(),
+              ElementsAre("login 1", "event S"));
+}
+
+TEST_F(LoginTest, HalfCloseBehindAQueuedLogoutWaitsForItsCancel) {
+  start_session("TRADER", 1).execute_requests(make_buy(1, 1));
+  TestClient client = connect_client(make_login("TRADER"));
+  client.send_requests(make_cancel(1));
+  send_logout(client);
+  client.get_socket().has_peer_closed = true;
+  EXPECT_TRUE(client.get_socket().is_paused);
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("login 1", "event S", "closed"));
   EXPECT_THAT(connect_client(make_login("TRADER"), 1).receive_packets(),
               ElementsAre("login 1", "event S"));
 }
