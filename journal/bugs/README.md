@@ -33,6 +33,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [commands-7](commands-7.md): a backup omitted executions that the engines had yet to deliver
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
 - [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
+- [initiators-4](initiators-4.md): the automatic return took back an account that another login had
 - [K2](K2.md): an order that an end marker had declared dead went live
 - [K5](K5.md): a lost FIX state directory lost execution reports
 - [K11](K11.md): a gateway approved orders while it lacked events
@@ -153,7 +154,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [initiators-1](initiators-1.md): a FIX cancel was discarded without an answer after a pause of the adapter
 - [initiators-2](initiators-2.md): redundant ResendRequests blocked a FIX session, and then every login
 - [initiators-3](initiators-3.md): two FIX clients with a wrong password made every login's failover take seconds
-- [initiators-4](initiators-4.md): the automatic return took back an account that another login had
 - [initiators-5](initiators-5.md): a FIX size reduction during a recovery let the order trade above its new OrderQty
 - [initiators-6](initiators-6.md): `log_out` reported success while the canceled order was open
 - [initiators-7](initiators-7.md): a balance query during a day roll kept explicit order ids from restarting
@@ -338,6 +338,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [stamps-2](stamps-2.md): an added engine let a replaced password resume
 - [stamps-3](stamps-3.md): an engine that lacked a login's change overruled one that had it
 - [stamps-4](stamps-4.md): on rings, an Accepted's timestamp could precede the order's send
+- [status-before-listen](status-before-listen.md): a test asked a gateway for its status before it listened
 - [stream-1](stream-1.md): the balance in an end marker included trades after its StreamSequence
 - [stream-3](stream-3.md): a cursor recovery dropped an execution of the current day and reported HistoryUnavailable
 - [stream-5](stream-5.md): a login never completed if its executions were in a hole of the journal

@@ -5,8 +5,10 @@ import subprocess
 
 import pytest
 
-from kestrel_client import Client, OrderResolution, ResolvedState, SessionConfig, Side, parse_price
+from kestrel_client import (Client, ConnectionClosed, OrderResolution, Rejected, ResolvedState,
+                            SessionConfig, Side, parse_price)
 from support.cluster import BUILD_DIRECTORY
+from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, SYMBOLS, get_credentials, open_session
 from support.trader import BackgroundLoad
 from support.waiting import TIMEOUT_SECONDS, wait_until
@@ -83,3 +85,22 @@ def test_lost_order_does_not_get_another_clients_execution(start_exchange, side,
         cluster.start_nodes()
         resolution = client.wait_for_event(OrderResolution, TIMEOUT_SECONDS)
         assert (resolution.state, resolution.executed_quantity) == (expected_state, 0)
+
+
+@pytest.mark.xfail(reason="initiators-4: a login takes all of its accounts",
+                   raises=pytest.fail.Exception, strict=True)
+def test_failover_leaves_a_moved_account_with_its_new_login(start_exchange):
+    cluster = start_exchange()
+    password = RiskDesk(cluster).apply_action("login create firm 1 2")["password"]
+    config = SessionConfig(silence_timeout=TIMEOUT_SECONDS, login_timeout=TIMEOUT_SECONDS)
+    with Client(cluster.gateway_addresses, "firm", password, account_count=2,
+                config=config) as client:
+        client.wait_until_ready(TIMEOUT_SECONDS)
+        other_session = open_session(cluster, 2, 1 - client.gateway_index)
+        client.wait_for_event(Rejected, TIMEOUT_SECONDS)  # The report of the move.
+        cluster.gateways[client.gateway_index].kill()
+        client.wait_for_event(ConnectionClosed, TIMEOUT_SECONDS)
+        client.wait_until_ready(TIMEOUT_SECONDS)
+        if client.is_account_ready(1):
+            pytest.fail("the failover took account 2 back")
+        other_session.enter_order(1)
