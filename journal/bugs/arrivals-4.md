@@ -1,9 +1,8 @@
 # arrivals-4: Login, Cancel and Logout lost the cancel if a later login had the account
 
-Status: partly fixed. The cancel has no effect if the gateway reads the Logout or the disconnect after Login Accepted,
-and a later login takes the account before the cancel is applied. After a Logout, a debug packet says so. The later
-session's restatement shows the order. Repeating the request as an abandoned login was not tried: it would send End of
-Session to a library that has failed over.
+Status: partly fixed. The cancel of a client that leaves has no effect if a later login's fence reaches the engine first.
+Without a fault, that takes a login at another gateway within the first one's takeover, and mainly affects a Mass Cancel.
+The later session's restatement shows the order. After a Logout, a debug packet says so.
 
 Found by: a model tester.
 
@@ -15,8 +14,22 @@ sent.
 
 Fix: A login with a queued Logout behind a cancel is abandoned too, so it takes the account and applies the cancel.
 
-Test: `LoginOrderTest.CancelBeforeAQueuedLogoutPassesALaterLogin` and `LogoutReportsACancelThatALaterLoginHasDropped`
-fail without the fix.
-`LoginTest.KnownBugCancelBeforeALogoutDuringTheTakeoverPassesALaterLogin` shows the remainder.
+If a client leaves during its takeover, its Cancels and Modifys follow the fence to every engine, without waiting for
+the restatement. A Mass Cancel cannot, because it may be a resend until every engine has replied. A later login at the
+same gateway waits up to 50 ms for all of them, and no longer passes a closed connection's login. In 480 rounds of
+Login, Cancel, disconnect and Login without a fault, the order stayed open 4 times, against 412. All four had the next
+login at another gateway.
 
-Cost: The later session gets End of Session, as after a disconnect behind a cancel.
+No fix exists for the rest. The later login cannot wait for a gateway that may be paused or down. Applying the cancel
+after its fence would break the promise that a fence ends the previous session's requests, and the UserRefNum may by then
+name another order. Repeating the request as an abandoned login would send End of Session to a client that has failed over.
+
+Test: `LoginOrderTest.CancelBeforeAQueuedLogoutPassesALaterLogin`, `LogoutReportsACancelThatALaterLoginHasDropped`,
+`ReductionsBeforeADisconnectPrecedeTheNextFence`, `LoginTest.NextLoginAtTheGatewayWaitsForAMassCancelBeforeADisconnect`
+and `ClosedConnectionWithACancelPrecedesTheNextLogin` fail without the fix.
+`LoginTest.KnownBugCancelBeforeALogoutDuringTheTakeoverPassesALaterLogin` shows the remainder.
+`TakeoverTest.FenceDelayedForTheDefaultLoginTimeoutAcceptsNothing` had expected a dropped cancel, and now expects its
+effect.
+
+Cost: The later session gets End of Session, as after a disconnect behind a cancel. The wait of 50 ms also delays the
+logins that are queued behind it.

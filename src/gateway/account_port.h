@@ -49,6 +49,9 @@ class AccountPort {
 
   /// Rejects the Enters and Replaces that have not been sent to an engine. Reductions still apply.
   virtual void reject_held_requests(Account& account) = 0;
+  /// See Ownership.
+  virtual void on_client_detached(Account& account) = 0;
+  [[nodiscard]] virtual bool has_detached_reductions(AccountId account_id) const = 0;
   /// Cancels every order, for cancel on disconnect.
   virtual void cancel_all_orders(Account& account) = 0;
 };

@@ -74,6 +74,10 @@ class Gateway final : public Node,
   bool is_window_exceeded(const gateway::PendingCounts& counts) const override;
   [[nodiscard]] bool has_unanswered_requests(const Account& account) override;
   void reject_held_requests(Account& account) override;
+  void on_client_detached(Account& account) override { ownership_.on_client_detached(account); }
+  bool has_detached_reductions(AccountId account_id) const override {
+    return ownership_.has_detached_reductions(account_id);
+  }
   void cancel_all_orders(Account& account) override;
   void apply_executed_order_id(Account& account);
   void on_account_changed(Account& account);

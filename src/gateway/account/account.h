@@ -47,6 +47,9 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   void retry_requests();
   /// Rejects the held Enters and Replaces, each in its turn. The held reductions still apply.
   void abandon_held_orders();
+  /// Sends the deferred Cancels and Modifys without waiting for the fence replies, so that they
+  /// precede the next login's fence. Does nothing unless the state is kFencing.
+  void broadcast_deferred_reductions();
   /// The account has held an epoch.
   void cancel_all_orders() { orders_.cancel_all_orders(); }
 
@@ -160,8 +163,11 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   /// Returns whether the ledger is exact at the stream's applied sequence.
   [[nodiscard]] bool has_ledger() const { return has_ledger_; }
   [[nodiscard]] bool has_held_requests() const { return has_held_requests_; }
+  [[nodiscard]] bool has_unsent_requests() const {
+    return has_held_requests_ || holds_.has_deferred_reductions();
+  }
   [[nodiscard]] bool has_unanswered_requests() const {
-    return has_held_requests_ || holds_.has_deferred_reductions() || orders_.has_pending_requests();
+    return has_unsent_requests() || orders_.has_pending_requests();
   }
   /// Returns whether retry_requests may have a timeout to apply.
   [[nodiscard]] bool has_timeouts() const {

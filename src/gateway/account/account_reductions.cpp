@@ -1,9 +1,16 @@
 // The part of Account that applies Cancels, Modifys and Mass Cancels: in their turn, or ahead of
 // held requests whose outcomes they cannot change.
 
+#include <set>
+
 #include "gateway/account/account.h"
 
 namespace kestrel::gateway {
+namespace {
+
+constexpr std::size_t kMaxBroadcastReductionCount = 1024;  // Each goes to every engine.
+
+}  // namespace
 
 void Account::decide_reduction(const ClientRequest& request) {
   if (!apply_reduction(request, orders_.get_oldest_position()) && unrestated_engines_.any())
@@ -38,6 +45,27 @@ void Account::apply_deferred_reductions(EngineId engine_id) {
     }
     return apply_reduction(request, orders_.get_oldest_position()) || unrestated_engines_.none();
   });
+}
+
+// The reductions stay deferred, so that their orders record them; the second copy has no effect.
+// That is false for two Modifys of one order, and a Mass Cancel may yet prove to be a resend.
+void Account::broadcast_deferred_reductions() {
+  if (state_ != AccountState::kFencing) {
+    return;
+  }
+  std::set<OrderId> modified_ids;
+  for (std::size_t count = 0; const ClientRequest& request : holds_.get_deferred_reductions()) {
+    if (++count > kMaxBroadcastReductionCount || request.type == RequestType::kMassCancel ||
+        (request.type == RequestType::kModify && !modified_ids.insert(request.order_id).second)) {
+      return;
+    }
+    for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+      if (request.invalid_reason == RejectReason{} && unrestated_engines_[index] &&
+          !context_.engines[index].has_waiting_fence(get_id())) {
+        orders_.send_unrestated_reduction(static_cast<EngineId>(index), request);
+      }
+    }
+  }
 }
 
 void Account::discard_deferred_reductions(RejectReason reason) {

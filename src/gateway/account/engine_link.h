@@ -105,6 +105,11 @@ class EngineLink {
     }
   }
 
+  [[nodiscard]] bool has_waiting_fence(AccountId account_id) const {
+    const auto entry = fences_.find(account_id);
+    return entry != fences_.end() && entry->second.waiting;
+  }
+
   void send_waiting_fence(AccountId account_id) {
     const auto entry = fences_.find(account_id);
     if (entry != fences_.end() && entry->second.waiting) {

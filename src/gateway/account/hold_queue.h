@@ -120,6 +120,9 @@ class HoldQueue {
   }
 
   [[nodiscard]] bool has_deferred_reductions() const { return !deferred_reductions_.empty(); }
+  [[nodiscard]] const std::vector<ClientRequest>& get_deferred_reductions() const {
+    return deferred_reductions_;
+  }
   /// Returns false if there is no room.
   [[nodiscard]] bool defer_reduction(const ClientRequest& request) {
     if (totals_.deferred_count >= kMaxDeferredCount &&

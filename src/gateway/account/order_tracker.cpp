@@ -194,6 +194,21 @@ inline void OrderTracker::send_reduction(Order& order, const Reduction& reductio
   }
 }
 
+void OrderTracker::send_unrestated_reduction(EngineId engine_id, const ClientRequest& request) {
+  const auto send_message = [&](auto message) {
+    message.order_id = request.order_id;
+    message.quantity = request.quantity;
+    // The order's price is unknown, so the release has no bound.
+    send_request(engine_id, message,
+                 {.position = get_oldest_position(), .may_cancel_orders = true});
+  };
+  if (request.type == RequestType::kCancel) {
+    send_message(CancelRequest{});
+  } else {
+    send_message(ModifyRequest{.side = request.side});
+  }
+}
+
 void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter filter) {
   // An engine with any sell must see the id, or a resend could select what a later Modify changes.
   const bool has_sell_filter = filter.side != Side{} && !is_buy(filter.side);

@@ -73,6 +73,8 @@ class OrderTracker {
   [[nodiscard]] bool may_have_orders(OrderFilter filter);
   /// Also cancels the orders that have not been restated.
   void cancel_all_orders();
+  /// Sends a Cancel or Modify to `engine_id`, which has yet to restate its orders.
+  void send_unrestated_reduction(EngineId engine_id, const ClientRequest& request);
 
   /// Sends a request without effect to each engine at which the account may have an order. Its
   /// answer follows every release that the engine has made so far, for the risk desk too.

@@ -154,6 +154,9 @@ void Ownership::check_overtaken_login(Account& account, const Claim& claim,
 void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
   account.start_epoch(grant.epoch, claim.cancel_on_disconnect);
   stream_.load_ledger(grant.account_id, grant.grant_sequence);
+  if (claim.was_detached) {
+    account.broadcast_deferred_reductions();
+  }
   if (std::exchange(claim.has_disconnected, false)) {
     account.cancel_all_orders();
   }
@@ -238,6 +241,19 @@ void Ownership::schedule_kill_probe(const Account& account, bool has_waiting_req
     claim.probe_time = time;
     kill_probes_.emplace(time, account.get_id());
   }
+}
+
+void Ownership::on_client_detached(Account& account) {
+  if (account.get_state() != AccountState::kMoved && account.has_unsent_requests() &&
+      !std::exchange(claims_.at(account.get_id()).was_detached, true)) {
+    account.broadcast_deferred_reductions();
+  }
+}
+
+bool Ownership::has_detached_reductions(AccountId account_id) const {
+  const Account* const account = accounts_.find_current(account_id);
+  return account != nullptr && account->has_unsent_requests() &&
+         claims_.at(account_id).was_detached;
 }
 
 void Ownership::cancel_all_orders(Account& account) {

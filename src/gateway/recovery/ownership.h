@@ -45,6 +45,11 @@ class Ownership {
   /// Schedules the next question to the sequencer whether a killed account has been reinstated.
   void schedule_kill_probe(const Account& account, bool has_waiting_requests);
 
+  /// The client of `account`, which is not active, has disconnected or logged out.
+  void on_client_detached(Account& account);
+  /// Returns whether such a client's reductions would be lost if a login took `account_id` now.
+  [[nodiscard]] bool has_detached_reductions(AccountId account_id) const;
+
   /// Cancels every order, for cancel on disconnect. If the account has moved, the cancel waits for
   /// `login_timeout`, so that it takes effect only at engines that the new owner failed to fence.
   void cancel_all_orders(Account& account);
@@ -67,6 +72,7 @@ class Ownership {
     bool is_sessionless = false;
     bool cancel_on_disconnect = false;
     bool has_disconnected = false;  // Before the first grant.
+    bool was_detached = false;      // See on_client_detached.
     bool is_loading_killed_ledger = false;
     MonotonicTime killed_load_time;  // When the newest such load started.
   };

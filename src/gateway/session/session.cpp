@@ -217,6 +217,9 @@ void Session::on_disconnect() {
     if (cancel_on_disconnect_ || !context_.accounts.is_active(*slot.account)) {
       context_.accounts.reject_held_requests(*slot.account);
     }
+    if (!context_.accounts.is_active(*slot.account)) {
+      context_.accounts.on_client_detached(*slot.account);
+    }
     if (cancel_on_disconnect_) {
       context_.accounts.cancel_all_orders(*slot.account);
     }

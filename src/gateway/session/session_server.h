@@ -39,7 +39,8 @@ class SessionServer {
   }
   [[nodiscard]] bool has_due_logins() const {
     return !waiting_logins_.empty() &&
-           stream_.has_passed_read_barrier(waiting_logins_.front().barrier);
+           stream_.has_passed_read_barrier(waiting_logins_.front().barrier) &&
+           !must_wait_for_reductions(waiting_logins_.front());
   }
   /// Call it every few milliseconds.
   void sample_stream_position() {
@@ -96,6 +97,7 @@ class SessionServer {
     ReadBarrier barrier;
     AppliedPosition arrival;
     MonotonicTime max_arrival_time;
+    MonotonicTime reduction_deadline;                // See must_wait_for_reductions.
     ByteBuffer early_packets;                        // They followed the request.
     bool has_cancel = false;                         // Among `early_packets`.
     bool has_order_id = false;                       // Likewise: any request but a query.
@@ -148,6 +150,9 @@ class SessionServer {
   [[nodiscard]] MonotonicTime estimate_max_arrival_time(const Connection& connection);
   [[nodiscard]] LoginTerms estimate_request_terms(const Session& session);
   void queue_early_packet(PendingLogin& login, const soup::Packet& packet);
+  /// Returns whether `login` would drop the reductions of a client that has left. It delays the
+  /// logins behind it too, which keeps their order, but only until its `reduction_deadline`.
+  [[nodiscard]] bool must_wait_for_reductions(const PendingLogin& login) const;
   void decide_due_logins();
   void decide_delayed_logins();
   /// Lets a resume proceed before its barrier if its own credential is current, or nothing can be.

@@ -10,6 +10,7 @@
 
 #include "core/password.h"
 #include "gateway/session/session_server.h"
+#include "wire/sequencer_messages.h"
 
 // How a SessionServer turns a Login Request into a session.
 
@@ -24,6 +25,7 @@ constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal
 constexpr Duration kMaxCurrentInputAge = 50ms;
 constexpr Duration kMaxBacklogDuration = 1s;  // Input of a pause is read within it.
 constexpr Duration kMaxStartDuration = 100ms;
+constexpr Duration kReductionTimeout = kLateGrantDelay / 2;  // The wait alone makes no login late.
 // The client libraries request this session before they leave a working one for this gateway.
 constexpr soup::SessionName kProbeSessionName = *pad_text<soup::SessionName>("PROBE");
 
@@ -80,10 +82,10 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
   if (request->session_name == kProbeSessionName) {
     health_.probe_account_services(now_.monotonic);
   }
-  connection.pending_login =
-      waiting_logins_.insert(waiting_logins_.end(), {*request, &connection, connection.peer_address,
-                                                     stream_.request_read_barrier(), arrival,
-                                                     estimate_max_arrival_time(connection)});
+  connection.pending_login = waiting_logins_.insert(
+      waiting_logins_.end(),
+      {*request, &connection, connection.peer_address, stream_.request_read_barrier(), arrival,
+       estimate_max_arrival_time(connection), now_.monotonic + kReductionTimeout});
   if (sessions_.contains(request->session_name)) {
     health_.request_credential_changes(stream_.get_applied_sequence());
     (*connection.pending_login)->read_time = now_.monotonic;
@@ -136,6 +138,17 @@ void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& 
       (!was_paused && login.early_packets.size() > kMaxEarlyPacketBytes)) {
     transport_.set_reading_paused(login.connection->id, true);
   }
+}
+
+bool SessionServer::must_wait_for_reductions(const PendingLogin& login) const {
+  const Login* const credentials = stream_.get_reference_data().find_login(login.request.username);
+  return credentials != nullptr && !login.request.is_resume() &&
+         now_.monotonic < login.reduction_deadline &&
+         std::ranges::any_of(
+             credentials->account_ids,
+             [this](AccountId account_id) {
+               return accounts_.has_detached_reductions(account_id);
+             });
 }
 
 void SessionServer::decide_due_logins() {
@@ -214,6 +227,9 @@ void SessionServer::decide_login(LoginIterator entry) {
   const bool can_discard_packets = !entry->has_cancel && !entry->request.is_resume();
   if (entry->connection != nullptr && !entry->has_logout_after_cancel &&
       (!is_paused || can_discard_packets) && transport_.has_peer_closed(entry->connection->id)) {
+    if (entry->has_cancel && !transport_.has_unread_input(entry->connection->id)) {
+      return close_connection(*entry->connection);  // `entry` stays ahead of the later logins.
+    }
     // Its remaining input and its disconnect come first. Only a cancel in it can take effect.
     if (is_paused) {
       entry->early_packets.clear();

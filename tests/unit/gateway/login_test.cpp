@@ -532,6 +532,74 @@ TEST_F(LoginTest, OrderStaysDeadBehindASessionThatCanResumeAfterItsLogout) {
   EXPECT_TRUE(trader.get_socket().is_closed);
 }
 
+TEST_P(LoginOrderTest, ReductionsBeforeADisconnectPrecedeTheNextFence) {
+  for (const bool is_granted : {false, true}) {
+    const std::uint32_t order_id = is_granted ? 3 : 1;
+    start_session().execute_requests(make_buy(order_id, 1), make_buy(order_id + 1, 1));
+    delay_input_from(Role::kEngine);
+    TestClient earlier = connect_client(make_login("TRADER"));
+    if (is_granted) {
+      ASSERT_THAT(earlier.receive_packets(), ElementsAre("login 1", "event S"));
+    }
+    earlier.send_requests(make_cancel(order_id),
+                          ouch::ModifyOrder{.order_id = OrderId{order_id + 1}, .side = Side::kBuy});
+    earlier.disconnect();
+    get_cluster().run_for(20ms);
+    TestClient later = connect_client(make_login("TRADER"), GetParam());
+    get_cluster().run_for(200ms);
+    get_cluster().set_delay_filter({});
+    EXPECT_THAT(later.receive_packets(100ms), ElementsAre("login 1", "event S")) << is_granted;
+  }
+}
+
+TEST_F(LoginTest, ResumeReportsEachReductionBeforeADisconnectOnce) {
+  start_session().execute_requests(make_buy(1, 5), make_sell(2, 1, 110));
+  delay_input_from(Role::kEngine);
+  TestClient client = connect_client(make_login("TRADER"));
+  ASSERT_THAT(client.receive_packets(), ElementsAre("login 1", "event S"));
+  client.send_requests(ouch::CancelOrder{.order_id = OrderId{1}, .quantity = 2});
+  for (const Side side : {Side::kSellShort, Side::kSell}) {
+    client.send_requests(ouch::ModifyOrder{.order_id = OrderId{2}, .side = side, .quantity = 1});
+  }
+  client.disconnect();
+  TestClient resumed = connect_client(make_resume(client.get_session_name()));
+  ASSERT_THAT(resumed.receive_packets(), ElementsAre("login 2"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(resumed.receive_packets(100ms),
+              ElementsAre("open 1 5", "open 2 1", "canceled 1 3 U", StartsWith("modified 2"),
+                          StartsWith("modified 2")));
+}
+
+TEST_F(LoginTest, NextLoginAtTheGatewayWaitsForAMassCancelBeforeADisconnect) {
+  start_session().execute_requests(make_buy(1, 1));
+  TestClient earlier = connect_client(make_login("TRADER"));
+  earlier.send_requests(ouch::MassCancel{.order_id = OrderId{2}});
+  earlier.disconnect();
+  EXPECT_THAT(connect_client(make_login("TRADER")).receive_packets(50ms),
+              ElementsAre("login 1", "event S"));
+}
+
+TEST_F(LoginTest, ClosedConnectionWithACancelPrecedesTheNextLogin) {
+  TestClient earlier = connect_client(make_login("TRADER"));
+  earlier.send_requests(make_cancel(1));
+  earlier.get_socket().has_peer_closed = true;
+  TestClient later = connect_client(make_login("TRADER"));
+  get_cluster().run_for(10ms);
+  if (!earlier.get_socket().is_closed) {
+    earlier.disconnect();
+  }
+  EXPECT_THAT(later.receive_packets(100ms), ElementsAre("login 1", "event S"));
+}
+
+TEST_F(LoginTest, WaitForTheReductionsOfAClosedConnectionTimesOut) {
+  delay_input_from(Role::kEngine);
+  TestClient earlier = connect_client(make_login("TRADER"));
+  earlier.send_requests(make_cancel(1));
+  earlier.disconnect();
+  EXPECT_THAT(connect_client(make_login("TRADER")).receive_packets(100ms),
+              ElementsAre("login 1", "event S"));
+}
+
 /// Expected to fail: arrivals-4 in journal/bugs.
 TEST_F(LoginTest, KnownBugCancelBeforeALogoutDuringTheTakeoverPassesALaterLogin) {
   start_session("TRADER", 1).execute_requests(make_buy(1, 1));

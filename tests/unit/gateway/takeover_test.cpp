@@ -74,7 +74,7 @@ TEST_F(TakeoverTest, FenceDelayedForTheDefaultLoginTimeoutAcceptsNothing) {
   get_cluster().run_for(1s);
   EXPECT_THAT(connect_client(make_login("TRADER"), 1)
                   .execute_requests(ouch::AccountQuery{.is_restated = true}),
-              ElementsAre("login 1", "event S", "open 2 1", "next 3"));
+              ElementsAre("login 1", "event S", "next 3"));
 }
 
 TEST_F(TakeoverTest, RepeatedLoginsHaveOneRestatementOutstanding) {
