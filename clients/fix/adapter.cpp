@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "io/tcp_server.h"
+
 namespace kestrel::fix {
 namespace {
 
@@ -14,11 +16,19 @@ constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 }  // namespace
 
 void Adapter::on_connect(ConnectionId connection_id, ClockReading /*now*/) {
-  sockets_[connection_id] = &connections_.emplace_back(context_, get_peer_address_(connection_id));
+  const ClockReading now = read_clocks();
+  const Duration age = transport_.get_connection_age(connection_id);
+  sockets_[connection_id] = &connections_.emplace_back(
+      context_, get_peer_address_(connection_id),
+      ClockReading{.monotonic = now.monotonic - age, .wall = now.wall - age});
 }
 
-void Adapter::on_data(ConnectionId connection_id, Bytes bytes, ClockReading /*now*/) {
-  sockets_.at(connection_id)->on_data(bytes);
+void Adapter::on_data(ConnectionId connection_id, Bytes bytes, ClockReading now) {
+  const SocketRead read{.time = now.monotonic,
+                        .receive_time = now.wall - transport_.get_input_age(connection_id),
+                        .is_full = bytes.size() == TcpServer::kMaxReadSize,
+                        .has_trailing_input = transport_.has_peer_closed(connection_id)};
+  sockets_.at(connection_id)->on_data(bytes, read);
 }
 
 void Adapter::on_disconnect(ConnectionId connection_id, ClockReading /*now*/) {
@@ -44,6 +54,11 @@ void Adapter::wait_for_event(int server_descriptor) {
 }
 
 Result<> Adapter::finish_round() {
+  for (const auto& [connection_id, connection] : sockets_) {
+    if (!transport_.has_unread_input(connection_id)) {
+      connection->on_socket_empty();
+    }
+  }
   for (Connection& connection : connections_) {
     poll_connection(connection);
   }

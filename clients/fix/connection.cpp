@@ -27,28 +27,23 @@ bool is_sequence_number_refusal(const std::string& text) {
 
 }  // namespace
 
-Connection::Connection(AdapterContext& context, std::uint32_t address)
+Connection::Connection(AdapterContext& context, std::uint32_t address, ClockReading connect_time)
     : context_{context},
       address_{address},
-      connect_time_{context.now.wall},
-      logon_deadline_{context.now.monotonic + kLogonTimeout},
-      socket_empty_time_{context.now.monotonic} {}
+      connect_time_{connect_time.wall},
+      arrival_estimator_{connect_time},
+      logon_deadline_{context.now.monotonic + kLogonTimeout} {}
 
-void Connection::on_data(Bytes bytes) {
+void Connection::on_data(Bytes bytes, SocketRead read) {
   last_transfer_time_ = context_.now.monotonic;
-  has_read_input_ = true;
-  const MonotonicTime read_time = std::chrono::steady_clock::now();
   std::vector<InboundMessage> messages;
   const Result<> result =
       framer_.split_messages({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, messages);
+  read.has_trailing_input |= framer_.has_partial_message();
+  arrival_estimator_.set_arrival_times(read, messages);
   for (InboundMessage& message : messages) {
-    message.arrival_time = context_.now.wall;
-    if (context_.now.monotonic < timer_start_time_) {
-      message.max_pause_delay = context_.now.monotonic - socket_empty_time_;
-      message.pause_end_time = pause_end_time_;
-    }
-    message.min_receive_time = socket_empty_time_;
-    message.read_time = read_time;
+    // The kernel rounds the time of the handshake, which may stand for the start of the day.
+    message.arrival_time = std::max(message.arrival_time, connect_time_);
     if (++received_message_count_ == 2) {  // A disconnect may prevent its processing.
       is_logon_refused_ = is_sequence_number_refusal(message.text);
     }
@@ -127,11 +122,6 @@ void Connection::discard_session() {
 
 void Connection::on_poll() {
   has_pending_work_ = false;
-  // After a pause, the server may need several rounds to read every socket.
-  if (!std::exchange(has_read_input_, false) && !is_reading_paused_ &&
-      context_.now.monotonic >= timer_start_time_) {
-    socket_empty_time_ = context_.now.monotonic;
-  }
   if (is_logon_refused_ && get_engine() != nullptr) {
     session_->on_logon_answer(*is_logon_refused_);
     is_logon_refused_.reset();
@@ -158,7 +148,6 @@ void Connection::serve_client() {
 }
 
 void Connection::on_adapter_pause() {
-  pause_end_time_ = context_.now.wall;
   last_transfer_time_ = context_.now.monotonic;
   logon_deadline_ = context_.now.monotonic + kLogonTimeout;
   refusal_wait_start_time_ = context_.now.monotonic;

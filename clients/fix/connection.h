@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fix/arrival_estimator.h"
 #include "fix/input_queue.h"
 #include "fix/message_framer.h"
 #include "fix/session.h"
@@ -14,9 +15,11 @@ inline constexpr Duration kMinPause = 1s;
 /// After it has closed, its OUCH session continues until the client's cancels have taken effect.
 class Connection {
  public:
-  Connection(AdapterContext& context, std::uint32_t address);
+  /// `connect_time` is that of the handshake, which precedes the accept.
+  Connection(AdapterContext& context, std::uint32_t address, ClockReading connect_time);
 
-  void on_data(Bytes bytes);
+  void on_data(Bytes bytes, SocketRead read);
+  void on_socket_empty() { arrival_estimator_.on_socket_empty(context_.now); }
   void on_output_written(std::size_t size);
   void on_disconnect();
 
@@ -71,14 +74,13 @@ class Connection {
   AdapterContext& context_;
   std::uint32_t address_;
   WallTime connect_time_;
-  WallTime pause_end_time_;
+  ArrivalEstimator arrival_estimator_;
   MessageFramer framer_;
   InputQueue input_;
   std::string output_;
   std::string client_comp_id_ = "UNKNOWN";
   const char* logon_delay_cause_ = "";
   MonotonicTime logon_deadline_;
-  MonotonicTime socket_empty_time_;  // No unread input had reached the socket by then.
   MonotonicTime refusal_wait_start_time_;
   MonotonicTime recovery_deadline_;   // Until this, requests wait for a recovery.
   MonotonicTime backlog_deadline_;    // Until this, requests wait for queued reports.
@@ -90,7 +92,6 @@ class Connection {
   std::size_t received_message_count_ = 0;
   std::optional<bool> is_logon_refused_;  // By the second message, until the session has that.
   bool has_pending_work_ = false;
-  bool has_read_input_ = false;  // In this round.
   bool is_reset_requested_ = false;
   bool is_logon_accepted_ = false;  // By the client.
   bool is_reading_paused_ = false;

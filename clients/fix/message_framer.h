@@ -18,6 +18,9 @@ class MessageFramer {
 
   /// Returns whether the incomplete message is known to be too large.
   [[nodiscard]] bool has_oversized_message() const { return !oversized_prefix_.empty(); }
+  [[nodiscard]] bool has_partial_message() const {
+    return !buffer_.empty() || has_oversized_message();
+  }
 
  private:
   /// Removes one message from `input`. Returns false if it needs more bytes.

@@ -52,6 +52,11 @@ class OrderTracker final : public ClientListener {
   /// time, it is never a later bound.
   [[nodiscard]] WallTime get_observed_day_start_time() const { return observed_day_start_time_; }
 
+  /// Returns the value of ouch::EnterOrder::expected_day. Requires is_current.
+  [[nodiscard]] std::uint32_t get_expected_day() const {
+    return supports_expected_day_ ? store_.get_trading_day() : 0;
+  }
+
   /// Sends the answer to a request that the adapter decides itself.
   void send_answer(Message message);
   /// Saves `order`, which has a new pending request, and sends the OUCH Cancel that this may need.
@@ -82,7 +87,7 @@ class OrderTracker final : public ClientListener {
   /// What a new session restates, to be compared with the stored orders.
   struct Reconciliation {
     ouch::AccountQueryResponse end_marker;
-    WallTime receive_time;
+    WallTime day_start_time;
     std::deque<ouch::Executed> missed_executions;    // Those not yet applied.
     std::map<OrderId, OrderResolution> open_orders;  // Those not yet matched.
     /// The quantity and notional of today's missed executions that no stored order explains.
@@ -168,8 +173,8 @@ class OrderTracker final : public ClientListener {
   std::optional<WallTime> event_time_;  // Of the event being applied; absent if it was not seen.
   std::optional<Recovery> recovery_;
   bool is_market_closed_ = false;
-  WallTime
-      first_recovery_time_;     // Bounds a day's start in the first recovery; then WallTime::max().
+  /// Stands for a missing DayStartTime in the first recovery; then WallTime::max().
+  WallTime first_recovery_time_;
   WallTime start_of_day_time_;  // When the last live start of day arrived.
   WallTime observed_day_start_time_;
   std::size_t barrier_count_ = 0;  // Of the DayNumber and Reconciliation entries in events_.
@@ -179,6 +184,7 @@ class OrderTracker final : public ClientListener {
   bool has_reconciled_ = false;
   bool is_awaiting_day_ = false;
   bool has_cancel_on_disconnect_ = false;
+  bool supports_expected_day_ = false;  // Gateways up to 0.2.0 have neither that nor PriorEpoch.
 };
 
 }  // namespace kestrel::fix

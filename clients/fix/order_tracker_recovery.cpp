@@ -22,10 +22,16 @@ bool is_of_generation(const Order& order, int generation) {
   return order.generation == kUnknownGeneration || order.generation == generation;
 }
 
-/// Returns `bound`, unless the gateway saw the day start before it.
-WallTime find_day_start_time(const ouch::AccountQueryResponse& answer, WallTime bound) {
-  return answer.day_start_time == 0 ? bound
-                                    : std::min(bound, WallTime{Duration{answer.day_start_time}});
+/// Returns the DayStartTime of `answer`, or `default_time` if it has none. The gateway's clock may
+/// be ahead, so the day is at least as old at `receive_time` as the answer's Timestamp shows.
+WallTime find_day_start_time(const ouch::AccountQueryResponse& answer, WallTime receive_time,
+                             WallTime default_time) {
+  if (answer.day_start_time == 0) {
+    return default_time;
+  }
+  const WallTime start_time{Duration{answer.day_start_time}};
+  const Duration age = Duration{answer.timestamp} - Duration{ouch::to_timestamp(start_time)};
+  return std::min(start_time, receive_time - std::max(age, Duration{}));
 }
 
 /// Returns the cursor before `executions`, which end at `marker`, unless they span generations.
@@ -65,13 +71,14 @@ void OrderTracker::on_connection_closed(std::size_t gateway_index, std::string_v
 
 void OrderTracker::on_query_answer(const ouch::AccountQueryResponse& answer) {
   has_cancel_on_disconnect_ = answer.has_cancel_on_disconnect;
+  supports_expected_day_ |= answer.prior_epoch.has_value();
   observed_day_start_time_ =
       std::max(observed_day_start_time_, WallTime{Duration{answer.day_start_time}});
   if (recovery_) {
     recovery_->reconciliation.end_marker = answer;
   } else if (std::exchange(is_awaiting_day_, false)) {
     events_.emplace_back(
-        DayNumber{answer.trading_day, find_day_start_time(answer, start_of_day_time_)});
+        DayNumber{answer.trading_day, find_day_start_time(answer, now_, start_of_day_time_)});
     ++barrier_count_;
   } else if (answer.epoch && is_current()) {
     store_.get_exclusive_epoch() = *answer.epoch;  // A gateway may renew it within a session.
@@ -104,8 +111,9 @@ void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutc
   }
   Reconciliation& reconciliation = recovery_->reconciliation;
   reconciliation.is_history_unavailable = outcome == RecoveryOutcome::kHistoryUnavailable;
-  reconciliation.receive_time =
-      std::min(now_, std::exchange(first_recovery_time_, WallTime::max()));
+  reconciliation.day_start_time =
+      find_day_start_time(reconciliation.end_marker, now_,
+                          std::min(now_, std::exchange(first_recovery_time_, WallTime::max())));
   events_.emplace_back(std::make_unique<Reconciliation>(std::move(reconciliation)));
   std::ranges::move(recovery_->live_reports, std::back_inserter(events_));
   recovery_.reset();
@@ -126,7 +134,7 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
       .was_start_observed = marker.day_start_time != 0,
       .start_generation =
           get_counter_generation(to_underlying(marker.day_start_sequence.value_or(Sequence{}))),
-      .start_time = find_day_start_time(marker, reconciliation.receive_time)};
+      .start_time = reconciliation.day_start_time};
   reconciliation.has_account_changed =
       marker.account_id && store_.update_account_id(*marker.account_id);
   reconciliation.is_history_unavailable |= reconciliation.has_account_changed;

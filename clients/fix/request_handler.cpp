@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t kMaxGatewayOutputSize = 4 << 20;
 constexpr std::size_t kMaxEventCount = 1 << 18;
 constexpr const char* kStaleText =
-    "stale_order: the request was first sent before this trading day began";
+    "stale_order: the request may have been first sent before this trading day began";
 constexpr const char* kConnectionClosedText =
     "connection_closed: the request was still waiting when its connection ended";
 constexpr const char* kDuplicateText = "ClOrdID (11) is already used";
@@ -242,6 +242,7 @@ tl::expected<void, OrderRejection> RequestHandler::submit_order(const Message& r
   KESTREL_RETURN_IF_ERROR(check_availability());
   const Order order = store_.create_order(entry, make_request_terms(request, entry));
   entry.client_order_id = get_ouch_client_order_id(order);
+  entry.expected_day = tracker_.get_expected_day();  // A start of day may be in transit.
   KESTREL_RETURN_IF_ERROR(client_.enter_order(entry).map_error(convert_submit_error));
   store_.advance_order_id();
   store_.save_order(order);

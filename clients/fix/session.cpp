@@ -50,7 +50,9 @@ void Session::poll_gateway() {
   if (!input) {
     client_.on_disconnect(context_.now.monotonic, input.error().message);
   } else if (!input->empty()) {
-    client_.on_data(*input, std::chrono::steady_clock::now());
+    const ClockReading now = read_clocks();
+    context_.now.wall = now.wall;  // It bounds a day's start, which may follow that of this round.
+    client_.on_data(*input, now.monotonic);
   }
   tracker_.repeat_cancels(std::exchange(changed_order_ids_, {}));
   if (tracker_.is_awaiting_day() && !is_day_requested_) {

@@ -63,7 +63,6 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
 
  private:
   void on_fix_request(const Message& request, WallTime arrival_time) override;
-  WallTime get_day_start_time() override { return store_.get_day_start_time(); }
   void on_fix_output(const std::string& text) override { output_ += text; }
   void on_fix_refusal(const std::string& cause) override;
   void on_fix_message_lost(int sequence_number) override;

@@ -1,6 +1,6 @@
 # tokens-2: an order sent to a paused FIX adapter before a day roll executed on the next day
 
-Status: fixed
+Status: fixed. The rule of [versions-3](versions-3.md) has since replaced this fix and its cost.
 
 Found by: a model tester.
 

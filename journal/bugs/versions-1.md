@@ -1,6 +1,6 @@
 # versions-1: a pause before the open made the FIX adapter reject the opening orders
 
-Status: fixed
+Status: fixed. The rule of [versions-3](versions-3.md) has since replaced this fix and its cost.
 
 Found by: a model tester.
 

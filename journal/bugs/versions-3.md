@@ -1,18 +1,25 @@
-# versions-3: an order that waits in a paused FIX adapter's socket can enter the next day
+# versions-3: an order that waited in a paused FIX adapter's socket entered the next day
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
-Symptom: An order sent to a paused adapter before a day roll executes on the new day in two cases. The pause is below
-1 s, or the client connects during the pause and sends the order without awaiting the answer to its Logon.
+Symptom: An order sent to a paused adapter before a day roll executed on the new day if the pause was below 1 s, or if
+the order followed a Logon that was also sent during the pause.
 
-Cause: The fix of tokens-2 applies only to pauses of at least 1 s, and only to connections that were already accepted.
+Cause: The fix of tokens-2 applied only to pauses of at least 1 s. A connection's first recovery also dated the roll no
+later than the accept, and no request earlier than that.
 
-Fix: None. Two rules were considered, and neither was implemented. Wider use of SendingTime rejects valid opening orders
-of clients with slow clocks, as in versions-1, and a new connection has no earlier message that shows its clock's
-offset. The kernel's receive timestamp is that of a read's last segment, so any later message hides the wait.
+Fix: `ArrivalEstimator` dates all input, and replaces the pause rules of tokens-2 and versions-1. A message arrived
+after the socket was last empty, or after the handshake, and no later than the kernel's timestamp. That timestamp alone
+does not suffice, because a later segment overwrites it. So a read's last message gives the offset of the client's
+clock, and SendingTime less that offset dates the others. The connect time stands for the roll only without a
+DayStartTime.
 
-Test: `test_order_that_waits_in_the_socket_does_not_enter_the_next_day` is expected to fail in both cases.
+Test: The nine cases of `test_order_that_waits_in_the_socket_does_not_enter_the_next_day`, with slow, exact and fast
+clocks, fail without the fix. `ArrivalEstimatorTest` and `DayStartTimeOfAFastGatewayClockIsCorrected` cover the rules.
 
-Cost: None.
+Cost: One system call per read, and one per connection and round. If input is unread across a roll, a request from the
+day's first 2 ms can get `stale_order`, or from its first 2 s if SendingTime has no fraction. A step of the client's
+clock since its previous message adds to that. As before, a gateway clock that is behind the adapter's dates the roll
+too early by that much, and a wait in the network is not counted.

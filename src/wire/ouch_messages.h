@@ -101,6 +101,7 @@ struct EnterOrder {
   std::uint8_t account_index = 0;
   std::optional<OptionTag> unsupported_option;
   bool requests_commit_time = false;
+  std::uint32_t expected_day = 0;  // Unless 0, the order is rejected on any other trading day.
 
   bool operator==(const EnterOrder&) const = default;
 };

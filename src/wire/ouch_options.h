@@ -35,6 +35,9 @@ void visit_options(auto& message, auto&& visitor) {
   if constexpr (requires { message.requests_commit_time; }) {
     visitor(OptionTag::kCommitTime, message.requests_commit_time);
   }
+  if constexpr (requires { message.expected_day; }) {
+    visitor(OptionTag::kTradingDay, message.expected_day);
+  }
   if constexpr (requires { message.commit_time; }) {
     visitor(OptionTag::kCommitTime, message.commit_time);
   }

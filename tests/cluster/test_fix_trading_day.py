@@ -2,20 +2,22 @@
 
 import contextlib
 import datetime
+import os
 import shutil
 import signal
+import socket
 import time
 
 import pytest
 
-from kestrel_client import parse_price
+from kestrel_client import SystemEvent, parse_price
 from support.cluster import kill_nodes
 from support.fix import (Adapter, RawConnection, format_time, log_on, make_cancel,
                          make_mass_cancel, make_order, make_status_request, roll_day,
                          sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
-from support.waiting import wait_for_value
+from support.waiting import wait_for_value, wait_until
 from test_stored_data import archive_name, release, stopped_cluster, stored_cluster  # noqa: F401
 
 
@@ -61,6 +63,29 @@ def wait_for_next_second():
     """Return a FIX time after all earlier events. Stale requests are compared by the second."""
     time.sleep(1)
     return format_time()
+
+
+def format_precise_time(offset_seconds):
+    value = datetime.datetime.fromtimestamp(time.time() + offset_seconds, datetime.timezone.utc)
+    return value.strftime("%Y%m%d-%H:%M:%S.%f")[:-3]
+
+
+@contextlib.contextmanager
+def pause_adapter(fix_adapter):
+    fix_adapter.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, fix_adapter.process.pid, os.WSTOPPED)
+    yield
+    fix_adapter.process.send_signal(signal.SIGCONT)
+
+
+def wait_for_open_market(connection):
+    """Wait until the adapter has read the start of day, which it reports by no message."""
+    def try_order():
+        client_order_id = f"probe{connection.next_number}"
+        connection.send_message(make_order(client_order_id))
+        return connection.skip_to_message(ClOrdID=client_order_id)["ExecType"] == "0"
+
+    wait_until(try_order)
 
 
 def test_execution_of_another_earlier_day_is_unknown(fix_adapter, cluster):
@@ -116,18 +141,13 @@ def test_order_sent_to_a_paused_adapter_does_not_enter_the_next_day(fix_adapter,
 
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
-    start_time = time.monotonic()
     send_order("a")
     connection.expect_message(ExecType=0)
-    round_trip_seconds = time.monotonic() - start_time
-    fix_adapter.process.send_signal(signal.SIGSTOP)
-    send_order("before_roll")
-    time.sleep(2 + round_trip_seconds)  # The maximum error of the estimated arrival time.
-    roll_day(cluster, open_session(cluster, 2))
-    fix_adapter.process.send_signal(signal.SIGCONT)
-    # If the order overtakes SIGSTOP, it expires at the roll.
-    report = connection.skip_to_message(ClOrdID="before_roll", LeavesQty=0)
-    assert report["ExecType"] in ("8", "C")
+    with pause_adapter(fix_adapter):
+        send_order("before_roll")
+        time.sleep(2)  # Above kMinPause.
+        roll_day(cluster, open_session(cluster, 2))
+    assert connection.skip_to_message(ClOrdID="before_roll")["ExecType"] == "8"
     send_order("after_roll")
     assert connection.skip_to_message(ClOrdID="after_roll")["ExecType"] == "0"
 
@@ -143,47 +163,68 @@ def test_pause_before_a_roll_does_not_make_a_later_order_stale(fix_adapter, clus
         connection.send_message(dict(MsgType=1, TestReqID=request_id))
         connection.skip_to_message(TestReqID=request_id)
     roll_day(cluster, observer)
+    wait_for_open_market(connection)
     connection.send_message(make_order("a", SendingTime=format_time(-30)))
     assert connection.skip_to_message(ClOrdID="a")["ExecType"] == "0"
 
 
-@pytest.mark.xfail(reason="versions-3: the wait in the socket is not counted", strict=False)
-@pytest.mark.parametrize("variant", ["logon_during_pause", "short_pause"])
-def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter, cluster, variant):
+@pytest.mark.parametrize("clock_offset", [-60, 0, 60])
+@pytest.mark.parametrize("variant", ["connect_during_pause", "logon_during_pause", "short_pause"])
+def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter, cluster, variant,
+                                                                    clock_offset):
+    def send_order(client_order_id):
+        connection.send_message(
+            make_order(client_order_id, SendingTime=format_precise_time(clock_offset)))
+
     observer = open_session(cluster, 2)
+    if variant != "connect_during_pause":
+        connection = RawConnection(fix_adapter)
+        wait_for_value(lambda: fix_adapter.fetch_metric("tcp_connections"), 1)
     if variant == "short_pause":
-        connection = log_on(fix_adapter)
+        connection.send_logon(SendingTime=format_precise_time(clock_offset))
+        connection.expect_message(MsgType="A")
         connection.wait_until_recovered()
-    fix_adapter.process.send_signal(signal.SIGSTOP)
-    if variant == "logon_during_pause":
-        connection = RawConnection(fix_adapter).send_logon()
-    sending_time = datetime.datetime.now(datetime.timezone.utc).strftime("%Y%m%d-%H:%M:%S.%f")[:-3]
-    connection.send_message(make_order("a", SendingTime=sending_time))
-    time.sleep(0.1 if variant == "short_pause" else 2)
-    roll_day(cluster, observer)
-    fix_adapter.process.send_signal(signal.SIGCONT)
-    assert connection.skip_to_message(ClOrdID="a")["ExecType"] == "8"
+    with pause_adapter(fix_adapter):
+        if variant == "connect_during_pause":
+            connection = RawConnection(fix_adapter)
+        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if variant != "short_pause":
+            connection.send_logon(SendingTime=format_precise_time(clock_offset))
+        send_order("before_roll")
+        first_send_time = time.monotonic()
+        RiskDesk(cluster).run_command("day end")
+        observer.expect_report(SystemEvent, code="E")
+        max_send_seconds = time.monotonic() - first_send_time
+        RiskDesk(cluster).run_command("day start")
+        observer.expect_report(SystemEvent, code="S")
+        second_send_time = time.monotonic()
+        send_order("after_roll")  # The kernel gives both orders this one's timestamp.
+        if time.monotonic() - second_send_time >= max_send_seconds:
+            pytest.skip("the host was so slow that SendingTime does not show the orders' interval")
+    assert connection.skip_to_message(ClOrdID="before_roll")["ExecType"] == "8"
+    # The adapter may forward it before it has read the start of day.
+    report = connection.skip_to_message(ClOrdID="after_roll")
+    assert report["ExecType"] == "0" or report["Text"] == "market_closed"
 
 
-@pytest.mark.xfail(reason="closes-2: the gateway dates the roll after the pause", strict=False)
 def test_backlog_of_a_pause_with_the_gateway_does_not_enter_the_next_day(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.wait_until_recovered()
-    fix_adapter.process.send_signal(signal.SIGSTOP)
-    for gateway in cluster.gateways:
-        gateway.pause()
     order_count = 2000
-    connection.socket.sendall(b"".join(
-        connection.encode_message(make_order(f"buy{index}", OrderQty=1))
-        for index in range(order_count)))
-    time.sleep(2)  # SendingTime has whole seconds.
-    RiskDesk(cluster).run_command("day end")
-    RiskDesk(cluster).run_command("day start")
-    fix_adapter.process.send_signal(signal.SIGCONT)
+    with pause_adapter(fix_adapter):
+        for gateway in cluster.gateways:
+            gateway.pause()
+        connection.socket.sendall(b"".join(
+            connection.encode_message(make_order(f"buy{index}", OrderQty=1))
+            for index in range(order_count)))
+        time.sleep(2)  # SendingTime has whole seconds.
+        RiskDesk(cluster).run_command("day end")
+        RiskDesk(cluster).run_command("day start")
     for gateway in cluster.gateways:
         gateway.resume()
     for _ in range(order_count):
         assert connection.skip_to_message(MsgType=8)["ExecType"] == "8"
+    wait_for_open_market(connection)
 
 
 def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter, cluster):

@@ -183,6 +183,27 @@ bool is_logout_message(const std::string& text) {
   return find_message_type(text) == FIX::MsgType_Logout;
 }
 
+SendingTime find_sending_time(const std::string& text) {
+  const std::string prefix = kDelimiter + std::string{"52="};
+  const std::size_t field_offset = text.find(prefix);
+  if (field_offset == std::string::npos) {
+    return {};
+  }
+  const std::size_t offset = field_offset + prefix.size();
+  const std::string value = text.substr(offset, text.find(kDelimiter, offset) - offset);
+  try {
+    const FIX::UtcTimeStamp timestamp = FIX::UtcTimeStampConvertor::convert(value);
+    if (timestamp.getYear() < 2000 || timestamp.getYear() > 2099) {
+      return {};  // Arithmetic in nanoseconds could overflow.
+    }
+    return {std::chrono::system_clock::from_time_t(timestamp.getTimeT()) +
+                std::chrono::milliseconds{timestamp.getMillisecond()},
+            std::chrono::milliseconds{value.find('.') == std::string::npos ? 1000 : 1}};
+  } catch (const FIX::FieldConvertError&) {
+    return {};
+  }
+}
+
 bool is_body_field(Tag tag) {
   const int number = static_cast<int>(tag);
   return !FIX::Message::isHeaderField(number, get_dictionary().get()) &&

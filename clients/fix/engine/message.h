@@ -107,14 +107,22 @@ struct InboundMessage {
   std::string text;
   bool is_truncated = false;  // It exceeds kMaxMessageSize, and `text` is only its start.
   bool is_answered = false;   // It is a TestRequest that was answered while it was held.
-  std::chrono::system_clock::time_point arrival_time;
-  // It may have waited in the socket for this long because the adapter was paused.
-  std::chrono::nanoseconds max_pause_delay{};
-  std::chrono::system_clock::time_point pause_end_time;
+  std::chrono::system_clock::time_point arrival_time;  // See ArrivalEstimator.
   // It reached the socket between these times.
   std::chrono::steady_clock::time_point min_receive_time;
   std::chrono::steady_clock::time_point read_time;
 };
+
+/// A message was sent less than `resolution` after `time`, by its client's clock.
+struct SendingTime {
+  std::chrono::system_clock::time_point time;
+  std::chrono::milliseconds resolution{};
+
+  bool is_valid() const { return resolution.count() != 0; }
+};
+
+/// The result is not valid if the field is missing, malformed, or outside the years 2000 to 2099.
+SendingTime find_sending_time(const std::string& text);
 
 // The functions below use the FIX 4.4 dictionary.
 

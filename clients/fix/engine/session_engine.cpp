@@ -272,7 +272,7 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
                            static_cast<int>(wait_duration / std::chrono::seconds{1}));
     try {
       DecodedMessage decoded = decode_message(input.text, input.is_truncated);
-      update_arrival_time(decoded.message, input);
+      arrival_time_ = input.arrival_time;
       process_message(decoded, input);
     } catch (const FIX::InvalidMessage& error) {
       // FIX ignores a garbled message; the next one reveals the gap.
@@ -363,34 +363,6 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     int first = 0;
     int last = 0;
   };
-
-  /// After a pause of the adapter, only SendingTime shows when within it a message arrived.
-  void update_arrival_time(const FIX::Message& message, const InboundMessage& input) {
-    using namespace std::chrono;
-    arrival_time_ = input.arrival_time;
-    const std::string text = get_text(message.getHeader(), FIX::FIELD::SendingTime);
-    FIX::UtcTimeStamp timestamp;
-    try {
-      timestamp = FIX::UtcTimeStampConvertor::convert(text);
-    } catch (const FIX::FieldConvertError&) {
-      return;  // The session layer rejects the message.
-    }
-    const auto now = system_clock::now();
-    const std::time_t skew_seconds = timestamp.getTimeT() - system_clock::to_time_t(now);
-    if (std::abs(skew_seconds) > session_.getMaxLatency()) {
-      return;  // Likewise. The time could overflow a time_point.
-    }
-    const auto sending_time =
-        system_clock::from_time_t(timestamp.getTimeT()) + milliseconds{timestamp.getMillisecond()};
-    min_clock_offset_ = std::max(min_clock_offset_, sending_time - now);
-    if (input.pause_end_time < listener_.get_day_start_time()) {
-      return;  // The pause preceded the roll, and a slow client clock would make the request stale.
-    }
-    const milliseconds resolution{text.find('.') == std::string::npos ? 1000 : 1};
-    arrival_time_ =
-        std::min(arrival_time_, std::max(arrival_time_ - input.max_pause_delay,
-                                         sending_time + resolution - min_clock_offset_));
-  }
 
   void process_message(DecodedMessage& decoded, const InboundMessage& input) {
     FIX::Message& message = decoded.message;
@@ -628,8 +600,6 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   std::chrono::seconds heartbeat_interval_{};
   std::chrono::steady_clock::time_point last_output_time_;
   std::chrono::system_clock::time_point logon_time_;
-  std::chrono::nanoseconds
-      min_clock_offset_{};           // By which the client's clock was seen to be ahead.
   bool may_request_resend_ = false;  // The client may have found a gap at the Logon.
   int logon_gap_number_ = 0;         // The first number that was missing at the Logon, if any.
   GapQueue gap_queue_;

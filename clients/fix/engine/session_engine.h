@@ -42,7 +42,6 @@ class SessionListener {
   /// supported type. Unless it is a mass cancel, it has Symbol.
   virtual void on_fix_request(const Message& request,
                               std::chrono::system_clock::time_point arrival_time) = 0;
-  virtual std::chrono::system_clock::time_point get_day_start_time() = 0;
   virtual void on_fix_output(const std::string& text) = 0;
   /// A message was ignored, or answered with a Reject or a BusinessMessageReject.
   virtual void on_fix_refusal(const std::string& cause) = 0;

@@ -167,6 +167,13 @@ void Session::dispatch_request(const Request& request) {
       if (has_previous_day_input) [[unlikely]] {
         return refuse_previous_day_request(slot, request);
       }
+      if constexpr (requires { request.expected_day; }) {
+        if (request.expected_day != 0 &&
+            request.expected_day != context_.reference_data.get_market_state().day_number)
+            [[unlikely]] {
+          return reject_request(request, RejectReason::kMarketClosed);
+        }
+      }
       slot.max_received_id = std::max(slot.max_received_id, converted.order_id);
     }
     if (converted.type < RequestType::kCancel && converted.order_id <= slot.max_resent_id &&

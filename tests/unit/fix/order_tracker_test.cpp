@@ -287,6 +287,20 @@ TEST_F(OrderTrackerTest, OrderInFlightAtAStartOfDayBelongsToTheNewDay) {
   EXPECT_THAT(collect_output(), ElementsAre("80 a 0 0/10"));
 }
 
+TEST_F(OrderTrackerTest, DayStartTimeOfAFastGatewayClockIsCorrected) {
+  store_.set_trading_day(1, std::nullopt);
+  now_ += 9h;
+  const WallTime gateway_time = now_ + 60s;
+  tracker_.start_recovery();
+  tracker_.on_query_answer(
+      {.timestamp = ouch::to_timestamp(gateway_time),
+       .trading_day = 2,
+       .day_start_time = static_cast<std::uint64_t>((gateway_time - 2s).time_since_epoch() / 1ns)});
+  tracker_.on_account_ready(0, RecoveryOutcome::kComplete);
+  collect_output();
+  EXPECT_EQ(store_.get_day_start_time(), now_ - 2s);
+}
+
 TEST_F(OrderTrackerTest, ClientOrderIdIsInScopeForOneTradingDayAndStoredForTwo) {
   execute_order(1, 10, false);
   collect_output();

@@ -65,6 +65,15 @@ TEST_F(OrderTest, TimestampIsTheEntryTimeAndTheRequestedCommitTimeIncludesReplic
   }
 }
 
+TEST_F(OrderTest, OrderForAnotherTradingDayIsRejectedAndUsesUpNoOrderId) {
+  TestClient client = start_session();
+  ouch::EnterOrder order = make_buy(1, 1);
+  order.expected_day = 2;
+  EXPECT_THAT(client.execute_requests(order), ElementsAre("rejected 1 market_closed"));
+  order.expected_day = 1;
+  EXPECT_THAT(client.execute_requests(order), ElementsAre("accepted 1 1"));
+}
+
 TEST_F(OrderTest, PipelinedOrdersMayUseExactlyTheBalance) {
   genesis.accounts[0].balance = Money{1089};
   TestClient client = start_session();

@@ -1,0 +1,87 @@
+#include "fix/arrival_estimator.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "fix/reports.h"
+
+namespace kestrel::fix {
+namespace {
+
+using testing::ElementsAre;
+
+/// The parameter is the offset of the client's clock. Times are milliseconds since the connect.
+class ArrivalEstimatorTest : public testing::TestWithParam<int> {
+ protected:
+  static ClockReading make_time(int time_ms) {
+    return {.monotonic = MonotonicTime{1h + time_ms * 1ms},
+            .wall = WallTime{500'000h + time_ms * 1ms}};
+  }
+
+  /// Returns the arrival times of one read, whose messages were sent at `sending_times_ms`.
+  std::vector<std::int64_t> read_messages(const std::vector<int>& sending_times_ms,
+                                          int receive_time_ms, SocketRead read = {}) {
+    std::vector<InboundMessage> messages;
+    for (const int time_ms : sending_times_ms) {
+      const std::string text = format_timestamp(make_time(time_ms + GetParam()).wall);
+      messages.push_back({.text = "\00152=" + text.substr(0, timestamp_size_) + "\001"});
+    }
+    read.time = make_time(receive_time_ms).monotonic;
+    read.receive_time = make_time(receive_time_ms).wall;
+    estimator_.set_arrival_times(read, messages);
+    std::vector<std::int64_t> times(messages.size());
+    std::ranges::transform(messages, times.begin(), [](const InboundMessage& message) {
+      return (message.arrival_time - make_time(0).wall) / 1ms;
+    });
+    return times;
+  }
+
+  std::size_t timestamp_size_ = std::string::npos;
+  ArrivalEstimator estimator_{make_time(0)};
+};
+
+INSTANTIATE_TEST_SUITE_P(ClockOffsets, ArrivalEstimatorTest, testing::Values(-60'000, 0, 60'000));
+
+TEST_P(ArrivalEstimatorTest, LaterMessageDoesNotHideAWait) {
+  EXPECT_THAT(read_messages({100, 700, 900}, 900), ElementsAre(99, 699, 900));
+}
+
+TEST_P(ArrivalEstimatorTest, WholeSecondsNeverGiveTooLateATime) {
+  timestamp_size_ = 17;
+  EXPECT_THAT(read_messages({3000, 4999, 5999}, 5999), ElementsAre(2999, 3999, 5999));
+}
+
+TEST_P(ArrivalEstimatorTest, NoMessagePrecedesAnEmptySocket) {
+  timestamp_size_ = 17;
+  estimator_.on_socket_empty(make_time(5490));
+  EXPECT_THAT(read_messages({5500, 5500}, 5500), ElementsAre(5490, 5500));
+}
+
+TEST_P(ArrivalEstimatorTest, MalformedSendingTimeGivesTheEarliestTime) {
+  timestamp_size_ = 5;
+  EXPECT_THAT(read_messages({500, 900}, 900), ElementsAre(0, 900));
+}
+
+TEST_P(ArrivalEstimatorTest, TimestampOfLaterInputIsOnlyABound) {
+  EXPECT_THAT(read_messages({100}, 900, {.has_trailing_input = true}), ElementsAre(0));
+  EXPECT_THAT(read_messages({200}, 900, {.is_full = true}), ElementsAre(0));
+}
+
+TEST_P(ArrivalEstimatorTest, BacklogIncludesTheSendBufferUntilItsTimeout) {
+  read_messages({10}, 10);
+  EXPECT_THAT(read_messages({100}, 9000, {.is_full = true}), ElementsAre(99));
+  estimator_.on_socket_empty(make_time(9010));
+  EXPECT_THAT(read_messages({200, 8000}, 9050), ElementsAre(199, 7999));
+  EXPECT_THAT(read_messages({14'000}, 14'000), ElementsAre(14'000));
+}
+
+TEST_P(ArrivalEstimatorTest, ExactTimestampReplacesTheOffsetOfAClockThatWasSet) {
+  read_messages({5010}, 10);
+  read_messages({20}, 20);
+  EXPECT_THAT(read_messages({700, 900}, 900), ElementsAre(699, 900));
+}
+
+}  // namespace
+}  // namespace kestrel::fix
