@@ -51,7 +51,10 @@ def test_fill_consumes_the_execution_price_for_every_gateway(cluster):
 
 def test_retransmitted_order_is_checked_once_and_stays_refused(cluster):
     session = open_session(cluster)
-    cluster.set_fault_rules("engine", {"sources": ["gateway"], "drop": 1})
+    leader = cluster.find_leader("engine-0")
+    # The leader is last, or a backup would relay for it. No order on a relayed path is checked.
+    for node in sorted(cluster.get_nodes("engine"), key=lambda node: node is leader):
+        node.set_fault_rules({"sources": ["gateway"], "drop": 1})
     order_id = session.send_order(FULL_QUANTITY + 1)
     cluster.gateways[0].wait_for_metric("central_refusals_total")
     drop_count = sum(cluster.fetch_metrics("engine", "fault_dropped_total"))
