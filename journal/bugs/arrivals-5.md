@@ -1,6 +1,7 @@
 # arrivals-5: orders for a superseded account of a plain login with several accounts got no reply
 
-Status: open. 22a83c2 accepted those orders, because its earlier login took the account.
+Status: fixed, except on the trading day on which a new generation began. No engine knows that day's earlier numbers, so
+any order may be a resend. 22a83c2 accepted those orders, because its earlier login took the account.
 
 Found by: a model tester.
 
@@ -10,12 +11,16 @@ had no reply.
 Cause: A plain session withholds a reject until a fence shows that the order is no resend. A moved account gets no
 fence.
 
-Fix: A reject that names the order, even `outcome_unknown`, would be wrong for the resend of a live order. Two attempts
-failed. Closing the session cancels the other accounts' orders ([verdicts-2](verdicts-2.md)). An unrequested Rejected
-`stale_epoch` with UserRefNum 0 is not in the protocol of 22a83c2, and the outside audit's seed 20511 failed on it. A
-client can request that report with `+report_moves`. A full fix needs the account's highest UserRefNum, which an engine
-gives only in reply to a valid fence. A new engine request for it was not tried.
+Fix: The gateway reads the account's highest UserRefNum from every engine without a fence (`OrderIdLookups`), and
+rejects the orders above it. It repeats the request until each engine has the account's current epoch, because an earlier
+session's order can be accepted until then. Lower numbers are resends, and get no reply.
 
-Test: `SupersededAccountTest.KnownBugOrderAfterTheMoveIsRejected`.
+Two earlier attempts failed. Closing the session cancels the other accounts' orders ([verdicts-2](verdicts-2.md)). An
+unrequested Rejected `stale_epoch` with UserRefNum 0 is not in the protocol of 22a83c2, and the outside audit's seed 20511
+failed on it.
 
-Cost: None.
+Test: `SupersededAccountTest.OrderAfterTheMoveIsRejected` fails without the fix.
+`LoginTest.SupersededAccountRejectsNoOrderThatAnUnfencedEngineCanAccept` checks the wait.
+
+Cost: Two message types, and for each such account one log entry at the sequencer and at each engine. The latter repeats
+every 50 ms while the new owner's fence is missing.

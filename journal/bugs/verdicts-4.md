@@ -1,6 +1,6 @@
 # verdicts-4: an order behind a login that is refused one of its accounts gets no reply
 
-Status: open
+Status: fixed, with the exception of [arrivals-5](arrivals-5.md)
 
 Found by: a model tester.
 
@@ -9,8 +9,8 @@ order gets no reply, and the session stays open.
 
 Cause: That of [arrivals-5](arrivals-5.md).
 
-Fix: The second attempt of arrivals-5 covered this case too.
+Fix: That of arrivals-5. A move no longer discards the withheld rejects.
 
-Test: `SupersededAccountTest.KnownBugOrderBehindTheLoginIsRejected`.
+Test: `SupersededAccountTest.OrderBehindTheLoginIsRejectedUnlessItIsAResend` fails without the fix.
 
-Cost: None.
+Cost: That of arrivals-5.

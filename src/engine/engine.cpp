@@ -269,6 +269,15 @@ void Engine::on_gateway_message(GatewayId gateway_id, Bytes message) {
   } else if (type == MessageType::kDayRequest) {
     channels_.send_message(make_gateway_node(gateway_id),
                            DayReply{.day_number = market_.get_day_number()});
+  } else if (type == MessageType::kOrderIdRequest) {
+    const auto request = load_value<OrderIdRequest>(message);
+    OrderIdReply reply{.tag = request.tag, .day_number = market_.get_day_number()};
+    if (const AccountIndex index = accounts_.find_index(request.account_id);
+        index != kNoAccountIndex) {
+      reply.epoch = accounts_.read_control(index).epoch;
+      reply.highest_order_id = accounts_.read_account(index).highest_order_id;
+    }
+    channels_.send_message(make_gateway_node(gateway_id), reply);
   } else if (type == MessageType::kCredentialRequest) {
     const Sequence sequence = load_value<CredentialRequest>(message).sequence;
     channels_.send_message(

@@ -41,6 +41,7 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
       ownership_{node, context_, accounts_, sequencer_, stream_},
       reconciler_{context_, accounts_, stream_, ownership_},
       queries_{context_, stream_},
+      order_id_lookups_{context_, sequencer_, queries_},
       withdrawals_{context_, accounts_, sequencer_, ownership_},
       health_{node_, sequencer_, engines_},
       sessions_{node, now_, stream_, health_, connection_transport, *this},
@@ -117,7 +118,8 @@ bool Gateway::has_deferred_work() const {
 
 MonotonicTime Gateway::get_next_deadline(MonotonicTime now) const {
   const bool has_timers = sessions_.has_paused_sessions() || ownership_.has_timers() ||
-                          withdrawals_.has_waiting_requests() || !has_started_;
+                          order_id_lookups_.has_timers() || withdrawals_.has_waiting_requests() ||
+                          !has_started_;
   MonotonicTime deadline = std::min({periodic_task_time_ + (has_timers ? 0ms : kIdleTaskDelay),
                                      sessions_.get_next_deadline(), stream_.get_next_deadline(now),
                                      sequencer_.get_next_deadline()});
@@ -167,6 +169,7 @@ bool Gateway::has_other_owner(AccountId account_id, Epoch epoch) {
 void Gateway::close_account(Account& account) {
   accounts_.flush_requests();
   queries_.discard_queries(account);
+  order_id_lookups_.cancel_lookup(account);
   ownership_.release_account(account);
 }
 
@@ -186,6 +189,9 @@ void Gateway::replay_day(Account& account, gateway::Client& client) {
     account.await_executed_order_id();
   }
   queries_.replay_day(account, client);
+  if (account.get_state() == AccountState::kMoved) {
+    order_id_lookups_.start_lookup(account);
+  }
 }
 
 void Gateway::apply_executed_order_id(Account& account) {
@@ -250,6 +256,7 @@ void Gateway::on_account_changed(Account& account) {
   } else if (account.get_state() == AccountState::kMoved && account.get_client().sink != nullptr &&
              !account.get_orders().has_pending_requests()) {
     account.get_client().send_report({.type = gateway::ReportType::kMoved});
+    order_id_lookups_.start_lookup(account);
   }
 }
 
@@ -275,12 +282,14 @@ void Gateway::on_sequencer_datagram(const Datagram& datagram) {
     channel_reset_count_.add();
     withdrawals_.on_sequencer_reset();
     ownership_.on_sequencer_reset();
+    order_id_lookups_.on_sequencer_reset();
   }
   for (Bytes message = consume_message(delivery.messages); !message.empty();
        message = consume_message(delivery.messages)) {
     const MessageType type = get_message_type(message);
     if (type == MessageType::kAcquireReply) {
       ownership_.on_acquire_reply(load_value<AcquireReply>(message));
+      order_id_lookups_.on_acquire_reply(load_value<AcquireReply>(message));
     } else if (type == MessageType::kTokenAcquireReply) {
       const auto reply = load_value<TokenAcquireReply>(message);
       ownership_.on_acquire_reply(reply.acquire, reply.prior_epoch);
@@ -406,6 +415,9 @@ void Gateway::run_periodic_tasks() {
   sessions_.sample_stream_position();
   sessions_.set_isolated(health_.is_isolated());
   ownership_.run_timers();
+  accounts_.drain_order_id_replies(
+      [this](const OrderIdReply& reply) { order_id_lookups_.on_engine_reply(reply); });
+  order_id_lookups_.run_timers();
   withdrawals_.decide_requests();
   reconciler_.start_comparisons(kPeriodicTaskInterval + delay);
   publish_status();

@@ -11,6 +11,7 @@
 #include "gateway/account_port.h"
 #include "gateway/health_monitor.h"
 #include "gateway/recovery/account_queries.h"
+#include "gateway/recovery/order_id_lookups.h"
 #include "gateway/recovery/ownership.h"
 #include "gateway/recovery/reconciler.h"
 #include "gateway/recovery/withdrawals.h"
@@ -112,6 +113,7 @@ class Gateway final : public Node,
   gateway::Ownership ownership_;
   gateway::Reconciler reconciler_;
   gateway::AccountQueries queries_;
+  gateway::OrderIdLookups order_id_lookups_;
   gateway::Withdrawals withdrawals_;
   gateway::HealthMonitor health_;
   gateway::SessionServer sessions_;

@@ -21,6 +21,6 @@ constinit const std::array<std::uint8_t, 256> kMessageSizes =
                     AcquireRequest, WithdrawalDecision, AcquireReply, WithdrawalRequest,
                     AdminRequest, AdminReply, Stamp, ModifyRequest, RateLimitUpdate, DayRequest,
                     DayReply, LoginAcquireRequest, TokenAcquireRequest, TokenAcquireReply,
-                    EntryStamp, CredentialRequest, CredentialReply>();
+                    EntryStamp, CredentialRequest, CredentialReply, OrderIdRequest, OrderIdReply>();
 
 }  // namespace kestrel

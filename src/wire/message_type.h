@@ -52,6 +52,8 @@ enum class MessageType : std::uint8_t {
   // Gateway to engine, and back.
   kCredentialRequest,
   kCredentialReply,
+  kOrderIdRequest,
+  kOrderIdReply,
 };
 
 extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.

@@ -208,6 +208,23 @@ struct CredentialReply {
   std::uint64_t changed_classes = 0;  // See CredentialSequences.
 };
 
+/// Reads an account's highest order id without a fence. It changes no state.
+struct OrderIdRequest {
+  MessageType type = MessageType::kOrderIdRequest;
+  std::array<std::uint8_t, 3> padding{};
+  AccountId account_id{};
+  std::uint64_t tag = 0;  // Echoed.
+};
+
+struct OrderIdReply {
+  MessageType type = MessageType::kOrderIdReply;
+  std::array<std::uint8_t, 7> padding{};
+  std::uint64_t tag = 0;
+  Epoch epoch{};               // Of the newest fence; 0 for none.
+  OrderId highest_order_id{};  // Of the day `day_number`.
+  std::uint32_t day_number = 0;
+};
+
 /// Each comment names the OrderResponse fields that the outcome sets.
 enum class Outcome : std::uint8_t {
   kAccepted,  // quantity; reference is the order reference number.

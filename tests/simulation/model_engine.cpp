@@ -57,6 +57,7 @@ void ModelEngine::on_message(NodeId peer, Bytes message) {
     case MessageType::kRateLimitUpdate:
     case MessageType::kDayRequest:
     case MessageType::kCredentialRequest:
+    case MessageType::kOrderIdRequest:
       return;
     case MessageType::kEngineCommand:
       return on_command(load_value<EngineCommand>(message).event);

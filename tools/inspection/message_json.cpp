@@ -101,6 +101,10 @@ Json describe_fields(const CredentialRequest& request) {
   return {{"type", "credential_request"}, {"sequence", request.sequence}};
 }
 
+Json describe_fields(const OrderIdRequest& request) {
+  return {{"type", "order_id_request"}, {"account_id", request.account_id}};
+}
+
 Json describe_fields(const Trade& trade) {
   return {{"type", "trade"},
           {"match_number", std::to_string(to_underlying(trade.match_number))},
@@ -164,10 +168,10 @@ Json describe_one_of(Bytes message) {
 
 Json describe_message(Bytes message) {
   return describe_one_of<EnterRequest, ReplaceRequest, CancelRequest, ModifyRequest, Stamp,
-                         RateLimitUpdate, DayRequest, CredentialRequest, MassCancelRequest,
-                         FenceRequest, Trade, CommandApplied, EngineCommand, AcquireRequest,
-                         LoginAcquireRequest, TokenAcquireRequest, WithdrawalDecision,
-                         AdminRequest>(message);
+                         RateLimitUpdate, DayRequest, CredentialRequest, OrderIdRequest,
+                         MassCancelRequest, FenceRequest, Trade, CommandApplied, EngineCommand,
+                         AcquireRequest, LoginAcquireRequest, TokenAcquireRequest,
+                         WithdrawalDecision, AdminRequest>(message);
 }
 
 Json describe_v1_message(Bytes message) {

@@ -152,6 +152,8 @@ void AccountTable::on_rare_message(EngineId engine_id, Bytes message, WallTime c
     context_.get_engine(engine_id).on_day_reply(load_value<DayReply>(message).day_number);
   } else if (get_message_type(message) == MessageType::kCredentialReply) {
     context_.get_engine(engine_id).on_credential_reply(load_value<CredentialReply>(message));
+  } else if (get_message_type(message) == MessageType::kOrderIdReply) {
+    order_id_replies_.push_back(load_value<OrderIdReply>(message));
   } else if (get_message_type(message) == MessageType::kFenceReply) {
     const auto reply = load_value<FenceReply>(message);
     context_.get_engine(engine_id).on_fence_reply(reply);

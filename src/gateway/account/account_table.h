@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <map>
 #include <memory>
@@ -43,6 +44,10 @@ class AccountTable {
   }
 
   void on_engine_messages(EngineId engine_id, ChannelClient::Delivery& delivery);
+  void drain_order_id_replies(auto&& handler) {
+    std::ranges::for_each(order_id_replies_, handler);
+    order_id_replies_.clear();
+  }
   void flush_responses() {
     if (!responses_.empty()) {
       apply_responses();
@@ -111,6 +116,7 @@ class AccountTable {
   std::multimap<AccountId, std::unique_ptr<Account>> retired_;
   boost::container::static_vector<BatchedRequest, kPrefetchBatchSize> requests_;
   boost::container::static_vector<EngineResponse, kPrefetchBatchSize> responses_;
+  std::vector<OrderIdReply> order_id_replies_;
 };
 
 }  // namespace kestrel::gateway

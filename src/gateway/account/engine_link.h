@@ -56,6 +56,7 @@ class EngineLink {
     set_stamp_sequence(sequence);
   }
 
+  void request_order_id(const OrderIdRequest& request) { channel_.send_message(request); }
   void send_rate_limit_update(const RateLimitUpdate& update) { channel_.send_message(update); }
 
   /// Returns whether the engine is known to have started day `day_number`. If not, it is asked

@@ -204,6 +204,18 @@ void AccountQueries::discard_queries(const Account& account) {
   }
 }
 
+bool AccountQueries::is_waiting_for_fence(const Account& account) const {
+  const auto entry = queues_.find(&account);
+  return entry != queues_.end() && entry->second.day_replay == DayReplay::kWaitingForFence;
+}
+
+void AccountQueries::report_highest_order_id(const Account& account, OrderId order_id) {
+  if (is_waiting_for_fence(account)) {
+    queues_.at(&account).day_replay = DayReplay::kFenced;
+    account.get_client().send_report({.type = ReportType::kFenced, .order_id = order_id});
+  }
+}
+
 bool AccountQueries::is_day_inherited() const {
   const std::optional<Sequence> start_sequence = stream_.get_trading_day().start_sequence;
   return stream_.get_cursor_generation() > 0 && start_sequence &&

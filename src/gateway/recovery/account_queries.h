@@ -36,6 +36,11 @@ class AccountQueries {
         stream_.is_ready() ? std::optional{context_.now.wall} : std::nullopt);
   }
 
+  /// Returns whether the replay of the day still lacks a fence reply.
+  [[nodiscard]] bool is_waiting_for_fence(const Account& account) const;
+  /// Sends kFenced with `order_id` for a moved account, unless its fence replies came first.
+  void report_highest_order_id(const Account& account, OrderId order_id);
+
   /// Returns whether an earlier generation started the trading day.
   [[nodiscard]] bool is_day_inherited() const;
   /// Returns the highest order id in the replay of the day, or std::nullopt until that has ended.

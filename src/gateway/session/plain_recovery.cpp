@@ -1,9 +1,15 @@
 #include "gateway/session/plain_recovery.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace kestrel::gateway {
+namespace {
+
+bool is_reject(const ClientReport& report) { return report.type == ReportType::kRejected; }
+
+}  // namespace
 
 void PlainRecovery::on_request(const ClientRequest& request, WallTime now) {
   const Resend resend{request, find_executions(request.order_id)};
@@ -62,11 +68,10 @@ void PlainRecovery::on_fenced(OrderId highest_order_id) {
   highest_order_id_ = highest_order_id;
   resends_.erase(resends_.upper_bound(highest_order_id), resends_.end());
   std::erase_if(withheld_reports_, [&](const ClientReport& report) {
-    const bool is_reject = report.type == ReportType::kRejected;
-    if (is_reject && report.order_id > highest_order_id) {
+    if (is_reject(report) && report.order_id > highest_order_id) {
       due_reports_.push_back(report);
     }
-    return is_reject;
+    return is_reject(report);
   });
 }
 
@@ -82,12 +87,23 @@ void PlainRecovery::finish_replay(bool is_complete, WallTime now) {
   }
 }
 
-void PlainRecovery::discard_rejects() {
-  std::erase_if(withheld_reports_,
-                [](const ClientReport& report) { return report.type == ReportType::kRejected; });
+void PlainRecovery::discard_rejects() { std::erase_if(withheld_reports_, is_reject); }
+
+void PlainRecovery::on_account_moved() {
+  if (is_suspended_) {
+    return;
+  }
+  std::vector<ClientReport> rejects;
+  std::ranges::copy_if(withheld_reports_, std::back_inserter(rejects), is_reject);
+  discard_rejects();
+  suspend_replay();
+  withheld_reports_ = std::move(rejects);
 }
 
 void PlainRecovery::suspend_replay() {
+  if (is_suspended_) {
+    discard_rejects();
+  }
   is_suspended_ = true;
   for (const ClientReport& report : std::exchange(withheld_reports_, {})) {
     due_reports_.push_back(report);
@@ -102,6 +118,7 @@ void PlainRecovery::suspend_replay() {
 
 void PlainRecovery::on_day_start() {
   resends_.clear();
+  discard_rejects();
   if (highest_order_id_) {
     highest_order_id_ = OrderId{};
     answered_ids_ = {};

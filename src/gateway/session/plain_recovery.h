@@ -35,9 +35,9 @@ class PlainRecovery {
   void on_fenced(OrderId highest_order_id);
   /// Releases the withheld reports. Unless the replay `is_complete`, resends get kOutcomeUnknown.
   void finish_replay(bool is_complete, WallTime now);
-  /// Drops the withheld rejects, whose requests may be resends.
-  void discard_rejects();
-  /// Releases the withheld reports of a moved account, which cannot replay.
+  /// Releases the withheld reports, except the rejects: those still wait for on_fenced.
+  void on_account_moved();
+  /// Releases the withheld reports without a replay. After a move, it drops the rejects instead.
   void suspend_replay();
   void on_day_start();
 
@@ -50,7 +50,10 @@ class PlainRecovery {
   }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] bool has_replayed_executions() const { return has_replayed_executions_; }
-  [[nodiscard]] bool has_withheld_reports() const { return !withheld_reports_.empty(); }
+  /// Excludes the rejects of a moved account.
+  [[nodiscard]] bool has_withheld_reports() const {
+    return !is_suspended_ && !withheld_reports_.empty();
+  }
   [[nodiscard]] bool is_overflowing() const {
     return withheld_reports_.size() > restated_count_ + kMaxEntryCount ||
            resends_.size() > kMaxEntryCount || answer_count_ > kMaxEntryCount;
@@ -74,6 +77,8 @@ class PlainRecovery {
     std::optional<ExecutedOrder> executions;  // Absent if some are unknown.
   };
 
+  /// Drops the withheld rejects, whose requests may be resends.
+  void discard_rejects();
   bool must_withhold(const ClientReport& report);
   void add_execution(const ClientReport& report);
   /// Returns std::nullopt if the order's executions are unknown.

@@ -472,8 +472,7 @@ void Session::on_replay_report(Slot& slot, const ClientReport& report) {
     slot.recovery->finish_replay(/*is_complete=*/report.code == 0, context_.now.wall);
     --recovering_count_;
   } else if (report.type == ReportType::kMoved) {
-    slot.recovery->discard_rejects();  // The account's new session has the outcomes.
-    slot.recovery->suspend_replay();
+    slot.recovery->on_account_moved();
   }
   flush_recovery(slot);
 }

@@ -626,7 +626,7 @@ class SupersededAccountTest : public LoginOrderTest {
   /// Returns a client whose unread login is superseded for the first of its accounts only.
   TestClient send_superseded_login() {
     get_cluster().run_for(1s);
-    start_session("BROKER", GetParam());
+    start_session("BROKER", GetParam()).execute_requests(make_buy(1, 1));
     get_cluster().run_for(1s);
     // A conditional login takes only the first account.
     soup::LoginRequest request = make_login("BROKER");
@@ -646,24 +646,40 @@ INSTANTIATE_TEST_SUITE_P(Gateways, SupersededAccountTest, testing::Values(0, 1))
 TEST_P(SupersededAccountTest, OrderLeavesTheSessionOpen) {
   TestClient broker = send_superseded_login();
   ASSERT_THAT(broker.receive_packets(100ms), ElementsAre("login 1", "event S"));
-  EXPECT_THAT(broker.execute_requests(make_buy(1, 1)), testing::Not(testing::Contains("closed")));
+  EXPECT_THAT(broker.execute_requests(make_buy(1, 1), make_buy(2, 1)),
+              testing::Not(testing::Contains("closed")));
 }
 
-/// Expected to fail: arrivals-5 in journal/bugs.
-TEST_P(SupersededAccountTest, KnownBugOrderAfterTheMoveIsRejected) {
+TEST_P(SupersededAccountTest, OrderAfterTheMoveIsRejected) {
   TestClient broker = send_superseded_login();
   ASSERT_THAT(broker.receive_packets(100ms), ElementsAre("login 1", "event S"));
-  const auto packets = broker.execute_requests(make_buy(1, 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("rejected 1 stale_epoch")), "packets");
+  EXPECT_THAT(broker.execute_requests(make_buy(2, 1)), ElementsAre("rejected 2 stale_epoch"));
 }
 
-/// Expected to fail: verdicts-4 in journal/bugs.
-TEST_P(SupersededAccountTest, KnownBugOrderBehindTheLoginIsRejected) {
+TEST_P(SupersededAccountTest, OrderBehindTheLoginIsRejectedUnlessItIsAResend) {
   TestClient broker = send_superseded_login();
+  broker.send_requests(make_buy(1, 1), make_buy(2, 1));
+  EXPECT_THAT(broker.receive_packets(100ms),
+              ElementsAre("login 1", "event S", "rejected 2 stale_epoch"));
+}
+
+TEST_F(LoginTest, SupersededAccountRejectsNoOrderThatAnUnfencedEngineCanAccept) {
+  start_session("BROKER");
+  get_cluster().run_for(1s);
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source == kGateway1 && destination.role == Role::kEngine;
+  });
+  soup::LoginRequest request = make_login("BROKER");
+  request.session_name = soup::kConditionalSessionName;
+  request.sequence_number = 2;
+  connect_client(request, 1).receive_packets();
+  TestClient broker{get_cluster(), 0};
+  broker.get_socket().input_age = 500ms;
+  broker.send_login(make_login("BROKER"));
   broker.send_requests(make_buy(1, 1));
-  const auto packets = broker.receive_packets(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, testing::Contains("rejected 1 stale_epoch")),
-                          "packets");
+  EXPECT_THAT(broker.receive_packets(200ms), ElementsAre("login 1", "event S"));
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(broker.receive_packets(200ms), ElementsAre("rejected 1 stale_epoch"));
 }
 
 /// Expected to fail: arrivals-7 in journal/bugs.
