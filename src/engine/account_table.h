@@ -93,7 +93,8 @@ struct AccountControl {
   std::uint64_t earlier_execution_count = 0;  // Before this trading day.
   MoneyCounter carried_counter;
   Flag cancel_on_disconnect = false;
-  std::array<std::uint8_t, 3> padding{};
+  std::uint8_t padding = 0;
+  CompactRate refill_rate;
   std::uint32_t refill_time_ms = 0;  // See RateLimitUpdate. Log time, modulo 2^32; 0 for none.
 };
 

@@ -289,7 +289,9 @@ void Engine::on_gateway_message(GatewayId gateway_id, Bytes message) {
 void Engine::on_rate_limit_update(GatewayId gateway_id, const RateLimitUpdate& update) {
   const AccountIndex index = get_account_index(update.account_id);
   if (is_from_owner({gateway_id, index, accounts_[index]}, update)) {
-    accounts_.get_control(index).set_refill_duration(update.refill_milliseconds, command_time_.log);
+    AccountControl& control = accounts_.get_control(index);
+    control.set_refill_duration(update.refill_milliseconds, command_time_.log);
+    control.refill_rate = update.refill_rate;
   }
 }
 

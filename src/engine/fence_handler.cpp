@@ -74,6 +74,7 @@ void FenceHandler::send_fence_reply(GatewayId gateway_id, AccountIndex account_i
   channels_.send_message(
       make_gateway_node(gateway_id),
       FenceReply{.is_kill = account.owner == kNoGateway,
+                 .refill_rate = control.refill_rate,
                  .account_id = account.account_id,
                  .epoch = control.epoch,
                  .net_reserved = account.net_reserved,

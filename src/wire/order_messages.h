@@ -8,6 +8,7 @@
 #include "core/order.h"
 #include "core/padded_text.h"
 #include "core/time.h"
+#include "wire/compact_rate.h"
 #include "wire/message_type.h"
 
 // Messages on the channel between a gateway and an engine. The frequent ones use bit-fields, so
@@ -171,7 +172,8 @@ struct RateLimitUpdate {
   EpochTag epoch;
   AccountId account_id{};
   std::uint32_t refill_milliseconds = 0;  // Until the bucket is full again.
-  std::uint32_t tail_padding = 0;
+  CompactRate refill_rate;                // Of its used tokens.
+  std::uint16_t tail_padding = 0;
 };
 
 /// The stream can announce a market open before an engine has applied it.
@@ -286,8 +288,8 @@ struct OpenOrder {
 /// The account's counters at one engine, at the log position of the fence.
 struct FenceReply {
   MessageType type = MessageType::kFenceReply;
-  Flag is_kill = false;  // Of the request. No order of the account is open.
-  std::array<std::uint8_t, 2> padding{};
+  Flag is_kill = false;     // Of the request. No order of the account is open.
+  CompactRate refill_rate;  // Of the newest RateLimitUpdate.
   AccountId account_id{};
   Epoch epoch{};
   MoneyCounter net_reserved;

@@ -92,7 +92,8 @@ Json describe_fields(const FenceRequest& request) {
 
 Json describe_fields(const RateLimitUpdate& update) {
   return describe_fenced_request("rate_limit_update", update,
-                                 {{"refill_milliseconds", update.refill_milliseconds}});
+                                 {{"refill_milliseconds", update.refill_milliseconds},
+                                  {"refill_rate", update.refill_rate.to_double()}});
 }
 
 Json describe_fields(const DayRequest& /*request*/) { return {{"type", "day_request"}}; }

@@ -175,7 +175,8 @@ inline bool Account::approve_spend(const ClientRequest& request, const Reservati
     context_.get_engine(engine_id).send_rate_limit_update(
         {.epoch = get_epoch(),
          .account_id = get_id(),
-         .refill_milliseconds = static_cast<std::uint32_t>(refill_duration.count())});
+         .refill_milliseconds = static_cast<std::uint32_t>(refill_duration.count()),
+         .refill_rate = CompactRate{rate_limiter_.get_refill_rate()}});
   }
   exposure_.reserve(reservation.amount);
   context_.metrics.approved_count.add();
@@ -564,27 +565,27 @@ void Account::on_first_fence_reply(EngineId engine_id, const FenceReply& reply,
   const Duration age = round_trip > kMaxTakeoverBurstDuration
                            ? std::clamp<Duration>(context_.now.wall - commit_time, 0s, round_trip)
                            : Duration{};
-  rate_limiter_.take_over_bucket(reply.refill_milliseconds * 1ms, context_.now.monotonic - age);
+  rate_limiter_.take_over_bucket(reply.refill_milliseconds * 1ms, reply.refill_rate.to_double(),
+                                 context_.now.monotonic - age);
   overdue_time_ = std::min(overdue_time_, context_.now.monotonic + kFenceReplyTimeout);
   apply_deferred_reductions(engine_id);
   reindex_held_requests();
 }
 
 bool Account::apply_limits_event(const StreamEvent& event) {
-  AccountLedger ledger = ledger_;
-  const bool is_applied = kestrel::apply_event(ledger, event);
-  set_ledger(ledger);
+  const bool is_applied = kestrel::apply_event(ledger_, event);
+  if (state_ == AccountState::kActive) {
+    apply_message_rate();
+  }
   return is_applied;
 }
 
-void Account::set_ledger(const AccountLedger& ledger) {
-  rate_limiter_.change_rate(ledger_.limits.max_messages_per_second,
-                            ledger.limits.max_messages_per_second, context_.now.monotonic);
-  ledger_ = ledger;
+void Account::apply_message_rate() {
+  rate_limiter_.change_rate(ledger_.limits.max_messages_per_second, context_.now.monotonic);
 }
 
 void Account::on_ledger_loaded(const AccountLedger& ledger) {
-  set_ledger(ledger);
+  ledger_ = ledger;
   has_ledger_ = true;
   activate_if_complete();
 }
@@ -598,7 +599,7 @@ void Account::on_killed_ledger_loaded(const AccountLedger& ledger, MonotonicTime
 void Account::adopt_final_ledger() {
   const AccountLedger* const ledger = kill_fence_.find_final_ledger();
   if (ledger != nullptr && ledger->last_sequence >= ledger_.last_sequence) {
-    set_ledger(*ledger);
+    ledger_ = *ledger;
     // A ledger of the genesis has no event, and reflects the earlier generations.
     const Sequence base{
         get_generation_base(get_generation(context_.stream.get_applied_sequence()))};
@@ -616,6 +617,7 @@ void Account::activate_if_complete() {
   }
   state_ = AccountState::kActive;
   activation_time_ = context_.now.monotonic;
+  apply_message_rate();
   context_.metrics.takeover_count.add();
 }
 

@@ -265,7 +265,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
 
   void on_first_fence_reply(EngineId engine_id, const FenceReply& reply, WallTime commit_time);
   [[nodiscard]] bool apply_limits_event(const StreamEvent& event);
-  void set_ledger(const AccountLedger& ledger);
+  void apply_message_rate();
   void adopt_final_ledger();
   void activate_if_complete();
 

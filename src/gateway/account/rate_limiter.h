@@ -7,7 +7,10 @@
 
 namespace kestrel {
 
-/// A token bucket that holds one second of messages, stored as the time at which it is full again.
+/// A token bucket that holds one second of messages, stored as the time at which it is full again
+/// and the rate at which its used tokens refill until then.
+///
+/// An interval of T seconds gets at most T + 1 times its highest rate, however the rate changes.
 class RateLimiter {
  public:
   /// Takes one token, or returns false if there is none. A `messages_per_second` of 0 is unlimited.
@@ -20,16 +23,25 @@ class RateLimiter {
     if (full_time > now + 1s) {
       return false;
     }
+    refill_rate_ = now < mixed_rate_end_time_
+                       ? (count_used_tokens(now) + 1) / Seconds{full_time - now}.count()
+                       : messages_per_second;
     full_time_ = full_time;
     return true;
   }
 
-  /// A higher rate keeps the number of used tokens. A lower one keeps the used fraction of the
-  /// bucket.
-  void change_rate(std::uint32_t old_rate, std::uint32_t new_rate, MonotonicTime now) {
-    if (old_rate != 0 && (new_rate == 0 || new_rate > old_rate) && full_time_ > now) {
-      full_time_ = now + (new_rate == 0 ? Duration{} : (full_time_ - now) * old_rate / new_rate);
+  /// Must precede try_acquire with another rate, or after a takeover. No change alters the number
+  /// of used tokens or delays their refill, so a lower rate keeps the used fraction of the bucket.
+  void change_rate(std::uint32_t new_rate, MonotonicTime now) {
+    // A waiting request gets the tokens that have refilled at the old rate since its arrival.
+    now = std::min(now, full_time_);
+    takeover_time_ = std::max(takeover_time_, now);
+    if (new_rate == 0 || new_rate > refill_rate_) {
+      const double scale = new_rate == 0 ? 0 : refill_rate_ / new_rate;
+      full_time_ = now + std::chrono::duration_cast<Duration>((full_time_ - now) * scale);
+      refill_rate_ = new_rate;
     }
+    mixed_rate_end_time_ = full_time_;
   }
 
   /// Returns the time from `now` until the bucket is full.
@@ -37,18 +49,33 @@ class RateLimiter {
     return std::max(full_time_, now) - now;
   }
 
+  /// In tokens per second. It exceeds the limit while tokens of a higher limit refill.
+  [[nodiscard]] double get_refill_rate() const { return refill_rate_; }
+
   /// Continues the bucket of an earlier session, which is full `refill_duration` after `now`. A
-  /// request that arrived before `now` follows that session's, so it counts as arriving then.
-  void take_over_bucket(Duration refill_duration, MonotonicTime now) {
+  /// request that arrived before `now` follows that session's, so it counts as arriving then. Of
+  /// several buckets, the latest time and the highest number of used tokens apply.
+  void take_over_bucket(Duration refill_duration, double refill_rate, MonotonicTime now) {
     if (refill_duration > Duration{}) {
+      const double used_count =
+          std::max(count_used_tokens(now), Seconds{refill_duration}.count() * refill_rate);
       full_time_ = std::max(full_time_, now + refill_duration);
+      refill_rate_ = used_count / Seconds{full_time_ - now}.count();
       takeover_time_ = now;
     }
   }
 
  private:
+  using Seconds = std::chrono::duration<double>;
+
+  [[nodiscard]] double count_used_tokens(MonotonicTime now) const {
+    return Seconds{get_refill_duration(now)}.count() * refill_rate_;
+  }
+
   MonotonicTime full_time_;
-  MonotonicTime takeover_time_;
+  MonotonicTime takeover_time_;        // An earlier request counts as arriving then.
+  MonotonicTime mixed_rate_end_time_;  // The tokens of earlier rates have refilled by then.
+  double refill_rate_ = 0;
 };
 
 }  // namespace kestrel

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "unit/gateway/gateway_fixture.h"
 
@@ -95,12 +94,33 @@ TEST_F(ControlTest, RaisedMessageRateKeepsTheCountOfUsedTokens) {
               ElementsAre("rejected 4 message_rate_limit", "accepted 2 1", "accepted 3 1"));
 }
 
-TEST_F(ControlTest, KnownBugLoginAfterARaisedMessageRateKeepsTheCountOfUsedTokens) {
+TEST_F(ControlTest, LoginAfterARaisedMessageRateKeepsTheCountOfUsedTokens) {
   change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 1});
   start_session().execute_requests(make_buy(1, 1), make_cancel(1));
   change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 3});
-  const Packets packets = start_session().execute_requests(make_buy(2, 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("accepted 2 1")), "message_rate_limit");
+  EXPECT_THAT(start_session().execute_requests(make_buy(2, 1), make_buy(3, 1), make_buy(4, 1)),
+              ElementsAre("rejected 4 message_rate_limit", "accepted 2 1", "accepted 3 1"));
+}
+
+TEST_F(ControlTest, MoveMergesBucketsThatEnginesStoredAtDifferentRates) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 1});
+  TestClient first = start_session();
+  first.execute_requests(make_buy(1, 1), make_cancel(1));
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 4});
+  first.execute_requests(make_buy(2, 1, 100, kEngine1Symbol), make_cancel(2));
+  EXPECT_THAT(
+      start_session("TRADER", 1).execute_requests(make_buy(3, 1), make_buy(4, 1), make_buy(5, 1)),
+      ElementsAre("rejected 5 message_rate_limit", "accepted 3 1", "accepted 4 1"));
+}
+
+TEST_F(ControlTest, ReducedAndRestoredMessageRateDoesNotRefillTheBucket) {
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 2});
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1), make_buy(2, 1), make_cancel(1), make_cancel(2));
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 1});
+  change_account(EventType::kLimitsChanged, AccountLimits{.max_messages_per_second = 2});
+  EXPECT_THAT(client.execute_requests(make_buy(3, 1)),
+              ElementsAre("rejected 3 message_rate_limit"));
 }
 
 TEST_F(ControlTest, OrdersThatWaitForALoginHaveTheWholeBurst) {
