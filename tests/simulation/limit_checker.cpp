@@ -46,6 +46,11 @@ bool justifies_reject(RejectReason reason, const Decision& decision, const TrueL
   return violates_limit(reason, decision, ledger, ledger.limits.max_open_orders);
 }
 
+Duration compute_token_cost(const TrueLedger& ledger) {
+  const std::uint32_t limit = ledger.limits.max_messages_per_second;
+  return limit == 0 ? Duration{} : Duration{1s} / limit;
+}
+
 }  // namespace
 
 // A login's ledger can be ahead of the gateway's stream, and that stream ahead of the ground truth.
@@ -122,37 +127,45 @@ std::size_t LimitChecker::count_open_orders(AccountId account_id, Epoch epoch) c
 Duration LimitChecker::compute_message_cost(const Decision& decision) const {
   Duration cost = Duration::max();
   for (const TrueLedger& ledger : get_ledgers(decision)) {
-    const std::uint32_t limit = ledger.limits.max_messages_per_second;
-    cost = std::min(cost, limit == 0 ? Duration{} : Duration{1s} / limit);
+    cost = std::min(cost, compute_token_cost(ledger));
   }
   return cost;
 }
 
-/// The bucket refills at the old rate until a raise. One sample at the new rate then replaces the
-/// tokens that are still used.
+/// Tokens refill in the order of their arrival, each at the highest rate since then. What has
+/// refilled by `raise_time` keeps its cost, and the rest starts no earlier than that time.
+void LimitChecker::apply_rate_raise(RateHistory& history, Duration token_cost,
+                                    MonotonicTime raise_time) const {
+  std::vector<RateSample> samples;
+  MonotonicTime full_time;
+  for (const RateSample& sample : history.samples) {
+    full_time = std::max(full_time, sample.arrival_time) + sample.cost;
+    const Duration remaining_cost = std::clamp(full_time - raise_time, Duration{}, sample.cost);
+    if (remaining_cost < sample.cost) {
+      samples.push_back({sample.arrival_time, sample.cost - remaining_cost, sample.token_cost});
+    }
+    if (remaining_cost > Duration{}) {
+      const Duration new_token_cost = std::min(sample.token_cost, token_cost);
+      samples.push_back({std::max(sample.arrival_time, raise_time),
+                         remaining_cost * new_token_cost.count() / sample.token_cost.count(),
+                         new_token_cost});
+    }
+  }
+  history.samples = std::move(samples);
+  truth_.environment.coverage["sim_rate_raises_with_used_tokens"] += full_time > raise_time ? 1 : 0;
+}
+
 void LimitChecker::apply_rate_raises(RateHistory& history, const Decision& decision) const {
   Decision unapplied_range = decision;
   unapplied_range.min_sequence = history.samples.empty() ? decision.max_sequence : history.sequence;
   history.sequence = std::max(history.sequence, decision.max_sequence);
   const auto ledgers = get_ledgers(unapplied_range);
   for (std::size_t index = 1; index < ledgers.size(); ++index) {
-    const std::uint32_t old_rate = ledgers[index - 1].limits.max_messages_per_second;
-    const std::uint32_t new_rate = ledgers[index].limits.max_messages_per_second;
-    if (old_rate == 0 || (new_rate != 0 && new_rate <= old_rate)) {
-      continue;
-    }
-    const auto entry = min_apply_times_.lower_bound(ledgers[index].sequence);
-    const MonotonicTime raise_time =
-        entry == min_apply_times_.end() ? decision.time : entry->second;
-    MonotonicTime full_time;
-    for (const RateSample& sample : history.samples) {
-      full_time = std::max(full_time, sample.arrival_time) + sample.cost;
-    }
-    if (full_time > raise_time) {
-      ++truth_.environment.coverage["sim_rate_raises_with_used_tokens"];
-      history.samples = {{raise_time, new_rate == 0
-                                          ? Duration{}
-                                          : (full_time - raise_time) * old_rate / new_rate}};
+    const Duration token_cost = compute_token_cost(ledgers[index]);
+    if (token_cost < compute_token_cost(ledgers[index - 1])) {
+      const auto entry = min_apply_times_.lower_bound(ledgers[index].sequence);
+      apply_rate_raise(history, token_cost,
+                       entry == min_apply_times_.end() ? decision.time : entry->second);
     }
   }
 }
@@ -170,7 +183,7 @@ void LimitChecker::check_message_rate(const Decision& decision) {
   // One step's approvals are observed by engine, not in the order of their arrival.
   samples.insert(
       std::ranges::upper_bound(samples, decision.arrival_time, {}, &RateSample::arrival_time),
-      {decision.arrival_time, cost});
+      {decision.arrival_time, cost, cost});
   Duration total_cost{};
   for (const RateSample& sample : samples | std::views::reverse) {
     total_cost += sample.cost;

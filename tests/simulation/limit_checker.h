@@ -36,7 +36,8 @@ class LimitChecker {
  private:
   struct RateSample {
     MonotonicTime arrival_time;
-    Duration cost{};  // The time in which the bucket refills it.
+    Duration cost{};        // The time in which the bucket refills it.
+    Duration token_cost{};  // The same for a whole token; a raise can split one.
   };
 
   struct RateHistory {
@@ -49,6 +50,7 @@ class LimitChecker {
   [[nodiscard]] std::size_t count_open_orders(AccountId account_id, Epoch epoch) const;
   /// Returns one second divided by the highest message rate of the decision's ledgers.
   [[nodiscard]] Duration compute_message_cost(const Decision& decision) const;
+  void apply_rate_raise(RateHistory& history, Duration token_cost, MonotonicTime raise_time) const;
   void apply_rate_raises(RateHistory& history, const Decision& decision) const;
   void check_message_rate(const Decision& decision);
 

@@ -64,6 +64,7 @@ constexpr const char* kRequiredCounters[] = {
     "sim_orders_behind_controls",
     "sim_orders_canceled_by_bands",
     "sim_orders_canceled_by_channel_close",
+    "sim_rate_raises_with_used_tokens",
     "sim_rejects_halted",
     "sim_rejects_message_rate_limit",
     "sim_rejects_open_order_limit",
@@ -110,27 +111,67 @@ TEST(SimulationTest, LargeTopologyPasses) {
   EXPECT_GT(result.coverage["engine_matches_total"], 0);
 }
 
-TEST(LimitCheckerTest, BucketRefillsAtTheOldRateUntilARaise) {
-  Environment environment{1, false, Check::kAccountLimit};
-  GroundTruth truth{environment};
-  LimitChecker checker{truth};
-  LimitChecker::Decision decision{.account_id = truth.accounts.begin()->first};
-  std::vector<TrueLedger>& ledgers = truth.accounts.at(decision.account_id).ledgers;
-  const auto check_approvals = [&](int approval_count) {
-    decision.min_sequence = decision.max_sequence = truth.get_last_sequence();
-    checker.record_step(decision.max_sequence, decision.time);
+class LimitCheckerTest : public testing::Test {
+ protected:
+  void change_rate(std::uint32_t rate) {
+    truth_.events.emplace_back();
+    truth_.accounts.at(decision_.account_id)
+        .ledgers.push_back(
+            {.sequence = truth_.get_last_sequence(), .limits = {.max_messages_per_second = rate}});
+    checker_.record_step(truth_.get_last_sequence(), decision_.time);
+  }
+
+  /// Later decisions know every change so far.
+  void deliver_changes() {
+    decision_.min_sequence = decision_.max_sequence = truth_.get_last_sequence();
+  }
+
+  void advance_time(Duration duration) { decision_.arrival_time = decision_.time += duration; }
+
+  void check_approvals(int approval_count) {
     for (int index = 0; index < approval_count; ++index) {
-      checker.check_approval(decision, Epoch{1});
+      checker_.check_approval(decision_, Epoch{1});
     }
-  };
-  ledgers = {{.limits = {.max_messages_per_second = 10}}};
+  }
+
+  void expect_max_burst(int approval_count) {
+    deliver_changes();
+    EXPECT_NO_THROW(check_approvals(approval_count));
+    EXPECT_THROW(check_approvals(1), CheckFailure);
+  }
+
+ private:
+  Environment environment_{1, false, Check::kAccountLimit};
+  GroundTruth truth_{environment_};
+  LimitChecker checker_{truth_};
+  LimitChecker::Decision decision_{.account_id = truth_.accounts.begin()->first};
+};
+
+TEST_F(LimitCheckerTest, BucketRefillsAtTheOldRateUntilARaise) {
+  change_rate(10);
+  deliver_changes();
   check_approvals(10);
-  decision.arrival_time = decision.time += 500ms;
-  truth.events.emplace_back();
-  ledgers.push_back(
-      {.sequence = truth.get_last_sequence(), .limits = {.max_messages_per_second = 20}});
-  EXPECT_NO_THROW(check_approvals(15));
-  EXPECT_THROW(check_approvals(1), CheckFailure);
+  advance_time(500ms);
+  change_rate(20);
+  expect_max_burst(15);
+}
+
+TEST_F(LimitCheckerTest, ApprovalsAfterAnUndeliveredRaiseKeepTheirArrivalTimes) {
+  change_rate(10);
+  deliver_changes();
+  change_rate(20);
+  advance_time(500ms);
+  check_approvals(10);
+  expect_max_burst(10);
+}
+
+TEST_F(LimitCheckerTest, ReductionAndRaiseKeepTheCountOfUsedTokens) {
+  change_rate(20);
+  deliver_changes();
+  check_approvals(18);
+  change_rate(3);
+  change_rate(20);
+  expect_max_burst(2);
 }
 
 TEST(GapMonitorTest, RequestRequiresTheStreamThatWasKnownAtItsArrival) {
