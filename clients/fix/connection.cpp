@@ -110,7 +110,7 @@ void Connection::start_engine() {
   is_logon_accepted_ = credentials_.value().sequence_number.value_or(1) == 1;
   refusal_wait_start_time_ = context_.now.monotonic;
   recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
-  session_->start_engine();
+  session_->start_engine(is_reset_requested_);
 }
 
 void Connection::discard_session() {

@@ -67,6 +67,16 @@ void Session::poll_gateway() {
   client_.on_poll(context_.now.monotonic);
 }
 
+void Session::start_engine(bool is_reset_requested) {
+  engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
+  // The previous Logon's answer may not have reached the client, and a reset prevents a resend.
+  if (is_reset_requested) {
+    store_.move_messages(MessageQueue::kUnconfirmedReports, MessageQueue::kRefusedReports);
+  } else {
+    store_.delete_messages(MessageQueue::kUnconfirmedReports);
+  }
+}
+
 void Session::on_logon_answer(bool is_refusal) {
   has_logon_answer_ = true;
   if (is_refusal) {
@@ -166,6 +176,11 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
 void Session::on_report(Bytes message) {
   // The library handles a message that cannot be decoded.
   std::ignore = ouch::decode_report(message, [this]<typename Report>(const Report& report) {
+    if constexpr (requires { report.account_index; }) {
+      if (report.account_index != 0) {
+        return;  // The login's other accounts have their own order ids.
+      }
+    }
     if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
       is_day_requested_ = false;
       epoch_ = report.epoch.value_or(epoch_);

@@ -15,10 +15,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
           std::string& output);
 
   /// Call once, if `is_authenticated` and no other Session of this login has an engine.
-  void start_engine() {
-    engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
-    store_.delete_messages(MessageQueue::kUnconfirmedReports);
-  }
+  void start_engine(bool is_reset_requested);
   /// Takes the outcome of the client's first message after its Logon. Requires an engine.
   void on_logon_answer(bool is_refusal);
   /// Saves the state for the last time. Only the OUCH session continues.

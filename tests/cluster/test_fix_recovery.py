@@ -292,6 +292,31 @@ def test_size_reduction_counts_the_executions_of_an_unfinished_recovery(fix_adap
     wait_for_empty_book(cluster)
 
 
+def test_size_reduction_ignores_the_executions_of_the_logins_other_account(fix_adapter):
+    def wait_for_order_count(max_count):
+        wait_until(
+            lambda: max(cluster.fetch_metrics("engine-0", "engine_open_orders")) <= max_count)
+
+    cluster = fix_adapter.cluster
+    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1 2")["password"]
+    assert open_session(cluster, 2).enter_order(10) == 1  # The UserRefNum of "a".
+    open_session(cluster, 3).execute_order(3, side="S")
+    connection = log_on(fix_adapter, login="DESK")
+    for client_order_id in ["a", "first", "last"]:
+        connection.enter_order(client_order_id)
+    connection.log_out()
+    stop_second_engine(cluster)
+    connection = log_on(fix_adapter, connection.next_number, login="DESK")
+    connection.send_message(make_cancel("c", "first"))  # It takes effect after the fence.
+    wait_for_order_count(3)
+    connection.send_message(make_order("b", MsgType="G", OrigClOrdID="a", OrderQty=5))
+    connection.send_message(make_cancel("d", "last"))
+    wait_for_order_count(2)
+    cluster.start_nodes()
+    connection.skip_to_message(ExecType=5, ClOrdID="b")
+    assert open_session(cluster).restated_orders == {1: 5}
+
+
 @pytest.mark.xfail(reason="fix-stop-drops-cancels: the restarted adapter has no password",
                    strict=True)
 def test_pending_cancel_survives_a_crash_without_a_logon(fix_adapter):

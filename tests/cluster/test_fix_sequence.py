@@ -273,6 +273,25 @@ def test_report_survives_a_late_refusal_of_the_logon(fix_adapter):
     connection.expect_message(ExecType="F")
 
 
+def test_report_survives_lost_answers_to_logons_with_a_reset(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
+    reports = []
+    for _ in range(2):  # The client sends only its Logon, as if the answer was lost.
+        connection = log_on_with_reset(fix_adapter)
+        reports.append(connection.expect_message(ExecType="F"))
+        connection.socket.shutdown(socket.SHUT_WR)
+        assert connection.receive_message() is None
+    assert [report.get("PossResend") for report in reports] == [None, "Y"]
+    connection = log_on_with_reset(fix_adapter)
+    connection.expect_message(ExecType="F", ExecID=reports[0]["ExecID"], PossResend="Y")
+    connection.wait_until_recovered()
+    connection.log_out()
+    log_on_with_reset(fix_adapter).wait_until_recovered()
+
+
 def test_pause_of_the_adapter_does_not_count_as_clock_skew(fix_adapter):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
