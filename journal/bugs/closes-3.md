@@ -1,6 +1,6 @@
 # closes-3: a former leader's log fails a stopped cluster's backup
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -10,9 +10,10 @@ cleanly. `backup` then failed. 452669b does not have this.
 Cause: That of [reruns-1](reruns-1.md). Since [versions-4](versions-4.md), the check reads the logs of earlier views
 too.
 
-Fix: None was tried. The fix of versions-4 stays, because that bug lost a trade. The backup succeeds while the engine
-has a leader.
+Fix: A log with an entry of some view has every commit of the earlier views, so the backup replays the most recent log
+only. If that one is unreadable, the backup fails.
 
-Test: That of reruns-1, which has the same three logs apart from their views.
+Test: `test_match_of_a_deposed_leader_does_not_block_a_backup` in tests/cluster/test_recovery_inputs.py, which fails
+without the fix.
 
 Cost: None.

@@ -1,6 +1,6 @@
 # reruns-1: an uncommitted order blocked the backup while an engine had no quorum
 
-Status: open
+Status: fixed
 
 Found by: a model tester.
 
@@ -9,10 +9,15 @@ matches that the sequencer lacks". No client had that execution.
 
 Cause: The fix of commands-7 took the whole of the newest log as committed.
 
-Fix: None. Repeat the backup while the engine runs and has a leader. An attempt took a match that two intact logs
-lack as uncommitted. It was reverted, because a corrupt log can appear intact, and a backup then omitted a confirmed
-trade (versions-4).
+Fix: A current marker shows where its replica's log ends, whatever happened to the disk. With two of them, the backup
+replays only as far as the more recent one. An earlier attempt trusted two logs without their markers. It was reverted,
+because a corrupt log can appear intact, and a backup then omitted a confirmed trade (versions-4).
 
-Test: `test_match_in_one_engine_log_does_not_block_a_backup` in tests/cluster/test_recovery_inputs.py, expected to fail.
+Without markers, a match that only the most recent log has still fails the backup, as it must: one lagging replica and
+one old disk leave the same files after a confirmed match. `up` commits and delivers that match.
+
+Test: `test_match_that_two_markers_lack_does_not_block_a_backup` in tests/cluster/test_recovery_inputs.py, which fails
+without the fix. `test_backup_needs_a_match_that_one_cleanly_stopped_log_retains` has the case without markers. They
+replace a test that expected a backup to succeed without a match that a client had received.
 
 Cost: None.

@@ -107,6 +107,26 @@ std::optional<Marker::UnsyncedRange> Marker::read_unsynced_range() const {
   return UnsyncedRange{start, start.offset + std::min(end_offset - start.offset, capacity_)};
 }
 
+std::optional<LogPosition> Marker::read_last_position(Bytes file) {
+  if (file.size() < kMarkerHeaderSize) {
+    return std::nullopt;
+  }
+  const Header& header = *reinterpret_cast<const Header*>(file.data());
+  if (header.version != kReplicationFormatVersion || !std::has_single_bit(header.capacity) ||
+      header.capacity > file.size() - kMarkerHeaderSize) {
+    return std::nullopt;
+  }
+  LogCursor cursor = header.synced_cursor.read();
+  const std::uint64_t end_offset = std::max(header.end_offset.load(), cursor.offset);
+  const Bytes ring = file.subspan(kMarkerHeaderSize, header.capacity);
+  ByteBuffer entries;
+  append_bytes(entries, ring.subspan(cursor.offset % ring.size()));
+  append_bytes(entries, ring.first(cursor.offset % ring.size()));
+  entries.resize(std::min(entries.size(), end_offset - cursor.offset));
+  take_intact_entries(entries, cursor);
+  return cursor.offset == end_offset ? std::optional{cursor.get_position()} : std::nullopt;
+}
+
 std::array<Bytes, 2> Marker::get_parts(std::uint64_t offset, std::uint64_t end_offset) const {
   const Bytes ring = get_ring(offset);
   const std::size_t first_size = std::min(end_offset - offset, ring.size() - kMaxEntrySize);

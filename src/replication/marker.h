@@ -47,6 +47,9 @@ class Marker {
 
   /// Returns std::nullopt if the marker is not valid, or of format 1.
   [[nodiscard]] std::optional<UnsyncedRange> read_unsynced_range() const;
+  /// Returns the end of the log from a copy of a marker's whole `file`, or std::nullopt if the
+  /// marker is not valid, corrupt, or of format 1.
+  [[nodiscard]] static std::optional<LogPosition> read_last_position(Bytes file);
   void set_synced_cursor(const LogCursor& cursor) { header_->synced_cursor.write(cursor); }
   void set_end_offset(std::uint64_t offset) {
     header_->end_offset.store(offset, std::memory_order_release);

@@ -18,6 +18,8 @@ namespace {
 constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 constexpr std::size_t kBootIdOffset = 8;
 
+using BootId = std::array<char, 36>;
+
 class MarkerFile final : public MarkerMapping {
  public:
   MarkerFile(FileDescriptor lock, MutableBytes bytes) : lock_{std::move(lock)}, bytes_{bytes} {}
@@ -56,23 +58,38 @@ Result<MutableBytes> map_whole_file(const std::filesystem::path& path, std::size
   return MutableBytes{static_cast<std::byte*>(address), size};
 }
 
-}  // namespace
-
-Result<MarkerPointer> map_marker_file(const std::filesystem::path& path, std::size_t min_size) {
-  std::array<char, 36> boot_id{};
+Result<BootId> read_boot_id() {
+  BootId boot_id{};
   if (!std::ifstream{kBootIdPath}.read(boot_id.data(), boot_id.size())) {
     return make_errno_error("cannot read {}", kBootIdPath);
   }
+  return boot_id;
+}
+
+bool has_boot_id(Bytes file, const BootId& boot_id) {
+  return file.size() >= kMarkerHeaderSize &&
+         std::memcmp(file.data() + kBootIdOffset, boot_id.data(), boot_id.size()) == 0;
+}
+
+}  // namespace
+
+Result<MarkerPointer> map_marker_file(const std::filesystem::path& path, std::size_t min_size) {
+  const auto boot_id = read_boot_id();
+  KESTREL_RETURN_IF_ERROR(boot_id);
   auto lock = lock_path(path, O_RDONLY | O_CREAT | O_NOFOLLOW);
   KESTREL_RETURN_IF_ERROR(lock);
   const auto bytes = map_whole_file(path, min_size);
   KESTREL_RETURN_IF_ERROR(bytes);
-  std::byte* const stored_boot_id = bytes->data() + kBootIdOffset;
-  if (std::memcmp(stored_boot_id, boot_id.data(), boot_id.size()) != 0) {
+  if (!has_boot_id(*bytes, *boot_id)) {
     std::ranges::fill(bytes->first(kMarkerHeaderSize), std::byte{0});
-    std::memcpy(stored_boot_id, boot_id.data(), boot_id.size());
+    std::memcpy(bytes->data() + kBootIdOffset, boot_id->data(), boot_id->size());
   }
   return std::make_shared<MarkerFile>(std::move(*lock), *bytes);
+}
+
+bool has_current_boot_id(Bytes file) {
+  const auto boot_id = read_boot_id();
+  return boot_id && has_boot_id(file, *boot_id);
 }
 
 }  // namespace kestrel

@@ -11,4 +11,7 @@ namespace kestrel {
 [[nodiscard]] Result<MarkerPointer> map_marker_file(const std::filesystem::path& path,
                                                     std::size_t min_size);
 
+/// Returns whether `file`, a copy of a marker, was written since the kernel started.
+[[nodiscard]] bool has_current_boot_id(Bytes file);
+
 }  // namespace kestrel

@@ -1,15 +1,17 @@
 """A backup, a move and a new generation take account of every node that has part of the data."""
 
 import shutil
+import signal
 
 import pytest
 
 from kestrel_client.messages import Executed
 from support.cluster import kill_nodes, run_kestrel
 from support.hosts import Hosts
-from support.recovery import corrupt_file, expect_failure, restore_backup, trade_and_wait
+from support.recovery import (corrupt_file, expect_failure, restore_backup, start_new_generation,
+                              trade_and_wait)
 from support.risk_desk import RiskDesk
-from support.session import open_session
+from support.session import PRICE, open_session
 from support.waiting import wait_until
 
 
@@ -76,37 +78,89 @@ def test_backup_needs_a_committed_match_that_one_log_retains(start_exchange, tmp
                                                                   tmp_path / "backup")
 
 
-@pytest.mark.xfail(reason="commands-7: an engine without a leader or a log here is only a warning",
-                   strict=True)
 def test_backup_needs_a_match_whose_logs_are_not_on_this_host(start_exchange, tmp_path):
     cluster = start_exchange("fault_injection=true")
     execute_unsequenced_match(cluster)
     cluster.run_command("down")
     for node in cluster.get_nodes("engine-0"):
         shutil.move(node.data_directory, tmp_path / node.name)
-    expect_failure("backup", cluster.directory, tmp_path / "backup")
+    assert "every trade of engine-0" in expect_failure("backup", cluster.directory,
+                                                       tmp_path / "backup")
+    start_new_generation(cluster)
+    cluster.run_command("backup", tmp_path / "backup")
 
 
-@pytest.mark.xfail(reason="reruns-1: a backup takes each logged match as committed", strict=True)
-def test_match_in_one_engine_log_does_not_block_a_backup(start_exchange, tmp_path):
-    cluster = start_exchange("fault_injection=true")
-    cluster.run_command("down")
-    replicas = cluster.get_nodes("engine-0")
-    for node in replicas:
-        shutil.copytree(node.data_directory, tmp_path / node.name)
+def stop_first_engine(hosts):
+    for node in hosts.cluster.config["nodes"]:
+        if node["name"].startswith("engine-0"):
+            hosts.run_command(node["host"], "down", node["name"])
+
+
+def test_backup_on_separate_hosts_needs_each_engines_leader(init_exchange, watch_directory,
+                                                            tmp_path):
+    hosts = Hosts(init_exchange, watch_directory)
+    execute_unsequenced_match(hosts.cluster)
+    stop_first_engine(hosts)
+    error = hosts.run_command("b", "backup", tmp_path / "backup", expected_exit_code=1).stderr
+    assert "engine-0" in error
+    hosts.cluster.set_fault_rules("sequencer")
+    hosts.start_nodes("abc")
+    hosts.run_command("b", "backup", tmp_path / "backup")
+    trades = run_kestrel("journal", "trades", tmp_path / "backup/sequencer").stdout
+    assert trades.count("match_number=1") == 2
+
+    # The only log on this host shows no undelivered match now, but the other two could.
+    stop_first_engine(hosts)
+    error = hosts.run_command("b", "backup", tmp_path / "refused", expected_exit_code=1).stderr
+    assert "this host has 1 of its 3 replicas" in error and "kestrel cluster up" in error
+
+
+def test_backup_needs_a_match_that_one_cleanly_stopped_log_retains(start_exchange, tmp_path):
+    cluster = start_exchange()
+    _, lagging_node, replaced_node = cluster.get_nodes("engine-0")
+    cluster.run_command("down", replaced_node.name)
+    shutil.copytree(replaced_node.data_directory, tmp_path / "old-disk")
     cluster.start_nodes()
+    cluster.run_command("down", lagging_node.name)
     execute_unsequenced_match(cluster)
-    leader = cluster.find_leader("engine-0")
-    followers = [node for node in replicas if node is not leader]
     cluster.run_command("down")
-    for node in followers:
-        shutil.rmtree(node.data_directory)
+    shutil.rmtree(replaced_node.data_directory)
+    shutil.copytree(tmp_path / "old-disk", replaced_node.data_directory)
+    assert "1 matches that the sequencer lacks" in expect_failure("backup", cluster.directory,
+                                                                  tmp_path / "backup")
 
-    # These are the logs of followers that stopped before the match.
+
+def log_uncommitted_match(cluster):
+    """Return the leader of engine-0, which alone has the match, and the other two replicas."""
+    buyer, seller = open_session(cluster, 1), open_session(cluster, 2)
+    buyer.enter_order(1)
+    seller.enter_order(1, side="S", price=PRICE + PRICE // 20)
+    leader = cluster.find_leader("engine-0")
+    followers = [node for node in cluster.get_nodes("engine-0") if node is not leader]
     for node in followers:
-        shutil.copytree(tmp_path / node.name, node.data_directory)
-    result = run_kestrel("cluster", "backup", cluster.directory, tmp_path / "three-logs")
-    assert "may lack" not in result.stdout + result.stderr
+        node.set_fault_rules({"sources": [leader.name], "drop": 1})
+    seller.send_order(1, side="S", client_order_id="uncommitted")
+    # `journal log` prints committed entries only.
+    wait_until(lambda: any(b"uncommitted" in path.read_bytes()
+                           for path in leader.data_directory.glob("log-*")), "the logged sell")
+    kill_nodes(cluster.get_nodes("gateway"))  # It would resend the order to a new leader.
+    return leader, followers
+
+
+def test_match_that_two_markers_lack_does_not_block_a_backup(start_exchange, tmp_path):
+    cluster = start_exchange("replication.leader_timeout=600s")
+    _, followers = log_uncommitted_match(cluster)
+    kill_nodes(followers)
+    assert run_kestrel("cluster", "backup", cluster.directory, tmp_path / "backup").stderr == ""
+
+
+def test_match_of_a_deposed_leader_does_not_block_a_backup(start_exchange, tmp_path):
+    cluster = start_exchange("replication.leader_timeout=600s")
+    leader, followers = log_uncommitted_match(cluster)
+    leader.kill()
+    cluster.find_leader("engine-0")
+    kill_nodes(followers, signal.SIGTERM)
+    assert run_kestrel("cluster", "backup", cluster.directory, tmp_path / "backup").stderr == ""
 
 
 def test_backup_does_not_take_an_empty_directory_for_the_audit_record(start_exchange, tmp_path):

@@ -55,14 +55,12 @@ Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& d
   copy_regular_file(deployment.secrets_path, directory / kSecretsName);
   copy_regular_file(deployment.genesis_path, directory / kGenesisName);
   copy_credentials(deployment.get_directory(), directory);
-  const auto leaderless_ids = wait_for_trade_delivery(cluster);
-  KESTREL_RETURN_IF_ERROR(leaderless_ids);
+  const auto leaderless_engines = wait_for_trade_delivery(cluster, *genesis);
+  KESTREL_RETURN_IF_ERROR(leaderless_engines);
   const auto copy = copy_sequencer_replica(cluster, *genesis, directory / kBackupSequencerName);
   KESTREL_RETURN_IF_ERROR(copy);
   BackupSummary summary = make_summary(copy->state, copy->lost_ranges);
-  const auto warnings = check_logged_trades(cluster, *genesis, copy->state, *leaderless_ids);
-  KESTREL_RETURN_IF_ERROR(warnings);
-  std::ranges::copy(*warnings, std::back_inserter(summary.warnings));
+  KESTREL_RETURN_IF_ERROR(check_logged_trades(*genesis, copy->state, *leaderless_engines));
   // Copied last, so that it has an attempt for every action in the backup.
   const auto unread_names = copy_audit_record(cluster, copy->state.next_genesis.completed_requests,
                                               directory / kAuditName);

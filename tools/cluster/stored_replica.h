@@ -5,10 +5,10 @@
 
 #include "config/deployment.h"
 #include "core/reference_data.h"
-#include "replication/log_entry.h"
+#include "replication/messages.h"
 #include "storage/disk.h"
 
-// Inspects the files of a replica that is not running. Nothing here writes.
+// Inspects the files of a replica. Nothing here writes.
 
 namespace kestrel {
 
@@ -32,5 +32,10 @@ enum class MarkerStatus : std::uint8_t {
 /// Likewise, but also fails unless the files have every entry that the replica has acknowledged.
 [[nodiscard]] Result<LogPosition> read_intact_position(const std::filesystem::path& directory,
                                                        const Genesis& genesis);
+
+/// Returns the integrity, the views and the last position of the local replica `node`, which may be
+/// running. It is kIntact if it has a current marker; its files can end before that position.
+[[nodiscard]] replication::Status read_stored_status(const NodeConfig& node,
+                                                     const Genesis& genesis);
 
 }  // namespace kestrel

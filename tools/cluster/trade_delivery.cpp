@@ -1,10 +1,12 @@
 #include "cluster/trade_delivery.h"
 
+#include <map>
 #include <thread>
 
 #include "cluster/storage_routes.h"
 #include "cluster/stored_replica.h"
-#include "cluster/voided_executions.h"
+#include "replication/restart_rule.h"
+#include "storage/posix_disk.h"
 
 namespace kestrel {
 namespace {
@@ -12,6 +14,9 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kDeliveryTimeout = 20s;  // Without progress.
 constexpr std::size_t kQuorumSize = kReplicaCount - 1;
+constexpr const char* kRemedy =
+    "run `kestrel cluster up` on every host, and repeat the backup once the engine and the "
+    "sequencer have leaders; if the engine stays blocked, start a new generation first";
 
 bool is_replica_of(NodeId node_id, EngineId engine_id) {
   return node_id.role == Role::kEngine && node_id.index == to_underlying(engine_id);
@@ -49,15 +54,81 @@ Result<bool> wait_for_engine(const Deployment& deployment,
                     replicas.front()->id.index, kDeliveryTimeout / 1s);
 }
 
+/// Every commit is in two logs, so the more recent of two intact ones has them all. Only a marker
+/// shows that a log is intact: an old or corrupt disk looks like that of a replica that lagged.
+/// Without two markers, the most recent log is needed, and the group's own restart rule decides.
+Result<LogPosition> find_commit_bound(std::span<const NodeConfig* const> local_replicas,
+                                      const Genesis& genesis) {
+  replication::GroupStatus statuses;
+  std::vector<LogPosition> intact_positions;
+  for (const NodeConfig* replica : local_replicas) {
+    const auto& status = statuses.at(replica->id.replica_index) =
+        read_stored_status(*replica, genesis);
+    if (status.integrity == replication::Integrity::kIntact) {
+      intact_positions.push_back(status.last_position);
+    }
+  }
+  if (intact_positions.size() >= kQuorumSize) {
+    std::ranges::sort(intact_positions);
+    return intact_positions[kQuorumSize - 1];
+  }
+  if (local_replicas.size() < kReplicaCount) {
+    return make_error("this host has {} of its {} replicas", local_replicas.size(), kReplicaCount);
+  }
+  KESTREL_RETURN_IF_ERROR(replication::check_group_restart(statuses));
+  return std::ranges::max(statuses, {}, &replication::Status::last_position).last_position;
+}
+
+/// Precedes the copy of the sequencer, which therefore has all that these logs show as confirmed.
+LeaderlessEngine read_engine_logs(const LocalCluster& cluster, const Genesis& genesis,
+                                  EngineId engine_id) {
+  const Deployment& deployment = cluster.get_deployment();
+  std::vector<const NodeConfig*> replicas;
+  for (const NodeId node_id : cluster.get_local_nodes()) {
+    if (is_replica_of(node_id, engine_id)) {
+      replicas.push_back(deployment.find_node(node_id));
+    }
+  }
+  const auto bound = find_commit_bound(replicas, genesis);
+  std::multimap<LogPosition, std::filesystem::path, std::greater<>> directories;
+  for (const NodeConfig* replica : replicas) {
+    const auto position =
+        open_posix_disk_reader(replica->data_directory).and_then([&](const auto& disk) {
+          return read_log_position(*disk, genesis);
+        });
+    if (position) {
+      directories.emplace(*position, replica->data_directory);
+    }
+  }
+  LeaderlessEngine engine{engine_id};
+  LogPosition replayed_position;
+  for (const auto& [position, directory] : directories) {
+    if (const auto matches = find_unconfirmed_matches(deployment.cluster, genesis, directory,
+                                                      engine_id, bound.value_or(position).index)) {
+      engine.unconfirmed_matches = *matches;
+      replayed_position = position;
+      break;
+    }
+  }
+  if (!bound) {
+    engine.completeness = tl::unexpected{bound.error()};
+  } else if (replayed_position < *bound) {
+    engine.completeness =
+        make_error("no readable log file reaches view {} index {}", bound->view, bound->index);
+  }
+  return engine;
+}
+
 }  // namespace
 
-Result<std::vector<EngineId>> wait_for_trade_delivery(const LocalCluster& cluster) {
+Result<std::vector<LeaderlessEngine>> wait_for_trade_delivery(const LocalCluster& cluster,
+                                                              const Genesis& genesis) {
   const Deployment& deployment = cluster.get_deployment();
   const std::vector<NodeStatus> statuses = cluster.fetch_statuses();
   const std::size_t sequencer_count = std::ranges::count_if(statuses, [](const NodeStatus& status) {
     return status.node_id.role == Role::kSequencer && status.pid;
   });
-  std::vector<EngineId> leaderless_ids;
+  std::vector<LeaderlessEngine> leaderless_engines;
   for (std::size_t index = 0; index < deployment.cluster.engine_count; ++index) {
     const auto engine_id = static_cast<EngineId>(index);
     std::vector<const NodeConfig*> replicas;
@@ -71,50 +142,27 @@ Result<std::vector<EngineId>> wait_for_trade_delivery(const LocalCluster& cluste
                                            : false;
     KESTREL_RETURN_IF_ERROR(has_delivered);
     if (!*has_delivered) {
-      leaderless_ids.push_back(engine_id);
+      leaderless_engines.push_back(read_engine_logs(cluster, genesis, engine_id));
     }
   }
-  return leaderless_ids;
+  return leaderless_engines;
 }
 
-Result<std::vector<std::string>> check_logged_trades(const LocalCluster& cluster,
-                                                     const Genesis& genesis,
-                                                     const SurvivingState& state,
-                                                     std::span<const EngineId> engine_ids) {
-  const Deployment& deployment = cluster.get_deployment();
-  std::vector<std::string> warnings;
-  for (const EngineId engine_id : engine_ids) {
-    EngineDirectories directories;
-    std::size_t intact_count = 0;
-    for (const NodeId node_id : cluster.get_local_nodes()) {
-      if (is_replica_of(node_id, engine_id)) {
-        const auto& directory = deployment.find_node(node_id)->data_directory;
-        directories.emplace(engine_id, directory);
-        intact_count += read_intact_position(directory, genesis) ? 1 : 0;
-      }
+Result<> check_logged_trades(const Genesis& genesis, const SurvivingState& state,
+                             std::span<const LeaderlessEngine> engines) {
+  for (const auto& [engine_id, matches, completeness] : engines) {
+    const auto match_count = matches ? count_unsequenced_matches(genesis, state, *matches) : 0;
+    if (match_count.value_or(0) > 0) {
+      return make_error("engine-{} has {} matches that the sequencer lacks; {}", engine_id,
+                        *match_count, kRemedy);
     }
-    // A corrupt log can look like a shorter intact one, so no log shows that a match in another
-    // is uncommitted. Each log is replayed, because the newest can be unreadable.
-    for (const auto& entry : directories) {
-      const auto unsequenced_count =
-          count_unsequenced_matches(deployment.cluster, genesis, state, {entry}, engine_id);
-      if (unsequenced_count.value_or(0) > 0) {
-        return make_error(
-            "engine-{} has {} matches that the sequencer lacks; start both groups, and repeat the "
-            "backup",
-            engine_id, *unsequenced_count);
-      }
-    }
-    const auto match_count =
-        count_unsequenced_matches(deployment.cluster, genesis, state, directories, engine_id);
-    if (!match_count || intact_count < kQuorumSize) {
-      warnings.push_back(fmt::format(
-          "the backup may lack the last trades of engine-{}: it has no leader, and {}", engine_id,
-          match_count ? "fewer than two of its replicas here stopped cleanly"
-                      : match_count.error().message));
+    if (!completeness || !match_count) {
+      return make_error(
+          "cannot tell whether the sequencer has every trade of engine-{}: {}; {}", engine_id,
+          (completeness ? match_count.error() : completeness.error()).message, kRemedy);
     }
   }
-  return warnings;
+  return {};
 }
 
 }  // namespace kestrel

@@ -68,14 +68,21 @@ struct EngineLog {
   bool is_confirmed = false;  // The sequencer has confirmed every message.
 };
 
-Result<EngineLog> replay_engine(const NodeContext& context, DiskReader& disk) {
+Result<EngineLog> replay_engine(const ClusterConfig& config, const Genesis& genesis,
+                                EngineId engine_id, DiskReader& disk,
+                                std::uint64_t last_index = UINT64_MAX) {
+  DiscardingTransport transport;
+  Metrics metrics;
+  const NodeContext context{
+      {Role::kEngine, 0, to_underlying(engine_id)}, 1, config, genesis, transport, metrics};
   ChannelTable channels;
   const auto engine = std::make_unique<Engine>(context, channels);
   const MatchNumber base_match_number = engine->get_last_match_number();
   TradeRecorder recorder{context, channels, *engine};
   const auto start_index = find_oldest_replay_index(disk);
   KESTREL_RETURN_IF_ERROR(start_index);
-  KESTREL_RETURN_IF_ERROR(replay_stored_log(disk, recorder, {}, *start_index));
+  const auto should_apply = [&](std::uint64_t index) { return index <= last_index; };
+  KESTREL_RETURN_IF_ERROR(replay_stored_log(disk, recorder, should_apply, *start_index));
   const MessageQueue& queue = channels.get_channel(make_sequencer_node()).state.outbound;
   return EngineLog{base_match_number, engine->get_last_match_number(), recorder.take_trades(),
                    queue.get_begin_count() == queue.get_end_count()};
@@ -99,11 +106,7 @@ Result<EngineLog> read_newest_log(const ClusterConfig& config, const Genesis& ge
     }
   }
   KESTREL_RETURN_IF_ERROR(newest_disk);
-  DiscardingTransport transport;
-  Metrics metrics;
-  return replay_engine(
-      {{Role::kEngine, 0, to_underlying(engine_id)}, 1, config, genesis, transport, metrics},
-      **newest_disk);
+  return replay_engine(config, genesis, engine_id, **newest_disk);
 }
 
 /// Searches the surviving trade journals backward, only as far as is needed.
@@ -125,16 +128,16 @@ class SurvivorFinder {
     }
   }
 
-  Result<MatchNumber> find_last_survivor(const EngineLog& log) {
+  Result<MatchNumber> find_last_survivor(MatchNumber base_match_number) {
     constexpr std::uint64_t kChunkEventCount = 1 << 16;
-    const EngineId engine_id = get_engine_id(log.base_match_number);
+    const EngineId engine_id = get_engine_id(base_match_number);
     while (!match_numbers_.contains(engine_id) && unread_end_ > base_sequence_) {
       const Sequence after = unread_end_ - std::min(kChunkEventCount, unread_end_ - base_sequence_);
       KESTREL_RETURN_IF_ERROR(read_chunk(after));
       unread_end_ = after;
     }
     const auto entry = match_numbers_.find(engine_id);
-    return entry == match_numbers_.end() ? log.base_match_number : entry->second;
+    return entry == match_numbers_.end() ? base_match_number : entry->second;
   }
 
  private:
@@ -197,7 +200,7 @@ Result<std::string> list_engine_executions(const EngineLog& log, SurvivorFinder&
                                            const Genesis& next_genesis, std::string& rows) {
   const auto survivor = log.last_match_number == log.base_match_number
                             ? log.base_match_number
-                            : finder.find_last_survivor(log);
+                            : finder.find_last_survivor(log.base_match_number);
   KESTREL_RETURN_IF_ERROR(survivor);
   if (log.last_match_number <= *survivor) {
     return "its log has no voided execution";
@@ -233,18 +236,30 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
   return result;
 }
 
-Result<std::uint64_t> count_unsequenced_matches(const ClusterConfig& config, const Genesis& genesis,
-                                                const SurvivingState& state,
-                                                const EngineDirectories& directories,
-                                                EngineId engine_id) {
-  const auto log = read_newest_log(config, genesis, directories, engine_id);
-  KESTREL_RETURN_IF_ERROR(log);
-  if (log->is_confirmed || log->last_match_number == log->base_match_number) {
-    return 0;
-  }
-  return SurvivorFinder{genesis, state}.find_last_survivor(*log).map([&](MatchNumber survivor) {
-    return to_underlying(std::max(log->last_match_number, survivor)) - to_underlying(survivor);
-  });
+Result<std::optional<MatchRange>> find_unconfirmed_matches(const ClusterConfig& config,
+                                                           const Genesis& genesis,
+                                                           const std::filesystem::path& directory,
+                                                           EngineId engine_id,
+                                                           std::uint64_t last_index) {
+  const auto disk = open_posix_disk_reader(directory);
+  KESTREL_RETURN_IF_ERROR(disk);
+  return replay_engine(config, genesis, engine_id, **disk, last_index)
+      .map([](const EngineLog& log) {
+        const bool is_delivered =
+            log.is_confirmed || log.last_match_number == log.base_match_number;
+        return is_delivered
+                   ? std::nullopt
+                   : std::optional{MatchRange{log.base_match_number, log.last_match_number}};
+      });
+}
+
+Result<std::uint64_t> count_unsequenced_matches(const Genesis& genesis, const SurvivingState& state,
+                                                MatchRange matches) {
+  return SurvivorFinder{genesis, state}
+      .find_last_survivor(matches.after)
+      .map([&](MatchNumber survivor) {
+        return to_underlying(std::max(matches.last, survivor)) - to_underlying(survivor);
+      });
 }
 
 }  // namespace kestrel

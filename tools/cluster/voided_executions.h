@@ -26,12 +26,21 @@ using EngineDirectories = std::multimap<EngineId, std::filesystem::path>;
                                                       const SurvivingState& state,
                                                       const EngineDirectories& directories);
 
-/// Likewise, but returns how many matches of `engine_id` are not in `state`, which must have all
-/// that the sequencer has confirmed.
-[[nodiscard]] Result<std::uint64_t> count_unsequenced_matches(const ClusterConfig& config,
-                                                              const Genesis& genesis,
+/// One engine's matches since the start of a generation.
+struct MatchRange {
+  MatchNumber after{};
+  MatchNumber last{};
+};
+
+/// Replays an engine replica's log in `directory`, at most through `last_index`. Returns its
+/// matches, unless it has none or the sequencer has confirmed them all.
+[[nodiscard]] Result<std::optional<MatchRange>> find_unconfirmed_matches(
+    const ClusterConfig& config, const Genesis& genesis, const std::filesystem::path& directory,
+    EngineId engine_id, std::uint64_t last_index);
+
+/// Returns how many of `matches` are not in `state`.
+[[nodiscard]] Result<std::uint64_t> count_unsequenced_matches(const Genesis& genesis,
                                                               const SurvivingState& state,
-                                                              const EngineDirectories& directories,
-                                                              EngineId engine_id);
+                                                              MatchRange matches);
 
 }  // namespace kestrel
