@@ -200,11 +200,11 @@ std::optional<std::map<AccountId, EngineTotals>> ClusterReader::fetch_engine_tot
     ids_by_node.emplace(make_engine_node(static_cast<EngineId>(index)), account_ids);
   }
   std::map<AccountId, EngineTotals> totals;
-  std::map<NodeId, std::uint64_t> min_indexes;  // From the first reply of each engine's leader.
+  std::map<NodeId, ReadIndex> read_indexes;
   const auto add_rows = [&](NodeId replica, const ExposureReply& header, Bytes rows) {
-    std::uint64_t& min_index = min_indexes[get_replica(replica, 0)];
-    min_index = min_index == 0 ? header.leader_last_index : min_index;
-    if (min_index == 0 || header.applied_index < min_index) {
+    ReadIndex& read_index = read_indexes[get_replica(replica, 0)];
+    read_index.add_progress(header.leader);
+    if (!read_index.is_reached(header.applied_index)) {
       return false;
     }
     while (const auto row = consume_value<EngineExposure>(rows)) {

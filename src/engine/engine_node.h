@@ -17,11 +17,10 @@ class EngineNode final : public Node {
   void on_datagram(const Datagram& datagram, ClockReading now) override {
     if (datagram.kind != MessageKind::kExposureRequest) [[likely]] {
       host_.on_datagram(datagram, now);
-    } else if (const Replica& replica = host_.get_replica(); replica.is_serving()) {
+    } else if (Replica& replica = host_.get_replica(); replica.is_serving()) {
+      replica.request_heartbeat(now);
       const ExposureReply header{.applied_index = replica.get_applied_index(),
-                                 .leader_last_index = replica.is_leadership_confirmed(now)
-                                                          ? replica.get_log().get_last_index()
-                                                          : 0};
+                                 .leader = replica.get_leader_progress(now)};
       answer_exposure_request(engine_, datagram, header, transport_);
     }
   }

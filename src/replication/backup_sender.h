@@ -23,6 +23,10 @@ class BackupSender {
   [[nodiscard]] bool send_new_data(Urgency urgency);
   /// Tells the backup at once of a sync or a commit that it waits for.
   void announce_progress();
+  /// Makes the first poll at a later time send a heartbeat.
+  void request_heartbeat() {
+    heartbeat_time_ = std::min(heartbeat_time_, group_.active_time + 1ns);
+  }
   /// Runs the timers. A backup that lags is sent data at a limited rate, which protects the latency
   /// of commits, so the limit is higher if `is_urgent`: they may be waiting for this backup.
   void poll(bool is_urgent, bool requests_ping);

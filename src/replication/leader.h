@@ -34,6 +34,7 @@ class Leader {
   [[nodiscard]] bool send_entries();
   /// Follows an ack or a sync.
   void update_commit_index();
+  void request_heartbeat() { std::ranges::for_each(senders_, &BackupSender::request_heartbeat); }
   /// Runs the timers.
   void poll();
 

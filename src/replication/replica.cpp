@@ -45,6 +45,19 @@ bool Replica::is_leadership_confirmed(ClockReading now) const {
          get_log_time(now) - leader_->get_confirmed_time() < group_.config.leader_timeout;
 }
 
+LeaderProgress Replica::get_leader_progress(ClockReading now) const {
+  return is_leader() ? LeaderProgress{get_view(), log_.get_last_index(), get_log_time(now),
+                                      get_confirmed_time()}
+                     : LeaderProgress{};
+}
+
+void Replica::request_heartbeat(ClockReading now) {
+  if (is_leader()) {
+    group_.advance_clock(now);
+    leader_->request_heartbeat();
+  }
+}
+
 bool Replica::has_recent_leader_contact(ClockReading now) const {
   return backup_ && is_serving() &&
          get_log_time(now) - backup_->get_leader_send_time() < group_.config.leader_timeout;

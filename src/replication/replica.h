@@ -10,6 +10,7 @@
 #include "replication/election.h"
 #include "replication/leader.h"
 #include "replication/state_machine.h"
+#include "wire/read_index.h"
 
 namespace kestrel {
 
@@ -69,8 +70,12 @@ class Replica {
   /// True once this replica leads the view and has applied every command of earlier views.
   [[nodiscard]] bool is_leader() const { return leader_ && is_serving_; }
   /// True for a leader that a backup still followed one `leader_timeout` ago, so that no timeout
-  /// can have replaced it. This includes its own pauses.
+  /// can have replaced it. This includes its own pauses. A handover or a restarted voter can have
+  /// replaced it, so a read needs a ReadIndex.
   [[nodiscard]] bool is_leadership_confirmed(ClockReading now) const;
+  [[nodiscard]] LeaderProgress get_leader_progress(ClockReading now) const;
+  /// Makes a leader send a heartbeat soon after `now`, whose answer confirms a ReadIndex.
+  void request_heartbeat(ClockReading now);
   /// Requires is_leader(). Returns the send time of the newest heartbeat that a backup answered.
   [[nodiscard]] LogTime get_confirmed_time() const { return leader_->get_confirmed_time(); }
   /// True for a serving backup that has a message which its leader sent less than `leader_timeout`

@@ -34,11 +34,14 @@ void SequencerNode::on_flush(ClockReading now) {
   if (has_failed()) {
     return;
   }
-  const Replica& replica = get_replica();
+  Replica& replica = host_.get_replica();
+  if (stream_server_->has_new_barrier_requests()) [[unlikely]] {
+    replica.request_heartbeat(now);
+  }
   const StreamRole backup_role =
       replica.has_recent_leader_contact(now) ? StreamRole::kCurrentBackup : StreamRole::kNone;
   const LogProgress progress{replica.get_applied_index() - (has_unfinished_command() ? 1 : 0),
-                             replica.get_log().get_last_index()};
+                             replica.get_leader_progress(now)};
   stream_server_->on_poll(now.monotonic,
                           replica.is_leadership_confirmed(now) ? StreamRole::kLeader : backup_role,
                           progress);

@@ -6,6 +6,7 @@
 #include "core/flag.h"
 #include "core/money.h"
 #include "core/time.h"
+#include "wire/read_index.h"
 
 // Datagrams with which an admin node reads accounts as a gateway or an engine sees them, and a
 // gateway reads another's status.
@@ -28,9 +29,9 @@ struct ExposureReply {
   Flag has_stream_gap = false;
   Flag has_all_groups = false;  // The sequencer and every engine answer the gateway.
   std::array<std::uint8_t, 6> padding{};
-  // Of an engine replica's log. Its rows are current if it has applied what the leader had.
+  // Of an engine replica's log. Its rows are current if it has reached the query's ReadIndex.
   std::uint64_t applied_index = 0;
-  std::uint64_t leader_last_index = 0;  // 0 unless this replica is the confirmed leader.
+  LeaderProgress leader;
 };
 
 struct AccountExposure {

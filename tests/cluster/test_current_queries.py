@@ -9,6 +9,8 @@ from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, open_session
 from support.waiting import wait_for_value, wait_until
 
+SLOW_HEARTBEATS = ("replication.heartbeat_interval=500ms", "replication.leader_timeout=2s")
+
 
 def test_admin_node_that_reaches_only_a_stale_replica_fails_its_queries(start_exchange):
     cluster = start_exchange(options=["--admins", 2])
@@ -103,3 +105,35 @@ def test_setting_that_is_edited_for_the_next_start_does_not_affect_queries(start
     assert 'durability = "replicated"' in text
     cluster.config_path.write_text(text.replace('"replicated"', '"fsync"'))
     assert RiskDesk(cluster).fetch_json("account show 1")["balance"] == "1000000.0000"
+
+
+def replace_unaware_leader(cluster, group):
+    """Have the backups elect a leader while the old one has their recent acks, and return them."""
+    leader = cluster.find_leader(group)
+    backups = [node for node in cluster.get_nodes(group) if node is not leader]
+    leader.set_fault_rules({"kinds": ["replication", "channel", "crash_hint"], "drop": 1})
+    kill_nodes(backups)  # A restarted replica votes at once.
+    cluster.run_command("up", *(node.name for node in backups), "--timeout", 0)
+    wait_until(lambda: any(node["state"] == "leader" and cluster.nodes[node["name"]] in backups
+                           for node in cluster.fetch_running_nodes()), "a new leader")
+    return backups
+
+
+def test_replaced_sequencer_leader_answers_no_query(start_exchange):
+    cluster = start_exchange(*SLOW_HEARTBEATS)
+    other_replicas = replace_unaware_leader(cluster, "sequencer")
+    RiskDesk(cluster).run_command("day end")
+    for node in other_replicas:
+        node.set_fault_rules({"kinds": ["barrier_request"], "drop": 1})
+    assert cluster.nodes["admin-0"].send_request("GET", "/api/v1/trades/export")[0] == 503
+
+
+def test_reserved_amount_never_comes_from_a_replaced_engine_leader(start_exchange):
+    cluster = start_exchange(*SLOW_HEARTBEATS)
+    desk = RiskDesk(cluster)
+    open_session(cluster).enter_order(1)
+    other_replicas = replace_unaware_leader(cluster, "engine-0")
+    desk.run_command("account kill 1")
+    for node in other_replicas:
+        node.set_fault_rules({"kinds": ["exposure_request"], "drop": 1})
+    assert desk.fetch_json("account show 1")["reserved"] in ("0.0000", None)

@@ -1,5 +1,6 @@
 #include "cluster/storage_routes.h"
 
+#include <bit>
 #include <nlohmann/json.hpp>
 
 #include "admin/arguments.h"
@@ -9,6 +10,9 @@
 
 namespace kestrel {
 namespace {
+
+constexpr std::size_t kDeliveryNumberCount = sizeof(DeliveryProgress) / sizeof(std::uint64_t);
+using DeliveryNumbers = std::array<std::uint64_t, kDeliveryNumberCount>;
 
 constexpr const char* kDirectoryPath = "/internal/v1/data-directory";
 constexpr const char* kPositionPath = "/internal/v1/log-position";
@@ -112,13 +116,14 @@ Result<> request_log_repair(const Deployment& deployment, const NodeConfig& node
 
 void add_delivery_route(NodeRuntime& runtime, EngineNode& node) {
   const auto get_progress = [&runtime, &node](const ReceivedRequest&) {
-    std::optional<std::array<std::uint64_t, 4>> numbers;
+    std::optional<DeliveryNumbers> numbers;
     runtime.get_event_loop().execute_task([&] {
-      if (const Replica& replica = node.get_replica();
-          replica.is_leadership_confirmed(read_clocks())) {
+      const ClockReading now = read_clocks();
+      if (const Replica& replica = node.get_replica(); replica.is_leadership_confirmed(now)) {
         const MessageQueue& queue = node.get_sequencer_queue();
-        numbers = {replica.get_applied_index(), replica.get_log().get_last_index(),
-                   queue.get_begin_count(), queue.get_end_count()};
+        numbers = std::bit_cast<DeliveryNumbers>(
+            DeliveryProgress{replica.get_applied_index(), replica.get_leader_progress(now),
+                             queue.get_begin_count(), queue.get_end_count()});
       }
     });
     return numbers ? make_json_response(200, nlohmann::json(*numbers))
@@ -130,9 +135,8 @@ void add_delivery_route(NodeRuntime& runtime, EngineNode& node) {
 
 Result<DeliveryProgress> fetch_delivery_progress(const Deployment& deployment,
                                                  const NodeConfig& node) {
-  return fetch_numbers<4>(deployment, node, kDeliveryPath, 2s).map([](const auto& numbers) {
-    return DeliveryProgress{numbers[0], numbers[1], numbers[2], numbers[3]};
-  });
+  return fetch_numbers<kDeliveryNumberCount>(deployment, node, kDeliveryPath, 2s)
+      .map([](const auto& numbers) { return std::bit_cast<DeliveryProgress>(numbers); });
 }
 
 }  // namespace kestrel

@@ -39,7 +39,7 @@ void add_repair_routes(NodeRuntime& runtime, SequencerNode& node);
 /// Of an engine's log, and of its messages to the sequencer as of `applied_index`.
 struct DeliveryProgress {
   std::uint64_t applied_index = 0;
-  std::uint64_t last_index = 0;
+  LeaderProgress leader;
   std::uint64_t confirmed_count = 0;  // The sequencer has committed these.
   std::uint64_t queued_count = 0;     // Including the confirmed ones.
 };

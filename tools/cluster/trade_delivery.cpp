@@ -25,7 +25,7 @@ bool is_replica_of(NodeId node_id, EngineId engine_id) {
 /// Returns false if none of `replicas` has answered as the leader.
 Result<bool> wait_for_engine(const Deployment& deployment,
                              std::span<const NodeConfig* const> replicas) {
-  std::optional<std::uint64_t> target_index;
+  ReadIndex read_index;
   std::optional<std::uint64_t> target_count;
   std::uint64_t confirmed_count = 0;
   for (MonotonicTime deadline = read_clocks().monotonic + kDeliveryTimeout;
@@ -35,8 +35,8 @@ Result<bool> wait_for_engine(const Deployment& deployment,
       if (!progress) {
         continue;
       }
-      target_index = target_index.value_or(progress->last_index);
-      if (!target_count && progress->applied_index >= *target_index) {
+      read_index.add_progress(progress->leader);
+      if (!target_count && read_index.is_reached(progress->applied_index)) {
         target_count = progress->queued_count;
       }
       if (target_count && progress->confirmed_count >= *target_count) {
@@ -47,7 +47,7 @@ Result<bool> wait_for_engine(const Deployment& deployment,
       }
     }
   }
-  if (!target_index) {
+  if (!read_index.is_confirmed()) {
     return false;
   }
   return make_error("engine-{} has not delivered its trades to the sequencer for {} s",

@@ -20,6 +20,7 @@ bool BarrierServer::on_request(const Datagram& datagram) {
   }
   if (requests_.size() < kMaxPendingRequestCount) {
     requests_.push_back({datagram.source, *request});
+    ++new_request_count_;
   }
   return true;
 }
@@ -35,14 +36,14 @@ bool BarrierServer::on_reply(const Datagram& datagram) {
   return true;
 }
 
-void BarrierServer::on_poll(bool is_leader, LogProgress progress, const StreamState& state) {
-  for (auto entry = requests_.rbegin(); entry != requests_.rend() && !entry->required_index;
-       ++entry) {
-    entry->required_index = progress.last_index;
+void BarrierServer::on_poll(bool is_leader, const LogProgress& progress, const StreamState& state) {
+  for (; new_request_count_ > 0; --new_request_count_) {
+    requests_[requests_.size() - new_request_count_].read_index.add_progress(progress.leader);
   }
   for (; !requests_.empty(); requests_.pop_front()) {
-    const auto& [source, request, required_index] = requests_.front();
-    if (is_leader && progress.applied_index < required_index) {
+    auto& [source, request, read_index] = requests_.front();
+    read_index.add_progress(progress.leader);
+    if (is_leader && !read_index.is_reached(progress.applied_index)) {
       return;
     }
     if (is_leader) {

@@ -2,10 +2,10 @@
 
 #include <cstdint>
 #include <deque>
-#include <optional>
 
 #include "core/node_context.h"
 #include "stream/server/stream_state.h"
+#include "wire/read_index.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
@@ -13,11 +13,11 @@ namespace kestrel {
 /// How much of its log a replica has applied.
 struct LogProgress {
   std::uint64_t applied_index = 0;  // Excludes an unfinished command.
-  std::uint64_t last_index = 0;
+  LeaderProgress leader;
 };
 
 /// Answers BarrierRequests. A backup can apply and confirm an entry before the leader knows that it
-/// is committed, so the leader answers only once it has applied the log that it had at the request.
+/// is committed, so the leader answers only once it has reached the request's ReadIndex.
 class BarrierServer {
  public:
   explicit BarrierServer(const NodeContext& context);
@@ -25,14 +25,16 @@ class BarrierServer {
   /// These return false if the datagram is malformed.
   [[nodiscard]] bool on_request(const Datagram& datagram);
   [[nodiscard]] bool on_reply(const Datagram& datagram);
-  /// `is_leader` must have been determined after the arrival of every request so far.
-  void on_poll(bool is_leader, LogProgress progress, const StreamState& state);
+  /// `progress` must have been sampled after the arrival of every request so far.
+  void on_poll(bool is_leader, const LogProgress& progress, const StreamState& state);
+  /// Returns whether a request has arrived since the last poll. It waits for a later heartbeat.
+  [[nodiscard]] bool has_new_requests() const { return new_request_count_ > 0; }
 
  private:
   struct PendingRequest {
     NodeId source;
     BarrierRequest request;
-    std::optional<std::uint64_t> required_index;  // Set by the first poll after the arrival.
+    ReadIndex read_index;
   };
 
   void forward_request(const BarrierRequest& request);
@@ -40,6 +42,7 @@ class BarrierServer {
   Transport& transport_;
   NodeId node_id_;
   std::deque<PendingRequest> requests_;
+  std::size_t new_request_count_ = 0;
 };
 
 }  // namespace kestrel

@@ -58,7 +58,7 @@ void StreamServer::on_datagram(const Datagram& datagram, MonotonicTime now) {
   }
 }
 
-void StreamServer::on_poll(MonotonicTime now, StreamRole role, LogProgress progress) {
+void StreamServer::on_poll(MonotonicTime now, StreamRole role, const LogProgress& progress) {
   if (get_divergence()) {
     return;
   }

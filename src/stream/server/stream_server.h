@@ -32,7 +32,8 @@ class StreamServer {
 
   /// Takes every datagram other than kReplication and kChannel.
   void on_datagram(const Datagram& datagram, MonotonicTime now);
-  void on_poll(MonotonicTime now, StreamRole role, LogProgress progress = {});
+  void on_poll(MonotonicTime now, StreamRole role, const LogProgress& progress = {});
+  [[nodiscard]] bool has_new_barrier_requests() const { return barrier_server_.has_new_requests(); }
   /// Writes and syncs the journal before a clean stop.
   void on_stop() { store_.on_stop(); }
   /// See JournalRepairer::on_repair_request.

@@ -126,13 +126,22 @@ TEST_P(CurrencyTest, BarrierIgnoresTheReplyToAnEarlierRequest) {
 }
 
 TEST_P(CurrencyTest, BarrierWaitsUntilTheLeaderHasAppliedItsLogAtTheRequest) {
-  log_progress_ = {.applied_index = 4, .last_index = 5};
+  log_progress_ = {.applied_index = 4, .leader = {.last_index = 5}};
   const ReadBarrier barrier = get_subscriber().request_read_barrier();
   EXPECT_FALSE(run_until_passed(barrier, 200ms));
   commit_instrument(0, true);
-  log_progress_ = {.applied_index = 5, .last_index = 9};
+  log_progress_ = {.applied_index = 5, .leader = {.last_index = 9}};
   ASSERT_TRUE(run_until_passed(barrier));
   EXPECT_EQ(get_subscriber().get_applied_sequence(), get_last_sequence());
+}
+
+TEST_P(CurrencyTest, BarrierWaitsForTheAnswerToALaterHeartbeat) {
+  run_for(1ms);
+  are_heartbeats_answered_ = false;
+  const ReadBarrier barrier = get_subscriber().request_read_barrier();
+  EXPECT_FALSE(run_until_passed(barrier, 200ms));
+  are_heartbeats_answered_ = true;
+  EXPECT_TRUE(run_until_passed(barrier));
 }
 
 TEST_P(CurrencyTest, BarrierNeedsALeaderButNoLinkToIt) {

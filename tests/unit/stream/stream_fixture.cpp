@@ -302,6 +302,10 @@ void StreamFixture::deliver_packet(const Packet& packet) {
 }
 
 void StreamFixture::poll_nodes() {
+  log_progress_.leader.time = LogTime{now_.time_since_epoch()};
+  if (are_heartbeats_answered_) {
+    log_progress_.leader.confirmed_time = log_progress_.leader.time;
+  }
   for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
     if (servers_[index]) {
       servers_[index]->on_poll(now_, index == leader_index_ ? StreamRole::kLeader : backup_role_,

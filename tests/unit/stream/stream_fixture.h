@@ -108,7 +108,8 @@ class StreamFixture : public testing::Test {
   std::mt19937_64 random_{seed_};
   std::uint8_t leader_index_ = 0;
   StreamRole backup_role_ = StreamRole::kNone;
-  LogProgress log_progress_;
+  LogProgress log_progress_{.applied_index = 1, .leader = {.last_index = 1}};
+  bool are_heartbeats_answered_ = true;
   Duration latency_ = kTickDuration;
   Duration jitter_{};
   double loss_rate_ = 0;
