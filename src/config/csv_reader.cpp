@@ -92,6 +92,12 @@ bool is_leading_group(std::string_view text) {
          std::ranges::count_if(text, is_digit) <= 3;
 }
 
+/// Returns whether `text` has at least four digits before any point.
+bool has_thousands(std::string_view text) {
+  return std::ranges::count_if(text.substr(0, text.find('.')),
+                               [](unsigned char byte) { return std::isdigit(byte) != 0; }) > 3;
+}
+
 bool has_text(Cells cells) {
   return std::ranges::any_of(cells, [](const std::string& cell) { return !cell.empty(); });
 }
@@ -274,12 +280,15 @@ class CsvReader {
       const std::size_t index = cell_indexes_[column];
       row_.cells_[column] = index < cells.size() ? cells[index] : std::string_view{};
     }
+    // In a row with every cell, an invalid cell is a likelier cause than a split number.
+    if (cells.size() >= header_width_) {
+      return handle_row_(row_).and_then([&] { return check_split_columns(cells); });
+    }
     KESTREL_RETURN_IF_ERROR(check_split_columns(cells));
     return handle_row_(row_);
   }
 
-  /// A row may omit its last optional cells, so an unquoted number need not make it too long. In a
-  /// row as wide as the header, only leading zeros show a split.
+  /// A row may omit its last optional cells, so an unquoted number need not make it too long.
   [[nodiscard]] Result<> check_split_columns(Cells cells) const {
     if (row_.delimiter_ != ',' || cells.size() <= required_cell_count_) {
       return {};
@@ -287,26 +296,45 @@ class CsvReader {
     for (std::size_t column = 0; column < cell_indexes_.size(); ++column) {
       const std::size_t index = cell_indexes_[column];
       const SplitCheck check = row_.columns_[column].split_check;
-      if (check == SplitCheck::kNone || index >= cells.size() - 1 ||
-          (check == SplitCheck::kAtRowEnd && has_text(cells.subspan(index + 2))) ||
-          !is_leading_group(cells[index]) || !is_split_number(cells[index], cells[index + 1])) {
+      if (check == SplitCheck::kNone || index >= cells.size() - 1 || tokenizer_.is_quoted(index) ||
+          tokenizer_.is_quoted(index + 1) || !is_leading_group(cells[index]) ||
+          !is_split_number(cells[index], cells[index + 1])) {
         continue;
       }
-      // An ignored column may hold codes such as 007.
-      const bool is_next_ignored = std::ranges::count(cell_indexes_, index + 1) == 0;
-      const bool has_leading_zeros = cells[index + 1].starts_with(is_next_ignored ? "000" : "0");
-      if (has_leading_zeros || cells.size() < header_width_) {
+      if (check == SplitCheck::kAtRowEnd && std::ranges::count(cell_indexes_, index + 1) != 0 &&
+          has_text(cells.subspan(index + 2))) {
+        continue;
+      }
+      // Leading zeros, cents or a currency after a whole number suggest a split in any row.
+      const std::string& next_cell = cells[index + 1];
+      const bool is_next_plain =
+          !next_cell.starts_with('0') && next_cell.size() <= std::string_view{"100.0"}.size();
+      if (!is_next_plain || !has_aligned_cells(cells, index)) {
         return row_.make_cell_error(
-            column,
-            fmt::format("\"{},{}\" can be one number or two cells; for one number remove "
-                        "its commas, and for two cells {}",
-                        cells[index], cells[index + 1],
-                        has_leading_zeros ? "remove the leading zeros"
-                                          : fmt::format("append commas until the row has {} cells",
-                                                        header_width_)));
+            column, fmt::format("\"{0},{1}\" can be one number or two cells; for one number remove "
+                                "its commas, and for two cells write {0}.00 or \"{0}\"",
+                                cells[index], next_cell));
       }
     }
     return {};
+  }
+
+  /// Returns whether the row has every cell, and shows that no split at `split_index` supplied one:
+  /// it does not omit its last empty cell, an earlier amount has its thousands in one cell, or a
+  /// later word is in its own column.
+  [[nodiscard]] bool has_aligned_cells(Cells cells, std::size_t split_index) const {
+    if (cells.size() < header_width_) {
+      return false;
+    }
+    for (std::size_t column = 0; column < cell_indexes_.size(); ++column) {
+      const std::string_view text = row_.cells_[column];
+      const bool is_amount = row_.columns_[column].split_check != SplitCheck::kNone;
+      if (cell_indexes_[column] < split_index ? is_amount && has_thousands(text)
+                                              : !text.empty() && !resembles_amount(text)) {
+        return true;
+      }
+    }
+    return cells.back().empty();
   }
 
   /// The first cell is an id or a symbol, which has no grouping.

@@ -1,5 +1,6 @@
 #include "config/csv_tokenizer.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace kestrel {
@@ -10,9 +11,16 @@ CsvTokenizer::CsvTokenizer(char delimiter, RowCallback on_row) : on_row_{std::mo
 }
 
 bool CsvTokenizer::parse_chunk(std::string_view chunk) {
-  return csv_parse(&parser_, chunk.data(), chunk.size(), on_cell, on_row_end, this) ==
-             chunk.size() &&
-         !has_excess_cell_;
+  // libcsv does not report whether a cell was quoted, so each call ends after a quotation mark.
+  while (!chunk.empty()) {
+    const std::size_t size = std::min(chunk.find('"'), chunk.size() - 1) + 1;
+    if (csv_parse(&parser_, chunk.data(), size, on_cell, on_row_end, this) != size) {
+      return false;
+    }
+    has_quotation_mark_ |= chunk[size - 1] == '"';
+    chunk.remove_prefix(size);
+  }
+  return !has_excess_cell_;
 }
 
 bool CsvTokenizer::finish_input() {
@@ -36,6 +44,7 @@ void CsvTokenizer::on_cell(void* data, std::size_t size, void* context) {
   if (self.cell_count_ == self.cells_.size()) {
     self.cells_.emplace_back();
   }
+  self.quoted_cells_[self.cell_count_] = std::exchange(self.has_quotation_mark_, false);
   self.cells_[self.cell_count_++] = text;
   self.has_text_ |= !text.empty();
 }

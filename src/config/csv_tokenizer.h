@@ -2,6 +2,7 @@
 
 #include <csv.h>
 
+#include <bitset>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -29,6 +30,8 @@ class CsvTokenizer {
   [[nodiscard]] bool finish_input();
 
   [[nodiscard]] bool has_excess_cell() const { return has_excess_cell_; }
+  /// Returns whether a cell of the current row was in quotation marks.
+  [[nodiscard]] bool is_quoted(std::size_t cell_index) const { return quoted_cells_[cell_index]; }
   /// Returns the number of the current row, from 1. Empty rows count.
   [[nodiscard]] std::uint64_t get_row_number() const { return row_number_; }
 
@@ -40,6 +43,8 @@ class CsvTokenizer {
   RowCallback on_row_;
   std::vector<std::string> cells_;  // Reused; only the first cell_count_ belong to the current row.
   std::size_t cell_count_ = 0;
+  std::bitset<kMaxCellCount> quoted_cells_;
+  bool has_quotation_mark_ = false;  // Since the end of the previous cell.
   bool has_text_ = false;
   bool has_excess_cell_ = false;  // Ends the input at the current row.
   int previous_terminator_ = 0;

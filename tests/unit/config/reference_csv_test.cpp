@@ -116,7 +116,6 @@ TEST_F(ReferenceCsvTest, RefusesOnlyRowsThatCanHoldAnUnquotedGroupedNumber) {
       {header + "101,0,100", "101=0.0000"},
       {header + "101,500,50,1000", "101=500.0000"},
       {header + "101,\"1,250.00\",100", "101=1250.0000"},
-      {"account_id,balance,#branch\n101,500,007", "101=500.0000"},
       {"balance,account_id,max_open_orders\n500,007", "7=500.0000"},
       {"#row,account_id,balance,max_open_orders,#note\n1,101,500,5", "101=500.0000"},
       {"account_id;balance;max_open_orders;#note\n101;500;100", "101=500.0000"},
@@ -127,6 +126,40 @@ TEST_F(ReferenceCsvTest, RefusesOnlyRowsThatCanHoldAnUnquotedGroupedNumber) {
   EXPECT_THAT(get_error_text(load_instrument_rows("A,0.01,150,100")),
               HasSubstr("column reference_price: \"150,100\" can be"));
   EXPECT_EQ(load_instrument_rows("A,1,100\nB,0.01,100,90,110\nC,1,150,135,165").value().size(), 3);
+}
+
+TEST_F(ReferenceCsvTest, RefusesGroupedNumbersThatFillAnOmittedCell) {
+  const std::string short_header = "account_id,balance,max_order_notional\n";
+  const std::string header = "account_id,balance,max_order_notional,max_order_quantity\n";
+  const TextPair test_cases[] = {
+      {short_header + "101,1,250.00", "row 2, column balance: \"1,250.00\" can be one number or"},
+      {short_header + "100,5000,200\n101,1,250", "row 3, column balance: \"1,250\" can be"},
+      {short_header + "\"101\",1,250", "column balance: \"1,250\" can be"},
+      {short_header + "100,5,\"7\"\n101,1,250", "row 3, column balance: \"1,250\" can be"},
+      {header + "101,1,250,500", "column balance: \"1,250\" can be"},
+      {header + "101,1,250,5000", "column balance: \"1,250\" can be"},
+      {header + "101,1,250.00,", "column balance: \"1,250.00\" can be"},
+      {header + "101,50,2,500", "column max_order_notional: \"2,500\" can be"},
+      {header + "101,90000,2,500.00", "column max_order_notional: \"2,500.00\" can be"},
+      {"account_id,balance,#branch\n101,500,007", "column balance: \"500,007\" can be"},
+      {"account_id,balance,#firm,#note\n101,1,250,Acme", "column balance: \"1,250\" can be"},
+      {header + "101,n/a,300,100", "column balance: \"n/a\" is not a decimal number"},
+      {short_header + "101,\"1\",250.00", "101=1.0000"},
+      {short_header + "101,1,\"250.00\"", "101=1.0000"},
+      {short_header + "101,1.00,250.00", "101=1.0000"},
+      {header + "101,\"500\",100", "101=500.0000"},
+      {header + "101,500,100,", "101=500.0000"},
+      {header + "101,90000,500,100", "101=90000.0000"},
+      {header + "101,\"$90,000.00\",500,100.0", "101=90000.0000"},
+      {"account_id,balance,max_open_orders,self_trade_prevention\n101,500,100,off", "101=500.0000"},
+  };
+  for (const auto& [contents, expected_text] : test_cases) {
+    EXPECT_THAT(describe_accounts(contents), HasSubstr(expected_text)) << contents;
+  }
+  const auto path = write_file(
+      "instruments.csv", "symbol,tick_size,reference_price,#name,#note\nA,0.01,1,250.00,Acme");
+  EXPECT_THAT(get_error_text(load_instruments(path, 2)),
+              HasSubstr("column reference_price: \"1,250.00\" can be"));
 }
 
 TEST_F(ReferenceCsvTest, IgnoresOnlyColumnsThatCannotBeLimits) {

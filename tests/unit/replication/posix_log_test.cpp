@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "config/whole_file.h"
 #include "replication/committed_log_reader.h"
 #include "replication/replicated_log.h"
 #include "storage/posix_disk.h"
@@ -97,8 +98,11 @@ TEST_P(PosixLogTest, EveryCompletedAppendSurvivesSigkill) {
     ASSERT_EXIT(append_until_killed(), testing::KilledBySignal(SIGKILL), "");
     std::uint64_t appended_index = 0;
     ASSERT_TRUE(std::ifstream{directory_ + "/appended"} >> appended_index);
+    const std::string marker = read_whole_file(directory_ + "/marker").value();
     const PosixLog posix_log{directory_, config_};
     ASSERT_GE(posix_log.log.get_last_index(), appended_index);
+    EXPECT_EQ(Marker::read_last_position(std::as_bytes(std::span{marker})),
+              posix_log.log.get_last_position());
     read_through(posix_log.log.get_commit_index());
   }
 }
