@@ -5,7 +5,6 @@
 #include <fstream>
 #include <thread>
 
-#include "config/whole_file.h"
 #include "replication/committed_log_reader.h"
 #include "replication/replicated_log.h"
 #include "storage/posix_disk.h"
@@ -98,7 +97,8 @@ TEST_P(PosixLogTest, EveryCompletedAppendSurvivesSigkill) {
     ASSERT_EXIT(append_until_killed(), testing::KilledBySignal(SIGKILL), "");
     std::uint64_t appended_index = 0;
     ASSERT_TRUE(std::ifstream{directory_ + "/appended"} >> appended_index);
-    const std::string marker = read_whole_file(directory_ + "/marker").value();
+    std::ifstream marker_stream{directory_ + "/marker", std::ios::binary};
+    const std::string marker{std::istreambuf_iterator{marker_stream}, {}};
     const PosixLog posix_log{directory_, config_};
     ASSERT_GE(posix_log.log.get_last_index(), appended_index);
     EXPECT_EQ(Marker::read_last_position(std::as_bytes(std::span{marker})),
