@@ -1,6 +1,7 @@
 # arrivals-7: both of two nearly simultaneous logins end
 
-Status: open. 22a83c2 keeps the later login. The closed client can log in again.
+Status: partly fixed. Both logins still end if the earlier one's request is delayed past the later login, and its reply
+then takes longer than any before. The closed client can log in again.
 
 Found by: a model tester.
 
@@ -10,8 +11,12 @@ same pattern.
 
 Cause: The sequencer measures the 100 ms at the grant, and `check_overtaken_login` at the reply.
 
-Fix: None was tried. The sequencer cannot know the reply's delay, and the gateway's check keeps dead orders dead.
+Fix: A login with requests behind it yields to a later one within the 100 ms too, if its reply is expected to be late by
+the measured round trip, or if the order holds without wall clocks. The gateway no longer rounds an age below 50 ms to 0.
+Refusing by the wall clocks alone would cover the rest. But with skew, the sequencer cannot tell that case from a client's
+own next login, which would get End of Session.
 
-Test: `LoginTest.KnownBugOneOfTwoSimultaneousLoginsKeepsTheAccount`, as an expected failure.
+Test: `LoginTest.LoginWithAnOrderYieldsToALaterLoginWithin100Milliseconds` fails without the fix.
+`LoginTest.KnownBugOneOfTwoSimultaneousLoginsKeepsTheAccount` shows the remainder.
 
-Cost: None.
+Cost: None measured.

@@ -1,7 +1,7 @@
 #include "io/tcp_server.h"
 
 #include <fcntl.h>
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <sys/ioctl.h>
 
 #include "core/ids.h"
@@ -15,6 +15,13 @@ constexpr Duration kAcceptRetryInterval = 20ms;
 
 bool is_resource_exhausted(int error) {
   return error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM;
+}
+
+tcp_info get_tcp_info(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 }  // namespace
@@ -241,11 +248,11 @@ std::uint32_t TcpServer::get_peer_address(ConnectionId connection_id) {
 
 // The kernel starts the time since the last send at the handshake, which precedes the accept.
 Duration TcpServer::get_connection_age(ConnectionId connection_id) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  ::getsockopt(get_open_connection(connection_id).socket.get(), IPPROTO_TCP, TCP_INFO, &info,
-               &size);
-  return std::chrono::milliseconds{info.tcpi_last_data_sent};
+  return get_tcp_info(get_open_connection(connection_id).socket).tcpi_last_data_sent * 1ms;
+}
+
+bool TcpServer::has_single_input_segment(ConnectionId connection_id) {
+  return get_tcp_info(get_open_connection(connection_id).socket).tcpi_data_segs_in == 1;
 }
 
 bool TcpServer::has_unread_input(ConnectionId connection_id) {

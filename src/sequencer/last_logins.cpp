@@ -7,20 +7,36 @@ namespace {
 
 constexpr std::uint64_t kSectionMarker = UINT64_MAX;  // No count has this value.
 constexpr Duration kMaxTransitDuration = 1min;
+// An older grant's age is not reported. That excludes the hour which a restart adds to the log
+// time.
+constexpr Duration kMaxGrantAge = 1min;
+constexpr int kDriftDivisor = 1000;  // NTP slews each clock by at most 500 ppm.
 
 // It assumes a transit time of zero, so it depends on no wall clock.
 LogTime get_max_arrival_time(const LoginAcquireRequest& request, EntryTime time) {
   return time.log - request.age_us * 1us;
 }
 
+Duration get_round_trip(const LoginAcquireRequest& request, EntryTime time) {
+  return time.log - std::clamp(request.min_send_time, time.log - kMaxTransitDuration, time.log);
+}
+
 // The wall clocks give the transit time. They are trusted only within the round trip that ends with
 // `request`, which bounds the effect of their skew.
 LogTime estimate_arrival_time(const LoginAcquireRequest& request, EntryTime time) {
-  const Duration round_trip =
-      time.log - std::clamp(request.min_send_time, time.log - kMaxTransitDuration, time.log);
+  const Duration round_trip = get_round_trip(request, time);
   const Duration transit =
       time.wall - std::clamp(request.send_time, time.wall - round_trip, time.wall);
   return get_max_arrival_time(request, time) - transit;
+}
+
+// A gateway closes a login with early requests whose reply is late, so a grant would end both
+// sessions. Unless that reply is expected to be late, the order must hold without a wall clock.
+bool must_yield_early(const LoginAcquireRequest& request, EntryTime time,
+                      LogTime other_arrival_time) {
+  return request.acquire.uses_v3_rules && request.has_early_requests &&
+         (request.age_us * 1us + get_round_trip(request, time) > kLateGrantDelay ||
+          get_max_arrival_time(request, time) < other_arrival_time);
 }
 
 }  // namespace
@@ -36,7 +52,8 @@ bool LastLogins::is_superseded(GatewayId gateway_id, const LoginAcquireRequest& 
   }
   const Entry& entry = iterator->second;
   const LogTime arrival_time = estimate_arrival_time(request, time);
-  return time.log - arrival_time > kLateGrantDelay &&
+  return (time.log - arrival_time > kLateGrantDelay ||
+          must_yield_early(request, time, entry.arrival_time)) &&
          arrival_time <
              (request.has_early_requests ? entry.arrival_time : entry.unconditional_arrival_time);
 }
@@ -48,6 +65,10 @@ void LastLogins::add_login(GatewayId gateway_id, const LoginAcquireRequest& requ
   if (entry.window_start_time < time.log - kLateGrantDelay) {
     entry.window_start_time = time.log;
     entry.conflict_time = entry.grant_time;
+    if (request.acquire.uses_v3_rules && entry.grant_time > time.log - kMaxGrantAge) {
+      const Duration age = time.log - entry.grant_time;
+      reply.conflict_age_ms = static_cast<std::uint16_t>((age - age / kDriftDivisor) / 1ms);
+    }
   } else {
     reply.conflict_age_ms = static_cast<std::uint16_t>(
         std::clamp<std::int64_t>((time.log - entry.conflict_time) / 1ms, 0, UINT16_MAX));
@@ -63,6 +84,14 @@ void LastLogins::add_login(GatewayId gateway_id, const LoginAcquireRequest& requ
     entry.sequence = sequence;
   }
   entry.gateway_id = gateway_id;
+}
+
+// The other times keep dead orders dead, so they must not depend on a wall clock.
+void LastLogins::on_log_time_skipped(Duration duration) {
+  for (auto& [account_id, entry] : entries_) {
+    entry.arrival_time += duration;
+    entry.unconditional_arrival_time += duration;
+  }
 }
 
 void LastLogins::save_state(CheckpointWriter& checkpoint) const {

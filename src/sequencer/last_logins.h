@@ -22,6 +22,9 @@ class LastLogins {
   void add_login(GatewayId gateway_id, const LoginAcquireRequest& request, EntryTime time,
                  Sequence sequence, AcquireReply& reply);
 
+  /// The log time has jumped by `duration` more than the wall clocks show to have passed.
+  void on_log_time_skipped(Duration duration);
+
   /// A count must follow it in the checkpoint.
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);

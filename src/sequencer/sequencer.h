@@ -22,6 +22,9 @@ class Sequencer final : public Service {
     return admin_.has_unfinished_request();
   }
   void resume_command() override;
+  void on_log_time_skipped(std::uint32_t milliseconds) override {
+    last_logins_.on_log_time_skipped(milliseconds * 1ms);
+  }
   void on_channel_closed(NodeId peer) override { admin_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;

@@ -45,6 +45,9 @@ class SequencerNode final : public Node, private Service {
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
   bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
   void resume_command() override { sequencer_.resume_command(); }
+  void on_log_time_skipped(std::uint32_t milliseconds) override {
+    sequencer_.on_log_time_skipped(milliseconds);
+  }
   void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;

@@ -57,7 +57,9 @@ struct CommandApplied {
 struct AcquireRequest {
   MessageType type = MessageType::kAcquireRequest;
   Flag is_sessionless = false;  // For a withdrawal.
-  std::array<std::uint8_t, 2> padding{};
+  /// Selects the rules of version 0.3.0 for a login. The logs of earlier releases have false.
+  Flag uses_v3_rules = false;
+  std::uint8_t padding = 0;
   AccountId account_id{};
   Epoch expected_epoch{};  // If non-zero, grant only if no later session has the account.
   std::uint64_t tag = 0;   // Echoed.

@@ -6,7 +6,9 @@ import time
 import pytest
 
 from kestrel_client import ouch, soup
-from kestrel_client.messages import Accepted, AccountQuery, AccountQueryResponse, CancelOrder
+from kestrel_client.messages import (
+    Accepted, AccountQuery, AccountQueryResponse, CancelOrder, Rejected,
+)
 
 from support.session import RawSession, get_credentials, open_session, send_login
 from support.waiting import sleep_until
@@ -86,8 +88,9 @@ def test_half_close_before_login_accepted_drops_no_cancel(start_exchange):
         assert session.restated_orders == {}
 
 
-@pytest.mark.xfail(reason="verdicts-5: a grant records only the earliest arrival", strict=False)
-def test_later_login_on_an_older_connection_keeps_the_account(start_exchange):
+@pytest.mark.parametrize("has_heartbeat", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="verdicts-5: a second segment replaces the login's timestamp", strict=False))])
+def test_later_login_on_an_older_connection_keeps_the_account(start_exchange, has_heartbeat):
     cluster = start_exchange()
     later = RawSession(cluster.gateways[1])
     open_session(cluster, 2, 1)  # The gateway has then accepted the first connection too.
@@ -95,12 +98,17 @@ def test_later_login_on_an_older_connection_keeps_the_account(start_exchange):
         gateway.pause()
     sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
     earlier = send_login(cluster)
+    earlier.send_requests(AccountQuery())
     sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
     later.socket.sendall(soup.encode_login_request(*get_credentials(cluster, 1)))
+    if has_heartbeat:
+        later.socket.sendall(soup.encode_packet(soup.CLIENT_HEARTBEAT))
     cluster.gateways[1].resume()
     later.expect_login()
     later.receive_restatement()
     cluster.gateways[0].resume()
     earlier.expect_login()
-    earlier.send_requests(AccountQuery())
+    earlier.expect_report(Rejected, order_id=0)
     earlier.expect_packet(soup.END_OF_SESSION)
+    later.send_requests(AccountQuery())
+    later.expect_report(AccountQueryResponse)

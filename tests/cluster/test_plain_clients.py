@@ -91,7 +91,6 @@ def test_order_of_a_delayed_login_stays_dead(start_exchange):
         assert packet.packet_type != soup.SEQUENCED_DATA or packet.payload[:1] != Accepted.TYPE
 
 
-@pytest.mark.xfail(reason="grants-6: the log time jumps at a restart of the group", strict=False)
 def test_login_that_waits_through_a_sequencer_restart_yields(start_exchange):
     cluster = start_exchange()
     cluster.gateways[0].pause()
@@ -103,9 +102,11 @@ def test_login_that_waits_through_a_sequencer_restart_yields(start_exchange):
         replica.kill()
     cluster.gateways[0].resume()
     cluster.start_nodes()
-    earlier.expect_login()
-    earlier.expect_report(AccountQueryResponse)
-    later.enter_order(1)
+    while packet := earlier.receive_packet():
+        if packet.packet_type == soup.SEQUENCED_DATA:
+            assert not isinstance(ouch.decode_report(packet.payload), AccountQueryResponse)
+    later.send_requests(AccountQuery())
+    later.expect_report(AccountQueryResponse)
 
 
 @pytest.mark.parametrize("is_sent_during_pause", [False, True])
@@ -134,7 +135,6 @@ def test_undated_login_with_an_order_is_closed_and_takes_no_account(start_exchan
     later.expect_report(AccountQueryResponse, next_order_id=1)
 
 
-@pytest.mark.xfail(reason="arrivals-6: the login dates from the start of the pause", strict=False)
 def test_own_previous_login_does_not_close_the_next(start_exchange):
     cluster = start_exchange()
     cluster.gateways[0].pause()

@@ -291,6 +291,7 @@ AcquireRequest Ownership::start_request(AccountId account_id) {
   claim.send_time = context_.now.monotonic;
   claim.probe_time = MonotonicTime::max();
   return {.is_sessionless = claim.is_sessionless,
+          .uses_v3_rules = true,
           .account_id = account_id,
           .expected_epoch = claim.expected_epoch,
           .tag = claim.tag};

@@ -97,14 +97,15 @@ class SessionServer {
     ReadBarrier barrier;
     AppliedPosition arrival;
     MonotonicTime max_arrival_time;
-    MonotonicTime reduction_deadline;                // See must_wait_for_reductions.
-    ByteBuffer early_packets;                        // They followed the request.
-    bool has_cancel = false;                         // Among `early_packets`.
-    bool has_order_id = false;                       // Likewise: any request but a query.
-    bool has_logout_after_cancel = false;            // Likewise.
-    bool has_heartbeats = false;                     // See soup::kReportWaitsText.
-    bool has_throttle_slot = false;                  // See LoginThrottle::Entry::begin_wait.
-    std::optional<MonotonicTime> check_time;         // Set in `delayed_logins_`.
+    MonotonicTime reduction_deadline;           // See must_wait_for_reductions.
+    std::optional<MonotonicTime> segment_time;  // The kernel's, unless later input replaced it.
+    ByteBuffer early_packets;                   // They followed the request.
+    bool has_cancel = false;                    // Among `early_packets`.
+    bool has_order_id = false;                  // Likewise: any request but a query.
+    bool has_logout_after_cancel = false;       // Likewise.
+    bool has_heartbeats = false;                // See soup::kReportWaitsText.
+    bool has_throttle_slot = false;             // See LoginThrottle::Entry::begin_wait.
+    std::optional<MonotonicTime> check_time;    // Set in `delayed_logins_`.
     MonotonicTime read_time = MonotonicTime::max();  // See admit_resume_early.
   };
   using LoginIterator = std::list<PendingLogin>::iterator;

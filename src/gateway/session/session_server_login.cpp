@@ -86,6 +86,10 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
       waiting_logins_.end(),
       {*request, &connection, connection.peer_address, stream_.request_read_barrier(), arrival,
        estimate_max_arrival_time(connection), now_.monotonic + kReductionTimeout});
+  if (transport_.has_single_input_segment(connection.id)) {
+    (*connection.pending_login)->segment_time =
+        now_.monotonic - transport_.get_input_age(connection.id);
+  }
   if (sessions_.contains(request->session_name)) {
     health_.request_credential_changes(stream_.get_applied_sequence());
     (*connection.pending_login)->read_time = now_.monotonic;
@@ -102,8 +106,8 @@ AppliedPosition SessionServer::estimate_arrival(const Connection& connection) co
           std::max(connection.min_arrival_time, now - kMaxBacklogDuration), now)) {
     time = std::min(time, std::max(connection.min_arrival_time, *pause_start));
   }
-  return now - time > kMaxCurrentInputAge ? AppliedPosition{time, positions_.find_sequence(time)}
-                                          : AppliedPosition{now, stream_.get_applied_sequence()};
+  return {time, now - time > kMaxCurrentInputAge ? positions_.find_sequence(time)
+                                                 : stream_.get_applied_sequence()};
 }
 
 // The kernel's timestamp is a wall time, so a later forward step of that clock overstates the age.
@@ -413,6 +417,9 @@ void SessionServer::start_session(Session& session, const PendingLogin& login) {
   if (!terms.is_abandoned &&
       (login.has_order_id || login.early_packets.size() > kMaxEarlyPacketBytes)) {
     terms.early_request_sequence = login.arrival.sequence;
+  } else if (login.segment_time) {
+    // A pause of the whole host delays that timestamp too, so it is not trusted with orders.
+    terms.arrival_time = *login.segment_time;
   }
   terms.client_token = find_client_token(login.early_packets);
   session.start(terms);

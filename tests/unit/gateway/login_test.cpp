@@ -43,6 +43,13 @@ class LoginTest : public GatewayTest {
     client.send_bytes(bytes);
   }
 
+  void delay_acquire_replies() {
+    get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
+      return source.role == Role::kSequencer && destination == kGateway0 &&
+             kind == MessageKind::kChannel;
+    });
+  }
+
   void delay_acquire_requests() {
     get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
       return source == kGateway0 && destination.role == Role::kSequencer &&
@@ -682,6 +689,44 @@ TEST_F(LoginTest, SupersededAccountRejectsNoOrderThatAnUnfencedEngineCanAccept) 
   EXPECT_THAT(broker.receive_packets(200ms), ElementsAre("rejected 1 stale_epoch"));
 }
 
+TEST_F(LoginTest, LoginWithAnOrderYieldsToALaterLoginWithin100Milliseconds) {
+  get_cluster().run_for(1s);
+  TestClient later = connect_client(make_login("TRADER"), 1);
+  ASSERT_THAT(later.receive_packets(40ms), ElementsAre("login 1", "event S"));
+  delay_acquire_replies();
+  TestClient earlier = connect_late_client(70ms);
+  earlier.send_requests(make_buy(1, 1));
+  get_cluster().run_for(70ms);
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(earlier.receive_packets(100ms), ElementsAre("login 1", "event S", "Z", "closed"));
+  EXPECT_THAT(later.receive_packets(), IsEmpty());
+}
+
+TEST_F(LoginTest, LoginThatPrecededAWaitingOneLeavesItsOrdersValid) {
+  delay_input_from(Role::kSequencer);
+  start_session("TRADER", 1).disconnect();
+  get_cluster().run_for(50ms);
+  TestClient client = connect_client(make_login("TRADER"));
+  client.send_requests(make_buy(1, 1));
+  get_cluster().run_for(200ms);
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("login 1", "event S", "accepted 1 1"));
+}
+
+/// Expected to fail: arrivals-6 in journal/bugs.
+TEST_F(LoginTest, KnownBugLateReplyKeepsTheOrdersBehindAClientsNextLogin) {
+  get_cluster().run_for(1s);
+  delay_input_from(Role::kSequencer);
+  start_session("TRADER", 1).disconnect();
+  TestClient client = connect_client(make_login("TRADER"));
+  client.send_requests(make_buy(1, 1));
+  delay_acquire_replies();
+  get_cluster().run_for(200ms);
+  get_cluster().set_delay_filter({});
+  const Packets packets = client.receive_packets(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, testing::Contains("accepted 1 1")), "delayed");
+}
+
 /// Expected to fail: arrivals-7 in journal/bugs.
 TEST_F(LoginTest, KnownBugOneOfTwoSimultaneousLoginsKeepsTheAccount) {
   get_cluster().run_for(1s);
@@ -691,10 +736,7 @@ TEST_F(LoginTest, KnownBugOneOfTwoSimultaneousLoginsKeepsTheAccount) {
   get_cluster().run_for(10ms);
   TestClient later = connect_client(make_login("TRADER"), 1);
   get_cluster().run_for(10ms);
-  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind kind) {
-    return source.role == Role::kSequencer && destination == kGateway0 &&
-           kind == MessageKind::kChannel;
-  });
+  delay_acquire_replies();
   get_cluster().run_for(120ms);
   get_cluster().set_delay_filter({});
   get_cluster().run_for(100ms);

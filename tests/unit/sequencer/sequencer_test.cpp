@@ -148,6 +148,22 @@ TEST_F(SequencerTest, LoginTrustsItsWallClockOnlyWithinTheRoundTrip) {
   EXPECT_EQ(log_in(kGatewayB, 1ms), RequestStatus::kOk);
 }
 
+TEST_F(SequencerTest, RestartKeepsTheLoginOrderAndReportsNoGrantAge) {
+  const auto log_in = [&](NodeId gateway, Duration log_time, Duration age = {}) {
+    const LoginAcquireRequest request{.age_us = static_cast<std::uint32_t>(age / 1us),
+                                      .acquire = {.uses_v3_rules = true, .account_id = kAccount}};
+    sequencer_->on_messages(gateway, to_bytes(request), {kNow, LogTime{log_time}});
+    return harness_.take_messages<AcquireReply>(gateway).at(0);
+  };
+  log_in(kGatewayB, 1s);
+  EXPECT_EQ(log_in(kGatewayA, 2s).conflict_age_ms, 999);
+  sequencer_->on_log_time_skipped(1h / 1ms);
+  EXPECT_EQ(log_in(kGatewayB, 1h + 3s, 1010ms).status, RequestStatus::kStaleEpoch);
+  const AcquireReply reply = log_in(kGatewayB, 1h + 3s, 990ms);
+  EXPECT_EQ(reply.status, RequestStatus::kOk);
+  EXPECT_EQ(reply.conflict_age_ms, 0);
+}
+
 TEST_F(SequencerTest, OnlyAnotherClientRaisesThePriorEpochOfAToken) {
   const LoginAcquireRequest login{.acquire = {.account_id = kAccount}};
   const auto log_in = [&](NodeId gateway, std::uint64_t token) {
