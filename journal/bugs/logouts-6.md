@@ -1,6 +1,6 @@
 # logouts-6: a short pause across a day roll closes FIX and library sessions at the gateway
 
-Status: open. The fix of [records-2](records-2.md) caused it, and stays because that bug executed the previous day's orders.
+Status: fixed. The fix of [records-2](records-2.md) caused it.
 
 Found by: a model tester.
 
@@ -12,9 +12,10 @@ Cause: the answer to a balance query in the unread input names the new day, so S
 reject after `S` would name an order id of the new day, so the next unread order closes the session. The FIX adapter
 sends such queries by itself. The test shows this cause; the tester's closes were attributed to it by reading.
 
-Fix: none was implemented. Deferring the query until that input ends needs a bounded queue, and rules for the cancels,
-restating queries and Logout that would pass it. Answering before `S` would make a client count the new day twice.
+Fix: the session defers the queries in that input until it ends. Cancels pass them, as they pass any waiting query. A
+Restated query, the 1,025th query, a Logout or a disconnect submits them first, so queries keep their order and none is
+lost. Answering before `S` would make a client count the new day twice.
 
-Test: `UnreadInputTest.KnownBugOrderBehindABalanceQueryIsRejectedWithoutAClose`, expected to fail.
+Test: `UnreadInputTest.OrderBehindABalanceQueryIsRejectedWithoutAClose` and `QueryIsAnsweredBeforeALogout`.
 
-Cost: none.
+Cost: such a query's answer waits until the gateway has read the session's backlog.

@@ -10,6 +10,8 @@ namespace {
 
 /// A replay continues while the backlog is smaller.
 constexpr std::size_t kMaxReplayBacklogBytes = 64 << 10;
+/// Four for each account of the largest login.
+constexpr std::size_t kMaxDeferredQueryCount = 1024;
 
 /// Fills the fields that Accepted and Replaced share.
 template <typename Message>
@@ -189,6 +191,12 @@ void Session::dispatch_request(const Request& request) {
 }
 
 void Session::dispatch_query(Slot& slot, const ouch::AccountQuery& query) {
+  // An answer can force the start of day, after which no unread order can be rejected.
+  if (has_previous_day_input && is_day_start_due && !query.is_restated &&
+      deferred_queries_.size() < kMaxDeferredQueryCount) {
+    return deferred_queries_.push_back(query);
+  }
+  submit_deferred_queries();
   if (query.is_restated && !query.unsupported_option && slot.recovery) {
     if ((query.execution_cursor || query.is_of_current_day) &&
         slot.recovery->has_replayed_executions()) {
@@ -198,6 +206,12 @@ void Session::dispatch_query(Slot& slot, const ouch::AccountQuery& query) {
     discard_recovery(slot);
   }
   context_.accounts.submit_query(*slot.account, *this, query);
+}
+
+void Session::submit_deferred_queries() {
+  for (const ouch::AccountQuery& query : std::exchange(deferred_queries_, {})) {
+    context_.accounts.submit_query(*slots_[query.account_index].account, *this, query);
+  }
 }
 
 ouch::DecodeResult<> Session::on_request(Bytes message) {
@@ -220,6 +234,7 @@ void Session::on_heartbeat() {
 // The client may have logged in elsewhere, and been told there that its requests are dead. A
 // takeover that completes after that one must not revive them.
 void Session::on_disconnect() {
+  submit_deferred_queries();
   for (const Slot& slot : slots_) {
     if (cancel_on_disconnect_ || !context_.accounts.is_active(*slot.account)) {
       context_.accounts.reject_held_requests(*slot.account);
@@ -267,6 +282,7 @@ void Session::on_market_changed(MarketPhase phase) {
 void Session::end_previous_day_input() {
   has_previous_day_input = false;
   try_report_day_start();
+  submit_deferred_queries();
 }
 
 void Session::try_report_day_start() {

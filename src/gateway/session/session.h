@@ -78,6 +78,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void on_market_changed(MarketPhase phase);
   /// Sends the start of day, if only that input delayed it.
   void end_previous_day_input();
+  /// Submits the queries that wait for the end of that input.
+  void submit_deferred_queries();
   /// Must precede the destruction.
   void close_accounts();
 
@@ -161,6 +163,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   std::vector<std::uint8_t> waiting_indexes_;    // Of the replays that wait for output capacity.
   std::uint64_t day_start_sequence_number_ = 0;  // Of the newest day roll's System Event.
   const char* abort_cause_ = nullptr;
+  std::vector<ouch::AccountQuery> deferred_queries_;
 };
 
 }  // namespace kestrel::gateway

@@ -335,6 +335,9 @@ bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet
 // The session is detached at once. The close waits for its answers, because the client's next login
 // would fence the requests that are still on their way.
 void SessionServer::on_logout_request(Connection& connection) {
+  if (connection.session != nullptr) {
+    connection.session->submit_deferred_queries();
+  }
   if (connection.session == nullptr || !connection.session->has_unanswered_requests()) {
     return close_connection(connection);
   }
@@ -366,6 +369,9 @@ void SessionServer::continue_logout(Connection& connection) {
 }
 
 bool SessionServer::close_with_error(Connection& connection, std::string_view message) {
+  if (connection.session != nullptr) {
+    connection.session->submit_deferred_queries();
+  }
   protocol_error_count_.add();
   append_last_packet(connection, message);
   close_connection(connection);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/gateway/gateway_fixture.h"
 
 namespace kestrel::gateway {
@@ -109,21 +107,39 @@ TEST_F(UnreadInputTest, ResendOfTheSessionsOwnOrderClosesIt) {
 }
 
 TEST_F(UnreadInputTest, OrderBehindAnAnswerOfTheNewDayClosesTheSession) {
+  constexpr int kQueryCount = 1025;  // One more than a session defers.
   TestClient client = start_session();
   roll_day_with_unread_input(client);
-  EXPECT_THAT(
-      client.execute_requests(kBalanceQuery, make_buy(1, 1)),
-      ElementsAre("event S", StartsWith("balance"), HasSubstr("requests were unread"), "closed"));
+  ByteBuffer requests;
+  for (int count = 0; count < kQueryCount; ++count) {
+    ouch::append_packet(requests, kBalanceQuery);
+  }
+  ouch::append_packet(requests, make_buy(1, 1));
+  client.send_bytes(requests);
+  std::vector<testing::Matcher<std::string>> expected{"event S"};
+  expected.insert(expected.end(), kQueryCount, StartsWith("balance"));
+  expected.insert(expected.end(), {HasSubstr("requests were unread"), "closed"});
+  EXPECT_THAT(client.receive_packets(), testing::ElementsAreArray(expected));
 }
 
-TEST_F(UnreadInputTest, KnownBugOrderBehindABalanceQueryIsRejectedWithoutAClose) {
+TEST_F(UnreadInputTest, OrderBehindABalanceQueryIsRejectedWithoutAClose) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 1));
   roll_day_with_unread_input(client);
-  const Packets packets = client.execute_requests(kBalanceQuery, make_buy(2, 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("rejected 2 market_closed", "event S",
-                                                           StartsWith("balance"))),
-                          "requests were unread");
+  EXPECT_THAT(client.execute_requests(kBalanceQuery, make_buy(2, 1), kBalanceQuery),
+              ElementsAre("rejected 2 market_closed", "event S", StartsWith("balance"),
+                          StartsWith("balance")));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(UnreadInputTest, QueryIsAnsweredBeforeALogout) {
+  TestClient client = start_session();
+  roll_day_with_unread_input(client);
+  ByteBuffer packets;
+  ouch::append_packet(packets, kBalanceQuery);
+  soup::append_packet(packets, soup::PacketType::kLogoutRequest);
+  client.send_bytes(packets);
+  EXPECT_THAT(client.receive_packets(), ElementsAre("event S", StartsWith("balance"), "closed"));
 }
 
 TEST_F(UnreadInputTest, OrderBehindAPendingLoginClosesTheSession) {
