@@ -86,6 +86,9 @@ bool Account::try_early_reduction(const ClientRequest& request, RequestPosition 
     holds_.add_blocked_reduction(position, context_.now.monotonic);
     return false;
   }
+  if (order->is_pending_replacement && conflicts_.is_order_named(order->id)) {
+    return false;  // If the Replace is ignored, a held request can reuse its id.
+  }
   return apply_reduction(request, position);
 }
 

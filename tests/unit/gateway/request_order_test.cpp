@@ -226,6 +226,13 @@ TEST_F(RequestOrderTest, IgnoredReplaceLeavesItsIdAndTheLowerOnesFree) {
                           "canceled 100 2 U"));
 }
 
+TEST_F(RequestOrderTest, CancelReachesTheReuseOfACanceledAndIgnoredReplacementId) {
+  TestClient client = start_session();
+  EXPECT_THAT(client.execute_requests(make_immediate_buy(1, 1), make_replace(1, 2, 1),
+                                      make_cancel(2), make_buy(2, 3), make_cancel(2)),
+              ElementsAre("accepted 1 1", "canceled 1 1 I", "accepted 2 3", "canceled 2 3 U"));
+}
+
 TEST_F(RequestOrderTest, AnswerToTheCancelOfAnIgnoredReplaceDoesNotAnswerTheReuseOfItsId) {
   TestClient client = start_session();
   client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol));
