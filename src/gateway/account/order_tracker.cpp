@@ -56,6 +56,7 @@ inline PendingRequest OrderTracker::add_pending_order(const Order& order, Usage 
 inline void OrderTracker::insert_order(const Order& order) {
   orders_.insert(order);
   if (has_side_masks_) [[unlikely]] {
+    ++get_side_count(order);
     index_order(order);
   } else if (orders_.size() >= OrderTable::kMaxPrimarySize) [[unlikely]] {
     build_side_masks();  // Its first mass cancel would scan a larger book.
@@ -67,6 +68,9 @@ inline void OrderTracker::erase_order(const Order& order) {
   if (order.has_unsent_reduction) [[unlikely]] {
     --unbounded_count_;
     --engine_counts_[to_underlying(order.engine_id)].unsent_count;
+  }
+  if (has_side_masks_ && --get_side_count(order) == 0) [[unlikely]] {
+    side_masks_[to_underlying(order.instrument_id)] &= is_buy(order.side) ? kSellMask : ~kSellMask;
   }
   orders_.erase(order.id);
 }
@@ -216,9 +220,11 @@ void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter f
       filter.instrument_id, has_sell_filter ? kSellMask : get_side_mask(filter.side));
   for (std::size_t index = 0; index < context_.engines.size(); ++index) {
     // Mass cancels have no bound, so an overloaded engine gets individual cancels instead. So does
-    // one that is ahead of the client, at which the id would be of the wrong day.
-    if (engines[index] && (context_.engines[index].is_overloaded() || is_ahead_of_client() ||
-                           engine_counts_[index].unsent_count > 0)) {
+    // one that is ahead of the client, at which the id would be of the wrong day, and one whose
+    // answers could be confused with those for the previous day's use of the id.
+    if (engines[index] &&
+        (context_.engines[index].is_overloaded() || is_ahead_of_client() ||
+         engine_counts_[index].unsent_count > 0 || mass_cancels_.contains(request.order_id))) {
       cancel_known_orders(filter, get_oldest_position(), [](const Order&) { return true; });
       engines.reset();
     }
@@ -242,7 +248,7 @@ void OrderTracker::cancel_known_orders(OrderFilter filter, RequestPosition posit
   if (!may_have_orders(filter)) {
     return;
   }
-  side_masks_.clear();
+  std::ranges::fill(side_masks_, 0);
   orders_.visit_entries([&](Order& order) {
     const bool is_selected =
         (filter.instrument_id == kNoInstrument || filter.instrument_id == order.instrument_id) &&
@@ -305,14 +311,26 @@ EngineSet OrderTracker::find_matching_engines(InstrumentId instrument_id, std::u
 
 void OrderTracker::build_side_masks() {
   has_side_masks_ = true;
-  orders_.visit_entries([this](const Order& order) { index_order(order); });
+  side_masks_.clear();
+  side_counts_.clear();
+  orders_.visit_entries([this](const Order& order) {
+    ++get_side_count(order);
+    index_order(order);
+  });
+}
+
+std::uint32_t& OrderTracker::get_side_count(const Order& order) {
+  const std::size_t index = to_underlying(order.instrument_id);
+  if (index >= side_counts_.size()) {
+    side_counts_.resize(index + 1);
+    side_masks_.resize(index + 1);
+  }
+  return side_counts_[index][is_buy(order.side)];
 }
 
 void OrderTracker::index_order(const Order& order) {
   if (has_side_masks_ && order.get_uncanceled_quantity() > 0) {
-    const std::size_t index = to_underlying(order.instrument_id);
-    side_masks_.resize(std::max(side_masks_.size(), index + 1));
-    side_masks_[index] |= get_side_mask(order.get_final_side());
+    side_masks_[to_underlying(order.instrument_id)] |= get_side_mask(order.get_final_side());
   }
 }
 
@@ -325,6 +343,9 @@ inline void OrderTracker::send_or_withhold_report(ClientReport& report) {
     withheld_reject_deadline_ = context_.now.monotonic + context_.config.hold_timeout;
   }
   withheld_rejects_.push_back(report);
+  if (has_previous_day_orders()) {
+    send_withheld_rejects(RejectReason::kMarketClosed);  // It must precede the start of day.
+  }
 }
 
 void OrderTracker::send_withheld_rejects(RejectReason reason) {
@@ -345,17 +366,24 @@ void OrderTracker::on_mass_cancel_answered(const OrderResponse& response) {
   if (entry == mass_cancels_.end()) {
     return;
   }
-  if (response.outcome == Outcome::kRejected) {
-    has_side_masks_ = false;  // They omit the orders that it would have canceled.
-    ClientReport report{.type = ReportType::kRejected,
-                        .code = response.code,
-                        .time = context_.now.wall,
-                        .order_id = response.order_id,
-                        .attributes = entry->second.request.attributes};
-    send_or_withhold_report(report);
-    mass_cancels_.erase(entry);
-  } else if (--entry->second.unanswered_count == 0) {
-    confirm_mass_cancel(entry->second.request);
+  PendingMassCancel& pending = entry->second;
+  const bool is_rejected = response.outcome == Outcome::kRejected;
+  const bool is_last_answer = --pending.unanswered_count == 0;
+  has_side_masks_ &= !is_rejected;  // They omit the orders that it would have canceled.
+  if ((is_rejected || is_last_answer) && !std::exchange(pending.is_reported, true)) {
+    if (is_rejected) {
+      ClientReport report{.type = ReportType::kRejected,
+                          .code = response.code,
+                          .time = context_.now.wall,
+                          .order_id = response.order_id,
+                          .attributes = pending.request.attributes};
+      send_or_withhold_report(report);
+    } else {
+      confirm_mass_cancel(pending.request);
+    }
+    previous_day_count_ -= pending.is_of_previous_day ? 1 : 0;
+  }
+  if (is_last_answer) {
     mass_cancels_.erase(entry);
   }
 }
@@ -533,6 +561,11 @@ void OrderTracker::mark_previous_day_orders(EngineSet engines) {
       ++previous_day_count_;
     }
   });
+  for (auto& [order_id, pending] : mass_cancels_) {
+    if (!pending.is_reported && !std::exchange(pending.is_of_previous_day, true)) {
+      ++previous_day_count_;
+    }
+  }
 }
 
 std::optional<Usage> OrderTracker::get_releasable() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <functional>
@@ -92,7 +93,8 @@ class OrderTracker {
   void expire_withheld_rejects();
   [[nodiscard]] bool has_withheld_rejects() const { return !withheld_rejects_.empty(); }
 
-  /// Marks the orders at `engines`, whose last responses are in flight, as yesterday's.
+  /// Marks the orders at `engines`, whose last responses are in flight, and the unanswered mass
+  /// cancels as yesterday's.
   void mark_previous_day_orders(EngineSet engines);
 
   /// `is_ahead` if an engine has started a day that the gateway's stream has yet to reach.
@@ -144,6 +146,8 @@ class OrderTracker {
   struct PendingMassCancel {
     ClientRequest request;
     std::size_t unanswered_count = 0;
+    bool is_reported = false;  // The first reject is reported at once.
+    bool is_of_previous_day = false;
   };
 
   struct EngineCounts {
@@ -173,6 +177,7 @@ class OrderTracker {
   EngineSet find_matching_engines(InstrumentId instrument_id, std::uint8_t side_mask);
   void build_side_masks();
   void index_order(const Order& order);
+  [[nodiscard]] std::uint32_t& get_side_count(const Order& order);
   void on_mass_cancel_answered(const OrderResponse& response);
   void send_or_withhold_report(ClientReport& report);
 
@@ -200,6 +205,8 @@ class OrderTracker {
   /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that
   /// has sent a mass cancel or has had a large book maintains it.
   std::vector<std::uint8_t> side_masks_;
+  /// Maintained with `side_masks_`: by InstrumentId, the numbers of sells and of buys.
+  std::vector<std::array<std::uint32_t, 2>> side_counts_;
   std::map<OrderId, PendingMassCancel> mass_cancels_;
   std::vector<ClientReport> withheld_rejects_;
   MonotonicTime withheld_reject_deadline_;
