@@ -17,6 +17,7 @@ leader sends that heartbeat at once for barriers and exposure queries.
 
 Test: `test_replaced_sequencer_leader_answers_no_query` and
 `test_reserved_amount_never_comes_from_a_replaced_engine_leader` both got the stale answer without the fix.
-`CurrencyTest.BarrierWaitsForTheAnswerToALaterHeartbeat` checks the rule on a simulated clock. No test covers the backup.
+`FailoverTest.LeaderThatRestartedVotersReplaceConfirmsNoRead` fails with a lease of 50 ms. The random fault simulation
+checks each read too, but its 60 seeds do not catch that lease. No test covers the backup's read.
 
 Cost: A login and a query wait for one more round trip between replicas. `account show` waits 5 ms more for the engines.

@@ -36,6 +36,17 @@ TEST_F(FailoverTest, PausedLeaderIsReplacedAndResumesAsBackup) {
   EXPECT_THAT(get_states(), ElementsAre("backup", "leader", "backup"));
 }
 
+TEST_F(FailoverTest, LeaderThatRestartedVotersReplaceConfirmsNoRead) {
+  isolate_replica(0);
+  kill_replica(1);
+  kill_replica(2);
+  start_missing_replicas();
+  ASSERT_TRUE(run_until_commit(100ms));
+  EXPECT_TRUE(get_replica(0).is_leadership_confirmed(read_clocks(0)));
+  run_for(1s);
+  EXPECT_EQ(stale_read_count, 0);
+}
+
 TEST_F(FailoverTest, CleanStopHandsOverWithoutATimeout) {
   stop_replica(0);
   EXPECT_TRUE(run_until_commit(20ms));

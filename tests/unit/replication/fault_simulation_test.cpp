@@ -173,6 +173,8 @@ TEST(FaultSimulationTest, KeepsEveryCommitAndRecoversLiveness) {
     ++totals[simulation.check_liveness() ? "live_groups" : "blocked_groups"];
     ASSERT_FALSE(HasFailure());
     ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
+    ASSERT_EQ(simulation.group.stale_read_count, 0);
+    totals["reads"] += simulation.group.read_count;
     totals["commands"] += simulation.group.history.size();
     for (const char* name : {"append_stalls", "corruptions", "digest_matches", "elections_won",
                              "failures", "group_restarts", "installed_checkpoints", "recoveries",

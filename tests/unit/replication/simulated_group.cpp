@@ -122,7 +122,20 @@ void SimulatedGroup::run_process(std::uint8_t index) {
   propose_commands(replica, now);
   replica.on_poll(now);
   replica.on_flush(now);
+  answer_read(*hosts[index].process, now);
   route_datagrams(index);
+}
+
+void SimulatedGroup::answer_read(Process& process, ClockReading now) {
+  const LeaderProgress progress = process.replica.get_leader_progress(now);
+  max_leader_view_ = std::max(max_leader_view_, progress.view);
+  process.read_index.add_progress(progress);
+  if (process.read_index.is_confirmed()) {
+    ++read_count;
+    stale_read_count += progress.view < process.min_read_view ? 1 : 0;
+    process.read_index = {};
+    process.min_read_view = max_leader_view_;
+  }
 }
 
 void SimulatedGroup::propose_commands(Replica& replica, ClockReading now) {

@@ -27,6 +27,8 @@ class SimulatedGroup {
     RecordingTransport transport;
     HashChain state_machine;
     Replica replica;
+    ReadIndex read_index;             // A new read begins whenever one is confirmed.
+    std::uint64_t min_read_view = 0;  // It had a leader when the read began.
   };
 
   struct Host {
@@ -96,16 +98,20 @@ class SimulatedGroup {
   std::size_t link_queue_bytes = 2 << 20;
   Duration max_queue_delay{};
   std::uint64_t datagram_count = 0;
+  std::uint64_t read_count = 0;
+  std::uint64_t stale_read_count = 0;
 
  private:
   [[nodiscard]] bool run_until_applied_by(std::ptrdiff_t replica_count, Duration timeout);
   void run_process(std::uint8_t index);
   void propose_commands(Replica& replica, ClockReading now);
+  void answer_read(Process& process, ClockReading now);
   void route_datagrams(std::uint8_t source_index);
 
   std::mt19937_64 random_;
   Duration time_ = 1s;
   std::uint64_t proposal_count_ = 0;
+  std::uint64_t max_leader_view_ = 0;
   std::map<std::string, std::uint64_t> totals_of_ended_processes_;
 };
 
