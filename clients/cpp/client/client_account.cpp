@@ -82,6 +82,9 @@ SubmitResult<> ClientAccount::submit_request(const ouch::CancelOrder& request) {
   ClientOrder* const order = orders_.find_order(request.order_id);
   if (order != nullptr) {
     record_cancel(*order, request.quantity);
+  } else if (request.quantity == 0 && cancel_targets_.contains(request.order_id)) {
+    return submit_request(
+        ouch::CancelOrder{cancel_targets_.at(request.order_id), 0, account_index_});
   } else if (!is_ready()) {
     return tl::unexpected{SubmitError::kNotReady};
   }
@@ -301,6 +304,11 @@ void ClientAccount::erase_pending_request(OrderId order_id) {
     send_pending_reduction(*original, *original);  // See record_cancel.
   }
   orders_.erase_order(*order, failed_replaces_);
+  if (original != nullptr) {
+    for (const ouch::EnterOrder& terms : failed_replaces_) {
+      cancel_targets_[terms.order_id] = original->terms.order_id;
+    }
+  }
 }
 
 void ClientAccount::count_execution(const ouch::Executed& report, std::uint64_t generation_base) {
@@ -313,9 +321,14 @@ void ClientAccount::count_execution(const ouch::Executed& report, std::uint64_t 
 
 void ClientAccount::resolve_failed_replaces() {
   for (const ouch::EnterOrder& terms : failed_replaces_) {
-    listener_.on_order_resolved({.order = terms, .was_unanswered = true});
+    deliver_resolution({.order = terms, .was_unanswered = true});
   }
   failed_replaces_.clear();
+}
+
+void ClientAccount::deliver_resolution(const OrderResolution& resolution) {
+  cancel_targets_.erase(resolution.order.order_id);
+  listener_.on_order_resolved(resolution);
 }
 
 }  // namespace kestrel

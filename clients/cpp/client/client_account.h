@@ -132,6 +132,7 @@ class alignas(64) ClientAccount {
   void erase_pending_request(OrderId order_id);
   void count_execution(const ouch::Executed& report, std::uint64_t generation_base = 0);
   void resolve_failed_replaces();
+  void deliver_resolution(const OrderResolution& resolution);
 
   void buffer_report(const OrderReport& report);
   void buffer_open_order(const ouch::Accepted& report);
@@ -163,6 +164,8 @@ class alignas(64) ClientAccount {
   bool has_unsent_reductions_ = false;                   // Submitted since the last end marker.
   std::vector<ouch::MassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
   std::unique_ptr<Restatement> restatement_;
+  /// For each failed replace whose resolution is undelivered, the order that it leaves open.
+  std::map<OrderId, OrderId> cancel_targets_;
 };
 
 }  // namespace kestrel

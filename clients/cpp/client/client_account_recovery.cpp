@@ -217,7 +217,7 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
   set_execution_cursor(*end_marker.execution_cursor);
   for (const OrderResolution& resolution :
        resolve_orders(restatement->open_orders, end_marker.is_history_unavailable)) {
-    listener_.on_order_resolved(resolution);
+    deliver_resolution(resolution);
   }
   for (const OrderReport& report : restatement->live_reports) {
     std::visit([this](const auto& message) { apply_report(message); }, report);
@@ -276,6 +276,13 @@ std::vector<OrderResolution> ClientAccount::resolve_orders(
       const ClientOrder& original = *orders_.find_order(order->original_order_id);
       order->executed_quantity += original.executed_quantity;
       order->has_ambiguous_execution |= original.has_ambiguous_execution;
+      const OrderId original_id = order->original_order_id;
+      if (open_orders.contains(original_id) &&
+          is_same_order(original, open_orders.at(original_id))) {
+        cancel_targets_[order->terms.order_id] = original_id;
+      } else if (cancel_targets_.contains(original_id)) {
+        cancel_targets_[order->terms.order_id] = cancel_targets_.at(original_id);
+      }
     }
     if (has_executed) {
       resolution.state =

@@ -85,6 +85,9 @@ class Account:
         return request.order_id
 
     def reduce_order(self, request: CancelOrder | ModifyOrder) -> None:
+        if isinstance(request, CancelOrder) and request.quantity == 0:
+            request = CancelOrder(self._table.find_cancel_target(request.order_id),
+                                  account_index=self._index)
         order = self._table.orders.get(request.order_id)
         if order is None:
             self._require_ready()
@@ -125,6 +128,10 @@ class Account:
         self._require_ready()
         self._send_request(AccountQuery(is_balance_query=True, account_index=self._index))
         self._pending_balance_query_count += 1
+
+    def on_events_processed(self) -> None:
+        """The application has seen every event so far."""
+        self._table.failed_replaces.clear()
 
     def on_session_start(self) -> None:
         if self.has_cancel_on_disconnect:
@@ -184,6 +191,7 @@ class Account:
     def _restart_order_ids(self, first_order_id: int) -> None:
         """Automatic ids keep rising, and so stay unique, until half of them are used."""
         self._is_id_restart_due = False
+        self._table.failed_replaces.clear()
         self._min_order_id = first_order_id
         if self.next_order_id >= 2**31:
             self.next_order_id = first_order_id

@@ -109,6 +109,9 @@ class Client:
     def poll_events(self, timeout: float = 0.0) -> list[Event]:
         """Return all undelivered events in order, waiting at most `timeout` for the first."""
         events = self._session.events
+        if not events:
+            for account in self._session.accounts:
+                account.on_events_processed()
         self._process_until(lambda: bool(events), timeout)
         delivered_events = events.copy()
         events.clear()

@@ -54,6 +54,8 @@ class OrderTable:
 
     def __init__(self, account_index: int, emit_event: Callable[[Event], None]) -> None:
         self.orders: dict[int, Order] = {}
+        # The original order id of each replace whose failure the application may not have seen.
+        self.failed_replaces: dict[int, int] = {}
         self._account_index = account_index
         self._emit_event = emit_event
 
@@ -64,6 +66,13 @@ class OrderTable:
                     for order in orders)
                 and any(isinstance(order.pending_request, (ReplaceOrder, MassCancel))
                         for order in orders))
+
+    def find_cancel_target(self, order_id: int) -> int:
+        """Return the id of the order that `order_id` has failed to replace, or else `order_id`."""
+        target_id = order_id
+        while target_id not in self.orders and target_id in self.failed_replaces:
+            target_id = self.failed_replaces[target_id]
+        return target_id if target_id in self.orders else order_id
 
     def insert_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> None:
         if isinstance(request, EnterOrder):
@@ -106,6 +115,7 @@ class OrderTable:
                        is_history_unavailable: bool) -> None:
         """Emit the outcome of each entry, and keep only `restated_orders`."""
         open_orders = {}
+        reused_ids = set()
         for order_id, order in sorted(self.orders.items()):
             request = order.pending_request
             may_have_executed = is_history_unavailable or order.has_ambiguous_execution
@@ -127,6 +137,7 @@ class OrderTable:
             is_open = report is not None and order.matches_report(report)
             # A provisional order's quantities are of another fence, and were never delivered.
             if not is_open and not order.is_provisional:
+                self._record_failed_replace(order)
                 self._emit_event(resolution)
             if report is None:
                 continue
@@ -134,10 +145,20 @@ class OrderTable:
             if is_open:
                 open_orders[order_id].cancel_quantity = order.cancel_quantity
                 open_orders[order_id].modified_side = order.modified_side
+            else:
+                reused_ids.add(order_id)
             self._emit_event(OrderResolution(
                 self._account_index, order_id, ResolvedState.OPEN, report.quantity,
                 report.executed_quantity, is_open and resolution.was_unanswered, report))
         self.orders = open_orders
+        self.failed_replaces = {
+            replace_id: target_id for replace_id in self.failed_replaces
+            if (target_id := self.find_cancel_target(replace_id)) != replace_id
+            and target_id not in reused_ids}
+
+    def _record_failed_replace(self, order: Order) -> None:
+        if isinstance(request := order.pending_request, ReplaceOrder):
+            self.failed_replaces[request.order_id] = request.original_order_id
 
     def _clear_pending_request(self, order: Order) -> None:
         request, order.pending_request = order.pending_request, None
@@ -147,10 +168,12 @@ class OrderTable:
     def _close_order(self, order_id: int) -> Order:
         """Remove the order and, transitively, its pending replaces, which cannot succeed now."""
         order = self.orders.pop(order_id)
+        self._record_failed_replace(order)
         self._clear_pending_request(order)
         failed_ids = order.pending_replace_ids
         while failed_ids:
             failed_id = failed_ids.pop(0)
+            self._record_failed_replace(self.orders[failed_id])
             failed_ids += self.orders.pop(failed_id).pending_replace_ids
             self._emit_event(OrderResolution(self._account_index, failed_id, was_unanswered=True))
         return order

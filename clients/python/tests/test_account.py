@@ -234,3 +234,24 @@ def test_request_between_the_open_and_the_expiry_prevents_the_restart_of_ids():
     account.on_report(Canceled(1, 9))
     with pytest.raises(ValueError, match="below 3"):
         account.submit_request(EnterOrder(1))
+
+
+@pytest.mark.parametrize("is_rejected, restated_price, quantity, expected_order_id", [
+    (True, None, 0, 1), (True, 5, 0, 1), (False, 5, 0, 1), (True, None, 4, 3),
+    (True, 6, 0, 3), (False, 6, 0, 3),  # Another client has reused order id 1.
+])
+def test_cancel_of_an_already_failed_replace_chain(is_rejected, restated_price, quantity,
+                                                   expected_order_id):
+    recorded = RecordedAccount()
+    recorded.account.submit_request(ReplaceOrder(1, 2, 9, 6))
+    recorded.account.submit_request(ReplaceOrder(2, 3, 9, 7))
+    if is_rejected:
+        recorded.account.on_report(Rejected(2))
+    if restated_price:
+        recorded.start_session()
+        recorded.account.on_report(Accepted(1, "S", 9, "A", restated_price, is_restated=True))
+        recorded.send_marker(2, trading_day=1)
+    recorded.requests.clear()
+    recorded.account.reduce_order(CancelOrder(3, quantity))
+    assert recorded.requests == [CancelOrder(expected_order_id, quantity)]
+    assert recorded.account.has_pending_reductions() == (expected_order_id == 1)

@@ -321,3 +321,18 @@ def test_login_that_is_written_at_its_deadline_can_be_answered(addresses, exchan
         assert client.poll_events() == []
     with client:
         assert client.gateway_index == 0
+
+
+@pytest.mark.parametrize("poll_count, is_canceled", [(0, True), (1, True), (2, False)])
+def test_cancel_of_a_replace_with_an_unprocessed_reject_applies_to_the_original_order(
+        client, exchange, poll_count, is_canceled):
+    order_id = open_order(client)
+    replace_id = client.replace_order(order_id, 50, 5)
+    with exchange.lock:
+        exchange.send_report(Rejected(replace_id))
+    open_order(client)  # Reads the Rejected and leaves it queued.
+    for _ in range(poll_count):
+        client.poll_events()
+    client.cancel_order(replace_id)
+    client.log_out()
+    assert ((0, order_id) not in exchange.orders) == is_canceled

@@ -386,5 +386,35 @@ TEST_F(RecoveryTest, OnlyAFullCancelOfARejectedReplaceChainAppliesToTheOriginalO
   }
 }
 
+TEST_F(RecoveryTest, CancelOfAFailedReplaceAppliesToTheOriginalOrderUntilItsResolution) {
+  complete_login();
+  for (const bool is_lost : {false, true}) {
+    for (const bool is_resolved : {false, true}) {
+      const OrderId order_id = open_order();
+      const OrderId first_id = session_.replace_order({order_id, OrderId{}, 50}).value();
+      const OrderId second_id = session_.replace_order({first_id, OrderId{}, 60}).value();
+      const OrderId last_id = session_.replace_order({second_id, OrderId{}, 70}).value();
+      const std::string trigger_event =
+          fmt::format("resolved {} not_live 0/0", is_resolved ? last_id : second_id);
+      recorder_.on_recovery_event = [=, this] {
+        if (recorder_.events.back() == trigger_event) {
+          EXPECT_EQ(session_.cancel_order({last_id}).has_value(), !is_lost || !is_resolved);
+        }
+      };
+      if (is_lost) {
+        start_move(1);
+        restate_order(order_id, 100);
+        receive_end_marker();
+      } else {
+        receive_report(ouch::Rejected{.order_id = first_id});
+      }
+      EXPECT_EQ(std::ranges::count(take_requests(), ouch::Request{ouch::CancelOrder{order_id}}),
+                is_resolved ? 0 : 1);
+      EXPECT_EQ(session_.has_pending_reductions(), !is_resolved);
+      receive_report(ouch::Canceled{.order_id = order_id, .quantity = 100});
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel
