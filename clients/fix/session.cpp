@@ -209,9 +209,7 @@ void Session::on_live_execution(const ouch::Executed& report) {
   if (!tracker_.is_ready()) {
     recovery_executed_quantities_[report.order_id] += report.quantity;
   }
-  if (!tracker_.is_current() || !engine_) {
-    changed_order_ids_.push_back(report.order_id);
-  }
+  changed_order_ids_.push_back(report.order_id);
 }
 
 Quantity Session::get_executed_quantity(const ClientOrder& order) const {

@@ -90,7 +90,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   ClientSession client_;
   RequestHandler request_handler_;
   std::optional<SessionEngine> engine_;
-  // Restated or executed in the current read from the gateway, while the tracker cannot apply that.
+  // Restated or executed in the current read from the gateway. The tracker may apply that much
+  // later.
   std::vector<OrderId> changed_order_ids_;
   // By the reports of an unfinished recovery, which neither the library nor the store has applied.
   std::map<OrderId, Quantity> recovery_executed_quantities_;

@@ -22,4 +22,6 @@ clocks, fail without the fix. `ArrivalEstimatorTest` and `DayStartTimeOfAFastGat
 Cost: One system call per read, and one per connection and round. If input is unread across a roll, a request from the
 day's first 2 ms can get `stale_order`, or from its first 2 s if SendingTime has no fraction. A step of the client's
 clock since its previous message adds to that. As before, a gateway clock that is behind the adapter's dates the roll
-too early by that much, and a wait in the network is not counted.
+too early by that much, and a wait in the network is not counted. With 90 busy sessions and no fault, 60 of 26,351
+requests from the 0.7 s after each `day start` had returned got `stale_order` with whole seconds, all in the first 50 ms.
+With milliseconds, none of 28,586 did.

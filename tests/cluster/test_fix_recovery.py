@@ -12,7 +12,8 @@ import pytest
 from kestrel_client import Executed, parse_price
 from support.cluster import kill_nodes
 from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
-                         make_mass_cancel, make_order, make_status_request, roll_day)
+                         make_mass_cancel, make_order, make_status_request, roll_day,
+                         sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
 from support.waiting import TIMEOUT_SECONDS, wait_for_value, wait_until
@@ -315,6 +316,25 @@ def test_size_reduction_ignores_the_executions_of_the_logins_other_account(fix_a
     cluster.start_nodes()
     connection.skip_to_message(ExecType=5, ClOrdID="b")
     assert open_session(cluster).restated_orders == {1: 5}
+
+
+def test_size_reduction_of_a_slow_reader_counts_an_execution_that_overtakes_it(fix_adapter):
+    cluster = fix_adapter.cluster
+    trade_count = 5000
+    connection = log_on(fix_adapter)
+    # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
+    connection.enter_order("large", OrderQty=trade_count, SecondaryClOrdID="x" * 3000)
+    connection.enter_order("a")
+    connection.enter_order("other", Price=99)
+    seller = open_session(cluster, 2, gateway_index=1)
+    sell_single_shares(seller, trade_count)
+    cluster.gateways[0].pause()
+    seller.execute_order(4, side="S")
+    connection.send_message(make_order("b", MsgType="G", OrigClOrdID="a", OrderQty=4))
+    connection.send_message(make_cancel("c", "other"))  # Ends the hold of the reduction.
+    wait_for_value(lambda: fix_adapter.fetch_metric("fix_requests_total"), 5)
+    cluster.gateways[0].resume()
+    wait_for_empty_book(cluster)
 
 
 @pytest.mark.xfail(reason="fix-stop-drops-cancels: the restarted adapter has no password",
