@@ -290,8 +290,12 @@ ApiResult<> ClusterReader::visit_range(SequenceRange range,
                           lost_range->after + 1, lost_range->last);
   }
   if (fetcher.has_gap()) {
+    // The range of a generation's last file ends with void sequences.
+    const Sequence trimmed = fetcher.get_trimmed_sequence();
+    const auto& last_sequences = context_.genesis.previous_last_sequences;
+    const auto last = std::ranges::find(last_sequences, get_generation(trimmed), get_generation);
     return make_api_error(kNotRetained, "the trade journal no longer has the sequences through {}",
-                          fetcher.get_trimmed_sequence());
+                          last == last_sequences.end() ? trimmed : std::min(trimmed, *last));
   }
   return {};
 }

@@ -26,7 +26,9 @@ class ExportOutput {
 
   Result<> open_file(const DownloadOptions& options) {
     path_ = options.output_path;
-    if (!options.should_resume && std::filesystem::exists(path_)) {
+    std::error_code error;  // An export that was refused has left an empty file.
+    if (!options.should_resume && std::filesystem::exists(path_) &&
+        std::filesystem::file_size(path_, error) != 0) {
       return make_error("{} exists; pass --resume to continue it", path_.native());
     }
     auto stream = open_stream(path_, "ae");

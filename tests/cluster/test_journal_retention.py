@@ -291,3 +291,39 @@ def test_retention_limit_frees_a_full_disk(init_exchange, has_day_starts):
         generate_reports(cluster, 10)
         node.wait_for_metric("stream_last_sequence", RiskDesk(cluster).fetch_last_sequence())
         wait_until(lambda: node.fetch_status()["healthy"], f"the health of {node.name}")
+
+
+def test_journal_command_prints_the_events_of_every_generation(start_exchange):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    sequences = []
+    for _ in range(3):
+        sequences += [desk.fetch_json("account deposit 1 1")["sequence"] for _ in range(2)]
+        start_generation(cluster)
+
+    def list_sequences(*options):
+        directory = cluster.nodes["sequencer-0"].data_directory
+        text = run_kestrel("journal", "trades", directory, "--account-id=1", "--json", *options)
+        return [json.loads(line)["sequence"] for line in text.stdout.splitlines()]
+
+    assert list_sequences("--first", sequences[1], "--last", sequences[4]) == sequences[1:5]
+    assert list_sequences("--first", sequences[2], "--last", sequences[2]) == sequences[2:3]
+    assert list_sequences() == sequences
+
+
+def test_export_continues_after_the_sequence_that_its_refusal_names(start_exchange, tmp_path):
+    cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1")
+    desk = RiskDesk(cluster)
+    generate_reports(cluster, 10_000)
+    desk.apply_action("day end")
+    start_generation(cluster)
+    desk.apply_action("account deposit 1 1")
+    desk.start_day()
+    advance_checkpoints(cluster)
+    pattern = "data/sequencer-?/trades.*-0000000000*"  # The files of generation 0.
+    wait_until(lambda: not list(cluster.directory.glob(pattern)))
+    arguments = ["trades export --output", tmp_path / "trades.csv"]
+    message = desk.run_command(*arguments, expected_exit_code=1).stderr
+    desk.run_command(*arguments, "--after", message.split()[-1])
+    assert desk.run_command("trades export --after", 1 << 48).stdout.startswith(
+        arguments[1].read_text())

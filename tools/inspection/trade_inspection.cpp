@@ -144,19 +144,31 @@ Result<> visit_stream_events(DiskReader& disk, const JournalSelection& selection
   if (generations->empty()) {
     return make_error("no trade journal found; expected the data directory of a sequencer replica");
   }
-  auto reader = TradeJournalReader::open(
-      disk, selection.first ? get_generation(Sequence{*selection.first}) : *generations->rbegin());
-  KESTREL_RETURN_IF_ERROR(reader);
-  const Sequence first{selection.first.value_or(to_underlying(reader->get_first_sequence()))};
-  if (first < reader->get_first_sequence()) {
-    return make_error("the journal starts at {}, after the requested {}",
-                      reader->get_first_sequence(), first);
-  }
-  const Sequence last = std::min(Sequence{selection.last}, reader->get_last_sequence());
-  return visit_events(*reader, {first - 1, last}, [&](const StreamEvent& event) {
+  const auto visit_selected = [&](const StreamEvent& event) {
     const bool is_selected = event.account_id == selection.account_id.value_or(event.account_id);
     return is_selected ? visit_row(describe_event(event)) : Result<>{};
-  });
+  };
+  std::optional<std::uint64_t> requested_first = selection.first;
+  std::uint8_t generation =
+      requested_first ? get_generation(Sequence{*requested_first}) : *generations->begin();
+  while (true) {
+    auto reader = TradeJournalReader::open(disk, generation);
+    KESTREL_RETURN_IF_ERROR(reader);
+    const Sequence first{requested_first.value_or(to_underlying(reader->get_first_sequence()))};
+    if (first < reader->get_first_sequence()) {
+      return make_error("the journal starts at {}, after the requested {}",
+                        reader->get_first_sequence(), first);
+    }
+    const Sequence last = std::min(Sequence{selection.last}, reader->get_last_sequence());
+    KESTREL_RETURN_IF_ERROR(visit_events(*reader, {first - 1, last}, visit_selected));
+    const auto next = generations->upper_bound(generation);
+    if (next == generations->end() ||
+        get_generation_range(*next).after >= Sequence{selection.last}) {
+      return {};
+    }
+    generation = *next;
+    requested_first = to_underlying(get_generation_range(generation).after + 1);
+  }
 }
 
 }  // namespace kestrel
