@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include <algorithm>
+#include <boost/scope_exit.hpp>
 #include <utility>
 
 #include "core/reference_data.h"
@@ -104,6 +105,7 @@ void Client::poll_once(Duration timeout) {
 bool Client::process_events() {
   bool has_event = false;
   is_processing_ = true;
+  BOOST_SCOPE_EXIT_ALL(this) { is_processing_ = false; };
   for (std::size_t count = 0; count < kMaxReadsPerPoll; ++count) {
     // The clock is read first, so that neither a pause nor a slow callback counts as silence.
     const MonotonicTime now = std::chrono::steady_clock::now();
@@ -123,7 +125,6 @@ bool Client::process_events() {
       break;
     }
   }
-  is_processing_ = false;
   return has_event;
 }
 

@@ -190,7 +190,7 @@ void ClientAccount::on_report(const ouch::AccountQueryResponse& report) {
     if (is_recovered()) {
       epoch_ = report.epoch.value_or(epoch_);  // A reinstatement raises it within a session.
     }
-    listener_.on_balance(report);
+    listener_.invoke_callback<&ClientListener::on_balance>(report);
   }
 }
 
@@ -198,7 +198,7 @@ void ClientAccount::apply_report(const ouch::Accepted& report) {
   if (ClientOrder* order = orders_.find_order(report.order_id)) {
     confirm_order(*order, report.state, report.quantity);
   }
-  listener_.on_accepted(report);
+  listener_.invoke_callback<&ClientListener::on_accepted>(report);
   resolve_failed_replaces();
 }
 
@@ -211,7 +211,7 @@ void ClientAccount::apply_report(const ouch::Replaced& report) {
   if (original != nullptr) {
     orders_.erase_order(*original, failed_replaces_);
   }
-  listener_.on_replaced(report);
+  listener_.invoke_callback<&ClientListener::on_replaced>(report);
   resolve_failed_replaces();
 }
 
@@ -223,7 +223,7 @@ void ClientAccount::apply_report(const ouch::Modified& report) {
     order->terms.side = report.side;
     reduce_order(*order, order->open_quantity - std::min(order->open_quantity, report.quantity));
   }
-  listener_.on_modified(report);
+  listener_.invoke_callback<&ClientListener::on_modified>(report);
   resolve_failed_replaces();
 }
 
@@ -234,7 +234,7 @@ void ClientAccount::apply_report(const ouch::Canceled& report) {
   if (ClientOrder* order = orders_.find_order(report.order_id)) {
     reduce_order(*order, report.quantity);
   }
-  listener_.on_canceled(report);
+  listener_.invoke_callback<&ClientListener::on_canceled>(report);
   resolve_failed_replaces();
 }
 
@@ -247,7 +247,7 @@ void ClientAccount::apply_report(const ouch::Executed& report) {
     order->executed_quantity += report.quantity;
     reduce_order(*order, report.quantity);
   }
-  listener_.on_executed(report);
+  listener_.invoke_callback<&ClientListener::on_executed>(report);
   resolve_failed_replaces();
 }
 
@@ -259,13 +259,13 @@ void ClientAccount::apply_report(const ouch::Rejected& report) {
     return;  // A replace whose original order closed first already has its outcome.
   }
   erase_pending_request(report.order_id);
-  listener_.on_rejected(report);
+  listener_.invoke_callback<&ClientListener::on_rejected>(report);
   resolve_failed_replaces();
 }
 
 void ClientAccount::apply_report(const ouch::MassCancelResponse& report) {
   erase_pending_request(report.order_id);
-  listener_.on_mass_cancel_received(report);
+  listener_.invoke_callback<&ClientListener::on_mass_cancel_received>(report);
   resolve_failed_replaces();
 }
 
@@ -328,7 +328,7 @@ void ClientAccount::resolve_failed_replaces() {
 
 void ClientAccount::deliver_resolution(const OrderResolution& resolution) {
   cancel_targets_.erase(resolution.order.order_id);
-  listener_.on_order_resolved(resolution);
+  listener_.invoke_callback<&ClientListener::on_order_resolved>(resolution);
 }
 
 }  // namespace kestrel

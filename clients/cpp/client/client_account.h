@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "client/client_listener.h"
+#include "client/catching_listener.h"
 #include "client/client_order_table.h"
 #include "client/lookup_step.h"
 #include "client/request_writer.h"
@@ -19,7 +19,7 @@ namespace kestrel {
 class alignas(64) ClientAccount {
  public:
   ClientAccount(std::uint8_t account_index, ClientOrderPool& order_pool, RequestWriter& writer,
-                ClientListener& listener)
+                CatchingListener& listener)
       : orders_{order_pool}, writer_{writer}, listener_{listener}, account_index_{account_index} {}
 
   SubmitResult<OrderId> submit_request(ouch::EnterOrder request);
@@ -147,7 +147,7 @@ class alignas(64) ClientAccount {
   // The order path uses only the first two cache lines, which end after execution_counts_.
   ClientOrderTable orders_;
   RequestWriter& writer_;
-  ClientListener& listener_;
+  CatchingListener& listener_;
   OrderId next_order_id_{1};
   OrderId min_order_id_{1};  // Lower than the next only before a day's first request.
   std::uint8_t account_index_;

@@ -159,7 +159,7 @@ void ClientAccount::set_ready(RecoveryOutcome outcome) {
   for (std::size_t index = 0; index < pending_balance_query_count_; ++index) {
     send_balance_query();
   }
-  listener_.on_account_ready(account_index_, outcome);
+  listener_.invoke_callback<&ClientListener::on_account_ready>(account_index_, outcome);
 }
 
 void ClientAccount::buffer_report(const OrderReport& report) {
@@ -256,7 +256,7 @@ void ClientAccount::deliver_missed_executions(const Restatement& restatement,
       count_execution(report, find_cursor_base(report, reports.back(), fence_cursor));
     }
     attribution.attribute_execution(report);
-    listener_.on_executed(report);
+    listener_.invoke_callback<&ClientListener::on_executed>(report);
   }
 }
 

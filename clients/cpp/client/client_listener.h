@@ -41,7 +41,8 @@ enum class ClientStopReason : std::uint8_t {
 [[nodiscard]] const char* get_stop_message(ClientStopReason reason);
 
 /// Receives each report exactly once, across resumes and moves. A callback may submit requests and
-/// call move_to_gateway or log_out; it must not poll or destroy the session.
+/// call move_to_gateway or log_out; it must not poll or destroy the session. Its exception leaves
+/// the session's call after the remaining callbacks, whose own exceptions are dropped.
 class ClientListener {
  public:
   virtual ~ClientListener() = default;

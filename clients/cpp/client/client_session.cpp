@@ -23,7 +23,7 @@ ClientSession::ClientSession(const ClientSessionConfig& config, ClientTransport&
                  "account_count {}", config.account_count);
   accounts_.reserve(config.account_count);
   for (std::size_t index = 0; index < config.account_count; ++index) {
-    accounts_.emplace_back(index, order_pool_, writer_, listener);
+    accounts_.emplace_back(index, order_pool_, writer_, listener_);
   }
 }
 
@@ -125,6 +125,7 @@ void ClientSession::on_data(Bytes bytes, MonotonicTime now) {
     deadline_ = now + config_.silence_timeout;
     is_deadline_extended_ = false;
   }
+  listener_.rethrow_exception();
 }
 
 Bytes ClientSession::prefetch_reports(Bytes bytes) const {
@@ -215,7 +216,7 @@ void ClientSession::on_report(const ouch::SystemEvent& report, MonotonicTime /*n
   if (report.code == ouch::EventCode::kStartOfDay && !is_first_report) {
     std::ranges::for_each(accounts_, &ClientAccount::on_day_start);
   }
-  listener_.on_system_event(report);
+  listener_.invoke_callback<&ClientListener::on_system_event>(report);
 }
 
 template <typename Report>

@@ -151,6 +151,7 @@ class ClientSession {
 
   [[nodiscard]] bool is_connection_stable(MonotonicTime now) const;
 
+  void run_timers(MonotonicTime now);
   void on_timeout(MonotonicTime now);
   void run_requested_transition(MonotonicTime now);
   void open_connection(MonotonicTime now);
@@ -165,7 +166,7 @@ class ClientSession {
 
   ClientSessionConfig config_;
   ClientTransport& transport_;
-  ClientListener& listener_;
+  CatchingListener listener_;
   ClientTap* tap_;
   RequestWriter writer_;
   soup::PacketReader reader_;

@@ -23,9 +23,14 @@ std::size_t select_gateway_offset(const ClientSessionConfig& config, std::size_t
 
 void ClientSession::on_poll(MonotonicTime now) {
   run_requested_transition(now);
-  if (stop_reason_) {
-    return;
+  if (!stop_reason_) {
+    run_timers(now);
+    flush();
   }
+  listener_.rethrow_exception();
+}
+
+void ClientSession::run_timers(MonotonicTime now) {
   if (state_ == State::kLoggingIn && !is_login_written_) {
     // The first poll after the connect may be at the deadline. The gateway needs time to answer.
     flush();
@@ -46,7 +51,6 @@ void ClientSession::on_poll(MonotonicTime now) {
       writer_.append_empty_packet(soup::PacketType::kClientHeartbeat);
     }
   }
-  flush();
 }
 
 // A late call means that this process was paused, perhaps together with its gateway or its network.
@@ -81,6 +85,7 @@ void ClientSession::on_disconnect(MonotonicTime now, std::string_view cause) {
   } else if (state_ != State::kDisconnected) {
     fail_over(cause, now);
   }
+  listener_.rethrow_exception();
 }
 
 /// A connection that ends right after its login counts as a failed attempt, which limits the rate
@@ -116,6 +121,7 @@ void ClientSession::restrict_logins(Epoch epoch) {
       resumable_gateway_index_ != gateway_index_) {
     close_connection("the login in progress has no condition");
     deadline_ = {};
+    listener_.rethrow_exception();
   }
 }
 
@@ -158,7 +164,7 @@ void ClientSession::close_connection(std::string_view cause) {
   is_login_written_ = false;
   writer_.clear();
   transport_.close();
-  listener_.on_connection_closed(gateway_index_, cause);
+  listener_.invoke_callback<&ClientListener::on_connection_closed>(gateway_index_, cause);
 }
 
 void ClientSession::fail_over(std::string_view cause, MonotonicTime now) {
@@ -202,7 +208,7 @@ void ClientSession::stop_session(ClientStopReason reason, std::string_view cause
   has_cancel_on_disconnect_ &= reason != ClientStopReason::kSessionEnded;  // The orders have moved.
   close_connection(cause);
   resumable_gateway_index_.reset();
-  listener_.on_stopped(reason);
+  listener_.invoke_callback<&ClientListener::on_stopped>(reason);
 }
 
 /// A paused gateway may process a login after the client has left, and so take the accounts from
@@ -245,7 +251,7 @@ void ClientSession::on_account_moved(const ouch::Rejected& report, MonotonicTime
   if (std::ranges::all_of(accounts_, &ClientAccount::is_moved)) {
     stop_session(ClientStopReason::kSessionEnded, "another login has taken the accounts");
   } else {
-    listener_.on_rejected(report);
+    listener_.invoke_callback<&ClientListener::on_rejected>(report);
   }
 }
 

@@ -8,7 +8,7 @@
 namespace kestrel {
 
 /// Observes a ClientSession's traffic before any buffering. A `message` is one OUCH message without
-/// its SoupBinTCP header, valid only during the call. No method may call the session.
+/// its SoupBinTCP header, valid only during the call. No method may call the session or throw.
 class ClientTap {
  public:
   virtual ~ClientTap() = default;

@@ -14,6 +14,7 @@ from .messages import (
     CancelOrder, EnterOrder, ExecutionCursor, MassCancel, ModifyOrder, ReplaceOrder,
 )
 from .session import Session, SessionConfig
+from .signals import defer_signals
 from .values import Side, TimeInForce
 
 _EventType = TypeVar("_EventType", bound=Event)
@@ -59,6 +60,7 @@ class Client:
     def gateway_index(self) -> int:
         return self._session.gateway_index
 
+    @defer_signals()
     def enter_order(self, symbol: str, side: Side, quantity: int, price: int, *,
                     time_in_force: TimeInForce = TimeInForce.DAY, client_order_id: str = "",
                     order_id: int = 0, account_index: int = 0) -> int:
@@ -67,6 +69,7 @@ class Client:
             order_id, side, quantity, symbol, price, time_in_force,
             client_order_id=client_order_id, account_index=account_index))
 
+    @defer_signals()
     def replace_order(self, original_order_id: int, quantity: int, price: int, *,
                       time_in_force: TimeInForce = TimeInForce.DAY, client_order_id: str = "",
                       order_id: int = 0, account_index: int = 0) -> int:
@@ -75,23 +78,27 @@ class Client:
             original_order_id, order_id, quantity, price, time_in_force,
             client_order_id=client_order_id, account_index=account_index))
 
+    @defer_signals()
     def cancel_order(self, order_id: int, quantity: int = 0, *, account_index: int = 0) -> None:
         """Reduce the open quantity to `quantity`. Resent across reconnects until it applies."""
         self._get_writable_account(account_index).reduce_order(
             CancelOrder(order_id, quantity, account_index=account_index))
 
+    @defer_signals()
     def modify_order(self, order_id: int, side: Side, quantity: int, *,
                      account_index: int = 0) -> None:
         """As `cancel_order`. It can also change a sell among the sell sides, and keeps priority."""
         self._get_writable_account(account_index).reduce_order(
             ModifyOrder(order_id, side, quantity, account_index=account_index))
 
+    @defer_signals()
     def cancel_orders(self, symbol: str = "", side: Side | None = None, *,
                       account_index: int = 0) -> int:
         """Cancel each matching order. Return the request's id, or 0 if the account is not ready."""
         return self._get_writable_account(account_index).cancel_orders(
             MassCancel(symbol=symbol, side_filter=side, account_index=account_index))
 
+    @defer_signals()
     def query_balance(self, account_index: int = 0) -> None:
         """Request an AccountQueryResponse event with the account's amounts."""
         self._get_writable_account(account_index).query_balance()
@@ -104,7 +111,8 @@ class Client:
             yield
         finally:
             self._session.is_batching = was_batching
-            self._session.flush_output()
+            with defer_signals():
+                self._session.flush_output()
 
     def poll_events(self, timeout: float = 0.0) -> list[Event]:
         """Return all undelivered events in order, waiting at most `timeout` for the first."""
@@ -114,7 +122,7 @@ class Client:
                 account.on_events_processed()
         self._process_until(lambda: bool(events), timeout)
         delivered_events = events.copy()
-        events.clear()
+        del events[:]  # Not a call, after which a signal handler could run.
         return delivered_events
 
     def wait_for_event(self, event_type: type[_EventType], timeout: float = 5.0,
@@ -134,7 +142,9 @@ class Client:
             return False
 
         self._wait_until(find_event, timeout, f"{event_type.__name__} {expected_fields}")
-        return cast(_EventType, events.pop(index))
+        event = cast(_EventType, events[index])
+        del events[index]  # As in `poll_events`.
+        return event
 
     def wait_until_ready(self, timeout: float = 5.0) -> None:
         """Wait until every account accepts orders. Raise TimeoutError or StoppedError."""

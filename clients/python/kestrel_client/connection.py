@@ -47,12 +47,15 @@ class Connection:
         except OSError as error:
             self._record_error(error)
 
-    def read_input(self, timeout: float) -> bytes:
-        """Wait at most `timeout` seconds. Return the available input, or raise OSError."""
+    def wait_for_io(self, timeout: float) -> None:
+        """Wait at most `timeout` seconds until `read_input` or `flush` can make progress."""
         if self._error is None:
             write_event = selectors.EVENT_WRITE if self.output else 0
             self._selector.modify(self._socket, selectors.EVENT_READ | write_event)
             self._selector.select(timeout)
+
+    def read_input(self) -> bytes:
+        """Return the available input, or raise OSError."""
         # A batch grows gradually, because no heartbeat is sent while the application handles it.
         is_prompt = time.monotonic() - self._read_time < _MAX_BATCH_SECONDS
         max_read_count = min(2 * self._read_count, _MAX_READ_COUNT) if is_prompt else 0

@@ -32,7 +32,7 @@ class GatewayProbe:
             return False
         self._connection.flush()
         try:
-            answer = self._connection.read_input(0)
+            answer = self._connection.read_input()
         except OSError:
             self.reset()
             return False

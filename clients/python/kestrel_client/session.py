@@ -12,6 +12,7 @@ from .errors import BackPressureError, DecodeError, StoppedError
 from .events import ConnectionClosed, Event, Stopped, StopReason
 from .messages import Accepted, Rejected, Report, Request, SystemEvent
 from .probe import GatewayProbe
+from .signals import defer_signals
 from .values import RejectReason
 
 
@@ -83,34 +84,30 @@ class Session:
 
     def process_events(self, timeout: float) -> None:
         """Wait at most `timeout` seconds for input or a timer, and handle it."""
-        self.require_running()
-        self._return_to_home_gateway()
-        now = time.monotonic()
-        if self._connection is None:
-            if now < self._deadline:
-                time.sleep(min(timeout, self._deadline - now))
-            else:
+        with defer_signals():
+            self.require_running()
+            self._return_to_home_gateway()
+            now = time.monotonic()
+            if self._connection is None and now >= self._deadline:
                 self._open_connection()
-            return
-        if self._is_logged_in and now >= self._heartbeat_deadline:
-            self._heartbeat_deadline = now + self._config.heartbeat_interval
-            self._send_packet(soup.encode_packet(soup.CLIENT_HEARTBEAT))
+                return
+            if self._is_logged_in and now >= self._heartbeat_deadline:
+                self._heartbeat_deadline = now + self._config.heartbeat_interval
+                self._send_packet(soup.encode_packet(soup.CLIENT_HEARTBEAT))
         if self._is_logged_in:
             timeout = min(timeout, self._heartbeat_deadline - now)
-        was_login_written = self._connection.has_written
-        self._transfer_data(self._connection, min(timeout, self._deadline - now))
-        if self._connection is not None and self._connection.has_written and not was_login_written:
-            # The first poll after the connect may be at the deadline. The answer needs time.
-            answer_timeout = min(self._config.silence_timeout, self._config.login_timeout)
-            self._deadline = max(self._deadline, time.monotonic() + answer_timeout)
-        # `now` precedes the read, so a pause of this process does not count as silence.
-        if self._connection is not None and now >= self._deadline:
-            self._on_timeout(now)
+        timeout = max(0.0, min(timeout, self._deadline - now))
+        if (connection := self._connection) is None:
+            time.sleep(timeout)
+        else:
+            connection.wait_for_io(timeout)
+            self._process_connection(connection, now)
 
     def flush_output(self) -> None:
         if self._connection is not None and self._is_logged_in and not self.is_batching:
             self._connection.flush()
 
+    @defer_signals()
     def move_to_gateway(self, gateway_index: int) -> None:
         if not 0 <= gateway_index < len(self._addresses):
             raise IndexError(f"gateway_index {gateway_index} is not below {len(self._addresses)}")
@@ -120,6 +117,7 @@ class Session:
         self._failure_count = 0
         self._stop_reason = None
 
+    @defer_signals()
     def log_out(self) -> None:
         if self._stop_reason is None:
             self.is_batching = False
@@ -143,6 +141,20 @@ class Session:
             self._connection.output += packet
             self.flush_output()
 
+    @defer_signals()
+    def _process_connection(self, connection: Connection, now: float) -> None:
+        """`now` precedes the read, so a pause of this process does not count as silence."""
+        if connection is not self._connection:
+            return  # A signal handler has closed it.
+        was_login_written = connection.has_written
+        self._transfer_data(connection)
+        if self._connection is not None and connection.has_written and not was_login_written:
+            # The first poll after the connect may be at the deadline. The answer needs time.
+            answer_timeout = min(self._config.silence_timeout, self._config.login_timeout)
+            self._deadline = max(self._deadline, time.monotonic() + answer_timeout)
+        if self._connection is not None and now >= self._deadline:
+            self._on_timeout(now)
+
     def _on_timeout(self, now: float) -> None:
         """A late call means that this process was paused, perhaps together with its gateway."""
         silence_timeout = self._config.silence_timeout
@@ -153,9 +165,9 @@ class Session:
             timeout_name = "silence_timeout" if self._is_logged_in else "login_timeout"
             self._fail_over(f"{timeout_name} expired")
 
-    def _transfer_data(self, connection: Connection, timeout: float) -> None:
+    def _transfer_data(self, connection: Connection) -> None:
         try:
-            data = connection.read_input(timeout)
+            data = connection.read_input()
             connection.flush()
             for packet in self._reader.read_packets(data):
                 self._on_packet(*packet)

@@ -1,4 +1,7 @@
+import itertools
 import os
+import selectors
+import signal
 import socket
 import subprocess
 import sys
@@ -336,3 +339,55 @@ def test_cancel_of_a_replace_with_an_unprocessed_reject_applies_to_the_original_
     client.cancel_order(replace_id)
     client.log_out()
     assert ((0, order_id) not in exchange.orders) == is_canceled
+
+
+@pytest.fixture(params=[signal.SIGINT, signal.SIGTERM])
+def signal_number(request):
+    """A signal whose handler raises KeyboardInterrupt."""
+    previous_handler = signal.signal(request.param, signal.default_int_handler)
+    yield request.param
+    signal.signal(request.param, previous_handler)
+
+
+def test_interrupt_at_any_call_loses_no_event_and_reuses_no_order_id(client, exchange,
+                                                                     signal_number):
+    def on_call(frame, event, argument):
+        # CPython runs signal handlers at these two events. A finalizer would drop the exception.
+        if (event in ("call", "c_return") and frame.f_globals.get("__package__") == "kestrel_client"
+                and next(call_indexes) == interrupt_index):
+            signal.raise_signal(signal_number)
+
+    exchange.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    order_id = client.enter_order("AB", Side.BUY, 999_999, 5)
+    events = [client.wait_for_event(Accepted)]
+    for interrupt_index in itertools.count():
+        exchange.execute_order(order_id, 1)
+        call_indexes = itertools.count()
+        try:
+            sys.setprofile(on_call)
+            client.cancel_order(client.enter_order("CD", Side.BUY, 1, 5))
+            events += client.poll_events(30)
+            break
+        except KeyboardInterrupt:
+            pass
+        finally:
+            sys.setprofile(None)
+        assert exchange.orders[0, open_order(client)].symbol == "AB"
+        assert signal.getsignal(signal_number) is signal.default_int_handler
+        events += client.poll_events()
+
+    assert next(call_indexes) <= interrupt_index, "the last signal raised no exception"
+    open_order(client)
+    events += client.poll_events()
+    assert [event for event in events if isinstance(event, Executed)] == exchange.executions
+    assert client.get_execution_cursor() == {1: len(exchange.executions)}
+
+
+def test_signal_is_not_deferred_during_a_wait(client, signal_number, monkeypatch):
+    def interrupt_select(selector, timeout):
+        signal.raise_signal(signal_number)
+        pytest.fail("the signal was deferred")
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(selectors.DefaultSelector, "select", interrupt_select)
+        client.poll_events(30)

@@ -13,6 +13,6 @@ def test_reads_grow_only_while_the_application_polls_often(monkeypatch):
         sizes_kib = []
         for interval in [1] * 8 + [3]:
             now += interval
-            sizes_kib.append(len(connection.read_input(0)) >> 10)
+            sizes_kib.append(len(connection.read_input()) >> 10)
         connection.close()
     assert sizes_kib == [64, 128, 256, 512, 1024, 2048, 4096, 4096, 64]

@@ -416,5 +416,24 @@ TEST_F(RecoveryTest, CancelOfAFailedReplaceAppliesToTheOriginalOrderUntilItsReso
   }
 }
 
+TEST_F(RecoveryTest, ExceptionFromACallbackDiscardsNoReport) {
+  complete_login();
+  const OrderId order_id = open_order();
+  recorder_.on_recovery_event = [] { throw std::runtime_error{"callback failed"}; };
+  ByteBuffer packets;
+  for (const Quantity quantity : {1, 2}) {
+    ouch::append_packet(packets, ouch::Executed{.order_id = order_id, .quantity = quantity});
+  }
+  EXPECT_THROW(session_.on_data(packets, now_), std::runtime_error);
+  EXPECT_EQ(take_events(), (Events{"executed 1 x1", "executed 1 x2"}));
+  EXPECT_EQ(session_.get_execution_cursor(0), ouch::ExecutionCursor{2});
+
+  start_move(1);
+  restate_order(order_id, 94);
+  receive_execution(order_id, 3, /*is_restated=*/true);
+  EXPECT_THROW(receive_end_marker({2, 1}), std::runtime_error);
+  EXPECT_EQ(take_events(), (Events{"executed 1 x3", "resolved 1 open 94/6", "ready"}));
+}
+
 }  // namespace
 }  // namespace kestrel
