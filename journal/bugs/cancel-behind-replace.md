@@ -12,7 +12,8 @@ Cause: Only the Replace's outcome says which order the Cancel closes: a Cancel o
 succeeds, and one of the replacement if it fails. An immediate replacement can also execute before either.
 
 Fix: None. Sending the Cancel first gave wrong outcomes (K10, leads-7). Refusing the Replace after 50 ms was tried, and
-refused valid orders at every leader change (login-is-no-outage, stall-timeout).
+refused valid orders at every leader change (login-is-no-outage, stall-timeout). Canceling at once when both orders have a
+Cancel was considered and not built: the Replace would be ignored, although one at a time it is answered and can execute.
 
 Test: `RequestOrderTest.KnownBugCancelDoesNotWaitForAHeldReplace`.
 

@@ -1,6 +1,6 @@
 # initiators-8: the market open closes a busy session that was resumed long before
 
-Status: open. 22a83c2 has it too.
+Status: open; no fix keeps the promise that no resend enters the new day. 22a83c2 has it too.
 
 Found by: a model tester.
 
@@ -18,6 +18,11 @@ Fix: None. Four rules were considered, and none was implemented, because each le
 - A query as the end of the resends: an unanswered query may itself be resent, ahead of an order.
 - A new UserRefNum as their end: it may be the resend of a lost request, and further resends may follow, also of other
   accounts' orders that have executed.
+
+No other rule can do better. A client that paces the resends of requests that were lost with its old connection sends the
+same bytes at the same times as this one, so the gateway must treat both alike. It can accept the next order, which breaks
+the promise, or refuse every order until a heartbeat, which stops the busy client for good. Only a close lets both
+continue. A new UserRefNum of every account would rule out a second execution, but not a first one on the wrong day.
 
 Test: `PlainClientTest.KnownBugBusySessionSurvivesAnOpenLongAfterItsResume`.
 
