@@ -14,7 +14,6 @@ Keeping only one replica's segments was tried, and did not help.
 
 Fix: The reader opens each directory once, and takes 256 entries in a poll.
 
-Test: `RetainingDiskReaderTest.OpensAFileWithoutListingTheDirectory`. Only the 60 s run of docs/performance.md covers
-the number of entries in a poll.
+Test: `RetainingDiskReaderTest.OpensAFileWithoutListingTheDirectory` and `EngineLogReaderTest.PollReads256Entries`.
 
 Cost: None.

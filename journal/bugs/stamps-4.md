@@ -11,7 +11,8 @@ Clients' rings and the queue of the background UDP receiver had the same fault.
 
 Fix: the loop reads the clock after it has taken each datagram, and after each read of a client's ring, as it does for TCP.
 
-Test: `RingEventLoopTest.ReadsTheClockForEachDatagramOfABatch` and `ReadsTheClockForEachClientOfABatch`.
+Test: `RingEventLoopTest.ReadsTheClockForEachDatagramOfABatch` and `ReadsTheClockForEachClientOfABatch`, and
+`EventLoopTest.ReadsTheClockForEachUdpDatagramOfABatch`.
 
 Cost: one more reading of the time-stamp counter for each datagram or ring client after the first of a batch. The effect
 on throughput was not measured.

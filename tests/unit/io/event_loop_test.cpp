@@ -64,6 +64,15 @@ class EventLoopTest : public testing::TestWithParam<IdleMode> {
     thread_.join();
   }
 
+  void expect_clock_reading_per_datagram() {
+    constexpr int kDatagramCount = 4;
+    for (int count = 0; count < kDatagramCount; ++count) {
+      send_text(*engine_, kGateway, "response");
+    }
+    engine_->flush();
+    expect_clock_reading_per_input(kDatagramCount);
+  }
+
   TestNetwork network_;
   Metrics metrics_;
   std::unique_ptr<NetworkTransport> gateway_ = network_.open_node(kGateway);
@@ -140,6 +149,10 @@ TEST_P(EventLoopTest, ExecutesTasksOnItsThreadUntilStopped) {
   EXPECT_THAT(receive_texts(*engine_, 1), testing::ElementsAre("stopped"));
 }
 
+TEST_P(EventLoopTest, ReadsTheClockForEachUdpDatagramOfABatch) {
+  expect_clock_reading_per_datagram();
+}
+
 class RingEventLoopTest : public EventLoopTest {
  protected:
   RingEventLoopTest() : EventLoopTest{TransportKind::kSharedMemory} {}
@@ -148,12 +161,7 @@ class RingEventLoopTest : public EventLoopTest {
 INSTANTIATE_TEST_SUITE_P(, RingEventLoopTest, testing::Values(IdleMode::kYield));
 
 TEST_P(RingEventLoopTest, ReadsTheClockForEachDatagramOfABatch) {
-  constexpr int kDatagramCount = 4;
-  for (int count = 0; count < kDatagramCount; ++count) {
-    send_text(*engine_, kGateway, "response");
-  }
-  engine_->flush();
-  expect_clock_reading_per_input(kDatagramCount);
+  expect_clock_reading_per_datagram();
 }
 
 TEST_P(RingEventLoopTest, ReadsTheClockForEachClientOfABatch) {
