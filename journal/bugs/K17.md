@@ -1,6 +1,6 @@
 # K17: the audit record could lack an action or its outcome
 
-Status: partly fixed
+Status: fixed
 
 Found by: a model tester.
 
@@ -14,18 +14,18 @@ Fix: Every admin node looks up the unknown attempts of all files at the sequence
 It also reserves 256 KiB, which it releases to write its last records at a clean stop. A kill's records that its
 disk has not taken are also written to `/dev/shm`, from where the next process recovers them. `down` keeps that file.
 
-Open: A kill must not wait for a disk, so its record is lost if no admin disk takes it and its host then loses power.
-The kill itself is in the account's history. No rule at the admin nodes can keep the record, because the fault leaves
-them no durable medium. Two changes elsewhere were examined, and neither was built:
+That file does not outlast a power loss. A confirmed kill shows that two sequencer disks work, so a record that no admin
+disk takes is also sent to each sequencer replica over HTTP. The replica appends it to an audit file of its own, which
+admin nodes, backups and new generations copy. Storing it in the replicated state would have needed a new message, table
+and checkpoint format, and a row rebuilt from the stream would have no operator, reason or request id.
 
-- The sequencer could store it. Its requests and outcomes have a fixed size without the operator and the reason, and its
-  log is trimmed, so that takes a new message, replicated table and checkpoint format.
-- An admin node could rebuild the row from the stream. That has no operator, reason, request id or time, and the node
-  cannot tell a lost row from one that only an unreachable peer has.
+A kill must not wait for a disk, so it waits only 100 ms for that copy too. The row is still lost if no disk of any admin
+node or sequencer replica has taken it when their hosts lose power.
 
 Test: `test_outcome_is_recorded_after_its_admin_node_crashed` and
 `test_clean_stop_records_a_kill_on_a_full_disk` in tests/cluster/test_audit_record.py.
 `test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_crashes` fails without the file in `/dev/shm`.
-`test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power` is expected to fail.
+`test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power` fails without the sequencers' copy.
 
-Cost: Audit format 3, two datagram kinds, and two background reads of the audit files at each start.
+Cost: Audit format 3, two datagram kinds, and two background reads of the audit files at each start. Each admin
+node asks each sequencer replica for its files every 2 s, and `audit list` waits up to 1 s for one that hangs.

@@ -55,6 +55,9 @@ bool ActionAttempt::check_attempt_record() {
   }
   if (*status || endpoint_.is_kill_switch()) {
     audit_.spool_record(record_, file_size_);
+    if (!*status && !audit_.check_local_disk()) {
+      fallback_number_ = audit_.get_fallback_sender().send_record(record_);
+    }
     deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
     step_ = &ActionAttempt::check_reply;
     send_submission();
@@ -97,8 +100,14 @@ bool ActionAttempt::check_outcome_record() {
   if (!copies) {
     return false;
   }
+  step_ = nullptr;
   if (endpoint_.is_kill_switch() && find_attempt_identity(record_)) {
     audit_.spool_record(record_, file_size_);
+    if (copies->count == 0 || fallback_number_ > 0) {
+      fallback_number_ = audit_.get_fallback_sender().send_record(record_);
+      deadline_ = read_clocks().monotonic + kKillSwitchAuditTimeout;
+      step_ = &ActionAttempt::check_fallback_record;
+    }
   }
   if (copies->count == 1) {
     spdlog::warn("only one disk has {}: {}", format_json(record_), copies->error_message);
@@ -108,6 +117,13 @@ bool ActionAttempt::check_outcome_record() {
   if (copies->count == 0 && result_ && !endpoint_.is_kill_switch()) {
     result_ =
         make_api_error(kOutcomeUnknown, "cannot record the outcome: {}", copies->error_message);
+  }
+  return true;
+}
+
+bool ActionAttempt::check_fallback_record() {
+  if (!audit_.get_fallback_sender().is_stored(fallback_number_) && !has_timed_out()) {
+    return false;
   }
   step_ = nullptr;
   return true;

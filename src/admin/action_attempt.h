@@ -13,7 +13,8 @@ namespace kestrel::admin {
 /// engine, so no number of waiting actions delays a kill switch.
 ///
 /// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
-/// Only the kill switch proceeds without that; its records are spooled until a disk accepts them.
+/// Only the kill switch proceeds without that; its records are spooled until a disk accepts them,
+/// and go to the sequencer replicas if no admin disk does.
 class ActionAttempt {
  public:
   /// `record` describes the request, with an unknown outcome.
@@ -31,6 +32,7 @@ class ActionAttempt {
   bool check_attempt_record();
   bool check_reply();
   bool check_outcome_record();
+  bool check_fallback_record();
 
   void run_handler();
   void send_submission();
@@ -45,7 +47,8 @@ class ActionAttempt {
   Step step_ = &ActionAttempt::record_attempt;
   MonotonicTime deadline_;  // Of `step_`.
   std::uint64_t record_number_ = audit_.get_store().allocate_number();
-  std::uint64_t file_size_ = 0;  // After this attempt's newest record.
+  std::uint64_t file_size_ = 0;        // After this attempt's newest record.
+  std::uint64_t fallback_number_ = 0;  // Of the newest record for the sequencer replicas, or 0.
   ApiResult<Json> result_;
   RequestKey key_;
   Submission submission_;

@@ -11,8 +11,6 @@
 namespace kestrel::admin {
 namespace {
 
-constexpr const char* kSizesPath = "/internal/v1/audit-sizes";
-constexpr const char* kLinesPath = "/internal/v1/audit-lines";
 constexpr WorkerPool kPeerPool{4};
 constexpr std::size_t kMaxLinesBytes = 2 * AuditStore::kChunkSize;
 constexpr Duration kPollInterval = 2s;
@@ -60,6 +58,12 @@ Result<> fetch_lines(const Deployment& deployment, const NodeConfig& peer, const
 
 }  // namespace
 
+HttpResponse serve_audit_lines(const AuditStore& store, const HttpRequest& request) {
+  auto lines = store.read_lines(request.get_query_value("file"), parse_offset(request));
+  return lines ? HttpResponse{200, std::move(*lines), {{"Content-Type", "application/jsonl"}}}
+               : make_error_response(404, lines.error().message);
+}
+
 Result<> copy_audit_files(const Deployment& deployment, const NodeConfig& peer, AuditStore& store) {
   return fetch_lines(
       deployment, peer, [&] { return store.get_file_sizes(); },
@@ -86,10 +90,9 @@ void AuditMirror::add_routes(HttpRouter& router) {
     return make_json_response(200, store_.get_file_sizes());
   };
   const auto read_lines = [this](const ReceivedRequest& request) {
-    auto lines = store_.read_lines(request.get_query_value("file"), parse_offset(request));
-    needs_repair_ = needs_repair_ || !lines;
-    return lines ? HttpResponse{200, std::move(*lines), {{"Content-Type", "application/jsonl"}}}
-                 : make_error_response(404, lines.error().message);
+    HttpResponse response = serve_audit_lines(store_, request);
+    needs_repair_ = needs_repair_ || response.status != 200;
+    return response;
   };
   const auto copy_lines = [this](const ReceivedRequest& request) {
     const auto result =
@@ -104,6 +107,7 @@ void AuditMirror::add_routes(HttpRouter& router) {
 
 void AuditMirror::start_threads() {
   recover_spooled_records();
+  fallback_sender_.start_threads();
   threads_.emplace_back([this](const std::stop_token& stop_token) {
     keep_copy_current(local_, [this] { return store_.sync_own_file(); }, stop_token);
   });
@@ -170,6 +174,16 @@ std::vector<std::string> AuditMirror::copy_from_peers() {
     }
   }
   return failed_names;
+}
+
+void AuditMirror::copy_from_sequencers() {
+  const auto deployment = cluster_.load_current_deployment();
+  std::vector<std::jthread> threads;
+  for (const NodeConfig& node : deployment->nodes) {
+    if (node.id.role == Role::kSequencer) {
+      threads.emplace_back([&] { std::ignore = copy_audit_files(*deployment, node, store_); });
+    }
+  }
 }
 
 void AuditMirror::repair_files(const std::stop_token& stop_token) {
@@ -244,6 +258,7 @@ void AuditMirror::poll_peers(const std::stop_token& stop_token) {
   MonotonicTime repair_time;
   while (!stop_token.stop_requested()) {
     copy_from_peers();
+    copy_from_sequencers();
     if (needs_repair_ && read_clocks().monotonic >= repair_time) {
       repair_files(stop_token);
       repair_time = read_clocks().monotonic + kRepairInterval;

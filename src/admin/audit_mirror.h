@@ -6,6 +6,7 @@
 #include <optional>
 #include <thread>
 
+#include "admin/audit_fallback.h"
 #include "admin/audit_spool.h"
 #include "admin/audit_store.h"
 #include "admin/cluster_access.h"
@@ -13,7 +14,13 @@
 
 namespace kestrel::admin {
 
-/// Appends to `store` what the running admin node `peer` has and it lacks.
+inline constexpr const char* kSizesPath = "/internal/v1/audit-sizes";
+inline constexpr const char* kLinesPath = "/internal/v1/audit-lines";
+
+/// Answers a GET of kLinesPath.
+[[nodiscard]] HttpResponse serve_audit_lines(const AuditStore& store, const HttpRequest& request);
+
+/// Appends to `store` what the running node `peer` has and it lacks.
 [[nodiscard]] Result<> copy_audit_files(const Deployment& deployment, const NodeConfig& peer,
                                         AuditStore& store);
 /// Reads every line that `peer` has. A corrupt one is an error, and makes `peer` start its repair.
@@ -54,10 +61,13 @@ class AuditMirror {
 
   /// Copies what is missing. Returns the names of the peers for which that failed.
   std::vector<std::string> copy_from_peers();
+  /// Likewise from the sequencer replicas that answer.
+  void copy_from_sequencers();
   /// Reads every file, and replaces corrupt lines with those of a peer.
   void repair_files(const std::stop_token& stop_token = {});
 
   [[nodiscard]] AuditStore& get_store() const { return store_; }
+  [[nodiscard]] FallbackSender& get_fallback_sender() { return fallback_sender_; }
 
  private:
   /// The progress of one disk's copy of this process's file.
@@ -84,6 +94,7 @@ class AuditMirror {
   AuditStore& store_;
   ClusterAccess& cluster_;
   const NodeId node_id_;
+  FallbackSender fallback_sender_{cluster_};
   std::atomic<bool> needs_repair_ = true;  // No call of repair_files has left every file intact.
 
   std::mutex mutex_;  // Guards the members below.

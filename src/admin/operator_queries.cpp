@@ -47,6 +47,7 @@ ApiResult<Json> list_audit_records(Call& call) {
     filter["account_id"] = *account_id;
   }
   const std::vector<std::string> unreachable_names = call.get_audit().copy_from_peers();
+  call.get_audit().copy_from_sequencers();
   // The extra record shows whether the limit omits any.
   auto records = call.get_audit().get_store().read_records(filter, limit + 1);
   if (!records) {

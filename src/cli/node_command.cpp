@@ -54,6 +54,7 @@ Result<> run_node_with_disk(NodeRuntime& runtime) {
   } else if constexpr (std::is_same_v<NodeType, SequencerNode>) {
     add_log_position_route(runtime, node->get_replica());
     add_repair_routes(runtime, *node);
+    admin::add_audit_fallback(runtime);
     if (const unsigned generation = runtime.get_context().genesis.generation; generation > 0) {
       KESTREL_RETURN_IF_ERROR(record_generation(runtime.get_deployment(), generation));
     } else if (const auto record = read_highest_generation(runtime.get_deployment());

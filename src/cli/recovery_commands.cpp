@@ -1,6 +1,7 @@
 #include "cli/recovery_commands.h"
 
 #include "cli/cluster_command.h"
+#include "cluster/audit_files.h"
 #include "cluster/backup.h"
 #include "cluster/generation_record.h"
 #include "cluster/journal_carryover.h"
@@ -123,6 +124,7 @@ Result<> derive_generation(const LocalCluster& cluster, const GenerationOptions&
       check_generation_is_known(deployment, genesis->generation, options.min_generation));
   KESTREL_RETURN_IF_ERROR(check_consent(options, state->next_genesis));
 
+  KESTREL_RETURN_IF_ERROR(collect_fallback_records(cluster, state->sources).map(print_warnings));
   const fs::path voided_path =
       deployment.get_directory() /
       fmt::format("voided-executions.generation-{}.csv", genesis->generation);

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import kill_nodes, run_kestrel
+from support.recovery import restore_backup, start_new_generation
 from support.risk_desk import RiskDesk
 from support.small_disk import SmallDisk
 from support.waiting import wait_for_value, wait_until
@@ -102,13 +103,20 @@ def test_clean_stop_records_a_kill_on_a_full_disk(init_exchange):
         assert "applied" in list_outcomes(desk)
 
 
-def kill_account_without_admin_disks(cluster):
+def kill_account_without_admin_disks(cluster, has_fallback=False):
     """Return the kill's sequence, after a crash of every admin node."""
     admins = cluster.get_nodes("admin")
     for node in admins:
         wait_until((node.data_directory / "reserved-space").exists)
         shutil.rmtree(node.data_directory)
+    if not has_fallback:  # Only the spool can then keep the record.
+        for node in cluster.get_nodes("sequencer"):
+            (node.data_directory / "audit").symlink_to("missing/directory")
     sequence = RiskDesk(cluster).fetch_json("account kill 1 --reason runaway")["sequence"]
+    if has_fallback:  # The kill itself waits only 100 ms for a slow disk.
+        wait_until(lambda: any(f'"sequence":{sequence},' in path.read_text() for path in
+                               cluster.directory.glob("data/sequencer-*/audit/*.jsonl")),
+                   "the outcome at a sequencer replica")
     kill_nodes(admins)
     return sequence
 
@@ -166,14 +174,25 @@ def test_backup_by_root_reads_only_the_spools_of_the_cluster_owner(start_exchang
     assert "runaway" in path.read_text()
 
 
-@pytest.mark.xfail(reason="K17: a kill proceeds without a disk, and memory does not outlast power",
-                   strict=True)
-def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(start_exchange):
+@pytest.mark.parametrize("procedure", ["up", "backup", "new-generation"])
+def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(
+        start_exchange, tmp_path, procedure):
     cluster = start_exchange("replication.durability=fsync")
-    kill_account_without_admin_disks(cluster)
+    sequence = kill_account_without_admin_disks(cluster, has_fallback=True)
     cluster.run_command("down", "--force")
-    cluster.start_nodes()
-    assert "applied" in list_outcomes(RiskDesk(cluster))
+    if procedure == "backup":
+        cluster.run_command("backup", tmp_path / "backup")
+        restore_backup(cluster, tmp_path / "backup")
+    elif procedure == "new-generation":
+        start_new_generation(cluster, "--generation=1")
+    for _ in range(2):  # A restart adds no row.
+        cluster.start_nodes()
+        records = [record for record in RiskDesk(cluster).fetch_audit_records()
+                   if record["sequence"]]
+        assert {(record["sequence"], record["arguments"]["reason"])
+                for record in records} == {(sequence, "runaway")}
+        assert [record["outcome"] for record in records].count("applied") <= 1
+        cluster.run_command("down")
 
 
 def test_list_says_whether_its_limit_omits_rows(start_exchange):

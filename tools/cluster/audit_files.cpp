@@ -113,7 +113,10 @@ Result<> copy_node_files(const LocalCluster& cluster, const NodeConfig& node,
       cluster.is_local_node(node.id) && !list_data_files(node.data_directory).empty();
   fs::create_directories(directory);
   if (is_on_this_host) {
-    for (const fs::path& path : list_audit_files(node.data_directory)) {
+    const fs::path source = node.id.role == Role::kSequencer
+                                ? admin::get_fallback_directory(node.data_directory)
+                                : node.data_directory;
+    for (const fs::path& path : list_audit_files(source)) {
       copy_regular_file(path, directory / path.filename());
     }
   }
@@ -203,6 +206,8 @@ Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
       if (node.id.role == Role::kAdmin &&
           !copy_node_files(cluster, node, sources.emplace_back(staging_path / name))) {
         unread_names.push_back(name);
+      } else if (node.id.role == Role::kSequencer) {  // Each replica has the same records.
+        std::ignore = copy_node_files(cluster, node, sources.emplace_back(staging_path / name));
       }
     }
     KESTREL_RETURN_IF_ERROR(merge_audit_files(sources, destination));
@@ -219,6 +224,30 @@ Result<std::vector<std::string>> copy_audit_record(const LocalCluster& cluster,
     }
     std::this_thread::sleep_for(kRetryInterval);
   }
+}
+
+Result<std::vector<std::string>> collect_fallback_records(const LocalCluster& cluster,
+                                                          std::span<const SourceSummary> sources) {
+  const auto& node_ids = cluster.get_local_nodes();
+  const auto admin_id = std::ranges::find(node_ids, Role::kAdmin, &NodeId::role);
+  std::vector<std::string> warnings;
+  for (const SourceSummary& source : sources) {
+    const fs::path directory = admin::get_fallback_directory(source.directory);
+    if (list_audit_files(directory).empty()) {
+      continue;
+    }
+    if (admin_id == node_ids.end()) {
+      warnings.push_back(
+          fmt::format("this host has no admin node: copy the files in {} to an admin node's data "
+                      "directory before it starts",
+                      directory.string()));
+      continue;
+    }
+    const std::array directories{directory,
+                                 cluster.get_deployment().find_node(*admin_id)->data_directory};
+    KESTREL_RETURN_IF_ERROR(merge_audit_files(directories, directories.back()));
+  }
+  return warnings;
 }
 
 AuditedRequests read_audited_requests(std::span<const fs::path> directories) {

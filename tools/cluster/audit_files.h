@@ -5,6 +5,7 @@
 
 #include "cluster/journal_tail.h"
 #include "cluster/local_cluster.h"
+#include "cluster/surviving_state.h"
 
 // The audit record in backups and new generations. File system errors are exceptions.
 
@@ -15,12 +16,17 @@ namespace kestrel {
 [[nodiscard]] Result<> merge_audit_files(std::span<const std::filesystem::path> sources,
                                          const std::filesystem::path& destination);
 
-/// Merges all admin nodes' files and this host's spools into `destination`. A record may be on one
-/// disk only, so if a node cannot be read, it fails unless the others have the outcome of every
-/// action of `requests`. Returns the names of such nodes.
+/// Merges all nodes' audit files and this host's spools into `destination`. A record may be on one
+/// disk only, so if an admin node cannot be read, it fails unless the others have the outcome of
+/// every action of `requests`. Returns the names of such nodes.
 [[nodiscard]] Result<std::vector<std::string>> copy_audit_record(
     const LocalCluster& cluster, std::span<const CompletedRequest> requests,
     const std::filesystem::path& destination);
+
+/// Gives a stopped admin node of this host the audit files in the sequencer directories `sources`,
+/// which a new generation archives. Without such a node, returns what the operator must copy.
+[[nodiscard]] Result<std::vector<std::string>> collect_fallback_records(
+    const LocalCluster& cluster, std::span<const SourceSummary> sources);
 
 /// Skips missing directories and corrupt lines.
 [[nodiscard]] AuditedRequests read_audited_requests(
