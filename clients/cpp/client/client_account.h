@@ -68,8 +68,8 @@ class alignas(64) ClientAccount {
   /// executions twice, or be taken for the answer to a later balance query. Nor may a request
   /// be resent into a later trading day, or in an order that changes its outcome.
   [[nodiscard]] bool is_resumable() const {
-    return is_recovered() && pending_balance_query_count_ == 0 && !has_previous_day_requests_ &&
-           !orders_.has_order_dependent_requests();
+    return is_recovered() && pending_balance_query_count_ == 0 &&
+           !orders_.has_previous_day_entries() && !orders_.has_order_dependent_requests();
   }
   [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
   /// The gateway has reported that another session has the account.
@@ -158,7 +158,6 @@ class alignas(64) ClientAccount {
   std::size_t pending_balance_query_count_ = 0;
   Epoch epoch_{};                  // The newest known to be this client's; 0 if unknown.
   std::uint32_t trading_day_ = 0;  // Of the table's orders; 0 if unknown.
-  bool has_previous_day_requests_ = false;
   bool is_moved_ = false;
   bool needs_day_executions_ = false;                    // Ignored once there is a cursor.
   bool has_unsent_reductions_ = false;                   // Submitted since the last end marker.

@@ -51,7 +51,6 @@ void ClientAccount::on_session_start(bool must_cancel_orders) {
     }
   }
   state_ = State::kRecovering;
-  has_previous_day_requests_ = false;
   is_moved_ = false;
   restatement_ = std::make_unique<Restatement>();
   writer_.append_request(ouch::AccountQuery{.account_index = account_index_,
@@ -81,11 +80,12 @@ void ClientAccount::on_day_start() {
   trading_day_ += trading_day_ != 0 ? 1 : 0;
   // An unanswered request may have reached the gateway after the open, and used its id today.
   // An open order only occupies its id until its expiry, which a query's answer can overtake.
-  is_id_restart_due_ = std::ranges::all_of(orders_.get_sorted_orders(), [](const auto* order) {
-    return order->state == ClientOrder::State::kOpen;
-  });
-  has_previous_day_requests_ = orders_.get_order_count() > 0;
-  if (!has_previous_day_requests_) {
+  is_id_restart_due_ = true;
+  for (ClientOrder* order : orders_.get_sorted_orders()) {
+    is_id_restart_due_ &= order->state == ClientOrder::State::kOpen;
+    order->may_precede_open = true;
+  }
+  if (orders_.get_order_count() == 0) {
     restart_order_ids(OrderId{1});
   }
 }

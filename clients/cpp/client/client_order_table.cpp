@@ -31,6 +31,7 @@ void ClientOrderTable::insert_order(const ClientOrder& order) {
 void ClientOrderTable::confirm_order(ClientOrder& order) {
   unlink_replace(order);
   order.state = ClientOrder::State::kOpen;
+  order.may_precede_open = false;
 }
 
 void ClientOrderTable::erase_order(ClientOrder& order,
@@ -82,6 +83,13 @@ bool ClientOrderTable::has_pending_reductions() const {
   entries_.visit_entries([&](const Entry& entry) {
     is_found = is_found || pool_.orders[entry.pool_index].has_pending_reduction();
   });
+  return is_found;
+}
+
+bool ClientOrderTable::has_previous_day_entries() const {
+  bool is_found = false;
+  entries_.visit_entries(
+      [&](const Entry& entry) { is_found |= pool_.orders[entry.pool_index].may_precede_open; });
   return is_found;
 }
 

@@ -24,6 +24,7 @@ struct ClientOrder {
   OrderId first_replace_id{};
   OrderId next_replace_id{};
   bool has_ambiguous_execution = false;  // A restated one may be of another order with this id.
+  bool may_precede_open = false;         // Older than System Event S, and not accepted after it.
 
   [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
   [[nodiscard]] bool has_pending_reduction() const {
@@ -90,6 +91,7 @@ class ClientOrderTable {
   /// Counts numbered requests without a reply, and cancels that have yet to take effect.
   [[nodiscard]] std::size_t count_unanswered_requests() const;
   [[nodiscard]] bool has_pending_reductions() const;
+  [[nodiscard]] bool has_previous_day_entries() const;
   /// Returns whether a side change is pending beside a Replace or Mass Cancel, whose outcome
   /// depends on which came first.
   [[nodiscard]] bool has_order_dependent_requests() const;

@@ -48,13 +48,12 @@ class Account:
         self._min_order_id = 1  # Lower than the next only before a day's first request.
         self._epoch = 0  # The newest known to be this client's; 0 if unknown.
         self._trading_day = 0  # Of the table's orders; 0 if unknown.
-        self._has_previous_day_requests = False
         self._is_id_restart_due = False  # Waits for the previous day's orders to close.
 
     def is_resumable(self) -> bool:
         """A resume resends requests. A query has no id; a resend must keep its outcome."""
         return (self.is_ready and not self.is_unfenced and self._pending_balance_query_count == 0
-                and not self._has_previous_day_requests
+                and not any(order.may_precede_open for order in self._table.orders.values())
                 and not self._table.has_order_dependent_requests())
 
     def can_move_without_loss(self) -> bool:
@@ -140,7 +139,6 @@ class Account:
                 order.cancel_quantity = 0
         self._restatement = _Restatement()
         self.is_moved = False
-        self._has_previous_day_requests = False
         self._send_request(AccountQuery(
             is_restated=True, execution_cursor=self.execution_cursor, account_index=self._index))
 
@@ -167,8 +165,9 @@ class Account:
         # An open order only occupies its id until its expiry, which a query's answer can overtake.
         self._is_id_restart_due = not any(
             order.pending_request for order in self._table.orders.values())
-        self._has_previous_day_requests = bool(self._table.orders)
-        if not self._has_previous_day_requests:
+        for order in self._table.orders.values():
+            order.may_precede_open = True
+        if not self._table.orders:
             self._restart_order_ids(1)
 
     def on_report(self, report: Report) -> None:

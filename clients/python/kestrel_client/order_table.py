@@ -27,6 +27,7 @@ class Order:
     pending_replace_ids: list[int] = field(default_factory=list)
     is_provisional: bool = False  # Known only from a restatement that has not been delivered.
     has_ambiguous_execution: bool = False  # A restated one may be of another order with this id.
+    may_precede_open: bool = False  # Older than System Event S, and not accepted after it.
 
     def has_pending_reduction(self) -> bool:
         return (self.cancel_quantity < self.open_quantity
@@ -95,6 +96,7 @@ class OrderTable:
             return
         if isinstance(report, (Accepted, Replaced)):
             self._clear_pending_request(order)
+            order.may_precede_open = False
             order.open_quantity = report.quantity if report.state == "L" else 0
             if isinstance(report, Replaced):
                 original = self._close_order(report.original_order_id)

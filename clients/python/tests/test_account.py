@@ -255,3 +255,17 @@ def test_cancel_of_an_already_failed_replace_chain(is_rejected, restated_price, 
     recorded.account.reduce_order(CancelOrder(3, quantity))
     assert recorded.requests == [CancelOrder(expected_order_id, quantity)]
     assert recorded.account.has_pending_reductions() == (expected_order_id == 1)
+
+
+@pytest.mark.parametrize("reports", [
+    [Canceled(1, 9), Accepted(2, "S", 9, "A", 5)], [Rejected(2), Canceled(1, 9)],
+])
+def test_resumes_once_every_entry_that_crossed_the_open_is_answered_or_closed(reports):
+    account = RecordedAccount().account
+    account.submit_request(EnterOrder(2, Side.SELL, 9, "A", 5))
+    account.on_day_start()
+    account.submit_request(EnterOrder(3))
+    for report in reports:
+        assert not account.is_resumable()
+        account.on_report(report)
+    assert account.is_resumable()

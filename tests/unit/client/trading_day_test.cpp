@@ -85,5 +85,17 @@ TEST_F(ClientTradingDayTest, RequestBetweenTheOpenAndTheExpiryPreventsTheRestart
   EXPECT_FALSE(session_.enter_order({order_id}));
 }
 
+TEST_F(ClientTradingDayTest, ResumesOnceEveryEntryThatCrossedTheOpenIsAnsweredOrClosed) {
+  const OrderId expired_id = open_order();
+  const OrderId accepted_id = enter_order();
+  receive_report(ouch::SystemEvent{});
+  receive_report(ouch::Canceled{.order_id = expired_id, .quantity = 100});
+  receive_report(ouch::Accepted{.order_id = accepted_id, .quantity = 100});
+  ASSERT_TRUE(session_.cancel_order({accepted_id}));
+  enter_order();
+  drop_connection();
+  EXPECT_EQ(transport_.login->session_name, kSessionName);
+}
+
 }  // namespace
 }  // namespace kestrel
