@@ -93,10 +93,10 @@ class Client:
 
     @defer_signals()
     def cancel_orders(self, symbol: str = "", side: Side | None = None, *,
-                      account_index: int = 0) -> int:
+                      order_id: int = 0, account_index: int = 0) -> int:
         """Cancel each matching order. Return the request's id, or 0 if the account is not ready."""
         return self._get_writable_account(account_index).cancel_orders(
-            MassCancel(symbol=symbol, side_filter=side, account_index=account_index))
+            MassCancel(order_id, symbol=symbol, side_filter=side, account_index=account_index))
 
     @defer_signals()
     def query_balance(self, account_index: int = 0) -> None:

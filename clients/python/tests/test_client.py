@@ -15,7 +15,7 @@ from mock_gateway import PASSWORD, MockExchange, MockGateway
 from kestrel_client import (
     Accepted, AccountQueryResponse, AccountReady, Canceled, Client, ConnectionClosed, Executed,
     NotReadyError, OrderResolution, Rejected, RejectReason, ResolvedState, SessionConfig, Side,
-    Stopped, StoppedError, StopReason, UnknownOrderError, soup,
+    Stopped, StoppedError, StopReason, SystemEvent, UnknownOrderError, soup,
 )
 from kestrel_client.connection import Connection
 from kestrel_client.probe import GatewayProbe
@@ -391,3 +391,13 @@ def test_signal_is_not_deferred_during_a_wait(client, signal_number, monkeypatch
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
         patch.setattr(selectors.DefaultSelector, "select", interrupt_select)
         client.poll_events(30)
+
+
+def test_mass_cancel_at_the_open_can_take_an_explicit_id(client, exchange):
+    client.cancel_order(client.enter_order("AB", Side.BUY, 100, 5, order_id=5000))
+    client.wait_for_event(Canceled)
+    with exchange.lock:
+        exchange.send_report(SystemEvent(code="S"))
+    client.wait_for_event(SystemEvent)
+    assert client.cancel_orders(order_id=1) == 1
+    assert client.enter_order("AB", Side.BUY, 100, 5, order_id=2) == 2
