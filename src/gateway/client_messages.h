@@ -11,6 +11,9 @@
 
 namespace kestrel::gateway {
 
+/// Above it, order ids must be consecutive, so that no single id exhausts the day's series.
+inline constexpr OrderId kMaxSparseOrderId{4'000'000'000};
+
 enum class RequestType : std::uint8_t {
   // These use up `order_id`.
   kEnter,

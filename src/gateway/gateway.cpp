@@ -163,7 +163,8 @@ gateway::Account& Gateway::open_account(AccountId account_id, gateway::ClientAdd
 
 bool Gateway::has_other_owner(AccountId account_id, Epoch epoch) {
   const Account* const account = accounts_.find_current(account_id);
-  return account != nullptr && account->get_epoch() != epoch;
+  return account != nullptr && account->get_client().sink != nullptr &&
+         account->get_epoch() != epoch;
 }
 
 void Gateway::close_account(Account& account) {

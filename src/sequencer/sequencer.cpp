@@ -27,6 +27,7 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   state_.save_state(checkpoint);
   last_logins_.save_state(checkpoint);
   client_tokens_.save_state(checkpoint);
+  session_epochs_.save_state(checkpoint);
   suspended_owners_.save_state(checkpoint);
   admin_.save_state(checkpoint);
 }
@@ -35,6 +36,7 @@ void Sequencer::load_state(Bytes& checkpoint) {
   state_.load_state(checkpoint);
   last_logins_.load_state(checkpoint);
   client_tokens_.load_state(checkpoint);
+  session_epochs_.load_state(checkpoint);
   suspended_owners_.load_state(checkpoint);
   admin_.load_state(checkpoint);
 }
@@ -43,6 +45,7 @@ void Sequencer::load_v1_state(Bytes& checkpoint) {
   state_.load_v1_state(checkpoint);
   last_logins_ = {};
   client_tokens_ = {};
+  session_epochs_ = {};
   suspended_owners_.load_state(checkpoint);
   admin_.load_v1_state(checkpoint);
   send_market_data_to_engines();
@@ -179,7 +182,12 @@ TokenAcquireReply Sequencer::acquire_for_login(GatewayId gateway_id,
                         .tag = request.acquire.tag}};
   }
   const Sequence sequence = state_.get_last_sequence() + 1;
-  AcquireReply reply = acquire_account(gateway_id, request.acquire);
+  AcquireRequest acquire = request.acquire;
+  if (const auto ledger = state_.find_ledger(acquire.account_id);
+      ledger && session_epochs_.is_newest_session(*ledger, acquire.expected_epoch)) {
+    acquire.expected_epoch = {};  // Unlike a renewal, a login restates what its client has missed.
+  }
+  AcquireReply reply = acquire_account(gateway_id, acquire);
   const bool is_granted = reply.status == RequestStatus::kOk;
   if (!is_granted && reply.status != RequestStatus::kAccountKilled) {
     return {.acquire = reply};
@@ -208,6 +216,7 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
     reply.status = RequestStatus::kAccountKilled;
     if (is_login) {
       suspended_owners_.on_login(*ledger, gateway_id);
+      session_epochs_.erase_epoch(request.account_id);
     }
   } else {
     suspended_owners_.on_grant(request.account_id);
@@ -221,6 +230,9 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
     reply.previous_sequence = ledger->last_sequence;
     reply.grant_sequence = state_.publish_event(event);
     grant_count_.add();
+    if (request.uses_v3_rules && !request.is_sessionless) {
+      session_epochs_.set_epoch(request.account_id, change.epoch);
+    }
   }
   return reply;
 }

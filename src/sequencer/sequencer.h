@@ -7,6 +7,7 @@
 #include "sequencer/client_tokens.h"
 #include "sequencer/exchange_state.h"
 #include "sequencer/last_logins.h"
+#include "sequencer/session_epochs.h"
 #include "sequencer/suspended_owners.h"
 
 namespace kestrel {
@@ -57,6 +58,7 @@ class Sequencer final : public Service {
   ExchangeState state_;
   LastLogins last_logins_;
   ClientTokens client_tokens_;
+  SessionEpochs session_epochs_;
   SuspendedOwners suspended_owners_;
   AdminProcessor admin_;
   NodeId command_peer_;

@@ -10,6 +10,7 @@ from kestrel_client.messages import (
     Accepted, AccountQuery, AccountQueryResponse, CancelOrder, Rejected,
 )
 
+from support.cluster import run_kestrel
 from support.session import RawSession, get_credentials, open_session, send_login
 from support.waiting import sleep_until
 
@@ -112,3 +113,21 @@ def test_later_login_on_an_older_connection_keeps_the_account(start_exchange, ha
     earlier.expect_packet(soup.END_OF_SESSION)
     later.send_requests(AccountQuery())
     later.expect_report(AccountQueryResponse)
+
+
+@pytest.mark.parametrize("gateway_index", [0, 1])
+@pytest.mark.parametrize("commands", [[("withdraw", 1, 1)], [("kill", 1), ("reinstate", 1)]])
+def test_conditional_login_ignores_epochs_without_a_session(start_exchange, commands,
+                                                            gateway_index):
+    cluster = start_exchange()
+    session = open_session(cluster)
+    session.send_requests(AccountQuery(is_balance_query=True))
+    position = soup.SessionPosition("IFEPOCH", session.expect_report(AccountQueryResponse).epoch)
+    cluster.gateways[0].kill()
+    cluster.start_nodes()
+    for command in commands:
+        run_kestrel("account", *command, "--config", cluster.directory)
+    session = send_login(cluster, 1, gateway_index, position)
+    session.expect_login()
+    session.send_requests(AccountQuery(is_balance_query=True))
+    assert session.expect_report(AccountQueryResponse).epoch >= position.sequence_number + 2

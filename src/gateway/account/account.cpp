@@ -8,9 +8,6 @@
 namespace kestrel::gateway {
 namespace {
 
-/// Above it, order ids must be consecutive, so that no single id exhausts the day's series.
-constexpr OrderId kMaxSparseOrderId{4'000'000'000};
-
 /// A Mass Cancel waits for every fence reply, because any engine may have seen its id. This long
 /// after the first reply, it goes ahead at the engines that have replied.
 constexpr Duration kFenceReplyTimeout = 250ms;

@@ -85,6 +85,10 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
     awaits_executed_order_id_ = false;
     highest_order_id_ = std::max(highest_order_id_, order_id);
   }
+  /// The session rejected `order_id` today, before it had this account.
+  void mark_order_id_used(OrderId order_id) {
+    highest_order_id_ = std::max(highest_order_id_, order_id);
+  }
   [[nodiscard]] bool awaits_executed_order_id() const { return awaits_executed_order_id_; }
   void discard_ledger() { ledger_ = {}; }
   /// Starts a new series of order ids, unless that day has started already.

@@ -154,6 +154,9 @@ void Session::dispatch_request(const Request& request) {
       open_accounts(context_.estimate_request_terms(*this));
     }
     if (request.account_index >= slots_.size()) {
+      if constexpr (!kIsQuery) {
+        record_unbound_id(request.account_index, convert_request(request));
+      }
       // The account's binding may be among the missing events.
       return reject_request(request, context_.accounts.has_stream_gap()
                                          ? RejectReason::kStreamGap
@@ -272,6 +275,7 @@ void Session::on_market_changed(MarketPhase phase) {
         flush_recovery(slot);
       }
     }
+    max_unbound_ids_.clear();
     is_day_start_due = true;
     try_report_day_start();
   } else {
@@ -407,6 +411,14 @@ void Session::continue_replays() {
   }
 }
 
+void Session::record_unbound_id(std::size_t account_index, const ClientRequest& request) {
+  if (request.type < RequestType::kCancel && request.order_id <= kMaxSparseOrderId &&
+      !is_day_start_due && !has_previous_day_input) {
+    OrderId& max_id = max_unbound_ids_[account_index];
+    max_id = std::max(max_id, request.order_id);
+  }
+}
+
 void Session::open_accounts(const LoginTerms& terms) {
   const Login& login = *context_.reference_data.find_login(username);
   const std::size_t account_count = expected_epoch_ == Epoch{} ? login.account_ids.size() : 1;
@@ -420,6 +432,10 @@ void Session::open_accounts(const LoginTerms& terms) {
     slot.account = &context_.accounts.open_account(login.account_ids[index],
                                                    {this, static_cast<std::uint8_t>(index)},
                                                    cancel_on_disconnect_, terms);
+    if (const auto entry = max_unbound_ids_.extract(index)) {
+      slot.max_received_id = entry.mapped();
+      context_.accounts.mark_order_id_used(*slot.account, entry.mapped());
+    }
     if (mode_ == RecoveryMode::kPlain) {
       context_.accounts.replay_day(*slot.account, *this);
     }

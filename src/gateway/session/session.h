@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -130,6 +131,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void reject_request(const auto& request, RejectReason reason);
   /// `request` has an order id, and was unread at the market open.
   void refuse_previous_day_request(const Slot& slot, const auto& request);
+  /// Keeps a resend of the rejected `request` from being accepted once `account_index` is bound.
+  void record_unbound_id(std::size_t account_index, const ClientRequest& request);
   /// Takes the accounts of the login that this session does not have yet.
   void open_accounts(const LoginTerms& terms);
   void on_account_moved(std::size_t account_index);
@@ -164,6 +167,8 @@ class Session final : public Client, public ListHook<DirtyTag> {
   std::uint64_t day_start_sequence_number_ = 0;  // Of the newest day roll's System Event.
   const char* abort_cause_ = nullptr;
   std::vector<ouch::AccountQuery> deferred_queries_;
+  /// Today's highest rejected id for each UserRefIdx without a slot.
+  std::map<std::size_t, OrderId> max_unbound_ids_;
 };
 
 }  // namespace kestrel::gateway

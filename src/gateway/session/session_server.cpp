@@ -338,7 +338,8 @@ void SessionServer::on_logout_request(Connection& connection) {
   if (connection.session != nullptr) {
     connection.session->submit_deferred_queries();
   }
-  if (connection.session == nullptr || !connection.session->has_unanswered_requests()) {
+  if (connection.session == nullptr || (!connection.session->has_unanswered_requests() &&
+                                        !connection.session->has_moved_account())) {
     return close_connection(connection);
   }
   while (write_output(connection)) {

@@ -310,7 +310,7 @@ TEST_F(IntradayChangeTest, NewLoginGainsAccountsAndEndsWhenDisabled) {
               ElementsAre("rejected 1 account_not_authorized"));
   change_reference_data(EventType::kAccountBound,
                         AccountBinding{.username = credential.username, .account_id = kAccountId});
-  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1), make_buy(2, 1)), ElementsAre("accepted 2 1"));
   credential.is_enabled = false;
   change_reference_data(EventType::kCredentialChanged, credential);
   EXPECT_THAT(client.receive_packets(), ElementsAre("Z", "closed"));

@@ -279,6 +279,43 @@ TEST_F(LoginTest, UnknownAccountIndexIsNotFinalDuringAStreamGap) {
   EXPECT_THAT(client.execute_requests(order), ElementsAre("rejected 1 stream_gap"));
 }
 
+TEST_F(LoginTest, RejectBeforeABindingUsesUpItsOrderId) {
+  TestClient client = start_session("LARGE");
+  const auto send_order = [&](std::uint32_t order_id) {
+    ouch::EnterOrder order = make_buy(order_id, 1);
+    order.account_index = 1;
+    return client.execute_requests(order);
+  };
+  EXPECT_THAT(send_order(5), ElementsAre("rejected 5 account_not_authorized"));
+  EXPECT_THAT(send_order(UINT32_MAX), ElementsAre(StartsWith("rejected")));
+  bind_account("LARGE");
+  EXPECT_THAT(send_order(5), IsEmpty());
+  EXPECT_THAT(client.execute_requests(ouch::AccountQuery{.account_index = 1}),
+              ElementsAre("next 6"));
+  EXPECT_THAT(send_order(6), ElementsAre("accepted 6 1"));
+}
+
+TEST_F(LoginTest, MarketOpenFreesAnOrderIdThatWasRejectedBeforeABinding) {
+  TestClient client = start_session("LARGE");
+  ouch::EnterOrder order = make_buy(1, 1);
+  order.account_index = 1;
+  EXPECT_THAT(client.execute_requests(order), ElementsAre("rejected 1 account_not_authorized"));
+  for (const MarketPhase phase : {MarketPhase::kClosing, MarketPhase::kOpen}) {
+    change_reference_data(EventType::kMarketChanged, MarketState{.phase = phase});
+  }
+  bind_account("LARGE");
+  EXPECT_THAT(client.execute_requests(order), ElementsAre("event E", "event S", "accepted 1 1"));
+}
+
+TEST_F(LoginTest, LogoutReportsThatOneAccountHasMoved) {
+  TestClient broker = start_session("BROKER");
+  start_session("TRADER", 1);
+  EXPECT_THAT(broker.execute_requests(make_cancel(1)), IsEmpty());
+  send_logout(broker);
+  EXPECT_THAT(broker.receive_packets(),
+              ElementsAre(StartsWith("+a request before the logout"), "closed"));
+}
+
 TEST_F(LoginTest, ClosedConnectionTakesNoAccount) {
   TestClient owner = start_session("TRADER", 1);
   TestClient abandoned = connect_client(make_login("TRADER"));

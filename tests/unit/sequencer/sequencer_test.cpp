@@ -164,6 +164,31 @@ TEST_F(SequencerTest, RestartKeepsTheLoginOrderAndReportsNoGrantAge) {
   EXPECT_EQ(reply.conflict_age_ms, 0);
 }
 
+TEST_F(SequencerTest, OnlyAnotherSessionFailsAConditionalLogin) {
+  const auto log_in = [&](NodeId gateway, Epoch expected_epoch) {
+    send_message(gateway, LoginAcquireRequest{.acquire = {.uses_v3_rules = true,
+                                                          .account_id = kAccount,
+                                                          .expected_epoch = expected_epoch}});
+    return harness_.take_messages<AcquireReply>(gateway).at(0).status;
+  };
+  EXPECT_EQ(log_in(kGatewayA, {}), RequestStatus::kOk);
+  send_message(kGatewayB, AcquireRequest{.is_sessionless = true,
+                                         .uses_v3_rules = true,
+                                         .account_id = kAccount,
+                                         .expected_epoch = Epoch{2}});
+  harness_.confirm_messages(kGatewayB);
+  // The first session has missed the reports of epoch 3, so it cannot continue.
+  EXPECT_EQ(acquire_account(kGatewayA, Epoch{2}).status, RequestStatus::kStaleEpoch);
+  EXPECT_EQ(log_in(kGatewayA, Epoch{4}), RequestStatus::kStaleEpoch);
+  EXPECT_EQ(log_in(kGatewayA, Epoch{2}), RequestStatus::kOk);
+  EXPECT_EQ(log_in(kGatewayB, Epoch{2}), RequestStatus::kStaleEpoch);
+
+  send_request(1, {.account_id = kAccount, .type = EventType::kAccountKilled});
+  confirm_all_commands();
+  EXPECT_EQ(log_in(kGatewayA, {}), RequestStatus::kAccountKilled);
+  EXPECT_EQ(log_in(kGatewayB, Epoch{4}), RequestStatus::kStaleEpoch);
+}
+
 TEST_F(SequencerTest, OnlyAnotherClientRaisesThePriorEpochOfAToken) {
   const LoginAcquireRequest login{.acquire = {.account_id = kAccount}};
   const auto log_in = [&](NodeId gateway, std::uint64_t token) {
