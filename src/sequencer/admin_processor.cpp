@@ -292,6 +292,10 @@ void AdminProcessor::complete_request(NodeId peer, CompletedRequest request,
 
 void AdminProcessor::complete_active_request(RequestStatus status, std::size_t refused_index) {
   active_->outcome.status = status;
+  if (active_->batch[0].request_hour != CyclicHour{}) {  // Earlier logs replay unchanged.
+    active_->outcome.request_date =
+        request_log_.select_storage_date(active_->outcome, get_date(active_->time));
+  }
   complete_request(active_->peer, active_->outcome, refused_index);
   end_active_request();
 }

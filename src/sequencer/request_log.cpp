@@ -53,6 +53,13 @@ RequestStatus RequestLog::check_new_id(const CompletedRequest& request, bool is_
                                                    : RequestStatus::kRequestTableFull;
 }
 
+Date RequestLog::select_storage_date(const CompletedRequest& request, Date today) const {
+  const bool is_overflow = request.request_date == Date{} &&
+                           count_occupied_slots(request) >= 2 * capacity_ &&
+                           count_occupied_slots({.request_date = today}) < capacity_ / 2;
+  return is_overflow ? today : request.request_date;
+}
+
 void RequestLog::add_request(const CompletedRequest& request, bool keeps_min_count) {
   if (find_request(request) != nullptr || count_occupied_slots(request) >= 2 * capacity_) {
     return;

@@ -31,6 +31,9 @@ class RequestLog {
   /// kRequestTableFull. If `is_date_recent`, the id expires only if it may have been dropped.
   [[nodiscard]] RequestStatus check_new_id(const CompletedRequest& request,
                                            bool is_date_recent = false) const;
+  /// Returns the date with which to add `request`. That is its own, or `today` for a kill that no
+  /// longer fits among the chosen ids. Such kills leave half of the dated capacity to other ids.
+  [[nodiscard]] Date select_storage_date(const CompletedRequest& request, Date today) const;
   /// Ignores a known id. A kill comes here even if check_new_id refuses it, and is kept up to twice
   /// the capacity. Without `keeps_min_count`, as for the log entries of earlier releases, the date
   /// of `request` expires all older ids at once.

@@ -47,6 +47,33 @@ TEST(RequestLogTest, FrozenFilterRefusesOnlyTransfersWithChosenIds) {
   EXPECT_EQ(log.check_new_id({}), kOk);
 }
 
+/// Returns a log of capacity 4 after the kills 1 to `kill_count`, all on day 100.
+RequestLog make_log_of_kills(std::uint64_t kill_count) {
+  RequestLog log{{}, 4};
+  for (std::uint64_t id = 1; id <= kill_count; ++id) {
+    CompletedRequest kill{.request_id = RequestId{id}};
+    kill.request_date = log.select_storage_date(kill, Date{100});
+    log.add_request(kill, true);
+  }
+  return log;
+}
+
+TEST(RequestLogTest, KillsBeyondTheChosenCapacityUseHalfOfTheDatedCapacity) {
+  const RequestLog log = make_log_of_kills(20);
+  for (std::uint64_t id = 1; id <= 10; ++id) {
+    const CompletedRequest* kill = log.find_request({.request_id = RequestId{id}});
+    ASSERT_NE(kill, nullptr) << id;
+    EXPECT_EQ(kill->request_date, id <= 8 ? Date{} : Date{100});
+  }
+  EXPECT_EQ(log.check_new_id(make_request(21, 100)), kOk);
+}
+
+TEST(RequestLogTest, KnownBugKillBeyondBothCapacitiesIsStored) {
+  const bool is_stored =
+      make_log_of_kills(11).find_request({.request_id = RequestId{11}}) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
+}
+
 TEST(RequestLogTest, KnownBugNewTransferIdThatMatchesTheFrozenFilterIsAccepted) {
   const RequestLog log{{.expired_transfer_filter = {UINT64_MAX}}};
   const RequestStatus status = log.check_new_id({.request_id = RequestId{7}, .is_transfer = true});
