@@ -29,18 +29,26 @@ bool has_valid_end(std::string_view line) {
   static const std::size_t kSuffixSize = format_checksum("").size();
   return (line.size() > kSuffixSize &&
           line.ends_with(format_checksum(line.substr(0, line.size() - kSuffixSize)))) ||
-         line.ends_with(R"("version":1})") || line.ends_with(R"("version":2})");
+         is_legacy_line(line);
 }
 
-/// Returns the size of the whole, valid lines at the start of `text`.
-std::size_t measure_valid_lines(std::string_view text) {
+/// Returns the size of the whole lines at the start of `text` that `accepts_line`.
+std::size_t measure_lines(std::string_view text, const auto& accepts_line) {
   std::size_t size = 0;
   for (std::size_t end = text.find('\n');
-       end != std::string_view::npos && AuditStore::is_valid_line(text.substr(size, end - size));
+       end != std::string_view::npos && accepts_line(text.substr(size, end - size));
        end = text.find('\n', size)) {
     size = end + 1;
   }
   return size;
+}
+
+std::size_t measure_valid_lines(std::string_view text) {
+  return measure_lines(text, AuditStore::is_valid_line);
+}
+
+bool has_legacy_line(std::string_view text) {
+  return measure_lines(text, std::not_fn(is_legacy_line)) != text.rfind('\n') + 1;
 }
 
 /// Keeps one record of each attempt: its last known outcome, or else its last. `records` are in
@@ -213,7 +221,9 @@ Result<std::string> AuditStore::read_lines(const std::string& file_name,
   }
   auto text = read_range(file_name, offset, std::min(size, offset + kChunkSize));
   KESTREL_RETURN_IF_ERROR(text);
-  text->resize(measure_valid_lines(*text));
+  text->resize(measure_lines(*text, [&](std::string_view line) {
+    return is_valid_line(line) && !is_changed_line(file_name, line);
+  }));
   if (text->empty()) {
     return make_error("{} has a corrupt line at offset {}", (directory_ / file_name).native(),
                       offset);
@@ -230,6 +240,7 @@ Result<> AuditStore::copy_lines(const std::string& file_name, std::uint64_t offs
   const std::lock_guard lock{copy_mutex_};
   if (get_file_sizes()[file_name] == offset) {
     KESTREL_RETURN_IF_ERROR(write_lines(file_name, offset, lines));
+    add_checksums(file_name, offset, lines);
     record_copy(file_name, offset + lines.size(), lines);
   }
   return {};
@@ -247,6 +258,7 @@ Result<> AuditStore::repair_lines(const std::string& file_name, std::uint64_t of
   const bool is_written = ::pwrite(file.get(), lines.data(), lines.size(),
                                    static_cast<off_t>(offset)) == std::ssize(lines) &&
                           ::fsync(file.get()) == 0;
+  add_checksums(file_name, offset, lines);
   return is_written ? Result<>{} : make_errno_error("cannot repair {}", path.native());
 }
 
@@ -276,7 +288,43 @@ Result<> AuditStore::recover_file(const std::filesystem::directory_entry& entry)
     std::filesystem::resize_file(entry.path(), valid_size);
   }
   record_copy(entry.path().filename(), valid_size, tail->substr(0, valid_size - tail_offset));
+  if (!has_legacy_line(*tail)) {
+    return {};
+  }
+  LineChecksums checksums{entry.path()};
+  const std::uint64_t stored_size = checksums.get_covered_size();
+  for (std::uint64_t offset = stored_size; offset < valid_size;) {
+    // An unreadable chunk is skipped. Its repair adds the peer's lines.
+    const std::uint64_t end = std::min(valid_size, offset + kChunkSize);
+    checksums.add_lines(offset, read_file_range(entry.path(), offset, end).value_or(""));
+    offset = checksums.get_covered_size() > offset ? checksums.get_covered_size() : end;
+  }
+  if (stored_size < valid_size) {
+    std::ignore = checksums.write_file();  // A node with a full disk must still serve kills.
+  }
+  line_checksums_.emplace(entry.path().filename(), std::move(checksums));
   return {};
+}
+
+void AuditStore::add_checksums(const std::string& file_name, std::uint64_t offset,
+                               std::string_view lines) {
+  if (!has_legacy_line(lines)) {
+    return;
+  }
+  // Only this thread changes `line_checksums_`, so it reads them without `mutex_`.
+  const auto entry = line_checksums_.find(file_name);
+  LineChecksums checksums =
+      entry != line_checksums_.end() ? entry->second : LineChecksums{directory_ / file_name};
+  checksums.add_lines(offset, lines);
+  std::ignore = checksums.write_file();  // The next start or repair adds what is missing.
+  const std::lock_guard lock{mutex_};
+  line_checksums_.insert_or_assign(file_name, std::move(checksums));
+}
+
+bool AuditStore::is_changed_line(const std::string& file_name, std::string_view line) const {
+  const std::lock_guard lock{mutex_};
+  const auto entry = line_checksums_.find(file_name);
+  return entry != line_checksums_.end() && entry->second.is_changed_line(line);
 }
 
 // The order rises within a file, so the last line has the highest.
@@ -344,7 +392,8 @@ Result<> AuditStore::collect_records(const FileSizes::value_type& file, const Js
   std::set<std::uint64_t> numbers;
   bool is_valid = true;
   KESTREL_RETURN_IF_ERROR(visit_lines_backward(file.first, file.second, [&](std::string_view line) {
-    is_valid = has_valid_end(line.substr(0, line.size() - 1));
+    line.remove_suffix(1);
+    is_valid = has_valid_end(line) && !is_changed_line(file.first, line);
     if (is_valid && (line.find(required_text) != std::string_view::npos ||
                      line.find(kAccountRangesKey) != std::string_view::npos ||
                      line.find("\"account_ids\":") != std::string_view::npos)) {

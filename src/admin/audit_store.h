@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "admin/event_json.h"
+#include "admin/line_checksums.h"
 #include "core/result.h"
 
 namespace kestrel::admin {
@@ -77,6 +78,9 @@ class AuditStore {
   static Order get_list_order(const Json& record);
 
   Result<> recover_file(const std::filesystem::directory_entry& entry);
+  /// Accepts the legacy lines among `lines` from now on. For one thread at a time.
+  void add_checksums(const std::string& file_name, std::uint64_t offset, std::string_view lines);
+  [[nodiscard]] bool is_changed_line(const std::string& file_name, std::string_view line) const;
   /// Notes that `file_name` now ends at `size`, with `last_lines`.
   void record_copy(const std::string& file_name, std::uint64_t size, std::string_view last_lines);
   [[nodiscard]] Result<> write_lines(const std::string& file_name, std::uint64_t offset,
@@ -93,8 +97,9 @@ class AuditStore {
   std::mutex copy_mutex_;     // Serializes copy_lines.
   mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
   FileSizes file_sizes_;
-  std::uint64_t synced_size_ = 0;  // Of the own file.
-  std::string unsynced_lines_;     // The rest of it.
+  std::map<std::string, LineChecksums> line_checksums_;  // Of the files with legacy lines.
+  std::uint64_t synced_size_ = 0;                        // Of the own file.
+  std::string unsynced_lines_;                           // The rest of it.
   std::uint64_t last_number_ = 0;
   Order last_order_;
 };

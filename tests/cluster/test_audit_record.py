@@ -195,6 +195,35 @@ def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(
         cluster.run_command("down")
 
 
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_changed_line_without_a_checksum_is_replaced(start_exchange, tmp_path, is_stopped):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    desk.run_command("account deposit 1 1000")
+    records = desk.fetch_audit_records()
+    cluster.run_command("down")
+    paths = sorted(cluster.directory.glob("data/admin-*/*.jsonl"), key=os.path.getsize)
+    texts = {path.name: re.sub(r'"version":3,"checksum":"\w+"', '"version":2', path.read_text())
+             for path in paths}
+    for node in cluster.get_nodes("admin"):
+        for name, text in texts.items():
+            (node.data_directory / name).write_text(text)
+    assert "checksum" not in "".join(texts.values())
+    cluster.start_nodes()
+    if is_stopped:
+        cluster.run_command("down")
+    for name, text in texts.items():
+        with open(cluster.nodes["admin-0"].data_directory / name, "r+") as file:
+            file.write(text.replace('"1000"', '"9000"'))
+    cluster.run_command("backup", tmp_path / "backup")
+    for name, text in texts.items():
+        assert (tmp_path / "backup/audit" / name).read_text() == text
+    cluster.start_nodes()
+    status, text = cluster.nodes["admin-0"].send_request("GET", "/api/v1/audit/list")
+    assert status == 200, text
+    assert json.loads(text)["records"][-1]["arguments"] == records[-1]["arguments"]
+
+
 def test_list_says_whether_its_limit_omits_rows(start_exchange):
     cluster = start_exchange()
     desk = RiskDesk(cluster)

@@ -37,9 +37,14 @@ std::optional<admin::RequestKey> parse_request_key(Json& record) {
 /// One copy of an audit file. A line has the same offset in every copy.
 class FileCopy {
  public:
-  explicit FileCopy(const fs::path& path) : path_{path}, stream_{path, std::ios::binary} {}
+  explicit FileCopy(const fs::path& path)
+      : path_{path}, stream_{path, std::ios::binary}, checksums_{path} {}
 
   [[nodiscard]] const fs::path& get_path() const { return path_; }
+  [[nodiscard]] bool is_intact_line(std::uint64_t offset, std::string_view line) const {
+    return admin::AuditStore::is_valid_line(line) &&
+           (offset >= checksums_.get_covered_size() || !checksums_.is_changed_line(line));
+  }
 
   /// Returns std::nullopt if no whole line starts at `offset`. A failed read gives an empty line.
   std::optional<std::string> read_line(std::uint64_t offset) {
@@ -56,6 +61,7 @@ class FileCopy {
  private:
   fs::path path_;
   std::ifstream stream_;
+  admin::LineChecksums checksums_;
   std::uint64_t offset_ = 0;
 };
 
@@ -68,11 +74,13 @@ Result<std::optional<std::string>> select_line(std::span<FileCopy> copies, std::
     if (!line || line == selected_line) {
       continue;
     }
-    if (!admin::AuditStore::is_valid_line(*line)) {
+    if (!copy.is_intact_line(offset, *line)) {
       corrupt_copy = &copy;
     } else if (selected_line) {
-      return make_error("the copies of the audit file {} differ at byte {}",
-                        copy.get_path().filename().string(), offset);
+      return make_error(
+          "the copies of the audit file {} differ at byte {}; stop the admin node whose copy is "
+          "wrong, and move that file aside",
+          copy.get_path().filename().string(), offset);
     } else {
       selected_line = std::move(line);
     }
@@ -117,6 +125,10 @@ Result<> copy_node_files(const LocalCluster& cluster, const NodeConfig& node,
                                 ? admin::get_fallback_directory(node.data_directory)
                                 : node.data_directory;
     for (const fs::path& path : list_audit_files(source)) {
+      if (const fs::path checksums_path = admin::LineChecksums::get_path(path);
+          fs::exists(checksums_path)) {
+        copy_regular_file(checksums_path, directory / checksums_path.filename());
+      }
       copy_regular_file(path, directory / path.filename());
     }
   }
