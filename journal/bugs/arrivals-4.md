@@ -1,8 +1,8 @@
 # arrivals-4: Login, Cancel and Logout lost the cancel if a later login had the account
 
-Status: partly fixed. The cancel of a client that leaves has no effect if a later login's fence reaches the engine first.
-Without a fault, that takes a login at another gateway within the first one's takeover, and mainly affects a Mass Cancel.
-The later session's restatement shows the order. After a Logout, a debug packet says so.
+Status: partly fixed. The cancel of a client that leaves has no effect if a later login's fence reaches the engine
+first. Without a fault, that takes a login at another gateway within the first one's takeover. The later session's
+restatement shows the order. After a Logout, a debug packet says so.
 
 Found by: a model tester.
 
@@ -16,13 +16,15 @@ Fix: A login with a queued Logout behind a cancel is abandoned too, so it takes 
 
 If a client leaves during its takeover, its Cancels and Modifys follow the fence to every engine, without waiting for
 the restatement. A Mass Cancel cannot, because it may be a resend until every engine has replied. A later login at the
-same gateway waits up to 50 ms for all of them, and no longer passes a closed connection's login. In 480 rounds of
-Login, Cancel, disconnect and Login without a fault, the order stayed open 4 times, against 412. All four had the next
-login at another gateway.
+same gateway waits up to 50 ms for all of them, and no longer passes a closed connection's login. In 320 rounds of
+Login, Cancel, disconnect and an immediate Login at the same gateway, the order never stayed open, against 319 times
+before. With that Login at another gateway, it stayed open 19 times, against 223; that Login got End of Session 45
+times, against 42.
 
-No fix exists for the rest. The later login cannot wait for a gateway that may be paused or down. Applying the cancel
-after its fence would break the promise that a fence ends the previous session's requests, and the UserRefNum may by then
-name another order. Repeating the request as an abandoned login would send End of Session to a client that has failed over.
+No fix exists once the later fence is first. The later login cannot wait for a gateway that may be paused or down.
+Applying the cancel after its fence would break the promise that a fence ends the previous session's requests, and the
+UserRefNum may by then name another order. Repeating the request as an abandoned login would send End of Session to a
+client that has failed over.
 
 Test: `LoginOrderTest.CancelBeforeAQueuedLogoutPassesALaterLogin`, `LogoutReportsACancelThatALaterLoginHasDropped`,
 `ReductionsBeforeADisconnectPrecedeTheNextFence`, `LoginTest.NextLoginAtTheGatewayWaitsForAMassCancelBeforeADisconnect`

@@ -12,12 +12,12 @@ Cause: A plain session withholds a reject until a fence shows that the order is 
 fence.
 
 Fix: The gateway reads the account's highest UserRefNum from every engine without a fence (`OrderIdLookups`), and
-rejects the orders above it. It repeats the request until each engine has the account's current epoch, because an earlier
-session's order can be accepted until then. Lower numbers are resends, and get no reply.
+rejects the orders above it. It repeats the request until each engine has the account's current epoch, because an
+earlier session's order can be accepted until then. Lower numbers are resends, and get no reply.
 
 Two earlier attempts failed. Closing the session cancels the other accounts' orders ([verdicts-2](verdicts-2.md)). An
-unrequested Rejected `stale_epoch` with UserRefNum 0 is not in the protocol of 22a83c2, and the outside audit's seed 20511
-failed on it.
+unrequested Rejected `stale_epoch` with UserRefNum 0 is not in the protocol of 22a83c2, and the outside audit's seed
+20511 failed on it.
 
 Test: `SupersededAccountTest.OrderAfterTheMoveIsRejected` fails without the fix.
 `LoginTest.SupersededAccountRejectsNoOrderThatAnUnfencedEngineCanAccept` checks the wait.

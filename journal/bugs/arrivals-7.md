@@ -12,9 +12,9 @@ same pattern.
 Cause: The sequencer measures the 100 ms at the grant, and `check_overtaken_login` at the reply.
 
 Fix: A login with requests behind it yields to a later one within the 100 ms too, if its reply is expected to be late by
-the measured round trip, or if the order holds without wall clocks. The gateway no longer rounds an age below 50 ms to 0.
-Refusing by the wall clocks alone would cover the rest. But with skew, the sequencer cannot tell that case from a client's
-own next login, which would get End of Session.
+the measured round trip, or if the order holds without wall clocks. The gateway no longer rounds an age below 50 ms to
+0. Refusing by the wall clocks alone would cover the rest. But with skew, the sequencer cannot tell that case from a
+client's own next login, which would get End of Session.
 
 Test: `LoginTest.LoginWithAnOrderYieldsToALaterLoginWithin100Milliseconds` fails without the fix.
 `LoginTest.KnownBugOneOfTwoSimultaneousLoginsKeepsTheAccount` shows the remainder.

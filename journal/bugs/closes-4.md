@@ -15,4 +15,5 @@ The close then waits for the cancel, as in [logouts-4](logouts-4.md).
 Test: `test_half_close_before_login_accepted_drops_no_cancel` and
 `LoginTest.HalfCloseBehindAQueuedLogoutWaitsForItsCancel` fail without the fix.
 
-Cost: In an outage, such a socket stays open for up to `client_timeout` and `login_timeout`, although its client has left.
+Cost: In an outage, such a socket stays open for up to `client_timeout` and `login_timeout`, although its client has
+left.

@@ -11,9 +11,9 @@ logged in elsewhere 300 ms later.
 Cause: The sequencer dated a login late by its request's transit time.
 
 Fix: The request has its wall time of sending, and a lower bound of that time by the sequencer's log clock, from the
-channel's acks. The sequencer subtracts the transit time that the wall clocks give, limited by that bound.
-The log time jumps by an hour at a restart of the group, which let a login that waited through it win. The recorded
-arrivals now advance by the part of the jump that did not pass, as in [rate-after-group-restart](rate-after-group-restart.md).
+channel's acks. The sequencer subtracts the transit time that the wall clocks give, limited by that bound. The log time
+jumps by an hour at a restart of the group, which let a login that waited through it win. The recorded arrivals now
+advance by the part of the jump that did not pass, as in [rate-after-group-restart](rate-after-group-restart.md).
 
 Test: `LoginTest.DelayedAcquireRequestYieldsToALaterLogin` fails without the fix.
 `SequencerTest.LoginTrustsItsWallClockOnlyWithinTheRoundTrip` checks the bound.

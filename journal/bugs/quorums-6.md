@@ -10,8 +10,8 @@ End of Session, although no other session had had the account.
 Cause: The sequencer applied the rule for the renewal of a running session, which must not pass a withdrawal's epoch or
 another gateway's suspended session. A gateway that held the account for a withdrawal refused the login too.
 
-Fix: The sequencer records the epoch of each account's newest session (`SessionEpochs`), and compares a conditional login
-with that. A gateway refuses one only for another session.
+Fix: The sequencer records the epoch of each account's newest session (`SessionEpochs`), and compares a conditional
+login with that. A gateway refuses one only for another session.
 
 Test: `test_conditional_login_ignores_epochs_without_a_session` and
 `SequencerTest.OnlyAnotherSessionFailsAConditionalLogin` fail without the fix.

@@ -10,10 +10,10 @@ login then takes the account, as at 22a83c2.
 
 Cause: A grant records only the login's earliest possible arrival.
 
-Fix: If a connection has received one TCP segment, the kernel's timestamp is that of the login, and the grant records it.
-A second segment can replace that timestamp, and a ring has none. A pause of the whole host delays it, so using it with
-an order could revive one that was declared dead. Recording the latest possible arrival would only exchange which login
-gets a wrong End of Session.
+Fix: If a connection has received one TCP segment, the kernel's timestamp is that of the login, and the grant records
+it. A second segment can replace that timestamp, and a ring has none. A pause of the whole host delays it, so using it
+with an order could revive one that was declared dead. Recording the latest possible arrival would only exchange which
+login gets a wrong End of Session.
 
 Test: `test_later_login_on_an_older_connection_keeps_the_account` fails without the fix. Its case with a heartbeat shows
 the remainder, as an expected failure.
