@@ -1,5 +1,6 @@
 """A backup, a move and a new generation take account of every node that has part of the data."""
 
+import csv
 import shutil
 import signal
 
@@ -8,11 +9,11 @@ import pytest
 from kestrel_client.messages import Executed
 from support.cluster import kill_nodes, run_kestrel
 from support.hosts import Hosts
-from support.recovery import (corrupt_file, expect_failure, restore_backup, start_new_generation,
-                              trade_and_wait)
+from support.recovery import (SMALL_JOURNALS, corrupt_file, expect_failure, restore_backup,
+                              start_new_generation, trade_and_wait)
 from support.risk_desk import RiskDesk
-from support.session import PRICE, open_session
-from support.waiting import wait_until
+from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session
+from support.waiting import Deadline, wait_until
 
 
 def execute_unsequenced_match(cluster):
@@ -197,6 +198,54 @@ def test_voided_executions_include_those_before_the_newest_checkpoint(start_exch
                         "--source", tmp_path / "backup/sequencer")
     text = (cluster.directory / "voided-executions.generation-0.csv").read_text()
     assert len(text.splitlines()) == 1 + 2 + 6000
+
+
+def list_voided_executions(cluster, *sources):
+    cluster.run_command("new-generation", "--accept-data-loss",
+                        *(f"--source={source}" for source in sources))
+    with open(cluster.directory / "voided-executions.generation-0.csv", newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def test_voided_executions_include_those_that_only_an_older_log_has(start_exchange, tmp_path):
+    cluster = start_exchange(*SMALL_JOURNALS)
+    cluster.run_command("backup", tmp_path / "backup")
+    trade_and_wait(cluster, 2, account_id=2)
+    session = open_session(cluster, 3)
+
+    def is_commit_logged():  # Only a later entry records the commit of the first two orders.
+        session.enter_order(1, price=PRICE - PRICE // 20)
+        return all(run_kestrel("journal", "log", node.data_directory, "--json")
+                   .stdout.count('"enter"') > 2 for node in cluster.get_nodes("engine-0"))
+
+    wait_until(is_commit_logged, "the logged commit")
+    cluster.run_command("down")
+    copies = [shutil.copytree(node.data_directory, tmp_path / node.name)
+              for node in cluster.get_nodes("engine-0")]
+    cluster.start_nodes()
+    session = open_session(cluster, LARGE_ACCOUNT_IDS[0])
+    match_count, deadline = 1, Deadline("trimmed logs")
+    while any((cluster.nodes[copy.name].data_directory / path.name).exists()
+              for copy in copies for path in copy.glob("log-*")):
+        deadline.check()
+        session.generate_trade_reports(2000)
+        match_count += 1000
+    cluster.run_command("down")
+    rows = list_voided_executions(cluster, tmp_path / "backup/sequencer", *copies)
+    match_numbers = [int(row["match_number"]) for row in rows]
+    assert (match_numbers[0], match_numbers[-1]) == (1, match_count)
+    assert match_numbers == sorted(2 * list(set(match_numbers)))
+
+
+def test_voided_executions_omit_a_deposed_leaders_uncommitted_match(start_exchange, tmp_path):
+    cluster = start_exchange("replication.leader_timeout=600s")
+    cluster.run_command("backup", tmp_path / "backup")
+    leader, _ = log_uncommitted_match(cluster)
+    leader.kill()
+    cluster.find_leader("engine-0")
+    cluster.run_command("down", *(name for name in cluster.nodes if name != leader.name))
+    cluster.run_command("down", "--force")
+    assert list_voided_executions(cluster, tmp_path / "backup/sequencer") == []
 
 
 def test_move_repairs_the_audit_copy_that_stays(init_exchange, watch_directory):

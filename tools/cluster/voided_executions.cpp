@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "admin/trade_formatter.h"
 #include "channel/service_machine.h"
@@ -64,7 +65,7 @@ class TradeRecorder final : public ServiceMachine {
 struct EngineLog {
   MatchNumber base_match_number{};  // Precedes the generation's first.
   MatchNumber last_match_number{};
-  std::vector<Trade> trades;  // The newest ones.
+  std::vector<Trade> trades;  // Ascending. Trimmed ones are missing.
   bool is_confirmed = false;  // The sequencer has confirmed every message.
 };
 
@@ -88,25 +89,69 @@ Result<EngineLog> replay_engine(const ClusterConfig& config, const Genesis& gene
                    queue.get_begin_count() == queue.get_end_count()};
 }
 
-Result<EngineLog> read_newest_log(const ClusterConfig& config, const Genesis& genesis,
-                                  const EngineDirectories& directories, EngineId engine_id) {
-  Result<std::unique_ptr<DiskReader>> newest_disk = make_error("no data directory was given");
-  LogPosition newest_position;
+struct EngineSource {
+  std::unique_ptr<DiskReader> disk;
+  LogPosition position;
+};
+
+/// Returns the engine's readable logs, the most recent first. Fails if there is none.
+Result<std::vector<EngineSource>> open_engine_sources(const Genesis& genesis,
+                                                      const EngineDirectories& directories,
+                                                      EngineId engine_id) {
+  std::vector<EngineSource> sources;
+  auto error = make_error("no data directory was given");
   auto [entry, end] = directories.equal_range(engine_id);
   for (; entry != end; ++entry) {
     auto disk = open_posix_disk_reader(entry->second);
     const auto position =
         disk.and_then([&](const auto& reader) { return read_log_position(*reader, genesis); });
-    if (position && newest_position < *position) {
-      newest_disk = std::move(disk);
-      newest_position = *position;
-    } else if (!newest_disk) {
-      newest_disk = make_error("{}: {}", entry->second.string(),
-                               position ? "the log is empty" : position.error().message);
+    if (position && LogPosition{} < *position) {
+      sources.push_back({std::move(*disk), *position});
+    } else {
+      error = make_error("{}: {}", entry->second.string(),
+                         position ? "the log is empty" : position.error().message);
     }
   }
-  KESTREL_RETURN_IF_ERROR(newest_disk);
-  return replay_engine(config, genesis, engine_id, **newest_disk);
+  if (sources.empty()) {
+    return error;
+  }
+  std::ranges::sort(sources, std::ranges::greater{}, &EngineSource::position);
+  return sources;
+}
+
+/// Returns an index through which `source` has the entries of the log that ends at `newest`. After
+/// it, a deposed leader's log can have other trades with the same match numbers.
+Result<std::uint64_t> find_common_index(const EngineSource& source, LogPosition newest) {
+  if (source.position.view == newest.view) {
+    return source.position.index;
+  }
+  return find_last_stored_cursor(*source.disk).map([](const LogCursor& end) {
+    return end.context.commit_index;
+  });
+}
+
+/// Returns the most recent log, with the earlier trades of the others: a log starts at a checkpoint
+/// of its own replica, which is recent if that replica has refilled its disk.
+Result<EngineLog> merge_engine_logs(const ClusterConfig& config, const Genesis& genesis,
+                                    const EngineDirectories& directories, EngineId engine_id) {
+  const auto sources = open_engine_sources(genesis, directories, engine_id);
+  KESTREL_RETURN_IF_ERROR(sources);
+  auto log = replay_engine(config, genesis, engine_id, *sources->front().disk);
+  KESTREL_RETURN_IF_ERROR(log);
+  for (const EngineSource& source : *sources | std::views::drop(1)) {
+    const auto other_log =
+        find_common_index(source, sources->front().position).and_then([&](std::uint64_t index) {
+          return replay_engine(config, genesis, engine_id, *source.disk, index);
+        });
+    if (other_log) {  // Otherwise the summary shows whether trades are missing.
+      std::vector<Trade> trades;
+      std::ranges::set_union(log->trades, other_log->trades, std::back_inserter(trades), {},
+                             &Trade::match_number, &Trade::match_number);
+      log->trades = std::move(trades);
+      log->last_match_number = std::max(log->last_match_number, other_log->last_match_number);
+    }
+  }
+  return log;
 }
 
 /// Searches the surviving trade journals backward, only as far as is needed.
@@ -210,6 +255,10 @@ Result<std::string> list_engine_executions(const EngineLog& log, SurvivorFinder&
   append_rows(next_genesis, trades, rows);
   const std::uint64_t first = to_underlying(*survivor) + 1;
   const std::uint64_t last = to_underlying(log.last_match_number);
+  if (!trades.empty() && to_underlying(trades.front().match_number) + trades.size() <= last) {
+    return fmt::format("match numbers {} to {} are void; its logs have {} of these {}", first, last,
+                       trades.size(), last - first + 1);
+  }
   return fmt::format("match numbers {} to {} are void; its log has the last {} of these {}", first,
                      last, trades.size(), last - first + 1);
 }
@@ -223,7 +272,7 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
   SurvivorFinder finder{genesis, state};
   for (std::size_t index = 0; index < config.engine_count; ++index) {
     const auto summary =
-        read_newest_log(config, genesis, directories, static_cast<EngineId>(index))
+        merge_engine_logs(config, genesis, directories, static_cast<EngineId>(index))
             .and_then([&](const EngineLog& log) {
               return list_engine_executions(log, finder, state.next_genesis, result.csv);
             });

@@ -18,7 +18,7 @@ struct VoidedExecutions {
 
 using EngineDirectories = std::multimap<EngineId, std::filesystem::path>;
 
-/// Replays the most recent log of each engine among `directories`, whose replicas are stopped.
+/// Replays the logs of each engine among `directories`, whose replicas are stopped.
 /// Writes nothing. An engine that cannot be read does not block a new generation: its summary says
 /// what is unknown.
 [[nodiscard]] VoidedExecutions find_voided_executions(const ClusterConfig& config,
