@@ -142,6 +142,15 @@ Result<Deployment> load_deployment(const fs::path& path) {
   return deployment;
 }
 
+Result<SecretKey> load_password_key(const fs::path& secrets_path) {
+  const auto file = load_versioned_table(secrets_path, kSecretsVersion);
+  KESTREL_RETURN_IF_ERROR(file);
+  Deployment deployment;
+  KESTREL_RETURN_IF_ERROR(
+      read_settings(file->table, bind_secret_settings(deployment), {"password_key"}));
+  return deployment.cluster.password_key;
+}
+
 Result<> write_deployment(Deployment deployment) {
   fill_derived_values(deployment);
   KESTREL_RETURN_IF_ERROR(validate_deployment(deployment));

@@ -10,6 +10,9 @@ inline constexpr const char* kConfigFileName = "cluster.toml";
 /// host resolves them against its own cluster directory.
 [[nodiscard]] Result<Deployment> load_unresolved_layout(const std::filesystem::path& path);
 
+/// Reads one key of a secrets file, whatever its permissions.
+[[nodiscard]] Result<SecretKey> load_password_key(const std::filesystem::path& secrets_path);
+
 /// Validates `deployment`, then writes its secrets file and its config file, with the paths as they
 /// are.
 [[nodiscard]] Result<> write_deployment(Deployment deployment);

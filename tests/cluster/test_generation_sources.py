@@ -208,6 +208,27 @@ def test_source_of_another_cluster_is_refused(start_exchange):
                                                "--accept-data-loss")
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_genesis_of_another_cluster_is_refused(start_exchange, tmp_path, is_restored):
+    cluster, other = start_exchange(), start_exchange()
+    for each_cluster in (cluster, other):
+        each_cluster.run_command("down")
+    host_directory = shutil.copytree(cluster.directory, tmp_path / "second-host/cluster")
+    other.run_command("new-generation", "--accept-data-loss")
+    if is_restored:
+        cluster.run_command("backup", tmp_path / "backup")
+        shutil.rmtree(cluster.directory)
+        cluster.run_command("restore", tmp_path / "backup")
+    else:
+        cluster.run_command("new-generation", "--accept-data-loss")
+
+    command = ["new-generation", host_directory, "--accept-data-loss", "--genesis"]
+    old_paths = set(host_directory.rglob("*"))
+    assert "another cluster" in expect_failure(*command, other.directory / "genesis.bin")
+    assert set(host_directory.rglob("*")) == old_paths
+    run_kestrel("cluster", *command, cluster.directory / "genesis.bin")
+
+
 def test_corrupt_blocks_come_from_other_sources_or_are_reported(start_exchange):
     cluster = start_exchange(*SMALL_JOURNALS)
     trade_and_wait(cluster, 9000)

@@ -149,8 +149,12 @@ Result<BackupSummary> fill_cluster_directory(const fs::path& backup_directory,
   KESTREL_RETURN_IF_ERROR(read_original_config(backup_directory).and_then([&](const auto& text) {
     return replace_whole_file(directory / kConfigFileName, text, kPublicFileMode);
   }));
-  const auto cluster = load_layout(directory).and_then(
-      [&](Deployment layout) { return LocalCluster::open(std::move(layout), options); });
+  const auto password_key = load_password_key(backup_directory / kSecretsName);
+  KESTREL_RETURN_IF_ERROR(password_key);
+  const auto cluster = load_layout(directory).and_then([&](Deployment layout) {
+    layout.cluster.password_key = *password_key;
+    return LocalCluster::open(std::move(layout), options);
+  });
   KESTREL_RETURN_IF_ERROR(cluster);
   const Deployment& deployment = cluster->get_deployment();
   KESTREL_RETURN_IF_ERROR(check_paths_are_unused(*cluster));

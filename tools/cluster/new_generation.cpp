@@ -280,6 +280,7 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
   }
   KESTREL_RETURN_IF_ERROR(
       skip_generations(state->next_genesis, std::max(sources.min_generation, next_generation)));
+  state->next_genesis.id = compute_genesis_id(state->next_genesis, deployment.cluster.password_key);
   return state;
 }
 
@@ -318,6 +319,12 @@ Result<> start_generation(const LocalCluster& cluster, const SurvivingState& sta
 Result<> install_generation(const LocalCluster& cluster, const Genesis& next_genesis) {
   const fs::path& genesis_path = cluster.get_deployment().genesis_path;
   const unsigned generation = next_genesis.generation;
+  if (is_foreign_genesis(next_genesis, cluster.get_deployment().cluster.password_key)) {
+    return make_error(
+        "the genesis of generation {} belongs to another cluster: it was not made with the "
+        "password_key in {}",
+        generation, cluster.get_deployment().secrets_path.string());
+  }
   KESTREL_RETURN_IF_ERROR(check_is_successor(genesis_path, next_genesis));
   KESTREL_RETURN_IF_ERROR(check_links_resolve(cluster));
   // Other hosts may already run the new generation.
