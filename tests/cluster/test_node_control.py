@@ -11,6 +11,7 @@ import pytest
 
 from support.cluster import KESTREL, STREAM_KINDS, Cluster, kill_nodes, run_kestrel
 from support.hosts import Hosts, draw_loopback_network
+from support.recovery import trade_and_wait
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, PRICE, open_session
 from support.waiting import TIMEOUT_SECONDS, wait_until
@@ -237,3 +238,62 @@ def test_move_that_is_undone_before_it_is_applied_keeps_the_data(start_exchange)
     cluster.start_nodes()
     assert open_session(cluster).query_balance().balance == BALANCE + PRICE
     assert [record["outcome"] for record in desk.fetch_audit_records()] == ["applied"]
+
+
+@pytest.mark.parametrize("starts_generation", [False, True])
+def test_stopped_cluster_replaces_a_lost_host(init_exchange, watch_directory, starts_generation):
+    hosts = Hosts(init_exchange, watch_directory)
+    trade_and_wait(hosts.cluster, 2)
+    RiskDesk(hosts.cluster).run_command("account deposit 1 100 --request-id deposit-1")
+    trades = RiskDesk(hosts.cluster).export_trades()
+    hosts.run_command("c", "down", "--force")
+    for name in "ab":
+        hosts.run_command(name, "down")
+    if starts_generation:
+        sources = [f"--source={path}" for name in "ab"
+                   for path in hosts.directories[name].glob("data/sequencer-*")]
+        hosts.run_command("a", "new-generation", "--accept-data-loss", *sources)
+        genesis_path = shutil.copy(hosts.directories["a"] / "genesis.bin", hosts.cluster.directory)
+        hosts.run_command("b", "new-generation", "--accept-data-loss", "--genesis", genesis_path)
+    for name in "ab":
+        hosts.run_command(name, "up", "--timeout=0")
+    node_count = sum(node["host"] != "c" for node in hosts.cluster.config["nodes"])
+    wait_until(lambda: len(hosts.cluster.fetch_running_nodes()) == node_count, "each node's status")
+    assert "change that host's address" in expect_error(hosts.cluster, "move", "c", "--timeout=1",
+                                                        "--to", hosts.get_entry("d"))
+
+    for name in "ab":
+        hosts.run_command(name, "down")
+    old_address, new_address = (f'"{hosts.get_entry(name)[2:]}"' for name in "cd")
+    config_path = hosts.cluster.config_path
+    config_path.write_text(config_path.read_text().replace(old_address, new_address))
+    assert new_address in config_path.read_text()
+    for name in "ab":
+        shutil.copy(config_path, hosts.directories[name])
+    shutil.rmtree(hosts.directories["c"])
+    hosts.install_host("c")
+    hosts.start_nodes("abc")
+    cluster = Cluster(hosts.cluster.directory)
+    assert RiskDesk(cluster).export_trades() == trades
+    assert RiskDesk(cluster).fetch_audit_records("--request-id=deposit-1")
+    session = open_session(cluster)
+    assert session.query_balance().balance == BALANCE + PRICE
+    session.enter_order(1)
+
+
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_restart_applies_a_new_admin_token(start_exchange, gateway_count):
+    cluster = start_exchange(options=["--gateways", gateway_count])
+    order_id = open_session(cluster).enter_order(10)
+    secrets_path = cluster.directory / "secrets.toml"
+    old_token, cluster.admin_token = cluster.admin_token, cluster.admin_token[::-1]
+    secrets_path.write_text(secrets_path.read_text().replace(old_token, cluster.admin_token))
+    for node in cluster.get_nodes("admin"):
+        cluster.run_command("restart", node.name)
+    RiskDesk(cluster).run_command("account kill 2")
+
+    cluster.run_command("restart")
+    for node in cluster.nodes.values():
+        assert node.send_request("GET", "/stalls", token=old_token)[0] in (401, 429)
+    cluster.run_command("reload")  # Sends the new token to every node.
+    assert open_session(cluster).restated_orders == {order_id: 10}

@@ -23,6 +23,15 @@ Result<> post_action(const Deployment& deployment, NodeId node_id, const char* p
   return {};
 }
 
+/// A node keeps the admin token with which it started.
+bool has_other_admin_token(const Deployment& deployment, NodeId node_id) {
+  const std::string url = format_node_url(deployment, *deployment.find_node(node_id));
+  // Every role has this route, which needs the token and changes nothing.
+  const auto result = send_with_failover({&url, 1}, 0, {"GET", "/stalls"}, deployment.admin_token,
+                                         {.timeout = kRequestTimeout});
+  return result && (result->response.status == 401 || result->response.status == 429);
+}
+
 Result<> check_is_gateway(NodeId node_id) {
   if (node_id.role != Role::kGateway) {
     return make_error("{} is not a gateway", format_node_name(node_id));
@@ -256,8 +265,11 @@ Result<> wait_until_data_outlives_move(const Deployment& before, const Deploymen
   };
   const auto result = wait_until(check_copies, timeout, are_peers_running);
   return result ? result
-                : make_error("cannot move {}: too few nodes that stay have a copy of its data; {}",
-                             format_node_name(node_id), result.error().message);
+                : make_error(
+                      "cannot move {}: too few nodes that stay have a copy of its data; {}. If a "
+                      "stopped cluster has lost a host, change that host's address in the config "
+                      "instead",
+                      format_node_name(node_id), result.error().message);
 }
 
 Result<> drain_gateway(const Deployment& deployment, NodeId node_id, Duration timeout) {
@@ -315,8 +327,10 @@ Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration time
   const Deployment& deployment = cluster.get_deployment();
   const NodeStatus status = fetch_status(deployment, node_id);
   KESTREL_RETURN_IF_ERROR(check_is_controlled(cluster, status));
+  const bool can_drain = node_id.role == Role::kGateway && status.is_healthy &&
+                         !has_other_admin_token(deployment, node_id);
   KESTREL_RETURN_IF_ERROR(wait_for_redundancy(deployment, node_id, timeout));
-  if (node_id.role == Role::kGateway && status.is_healthy) {
+  if (can_drain) {
     KESTREL_RETURN_IF_ERROR(deployment.count_nodes(Role::kGateway) > 1
                                 ? drain_gateway(deployment, node_id, timeout)
                                 : end_sessions(deployment, node_id, timeout));

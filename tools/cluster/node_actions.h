@@ -41,7 +41,7 @@ namespace kestrel {
     const LocalCluster& cluster, std::span<const NodeId> node_ids, Duration timeout);
 
 /// Waits for redundancy, drains a gateway, restarts the local node and waits for its health.
-/// `timeout` applies to each wait.
+/// `timeout` applies to each wait. A gateway that runs with another admin token is not drained.
 [[nodiscard]] Result<> restart_node(const LocalCluster& cluster, NodeId node_id, Duration timeout);
 
 /// Applies a changed config on this host: stops the nodes that have moved away or have another data
