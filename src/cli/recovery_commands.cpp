@@ -30,7 +30,7 @@ struct Sources {
 
 /// A directory that is named after an engine replica or admin node is that node's. Those of this
 /// host are always read.
-Sources classify_sources(const LocalCluster& cluster, const GenerationOptions& options) {
+Result<Sources> classify_sources(const LocalCluster& cluster, const GenerationOptions& options) {
   Sources sources{{.min_generation = options.min_generation}};
   const auto add_directory = [&](NodeId node_id, const fs::path& directory) {
     if (node_id.role == Role::kEngine) {
@@ -44,6 +44,11 @@ Sources classify_sources(const LocalCluster& cluster, const GenerationOptions& o
     const auto node_id = parse_configured_name((directory / "").parent_path().stem());
     if (!node_id || !add_directory(*node_id, directory)) {
       sources.generation.sequencer_directories.push_back(directory);
+    } else if (cluster.get_deployment().find_node(*node_id) == nullptr) {
+      return make_error(
+          "cannot use --source {}: {} has no node {}; use the cluster's latest config",
+          directory.string(), cluster.get_deployment().config_path.string(),
+          format_node_name(*node_id));
     }
   }
   for (const NodeId node_id : cluster.get_local_nodes()) {
@@ -107,8 +112,9 @@ Result<> derive_generation(const LocalCluster& cluster, const GenerationOptions&
   const Deployment& deployment = cluster.get_deployment();
   const auto genesis = load_genesis(deployment);
   KESTREL_RETURN_IF_ERROR(genesis);
-  const Sources sources = classify_sources(cluster, options);
-  const auto state = plan_generation(cluster, *genesis, sources.generation);
+  const auto sources = classify_sources(cluster, options);
+  KESTREL_RETURN_IF_ERROR(sources);
+  const auto state = plan_generation(cluster, *genesis, sources->generation);
   if (!state && is_awaiting_first_start(cluster, genesis->generation)) {
     return make_error("{}. A further generation cannot start: {}",
                       describe_installed_generation(deployment.genesis_path, genesis->generation),
@@ -118,7 +124,7 @@ Result<> derive_generation(const LocalCluster& cluster, const GenerationOptions&
   const auto holes = find_journal_holes(*state);
   KESTREL_RETURN_IF_ERROR(holes);
   const VoidedExecutions voided =
-      find_voided_executions(deployment.cluster, *genesis, *state, sources.engine_directories);
+      find_voided_executions(deployment.cluster, *genesis, *state, sources->engine_directories);
   print_losses(*state, *holes, voided);
   KESTREL_RETURN_IF_ERROR(
       check_generation_is_known(deployment, genesis->generation, options.min_generation));

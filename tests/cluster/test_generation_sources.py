@@ -229,6 +229,15 @@ def test_genesis_of_another_cluster_is_refused(start_exchange, tmp_path, is_rest
     run_kestrel("cluster", *command, cluster.directory / "genesis.bin")
 
 
+def test_source_of_a_node_that_the_config_lacks_is_refused(start_exchange, tmp_path):
+    cluster = start_exchange()
+    cluster.run_command("down")
+    for name in ["engine-7-0", "admin-7"]:
+        (tmp_path / name).mkdir()
+        assert f"has no node {name}" in expect_failure(
+            "new-generation", cluster.directory, "--accept-data-loss", "--source", tmp_path / name)
+
+
 def test_corrupt_blocks_come_from_other_sources_or_are_reported(start_exchange):
     cluster = start_exchange(*SMALL_JOURNALS)
     trade_and_wait(cluster, 9000)

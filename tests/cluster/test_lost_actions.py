@@ -1,10 +1,13 @@
 """Follows steps 5 and 6 of "Starting a new generation" in docs/runbook.md."""
 
+import csv
+import hashlib
 import json
+import shutil
 
 from kestrel_client import parse_price, soup
 from kestrel_client.values import RejectReason
-from support.recovery import parse_sequence
+from support.recovery import expect_failure, parse_sequence, trade_and_wait
 from support.risk_desk import RiskDesk
 from support.session import BALANCE, PRICE, open_session, send_login
 from support.waiting import wait_until
@@ -35,6 +38,16 @@ def repeat_actions(cluster, rows):
             desk.run_command("account reinstate", row["account_id"])
 
 
+def list_lost_actions(cluster, surviving_sequence):
+    """Steps 5 to 6.2."""
+    cluster.run_command("up", *(name for name in cluster.nodes if not name.startswith("gateway")))
+    rows = [row for row in RiskDesk(cluster).fetch_audit_records("--limit=100000")
+            if row["outcome"] in ("applied", "duplicate") and row["sequence"] > surviving_sequence]
+    rows_by_id = {row.get("request_id") or row["sequence"]: row
+                  for row in sorted(rows, key=lambda row: row["sequence"])}
+    return sorted(rows_by_id.values(), key=lambda row: row["sequence"])
+
+
 def roll_back_actions(cluster, commands, tmp_path):
     """Run `commands`, restore an earlier backup, and return their audit rows in sequence order."""
     desk = RiskDesk(cluster)
@@ -44,13 +57,7 @@ def roll_back_actions(cluster, commands, tmp_path):
     cluster.run_command("down")
     cluster.run_command("new-generation", "--accept-data-loss",
                         "--source", tmp_path / "backup/sequencer")
-
-    # Steps 5 to 6.2.
-    cluster.run_command("up", *(name for name in cluster.nodes if not name.startswith("gateway")))
-    rows_by_sequence = {row["sequence"]: row for row in desk.fetch_audit_records("--limit=100000")
-                        if row["outcome"] in ("applied", "duplicate")
-                        and row["sequence"] > surviving_sequence}
-    rows = [row for _, row in sorted(rows_by_sequence.items())]
+    rows = list_lost_actions(cluster, surviving_sequence)
     assert len(rows) == len(commands)
     return rows
 
@@ -88,3 +95,63 @@ def test_runbook_repeats_deposits_whose_sum_exceeds_the_maximum_balance(start_ex
     account = RiskDesk(cluster).fetch_json("account show 1")
     assert parse_price(account["balance"]) == BALANCE + parse_price("60000000000000")
     assert not account["killed"]
+
+
+def test_backup_of_an_earlier_generation_is_a_source(start_exchange, tmp_path):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    trade_and_wait(cluster, 2, account_id=2)
+    kept_trades = desk.export_trades()
+    commands = ["account withdraw 1 100", "account kill 1"]
+    repeat_actions(cluster, roll_back_actions(cluster, commands, tmp_path))
+    cluster.start_nodes()
+    desk.run_command("account kill 5")
+    trade_and_wait(cluster, 4, account_id=3)
+    lost_trades = desk.export_trades()[2:]
+    cluster.run_command("down")
+
+    options = ["--accept-data-loss", "--source", tmp_path / "backup/sequencer"]
+    assert "would void all" in expect_failure("new-generation", cluster.directory, *options)
+    for node in cluster.get_nodes("sequencer"):
+        shutil.rmtree(node.data_directory)
+    other = start_exchange()
+    other.run_command("backup", tmp_path / "foreign")
+    assert "another cluster" in expect_failure("new-generation", cluster.directory, *options[:2],
+                                               tmp_path / "foreign/sequencer")
+    surviving_sequence = parse_sequence(cluster.run_command("new-generation", *options))
+    assert "already installed" in expect_failure("new-generation", cluster.directory, *options)
+    with open(cluster.directory / "voided-executions.generation-1.csv", newline="") as file:
+        assert ([row["match_number"] for row in csv.DictReader(file)]
+                == [row["match_number"] for row in lost_trades])
+
+    repeat_actions(cluster, list_lost_actions(cluster, surviving_sequence))
+    cluster.start_nodes()
+    for account_id in (1, 5):
+        open_session(cluster, account_id).expect_order_reject(RejectReason.ACCOUNT_KILLED)
+    assert parse_price(desk.fetch_json("account show 1")["balance"]) == BALANCE - PRICE
+    trade_and_wait(cluster, 2, account_id=3)
+    trades = desk.export_trades()
+    assert trades[:2] == kept_trades
+    assert [int(row[key]) >> 48 for row in trades[2:]
+            for key in ("sequence", "match_number")] == [2] * 4
+    cluster.run_command("backup", tmp_path / "later")
+
+
+def test_runbook_repeats_an_import_and_a_day_roll(start_exchange, tmp_path):
+    cluster = start_exchange()
+    desk = RiskDesk(cluster)
+    path = tmp_path / "new.csv"
+    path.write_text("account_id,balance\n5001,100\n")
+    import_row, *rows = roll_back_actions(
+        cluster, [f"account import {path}", "day end", "day start"], tmp_path)
+    assert import_row["arguments"]["file"].endswith(path.name)
+    assert import_row["arguments"]["sha256"] == hashlib.sha256(path.read_bytes()).hexdigest()
+    desk.run_command("account import", path, "--request-id", import_row["request_id"])
+    repeat_actions(cluster, rows)
+    cluster.start_nodes()
+    assert parse_price(desk.fetch_json("account show 5001")["balance"]) == PRICE
+
+    trade_and_wait(cluster, 2)
+    desk.run_command("day end")
+    desk.expect_refusal("wrong_market_phase", "day start")
+    desk.run_command("day start --day-number", desk.fetch_json("day show")["day_number"] + 1)

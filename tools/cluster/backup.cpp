@@ -25,8 +25,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kSecretsName = "secrets.toml";
-constexpr const char* kGenesisName = "genesis.bin";
 constexpr const char* kAuditName = "audit";
 
 /// Operators may delete that file once its passwords are distributed.

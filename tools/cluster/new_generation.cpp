@@ -9,6 +9,7 @@
 #include "cluster/generation_record.h"
 #include "cluster/journal_carryover.h"
 #include "cluster/stored_replica.h"
+#include "config/deployment_file.h"
 #include "config/genesis_file.h"
 #include "config/whole_file.h"
 #include "core/directory.h"
@@ -236,6 +237,40 @@ bool has_quorum(std::span<const fs::path> directories) {
   return node_ids.size() >= kReplicaCount - 1;
 }
 
+/// If the only source is a backup from before `generation`, returns that backup's genesis.
+Result<std::optional<Genesis>> load_earlier_genesis(const LocalCluster& cluster,
+                                                    std::span<const fs::path> source_directories,
+                                                    unsigned generation) {
+  const fs::path source =
+      fs::absolute(source_directories.front() / "").lexically_normal().parent_path();
+  const fs::path backup_directory = source.parent_path();
+  if (source_directories.size() > 1 || source.filename() != kBackupSequencerName) {
+    return std::nullopt;
+  }
+  const ClusterConfig& config = cluster.get_deployment().cluster;
+  // A damaged backup of `generation` is usable without its genesis.
+  auto genesis = load_genesis(backup_directory / kGenesisName, config.engine_count);
+  if (!genesis || genesis->generation >= generation) {
+    return std::nullopt;
+  }
+  const auto password_key = load_password_key(backup_directory / kSecretsName);
+  KESTREL_RETURN_IF_ERROR(password_key);
+  if (*password_key != config.password_key) {
+    return make_error("{} belongs to another cluster: its password_key differs",
+                      backup_directory.string());
+  }
+  // Otherwise a repeated command would discard the generation that it has installed.
+  for (const fs::path& directory : list_sequencer_directories(cluster)) {
+    if (!list_data_files(directory).empty()) {
+      return make_error(
+          "{} is of generation {}, and would void all of generation {}, but {} has files; use that "
+          "directory as --source, or move it aside if it is unusable",
+          backup_directory.string(), genesis->generation, generation, directory.string());
+    }
+  }
+  return std::move(*genesis);
+}
+
 /// A skipped generation counts as one without events, so every sequence of it is void.
 Result<> skip_generations(Genesis& genesis, unsigned min_generation) {
   if (min_generation > UINT8_MAX) {
@@ -262,13 +297,17 @@ Result<SurvivingState> plan_generation(const LocalCluster& cluster, const Genesi
           deployment.find_node(make_sequencer_node(index))->data_directory);
     }
   }
+  const auto earlier_genesis =
+      load_earlier_genesis(cluster, sources.sequencer_directories, genesis.generation);
+  KESTREL_RETURN_IF_ERROR(earlier_genesis);
   auto state =
-      recover_surviving_state(deployment.cluster, genesis, sources.sequencer_directories,
+      recover_surviving_state(deployment.cluster, *earlier_genesis ? **earlier_genesis : genesis,
+                              sources.sequencer_directories,
                               {read_audited_requests(sources.audit_directories),
                                sources.is_backup || has_quorum(sources.sequencer_directories)});
   KESTREL_RETURN_IF_ERROR(state);
   const unsigned next_generation =
-      std::max<unsigned>(state->next_genesis.generation, highest_generation->value_or(0) + 1);
+      std::max<unsigned>(genesis.generation, highest_generation->value_or(0)) + 1;
   // Skipped numbers are used up, and the last generation can be neither backed up nor followed.
   constexpr unsigned kMaxFreeGeneration = 200;
   constexpr unsigned kMaxLateSkipCount = 10;

@@ -5,7 +5,10 @@
 
 namespace kestrel {
 
+// Entries of a backup directory.
 inline constexpr const char* kBackupSequencerName = "sequencer";
+inline constexpr const char* kSecretsName = "secrets.toml";
+inline constexpr const char* kGenesisName = "genesis.bin";
 
 struct GenerationSources {
   std::vector<std::filesystem::path> sequencer_directories;  // If empty, all three replicas'.
@@ -15,7 +18,7 @@ struct GenerationSources {
 };
 
 /// Derives a generation above every one that this host has run. Fails if any node of the cluster is
-/// running. Changes nothing.
+/// running. Changes nothing. A backup that is the only source may precede `genesis`.
 [[nodiscard]] Result<SurvivingState> plan_generation(const LocalCluster& cluster,
                                                      const Genesis& genesis,
                                                      GenerationSources sources);

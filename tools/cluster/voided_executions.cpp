@@ -182,7 +182,9 @@ class SurvivorFinder {
       unread_end_ = after;
     }
     const auto entry = match_numbers_.find(engine_id);
-    return entry == match_numbers_.end() ? base_match_number : entry->second;
+    // The entry is lower if the stream ends in an earlier generation.
+    return entry == match_numbers_.end() ? base_match_number
+                                         : std::max(entry->second, base_match_number);
   }
 
  private:
@@ -270,11 +272,20 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
                                         const EngineDirectories& directories) {
   VoidedExecutions result{std::string{admin::kTradeCsvHeader}};
   SurvivorFinder finder{genesis, state};
+  const bool is_generation_void = get_generation(state.last_sequence) < genesis.generation;
+  if (is_generation_void) {
+    result.summaries.push_back(fmt::format(
+        "All of generation {} is void. So is each earlier execution that the trade export lacks; "
+        "those are not listed.",
+        genesis.generation));
+  }
+  // Its instrument ids are those of the engines' logs.
+  const Genesis& instrument_genesis = is_generation_void ? genesis : state.next_genesis;
   for (std::size_t index = 0; index < config.engine_count; ++index) {
     const auto summary =
         merge_engine_logs(config, genesis, directories, static_cast<EngineId>(index))
             .and_then([&](const EngineLog& log) {
-              return list_engine_executions(log, finder, state.next_genesis, result.csv);
+              return list_engine_executions(log, finder, instrument_genesis, result.csv);
             });
     result.summaries.push_back(
         summary ? fmt::format("engine-{}: {}", index, *summary)
