@@ -83,7 +83,8 @@ bool ActionAttempt::check_reply() {
     }
   } else if (reply && reply->status != RequestStatus::kUnavailable) {
     result_ = tl::unexpected{submission_.describe_refusal(*reply)};
-  } else if (has_timed_out()) {
+  } else if (has_timed_out() || (read_clocks().monotonic >= report_time_ &&
+                                 call_->get_cluster().find_unconfirmed_reply(key_.id))) {
     result_ = tl::unexpected{call_->get_cluster().describe_timeout(key_.id)};
   } else {
     if (reply && read_clocks().monotonic >= retry_time_) {

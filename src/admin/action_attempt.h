@@ -17,9 +17,15 @@ namespace kestrel::admin {
 /// and go to the sequencer replicas if no admin disk does.
 class ActionAttempt {
  public:
-  /// `record` describes the request, with an unknown outcome.
-  ActionAttempt(const Endpoint& endpoint, ApiResult<Call> call, AuditMirror& audit, Json record)
-      : endpoint_{endpoint}, call_{std::move(call)}, audit_{audit}, record_(std::move(record)) {}
+  /// `record` describes `request`, with an unknown outcome.
+  ActionAttempt(const Endpoint& endpoint, const ReceivedRequest& request, ApiResult<Call> call,
+                AuditMirror& audit, Json record)
+      : endpoint_{endpoint},
+        call_{std::move(call)},
+        audit_{audit},
+        record_(std::move(record)),
+        report_time_{request.receive_time +
+                     std::min<Duration>(request.client_timeout, 1min) * 4 / 5} {}
 
   /// Returns Call::retry_later() until the attempt has ended. For one thread at a time.
   [[nodiscard]] ApiResult<Json> poll_result();
@@ -44,6 +50,7 @@ class ActionAttempt {
   ApiResult<Call> call_;
   AuditMirror& audit_;
   Json record_;
+  MonotonicTime report_time_;  // When to name unconfirmed engines, before the client times out.
   Step step_ = &ActionAttempt::record_attempt;
   MonotonicTime deadline_;  // Of `step_`.
   std::uint64_t record_number_ = audit_.get_store().allocate_number();

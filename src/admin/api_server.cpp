@@ -200,7 +200,7 @@ HttpResponse ApiServer::serve_action(const Endpoint& endpoint, const ReceivedReq
     record["arguments"]["sha256"] = compute_sha256(request.body);
   }
   const auto attempt = std::make_shared<ActionAttempt>(
-      endpoint, make_call(endpoint, values, request), audit_, std::move(record));
+      endpoint, request, make_call(endpoint, values, request), audit_, std::move(record));
   return {.status = HttpResponse::kDeferredStatus,
           .resume = [attempt] { return make_response(attempt->poll_result()); }};
 }

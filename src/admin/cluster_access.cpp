@@ -69,11 +69,15 @@ std::shared_ptr<PendingReply> ClusterAccess::submit_batch(const RequestKey& key,
   return result;
 }
 
-ApiError ClusterAccess::describe_timeout(RequestId request_id) {
+std::optional<AdminReply> ClusterAccess::find_unconfirmed_reply(RequestId request_id) {
   std::optional<AdminReply> unconfirmed_reply;
   std::ignore =
       loop_.execute_task([&] { unconfirmed_reply = node_.find_unconfirmed_reply(request_id); });
-  if (unconfirmed_reply) {
+  return unconfirmed_reply;
+}
+
+ApiError ClusterAccess::describe_timeout(RequestId request_id) {
+  if (const auto unconfirmed_reply = find_unconfirmed_reply(request_id)) {
     return make_unconfirmed_error(*unconfirmed_reply).value();
   }
   return {kOutcomeUnknown,

@@ -44,6 +44,8 @@ class ClusterAccess {
                                                            std::span<const AdminRequest> batch);
   /// Says what a request without a final reply is waiting for.
   [[nodiscard]] ApiError describe_timeout(RequestId request_id);
+  /// As AdminNode::find_unconfirmed_reply.
+  [[nodiscard]] std::optional<AdminReply> find_unconfirmed_reply(RequestId request_id);
 
   /// Calls `visit` with reference data that reflects at least `min_sequence`. Returns the sequence
   /// at which it is exact.

@@ -52,6 +52,7 @@ AttemptResult send_request(const std::string& url, const HttpRequest& request,
     client.set_bearer_token_auth(token);
   }
   httplib::Request message{.method = request.method, .path = request.target, .body = request.body};
+  message.set_header(kTimeoutHeader, std::to_string(timeout / 1ms));
   if (!message.body.empty()) {
     message.set_header("Content-Type", request.content_type);
   }

@@ -23,10 +23,14 @@ struct HttpRequest {
   [[nodiscard]] std::string get_query_value(const std::string& name) const;
 };
 
+/// The milliseconds for which the client waits for the response.
+inline constexpr const char* kTimeoutHeader = "Kestrel-Timeout-Ms";
+
 /// A request as the server passes it to a handler.
 struct ReceivedRequest : HttpRequest {
   std::string remote_address;
   MonotonicTime receive_time;
+  Duration client_timeout = Duration::max();  // From kTimeoutHeader.
   /// Returns whether the client has closed its connection. Valid during the handler's call.
   std::function<bool()> is_abandoned;
 };

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <charconv>
 #include <list>
 #include <thread>
 #include <utility>
@@ -203,6 +204,11 @@ class Connection {
 
   awaitable<HttpResponse> run_handler() {
     request_.receive_time = read_clocks().monotonic;
+    const std::string_view timeout_text = parser_.get()[kTimeoutHeader];
+    if (std::uint32_t milliseconds = 0;
+        std::from_chars(timeout_text.begin(), timeout_text.end(), milliseconds).ec == std::errc{}) {
+      request_.client_timeout = milliseconds * 1ms;
+    }
     request_.is_abandoned = [descriptor = stream_.socket().native_handle()] {
       pollfd entry{.fd = descriptor, .events = POLLRDHUP};
       return ::poll(&entry, 1, 0) > 0;

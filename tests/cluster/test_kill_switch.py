@@ -8,7 +8,7 @@ from kestrel_client import RejectReason
 from support.cluster import kill_nodes
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
-from support.waiting import TIMEOUT_SECONDS, wait_for_value
+from support.waiting import TIMEOUT_SECONDS, wait_for_value, wait_until
 
 
 def start_action(cluster, path, **values):
@@ -18,6 +18,14 @@ def start_action(cluster, path, **values):
     connection.request("POST", f"/api/v1/{path}", json.dumps(values),
                        {"Authorization": f"Bearer {cluster.admin_token}"})
     return contextlib.closing(connection)
+
+
+def test_kill_with_a_short_timeout_names_the_unconfirmed_engine(start_exchange):
+    cluster = start_exchange()
+    kill_nodes(cluster.get_nodes("engine-1"))
+    # On a busy host, the response can miss the timeout.
+    wait_until(lambda: "not yet confirmed by engine-1:" in RiskDesk(cluster).run_command(
+        "account kill 1 --timeout 3", expected_exit_code=2).stderr, "the engine's name")
 
 
 def test_kill_passes_actions_that_wait_for_an_engine(start_exchange):
