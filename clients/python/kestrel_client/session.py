@@ -100,7 +100,11 @@ class Session:
         if (connection := self._connection) is None:
             time.sleep(timeout)
         else:
-            connection.wait_for_io(timeout)
+            try:
+                connection.wait_for_io(timeout)
+            except (OSError, KeyError, ValueError):
+                if connection is self._connection:  # Otherwise a signal handler has closed it.
+                    raise
             self._process_connection(connection, now)
 
     def flush_output(self) -> None:

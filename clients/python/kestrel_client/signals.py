@@ -1,11 +1,29 @@
 """Keeps the exception of a signal handler, such as KeyboardInterrupt, out of a state change."""
 
 import contextlib
+import ctypes
+import os
+import threading
 from collections.abc import Callable, Iterator
 from types import FrameType
+from typing import Any
 
 # The C part of `signal`, whose wrappers take 18 times as long to convert each handler to an enum.
 import _signal as signal  # type: ignore[import]
+
+_Handler = Callable[[int, FrameType | None], object]
+_SignalAction = ctypes.c_uint64 * 32  # Holds the `struct sigaction` of any system.
+_sigaction: Any = ctypes.PyDLL(None).sigaction if os.name == "posix" else lambda *arguments: 0
+
+
+def _set_python_handler(signal_number: int, handler: _Handler) -> None:
+    """Keep the kernel's handler and flags, which a native library may have set."""
+    action = _SignalAction()
+    _sigaction(signal_number, None, action)
+    try:
+        signal.signal(signal_number, handler)
+    finally:
+        _sigaction(signal_number, action, None)
 
 
 @contextlib.contextmanager
@@ -14,7 +32,7 @@ def defer_signals() -> Iterator[None]:
 
     A signal mask would not do: if another thread receives the signal, its handler still runs here.
     """
-    handlers: dict[int, Callable[[int, FrameType | None], object]] = {}
+    handlers: dict[int, _Handler] = {}
     pending_signals: dict[int, FrameType | None] = {}
     is_deferring = True
 
@@ -24,20 +42,25 @@ def defer_signals() -> Iterator[None]:
         else:  # The other signal's restored handler has interrupted the restoration of this one.
             handlers[signal_number](signal_number, frame)
 
+    def restore_handlers() -> None:
+        for number, handler in handlers.items():
+            if signal.getsignal(number) is on_signal:
+                _set_python_handler(number, handler)
+
     try:
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            if callable(handler := signal.getsignal(signal_number)):
-                handlers[signal_number] = handler
-                try:
-                    signal.signal(signal_number, on_signal)
-                except ValueError:  # Not the main thread, which alone runs handlers.
-                    del handlers[signal_number]
+        if threading.current_thread() is threading.main_thread():  # No other one runs handlers.
+            for signal_number in (signal.SIGINT, signal.SIGTERM):
+                if callable(handler := signal.getsignal(signal_number)):
+                    handlers[signal_number] = handler
+                    _set_python_handler(signal_number, on_signal)
         yield
     finally:
         try:
-            for number, handler in handlers.items():
-                signal.signal(number, handler)
+            restore_handlers()
         finally:
             is_deferring = False
-        for number, frame in pending_signals.items():
-            handlers[number](number, frame)
+            restore_handlers()  # In case the first restored handler has raised an exception.
+            if pending_signals:
+                with contextlib.ExitStack() as stack:  # Runs each handler, even if another raises.
+                    for number, frame in reversed(pending_signals.items()):
+                        stack.callback(handlers[number], number, frame)

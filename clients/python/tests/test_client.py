@@ -401,3 +401,14 @@ def test_mass_cancel_at_the_open_can_take_an_explicit_id(client, exchange):
     client.wait_for_event(SystemEvent)
     assert client.cancel_orders(order_id=1) == 1
     assert client.enter_order("AB", Side.BUY, 100, 5, order_id=2) == 2
+
+
+def test_signal_handler_can_log_out_during_a_wait(client, signal_number, monkeypatch):
+    def interrupt_select(selector, timeout, select=selectors.DefaultSelector.select):
+        signal.raise_signal(signal_number)
+        return select(selector, timeout)
+
+    signal.signal(signal_number, lambda *arguments: client.log_out())
+    with monkeypatch.context() as patch:
+        patch.setattr(selectors.DefaultSelector, "select", interrupt_select)
+        assert client.poll_events(30)[-1] == Stopped(StopReason.LOGGED_OUT)
