@@ -1,6 +1,6 @@
 # K15: a repeated day roll granted the day's credit again
 
-Status: fixed
+Status: partly fixed
 
 Found by: a model tester.
 
@@ -16,6 +16,13 @@ is the same request in the same state as the next day's, and counts as that.
 A first fix refused the rerun's `day end` instead, which kept the market open. It also refused an emergency close within
 12 hours of a roll, which released procedures rely on. Requiring `--day-number` would stop every existing job, and one
 roll for each UTC date fails around midnight.
+
+Open: An unnamed rerun expires the new day's orders, and after a trade leaves the market closed. No rule at the sequencer
+can prevent the first: the rerun's `day end` and an emergency close are the same request in the same state. For the second,
+an attempt let the repeated `day start` open the market without resetting `filled`. Scripts that roll twice within seconds
+then ran, and no balance was granted twice. It was dropped, because a roll that was meant then exits with 0, and all day
+each account has `filled` from trades that the day's export lacks. That is a wrong balance in place of an error.
+`test_repeated_roll_without_day_numbers_leaves_the_market_open` in tests/cluster/test_request_ids.py is expected to fail.
 
 Test: `test_repeated_roll_with_day_numbers_is_refused` and `test_repeated_roll_without_day_numbers_is_refused` in
 tests/cluster/test_request_ids.py; the second fails on 452669b.

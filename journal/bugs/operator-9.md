@@ -25,3 +25,7 @@ rule on them can tell. Nor can a clock or a random value keep the two apart: a g
 within its 2^48 sequences would, at the peak rate, use them up within a few years.
 Asking the other hosts cannot help either: a restore requires that no node runs, and the hosts that knew the generation
 may be the ones that were lost. Every case that this host can see is refused (restores-1).
+
+An attempt required `--generation` in every cluster of several hosts. It refused the released restore procedure on a host
+whose record was current, and it closed neither case: a cluster of one host can also have run on another machine, and the
+operator's number is still unchecked. It was dropped.

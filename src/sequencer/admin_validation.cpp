@@ -198,7 +198,8 @@ RequestStatus complete_market_change(StreamEvent& event, const AdminRequest& req
   if (request.has_day_number && market.day_number != event.get_body<MarketState>().day_number) {
     return kWrongMarketPhase;
   }
-  if (is_unnamed_start(request)) {
+  // An operator completes an interrupted roll by number, and the scheduler may then rerun it.
+  if (is_unnamed_start(request) || (is_market_open(request.event) && request.has_day_number)) {
     market.unnamed_start_hour = request.request_hour;
   }
   market.phase = phase;

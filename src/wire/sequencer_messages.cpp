@@ -31,7 +31,7 @@ const char* describe_status(RequestStatus status) {
     case RequestStatus::kWrongMarketPhase:
       return "the market is in the wrong phase";
     case RequestStatus::kRepeatedDayStart:
-      return "the same command started a day within the last 12 hours, so the market stays closed; "
+      return "a day was started within the last 12 hours, so the market stays closed; "
              "to open it and grant the balances again, run `kestrel day start --day-number N`, "
              "where N is the day_number of `kestrel day show` plus 1";
     case RequestStatus::kRequestIdConflict:

@@ -179,8 +179,8 @@ struct AdminRequest {
   Flag is_continued = false;    // The next request belongs to the same batch.
   Flag has_day_number = false;  // kMarketChanged fails unless it ends or starts that day.
   /// By the sender's clock; 0 in the logs of earlier releases. A start of a day is unnamed if it
-  /// has neither a day number nor a chosen id. Within kDayStartRepeatWindow of the last unnamed
-  /// one, it is a rerun of that job, and gets kRepeatedDayStart if it would reset any `filled`.
+  /// has neither a day number nor a chosen id. Within kDayStartRepeatWindow of the last unnamed or
+  /// numbered one, it is a rerun, and gets kRepeatedDayStart if it would reset any `filled`.
   CyclicHour request_hour{};
   RequestId request_id{};
   StreamEvent event;
