@@ -5,47 +5,36 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
-- [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
-- [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
-- [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
-- [closes-1](closes-1.md): a pause that has ended closes a session at its first order for a bound account
-- [closes-2](closes-2.md): a FIX backlog crosses a day roll if the adapter and its gateway pause together
-- [closes-3](closes-3.md): a former leader's log fails a stopped cluster's backup
-- [closes-4](closes-4.md): a half-close before Login Accepted lets the next login drop a cancel
 - [initiators-8](initiators-8.md): the market open closes a busy session that was resumed long before
 - [K9](K9.md): an order executed long after its 1 s deadline
 - [K18](K18.md): Timestamps stand still after every clock of a group was ahead
 - [K21](K21.md): one large account's login stalls other accounts at its engines
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
-- [logouts-6](logouts-6.md): a short pause across a day roll closes FIX and library sessions at the gateway
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
-- [reruns-1](reruns-1.md): an uncommitted order blocked the backup while an engine had no quorum
 - [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
-- [verdicts-4](verdicts-4.md): an order behind a login that is refused one of its accounts gets no reply
-- [verdicts-5](verdicts-5.md): the later login gets End of Session after both gateways paused
-- [versions-3](versions-3.md): an order that waits in a paused FIX adapter's socket can enter the next day
 
 ## Partly fixed
 
 - [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
-- [commands-7](commands-7.md): a backup omitted executions that the engines had yet to deliver
+- [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
+- [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
-- [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [initiators-4](initiators-4.md): the automatic return took back an account that another login had
 - [K2](K2.md): an order that an end marker had declared dead went live
 - [K5](K5.md): a lost FIX state directory lost execution reports
 - [K11](K11.md): a gateway approved orders while it lacked events
+- [K15](K15.md): a repeated day roll granted the day's credit again
 - [K16](K16.md): a kill could apply twice after its id had expired
-- [K17](K17.md): the audit record could lack an action or its outcome
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
 - [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
-- [records-5](records-5.md): a raised rate limit refused a burst within it
 - [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
+- [upgrades-3](upgrades-3.md): a rerun of the day roll granted the balances again in three cases
+- [verdicts-5](verdicts-5.md): the later login gets End of Session after both gateways paused
 
 ## Fixed
 
@@ -58,6 +47,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-1](arrivals-1.md): a login after a gateway's pause was dated at the pause's start and got End of Session
 - [arrivals-2](arrivals-2.md): a library's immediate next login at a paused gateway stopped it
 - [arrivals-3](arrivals-3.md): a forward step of the wall clock stopped a library that was failing over
+- [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
+- [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source
 - [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
@@ -71,12 +62,17 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [clients-12](clients-12.md): a plain client's resends grew a gateway's memory without bound
 - [clients-13](clients-13.md): cancels that were sent during a login were dropped if the connection then closed
 - [closed-day-hole](closed-day-hole.md): a new generation dropped executions of a day that 0.1.0 had closed, without the flag
+- [closes-1](closes-1.md): a pause that has ended closes a session at its first order for a bound account
+- [closes-2](closes-2.md): a FIX backlog crossed a day roll if the adapter and its gateway paused together
+- [closes-3](closes-3.md): a former leader's log fails a stopped cluster's backup
+- [closes-4](closes-4.md): a half-close before Login Accepted lets the next login drop a cancel
 - [commands-1](commands-1.md): the list of voided executions omitted some that the log had
 - [commands-2](commands-2.md): `cluster move` abandoned the only intact copy of an audit line
 - [commands-3](commands-3.md): an empty `--reason=` consumed the next option, so a deposit applied twice
 - [commands-4](commands-4.md): an import split an unquoted amount in a row that omitted its empty cells
 - [commands-5](commands-5.md): a backup took empty mount points for the admin nodes' record
 - [commands-6](commands-6.md): `--generation 255` left no generation for a backup or restore
+- [commands-7](commands-7.md): a backup omitted executions that the engines had yet to deliver
 - [commands-8](commands-8.md): a backup under load could have a gap in its trade journal
 - [connectors-1](connectors-1.md): after a restore or a new generation, a kept fill got no FIX Trade
 - [connectors-3](connectors-3.md): a confirmed FIX mass cancel missed the orders that a recovery had yet to import
@@ -140,6 +136,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-average-price](fix-average-price.md): a restated order's AvgPx included an execution of an earlier generation
 - [fix-refused-logon](fix-refused-logon.md): a refused or aborted Logon ended the pursuit of a cancel
 - [fix-reused-username](fix-reused-username.md): another account's execution was reported as a Trade of a FIX order
+- [fix-slow-reader-reduction](fix-slow-reader-reduction.md): a slow FIX reader's size reduction left too much open
 - [fix-stale-resend](fix-stale-resend.md): the previous day's resent order used a ClOrdID of today
 - [flaky-snapshot-count](flaky-snapshot-count.md): a test counted background reconciliation as requests of the order path
 - [grants-1](grants-1.md): an order that an `IFEPOCH` login had declared dead went live
@@ -147,6 +144,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [grants-3](grants-3.md): a library repeated its superseded login, and ended the later session
 - [grants-4](grants-4.md): the later of two waiting logins was closed because of the earlier one
 - [grants-5](grants-5.md): an earlier login with a cancel made the sequencer refuse a later login
+- [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [grants-7](grants-7.md): a leader with a hung disk stayed beside backups whose syncs took 70 to 90 ms
 - [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
@@ -170,7 +168,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K10](K10.md): a reduction overtook a held request and changed its outcome
 - [K12](K12.md): retention could remove the only way to rebuild the ledgers
 - [K14](K14.md): a resent order executed again in a new generation
-- [K15](K15.md): a repeated day roll granted the day's credit again
+- [K17](K17.md): the audit record could lack an action or its outcome
 - [K20](K20.md): an account at its limit got `unavailable` under load
 - [K23](K23.md): the sequencer disks filled together without any report of free space
 - [K24](K24.md): a holder of the admin token could recover a login's password
@@ -224,6 +222,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [logouts-3](logouts-3.md): records-1 remained on rings and at a busy gateway
 - [logouts-4](logouts-4.md): verdicts-3 remained for a client that half-closes
 - [logouts-5](logouts-5.md): the manual said that a Logout's silent close means that every request was applied
+- [logouts-6](logouts-6.md): a short pause across a day roll closes FIX and library sessions at the gateway
 - [markers-1](markers-1.md): step 6 of a new generation opened trading before it repeated lost withdrawals and controls
 - [markers-2](markers-2.md): root's backup failed while an admin node of the service user had a spool
 - [markers-3](markers-3.md): the changelog omitted breaking changes
@@ -264,12 +263,20 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [public-3](public-3.md): one corrupt stored FIX message silently ended every resend
 - [public-4](public-4.md): `new-generation` moved replicas off their disks if data directories were links
 - [public-5](public-5.md): a FIX ResendRequest with an impossible range got an invalid GapFill
+- [quorums-1](quorums-1.md): a replaced leader answered queries with stale state
+- [quorums-3](quorums-3.md): the previous day's Mass Cancel was rejected after System Event `S`
+- [quorums-4](quorums-4.md): a Mass Cancel after a confirmed reinstatement got `account_killed`
+- [quorums-5](quorums-5.md): a Mass Cancel waited for a dead engine at which the account had no order
+- [quorums-6](quorums-6.md): `IFEPOCH` is refused after a withdrawal or a kill
+- [quorums-7](quorums-7.md): the Cancel of an order that reused an ignored Replace's number was lost
 - [rate-after-group-restart](rate-after-group-restart.md): the restart of a whole engine group refilled the rate limit's bucket
+- [rate-after-reduction](rate-after-reduction.md): reducing and restoring a rate limit refilled its bucket
 - [rate-after-slow-grant](rate-after-slow-grant.md): a slow login refilled the rate limit's bucket twice
 - [records-1](records-1.md): an old session took a newly bound account back from a later login
 - [records-2](records-2.md): orders that were unread at a paused gateway went live on the next day
 - [records-3](records-3.md): a request with an unknown UserRefIdx ended another login's session
 - [records-4](records-4.md): a killed account's balance answer stopped advancing
+- [records-5](records-5.md): a raised rate limit refused a burst within it
 - [records-6](records-6.md): a withdrawal was sent to a broken, drained gateway although another was healthy
 - [records-7](records-7.md): an import read `Upper band (%)` as a price
 - [records-8](records-8.md): a column that was commented out with `#` was applied
@@ -280,6 +287,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [records-13](records-13.md): a corrupt audit file went into the backup
 - [records-14](records-14.md): one bad block made a replica without a retention limit give up all that its peers had trimmed
 - [records-15](records-15.md): after `move`, `cluster down` on the old host stopped nothing
+- [refills-1](refills-1.md): the Python client's deferral of signals broke three kinds of handler
+- [refills-4](refills-4.md): the manual misdescribed a raise of the rate limit just after a reduction
+- [repeated-import-and-roll](repeated-import-and-roll.md): step 6 of a new generation omitted what an import and a day start need
 - [replace-behind-mass-cancel](replace-behind-mass-cancel.md): a Mass Cancel for a dead engine blocked a Replace at a healthy one
 - [replicas-1](replicas-1.md): the log time could go back, so an order was accepted seconds after its deadline
 - [replicas-3](replicas-3.md): an empty group's markers marked the restored logs as damaged
@@ -298,10 +308,20 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [replication-9](replication-9.md): a marker older than its data directory erased acked orders
 - [replication-10](replication-10.md): a start dropped the clean-stop position, so corruption lost acked orders silently
 - [replication-11](replication-11.md): a disk that filled during the conversion from 0.1.0 failed the replica until its restart
+- [reruns-1](reruns-1.md): an uncommitted order blocked the backup while an engine had no quorum
 - [reruns-2](reruns-2.md): a backup could not repair a second corrupt block of one journal file
 - [reruns-3](reruns-3.md): `journal summary --verify` failed after the repair of an open journal file
 - [reruns-4](reruns-4.md): the runbook's "Adding engines" left the market closed
 - [reruns-5](reruns-5.md): a chosen request id of the dated form counted as no chosen id
+- [resends-1](resends-1.md): a FIX size reduction subtracted the executions of another account
+- [resends-2](resends-2.md): a repeated FIX Logon with ResetSeqNumFlag lost the missed Trades
+- [resends-3](resends-3.md): a FIX order that waited for its connection's first recovery entered the next day
+- [resends-4](resends-4.md): one UserRefNum gets Rejected and then Accepted
+- [resends-5](resends-5.md): a Logout's close has no debug packet after an account has moved
+- [resends-6](resends-6.md): Python's `cancel_orders` at the open blocked the day's explicit order ids
+- [resends-7](resends-7.md): the libraries dropped the cancel of a replace whose failure was undelivered
+- [resends-8](resends-8.md): one order in flight at the open disabled the libraries' next resume
+- [resends-9](resends-9.md): an exception inside a poll discarded reports and corrupted the execution cursor
 - [restore-subdirectory](restore-subdirectory.md): `restore` failed if the secrets or the genesis were in a subdirectory
 - [restores-1](restores-1.md): match numbers repeated on one host without a refusal
 - [restores-2](restores-2.md): a cursor of an abandoned generation missed valid executions without HistoryUnavailable
@@ -360,13 +380,27 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [tools-10](tools-10.md): the runbook's "kill switches first" reinstated a killed account
 - [tools-11](tools-11.md): `day show` gave `closed` with a sequence before the last trades of the day
 - [tools-paused-node](tools-paused-node.md): `new-generation` took a paused node for stopped
+- [unconfigured-source](unconfigured-source.md): `new-generation` ignored the `--source` of a node that the config lacked
 - [upgrade-edit-order](upgrade-edit-order.md): the upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
+- [upgrades-1](upgrades-1.md): a stopped cluster that had lost a host had no documented way to start
+- [upgrades-2](upgrades-2.md): the list of voided executions omitted those that other engine logs had
+- [upgrades-4](upgrades-4.md): the copy that the upgrade steps prescribe omitted `genesis.bin`
+- [upgrades-5](upgrades-5.md): a backup from before a new generation was refused as a `--source`
+- [upgrades-6](upgrades-6.md): `journal trades` stopped at the end of a generation
+- [upgrades-7](upgrades-7.md): a corrupt audit line of an earlier release was listed as valid
+- [upgrades-8](upgrades-8.md): `cluster restart` could not apply a new admin token
+- [upgrades-9](upgrades-9.md): a refused export named a void sequence, and left a file that blocked the next one
+- [upgrades-10](upgrades-10.md): `new-generation --genesis` installed another cluster's genesis
+- [upgrades-11](upgrades-11.md): after the upgrade, the repeat of an applied import could exit with 1
+- [upgrades-12](upgrades-12.md): with a short timeout, a pending kill did not name the engine
 - [verdicts-1](verdicts-1.md): an order that a resumed session's end marker omitted executes
 - [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
 - [verdicts-3](verdicts-3.md): a login directly after Login, Cancel and Logout drops that cancel
+- [verdicts-4](verdicts-4.md): an order behind a login that is refused one of its accounts gets no reply
 - [verify-exit-code](verify-exit-code.md): `kestrel verify` exited with 0 for a history that failed `kestrel bench`
 - [versions-1](versions-1.md): a pause before the open made the FIX adapter reject the opening orders
 - [versions-2](versions-2.md): after an upgrade from 22a83c2, a resent FIX order executed twice
+- [versions-3](versions-3.md): an order that waited in a paused FIX adapter's socket entered the next day
 - [versions-4](versions-4.md): one corrupt engine log made a backup omit a confirmed trade
 - [waiting-login](waiting-login.md): a login that waited for its credentials took the account from a later login
 - [walk-stops-at-hole](walk-stops-at-hole.md): a short or cursor replay ended at a hole that had only a login of the account
