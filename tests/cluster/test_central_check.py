@@ -50,19 +50,34 @@ def test_fill_consumes_the_execution_price_for_every_gateway(cluster):
 
 
 def test_retransmitted_order_is_checked_once_and_stays_refused(cluster):
+    gateway = cluster.gateways[0]
     session = open_session(cluster)
-    leader = cluster.find_leader("engine-0")
-    # The leader is last, or a backup would relay for it. No order on a relayed path is checked.
-    for node in sorted(cluster.get_nodes("engine"), key=lambda node: node is leader):
-        node.set_fault_rules({"sources": ["gateway"], "drop": 1})
-    order_id = session.send_order(FULL_QUANTITY + 1)
-    cluster.gateways[0].wait_for_metric("central_refusals_total")
-    drop_count = sum(cluster.fetch_metrics("engine", "fault_dropped_total"))
-    wait_until(lambda: sum(cluster.fetch_metrics("engine", "fault_dropped_total")) > drop_count,
-               "a later datagram to be dropped")
-    cluster.set_fault_rules("engine")
-    session.expect_report(Rejected, order_id=order_id, reason=RejectReason.INSUFFICIENT_BALANCE)
-    assert cluster.gateways[0].fetch_metric("central_operations_total") == 2  # With the repeat.
+
+    def is_link_down():
+        return any(value for name, value in gateway.fetch_status()["metrics"].items()
+                   if name.startswith('channel_link_down{peer="engine-0'))
+
+    def count_drops():
+        return sum(cluster.fetch_metrics("engine", "fault_dropped_total"))
+
+    def send_retransmitted_order():
+        """Return False if the gateway had chosen a relayed path, on which no order is checked."""
+        wait_until(lambda: not is_link_down(), "a direct path")
+        leader = cluster.find_leader("engine-0")  # It is last, or a backup would relay for it.
+        for node in sorted(cluster.get_nodes("engine"), key=lambda node: node is leader):
+            node.set_fault_rules({"sources": ["gateway"], "drop": 1})
+        order_id = session.send_order(FULL_QUANTITY + 1)  # It equals the number of orders.
+        wait_until(lambda: gateway.fetch_metric("central_refusals_total") == order_id
+                   or is_link_down(), "the refusal")
+        is_refused = gateway.fetch_metric("central_refusals_total") == order_id
+        drop_count = count_drops()
+        wait_until(lambda: count_drops() > drop_count, "a later datagram to be dropped")
+        cluster.set_fault_rules("engine")
+        session.expect_report(Rejected, order_id=order_id, reason=RejectReason.INSUFFICIENT_BALANCE)
+        assert gateway.fetch_metric("central_operations_total") == 2 * order_id  # With the repeat.
+        return is_refused
+
+    wait_until(send_retransmitted_order, "a retransmission after a refusal")
 
 
 def test_refusal_waits_for_a_release_in_transit(cluster):

@@ -9,7 +9,9 @@ def test_reads_grow_only_while_the_application_polls_often(monkeypatch):
     monkeypatch.setattr(time, "monotonic", lambda: now)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         connection = Connection(listener.getsockname())
-        monkeypatch.setattr(socket.socket, "recv", lambda self, size: bytes(size))
+        # Another test's mock gateway may still be reading.
+        monkeypatch.setattr(socket.socket, "recv", lambda self, size, recv=socket.socket.recv:
+                            bytes(size) if self is connection._socket else recv(self, size))
         sizes_kib = []
         for interval in [1] * 8 + [3]:
             now += interval
