@@ -98,7 +98,7 @@ def test_engine_is_added_by_day_start_and_cannot_be_removed_by_the_config(start_
     wait_until(lambda: any("the log has 3 engines" in message
                            for node in cluster.get_nodes("sequencer")
                            for message in node.read_log_messages()))
-    kill_nodes(cluster.nodes.values())
+    kill_nodes(Cluster(cluster.directory).nodes.values())  # Without the stopped engine-2.
     config_path.write_text(extended_text)
     cluster.start_nodes()
     assert desk.fetch_json("day show")["engine_count"] == 3

@@ -91,7 +91,9 @@ def test_trading_day(start_exchange, tmp_path, transport, has_failover):
     day.expect_buyer_view("gateway-0", balance=10_000, reserved=5_000, filled=3_000)
 
     # Kill and reinstate.
-    desk.apply_action("account kill", BUYER_ID)
+    # With both URLs, a kill that takes 400 ms is also sent to admin-1, and has a second record.
+    desk.apply_action("account kill", BUYER_ID,
+                      f"--url=http://{cluster.nodes['admin-0'].http_address}")
     day.expect_buyer_event(Canceled, order_id=order_id, reason="S")
     if has_failover:
         cluster.find_leader("sequencer").kill()

@@ -1,0 +1,22 @@
+# tests-under-stalls: tests failed if a process stalled
+
+Status: fixed for three tests. The product was right.
+
+Found by: runs of all cluster tests with random stalls of up to 400 ms in every node, and a model that read the tests.
+
+Symptom: `test_racing_logins_spend_the_balance_once` failed on the documented close of a delayed login, and
+`test_trading_day` on the second audit row of a kill that was also sent to the other admin node. The test of an added
+engine signaled processes that had already stopped.
+
+Cause: Each assumed that the host is fast.
+
+Fix: The first checks a delayed round too, and still needs 30 other rounds. The second sends the kill to one node. The
+third signals only running nodes.
+
+Three tests still fail if a gateway stalls for longer than a client's `silence_timeout` of 300 ms, because their clients
+then fail over: `test_builtin_workload_has_the_documented_mix`, `test_stress_is_checked_and_reported_apart_from_bystanders`
+and, by reading, `test_session_ends_when_only_its_account_of_the_login_moves`. They passed with stalls of up to 250 ms.
+
+Test: The same.
+
+Cost: None.
