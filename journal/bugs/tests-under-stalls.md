@@ -1,6 +1,6 @@
 # tests-under-stalls: tests failed if a process stalled
 
-Status: fixed for three tests. The product was right.
+Status: fixed, except for the three tests named last. The product was right.
 
 Found by: runs of all cluster tests with random stalls of up to 400 ms in every node, and a model that read the tests.
 
@@ -11,7 +11,7 @@ engine signaled processes that had already stopped.
 Cause: Each assumed that the host is fast.
 
 Fix: The first checks a delayed round too, and still needs 30 other rounds. The second sends the kill to one node. The
-third signals only running nodes.
+third signals only running nodes. Nine more tests, in which only reading found a race, now wait for their condition.
 
 Three tests still fail if a gateway stalls for longer than a client's `silence_timeout` of 300 ms, because their clients
 then fail over: `test_builtin_workload_has_the_documented_mix`, `test_stress_is_checked_and_reported_apart_from_bystanders`

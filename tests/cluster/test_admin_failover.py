@@ -195,12 +195,17 @@ def test_audit_record_is_on_two_nodes_before_each_answer(cluster, desk):
         assert first.send_request("POST", "/api/v1/account/deposit", body)[0] == 200
         assert read_audit_files(second) == read_audit_files(first)
     second.kill()
-    desk.run_command("account kill 1")
-    assert "account kill" in first.wait_for_log_message("only one disk has")
+
+    def kill_and_list_warnings():  # A kill that its own disk delays by 100 ms logs another text.
+        desk.run_command("account kill 1")
+        return [text for text in first.read_log_messages() if "only one disk has" in text]
+
+    assert "account kill" in wait_until(kill_and_list_warnings, "the warning")[0]
 
 
 def test_only_the_kill_switch_works_without_an_audit_disk(cluster, desk):
     for node in cluster.get_nodes("admin"):
+        wait_until((node.data_directory / "reserved-space").exists)
         shutil.rmtree(node.data_directory)
     status, text = cluster.nodes["admin-0"].send_request("POST", "/api/v1/day/end", "{}")
     assert status == 503 and "cannot record the action" in text

@@ -79,6 +79,7 @@ def test_corrupt_line_is_repaired_from_a_peer(start_exchange):
     first, second = cluster.get_nodes("admin")
     path, = first.data_directory.glob("*.jsonl")
     text = path.read_text()
+    wait_until((second.data_directory / path.name).exists)
     wait_for_value((second.data_directory / path.name).read_text, text)
     with open(path, "r+") as file:
         file.write(text.replace('"5000"', '"1000"'))

@@ -10,7 +10,7 @@ import pytest
 from support.cluster import KESTREL, kill_nodes, run_kestrel, run_program
 from support.risk_desk import RiskDesk
 from support.session import open_session
-from support.waiting import wait_for_value
+from support.waiting import wait_for_value, wait_until
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -25,8 +25,8 @@ def test_down_leaves_nothing_and_the_cluster_restarts(start_cluster, transport, 
     assert not cluster.list_shared_memory_files()
 
     cluster.start_nodes()
-    states = [node["state"] for node in cluster.fetch_running_nodes()]
-    assert states.count("leader") == 3
+    wait_until(lambda: sum(node["state"] == "leader"
+                           for node in cluster.fetch_running_nodes()) == 3, "three leaders")
 
 
 def test_host_option_selects_the_nodes_of_one_host(init_cluster):

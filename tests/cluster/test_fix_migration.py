@@ -10,6 +10,7 @@ import pytest
 from support.fix import Adapter, format_time, log_on, make_order, make_status_request, roll_day
 from support.risk_desk import RiskDesk
 from support.session import open_session
+from support.waiting import wait_until
 from test_stored_data import (FIXTURE_DIRECTORY, archive_name, release,  # noqa: F401
                               stopped_cluster, stored_cluster)
 
@@ -119,10 +120,12 @@ def test_upgraded_unanswered_order_is_not_taken_for_an_equal_ouch_order(fix_adap
 
 @pytest.mark.parametrize("event", ["kill", "new_generation"])
 def test_first_logon_reports_a_missed_execution(stored_cluster, event):  # noqa: F811
-    open_session(stored_cluster, 9).execute_order(7, side="S", symbol="SYM004")
+    execution = open_session(stored_cluster, 9).execute_order(7, side="S", symbol="SYM004")
     if event == "kill":
         RiskDesk(stored_cluster).apply_action("account kill 5")
     else:
+        wait_until(lambda: any(int(row["match_number"]) == execution.match_number
+                               for row in RiskDesk(stored_cluster).export_trades()))
         stored_cluster.run_command("down")
         stored_cluster.run_command("new-generation", "--accept-data-loss", "--generation=1")
         stored_cluster.start_nodes()

@@ -292,6 +292,7 @@ def test_execution_of_a_later_generation_is_unknown(fix_adapter, cluster):
     connection.enter_order("a")
     connection.log_out()
     open_session(cluster, 2).execute_order(4, side="S")
+    wait_until(RiskDesk(cluster).export_trades, "the trade to be sequenced")
     cluster.run_command("down")
     cluster.run_command("new-generation", "--accept-data-loss")
     cluster.start_nodes()

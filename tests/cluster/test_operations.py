@@ -127,7 +127,8 @@ def test_added_admin_node_copies_the_audit_record(start_exchange):
     desk.run_command("account deposit 1 5")
     for arguments in [("add-admin", "--on=local"), ("reload",), ("up",)]:
         cluster.run_command(*arguments)
-    wait_until(lambda: list(cluster.directory.glob("data/admin-1/*.jsonl")))
+    wait_until(lambda: any('"applied"' in path.read_text()
+                           for path in cluster.directory.glob("data/admin-1/*.jsonl")))
     cluster.nodes["admin-0"].kill()
     assert [record["outcome"] for record in desk.fetch_audit_records()] == ["applied"]
 

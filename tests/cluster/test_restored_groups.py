@@ -32,4 +32,4 @@ def test_group_restored_from_an_older_copy_stops(start_exchange, tmp_path, group
 
     for replica in wait_until(list_failed_replicas, f"two failed replicas of {group}"):
         assert witness in replica.wait_for_log_message("knows another history")
-    assert not any(gateway.fetch_status()["healthy"] for gateway in cluster.gateways)
+    wait_until(lambda: not any(gateway.fetch_status()["healthy"] for gateway in cluster.gateways))

@@ -134,9 +134,9 @@ def test_trading_day(start_exchange, tmp_path, transport, has_failover):
     day.reconcile_export(0, close["sequence"], expected_filled=5_000)
 
     cluster.start_nodes()
-    assert [(record["action"], record["outcome"])
-            for record in desk.fetch_audit_records("--account-id", BUYER_ID)] == [
+    wait_for_value(lambda: [(record["action"], record["outcome"])
+                            for record in desk.fetch_audit_records("--account-id", BUYER_ID)], [
         ("account import", "applied"),
         ("login create", "applied"), ("account set-limits", "applied"), ("account kill", "applied"),
         ("account reinstate", "applied"), ("account withdraw", "refused"),
-        ("account withdraw", "applied"), ("account withdraw", "duplicate")]
+        ("account withdraw", "applied"), ("account withdraw", "duplicate")])
