@@ -323,7 +323,7 @@ def test_new_generation_continues_from_a_damaged_backup_alone(start_exchange, tm
 
 
 @pytest.mark.xfail(reason="operator-9, K13: no record of a generation that ran only elsewhere",
-                   strict=True)
+                   raises=pytest.fail.Exception, strict=True)
 def test_restore_repeats_no_number_of_a_restore_on_another_machine(start_exchange, tmp_path):
     cluster = start_exchange()
     cluster.run_command("backup", tmp_path / "backup")
@@ -333,9 +333,11 @@ def test_restore_repeats_no_number_of_a_restore_on_another_machine(start_exchang
     for _ in range(2):
         restore_backup(cluster, tmp_path / "backup")
         sequences.add(RiskDesk(cluster).fetch_json("account deposit 1 1")["sequence"])
+        # This host then has the record and the marker of generation 0 only.
         record_path.write_text(record_text)
-        remove_generation_markers(cluster.config_path)
-    assert len(sequences) == 2
+        remove_generation_markers(cluster.config_path, first_generation=1)
+    if len(sequences) == 1:
+        pytest.fail(f"both restores assigned the sequence {sequences.pop()}")
 
 
 def test_restore_repeats_no_generation_after_the_markers_are_removed(start_exchange, tmp_path):

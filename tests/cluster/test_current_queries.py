@@ -113,7 +113,7 @@ def replace_unaware_leader(cluster, group):
     backups = [node for node in cluster.get_nodes(group) if node is not leader]
     leader.set_fault_rules({"kinds": ["replication", "channel", "crash_hint"], "drop": 1})
     kill_nodes(backups)  # A restarted replica votes at once.
-    cluster.run_command("up", *(node.name for node in backups), "--timeout", 0)
+    cluster.start_nodes(timeout=0)
     wait_until(lambda: any(node["state"] == "leader" and cluster.nodes[node["name"]] in backups
                            for node in cluster.fetch_running_nodes()), "a new leader")
     return backups

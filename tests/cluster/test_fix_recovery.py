@@ -12,7 +12,7 @@ import pytest
 from kestrel_client import Executed, parse_price
 from support.cluster import kill_nodes
 from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
-                         make_mass_cancel, make_order, make_status_request, roll_day,
+                         make_mass_cancel, make_order, make_status_request, pause_adapter, roll_day,
                          sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
@@ -338,14 +338,15 @@ def test_size_reduction_of_a_slow_reader_counts_an_execution_that_overtakes_it(f
 
 
 @pytest.mark.xfail(reason="fix-stop-drops-cancels: the restarted adapter has no password",
-                   strict=True)
+                   raises=pytest.fail.Exception, strict=True)
 def test_pending_cancel_survives_a_crash_without_a_logon(fix_adapter):
     log_out_with_pending_cancel(fix_adapter)
     fix_adapter.stop_process()
     fix_adapter.cluster.start_nodes()
     fix_adapter.start_process()
     fix_adapter.stop_process(signal.SIGTERM)  # Waits for the cancels that it pursues.
-    assert open_session(fix_adapter.cluster).restated_orders == {}
+    if open_orders := open_session(fix_adapter.cluster).restated_orders:
+        pytest.fail(f"the orders {open_orders} are still open")
 
 
 def test_cancel_after_a_logout_does_not_take_the_account_from_a_later_login(fix_adapter):
@@ -521,10 +522,9 @@ def test_failed_gateway_login_does_not_hide_an_ouch_login(fix_adapter, answer):
 def log_out_unanswered(fix_adapter, connection, *requests):
     """The adapter reads `requests` and the Logout at once, and so applies none of their reports."""
     connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    fix_adapter.process.send_signal(signal.SIGSTOP)
-    for fields in [*requests, dict(MsgType=5)]:
-        connection.send_message(fields)
-    fix_adapter.process.send_signal(signal.SIGCONT)
+    with pause_adapter(fix_adapter):
+        for fields in [*requests, dict(MsgType=5)]:
+            connection.send_message(fields)
     if connection.receive_message()["MsgType"] != "5":
         pytest.skip("the host was so slow that the adapter read the messages separately")
 
@@ -569,18 +569,26 @@ def log_on_after_fill_without_stored_epoch(fix_adapter):
     return log_on(fix_adapter, connection.next_number)
 
 
-@pytest.mark.xfail(reason="tokens-4: a converted database has no epoch", strict=True)
+@pytest.mark.xfail(reason="tokens-4: a converted database has no epoch",
+                   raises=pytest.fail.Exception, strict=True)
 def test_resend_is_entered_after_a_fill_without_a_stored_epoch(fix_adapter):
     connection = log_on_after_fill_without_stored_epoch(fix_adapter)
     connection.skip_to_message(ClOrdID="a", LeavesQty=0)
     connection.send_message(dict(PossResend="Y") | make_order("b"))
-    connection.expect_message(ExecType=0, ClOrdID="b")
+    report = connection.expect_message(ClOrdID="b")
+    if "possible_duplicate" in report.get("Text", ""):
+        pytest.fail("the resent order got possible_duplicate")
+    assert report["ExecType"] == "0"
 
 
-@pytest.mark.xfail(reason="tokens-4: a converted database has no epoch", strict=True)
+@pytest.mark.xfail(reason="tokens-4: a converted database has no epoch",
+                   raises=pytest.fail.Exception, strict=True)
 def test_own_fill_is_a_trade_without_a_stored_epoch(fix_adapter):
     connection = log_on_after_fill_without_stored_epoch(fix_adapter)
-    assert connection.skip_to_message(ClOrdID="a", LeavesQty=0)["ExecType"] == "F"
+    report = connection.skip_to_message(ClOrdID="a", LeavesQty=0)
+    if report.get("Text") == "outcome_unknown":
+        pytest.fail("the filled order got outcome_unknown")
+    assert report["ExecType"] == "F"
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
@@ -707,7 +715,7 @@ def test_executions_of_the_day_are_reported_once_after_the_state_is_lost(fix_ada
 
 
 @pytest.mark.xfail(reason="K5: without its state, the adapter asks only for the current day",
-                   strict=True)
+                   raises=pytest.fail.Exception, strict=True)
 def test_execution_of_an_earlier_day_is_reported_after_the_state_is_lost(fix_adapter):
     log_on(fix_adapter).enter_order("a")
     fix_adapter.stop_process()
@@ -718,4 +726,7 @@ def test_execution_of_an_earlier_day_is_reported_after_the_state_is_lost(fix_ada
     fix_adapter.start_process()
     connection = log_on(fix_adapter)
     connection.send_message(make_status_request("a"))
-    connection.expect_message(Headline="unknown_execution")
+    message = connection.receive_message()
+    if message["MsgType"] != "B":
+        pytest.fail(f"no News preceded {message}")
+    assert message["Headline"] == "unknown_execution"

@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import os
 import shutil
 import signal
 import socket
@@ -13,7 +12,7 @@ import pytest
 from kestrel_client import SystemEvent, parse_price
 from support.cluster import kill_nodes
 from support.fix import (Adapter, RawConnection, format_time, log_on, make_cancel,
-                         make_mass_cancel, make_order, make_status_request, roll_day,
+                         make_mass_cancel, make_order, make_status_request, pause_adapter, roll_day,
                          sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import SYMBOLS, open_session
@@ -68,14 +67,6 @@ def wait_for_next_second():
 def format_precise_time(offset_seconds):
     value = datetime.datetime.fromtimestamp(time.time() + offset_seconds, datetime.timezone.utc)
     return value.strftime("%Y%m%d-%H:%M:%S.%f")[:-3]
-
-
-@contextlib.contextmanager
-def pause_adapter(fix_adapter):
-    fix_adapter.process.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, fix_adapter.process.pid, os.WSTOPPED)
-    yield
-    fix_adapter.process.send_signal(signal.SIGCONT)
 
 
 def wait_for_open_market(connection):

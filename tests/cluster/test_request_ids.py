@@ -118,23 +118,32 @@ def test_repeated_roll_without_day_numbers_is_refused(cluster, desk):
     assert desk.fetch_json("day show")["day_number"] == 5
 
 
-@pytest.mark.xfail(reason="K15: an unnamed `day end` can be an emergency close", strict=True)
+@pytest.mark.xfail(reason="K15: an unnamed `day end` can be an emergency close",
+                   raises=pytest.fail.Exception, strict=True)
 def test_repeated_roll_without_day_numbers_leaves_the_market_open(cluster, desk):
     desk.run_command("day end")
     desk.apply_action("day start")
     trade_and_wait(cluster, 2)
     for command in ["day end", "day start"]:
         desk.start_command(command).communicate()
-    assert desk.fetch_json("day show")["phase"] == "open"
+    day = desk.fetch_json("day show")
+    assert day["day_number"] == 2
+    if day["phase"] != "open":
+        pytest.fail(f"the rerun left the market {day['phase']}")
 
 
-@pytest.mark.xfail(reason="upgrades-3: a new undated id names a new day", strict=True)
+@pytest.mark.xfail(reason="upgrades-3: a new undated id names a new day",
+                   raises=pytest.fail.Exception, strict=True)
 def test_repeated_roll_with_new_undated_ids_is_refused(cluster, desk):
     desk.run_command("day end")
     desk.start_day()
     trade_and_wait(cluster, 2)
     desk.run_command("day end")
-    desk.expect_refusal("wrong_market_phase", "day start --request-id", uuid.uuid4())
+    arguments = ["day start --request-id", uuid.uuid4()]
+    desk.start_command(*arguments).communicate()
+    if desk.fetch_json("day show")["day_number"] == 3:
+        pytest.fail("the rerun started day 3")
+    desk.expect_refusal("wrong_market_phase", *arguments)
 
 
 def test_roll_that_an_operator_completed_is_not_repeated(cluster, desk):

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import http.client
 import json
+import os
 import queue
 import re
 import signal
@@ -265,6 +266,14 @@ def log_on_with_reset(adapter):
     connection = RawConnection(adapter).send_logon(ResetSeqNumFlag="Y")
     connection.expect_message(MsgType="A")
     return connection
+
+
+@contextlib.contextmanager
+def pause_adapter(adapter):
+    adapter.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, adapter.process.pid, os.WSTOPPED)
+    yield
+    adapter.process.send_signal(signal.SIGCONT)
 
 
 def roll_day(cluster, observer):

@@ -40,12 +40,13 @@ def start_new_generation(cluster, *options):
     return output
 
 
-def remove_generation_markers(config_path):
+def remove_generation_markers(config_path, first_generation=0):
     """Accepts a missing or invalid file at `config_path`, as some tests leave it."""
     text = config_path.read_text(errors="replace") if config_path.is_file() else ""
     for prefix in re.findall(r'(?m)^shared_memory_prefix = "(\w+)"', text):
         for path in pathlib.Path("/var/tmp").glob(f"{prefix}.generation-*"):
-            path.unlink()
+            if int(path.name.rpartition("-")[2]) >= first_generation:
+                path.unlink()
 
 
 def corrupt_file(path, offset=200):

@@ -653,7 +653,7 @@ TEST_F(LoginTest, KnownBugCancelBeforeALogoutDuringTheTakeoverPassesALaterLogin)
   get_cluster().set_delay_filter({});
   get_cluster().run_for(200ms);
   const Packets packets = connect_client(make_login("TRADER"), 1).receive_packets();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("login 1", "event S")), "packets");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("login 1", "event S")), "open 1 1");
 }
 
 TEST_P(LoginOrderTest, WallClockStepDoesNotEndTheLaterLogin) {

@@ -112,7 +112,7 @@ TEST_F(RequestOrderTest, KnownBugCancelDoesNotWaitForAHeldReplace) {
   delay_engine(1);
   const Packets packets = client.execute_requests(make_cancel(2), make_replace(1, 3, 10),
                                                   make_cancel(3), make_cancel(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, Contains(StartsWith("canceled"))), "packets");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, Contains(StartsWith("canceled"))), "Actual: {}");
 }
 
 TEST_F(RequestOrderTest, CancelOfALiveOrderDoesNotWaitOutAGap) {
