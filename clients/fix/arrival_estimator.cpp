@@ -1,10 +1,27 @@
 #include "fix/arrival_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::fix {
+namespace {
+
+// No delay makes SendingTime decrease. A smaller decrease may come from a client's threads.
+constexpr Duration kMinClockStep = 1s;
+
+std::optional<Duration> compute_max_clock_offset(const InboundMessage& message,
+                                                 WallTime arrival_time) {
+  const SendingTime sending_time = find_sending_time(message.text);
+  if (!sending_time.is_valid()) {
+    return std::nullopt;
+  }
+  return sending_time.time + sending_time.resolution - arrival_time;
+}
+
+}  // namespace
 
 void ArrivalEstimator::on_socket_empty(ClockReading now) {
+  last_drain_time_ = now.monotonic;
   if (now.monotonic >= backlog_deadline_) {
     empty_time_ = now;
   }
@@ -12,34 +29,58 @@ void ArrivalEstimator::on_socket_empty(ClockReading now) {
 
 void ArrivalEstimator::set_arrival_times(const SocketRead& read,
                                          std::span<InboundMessage> messages) {
-  if (read.is_full) {
+  if (read.is_full && read.time - last_drain_time_ >= kMinBacklogAge) {
     backlog_deadline_ = read.time + kBacklogTimeout;
   }
   if (messages.empty()) {
     return;
   }
-  const bool is_exact = read.time >= backlog_deadline_ && !read.has_trailing_input;
-  std::optional<Duration> clock_offset;
-  if (const SendingTime last = find_sending_time(messages.back().text); last.is_valid()) {
-    clock_offset = last.time + last.resolution - read.receive_time;
-  }
+  const bool is_exact = read.time >= backlog_deadline_ && !read.is_full && !read.has_trailing_input;
+  const auto clock_offset = compute_max_clock_offset(messages.back(), read.receive_time);
   // A timestamp that is too late gives too low an offset, which must not be the only one.
-  if (is_exact || max_clock_offset_) {
-    max_clock_offset_ = std::max(max_clock_offset_, clock_offset);
+  if (!is_exact && !max_clock_offset_) {
+    max_clock_offset_ = compute_max_clock_offset(messages.front(), empty_time_.wall);
   }
+  max_clock_offset_ = std::max(max_clock_offset_, clock_offset);
   for (InboundMessage& message : messages) {
-    WallTime time = empty_time_.wall;
+    WallTime time = is_exact && &message == &messages.back() ? read.receive_time : empty_time_.wall;
     if (const SendingTime sending_time = find_sending_time(message.text);
         sending_time.is_valid() && max_clock_offset_) {
       time = std::max(time, sending_time.time - *max_clock_offset_);
+      time = subtract_network_delay(time, sending_time, read.receive_time);
     }
-    message.arrival_time = std::min(time, read.receive_time);
+    message.arrival_time = last_arrival_time_ = std::min(time, read.receive_time);
     message.min_receive_time = empty_time_.monotonic;
     message.read_time = read.time;
   }
   if (is_exact) {
-    messages.back().arrival_time = read.receive_time;
     max_clock_offset_ = clock_offset;  // The client's clock may drift or be set.
+  }
+  advance_offset_window(read.time);
+}
+
+WallTime ArrivalEstimator::subtract_network_delay(WallTime time, const SendingTime& sending_time,
+                                                  WallTime receive_time) {
+  if (sending_time.time + kMinClockStep < std::exchange(last_sending_time_, sending_time.time)) {
+    window_clock_offset_ = previous_window_clock_offset_ = Duration::min();
+  }
+  window_clock_offset_ = std::max(window_clock_offset_, sending_time.time - receive_time);
+  const WallTime undelayed_time =
+      sending_time.time - std::max(window_clock_offset_, previous_window_clock_offset_);
+  // It is accurate to `resolution`. Only a clearly delayed message gets the lower bound.
+  const Duration resolution = sending_time.resolution;
+  const bool is_delayed = time - undelayed_time >= 2 * resolution;
+  const WallTime bound = is_delayed ? undelayed_time - resolution : undelayed_time + resolution;
+  return std::min(time, std::max(last_arrival_time_, bound));
+}
+
+/// A window starts and ends with a read, so a single stall cannot delay all of its messages.
+void ArrivalEstimator::advance_offset_window(MonotonicTime read_time) {
+  if (!window_deadline_) {
+    window_deadline_ = read_time + kOffsetWindow;
+  } else if (read_time >= *window_deadline_) {
+    previous_window_clock_offset_ = std::exchange(window_clock_offset_, Duration::min());
+    window_deadline_.reset();
   }
 }
 

@@ -18,16 +18,23 @@ struct SocketRead {
 };
 
 /// Finds the earliest time at which each message of a connection can have arrived, or would have
-/// without flow control. A constant offset of the client's clock has no effect on the result.
+/// without flow control or a stall in the network. A constant offset of the client's clock has no
+/// effect on the result.
 ///
 /// The kernel's timestamp is exact for the last message of a read, except in a backlog. Any other
-/// message is dated from such a one by the difference of their SendingTimes.
+/// message is dated from such a one by the difference of their SendingTimes. A message that took
+/// longer than the fastest recent one is dated earlier by the difference.
 class ArrivalEstimator {
  public:
-  /// For this long after a full read, an empty socket does not prove an empty send buffer.
+  /// A full read shows a backlog if the socket has not been found empty for this long.
+  static constexpr Duration kMinBacklogAge = 100ms;
+  /// For this long after a backlog, an empty socket does not prove an empty send buffer.
   static constexpr Duration kBacklogTimeout = 5s;
+  /// A network delay that all messages have for this long counts as a change of the clock offset.
+  static constexpr Duration kOffsetWindow = 1min;
 
-  explicit ArrivalEstimator(ClockReading connect_time) : empty_time_{connect_time} {}
+  explicit ArrivalEstimator(ClockReading connect_time)
+      : empty_time_{connect_time}, last_drain_time_{connect_time.monotonic} {}
 
   /// The socket had no unread input at some time after `now`.
   void on_socket_empty(ClockReading now);
@@ -35,10 +42,22 @@ class ArrivalEstimator {
   void set_arrival_times(const SocketRead& read, std::span<InboundMessage> messages);
 
  private:
-  ClockReading empty_time_;  // All input from before this has been read.
+  /// Records the message's clock offset, and returns `time` less the delay that this offset shows.
+  WallTime subtract_network_delay(WallTime time, const SendingTime& sending_time,
+                                  WallTime receive_time);
+  void advance_offset_window(MonotonicTime read_time);
+
+  ClockReading empty_time_;        // All input from before this has been read.
+  MonotonicTime last_drain_time_;  // Unlike empty_time_, it advances before backlog_deadline_.
   MonotonicTime backlog_deadline_;
   /// The most by which SendingTime has exceeded the arrival time, since the last exact timestamp.
   std::optional<Duration> max_clock_offset_;
+  /// The most by which SendingTime has exceeded the kernel's timestamp, in each of two windows.
+  Duration window_clock_offset_ = Duration::min();
+  Duration previous_window_clock_offset_ = Duration::min();
+  std::optional<MonotonicTime> window_deadline_;
+  WallTime last_sending_time_;
+  WallTime last_arrival_time_;
 };
 
 }  // namespace kestrel::fix

@@ -25,6 +25,11 @@ bool is_sequence_number_refusal(const std::string& text) {
          get_field(parse_message(text), Tag::kText).find("too low") != std::string::npos;
 }
 
+/// The gateway would reject an order that is forwarded before a withheld start of day.
+bool has_outstanding_reports(const OrderTracker& tracker) {
+  return tracker.get_event_count() > 0 || tracker.may_have_withheld_day_start();
+}
+
 }  // namespace
 
 Connection::Connection(AdapterContext& context, std::uint32_t address, ClockReading connect_time)
@@ -165,7 +170,7 @@ bool Connection::must_hold_requests() const {
     return context_.now.monotonic < recovery_deadline_ ||
            (tracker.is_ready() && !input_.has_cancel());
   }
-  return tracker.get_event_count() > 0 && !input_.has_cancel() &&
+  return has_outstanding_reports(tracker) && !input_.has_cancel() &&
          (context_.now.monotonic < backlog_deadline_ || output_.size() >= kReportPauseSize);
 }
 
@@ -195,7 +200,7 @@ void Connection::process_input(SessionEngine& engine) {
   if (tracker.is_current()) {
     recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
-  if (!tracker.is_current() || tracker.get_event_count() == 0) {
+  if (!tracker.is_current() || !has_outstanding_reports(tracker)) {
     backlog_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
   const auto can_process = [&] {

@@ -83,7 +83,7 @@ class Connection {
   MonotonicTime logon_deadline_;
   MonotonicTime refusal_wait_start_time_;
   MonotonicTime recovery_deadline_;   // Until this, requests wait for a recovery.
-  MonotonicTime backlog_deadline_;    // Until this, requests wait for queued reports.
+  MonotonicTime backlog_deadline_;    // Until this, requests wait for outstanding reports.
   MonotonicTime timer_start_time_;    // The engine's timeouts do not run before this.
   MonotonicTime last_transfer_time_;  // When the client last sent or accepted bytes.
   std::optional<MonotonicTime> drain_deadline_;

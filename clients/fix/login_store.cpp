@@ -99,8 +99,8 @@ void LoginStore::reset_session() {
 }
 
 void LoginStore::push_message(MessageQueue queue, const DeferredMessage& message) {
-  database_.execute_statement("INSERT INTO deferred_messages VALUES (NULL, ?, ?, ?, ?)", username_,
-                              queue, message.fields, message.time);
+  database_.execute_statement("INSERT INTO deferred_messages VALUES (nullif(?, 0), ?, ?, ?, ?)",
+                              message.position, username_, queue, message.fields, message.time);
 }
 
 void LoginStore::move_messages(MessageQueue source, MessageQueue destination) {
@@ -118,10 +118,10 @@ std::optional<DeferredMessage> LoginStore::pop_message(MessageQueue queue) {
   std::optional<DeferredMessage> message;
   database_.query_rows(
       "DELETE FROM deferred_messages WHERE position = (SELECT min(position) FROM deferred_messages "
-      "WHERE username = ? AND queue = ?) RETURNING fields, time",
+      "WHERE username = ? AND queue = ?) RETURNING fields, time, position",
       [&](SQLite::Statement& row) {
-        auto& [fields, time] = message.emplace();
-        read_columns(row, fields, time);
+        auto& [fields, time, position] = message.emplace();
+        read_columns(row, fields, time, position);
       },
       username_, queue);
   return message;

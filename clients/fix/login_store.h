@@ -37,7 +37,8 @@ enum class MessageQueue : std::uint8_t {
 
 struct DeferredMessage {
   Message fields;
-  WallTime time;  // When a request arrived.
+  WallTime time;              // When a request arrived.
+  std::int64_t position = 0;  // Orders a queue. push_message appends if it is 0.
 };
 
 /// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every

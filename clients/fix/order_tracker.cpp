@@ -42,6 +42,11 @@ void OrderTracker::process_slice() {
     }
     events_.pop_front();
   }
+  if (has_expiring_orders_) {  // An order from after the close is PendingNew until its reject.
+    const std::vector<Order> orders = store_.load_open_orders(0, 1);
+    has_expiring_orders_ =
+        is_market_closed_ && !orders.empty() && orders.front().status != OrderStatus::kPendingNew;
+  }
   if (is_current()) {
     import_filters_.clear();
   }
@@ -118,6 +123,7 @@ bool OrderTracker::process_event(const ouch::Executed& report) {
 
 bool OrderTracker::process_event(const ouch::SystemEvent& report) {
   is_market_closed_ = report.code == ouch::EventCode::kEndOfDay;
+  has_expiring_orders_ = is_market_closed_;
   if (report.code == ouch::EventCode::kStartOfDay) {
     store_.on_start_of_day();
   }
@@ -177,6 +183,7 @@ void OrderTracker::apply_report(Order& order, const ouch::Canceled& report) {
     reduce_order(order, subtract_saturating(order.open_quantity, report.quantity), reason_name);
   } else {
     const bool is_expired = report.reason == CancelReason::kExpired;
+    last_expiry_time_ = is_expired ? now_ : last_expiry_time_;
     close_order(order, is_expired ? OrderStatus::kExpired : OrderStatus::kCanceled, reason_name);
   }
 }

@@ -46,6 +46,10 @@ class OrderTracker final : public ClientListener {
   [[nodiscard]] bool has_reconciled() const { return has_reconciled_; }
   /// While this is true, the caller must have a balance query outstanding.
   [[nodiscard]] bool is_awaiting_day() const { return is_awaiting_day_; }
+  /// Returns whether the gateway may be withholding a start of day, which follows the last expiry.
+  [[nodiscard]] bool may_have_withheld_day_start() const {
+    return is_market_closed_ && (has_expiring_orders_ || now_ < last_expiry_time_ + kDayStartDelay);
+  }
   [[nodiscard]] bool has_cancel_on_disconnect() const { return has_cancel_on_disconnect_; }
 
   /// Returns the newest DayStartTime of any answer, or WallTime{}. Unlike the store's start
@@ -81,6 +85,8 @@ class OrderTracker final : public ClientListener {
 
  private:
   static constexpr std::size_t kSliceSize = 512;
+  /// The gateway sends a withheld start of day in the write after that of the last expiry.
+  static constexpr Duration kDayStartDelay = 100ms;
 
   enum class Attribution : std::uint8_t { kStoredOrder, kOtherOrder, kAmbiguous };
 
@@ -173,6 +179,8 @@ class OrderTracker final : public ClientListener {
   std::optional<WallTime> event_time_;  // Of the event being applied; absent if it was not seen.
   std::optional<Recovery> recovery_;
   bool is_market_closed_ = false;
+  bool has_expiring_orders_ = false;  // An accepted order is still open after the close.
+  WallTime last_expiry_time_;
   /// Stands for a missing DayStartTime in the first recovery; then WallTime::max().
   WallTime first_recovery_time_;
   WallTime start_of_day_time_;  // When the last live start of day arrived.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kReadSize = 64 << 10;
 constexpr Duration kEpochQueryInterval = 100ms;
+constexpr int kMaxRepeatedReportsPerSlice = 512;
 constexpr int kMaxLoggedRefusalsPerSecond = 100;
 
 bool is_refusal(const Message& report) {
@@ -80,6 +81,7 @@ void Session::start_engine(bool is_reset_requested) {
 void Session::on_logon_answer(bool is_refusal) {
   has_logon_answer_ = true;
   if (is_refusal) {
+    is_repeating_reports_ = false;  // The rest stay queued for the next Logon.
     store_.move_messages(MessageQueue::kUnconfirmedReports, MessageQueue::kRefusedReports);
     if (engine_ && first_unconfirmed_number_) {  // A resend would deliver a second copy.
       engine_->discard_stored_messages(*first_unconfirmed_number_);
@@ -90,16 +92,20 @@ void Session::on_logon_answer(bool is_refusal) {
 }
 
 void Session::repeat_refused_reports() {
-  while (std::optional<DeferredMessage> report =
-             store_.pop_message(MessageQueue::kRefusedReports)) {
-    report->fields.emplace(Tag::kPossResend, "Y");
-    send_report(report->fields);
+  for (int count = 0; is_repeating_reports_ && count < kMaxRepeatedReportsPerSlice; ++count) {
+    std::optional<DeferredMessage> report = store_.pop_message(MessageQueue::kRefusedReports);
+    is_repeating_reports_ = report.has_value();
+    if (report) {
+      report->fields.emplace(Tag::kPossResend, "Y");
+      send_report(report->fields, report->position);
+    }
   }
 }
 
 void Session::process_slice() {
-  if (!std::exchange(has_repeated_reports_, true)) {
-    repeat_refused_reports();
+  repeat_refused_reports();
+  if (is_repeating_reports_) {
+    return;
   }
   tracker_.process_slice();
   request_handler_.process_deferred_requests();
@@ -237,7 +243,7 @@ void Session::send_cancel(const Order& order, Quantity open_quantity) {
   }
 }
 
-void Session::send_report(const Message& report) {
+void Session::send_report(const Message& report, std::int64_t queue_position) {
   KESTREL_ASSERT(engine_, "login {} has a report without a FIX session", get_username());
   context_.report_count.add();
   if (is_refusal(report)) {
@@ -247,7 +253,8 @@ void Session::send_report(const Message& report) {
                     report.at(Tag::kText)));
   }
   if (!has_logon_answer_) {
-    store_.push_message(MessageQueue::kUnconfirmedReports, {report});
+    store_.push_message(MessageQueue::kUnconfirmedReports,
+                        {.fields = report, .position = queue_position});
     first_unconfirmed_number_ =
         first_unconfirmed_number_.value_or(store_.get_sequence_numbers().next_outbound);
   }

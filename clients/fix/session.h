@@ -48,7 +48,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   [[nodiscard]] const OrderTracker& get_tracker() const { return tracker_; }
   [[nodiscard]] int get_next_inbound_number() { return store_.get_sequence_numbers().next_inbound; }
   [[nodiscard]] bool has_pending_work() const {
-    return tracker_.has_pending_work() || store_.may_have_expired_rows();
+    return is_repeating_reports_ || tracker_.has_pending_work() || store_.may_have_expired_rows();
   }
   /// Returns whether a cancel or reduction may have yet to take effect at its engine.
   [[nodiscard]] bool has_pending_cancels();
@@ -69,7 +69,9 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void on_live_execution(const ouch::Executed& report);
   /// Includes the executions that are received but not yet applied.
   [[nodiscard]] Quantity get_executed_quantity(const ClientOrder& order) const;
-  void send_report(const Message& report) override;
+  void send_report(const Message& report) override { send_report(report, 0); }
+  /// A repeated report keeps its `queue_position`, so that it precedes those not yet repeated.
+  void send_report(const Message& report, std::int64_t queue_position);
   void send_cancel(const Order& order, Quantity open_quantity) override;
 
   void connect(std::size_t gateway_index) override { socket_.connect(gateway_index); }
@@ -104,8 +106,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   bool is_flushing_ = false;
   bool has_logon_answer_ = false;
   std::optional<int>
-      first_unconfirmed_number_;  // MsgSeqNum of the first report before that answer.
-  bool has_repeated_reports_ = false;
+      first_unconfirmed_number_;      // MsgSeqNum of the first report before that answer.
+  bool is_repeating_reports_ = true;  // MessageQueue::kRefusedReports may have more.
   bool is_day_requested_ = false;
   MonotonicTime log_interval_end_;
   int logged_refusal_count_ = 0;  // In that interval.

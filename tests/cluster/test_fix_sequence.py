@@ -273,6 +273,32 @@ def test_report_survives_a_late_refusal_of_the_logon(fix_adapter):
     connection.expect_message(ExecType="F")
 
 
+def test_repeated_reports_wait_for_the_reader_and_keep_their_order(fix_adapter):
+    def disconnect_silently():
+        connection.socket.close()
+        wait_until(lambda: fix_adapter.fetch_metric("tcp_connections") == 0)
+
+    def expect_all_trades():
+        for executed_quantity in range(1, trade_count + 1):
+            connection.expect_message(ExecType="F", CumQty=executed_quantity)
+
+    trade_count = 8000
+    connection = log_on(fix_adapter)
+    # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
+    connection.enter_order("a", OrderQty=trade_count, SecondaryClOrdID="x" * 3000)
+    connection.log_out()
+    sell_single_shares(open_session(fix_adapter.cluster, 2), trade_count)
+    connection = log_on_with_reset(fix_adapter)
+    expect_all_trades()
+    disconnect_silently()
+    connection = log_on_with_reset(fix_adapter)
+    connection.expect_message(ExecType="F", CumQty=1, PossResend="Y")
+    disconnect_silently()
+    assert fix_adapter.fetch_metric("fix_reports_total") < 2 * trade_count
+    connection = log_on_with_reset(fix_adapter)
+    expect_all_trades()
+
+
 def test_report_survives_lost_answers_to_logons_with_a_reset(fix_adapter):
     connection = log_on(fix_adapter)
     connection.enter_order("a")

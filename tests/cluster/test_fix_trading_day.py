@@ -69,12 +69,14 @@ def format_precise_time(offset_seconds):
     return value.strftime("%Y%m%d-%H:%M:%S.%f")[:-3]
 
 
-def wait_for_open_market(connection):
+def wait_for_open_market(connection, allowed_reasons=("market_closed",)):
     """Wait until the adapter has read the start of day, which it reports by no message."""
     def try_order():
         client_order_id = f"probe{connection.next_number}"
         connection.send_message(make_order(client_order_id))
-        return connection.skip_to_message(ClOrdID=client_order_id)["ExecType"] == "0"
+        report = connection.skip_to_message(ClOrdID=client_order_id)
+        assert report["ExecType"] == "0" or report["Text"].startswith(allowed_reasons), report
+        return report["ExecType"] == "0"
 
     wait_until(try_order)
 
@@ -159,10 +161,11 @@ def test_pause_before_a_roll_does_not_make_a_later_order_stale(fix_adapter, clus
     assert connection.skip_to_message(ClOrdID="a")["ExecType"] == "0"
 
 
-@pytest.mark.parametrize("clock_offset", [-60, 0, 60])
+@pytest.mark.parametrize("clock_offset, has_later_order",
+                         [(0, False), (-60, True), (0, True), (60, True)])
 @pytest.mark.parametrize("variant", ["connect_during_pause", "logon_during_pause", "short_pause"])
 def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter, cluster, variant,
-                                                                    clock_offset):
+                                                                    clock_offset, has_later_order):
     def send_order(client_order_id):
         connection.send_message(
             make_order(client_order_id, SendingTime=format_precise_time(clock_offset)))
@@ -183,19 +186,24 @@ def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter,
             connection.send_logon(SendingTime=format_precise_time(clock_offset))
         send_order("before_roll")
         first_send_time = time.monotonic()
+        if variant != "short_pause" and not has_later_order:
+            time.sleep(2)  # Above kMinPause.
         RiskDesk(cluster).run_command("day end")
         observer.expect_report(SystemEvent, code="E")
         max_send_seconds = time.monotonic() - first_send_time
         RiskDesk(cluster).run_command("day start")
         observer.expect_report(SystemEvent, code="S")
-        second_send_time = time.monotonic()
-        send_order("after_roll")  # The kernel gives both orders this one's timestamp.
-        if time.monotonic() - second_send_time >= max_send_seconds:
-            pytest.skip("the host was so slow that SendingTime does not show the orders' interval")
+        if has_later_order:
+            time.sleep(0.003)  # SendingTime dates a request up to 2 ms too early.
+            second_send_time = time.monotonic()
+            send_order("after_roll")  # The kernel gives both orders this one's timestamp.
+            if time.monotonic() - second_send_time >= max_send_seconds:
+                pytest.skip("the host was so slow that SendingTime hides the orders' interval")
     assert connection.skip_to_message(ClOrdID="before_roll")["ExecType"] == "8"
-    # The adapter may forward it before it has read the start of day.
-    report = connection.skip_to_message(ClOrdID="after_roll")
-    assert report["ExecType"] == "0" or report["Text"] == "market_closed"
+    if has_later_order:
+        # The adapter may forward it before it has read the start of day.
+        report = connection.skip_to_message(ClOrdID="after_roll")
+        assert report["ExecType"] == "0" or report["Text"] == "market_closed"
 
 
 def test_backlog_of_a_pause_with_the_gateway_does_not_enter_the_next_day(fix_adapter, cluster):
@@ -215,7 +223,47 @@ def test_backlog_of_a_pause_with_the_gateway_does_not_enter_the_next_day(fix_ada
         gateway.resume()
     for _ in range(order_count):
         assert connection.skip_to_message(MsgType=8)["ExecType"] == "8"
-    wait_for_open_market(connection)
+    wait_for_open_market(connection, allowed_reasons="")  # The gateway may still be catching up.
+
+
+@pytest.mark.parametrize("clock_offset", [-30, 0, 30])
+def test_order_that_waits_in_the_network_does_not_enter_the_next_day(fix_adapter, cluster,
+                                                                     clock_offset):
+    def encode_message(fields):
+        return connection.encode_message(
+            fields | dict(SendingTime=format_precise_time(clock_offset)))
+
+    connection = RawConnection(fix_adapter).send_logon(
+        SendingTime=format_precise_time(clock_offset))
+    start_time = time.monotonic()
+    connection.socket.sendall(encode_message(make_order("a")))
+    connection.skip_to_message(ExecType=0)
+    delayed_data = encode_message(make_order("before_roll"))
+    time.sleep(time.monotonic() - start_time)  # The delay of "a" counts as clock offset.
+    roll_day(cluster, open_session(cluster, 2))
+    connection.expect_message(ExecType="C")
+    time.sleep(0.2)  # Until the adapter has read the start of day, the gateway rejects any order.
+    connection.socket.sendall(delayed_data)
+    connection.expect_message(ExecType=8, ClOrdID="before_roll")
+
+
+def test_backlog_since_the_logon_does_not_make_the_next_day_stale(fix_adapter, cluster):
+    def try_order():
+        client_order_id = f"order{connection.next_number}"
+        connection.socket.sendall(encode_backlog()
+                                  + connection.encode_message(make_order(client_order_id)))
+        return connection.skip_to_message(ClOrdID=client_order_id)["ExecType"] == "0"
+
+    def encode_backlog():
+        return b"".join(connection.encode_message(dict(MsgType=0)) for _ in range(300))
+
+    with pause_adapter(fix_adapter):  # The first read fills the buffer.
+        connection = RawConnection(fix_adapter)
+        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.send_logon().socket.sendall(encode_backlog())
+    wait_until(try_order)
+    roll_day(cluster, open_session(cluster, 2))
+    wait_until(try_order)
 
 
 def test_resend_of_a_live_order_is_not_stale_after_the_state_is_lost(fix_adapter, cluster):

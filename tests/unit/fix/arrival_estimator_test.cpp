@@ -66,7 +66,7 @@ TEST_P(ArrivalEstimatorTest, MalformedSendingTimeGivesTheEarliestTime) {
 
 TEST_P(ArrivalEstimatorTest, TimestampOfLaterInputIsOnlyABound) {
   EXPECT_THAT(read_messages({100}, 900, {.has_trailing_input = true}), ElementsAre(0));
-  EXPECT_THAT(read_messages({200}, 900, {.is_full = true}), ElementsAre(0));
+  EXPECT_THAT(read_messages({200}, 900, {.is_full = true}), ElementsAre(99));
 }
 
 TEST_P(ArrivalEstimatorTest, BacklogIncludesTheSendBufferUntilItsTimeout) {
@@ -77,10 +77,49 @@ TEST_P(ArrivalEstimatorTest, BacklogIncludesTheSendBufferUntilItsTimeout) {
   EXPECT_THAT(read_messages({14'000}, 14'000), ElementsAre(14'000));
 }
 
+TEST_P(ArrivalEstimatorTest, BurstThatIsReadAtOnceIsNoBacklog) {
+  timestamp_size_ = 17;
+  for (const int time_ms : {900, 1900}) {
+    estimator_.on_socket_empty(make_time(time_ms - 10));
+    EXPECT_THAT(read_messages({time_ms}, time_ms, {.is_full = true}), ElementsAre(time_ms - 10));
+  }
+}
+
+TEST_P(ArrivalEstimatorTest, TimeAdvancesInABacklogThatStartsWithTheFirstRead) {
+  read_messages({0, 1}, 1, {.is_full = true});
+  for (int time_ms = 1000; time_ms < 200'000; time_ms += 1000) {
+    ASSERT_THAT(read_messages({time_ms}, time_ms, {.is_full = true}), ElementsAre(time_ms - 1));
+  }
+}
+
+TEST_P(ArrivalEstimatorTest, NetworkDelayIsSubtractedEvenIfItExceedsTheOffsetWindow) {
+  read_messages({10}, 10);
+  estimator_.on_socket_empty(make_time(99'990));
+  EXPECT_THAT(read_messages({100, 200}, 100'000), ElementsAre(99, 199));
+  EXPECT_THAT(read_messages({70'000}, 100'001), ElementsAre(69'999));
+  EXPECT_THAT(read_messages({80'000, 100'002}, 100'002), ElementsAre(79'999, 100'002));
+}
+
+TEST_P(ArrivalEstimatorTest, NetworkDelayWithWholeSecondsGivesTheLowerBoundFromTwoSeconds) {
+  timestamp_size_ = 17;
+  read_messages({999}, 999);
+  EXPECT_THAT(read_messages({2000}, 5000), ElementsAre(1999));
+  EXPECT_THAT(read_messages({6000}, 8500), ElementsAre(7999));
+}
+
 TEST_P(ArrivalEstimatorTest, ExactTimestampReplacesTheOffsetOfAClockThatWasSet) {
   read_messages({5010}, 10);
   read_messages({20}, 20);
   EXPECT_THAT(read_messages({700, 900}, 900), ElementsAre(699, 900));
+}
+
+TEST_P(ArrivalEstimatorTest, ClockStepBetweenDistantMessagesCountsAsADelayForTwoWindows) {
+  read_messages({5010}, 10);
+  EXPECT_THAT(read_messages({30'000}, 30'000), ElementsAre(24'999));
+  for (const int time_ms : {61'000, 62'000, 122'000}) {
+    read_messages({time_ms}, time_ms);
+  }
+  EXPECT_THAT(read_messages({122'700, 122'900}, 122'900), ElementsAre(122'699, 122'900));
 }
 
 }  // namespace
