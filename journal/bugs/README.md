@@ -258,6 +258,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [orders-5](orders-5.md): with one engine down, orders that fitted were refused or delayed at the other
 - [overtaken-login](overtaken-login.md): a delayed login that the gateway closed still sent its held orders
 - [peak-2](peak-2.md): `kestrel bench` failed with "log entry N was trimmed" at peak load
+- [proofs-2](proofs-2.md): the Python client could not log in from a subinterpreter
 - [public-1](public-1.md): a restore into another directory emptied the original cluster
 - [public-2](public-2.md): different request ids in a legacy encoding collided, and the second transfer was dropped
 - [public-3](public-3.md): one corrupt stored FIX message silently ended every resend
@@ -341,6 +342,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [risk-13](risk-13.md): with a long `channel.heartbeat_interval`, an idle cluster rejected orders as `expired`
 - [risk-15](risk-15.md): a Mass Cancel that was a resend, or was rejected, still canceled orders
 - [risk-16](risk-16.md): a request of the old day used up the new day's numbers
+- [rolls-2](rolls-2.md): a batching FIX client got `stale_order` for every order of the new day
+- [rolls-3](rolls-3.md): a FIX order that waited in a tunnel entered the next day
+- [rolls-4](rolls-4.md): repeating a silent FIX client's reports blocked every other session
+- [rolls-5](rolls-5.md): with whole seconds, a burst before the roll made the opening FIX orders stale
+- [rolls-6](rolls-6.md): one slow engine made the opening FIX orders for other engines `market_closed`
 - [runbook-1](runbook-1.md): after two lost disks, `down` and `new-generation` refused each other's precondition
 - [runbook-2](runbook-2.md): step 6 of a new generation lost a confirmed kill
 - [runbook-3](runbook-3.md): an applied kill or deposit exited with 1
@@ -368,6 +374,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [stream-10](stream-10.md): a gateway with a delayed stream rejected an order that a confirmed deposit covered
 - [stream-11](stream-11.md): reading the newest trades reported corruption on healthy disks
 - [stream-starvation](stream-starvation.md): at peak load on rings, a gateway that paused for 120 ms could refuse orders for as long as the load lasted
+- [tests-under-stalls](tests-under-stalls.md): tests failed if a process stalled
 - [tokens-1](tokens-1.md): one FIX login's fill was also a Trade of another login's lost order
 - [tokens-2](tokens-2.md): an order sent to a paused FIX adapter before a day roll executed on the next day
 - [tokens-3](tokens-3.md): after a late refusal of a Logon, a FIX application got each Trade twice
@@ -408,3 +415,4 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Not a bug
 
 - [K35](K35.md): a confirmed kill may not be synced at the engines
+- [proofs-1](proofs-1.md): a log of 85189ac with a numbered day start replays differently

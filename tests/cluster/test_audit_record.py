@@ -115,7 +115,7 @@ def kill_account_without_admin_disks(cluster, has_fallback=False):
             (node.data_directory / "audit").symlink_to("missing/directory")
     sequence = RiskDesk(cluster).fetch_json("account kill 1 --reason runaway")["sequence"]
     if has_fallback:  # The kill itself waits only 100 ms for a slow disk.
-        wait_until(lambda: any(f'"sequence":{sequence},' in path.read_text() for path in
+        wait_until(lambda: any('"outcome":"applied"' in path.read_text() for path in
                                cluster.directory.glob("data/sequencer-*/audit/*.jsonl")),
                    "the outcome at a sequencer replica")
     kill_nodes(admins)
@@ -153,7 +153,7 @@ def test_backup_has_the_kill_that_only_a_spool_records(start_exchange, tmp_path)
         assert {(record["sequence"], record["arguments"]["reason"])
                 for record in RiskDesk(cluster).fetch_audit_records()
                 if record["sequence"]} == {(sequence, "runaway")}
-        assert list_outcomes(RiskDesk(cluster)).count("applied") <= 1
+        assert list_outcomes(RiskDesk(cluster)).count("applied") == 1
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing a file's owner needs root")

@@ -59,6 +59,9 @@ def roll_back_actions(cluster, commands, tmp_path):
                         "--source", tmp_path / "backup/sequencer")
     rows = list_lost_actions(cluster, surviving_sequence)
     assert len(rows) == len(commands)
+    assert {row["sequence"] for row in rows} == {
+        row["sequence"] for row in desk.fetch_audit_records("--limit=100000")
+        if row["outcome"] in ("applied", "duplicate") and row["sequence"] > surviving_sequence}
     return rows
 
 

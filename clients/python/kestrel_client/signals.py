@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import os
-import threading
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
@@ -48,11 +47,14 @@ def defer_signals() -> Iterator[None]:
                 _set_python_handler(number, handler)
 
     try:
-        if threading.current_thread() is threading.main_thread():  # No other one runs handlers.
-            for signal_number in (signal.SIGINT, signal.SIGTERM):
-                if callable(handler := signal.getsignal(signal_number)):
-                    handlers[signal_number] = handler
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            if callable(handler := signal.getsignal(signal_number)):
+                handlers[signal_number] = handler
+                try:
                     _set_python_handler(signal_number, on_signal)
+                except ValueError:  # Only the main interpreter's main thread runs handlers.
+                    handlers.clear()
+                    break
         yield
     finally:
         try:

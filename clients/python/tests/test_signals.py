@@ -1,5 +1,7 @@
 import faulthandler
 import signal
+import subprocess
+import sys
 
 import pytest
 
@@ -52,3 +54,13 @@ def test_interrupt_between_the_two_restorations_leaves_no_wrapper(received_signa
         signal.raise_signal(signal.SIGTERM)
     assert signal.getsignal(signal.SIGTERM) is expected_handler
     assert received_signals == [signal.SIGTERM]
+
+
+def test_subinterpreter_has_no_signal_to_defer():
+    source = (f"import sys; sys.path = {sys.path!r}\n"
+              "from kestrel_client.signals import defer_signals\n"
+              "with defer_signals(): print('entered', flush=True)")
+    program = ("import signal, _xxsubinterpreters as interpreters\n"
+               "signal.signal(signal.SIGTERM, print)\n"
+               f"interpreters.run_string(interpreters.create(), {source!r})")
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "entered\n"
