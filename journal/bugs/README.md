@@ -411,8 +411,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [versions-4](versions-4.md): one corrupt engine log made a backup omit a confirmed trade
 - [waiting-login](waiting-login.md): a login that waited for its credentials took the account from a later login
 - [walk-stops-at-hole](walk-stops-at-hole.md): a short or cursor replay ended at a hole that had only a login of the account
+- [xfail-in-setup](xfail-in-setup.md): an expected failure came from the test's set-up
 
 ## Not a bug
 
 - [K35](K35.md): a confirmed kill may not be synced at the engines
 - [proofs-1](proofs-1.md): a log of 85189ac with a numbered day start replays differently
+- [rolls-1](rolls-1.md): the FIX adapter rejected every order on a cluster of 85189ac

@@ -96,6 +96,10 @@ def test_trading_day(start_exchange, tmp_path, transport, has_failover):
                       f"--url=http://{cluster.nodes['admin-0'].http_address}")
     day.expect_buyer_event(Canceled, order_id=order_id, reason="S")
     if has_failover:
+        # A kill waits only 100 ms for its audit record.
+        wait_until(lambda: any('"account kill"' in line and '"applied"' in line
+                               for path in cluster.directory.glob("data/admin-1/*.jsonl")
+                               for line in path.read_text().splitlines()), "the kill's record")
         cluster.find_leader("sequencer").kill()
         cluster.nodes["admin-0"].kill()
     day.enter_buy("ACME", 1, Rejected, reason=RejectReason.ACCOUNT_KILLED)
@@ -134,9 +138,9 @@ def test_trading_day(start_exchange, tmp_path, transport, has_failover):
     day.reconcile_export(0, close["sequence"], expected_filled=5_000)
 
     cluster.start_nodes()
-    wait_for_value(lambda: [(record["action"], record["outcome"])
-                            for record in desk.fetch_audit_records("--account-id", BUYER_ID)], [
+    assert [(record["action"], record["outcome"])
+            for record in desk.fetch_audit_records("--account-id", BUYER_ID)] == [
         ("account import", "applied"),
         ("login create", "applied"), ("account set-limits", "applied"), ("account kill", "applied"),
         ("account reinstate", "applied"), ("account withdraw", "refused"),
-        ("account withdraw", "applied"), ("account withdraw", "duplicate")])
+        ("account withdraw", "applied"), ("account withdraw", "duplicate")]
