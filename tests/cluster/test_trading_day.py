@@ -9,7 +9,7 @@ from kestrel_client import (
     format_price, parse_price,
 )
 from support.risk_desk import RiskDesk
-from support.waiting import TIMEOUT_SECONDS, wait_for_value
+from support.waiting import TIMEOUT_SECONDS, wait_for_value, wait_until
 
 BUYER_ID = 1001
 SELLER_ID = 1002
