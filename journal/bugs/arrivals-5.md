@@ -1,7 +1,8 @@
 # arrivals-5: orders for a superseded account of a plain login with several accounts got no reply
 
-Status: fixed, except on the trading day on which a new generation began. No engine knows that day's earlier numbers, so
-any order may be a resend. 22a83c2 accepted those orders, because its earlier login took the account.
+Status: partly fixed. The orders still get no reply on the trading day on which a new generation began. No engine knows
+that day's earlier numbers, so any order may be a resend. 22a83c2 accepted those orders, because its earlier login took
+the account.
 
 Found by: a model tester.
 
@@ -21,6 +22,7 @@ unrequested Rejected `stale_epoch` with UserRefNum 0 is not in the protocol of 2
 
 Test: `SupersededAccountTest.OrderAfterTheMoveIsRejected` fails without the fix.
 `LoginTest.SupersededAccountRejectsNoOrderThatAnUnfencedEngineCanAccept` checks the wait.
+`test_superseded_account_rejects_an_order_in_a_new_generation` shows the remainder, as an expected failure.
 
 Cost: Two message types, and for each such account one log entry at the sequencer and at each engine. The latter repeats
 every 50 ms while the new owner's fence is missing.

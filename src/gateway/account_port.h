@@ -27,11 +27,13 @@ class AccountPort {
   /// is valid until close_account.
   virtual Account& open_account(AccountId account_id, ClientAddress client,
                                 bool cancel_on_disconnect, const LoginTerms& terms) = 0;
-  /// Returns whether a session here holds or is acquiring the account, other than under `epoch`.
+  /// Returns whether a session here holds or is acquiring the account, and has not had `epoch`.
   [[nodiscard]] virtual bool has_other_owner(AccountId account_id, Epoch epoch) = 0;
   virtual void close_account(Account& account) = 0;
 
   virtual void submit_request(Account& account, const ClientRequest& request) = 0;
+  /// Decides the requests that submit_request has batched.
+  virtual void flush_requests() = 0;
   /// Makes every id through `order_id` a resend for the rest of the day.
   virtual void mark_order_id_used(Account& account, OrderId order_id) = 0;
   virtual void submit_query(Account& account, Client& client, const ouch::AccountQuery& query) = 0;

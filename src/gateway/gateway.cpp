@@ -164,7 +164,7 @@ gateway::Account& Gateway::open_account(AccountId account_id, gateway::ClientAdd
 bool Gateway::has_other_owner(AccountId account_id, Epoch epoch) {
   const Account* const account = accounts_.find_current(account_id);
   return account != nullptr && account->get_client().sink != nullptr &&
-         account->get_epoch() != epoch;
+         !ownership_.is_session_epoch(*account, epoch);
 }
 
 void Gateway::close_account(Account& account) {

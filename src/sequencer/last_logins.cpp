@@ -7,10 +7,6 @@ namespace {
 
 constexpr std::uint64_t kSectionMarker = UINT64_MAX;  // No count has this value.
 constexpr Duration kMaxTransitDuration = 1min;
-// An older grant's age is not reported. That excludes the hour which a restart adds to the log
-// time.
-constexpr Duration kMaxGrantAge = 1min;
-constexpr int kDriftDivisor = 1000;  // NTP slews each clock by at most 500 ppm.
 
 // It assumes a transit time of zero, so it depends on no wall clock.
 LogTime get_max_arrival_time(const LoginAcquireRequest& request, EntryTime time) {
@@ -63,12 +59,9 @@ void LastLogins::add_login(GatewayId gateway_id, const LoginAcquireRequest& requ
   Entry& entry = entries_[request.acquire.account_id];
   reply.previous_sequence = entry.sequence;
   if (entry.window_start_time < time.log - kLateGrantDelay) {
+    // No age is reported: a leader change can advance the log time by more than has passed.
     entry.window_start_time = time.log;
     entry.conflict_time = entry.grant_time;
-    if (request.acquire.uses_v3_rules && entry.grant_time > time.log - kMaxGrantAge) {
-      const Duration age = time.log - entry.grant_time;
-      reply.conflict_age_ms = static_cast<std::uint16_t>((age - age / kDriftDivisor) / 1ms);
-    }
   } else {
     reply.conflict_age_ms = static_cast<std::uint16_t>(
         std::clamp<std::int64_t>((time.log - entry.conflict_time) / 1ms, 0, UINT16_MAX));

@@ -230,7 +230,8 @@ AcquireReply Sequencer::acquire_account(GatewayId gateway_id, const AcquireReque
     reply.previous_sequence = ledger->last_sequence;
     reply.grant_sequence = state_.publish_event(event);
     grant_count_.add();
-    if (request.uses_v3_rules && !request.is_sessionless) {
+    if (request.uses_v3_rules && !request.is_sessionless &&
+        (is_login || !session_epochs_.has_epoch(request.account_id))) {
       session_epochs_.set_epoch(request.account_id, change.epoch);
     }
   }

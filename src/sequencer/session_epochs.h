@@ -7,13 +7,15 @@
 
 namespace kestrel {
 
-/// The epoch of each account's newest session. Kills and withdrawals took every later epoch. Logs
-/// of earlier releases leave it empty, and then it adds nothing to a checkpoint.
+/// The first epoch of each account's newest session. Its renewals, kills and withdrawals took every
+/// later epoch. Logs of earlier releases leave it empty, and then it adds nothing to a checkpoint.
 class SessionEpochs {
  public:
   void set_epoch(AccountId account_id, Epoch epoch) { epochs_[account_id] = epoch; }
   /// The newest session has no epoch, because it began during a kill.
   void erase_epoch(AccountId account_id) { epochs_.erase(account_id); }
+
+  [[nodiscard]] bool has_epoch(AccountId account_id) const { return epochs_.contains(account_id); }
 
   /// Returns true if the account has had `epoch`, and no other session since.
   [[nodiscard]] bool is_newest_session(const AccountLedger& ledger, Epoch epoch) const {

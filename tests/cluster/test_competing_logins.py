@@ -57,6 +57,44 @@ def test_order_that_a_resumed_marker_omitted_stays_dead(start_exchange):
             assert not isinstance(ouch.decode_report(packet.payload), Accepted)
 
 
+@pytest.mark.xfail(reason="departures-6: a closed connection counts as resumable", strict=False)
+def test_logout_of_a_closed_connection_does_not_close_the_next_login(start_exchange):
+    cluster = start_exchange()
+    order_id = open_session(cluster).enter_order(1)
+    for gateway in cluster.gateways:
+        gateway.pause()
+    canceler = send_cancel_and_logout(cluster, order_id)
+    canceler.socket.shutdown(socket.SHUT_WR)  # The gateway gets the same FIN as for a close.
+    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
+    trader = send_login(cluster, 1, 1)
+    trader.next_order_id = order_id + 1
+    trader.send_order(1)
+    cluster.gateways[0].resume()
+    wait_for_close(canceler)
+    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
+    cluster.gateways[1].resume()
+    trader.expect_login()
+    trader.expect_report(Accepted)
+
+
+@pytest.mark.xfail(reason="arrivals-5: no engine knows the day's earlier order ids", strict=False)
+def test_superseded_account_rejects_an_order_in_a_new_generation(start_exchange):
+    cluster = start_exchange()
+    cluster.run_command("down", "--force")
+    cluster.run_command("new-generation", "--accept-data-loss")
+    cluster.start_nodes()
+    run_kestrel("login", "bind", "U00001", 2, "--config", cluster.directory)
+    cluster.gateways[0].pause()
+    earlier = send_login(cluster)
+    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
+    later = open_session(cluster, 2, 1)
+    cluster.gateways[0].resume()
+    earlier.expect_login()
+    earlier.next_order_id = later.next_order_id
+    earlier.send_order(1, account_index=1)
+    earlier.expect_report(Rejected, order_id=later.next_order_id)
+
+
 def test_next_login_drops_no_cancel_that_preceded_a_logout(start_exchange):
     cluster = start_exchange()
     session = open_session(cluster)

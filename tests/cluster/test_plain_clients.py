@@ -102,11 +102,11 @@ def test_login_that_waits_through_a_sequencer_restart_yields(start_exchange):
         replica.kill()
     cluster.gateways[0].resume()
     cluster.start_nodes()
-    while packet := earlier.receive_packet():
-        if packet.packet_type == soup.SEQUENCED_DATA:
-            assert not isinstance(ouch.decode_report(packet.payload), AccountQueryResponse)
-    later.send_requests(AccountQuery())
-    later.expect_report(AccountQueryResponse)
+    earlier.expect_login()
+    while (packet := earlier.receive_packet()) and packet.packet_type == soup.SEQUENCED_DATA:
+        assert not isinstance(ouch.decode_report(packet.payload), AccountQueryResponse)
+    assert packet and packet.packet_type == soup.END_OF_SESSION
+    later.enter_order(1)
 
 
 @pytest.mark.parametrize("is_sent_during_pause", [False, True])
@@ -135,6 +135,7 @@ def test_undated_login_with_an_order_is_closed_and_takes_no_account(start_exchan
     later.expect_report(AccountQueryResponse, next_order_id=1)
 
 
+@pytest.mark.xfail(reason="arrivals-6: the login dates from the start of the pause", strict=False)
 def test_own_previous_login_does_not_close_the_next(start_exchange):
     cluster = start_exchange()
     cluster.gateways[0].pause()

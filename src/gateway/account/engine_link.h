@@ -24,6 +24,7 @@ struct PendingRequest {
   OrderId taker_order_id{};        // Set if the request's order may execute on arrival.
   bool may_cancel_orders = false;  // Other than its own, so `max_release` is no bound.
   bool is_barrier = false;         // See OrderTracker::send_barriers.
+  bool is_broadcast = false;       // See OrderTracker::send_unrestated_reduction.
 };
 
 /// The outbox to one engine. It stamps requests, and pairs them with their answers, which an engine

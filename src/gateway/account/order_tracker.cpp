@@ -31,7 +31,7 @@ bool is_reduction(MessageType type) {
 inline void OrderTracker::send_request(EngineId engine_id, auto request, PendingRequest pending) {
   request.account_id = account_id_;
   request.epoch = pending.epoch = epoch_;
-  ++pending_count_;
+  pending_count_ += pending.is_broadcast ? 0 : 1;
   ++engine_counts_[to_underlying(engine_id)].pending_count;
   client_.sink->pending_counts.add_request(engine_id);
   unbounded_count_ += pending.may_cancel_orders ? 1 : 0;
@@ -203,8 +203,9 @@ void OrderTracker::send_unrestated_reduction(EngineId engine_id, const ClientReq
     message.order_id = request.order_id;
     message.quantity = request.quantity;
     // The order's price is unknown, so the release has no bound.
-    send_request(engine_id, message,
-                 {.position = get_oldest_position(), .may_cancel_orders = true});
+    send_request(
+        engine_id, message,
+        {.position = get_oldest_position(), .may_cancel_orders = true, .is_broadcast = true});
   };
   if (request.type == RequestType::kCancel) {
     send_message(CancelRequest{});
@@ -442,7 +443,7 @@ inline void OrderTracker::on_request_answered(const EngineResponse& response, Us
     --barrier_count_;
     return;
   }
-  --pending_count_;
+  pending_count_ -= request.is_broadcast ? 0 : 1;
   --engine_counts_[to_underlying(response.engine_id)].pending_count;
   client_.sink->pending_counts.remove_request(response.engine_id);
   unbounded_count_ -= request.may_cancel_orders ? 1 : 0;

@@ -75,6 +75,7 @@ class OrderTracker {
   /// Also cancels the orders that have not been restated.
   void cancel_all_orders();
   /// Sends a Cancel or Modify to `engine_id`, which has yet to restate its orders.
+  /// has_pending_requests ignores it, because the order's restatement causes a second copy.
   void send_unrestated_reduction(EngineId engine_id, const ClientRequest& request);
 
   /// Sends a request without effect to each engine at which the account may have an order. Its

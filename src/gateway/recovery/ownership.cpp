@@ -152,6 +152,9 @@ void Ownership::check_overtaken_login(Account& account, const Claim& claim,
 }
 
 void Ownership::on_grant(Account& account, Claim& claim, const AcquireReply& grant) {
+  if (claim.first_epoch == Epoch{}) {
+    claim.first_epoch = grant.epoch;
+  }
   account.start_epoch(grant.epoch, claim.cancel_on_disconnect);
   stream_.load_ledger(grant.account_id, grant.grant_sequence);
   if (claim.was_detached) {

@@ -45,6 +45,11 @@ class Ownership {
   /// Schedules the next question to the sequencer whether a killed account has been reinstated.
   void schedule_kill_probe(const Account& account, bool has_waiting_requests);
 
+  /// Returns whether `epoch` lies between the first and the newest grant of the current `account`.
+  [[nodiscard]] bool is_session_epoch(const Account& account, Epoch epoch) const {
+    return claims_.at(account.get_id()).first_epoch <= epoch && epoch <= account.get_epoch();
+  }
+
   /// The client of `account`, which is not active, has disconnected or logged out.
   void on_client_detached(Account& account);
   /// Returns whether such a client's reductions would be lost if a login took `account_id` now.
@@ -64,6 +69,7 @@ class Ownership {
   struct Claim {
     LoginTerms terms;
     Epoch expected_epoch{};     // Condition of the next: the epoch, or the kill that followed it.
+    Epoch first_epoch{};        // 0 until the first grant.
     std::uint64_t tag = 0;      // Of the request in flight; 0 for none.
     Sequence login_sequence{};  // The stream was applied through it at `login_time`.
     MonotonicTime login_time;   // No request of the session arrived earlier.

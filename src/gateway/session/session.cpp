@@ -206,6 +206,7 @@ void Session::dispatch_query(Slot& slot, const ouch::AccountQuery& query) {
       // The client would count them twice. It discards a restatement that has no end marker.
       return abort("a query with an ExecutionCursor must be the first packet after the login");
     }
+    context_.accounts.flush_requests();  // The recovery must filter the rejects of resends.
     discard_recovery(slot);
   }
   context_.accounts.submit_query(*slot.account, *this, query);

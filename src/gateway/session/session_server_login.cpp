@@ -247,6 +247,15 @@ void SessionServer::decide_login(LoginIterator entry) {
   }
   const PendingLogin login = remove_login(entry);
   Connection* const connection = login.connection;
+  if ((connection == nullptr ||
+       (login.has_logout_after_cancel && transport_.has_peer_closed(connection->id))) &&
+      now_.monotonic - login.arrival.time >= config_.gateway.client_timeout) {
+    // Its client has left, and may have had the accounts at another gateway for long.
+    if (connection != nullptr) {
+      close_connection(*connection);
+    }
+    return;
+  }
   if (login.has_order_id && may_precede_day_start(login)) {
     // Its requests may be of the previous day, whose order ids now mean other orders.
     if (connection != nullptr) {
@@ -313,8 +322,7 @@ SessionServer::PendingLogin SessionServer::remove_login(LoginIterator login) {
 
 void SessionServer::run_abandoned_login(const PendingLogin& login, const Login& credentials) {
   const auto entry = sessions_.find(login.request.session_name);
-  if (now_.monotonic - login.arrival.time >= config_.gateway.client_timeout ||
-      (entry != sessions_.end() && entry->second.connection_id)) {
+  if (entry != sessions_.end() && entry->second.connection_id) {
     return;  // A later connection resends the cancels that it still means.
   }
   Session* const session = select_session(login, credentials);

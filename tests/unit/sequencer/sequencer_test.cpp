@@ -156,12 +156,20 @@ TEST_F(SequencerTest, RestartKeepsTheLoginOrderAndReportsNoGrantAge) {
     return harness_.take_messages<AcquireReply>(gateway).at(0);
   };
   log_in(kGatewayB, 1s);
-  EXPECT_EQ(log_in(kGatewayA, 2s).conflict_age_ms, 999);
+  EXPECT_EQ(log_in(kGatewayA, 2s).conflict_age_ms, 0);
   sequencer_->on_log_time_skipped(1h / 1ms);
   EXPECT_EQ(log_in(kGatewayB, 1h + 3s, 1010ms).status, RequestStatus::kStaleEpoch);
   const AcquireReply reply = log_in(kGatewayB, 1h + 3s, 990ms);
   EXPECT_EQ(reply.status, RequestStatus::kOk);
   EXPECT_EQ(reply.conflict_age_ms, 0);
+}
+
+// A new leader advances the log time by its round trip, which would overstate that age.
+TEST_F(SequencerTest, LogTimeJumpIsNotReportedAsGrantAge) {
+  const LoginAcquireRequest request{.acquire = {.uses_v3_rules = true, .account_id = kAccount}};
+  sequencer_->on_messages(kGatewayA, to_bytes(request), {kNow, LogTime{1s}});
+  sequencer_->on_messages(kGatewayB, to_bytes(request), {kNow, LogTime{1s + 220ms}});
+  EXPECT_EQ(harness_.take_messages<AcquireReply>(kGatewayB).at(0).conflict_age_ms, 0);
 }
 
 TEST_F(SequencerTest, OnlyAnotherSessionFailsAConditionalLogin) {
