@@ -61,8 +61,13 @@ void ArrivalEstimator::set_arrival_times(const SocketRead& read,
 
 WallTime ArrivalEstimator::subtract_network_delay(WallTime time, const SendingTime& sending_time,
                                                   WallTime receive_time) {
-  if (sending_time.time + kMinClockStep < std::exchange(last_sending_time_, sending_time.time)) {
-    window_clock_offset_ = previous_window_clock_offset_ = Duration::min();
+  // The clock has stepped back by at least this. Any larger change of the offset may be a delay.
+  const Duration decrease =
+      std::exchange(last_sending_time_, sending_time.time) - sending_time.time;
+  for (Duration* offset : {&window_clock_offset_, &previous_window_clock_offset_}) {
+    if (decrease > kMinClockStep && *offset != Duration::min()) {
+      *offset -= decrease;
+    }
   }
   window_clock_offset_ = std::max(window_clock_offset_, sending_time.time - receive_time);
   const WallTime undelayed_time =

@@ -5,7 +5,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
+- [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
+- [backlogs-1](backlogs-1.md): an inexact SendingTime gets a new day's first FIX orders rejected
+- [backlogs-3](backlogs-3.md): a FIX order gets `unavailable` while repeated reports are read slowly
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
+- [departures-6](departures-6.md): a closed connection's Logout gets the client's next login closed
 - [initiators-8](initiators-8.md): the market open closes a busy session that was resumed long before
 - [K9](K9.md): an order executed long after its 1 s deadline
 - [K18](K18.md): Timestamps stand still after every clock of a group was ahead
@@ -18,8 +22,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Partly fixed
 
 - [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
-- [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
+- [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
+- [backlogs-4](backlogs-4.md): FIX orders that waited in a tunnel entered the next day
+- [departures-7](departures-7.md): a Restated query releases the reject of a live order
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
 - [initiators-4](initiators-4.md): the automatic return took back an account that another login had
 - [K2](K2.md): an order that an end marker had declared dead went live
@@ -47,7 +53,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-1](arrivals-1.md): a login after a gateway's pause was dated at the pause's start and got End of Session
 - [arrivals-2](arrivals-2.md): a library's immediate next login at a paused gateway stopped it
 - [arrivals-3](arrivals-3.md): a forward step of the wall clock stopped a library that was failing over
-- [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
 - [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source
@@ -99,6 +104,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [core-6](core-6.md): a gateway closed every session when a group stopped committing
 - [covered-mass-cancel](covered-mass-cancel.md): a Mass Cancel behind one for another sell side waited out a gap or a login
 - [cursor-after-trimmed-history](cursor-after-trimmed-history.md): a C++ cursor that was stored in `on_executed` repeated executions if history was unavailable
+- [departures-1](departures-1.md): an applied cancel waited for an unrelated engine
+- [departures-2](departures-2.md): an expired login of a closed connection ended a live session
+- [departures-4](departures-4.md): `IFEPOCH` was refused after its own session renewed the epoch
+- [departures-5](departures-5.md): a leader change let a dead order go live
 - [desk-2](desk-2.md): a replaced password or a disabled login opened a session
 - [desk-4](desk-4.md): an action that exited with 1 applied later, and its repeat got another outcome
 - [desk-5](desk-5.md): an import silently dropped the data rows above the header
@@ -415,6 +424,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Not a bug
 
+- [departures-3](departures-3.md): a log of an unreleased build can fail every sequencer
 - [K35](K35.md): a confirmed kill may not be synced at the engines
 - [proofs-1](proofs-1.md): a log of 85189ac with a numbered day start replays differently
 - [rolls-1](rolls-1.md): the FIX adapter rejected every order on a cluster of 85189ac

@@ -1,6 +1,7 @@
 #include "fix/arrival_estimator.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <vector>
@@ -109,8 +110,13 @@ TEST_P(ArrivalEstimatorTest, NetworkDelayWithWholeSecondsGivesTheLowerBoundFromT
 
 TEST_P(ArrivalEstimatorTest, ExactTimestampReplacesTheOffsetOfAClockThatWasSet) {
   read_messages({5010}, 10);
-  read_messages({20}, 20);
-  EXPECT_THAT(read_messages({700, 900}, 900), ElementsAre(699, 900));
+  read_messages({20}, 20);  // Of the step, the 10 ms between the messages may be a network delay.
+  EXPECT_THAT(read_messages({700, 900}, 900), ElementsAre(689, 889));
+}
+
+TEST_P(ArrivalEstimatorTest, ClockStepDoesNotHideANetworkDelay) {
+  read_messages({1510}, 10);
+  EXPECT_THAT(read_messages({100}, 5000), ElementsAre(testing::Le(100)));
 }
 
 TEST_P(ArrivalEstimatorTest, ClockStepBetweenDistantMessagesCountsAsADelayForTwoWindows) {
@@ -120,6 +126,18 @@ TEST_P(ArrivalEstimatorTest, ClockStepBetweenDistantMessagesCountsAsADelayForTwo
     read_messages({time_ms}, time_ms);
   }
   EXPECT_THAT(read_messages({122'700, 122'900}, 122'900), ElementsAre(122'699, 122'900));
+}
+
+/// Expected to fail: backlogs-1 in journal/bugs.
+TEST_P(ArrivalEstimatorTest, KnownBugWholeSecondsWithAZeroFractionAreNoDelay) {
+  read_messages({0}, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_messages({1000}, 1900), ElementsAre(1900)), "{ 999 }");
+}
+
+/// Expected to fail: backlogs-4 in journal/bugs.
+TEST_P(ArrivalEstimatorTest, KnownBugDelayOfEveryMessageIsSubtracted) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_messages({100}, 5000), ElementsAre(testing::Le(100))),
+                          "{ 5000 }");
 }
 
 }  // namespace
