@@ -17,6 +17,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
+- [renewals-1](renewals-1.md): a sequencer's leader change revives an order that an end marker declared dead
+- [renewals-2](renewals-2.md): `IFEPOCH` with the epoch of a kill is rejected at the same gateway
 - [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
 
 ## Partly fixed
@@ -53,6 +55,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [arrivals-1](arrivals-1.md): a login after a gateway's pause was dated at the pause's start and got End of Session
 - [arrivals-2](arrivals-2.md): a library's immediate next login at a paused gateway stopped it
 - [arrivals-3](arrivals-3.md): a forward step of the wall clock stopped a library that was failing over
+- [backlogs-5](backlogs-5.md): a backup waited silently during a change of the admin token
 - [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source

@@ -1,5 +1,6 @@
 """Tests logins that compete for one account."""
 
+import signal
 import socket
 import time
 
@@ -12,7 +13,7 @@ from kestrel_client.messages import (
 
 from support.cluster import run_kestrel
 from support.session import RawSession, get_credentials, open_session, send_login
-from support.waiting import sleep_until
+from support.waiting import sleep_until, wait_until
 
 LOGIN_DELAY_SECONDS = 0.3  # The gateway tolerates a delay of 100 ms.
 
@@ -169,3 +170,52 @@ def test_conditional_login_ignores_epochs_without_a_session(start_exchange, comm
     session.expect_login()
     session.send_requests(AccountQuery(is_balance_query=True))
     assert session.expect_report(AccountQueryResponse).epoch >= position.sequence_number + 2
+
+
+@pytest.mark.xfail(reason="renewals-2: the gateway compares with its session's epoch", strict=False)
+def test_conditional_login_accepts_the_epoch_of_a_kill(start_exchange):
+    def query_epoch():
+        session.send_requests(AccountQuery(is_balance_query=True))
+        return session.expect_report(AccountQueryResponse).epoch
+
+    cluster = start_exchange()
+    session = open_session(cluster)
+    first_epoch = query_epoch()
+    run_kestrel("account", "kill", 1, "--config", cluster.directory)
+    wait_until(lambda: (query_epoch() or 0) > first_epoch, "the kill's epoch")
+    position = soup.SessionPosition("IFEPOCH", query_epoch())
+    session.socket.close()
+    send_login(cluster, 1, 0, position).expect_login()
+
+
+@pytest.mark.xfail(reason="renewals-1: a leader change advances the log time", strict=False)
+def test_omitted_order_stays_dead_across_a_sequencer_leader_change(start_exchange):
+    cluster = start_exchange()
+    for account_id in range(1, 6):  # The grants must be at most 100 ms apart in log time.
+        leader = cluster.find_leader("sequencer")
+        backups = [node for node in cluster.get_nodes("sequencer") if node is not leader]
+        for backup in backups:  # Its bound of the leader's clock is then 53 ms ahead.
+            cluster.set_fault_rules("sequencer",
+                                    {"sources": [node.name for node in backups], "delay_ms": 53})
+            backup.kill()
+            cluster.start_nodes()
+            sleep_until(time.monotonic() + 0.7)
+        for backup in backups:
+            backup.set_fault_rules()
+        for gateway in reversed(cluster.gateways):
+            gateway.pause()
+        earlier = send_login(cluster, account_id, 1)
+        earlier.send_order(1)
+        sleep_until(time.monotonic() + 0.02)
+        later = send_login(cluster, account_id, 0)
+        later.send_requests(AccountQuery())
+        sleep_until(time.monotonic() + 0.5)
+        cluster.gateways[0].resume()
+        later.expect_login()
+        sleep_until(time.monotonic() + 0.003)
+        leader.send_signal(signal.SIGKILL)
+        later.expect_report(AccountQueryResponse)
+        cluster.gateways[1].resume()
+        sleep_until(time.monotonic() + 1)
+        assert open_session(cluster, account_id).restated_orders == {}
+        cluster.start_nodes()

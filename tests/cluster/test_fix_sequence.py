@@ -273,46 +273,48 @@ def test_report_survives_a_late_refusal_of_the_logon(fix_adapter):
     connection.expect_message(ExecType="F")
 
 
-REPEATED_TRADE_COUNT = 8000
-
-
 def disconnect_silently(fix_adapter, connection):
     connection.socket.close()
     wait_until(lambda: fix_adapter.fetch_metric("tcp_connections") == 0)
 
 
-def expect_all_trades(connection):
-    for executed_quantity in range(1, REPEATED_TRADE_COUNT + 1):
+def expect_all_trades(connection, trade_count):
+    for executed_quantity in range(1, trade_count + 1):
         connection.expect_message(ExecType="F", CumQty=executed_quantity)
 
 
-def log_on_with_repeated_trades(fix_adapter):
+def log_on_with_repeated_trades(fix_adapter, trade_count, **order_fields):
     connection = log_on(fix_adapter)
-    # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
-    connection.enter_order("a", OrderQty=REPEATED_TRADE_COUNT, SecondaryClOrdID="x" * 3000)
+    connection.enter_order("a", OrderQty=trade_count, **order_fields)
     connection.log_out()
-    sell_single_shares(open_session(fix_adapter.cluster, 2), REPEATED_TRADE_COUNT)
+    sell_single_shares(open_session(fix_adapter.cluster, 2), trade_count)
     connection = log_on_with_reset(fix_adapter)
-    expect_all_trades(connection)
+    expect_all_trades(connection, trade_count)
     disconnect_silently(fix_adapter, connection)
     return log_on_with_reset(fix_adapter)
 
 
 def test_repeated_reports_wait_for_the_reader_and_keep_their_order(fix_adapter):
-    connection = log_on_with_repeated_trades(fix_adapter)
+    trade_count = 8000
+    # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
+    connection = log_on_with_repeated_trades(fix_adapter, trade_count, SecondaryClOrdID="x" * 3000)
     connection.expect_message(ExecType="F", CumQty=1, PossResend="Y")
     disconnect_silently(fix_adapter, connection)
-    assert fix_adapter.fetch_metric("fix_reports_total") < 2 * REPEATED_TRADE_COUNT
-    expect_all_trades(log_on_with_reset(fix_adapter))
+    assert fix_adapter.fetch_metric("fix_reports_total") < 2 * trade_count
+    expect_all_trades(log_on_with_reset(fix_adapter), trade_count)
 
 
 @pytest.mark.xfail(reason="backlogs-3: a request waits for the repeated reports", strict=False)
 def test_order_survives_a_slow_read_of_repeated_reports(fix_adapter):
-    connection = log_on_with_repeated_trades(fix_adapter)
+    for account_id in (1, 2):
+        RiskDesk(fix_adapter.cluster).apply_action("account deposit", account_id, 9_000_000)
+    connection = log_on_with_repeated_trades(fix_adapter, 80_000)
     connection.send_message(make_order("b"))
-    sleep_until(time.monotonic() + 6)  # The client stalls for longer than a request may wait.
-    expect_all_trades(connection)
-    connection.expect_message(ClOrdID="b", ExecType=0)
+    connection.send_message(make_cancel("c", "b"))
+    start_time = time.monotonic()
+    while (report := connection.receive_message())["ClOrdID"] == "a":
+        sleep_until(start_time + int(report["CumQty"]) / 5000)  # Longer than a request may wait.
+    assert (report["ExecType"], report.get("Text")) == ("0", None)
 
 
 def test_report_survives_lost_answers_to_logons_with_a_reset(fix_adapter):

@@ -257,3 +257,11 @@ def test_move_repairs_the_audit_copy_that_stays(init_exchange, watch_directory):
     corrupt_file(path)
     hosts.cluster.run_command("move", "admin-1", "--to=a")
     assert path.read_bytes().startswith(intact_bytes)
+
+
+def test_backup_names_a_replica_with_another_admin_token(start_exchange, tmp_path):
+    cluster = start_exchange()
+    cluster.rotate_admin_token("admin-0")
+    assert "another admin_token" in expect_failure("backup", cluster.directory, tmp_path / "backup")
+    cluster.run_command("restart")
+    cluster.run_command("backup", tmp_path / "backup")

@@ -10,6 +10,7 @@
 #include "cluster/file_copy.h"
 #include "cluster/generation_record.h"
 #include "cluster/new_generation.h"
+#include "cluster/node_actions.h"
 #include "cluster/replica_copy.h"
 #include "cluster/trade_delivery.h"
 #include "config/credentials.h"
@@ -45,6 +46,18 @@ BackupSummary make_summary(const SurvivingState& state,
   return summary;
 }
 
+/// Such a replica would look like one that is still waiting for an election.
+Result<> check_admin_tokens(const LocalCluster& cluster) {
+  for (const NodeStatus& status : cluster.fetch_statuses()) {
+    if (is_replicated(status.node_id.role) && status.is_healthy &&
+        has_other_admin_token(cluster.get_deployment(), status.node_id)) {
+      return make_error("{} runs with another admin_token; run `cluster restart` first",
+                        format_node_name(status.node_id));
+    }
+  }
+  return {};
+}
+
 Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& directory) {
   const Deployment& deployment = cluster.get_deployment();
   const auto genesis = load_genesis(deployment);
@@ -53,6 +66,7 @@ Result<BackupSummary> fill_backup(const LocalCluster& cluster, const fs::path& d
   copy_regular_file(deployment.secrets_path, directory / kSecretsName);
   copy_regular_file(deployment.genesis_path, directory / kGenesisName);
   copy_credentials(deployment.get_directory(), directory);
+  KESTREL_RETURN_IF_ERROR(check_admin_tokens(cluster));
   const auto leaderless_engines = wait_for_trade_delivery(cluster, *genesis);
   KESTREL_RETURN_IF_ERROR(leaderless_engines);
   const auto copy = copy_sequencer_replica(cluster, *genesis, directory / kBackupSequencerName);

@@ -23,15 +23,6 @@ Result<> post_action(const Deployment& deployment, NodeId node_id, const char* p
   return {};
 }
 
-/// A node keeps the admin token with which it started.
-bool has_other_admin_token(const Deployment& deployment, NodeId node_id) {
-  const std::string url = format_node_url(deployment, *deployment.find_node(node_id));
-  // Every role has this route, which needs the token and changes nothing.
-  const auto result = send_with_failover({&url, 1}, 0, {"GET", "/stalls"}, deployment.admin_token,
-                                         {.timeout = kRequestTimeout});
-  return result && (result->response.status == 401 || result->response.status == 429);
-}
-
 Result<> check_is_gateway(NodeId node_id) {
   if (node_id.role != Role::kGateway) {
     return make_error("{} is not a gateway", format_node_name(node_id));
@@ -209,6 +200,14 @@ Result<> reload_node(const LocalCluster& cluster, const NodeConfig& node) {
 }
 
 }  // namespace
+
+bool has_other_admin_token(const Deployment& deployment, NodeId node_id) {
+  const std::string url = format_node_url(deployment, *deployment.find_node(node_id));
+  // Every role has this route, which needs the token and changes nothing.
+  const auto result = send_with_failover({&url, 1}, 0, {"GET", "/stalls"}, deployment.admin_token,
+                                         {.timeout = kRequestTimeout});
+  return result && (result->response.status == 401 || result->response.status == 429);
+}
 
 Result<NodeId> resolve_node_name(const Deployment& deployment, std::string_view name) {
   if (const NodeConfig* node = deployment.find_node(name)) {

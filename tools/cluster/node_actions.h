@@ -10,6 +10,9 @@ namespace kestrel {
 
 [[nodiscard]] Result<NodeId> resolve_node_name(const Deployment& deployment, std::string_view name);
 
+/// A node keeps the admin token with which it started.
+[[nodiscard]] bool has_other_admin_token(const Deployment& deployment, NodeId node_id);
+
 /// Returns the nodes called `names`, or this host's if there is no name.
 [[nodiscard]] Result<std::vector<NodeId>> select_nodes(const LocalCluster& cluster,
                                                        std::span<const std::string> names);
