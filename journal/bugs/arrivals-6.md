@@ -5,7 +5,8 @@ Status: open. 22a83c2 does not have it. The client can log in again.
 Found by: a model tester.
 
 Symptom: During a gateway's pause, a client logs in elsewhere, disconnects, and sends Login and Enter to the paused
-gateway. That closes the session: 34 of 13,436 logins under a load with pauses.
+gateway. That closes the session: 34 of 13,436 logins under a load with pauses. If the previous session was
+still open, it ends too.
 
 Cause: `check_overtaken_login` compares the previous grant with the gateway's stream position at the pause's start. The
 reply has that grant's age only if it is below 100 ms.

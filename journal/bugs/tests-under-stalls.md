@@ -13,6 +13,9 @@ Cause: Each assumed that the host is fast.
 Fix: The first checks a delayed round too, and still needs 30 other rounds. The second sends the kill to one node. The
 third signals only running nodes. Nine more tests, in which only reading found a race, now wait for their condition.
 
+`test_order_that_waits_in_the_socket_does_not_enter_the_next_day` sent one message without its client's clock offset,
+which looked like a step back. With 50 ms after that message it failed, and it passes now that the offset is constant.
+
 Three tests still fail if a gateway stalls for longer than a client's `silence_timeout` of 300 ms, because their clients
 then fail over: `test_builtin_workload_has_the_documented_mix`, `test_stress_is_checked_and_reported_apart_from_bystanders`
 and, by reading, `test_session_ends_when_only_its_account_of_the_login_moves`. They passed with stalls of up to 250 ms.

@@ -177,7 +177,7 @@ def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter,
     if variant == "short_pause":
         connection.send_logon(SendingTime=format_precise_time(clock_offset))
         connection.expect_message(MsgType="A")
-        connection.wait_until_recovered()
+        connection.wait_until_recovered(SendingTime=format_precise_time(clock_offset))
     with pause_adapter(fix_adapter):
         if variant == "connect_during_pause":
             connection = RawConnection(fix_adapter)

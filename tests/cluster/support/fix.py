@@ -245,9 +245,9 @@ class RawConnection:
             if all(message.get(name) == str(value) for name, value in expected_fields.items()):
                 return message
 
-    def wait_until_recovered(self):
+    def wait_until_recovered(self, **fields):
         """Wait until the adapter has reconciled its orders, and then has no report to send."""
-        self.send_message(make_status_request("unused"))
+        self.send_message(make_status_request("unused") | fields)
         self.expect_message(ExecType="I", OrdRejReason=5)
 
     def log_out(self):
