@@ -14,7 +14,8 @@ from support.waiting import wait_until
 from test_stored_data import (FIXTURE_DIRECTORY, archive_name, release,  # noqa: F401
                               stopped_cluster, stored_cluster)
 
-STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1", "452669b": "U00005-1"}
+STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1", "452669b": "U00005-1",
+                    "03d0eda": "U00005-1"}
 BACKDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2000')"
 
 
@@ -95,6 +96,7 @@ def test_roll_before_the_stored_orders_does_not_end_their_day(fix_adapter, is_re
     log_on(fix_adapter, next_number=10).expect_message(ExecType="F", ClOrdID="second", CumQty=5)
 
 
+@pytest.mark.parametrize("release", ["cb9feb4", "22a83c2", "452669b"])  # 0.3.0 records that time.
 def test_roll_without_a_recorded_time_does_not_end_the_stored_day(stored_cluster):  # noqa: F811
     """The gateways apply the earlier release's roll after the stored messages were sent."""
     buyer = open_session(stored_cluster, 10)

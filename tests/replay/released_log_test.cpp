@@ -131,7 +131,12 @@ INSTANTIATE_TEST_SUITE_P(
                             .first_engine = {5608747475558955492U, 12507621595349615404U},
                             .second_engine = {11694380444187177358U, 17461468669190800662U},
                             .sequencer = {9050046364249504586U, 13732672613724444144U},
-                            .event_digest = 7122693108020171427U}),
+                            .event_digest = 7122693108020171427U},
+                    Release{.commit = "03d0eda",
+                            .first_engine = {9507479632069345800U, 8041382342546563766U},
+                            .second_engine = {17403042938472033641U, 18044055988250827668U},
+                            .sequencer = {1412103735322213426U, 17945614936437898661U},
+                            .event_digest = 13099650510689500283U}),
     [](const auto& test) { return test.param.commit; });
 
 }  // namespace
