@@ -9,13 +9,16 @@ namespace {
 // No delay makes SendingTime decrease. A smaller decrease may come from a client's threads.
 constexpr Duration kMinClockStep = 1s;
 
-std::optional<Duration> compute_max_clock_offset(const InboundMessage& message,
+std::optional<Duration> compute_max_clock_offset(const SendingTime& sending_time,
                                                  WallTime arrival_time) {
-  const SendingTime sending_time = find_sending_time(message.text);
   if (!sending_time.is_valid()) {
     return std::nullopt;
   }
   return sending_time.time + sending_time.resolution - arrival_time;
+}
+
+bool has_fraction(const InboundMessage& message) {
+  return find_sending_time(message.text).time.time_since_epoch() % 1s != 0s;
 }
 
 }  // namespace
@@ -35,16 +38,19 @@ void ArrivalEstimator::set_arrival_times(const SocketRead& read,
   if (messages.empty()) {
     return;
   }
+  has_fractions_ = has_fractions_ || std::ranges::any_of(messages, has_fraction);
   const bool is_exact = read.time >= backlog_deadline_ && !read.is_full && !read.has_trailing_input;
-  const auto clock_offset = compute_max_clock_offset(messages.back(), read.receive_time);
+  const auto clock_offset =
+      compute_max_clock_offset(parse_sending_time(messages.back()), read.receive_time);
   // A timestamp that is too late gives too low an offset, which must not be the only one.
   if (!is_exact && !max_clock_offset_) {
-    max_clock_offset_ = compute_max_clock_offset(messages.front(), empty_time_.wall);
+    max_clock_offset_ =
+        compute_max_clock_offset(parse_sending_time(messages.front()), empty_time_.wall);
   }
   max_clock_offset_ = std::max(max_clock_offset_, clock_offset);
   for (InboundMessage& message : messages) {
     WallTime time = is_exact && &message == &messages.back() ? read.receive_time : empty_time_.wall;
-    if (const SendingTime sending_time = find_sending_time(message.text);
+    if (const SendingTime sending_time = parse_sending_time(message);
         sending_time.is_valid() && max_clock_offset_) {
       time = std::max(time, sending_time.time - *max_clock_offset_);
       time = subtract_network_delay(time, sending_time, read.receive_time);
@@ -59,6 +65,14 @@ void ArrivalEstimator::set_arrival_times(const SocketRead& read,
   advance_offset_window(read.time);
 }
 
+SendingTime ArrivalEstimator::parse_sending_time(const InboundMessage& message) const {
+  SendingTime sending_time = find_sending_time(message.text);
+  if (sending_time.is_valid() && !has_fractions_) {
+    sending_time.resolution = 1s;  // A client may pad whole seconds with ".000".
+  }
+  return sending_time;
+}
+
 WallTime ArrivalEstimator::subtract_network_delay(WallTime time, const SendingTime& sending_time,
                                                   WallTime receive_time) {
   // The clock has stepped back by at least this. Any larger change of the offset may be a delay.
@@ -66,7 +80,8 @@ WallTime ArrivalEstimator::subtract_network_delay(WallTime time, const SendingTi
       std::exchange(last_sending_time_, sending_time.time) - sending_time.time;
   for (Duration* offset : {&window_clock_offset_, &previous_window_clock_offset_}) {
     if (decrease > kMinClockStep && *offset != Duration::min()) {
-      *offset -= decrease;
+      // Without the lower limit, repeated decreases would overflow.
+      *offset = std::max(*offset - decrease, sending_time.time - receive_time);
     }
   }
   window_clock_offset_ = std::max(window_clock_offset_, sending_time.time - receive_time);

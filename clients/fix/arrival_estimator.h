@@ -42,6 +42,7 @@ class ArrivalEstimator {
   void set_arrival_times(const SocketRead& read, std::span<InboundMessage> messages);
 
  private:
+  [[nodiscard]] SendingTime parse_sending_time(const InboundMessage& message) const;
   /// Records the message's clock offset, and returns `time` less the delay that this offset shows.
   WallTime subtract_network_delay(WallTime time, const SendingTime& sending_time,
                                   WallTime receive_time);
@@ -58,6 +59,7 @@ class ArrivalEstimator {
   std::optional<MonotonicTime> window_deadline_;
   WallTime last_sending_time_;
   WallTime last_arrival_time_;
+  bool has_fractions_ = false;  // Some SendingTime was not a whole second.
 };
 
 }  // namespace kestrel::fix

@@ -197,6 +197,15 @@ void Connection::process_input(SessionEngine& engine) {
   } else if (engine.is_logged_on() && can_report()) {
     engine.is_resending() ? engine.resend_next_slice() : session_->process_slice();
   }
+  // No request waits for a slow reader of repeated reports, and no cancel for their repetition.
+  const auto must_unblock_recovery = [&] {
+    return !is_closed() && is_logon_accepted_ && session_->is_recovery_blocked() &&
+           (input_.has_cancel() || (!input_.is_empty() && output_.size() >= kReportPauseSize &&
+                                    !is_session_message(input_.get_first_message().text)));
+  };
+  if (must_unblock_recovery()) {
+    session_->process_blocked_recovery_slice();
+  }
   if (tracker.is_current()) {
     recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
@@ -217,7 +226,7 @@ void Connection::process_input(SessionEngine& engine) {
     return;
   }
   run_timers(engine, /*is_holding=*/!input_.is_empty() && !can_process());
-  has_pending_work_ = can_process() || tracker.has_mass_cancel() ||
+  has_pending_work_ = can_process() || tracker.has_mass_cancel() || must_unblock_recovery() ||
                       (can_report() && (engine.is_resending() || session_->has_pending_work()));
 }
 

@@ -32,7 +32,8 @@ struct DayOrigin {
 enum class MessageQueue : std::uint8_t {
   kRequests = 0,
   kUnconfirmedReports = 1,  // Sent before the client showed whether it accepts the Logon.
-  kRefusedReports = 2,      // Sent behind a Logon that the client refused or may have missed.
+  /// Sent behind a Logon that the client refused or may have missed, or waiting behind those.
+  kRefusedReports = 2,
 };
 
 struct DeferredMessage {

@@ -13,6 +13,7 @@ constexpr std::size_t kReadSize = 64 << 10;
 constexpr Duration kEpochQueryInterval = 100ms;
 constexpr int kMaxRepeatedReportsPerSlice = 512;
 constexpr int kMaxLoggedRefusalsPerSecond = 100;
+constexpr const char* kUnsentMarker = "N";  // PossResend of a queued report that was never sent.
 
 bool is_refusal(const Message& report) {
   return report.contains(Tag::kOrdRejReason) || report.contains(Tag::kCxlRejReason) ||
@@ -95,8 +96,11 @@ void Session::repeat_refused_reports() {
   for (int count = 0; is_repeating_reports_ && count < kMaxRepeatedReportsPerSlice; ++count) {
     std::optional<DeferredMessage> report = store_.pop_message(MessageQueue::kRefusedReports);
     is_repeating_reports_ = report.has_value();
+    is_queuing_reports_ &= is_repeating_reports_;
     if (report) {
-      report->fields.emplace(Tag::kPossResend, "Y");
+      if (report->fields.emplace(Tag::kPossResend, "Y").first->second == kUnsentMarker) {
+        report->fields.erase(Tag::kPossResend);
+      }
       send_report(report->fields, report->position);
     }
   }
@@ -119,6 +123,12 @@ void Session::process_mass_cancel_slice() {
     tracker_.process_slice();
     request_handler_.process_deferred_requests();
   }
+}
+
+void Session::process_blocked_recovery_slice() {
+  is_queuing_reports_ = true;
+  tracker_.process_slice();
+  request_handler_.process_deferred_requests();
 }
 
 bool Session::has_pending_cancels() {
@@ -241,6 +251,16 @@ void Session::send_cancel(const Order& order, Quantity open_quantity) {
       std::ignore = client_.cancel_order({.order_id = terms->order_id, .quantity = open_quantity});
     }
   }
+}
+
+void Session::send_report(const Message& report) {
+  if (!is_queuing_reports_) {
+    send_report(report, 0);
+    return;
+  }
+  DeferredMessage message{.fields = report};
+  message.fields.emplace(Tag::kPossResend, kUnsentMarker);
+  store_.push_message(MessageQueue::kRefusedReports, message);
 }
 
 void Session::send_report(const Message& report, std::int64_t queue_position) {

@@ -31,6 +31,12 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Runs one slice of the work on stored orders. Requires an engine that has logged on.
   void process_slice();
   void process_mass_cancel_slice();
+  /// Returns whether the tracker would be current but for the reports that are yet to be repeated.
+  [[nodiscard]] bool is_recovery_blocked() const {
+    return is_repeating_reports_ && tracker_.is_ready() && !tracker_.is_current();
+  }
+  /// Runs one slice of a blocked recovery. Until the repetition ends, new reports join its queue.
+  void process_blocked_recovery_slice();
   /// From now on, requests can only reduce orders, and a failover takes the account only if no
   /// other session has had it.
   void on_connection_end() {
@@ -69,7 +75,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void on_live_execution(const ouch::Executed& report);
   /// Includes the executions that are received but not yet applied.
   [[nodiscard]] Quantity get_executed_quantity(const ClientOrder& order) const;
-  void send_report(const Message& report) override { send_report(report, 0); }
+  void send_report(const Message& report) override;
   /// A repeated report keeps its `queue_position`, so that it precedes those not yet repeated.
   void send_report(const Message& report, std::int64_t queue_position);
   void send_cancel(const Order& order, Quantity open_quantity) override;
@@ -108,6 +114,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   std::optional<int>
       first_unconfirmed_number_;      // MsgSeqNum of the first report before that answer.
   bool is_repeating_reports_ = true;  // MessageQueue::kRefusedReports may have more.
+  bool is_queuing_reports_ = false;   // New reports are appended to that queue.
   bool is_day_requested_ = false;
   MonotonicTime log_interval_end_;
   int logged_refusal_count_ = 0;  // In that interval.

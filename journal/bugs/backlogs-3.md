@@ -1,16 +1,18 @@
-# backlogs-3: a FIX order gets `unavailable` while repeated reports are read slowly
+# backlogs-3: a FIX order got `unavailable` while repeated reports were read slowly
 
-Status: open. The fix of [resends-2](resends-2.md) caused it.
+Status: fixed. The fix of [resends-2](resends-2.md) had caused it.
 
 Found by: a model tester of the FIX adapter's fixes.
 
-Symptom: If a client needs over 5 s to read the reports that a reset repeats, its first order is rejected on a healthy
-cluster.
+Symptom: If a client needed over 5 s to read the reports that a reset repeats, an order with a cancel behind it was
+rejected on a healthy cluster. Without a cancel, the order entered only after the last of them.
 
-Cause: Requests wait until those reports are sent.
+Cause: The recovery's reports must follow the repeated ones, so the recovery waited, and requests wait for the recovery.
 
-Fix: None was tried. The earlier fix stays, because a lost Trade is worse.
+Fix: If a request waits, the recovery runs at once, and new reports join the stored queue of the repeated ones. Extending
+the deadline instead would have delayed cancels for as long as the client reads.
 
-Test: `test_order_survives_a_slow_read_of_repeated_reports`, as an expected failure.
+Test: `test_order_survives_a_slow_read_of_repeated_reports` and `test_requests_take_effect_before_repeated_reports_are_read`
+fail without the fix.
 
-Cost: None.
+Cost: One more row for each report until the repetition ends. If the connection ends first, the next logon gets them.

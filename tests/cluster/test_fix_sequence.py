@@ -304,7 +304,6 @@ def test_repeated_reports_wait_for_the_reader_and_keep_their_order(fix_adapter):
     expect_all_trades(log_on_with_reset(fix_adapter), trade_count)
 
 
-@pytest.mark.xfail(reason="backlogs-3: a request waits for the repeated reports", strict=False)
 def test_order_survives_a_slow_read_of_repeated_reports(fix_adapter):
     for account_id in (1, 2):
         RiskDesk(fix_adapter.cluster).apply_action("account deposit", account_id, 9_000_000)
@@ -315,6 +314,30 @@ def test_order_survives_a_slow_read_of_repeated_reports(fix_adapter):
     while (report := connection.receive_message())["ClOrdID"] == "a":
         sleep_until(start_time + int(report["CumQty"]) / 5000)  # Longer than a request may wait.
     assert (report["ExecType"], report.get("Text")) == ("0", None)
+
+
+@pytest.mark.parametrize("has_second_reset", [False, True])
+def test_requests_take_effect_before_repeated_reports_are_read(fix_adapter, has_second_reset):
+    def fetch_open_order_count():
+        return max(fix_adapter.cluster.fetch_metrics("engine-0", "engine_open_orders"))
+
+    trade_count = 8000
+    # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
+    connection = log_on_with_repeated_trades(fix_adapter, trade_count, SecondaryClOrdID="x" * 3000)
+    wait_until(lambda: fetch_open_order_count() == 0)
+    connection.send_message(make_order("b"))
+    connection.send_message(make_cancel("c", "a"))
+    wait_until(lambda: fetch_open_order_count() == 1)
+    first_quantity = 1
+    if has_second_reset:  # It discards the reports in transit, and keeps the queued ones.
+        wait_until(lambda: fix_adapter.fetch_metric("fix_requests_total") == 3)
+        disconnect_silently(fix_adapter, connection)
+        connection = log_on_with_reset(fix_adapter)
+        first_quantity = int(connection.expect_message(ExecType="F")["CumQty"]) + 1
+    for executed_quantity in range(first_quantity, trade_count + 1):
+        connection.expect_message(ExecType="F", CumQty=executed_quantity, PossResend="Y")
+    assert "PossResend" not in connection.expect_message(MsgType=9, ClOrdID="c", CxlRejReason=0)
+    connection.expect_message(ExecType=0, ClOrdID="b")
 
 
 def test_report_survives_lost_answers_to_logons_with_a_reset(fix_adapter):

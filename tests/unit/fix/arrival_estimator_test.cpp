@@ -128,10 +128,27 @@ TEST_P(ArrivalEstimatorTest, ClockStepBetweenDistantMessagesCountsAsADelayForTwo
   EXPECT_THAT(read_messages({122'700, 122'900}, 122'900), ElementsAre(122'699, 122'900));
 }
 
-/// Expected to fail: backlogs-1 in journal/bugs.
-TEST_P(ArrivalEstimatorTest, KnownBugWholeSecondsWithAZeroFractionAreNoDelay) {
+TEST_P(ArrivalEstimatorTest, WholeSecondsWithAZeroFractionAreNoDelay) {
   read_messages({0}, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_messages({1000}, 1900), ElementsAre(1900)), "{ 999 }");
+  EXPECT_THAT(read_messages({1000}, 1900), ElementsAre(1900));
+}
+
+TEST_P(ArrivalEstimatorTest, ZeroFractionAfterAnyOtherHasMillisecondResolution) {
+  read_messages({10}, 10);
+  EXPECT_THAT(read_messages({1000}, 1900), ElementsAre(999));
+}
+
+TEST_P(ArrivalEstimatorTest, SendingTimesACenturyApartDoNotOverflowTheOffset) {
+  read_messages({10}, 10);
+  read_messages({61'000}, 61'000);  // Starts the second window.
+  for (int pair_count = 1; pair_count <= 10; ++pair_count) {
+    std::vector<InboundMessage> messages{{.text = "\00152=20991231-23:59:59.999\001"},
+                                         {.text = "\00152=20000101-00:00:00.000\001"}};
+    const int time_ms = 61'000 + 1000 * pair_count;
+    const ClockReading now = make_time(time_ms);
+    estimator_.set_arrival_times({.time = now.monotonic, .receive_time = now.wall}, messages);
+    EXPECT_THAT(read_messages({time_ms + 500}, time_ms + 500), ElementsAre(time_ms + 500));
+  }
 }
 
 /// Expected to fail: backlogs-4 in journal/bugs.
