@@ -32,8 +32,6 @@ class AccountPort {
   virtual void close_account(Account& account) = 0;
 
   virtual void submit_request(Account& account, const ClientRequest& request) = 0;
-  /// Decides the requests that submit_request has batched.
-  virtual void flush_requests() = 0;
   /// Makes every id through `order_id` a resend for the rest of the day.
   virtual void mark_order_id_used(Account& account, OrderId order_id) = 0;
   virtual void submit_query(Account& account, Client& client, const ouch::AccountQuery& query) = 0;

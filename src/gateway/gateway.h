@@ -59,7 +59,6 @@ class Gateway final : public Node,
   [[nodiscard]] bool has_other_owner(AccountId account_id, Epoch epoch) override;
   void close_account(Account& account) override;
   void submit_request(Account& account, const gateway::ClientRequest& request) override;
-  void flush_requests() override { accounts_.flush_requests(); }
   void mark_order_id_used(Account& account, OrderId order_id) override {
     account.mark_order_id_used(order_id);
   }

@@ -36,8 +36,8 @@ def test_plain_client_gets_the_whole_day_after_a_failover(start_exchange):
     second.expect_report(AccountQueryResponse, next_order_id=resting_order.order_id + 1)
 
 
-def test_resend_does_not_execute_again_in_a_new_generation(start_exchange):
-    cluster = start_exchange()
+def execute_order_before_a_new_generation(cluster):
+    """Return the filled order of account 1. The new generation has a sell that matches it."""
     open_session(cluster, 2).enter_order(1, side="S")
     first = open_session(cluster)
     order = first.make_order(1)
@@ -49,12 +49,30 @@ def test_resend_does_not_execute_again_in_a_new_generation(start_exchange):
     cluster.run_command("new-generation", "--accept-data-loss")
     cluster.start_nodes()
     open_session(cluster, 3).enter_order(1, side="S")
+    return order
 
+
+def test_resend_does_not_execute_again_in_a_new_generation(start_exchange):
+    cluster = start_exchange()
+    order = execute_order_before_a_new_generation(cluster)
     second = send_login(cluster)
     second.expect_login()
     second.send_requests(order, AccountQuery())
     second.expect_report(Executed, order_id=order.order_id, is_restated=True)
     second.next_order_id = second.expect_report(AccountQueryResponse, next_order_id=2).next_order_id
+    second.execute_order(1)
+
+
+def test_restated_query_does_not_let_a_resend_execute_again_in_a_new_generation(start_exchange):
+    cluster = start_exchange()
+    order = execute_order_before_a_new_generation(cluster)
+    second = send_login(cluster)
+    second.expect_login()
+    second.send_requests(order, AccountQuery(is_restated=True))
+    while isinstance(report := second.receive_report(), Executed):
+        assert report.is_restated  # The gateway may read the query after the replay has started.
+    assert isinstance(report, AccountQueryResponse) and report.next_order_id == 2
+    second.next_order_id = report.next_order_id
     second.execute_order(1)
 
 

@@ -89,8 +89,7 @@ void AccountQueries::submit_query(const Account& account, Client& client,
   Queue& queue = queues_[&account];
   queue.client = &client;
   if (request.is_restated && !request.unsupported_option &&
-      std::exchange(queue.day_replay, DayReplay::kNone) != DayReplay::kNone) {
-    queue.is_fence_report_due = false;
+      !std::exchange(queue.has_restated_query, true) && queue.day_replay != DayReplay::kNone) {
     cancel_load(account, queue);
   }
   const bool is_full =
@@ -128,7 +127,7 @@ bool AccountQueries::answer_queries(const Account& account) {
     if (!needs_replay(account, request)) {
       answer_oldest_query(account, queue,
                           !request.is_restated &&
-                              (queue.is_day_incomplete || queue.day_replay != DayReplay::kNone));
+                              (queue.is_day_incomplete || queue.is_day_output_due()));
     } else if (queue.client->request_output_capacity(account.get_client().account_index)) {
       start_replay(account, queue, request.execution_cursor);
     } else {
@@ -167,11 +166,15 @@ void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag
     return;
   }
   Queue& queue = entry->second;
+  const bool is_output_due = queue.day_replay == DayReplay::kNone || queue.is_day_output_due();
   for (std::size_t index = 0; index < reports.size(); ++index) {
     const StreamEvent& event = reports[index];
     if (queue.is_fence_report_due) {
       queue.highest_executed_id =
           std::max(queue.highest_executed_id, event.get_body<TradeReport>().order_id);
+    }
+    if (!is_output_due) {
+      continue;
     }
     ClientReport report = make_restated_execution(event, day_start);
     if (queue.day_replay == DayReplay::kNone) {
@@ -180,9 +183,9 @@ void AccountQueries::on_execution_page(const Account& account, std::uint64_t tag
     }
     account.get_client().send_report(report);
   }
-  restated_count_.add(reports.size());
+  restated_count_.add(is_output_due ? reports.size() : 0);
   if (status == ReplayStatus::kMore) {
-    queue.load.has_sent_reports |= !reports.empty();
+    queue.load.has_sent_reports |= is_output_due && !reports.empty();
     queue.load.is_paused = true;
     return;
   }
@@ -256,7 +259,8 @@ void AccountQueries::advance_day_replay(const Account& account, Queue& queue) {
     }
   }
   if (account.can_replay_executions() && queue.day_replay == DayReplay::kFenced) {
-    if (may_have_day_executions(account)) {
+    queue.highest_executed_id = {};  // A canceled load may have been of the previous day.
+    if (queue.has_restated_query ? queue.is_fence_report_due : may_have_day_executions(account)) {
       start_replay(account, queue, std::nullopt);
     } else {
       finish_day_replay(account, queue, /*is_history_unavailable=*/false);
@@ -305,7 +309,7 @@ void AccountQueries::report_fence(const Account& account, const Queue& queue) co
 void AccountQueries::finish_day_replay(const Account& account, Queue& queue,
                                        bool is_history_unavailable) {
   queue.day_replay = DayReplay::kNone;
-  queue.is_day_incomplete = is_history_unavailable;
+  queue.is_day_incomplete = is_history_unavailable && !queue.has_restated_query;
   if (std::exchange(queue.is_fence_report_due, false)) {
     report_fence(account, queue);
   }
@@ -357,7 +361,7 @@ void AccountQueries::answer_oldest_query(const Account& account, Queue& queue,
   if (request.is_balance_query) {
     add_balance(account, response);
   }
-  if (account.get_state() == AccountState::kMoved && queue.day_replay != DayReplay::kNone &&
+  if (account.get_state() == AccountState::kMoved && queue.is_day_output_due() &&
       !request.is_balance_query) {
     reject_query(account, RejectReason::kStaleEpoch);  // An answer would pass for an end marker.
   } else {

@@ -19,7 +19,8 @@ class AccountQueries {
  public:
   AccountQueries(const AccountContext& context, StreamSubscriber& stream);
 
-  /// A Restated query cancels the replay of the day.
+  /// After a Restated query, the replay of the day sends no execution. It still leads to kFenced
+  /// and kReplayed.
   void submit_query(const Account& account, Client& client, const ouch::AccountQuery& request);
   /// Leads to kFenced, the day's executions and kReplayed. It precedes the account's queries.
   void replay_day(const Account& account, Client& client);
@@ -68,9 +69,15 @@ class AccountQueries {
     std::list<Query> queries;
     Load load;
     DayReplay day_replay = DayReplay::kNone;
+    bool has_restated_query = false;
     bool is_day_incomplete = false;
     bool is_fence_report_due = false;  // In an inherited day, kFenced follows the executions.
     OrderId highest_executed_id{};
+
+    /// Returns whether the client has yet to receive the replay of the day.
+    [[nodiscard]] bool is_day_output_due() const {
+      return day_replay != DayReplay::kNone && !has_restated_query;
+    }
   };
 
   [[nodiscard]] std::uint32_t get_day_number() const {

@@ -1,7 +1,6 @@
 #include "gateway/session/plain_recovery.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 namespace kestrel::gateway {
@@ -90,26 +89,16 @@ void PlainRecovery::finish_replay(bool is_complete, WallTime now) {
 void PlainRecovery::discard_rejects() { std::erase_if(withheld_reports_, is_reject); }
 
 void PlainRecovery::on_account_moved() {
-  if (is_suspended_) {
-    return;
-  }
-  std::vector<ClientReport> rejects;
-  std::ranges::copy_if(withheld_reports_, std::back_inserter(rejects), is_reject);
-  discard_rejects();
+  is_moved_ = true;
   suspend_replay();
-  withheld_reports_ = std::move(rejects);
 }
 
 void PlainRecovery::suspend_replay() {
-  if (is_suspended_) {
-    discard_rejects();
+  if (std::exchange(is_suspended_, true)) {
+    return;
   }
-  is_suspended_ = true;
   for (const ClientReport& report : std::exchange(withheld_reports_, {})) {
-    due_reports_.push_back(report);
-    if (report.type == ReportType::kRejected) {
-      resends_.erase(report.order_id);
-    }
+    (is_reject(report) ? withheld_reports_ : due_reports_).push_back(report);
   }
   withheld_ids_ = {};
   has_withheld_execution_ = false;

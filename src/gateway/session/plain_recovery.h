@@ -35,9 +35,9 @@ class PlainRecovery {
   void on_fenced(OrderId highest_order_id);
   /// Releases the withheld reports. Unless the replay `is_complete`, resends get kOutcomeUnknown.
   void finish_replay(bool is_complete, WallTime now);
-  /// Releases the withheld reports, except the rejects: those still wait for on_fenced.
+  /// Implies suspend_replay.
   void on_account_moved();
-  /// Releases the withheld reports without a replay. After a move, it drops the rejects instead.
+  /// Releases the withheld reports, except the rejects: those still wait for on_fenced.
   void suspend_replay();
   void on_day_start();
 
@@ -49,10 +49,11 @@ class PlainRecovery {
     return highest_order_id_.value_or(OrderId{UINT32_MAX});
   }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] bool is_suspended() const { return is_suspended_; }
   [[nodiscard]] bool has_replayed_executions() const { return has_replayed_executions_; }
   /// Excludes the rejects of a moved account.
   [[nodiscard]] bool has_withheld_reports() const {
-    return !is_suspended_ && !withheld_reports_.empty();
+    return !is_moved_ && !withheld_reports_.empty();
   }
   [[nodiscard]] bool is_overflowing() const {
     return withheld_reports_.size() > restated_count_ + kMaxEntryCount ||
@@ -89,6 +90,7 @@ class PlainRecovery {
   OrderId forgotten_order_id_{};  // The executions of this and lower ids are unknown.
   bool is_finished_ = false;
   bool is_suspended_ = false;  // No more executions are replayed.
+  bool is_moved_ = false;
   bool has_replayed_executions_ = false;
   std::size_t restated_count_ = 0;     // Of `withheld_reports_`.
   std::size_t answer_count_ = 0;       // The resends in `answered_ids_`.

@@ -206,8 +206,12 @@ void Session::dispatch_query(Slot& slot, const ouch::AccountQuery& query) {
       // The client would count them twice. It discards a restatement that has no end marker.
       return abort("a query with an ExecutionCursor must be the first packet after the login");
     }
-    context_.accounts.flush_requests();  // The recovery must filter the rejects of resends.
-    discard_recovery(slot);
+    if (slot.recovery->is_finished()) {
+      discard_recovery(slot);
+    } else {
+      slot.recovery->suspend_replay();  // It filters the rejects of resends until kReplayed.
+      flush_recovery(slot);
+    }
   }
   context_.accounts.submit_query(*slot.account, *this, query);
 }
@@ -502,6 +506,9 @@ void Session::on_replay_report(Slot& slot, const ClientReport& report) {
   if (report.type == ReportType::kFenced) {
     slot.recovery->on_fenced(report.order_id);
   } else if (report.type == ReportType::kReplayed) {
+    if (slot.recovery->is_suspended()) {
+      return discard_recovery(slot);  // The Restated query's end marker resolves the resends.
+    }
     slot.recovery->finish_replay(/*is_complete=*/report.code == 0, context_.now.wall);
     --recovering_count_;
   } else if (report.type == ReportType::kMoved) {

@@ -756,13 +756,19 @@ TEST_P(SupersededAccountTest, RestatedQueryReleasesNoRejectOfAResend) {
               testing::Not(testing::Contains("rejected 1 stale_epoch")));
 }
 
-/// Expected to fail: departures-7 in journal/bugs.
-TEST_P(SupersededAccountTest, KnownBugRestatedQueryBehindTheLoginReleasesNoRejectOfAResend) {
+TEST_P(SupersededAccountTest, RestatedQueryBehindTheLoginReleasesNoRejectOfAResend) {
   TestClient broker = send_superseded_login();
-  broker.send_requests(make_buy(1, 1), kRestatedQuery);
-  const Packets packets = broker.receive_packets(250ms);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(packets, testing::Not(testing::Contains("rejected 1 stale_epoch"))), "packets");
+  broker.send_requests(make_buy(1, 1), make_buy(2, 1), kRestatedQuery);
+  EXPECT_THAT(broker.receive_packets(250ms),
+              ElementsAre("login 1", "event S", StartsWith("next"), "rejected 2 stale_epoch"));
+}
+
+TEST_P(SupersededAccountTest, ResendAfterARestatedQueryGetsNoReject) {
+  TestClient broker = send_superseded_login();
+  broker.send_requests(kRestatedQuery);
+  ASSERT_THAT(broker.receive_packets(250ms), ElementsAre("login 1", "event S", StartsWith("next")));
+  EXPECT_THAT(broker.execute_requests(make_buy(1, 1), make_buy(2, 1)),
+              ElementsAre("rejected 2 stale_epoch"));
 }
 
 TEST_P(SupersededAccountTest, OrderBehindTheLoginIsRejectedUnlessItIsAResend) {

@@ -122,6 +122,30 @@ TEST_F(PlainClientTest, TimeoutDoesNotRejectTheResendOfALiveOrder) {
   EXPECT_THAT(client.receive_packets(), ElementsAre("open 1 1", "rejected 2 unavailable"));
 }
 
+TEST_F(PlainClientTest, RestatedQueryReleasesNoTimeoutOfAResend) {
+  config.gateway.login_timeout = 50ms;
+  start_session().execute_requests(make_buy(1, 1));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
+  TestClient client = start_session("TRADER", 1);
+  client.send_requests(make_buy(1, 1), make_buy(2, 1));
+  ASSERT_THAT(client.receive_packets(100ms), IsEmpty());
+  EXPECT_THAT(client.execute_requests(kCursorQuery), IsEmpty());
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(),
+              ElementsAre("open 1 1", "rejected 2 unavailable", "next 3"));
+}
+
+TEST_F(PlainClientTest, CursorQueryBeforeTheFenceGetsEachExecutionOnce) {
+  start_session().execute_requests(make_buy(1, 3));
+  start_session("LARGE").execute_requests(make_sell(1, 1));
+  get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
+  TestClient client = start_session("TRADER", 1);
+  client.execute_requests(make_buy(1, 3), kCursorQuery);
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(), ElementsAre("open 1 2", "missed 1 1@100", "next 2"));
+  EXPECT_THAT(client.execute_requests(kCursorQuery), ElementsAre("missed 1 1@100", "next 2"));
+}
+
 TEST_F(PlainClientTest, AccountThatMovesBeforeItsReplayResolvesNothing) {
   start_session().execute_requests(make_buy(1, 1));
   get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
