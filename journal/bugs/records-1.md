@@ -10,8 +10,8 @@ orders were canceled without a report.
 
 Cause: The takeover of a bound account was dated by the time at which the gateway read the request.
 
-Fix: It is dated as a login with that request behind it, so the rules of competing logins apply. A plain client's order
-then gets no reply ([arrivals-5](arrivals-5.md)).
+Fix: It is dated as a login with that request behind it, so the rules of competing logins apply. [arrivals-5](arrivals-5.md)
+describes the reply to a plain client's order.
 
 Test: `LoginOrderTest.DelayedRequestTakesNoBoundAccountFromALaterLogin` fails without the fix.
 

@@ -1,6 +1,6 @@
 # verdicts-4: an order behind a login that is refused one of its accounts gets no reply
 
-Status: fixed, with the exception of [arrivals-5](arrivals-5.md)
+Status: fixed
 
 Found by: a model tester.
 

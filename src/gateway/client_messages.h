@@ -58,7 +58,8 @@ enum class ReportType : std::uint8_t {
   kAborted,    // None. Only a new session can give the client the account's state.
   kOvertaken,  // A later login may have preceded the grant. code is 1 if requests wait for it.
   // The steps of AccountPort::replay_day.
-  kFenced,    // order_id is the highest that earlier sessions have used today.
+  kFenced,    // order_id is the highest that earlier sessions have used today. code is 1 if the
+              // account has moved, and a higher id may have executed in an earlier generation.
   kReplayed,  // code is 1 if some executions are no longer retained.
 };
 

@@ -41,7 +41,7 @@ Gateway::Gateway(const NodeContext& node, ConnectionTransport& connection_transp
       ownership_{node, context_, accounts_, sequencer_, stream_},
       reconciler_{context_, accounts_, stream_, ownership_},
       queries_{context_, stream_},
-      order_id_lookups_{context_, sequencer_, queries_},
+      order_id_lookups_{context_, sequencer_, stream_, queries_},
       withdrawals_{context_, accounts_, sequencer_, ownership_},
       health_{node_, sequencer_, engines_},
       sessions_{node, now_, stream_, health_, connection_transport, *this},
@@ -212,7 +212,7 @@ bool Gateway::is_new_request(const Account& account, const gateway::ClientReques
                  account.get_orders().find_order(request.original_order_id)) {
     engine_id = original->engine_id;
   }
-  if (!engine_id) {
+  if (!engine_id || account.awaits_executed_order_id()) {
     return false;
   }
   const FenceReply& reply = account.get_first_fence_replies()[to_underlying(*engine_id)];
@@ -373,6 +373,7 @@ void Gateway::on_ledger_loaded(const AccountLedger& ledger) {
 void Gateway::on_execution_page(std::uint64_t tag, AccountId account_id, EventSpan reports,
                                 std::span<const Epoch> epochs, ReplayStatus status,
                                 Sequence day_start) {
+  order_id_lookups_.on_execution_page(tag, reports, status);
   if (Account* const account = accounts_.find_current(account_id)) {
     queries_.on_execution_page(*account, tag, reports, epochs, status, day_start);
     apply_executed_order_id(*account);

@@ -10,9 +10,10 @@ from kestrel_client import ouch, soup
 from kestrel_client.messages import (
     Accepted, AccountQuery, AccountQueryResponse, CancelOrder, Rejected,
 )
+from kestrel_client.values import RejectReason
 
 from support.cluster import run_kestrel
-from support.session import RawSession, get_credentials, open_session, send_login
+from support.session import PRICE, RawSession, get_credentials, open_session, send_login
 from support.waiting import sleep_until, wait_until
 
 LOGIN_DELAY_SECONDS = 0.3  # The gateway tolerates a delay of 100 ms.
@@ -78,22 +79,26 @@ def test_logout_of_a_closed_connection_does_not_close_the_next_login(start_excha
     trader.expect_report(Accepted)
 
 
-@pytest.mark.xfail(reason="arrivals-5: no engine knows the day's earlier order ids", strict=False)
-def test_superseded_account_rejects_an_order_in_a_new_generation(start_exchange):
+@pytest.mark.parametrize("report_count", [0, 2000], ids=["no_executions", "several_pages"])
+def test_superseded_account_rejects_an_order_in_a_new_generation(start_exchange, report_count):
     cluster = start_exchange()
-    cluster.run_command("down", "--force")
+    first = open_session(cluster, 2)
+    first.generate_trade_reports(report_count)
+    first.wait_for_exposure(filled=report_count * PRICE)
+    cluster.run_command("down")
     cluster.run_command("new-generation", "--accept-data-loss")
     cluster.start_nodes()
     run_kestrel("login", "bind", "U00001", 2, "--config", cluster.directory)
     cluster.gateways[0].pause()
     earlier = send_login(cluster)
     sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
-    later = open_session(cluster, 2, 1)
+    open_session(cluster, 2, 1)
     cluster.gateways[0].resume()
     earlier.expect_login()
-    earlier.next_order_id = later.next_order_id
-    earlier.send_order(1, account_index=1)
-    earlier.expect_report(Rejected, order_id=later.next_order_id)
+    earlier.next_order_id = max(1, first.next_order_id - 1)
+    if report_count > 0:
+        earlier.send_order(1, account_index=1)  # A resend, which must get no reply.
+    earlier.expect_order_reject(RejectReason.STALE_EPOCH, account_index=1)
 
 
 def test_next_login_drops_no_cancel_that_preceded_a_logout(start_exchange):

@@ -209,13 +209,15 @@ void AccountQueries::discard_queries(const Account& account) {
 
 bool AccountQueries::is_waiting_for_fence(const Account& account) const {
   const auto entry = queues_.find(&account);
-  return entry != queues_.end() && entry->second.day_replay == DayReplay::kWaitingForFence;
+  return entry != queues_.end() && (entry->second.day_replay == DayReplay::kWaitingForFence || entry->second.is_fence_report_due);
 }
 
-void AccountQueries::report_highest_order_id(const Account& account, OrderId order_id) {
+void AccountQueries::report_highest_order_id(const Account& account, OrderId order_id, bool is_lower_bound) {
   if (is_waiting_for_fence(account)) {
-    queues_.at(&account).day_replay = DayReplay::kFenced;
-    account.get_client().send_report({.type = ReportType::kFenced, .order_id = order_id});
+    Queue& queue = queues_.at(&account);
+    queue.day_replay = DayReplay::kFenced;
+    queue.is_fence_report_due = false;
+    account.get_client().send_report({.type = ReportType::kFenced, .code = is_lower_bound, .order_id = order_id});
   }
 }
 

@@ -37,10 +37,10 @@ class AccountQueries {
         stream_.is_ready() ? std::optional{context_.now.wall} : std::nullopt);
   }
 
-  /// Returns whether the replay of the day still lacks a fence reply.
+  /// Returns whether the replay of the day has yet to send kFenced.
   [[nodiscard]] bool is_waiting_for_fence(const Account& account) const;
   /// Sends kFenced with `order_id` for a moved account, unless its fence replies came first.
-  void report_highest_order_id(const Account& account, OrderId order_id);
+  void report_highest_order_id(const Account& account, OrderId order_id, bool is_lower_bound);
 
   /// Returns whether an earlier generation started the trading day.
   [[nodiscard]] bool is_day_inherited() const;

@@ -18,6 +18,7 @@ void OrderIdLookups::start_lookup(const Account& account) {
 
 void OrderIdLookups::cancel_lookup(const Account& account) {
   if (const auto entry = tags_.find(&account); entry != tags_.end()) {
+    stream_.cancel_execution_load(entry->second, account.get_id());
     lookups_.erase(entry->second);
     tags_.erase(entry);
   }
@@ -43,10 +44,34 @@ void OrderIdLookups::on_engine_reply(const OrderIdReply& reply) {
   if (--lookup.unanswered_count > 0) {
     return;
   }
+  if (lookup.has_stale_reply || !queries_.is_day_inherited()) {
+    return finish_lookup(lookup, /*is_lower_bound=*/false);
+  }
+  // Without positions, the replay has only the executions of earlier generations.
+  stream_.replay_day_executions(reply.tag, lookup.account->get_id(), Sequence{}, lookup.day_number, {});
+}
+
+void OrderIdLookups::on_execution_page(std::uint64_t tag, EventSpan reports, ReplayStatus status) {
+  const auto entry = lookups_.find(tag);
+  if (entry == lookups_.end()) {
+    return;
+  }
+  Lookup& lookup = entry->second;
+  for (const StreamEvent& event : reports) {
+    lookup.highest_order_id = std::max(lookup.highest_order_id, event.get_body<TradeReport>().order_id);
+  }
+  if (status == ReplayStatus::kMore) {
+    stream_.continue_execution_replay(tag, lookup.account->get_id());
+  } else {
+    finish_lookup(lookup, /*is_lower_bound=*/status == ReplayStatus::kUnavailable);
+  }
+}
+
+void OrderIdLookups::finish_lookup(Lookup& lookup, bool is_lower_bound) {
   if (lookup.has_stale_reply || lookup.day_number != get_day_number()) {
     lookup.send_time = context_.now.monotonic + kRetryInterval;
   } else {
-    queries_.report_highest_order_id(*lookup.account, lookup.highest_order_id);
+    queries_.report_highest_order_id(*lookup.account, lookup.highest_order_id, is_lower_bound);
     cancel_lookup(*lookup.account);
   }
 }
@@ -62,8 +87,7 @@ void OrderIdLookups::on_sequencer_reset() {
 
 void OrderIdLookups::run_timers() {
   for (auto& [tag, lookup] : lookups_) {
-    // No engine knows the order ids that an earlier generation used today.
-    if (lookup.send_time <= context_.now.monotonic && !queries_.is_day_inherited()) {
+    if (lookup.send_time <= context_.now.monotonic) {
       send_requests(tag, lookup);
     }
   }

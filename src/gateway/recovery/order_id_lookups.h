@@ -7,15 +7,16 @@
 
 namespace kestrel::gateway {
 
-/// Finds the highest order id of each account that has moved before its fences were answered. A
+/// Finds the highest order id of each account that has moved before its session got kFenced. A
 /// plain session needs it to tell a new order, which it rejects, from the resend of a live one.
 ///
 /// An engine's reply counts only if that engine has the account's current epoch, because until then
-/// it can still accept an earlier session's orders.
+/// it can still accept an earlier session's orders. No engine knows the ids that an earlier
+/// generation used today, so that generation's executions are then read from the journal.
 class OrderIdLookups {
  public:
-  OrderIdLookups(const AccountContext& context, ChannelClient& sequencer, AccountQueries& queries)
-      : context_{context}, sequencer_{sequencer}, queries_{queries} {}
+  OrderIdLookups(const AccountContext& context, ChannelClient& sequencer, StreamSubscriber& stream, AccountQueries& queries)
+      : context_{context}, sequencer_{sequencer}, stream_{stream}, queries_{queries} {}
 
   /// `account` has moved. Does nothing if it needs no lookup, or has one.
   void start_lookup(const Account& account);
@@ -25,6 +26,8 @@ class OrderIdLookups {
   /// Ignores the replies to Ownership's requests.
   void on_acquire_reply(const AcquireReply& reply);
   void on_engine_reply(const OrderIdReply& reply);
+  /// Ignores the pages of AccountQueries' replays.
+  void on_execution_page(std::uint64_t tag, EventSpan reports, ReplayStatus status);
   void on_sequencer_reset();
 
   void run_timers();
@@ -46,11 +49,14 @@ class OrderIdLookups {
     return context_.reference_data.get_market_state().day_number;
   }
   void send_requests(std::uint64_t tag, Lookup& lookup);
+  /// Reports the result, or schedules a retry if it is stale.
+  void finish_lookup(Lookup& lookup, bool is_lower_bound);
 
   const AccountContext& context_;
   ChannelClient& sequencer_;
+  StreamSubscriber& stream_;
   AccountQueries& queries_;
-  std::uint64_t last_tag_ = UINT64_MAX / 2;  // Above those of Ownership.
+  std::uint64_t last_tag_ = UINT64_MAX / 2;  // Above those of Ownership and AccountQueries.
   std::map<std::uint64_t, Lookup> lookups_;  // By tag.
   boost::unordered_flat_map<const Account*, std::uint64_t> tags_;
 };

@@ -40,7 +40,16 @@ bool PlainRecovery::withhold_report(const ClientReport& report) {
   if (report.type == ReportType::kRejected || report.type == ReportType::kMassCanceled) {
     resends_.erase(report.order_id);
   }
+  if (is_lower_bound_ && is_reject(report) && report.order_id != OrderId{}) {
+    release_reject(report);
+    return true;
+  }
   return false;
+}
+
+void PlainRecovery::release_reject(ClientReport report) {
+  report.code = is_lower_bound_ ? to_underlying(RejectReason::kOutcomeUnknown) : report.code;
+  due_reports_.push_back(report);
 }
 
 bool PlainRecovery::must_withhold(const ClientReport& report) {
@@ -63,12 +72,13 @@ bool PlainRecovery::must_withhold(const ClientReport& report) {
   return is_withheld;
 }
 
-void PlainRecovery::on_fenced(OrderId highest_order_id) {
+void PlainRecovery::on_fenced(OrderId highest_order_id, bool is_lower_bound) {
+  is_lower_bound_ = is_lower_bound;
   highest_order_id_ = highest_order_id;
   resends_.erase(resends_.upper_bound(highest_order_id), resends_.end());
   std::erase_if(withheld_reports_, [&](const ClientReport& report) {
     if (is_reject(report) && report.order_id > highest_order_id) {
-      due_reports_.push_back(report);
+      release_reject(report);
     }
     return is_reject(report);
   });
@@ -110,6 +120,7 @@ void PlainRecovery::on_day_start() {
   discard_rejects();
   if (highest_order_id_) {
     highest_order_id_ = OrderId{};
+    is_lower_bound_ = false;
     answered_ids_ = {};
     answer_count_ = 0;
     executed_orders_.clear();

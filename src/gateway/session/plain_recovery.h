@@ -31,8 +31,9 @@ class PlainRecovery {
   /// The request is no resend, and has its answer.
   void erase_request(OrderId order_id) { resends_.erase(order_id); }
 
-  /// Earlier sessions have used today's ids through `highest_order_id`.
-  void on_fenced(OrderId highest_order_id);
+  /// Earlier sessions have used today's ids through `highest_order_id`. If that `is_lower_bound`,
+  /// today's rejects of higher ids become kOutcomeUnknown.
+  void on_fenced(OrderId highest_order_id, bool is_lower_bound);
   /// Releases the withheld reports. Unless the replay `is_complete`, resends get kOutcomeUnknown.
   void finish_replay(bool is_complete, WallTime now);
   /// Implies suspend_replay.
@@ -80,6 +81,7 @@ class PlainRecovery {
 
   /// Drops the withheld rejects, whose requests may be resends.
   void discard_rejects();
+  void release_reject(ClientReport report);
   bool must_withhold(const ClientReport& report);
   void add_execution(const ClientReport& report);
   /// Returns std::nullopt if the order's executions are unknown.
@@ -88,6 +90,7 @@ class PlainRecovery {
 
   std::optional<OrderId> highest_order_id_;
   OrderId forgotten_order_id_{};  // The executions of this and lower ids are unknown.
+  bool is_lower_bound_ = false;   // See on_fenced.
   bool is_finished_ = false;
   bool is_suspended_ = false;  // No more executions are replayed.
   bool is_moved_ = false;

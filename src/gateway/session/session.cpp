@@ -504,7 +504,7 @@ bool Session::withhold_report(const ClientReport& report) {
 
 void Session::on_replay_report(Slot& slot, const ClientReport& report) {
   if (report.type == ReportType::kFenced) {
-    slot.recovery->on_fenced(report.order_id);
+    slot.recovery->on_fenced(report.order_id, /*is_lower_bound=*/report.code != 0);
   } else if (report.type == ReportType::kReplayed) {
     if (slot.recovery->is_suspended()) {
       return discard_recovery(slot);  // The Restated query's end marker resolves the resends.

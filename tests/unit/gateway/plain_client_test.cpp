@@ -146,6 +146,43 @@ TEST_F(PlainClientTest, CursorQueryBeforeTheFenceGetsEachExecutionOnce) {
   EXPECT_THAT(client.execute_requests(kCursorQuery), ElementsAre("missed 1 1@100", "next 2"));
 }
 
+/// The trading day started in generation 0, whose journal no account service has.
+class InheritedDayTest : public GatewayTest {
+ protected:
+  InheritedDayTest() {
+    genesis.generation = 1;
+    genesis.previous_last_sequences = {Sequence{18}};
+    genesis.day_start_sequence = Sequence{1};
+  }
+};
+
+TEST_F(InheritedDayTest, RejectWaitsForTheExecutionsOfEarlierGenerations) {
+  config.gateway.login_timeout = 50ms;
+  get_cluster().run_for(1s);
+  get_cluster().set_delay_filter(select_engine_requests(kGateway0, 0));
+  TestClient client = start_session();
+  client.send_requests(make_buy(1, 1, 100, kEngine1Symbol));
+  EXPECT_THAT(client.receive_packets(100ms), IsEmpty());
+  get_cluster().set_delay_filter({});
+  EXPECT_THAT(client.receive_packets(1s), ElementsAre("rejected 1 unavailable"));
+}
+
+TEST_F(InheritedDayTest, AccountThatMovesAfterItsFencesRejectsAnOrderWithUnknownHistory) {
+  get_cluster().run_for(1s);
+  get_cluster().set_drop_filter([](NodeId /*source*/, NodeId destination, MessageKind kind) {
+    return destination == kGateway0 && kind == MessageKind::kSnapshotReply;
+  });
+  TestClient broker = start_session("BROKER");
+  ASSERT_THAT(broker.execute_requests(make_buy(1, 1)), IsEmpty());
+  start_session("TRADER", 1);
+  EXPECT_THAT(broker.receive_packets(1s), ElementsAre("rejected 1 outcome_unknown"));
+  EXPECT_THAT(broker.execute_requests(make_buy(2, 1)), ElementsAre("rejected 2 outcome_unknown"));
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  ASSERT_THAT(broker.receive_packets(), ElementsAre("event E", "event S"));
+  EXPECT_THAT(broker.execute_requests(make_buy(1, 1)), ElementsAre("rejected 1 stale_epoch"));
+}
+
 TEST_F(PlainClientTest, AccountThatMovesBeforeItsReplayResolvesNothing) {
   start_session().execute_requests(make_buy(1, 1));
   get_cluster().set_delay_filter(select_engine_requests(kGateway1, 0));
@@ -328,7 +365,7 @@ TEST(PlainRecoveryTest, EveryResendGetsAnOutcomeHoweverManyLaterOrdersHaveExecut
   };
   constexpr std::uint32_t kOrderCount = PlainRecovery::kMaxEntryCount + 2;
   resend_order(1);
-  recovery.on_fenced(OrderId{kOrderCount});
+  recovery.on_fenced(OrderId{kOrderCount}, /*is_lower_bound=*/false);
   for (std::uint32_t index = 0; index <= kOrderCount; ++index) {
     ASSERT_FALSE(recovery.withhold_report({.type = ReportType::kExecuted,
                                            .is_restated = true,
