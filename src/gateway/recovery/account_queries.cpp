@@ -125,9 +125,9 @@ bool AccountQueries::answer_queries(const Account& account) {
   while (!queue.queries.empty() && queue.load.tag == 0 && can_answer_oldest_query(account, queue)) {
     const ouch::AccountQuery& request = queue.queries.front().request;
     if (!needs_replay(account, request)) {
-      answer_oldest_query(account, queue,
-                          !request.is_restated &&
-                              (queue.is_day_incomplete || queue.is_day_output_due()));
+      answer_oldest_query(
+          account, queue,
+          !request.is_restated && (queue.is_day_incomplete || queue.is_day_output_due()));
     } else if (queue.client->request_output_capacity(account.get_client().account_index)) {
       start_replay(account, queue, request.execution_cursor);
     } else {
@@ -209,15 +209,18 @@ void AccountQueries::discard_queries(const Account& account) {
 
 bool AccountQueries::is_waiting_for_fence(const Account& account) const {
   const auto entry = queues_.find(&account);
-  return entry != queues_.end() && (entry->second.day_replay == DayReplay::kWaitingForFence || entry->second.is_fence_report_due);
+  return entry != queues_.end() && (entry->second.day_replay == DayReplay::kWaitingForFence ||
+                                    entry->second.is_fence_report_due);
 }
 
-void AccountQueries::report_highest_order_id(const Account& account, OrderId order_id, bool is_lower_bound) {
+void AccountQueries::report_highest_order_id(const Account& account, OrderId order_id,
+                                             bool is_lower_bound) {
   if (is_waiting_for_fence(account)) {
     Queue& queue = queues_.at(&account);
     queue.day_replay = DayReplay::kFenced;
     queue.is_fence_report_due = false;
-    account.get_client().send_report({.type = ReportType::kFenced, .code = is_lower_bound, .order_id = order_id});
+    account.get_client().send_report(
+        {.type = ReportType::kFenced, .code = is_lower_bound, .order_id = order_id});
   }
 }
 

@@ -48,7 +48,8 @@ void OrderIdLookups::on_engine_reply(const OrderIdReply& reply) {
     return finish_lookup(lookup, /*is_lower_bound=*/false);
   }
   // Without positions, the replay has only the executions of earlier generations.
-  stream_.replay_day_executions(reply.tag, lookup.account->get_id(), Sequence{}, lookup.day_number, {});
+  stream_.replay_day_executions(reply.tag, lookup.account->get_id(), Sequence{}, lookup.day_number,
+                                {});
 }
 
 void OrderIdLookups::on_execution_page(std::uint64_t tag, EventSpan reports, ReplayStatus status) {
@@ -58,7 +59,8 @@ void OrderIdLookups::on_execution_page(std::uint64_t tag, EventSpan reports, Rep
   }
   Lookup& lookup = entry->second;
   for (const StreamEvent& event : reports) {
-    lookup.highest_order_id = std::max(lookup.highest_order_id, event.get_body<TradeReport>().order_id);
+    lookup.highest_order_id =
+        std::max(lookup.highest_order_id, event.get_body<TradeReport>().order_id);
   }
   if (status == ReplayStatus::kMore) {
     stream_.continue_execution_replay(tag, lookup.account->get_id());

@@ -15,7 +15,8 @@ namespace kestrel::gateway {
 /// generation used today, so that generation's executions are then read from the journal.
 class OrderIdLookups {
  public:
-  OrderIdLookups(const AccountContext& context, ChannelClient& sequencer, StreamSubscriber& stream, AccountQueries& queries)
+  OrderIdLookups(const AccountContext& context, ChannelClient& sequencer, StreamSubscriber& stream,
+                 AccountQueries& queries)
       : context_{context}, sequencer_{sequencer}, stream_{stream}, queries_{queries} {}
 
   /// `account` has moved. Does nothing if it needs no lookup, or has one.
