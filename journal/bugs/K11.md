@@ -13,7 +13,7 @@ not delay it.
 Fix: No spend is approved while any gap is open, and overlapping gaps count as one for `gap_timeout`. The remainder is
 the time before detection. A gateway whose next datagram was lost has received exactly what it would have received if
 there were no next event, so it must decide alike in both cases. To refuse in the first it would have to ask the
-sequencer before every order, which the brief rules out, and an event could still commit just after the answer. That
+sequencer before every order, which the design rules out, and an event could still commit just after the answer. That
 time ends with the next datagram, or after `silence_timeout`. No approval in it can overspend: an unseen trade or
 withdrawal is still reserved, and the engines refuse an order that an unseen control or kill forbids.
 

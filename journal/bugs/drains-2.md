@@ -14,6 +14,6 @@ Fix: The count is gone: the sequencer identifies the adapter's logins by a clien
 refused logins had left those that timed out, for which a 7 s pause of the sequencer sufficed.
 
 Test: `test_drained_gateway_does_not_hide_an_ouch_login` fails without either fix.
-`test_unanswered_gateway_login_does_not_hide_an_ouch_login` fails on 0.2.0.
+`test_failed_gateway_login_does_not_hide_an_ouch_login[timeout]` fails on 0.2.0.
 
 Cost: See fix-2.md.
