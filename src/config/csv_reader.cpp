@@ -92,11 +92,13 @@ bool is_leading_group(std::string_view text) {
          std::ranges::count_if(text, is_digit) <= 3;
 }
 
-/// Returns whether `text` has at least four digits before any point.
-bool has_thousands(std::string_view text) {
+/// Returns the number of digits before any point.
+std::size_t count_integer_digits(std::string_view text) {
   return std::ranges::count_if(text.substr(0, text.find('.')),
-                               [](unsigned char byte) { return std::isdigit(byte) != 0; }) > 3;
+                               [](unsigned char byte) { return std::isdigit(byte) != 0; });
 }
+
+bool has_thousands(std::string_view text) { return count_integer_digits(text) > 3; }
 
 bool has_text(Cells cells) {
   return std::ranges::any_of(cells, [](const std::string& cell) { return !cell.empty(); });
@@ -309,7 +311,7 @@ class CsvReader {
       const std::string& next_cell = cells[index + 1];
       const bool is_next_plain =
           !next_cell.starts_with('0') && next_cell.size() <= std::string_view{"100.0"}.size();
-      if (!is_next_plain || !has_aligned_cells(cells, index)) {
+      if (!is_next_plain || !has_aligned_cells(cells, index, check)) {
         return row_.make_cell_error(
             column, fmt::format("\"{0},{1}\" can be one number or two cells; for one number remove "
                                 "its commas, and for two cells write {0}.00 or \"{0}\"",
@@ -321,15 +323,19 @@ class CsvReader {
 
   /// Returns whether the row has every cell, and shows that no split at `split_index` supplied one:
   /// it does not omit its last empty cell, an earlier amount has its thousands in one cell, or a
-  /// later word is in its own column.
-  [[nodiscard]] bool has_aligned_cells(Cells cells, std::size_t split_index) const {
+  /// later word is in its own column. A row can mix both styles, as 90000,2,500 does, so the
+  /// earlier amount does not count for a kMoney cell below 100.
+  [[nodiscard]] bool has_aligned_cells(Cells cells, std::size_t split_index,
+                                       SplitCheck check) const {
     if (cells.size() < header_width_) {
       return false;
     }
+    const bool is_small_money =
+        check == SplitCheck::kMoney && count_integer_digits(cells[split_index]) < 3;
     for (std::size_t column = 0; column < cell_indexes_.size(); ++column) {
       const std::string_view text = row_.cells_[column];
       const bool is_amount = row_.columns_[column].split_check != SplitCheck::kNone;
-      if (cell_indexes_[column] < split_index ? is_amount && has_thousands(text)
+      if (cell_indexes_[column] < split_index ? is_amount && has_thousands(text) && !is_small_money
                                               : !text.empty() && !resembles_amount(text)) {
         return true;
       }

@@ -15,8 +15,9 @@
 namespace kestrel {
 
 /// Where to refuse two cells that can be one unquoted number, such as 250,000. A column needs no
-/// check where the split would make its row invalid.
-enum class SplitCheck : std::uint8_t { kNone, kAtRowEnd, kAnywhere };
+/// check where the split would make its row invalid. kMoney is kAnywhere for a column in which a
+/// value below 100 is less likely than a split.
+enum class SplitCheck : std::uint8_t { kNone, kAtRowEnd, kAnywhere, kMoney };
 
 struct CsvColumn {
   std::string_view name;  // Headers match regardless of case, spaces and punctuation.

@@ -20,8 +20,8 @@ enum AccountColumn : std::uint8_t {
 };
 constexpr std::array<CsvColumn, 7> kAccountColumns{{
     {"account_id"},
-    {"balance", true, SplitCheck::kAnywhere},
-    {"max_order_notional", false, SplitCheck::kAnywhere},
+    {"balance", true, SplitCheck::kMoney},
+    {"max_order_notional", false, SplitCheck::kMoney},
     {"max_order_quantity", false, SplitCheck::kAnywhere},
     {"max_open_orders", false, SplitCheck::kAnywhere},
     {"max_messages_per_second", false, SplitCheck::kAnywhere},

@@ -1,6 +1,7 @@
 #include "config/reference_csv.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/decimal.h"
 #include "support/scratch_files.h"
@@ -160,6 +161,35 @@ TEST_F(ReferenceCsvTest, RefusesGroupedNumbersThatFillAnOmittedCell) {
       "instruments.csv", "symbol,tick_size,reference_price,#name,#note\nA,0.01,1,250.00,Acme");
   EXPECT_THAT(get_error_text(load_instruments(path, 2)),
               HasSubstr("column reference_price: \"1,250.00\" can be"));
+}
+
+TEST_F(ReferenceCsvTest, RefusesGroupedMoneyAfterAnUngroupedAmount) {
+  const std::string header = "account_id,balance,max_order_notional,max_order_quantity\n";
+  const TextPair test_cases[] = {
+      {header + "101,90000,2,500", "row 2, column max_order_notional: \"2,500\" can be one number"},
+      {header + "101,\"$90,000.00\",$12,500", "column max_order_notional: \"$12,500\" can be"},
+      {"account_id,max_order_notional,balance,max_open_orders\n101,5000,1,250",
+       "column balance: \"1,250\" can be"},
+      {header + "101,90000,2.00,500", "101=90000.0000"},
+      {header + "101,90000,\"2\",500", "101=90000.0000"},
+      {header + "101,90000,0,500", "101=90000.0000"},
+      {header + "101,90000,2500,", "101=90000.0000"},
+      {"account_id,balance,max_open_orders,max_messages_per_second\n101,90000,5,100",
+       "101=90000.0000"},
+  };
+  for (const auto& [contents, expected_text] : test_cases) {
+    EXPECT_THAT(describe_accounts(contents), HasSubstr(expected_text)) << contents;
+  }
+}
+
+/// Expected to fail: commands-4 in journal/bugs.
+TEST_F(ReferenceCsvTest, KnownBugGroupedLimitAfterAnUngroupedAmountIsRefused) {
+  for (const char* contents :
+       {"account_id,balance,max_order_notional,max_order_quantity\n101,900000,125,500",
+        "account_id,balance,max_order_quantity,max_open_orders\n101,900000,2,500"}) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(describe_accounts(contents), HasSubstr("one number")),
+                            "101=900000.0000");
+  }
 }
 
 TEST_F(ReferenceCsvTest, IgnoresOnlyColumnsThatCannotBeLimits) {
