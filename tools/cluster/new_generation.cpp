@@ -76,6 +76,34 @@ Result<> check_is_successor(const fs::path& genesis_path, const Genesis& next_ge
   return {};
 }
 
+/// The id of a genesis of 0.2.0 or earlier names no cluster. Its password hashes depend on
+/// `password_key`, so one that this host's genesis also has shows that the keys are equal.
+Result<> check_legacy_genesis(const Deployment& deployment, const Genesis& next_genesis) {
+  if (next_genesis.id == compute_genesis_id(next_genesis, deployment.cluster.password_key)) {
+    return {};
+  }
+  // An interrupted installation has archived both the old genesis and its successor.
+  const fs::path path = fs::exists(deployment.genesis_path)
+                            ? deployment.genesis_path
+                            : get_archive_path(deployment.genesis_path, next_genesis.generation);
+  const auto genesis = load_genesis(path, kMaxEngineCount);
+  KESTREL_RETURN_IF_ERROR(genesis);
+  std::set<PasswordHash> hashes;
+  for (const Login& login : genesis->logins) {
+    hashes.insert(login.credential.password_hash);
+  }
+  if (std::ranges::any_of(next_genesis.logins, [&](const Login& login) {
+        return hashes.contains(login.credential.password_hash);
+      })) {
+    return {};
+  }
+  return make_error(
+      "the genesis of generation {} may belong to another cluster: release 0.2.0 or earlier wrote "
+      "it, and it has no password in common with {}; if it is this cluster's, install it "
+      "with the release that wrote it",
+      next_genesis.generation, path.string());
+}
+
 /// A mount point cannot be renamed, and a link's replacement would be on another disk. Such a data
 /// directory stays, and has its archives and its staged successor as subdirectories.
 bool is_fixed_directory(const fs::path& path) {
@@ -365,6 +393,7 @@ Result<> install_generation(const LocalCluster& cluster, const Genesis& next_gen
         generation, cluster.get_deployment().secrets_path.string());
   }
   KESTREL_RETURN_IF_ERROR(check_is_successor(genesis_path, next_genesis));
+  KESTREL_RETURN_IF_ERROR(check_legacy_genesis(cluster.get_deployment(), next_genesis));
   KESTREL_RETURN_IF_ERROR(check_links_resolve(cluster));
   // Other hosts may already run the new generation.
   for (const NodeStatus& status : cluster.fetch_statuses()) {
