@@ -1,6 +1,6 @@
 # tests-under-stalls: tests failed if a process stalled
 
-Status: fixed, except for the three tests named last. The product was right.
+Status: fixed
 
 Found by: runs of all cluster tests with random stalls of up to 400 ms in every node, and a model that read the tests.
 
@@ -16,10 +16,13 @@ third signals only running nodes. Nine more tests, in which only reading found a
 `test_order_that_waits_in_the_socket_does_not_enter_the_next_day` sent one message without its client's clock offset,
 which looked like a step back. With 50 ms after that message it failed, and it passes now that the offset is constant.
 
-Three tests still fail if a gateway stalls for longer than a client's `silence_timeout` of 300 ms, because their clients
-then fail over: `test_builtin_workload_has_the_documented_mix`, `test_stress_is_checked_and_reported_apart_from_bystanders`
-and, by reading, `test_session_ends_when_only_its_account_of_the_login_moves`. They passed with stalls of up to 250 ms.
+Three tests failed if a gateway stalled for longer than a client's `silence_timeout` of 300 ms, because their clients
+then failed over. `test_builtin_workload_has_the_documented_mix` and
+`test_stress_is_checked_and_reported_apart_from_bystanders` now set heartbeats of 500 ms, which gives the load a
+[timeout of 1.5 s](bench-slow-heartbeats.md). `test_session_ends_when_only_its_account_of_the_login_moves` repeats the
+move if, and only if, the adapter has failed over since. No assertion changed.
 
-Test: The same.
+Test: The same. With SIGSTOP pauses of a gateway for 450 to 800 ms, 7 of 10 runs of those three failed before the change,
+and 0 of 30 after it.
 
 Cost: None.

@@ -15,6 +15,9 @@ from support.bench import SHORT_LOAD, run_bench
 from support.cluster import KESTREL, Cluster, run_kestrel
 from support.waiting import TIMEOUT_SECONDS, wait_until
 
+# Gives the load's sessions a silence_timeout of 1.5 s, so a gateway's stall causes no failover.
+SLOW_HEARTBEATS = "--set=gateway.heartbeat_interval=500ms"
+
 
 def list_child_pids(parent_pid):
     pids = []
@@ -46,7 +49,7 @@ def start_bench(tmp_path):
 
 def test_builtin_workload_has_the_documented_mix(transport):
     report = run_bench("--transport", transport, "--rate", 4000, "--duration", 3, "--warmup", 1,
-                       "--seed", 1, "--threads", 2)
+                       "--seed", 1, "--threads", 2, SLOW_HEARTBEATS)
     sent_count = report["sent_count"]
     assert report["transport"] == transport
     assert sent_count == pytest.approx(12_000, rel=0.05)
@@ -64,11 +67,18 @@ def test_builtin_workload_has_the_documented_mix(transport):
     ("--workload", "at-limit"), ("--workload", "sweeps"), ("--noisy-client",),
     ("--workload", "large-books", "--account-count", 2000)], ids=lambda options: options[:2][-1])
 def test_stress_is_checked_and_reported_apart_from_bystanders(options):
-    report = run_bench("--rate", 3000, "--duration", 2.5, "--warmup", 0.5, "--seed", 1, *options)
+    report = run_bench("--rate", 3000, "--duration", 2.5, "--warmup", 0.5, "--seed", 1, *options,
+                       SLOW_HEARTBEATS)
     stress, bystanders = report["stress_accounts"], report["bystanders"]
     assert stress["accepted_count"] + bystanders["accepted_count"] == report["accepted_count"]
     assert min(stress["accepted_count"], bystanders["accepted_count"]) > 0
     assert bystanders["disconnect_count"] == 0
+
+
+def test_idle_session_does_not_fail_over_between_slow_heartbeats():
+    report = run_bench("--rate", 20, "--duration", 2, "--warmup", 0, "--seed", 1,
+                       "--sessions", "per-account", SLOW_HEARTBEATS)
+    assert report["disconnects_by_cause"] == {}
 
 
 def test_text_report_shows_both_latencies():

@@ -31,6 +31,7 @@ struct SessionContext {
   SocketContext sockets;
   history::CheckerShard& checker;
   RunTime warmup{};
+  Duration silence_timeout = ClientSessionConfig{}.silence_timeout;
   bool has_stress = false;                 // Then bystanders are measured separately.
   std::optional<ClockReading> start_time;  // Of the load; absent during the first login.
   MonotonicTime now{};                     // Read after each receive call.
