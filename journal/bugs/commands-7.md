@@ -19,6 +19,7 @@ A first fix only warned if the logs were too few, and so still exited with 0 wit
 Test: `test_backup_needs_the_trades_that_only_an_engine_has`, `test_backup_needs_a_match_whose_logs_are_not_on_this_host`
 and `test_backup_on_separate_hosts_needs_each_engines_leader` in tests/cluster/test_recovery_inputs.py. Each fails
 without the fix, and runs the remedy that the error names.
+`test_replaced_leader_does_not_confirm_the_delivery_of_trades` gets exit code 0 and no trade without the `ReadIndex`.
 
 Cost: One internal HTTP route. The backup of a stopped cluster replays the engines' logs, and after a stop with a
 backlog it needs an `up` first. A cluster of several hosts has no backup while an engine has no leader.

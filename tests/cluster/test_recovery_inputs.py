@@ -91,6 +91,26 @@ def test_backup_needs_a_match_whose_logs_are_not_on_this_host(start_exchange, tm
     cluster.run_command("backup", tmp_path / "backup")
 
 
+def test_replaced_leader_does_not_confirm_the_delivery_of_trades(start_exchange, tmp_path):
+    # The long timeout keeps the old leader from doubting its role.
+    cluster = start_exchange("replication.durability=fsync", "replication.leader_timeout=600s")
+    cluster.run_command("backup", tmp_path / "unused")  # Waits until the engines' queues are empty.
+    old_leader = cluster.find_leader("engine-0")
+    others = [node for node in cluster.get_nodes("engine-0") if node is not old_leader]
+    old_leader.set_fault_rules({"sources": ["engine", "gateway", "sequencer"], "drop": 1})
+    old_leader.pause()
+    kill_nodes(others)
+    cluster.run_command("up", *(node.name for node in others))
+    execute_unsequenced_match(cluster)
+    old_leader.resume()
+    # Only the old leader answers now. Its queue is empty, because its log lacks the match.
+    wait_until(lambda: [node for node in others if node.fetch_status()["state"] == "leader"],
+               "the new leader")[0].kill()
+    assert old_leader.fetch_status()["state"] == "leader"
+    assert "engine-0 has 1 matches that the sequencer lacks" in expect_failure(
+        "backup", cluster.directory, tmp_path / "backup")
+
+
 def stop_first_engine(hosts):
     for node in hosts.cluster.config["nodes"]:
         if node["name"].startswith("engine-0"):
