@@ -1,6 +1,6 @@
 # clients-7: a C++ cursor that was stored in `on_executed` repeated executions after a new generation
 
-Status: fixed.
+Status: partly fixed. Executions can repeat after two missed generations and a skipped number.
 
 Found by: a model tester.
 
@@ -12,9 +12,9 @@ cursor only after the callbacks.
 Fix: The count moves to the base of each execution's generation, and the last missed execution carries the marker's
 cursor. Cursors number only the kept generations. If the cluster skipped a number and the client missed two generations,
 a cursor from the middle of the first of them still repeats executions, which their match numbers reveal; it never omits
-one.
+one. No report says which of the kept generations an execution belongs to, and a guess could omit executions.
 
 Test: `RecoveryTest.CursorInsideOnExecutedFollowsTheGenerations`; without the fix every count stays in the first
-generation.
+generation. `KnownBugCursorInsideOnExecutedFollowsTwoGenerationsAfterASkippedNumber` is the expected failure.
 
 Cost: None known.

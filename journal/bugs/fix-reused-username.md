@@ -1,6 +1,6 @@
 # fix-reused-username: another account's execution was reported as a Trade of a FIX order
 
-Status: fixed, from a login's first logon after the upgrade. An earlier release stored no account id to compare.
+Status: partly fixed: from a login's first logon after the upgrade. An earlier release stored no account id to compare.
 
 Found by: a model tester's lead, which a developer reproduced.
 
@@ -12,6 +12,7 @@ Cause: The adapter's rows are keyed by username, and no report named the account
 Fix: The end marker has AccountId, which the adapter stores. If it changes, no execution belongs to a stored order, and
 the open orders get Done for Day with `history_unavailable`.
 
-Test: `test_username_of_another_account_gets_no_trade_for_its_old_order` gets the Trade without the fix.
+Test: `test_username_of_another_account_gets_no_trade_for_its_old_order` gets the Trade without the fix. Its case
+without a stored account id is the expected failure.
 
 Cost: None. The FIX session's stored messages still belong to the username.

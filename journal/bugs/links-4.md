@@ -1,6 +1,6 @@
 # links-4: with an old copy of the FIX state directory, a Trade was lost for good
 
-Status: fixed for an initiator whose Logout has the Text `MsgSeqNum too low`, as QuickFIX's does. Another one must refuse
+Status: partly fixed: for an initiator whose Logout has the Text `MsgSeqNum too low`, as QuickFIX's does. Another one must refuse
 the Logon within 10 s, or within 500 ms if the copy lacks only messages that the adapter sent. After that, its input
 equals that of a client that has read the reports and left, so the adapter cannot tell the two apart.
 
@@ -17,6 +17,7 @@ Waiting for the answer to a TestRequest instead would be exact, but would change
 
 Test: `test_reports_wait_for_a_logon_that_the_client_accepts`, whose cases with an old copy fail without the fix, and
 `test_client_has_time_to_refuse_a_logon_without_a_gap`. `test_report_survives_a_late_refusal_of_the_logon` and
-`test_only_a_refusal_repeats_reports_and_only_once` fail on 0.2.0.
+`test_only_a_refusal_repeats_reports_and_only_once` fail on 0.2.0. The former's case with another Text is the expected
+failure.
 
 Cost: A client that continues its sequence numbers and then sends nothing gets its missed reports 500 ms later.

@@ -1,6 +1,6 @@
 # replication-9: A marker older than its data directory erased acked orders
 
-Status: fixed
+Status: partly fixed. A marker that a release before 0.2.0 made obsolete is not recognized.
 
 Found by: a model tester.
 
@@ -21,6 +21,8 @@ later.
 Test: `MarkerTest.MarkerThatIsOlderThanItsDirectoryErasesNoCommit` and
 `MarkerOfAProcessThatNeverVotedErasesNoLaterCommit` failed without the fix, after clean stops and after crashes. The
 simulator has the fault `other_marker`, and the mutant `apply_obsolete_marker`.
+`KnownBugMarkerThatAnEarlierReleaseMadeObsoleteErasesNoCommit` is the expected failure. Such a marker has the id of its
+directory, like a current one, and to discard both would lose the entries that only a current marker holds.
 
 Cost: The marker's record grows by 8 bytes. Earlier markers still open; one that an earlier release had already made
 obsolete is not recognized. `replica.state` is unchanged.

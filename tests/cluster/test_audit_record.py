@@ -196,6 +196,19 @@ def test_kill_is_recorded_although_every_admin_node_loses_its_disk_and_power(
         cluster.run_command("down")
 
 
+@pytest.mark.xfail(reason="K17: a kill is confirmed although no disk has its record",
+                   raises=pytest.fail.Exception, strict=True)
+def test_kill_is_recorded_although_no_disk_takes_its_record_before_a_power_loss(start_exchange):
+    cluster = start_exchange("replication.durability=fsync")
+    sequence = kill_account_without_admin_disks(cluster)
+    cluster.run_command("down", "--force")  # Also removes the files in /dev/shm.
+    cluster.start_nodes()
+    desk = RiskDesk(cluster)
+    assert desk.fetch_json("account show 1")["killed"]
+    if sequence not in [record["sequence"] for record in desk.fetch_audit_records()]:
+        pytest.fail(f"the audit record lacks the kill at sequence {sequence}")
+
+
 @pytest.mark.parametrize("is_stopped", [False, True])
 def test_changed_line_without_a_checksum_is_replaced(start_exchange, tmp_path, is_stopped):
     cluster = start_exchange()

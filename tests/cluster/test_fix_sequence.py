@@ -258,19 +258,24 @@ def test_resend_omits_the_reports_behind_a_refused_logon(fix_adapter):
     connection.expect_message(ExecType="F", MsgSeqNum=number)
 
 
-def test_report_survives_a_late_refusal_of_the_logon(fix_adapter):
+@pytest.mark.parametrize("text", ["MsgSeqNum too low", pytest.param(
+    "bad sequence number", marks=pytest.mark.xfail(
+        reason="links-4: only its Text identifies a late refusal", raises=pytest.fail.Exception,
+        strict=True))])
+def test_report_survives_a_late_refusal_of_the_logon(fix_adapter, text):
     connection = log_on(fix_adapter)
     connection.enter_order("a")
     connection.log_out()
     open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
     connection = log_on(fix_adapter, connection.next_number)
     connection.expect_message(ExecType="F")  # A client that refuses the Logon discards it.
-    connection.send_message(dict(MsgType=5, Text="MsgSeqNum too low"))
+    connection.send_message(dict(MsgType=5, Text=text))
     connection.expect_message(MsgType=5)
     connection = RawConnection(fix_adapter).send_logon(ResetSeqNumFlag="Y")
     connection.expect_message(MsgType="A")
     connection.send_message(make_status_request("a"))
-    connection.expect_message(ExecType="F")
+    if (report := connection.expect_message(ClOrdID="a"))["ExecType"] != "F":
+        pytest.fail(f"no Trade precedes {report}")
 
 
 def disconnect_silently(fix_adapter, connection):

@@ -5,6 +5,7 @@ import datetime
 import shutil
 import signal
 import socket
+import sqlite3
 import time
 
 import pytest
@@ -432,8 +433,11 @@ def test_logon_after_an_abandoned_generation_gets_history_unavailable(fix_adapte
     log_on(fix_adapter, connection.next_number).skip_to_message(Headline="history_unavailable")
 
 
-def test_username_of_another_account_gets_no_trade_for_its_old_order(fix_adapter, cluster,
-                                                                     tmp_path):
+@pytest.mark.parametrize("has_stored_account_id", [True, pytest.param(
+    False, marks=pytest.mark.xfail(reason="fix-reused-username: 0.2.0 stored no account id",
+                                   raises=pytest.fail.Exception, strict=True))])
+def test_username_of_another_account_gets_no_trade_for_its_old_order(
+        fix_adapter, cluster, tmp_path, has_stored_account_id):
     def log_on_with_password(password):
         connection = RawConnection(fix_adapter)
         connection.username, connection.password = "NEW", password
@@ -449,7 +453,17 @@ def test_username_of_another_account_gets_no_trade_for_its_old_order(fix_adapter
     cluster.run_command("backup", tmp_path / "backup")
     log_on_with_password(create_login(1)).enter_order("a")
     restore_backup(fix_adapter, cluster, tmp_path / "backup")
+    if not has_stored_account_id:
+        fix_adapter.stop_process()
+        path = fix_adapter.state_directory / "fix.sqlite"
+        with contextlib.closing(sqlite3.connect(path)) as database, database:
+            database.execute("UPDATE logins SET account_id = 4294967295")  # As after the upgrade.
+        fix_adapter.start_process()
     connection = log_on_with_password(create_login(2))
+    if not has_stored_account_id:
+        if (report := connection.skip_to_message(ClOrdID="a"))["ExecType"] == "F":
+            pytest.fail(f"another account's execution is reported as {report}")
+        return
     connection.expect_message(Headline="history_unavailable")
     connection.expect_message(Headline="unknown_execution")
     connection.expect_message(ExecType=3, ClOrdID="a", CumQty=0)

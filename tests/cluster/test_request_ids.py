@@ -59,6 +59,20 @@ def test_repeat_keeps_its_outcome_after_a_new_engine_and_a_new_token(cluster, de
     desk.expect_refusal("request_id_conflict", "instrument add NEW0 1 101 --request-id ticket-1")
 
 
+@pytest.mark.xfail(reason="upgrades-11: a file is checked before its request id is looked up",
+                   raises=pytest.fail.Exception, strict=True)
+def test_repeat_of_an_applied_import_with_an_ambiguous_row_is_a_duplicate(cluster):
+    def import_row(row):
+        return cluster.nodes["admin-0"].send_request(
+            "POST", "/api/v1/account/import?file=a.csv&request_id=ticket-1",
+            f"account_id,balance,max_order_notional\n{row}\n")
+
+    assert import_row('201,"500",100')[0] == 200  # As 0.2.0 read the row without quotation marks.
+    status, text = import_row("201,500,100")
+    if status != 200:
+        pytest.fail(text)
+
+
 def test_request_id_is_never_altered(cluster, desk):
     result = desk.run_command("account deposit 1 5 --request-id", os.fsdecode(b"wire-\xe4"),
                               expected_exit_code=1)

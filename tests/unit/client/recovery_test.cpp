@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client_session_fixture.h"
 
 namespace kestrel {
@@ -229,6 +231,21 @@ TEST_F(RecoveryTest, CursorInsideOnExecutedFollowsTheGenerations) {
   session_.set_execution_cursor(0, {4});
   EXPECT_THAT(recover_executions({0, 7, 7}, kFirstBase + 2),
               testing::ElementsAre(5, kFirstBase + 1, kFirstBase + 2));
+}
+
+/// Expected to fail: clients-7 in journal/bugs.
+TEST_F(RecoveryTest, KnownBugCursorInsideOnExecutedFollowsTwoGenerationsAfterASkippedNumber) {
+  std::vector<std::uint64_t> counts;
+  recorder_.on_recovery_event = [&] { counts.push_back(session_.get_execution_cursor(0)->at(0)); };
+  session_.set_execution_cursor(0, {4});
+  start_move(1);
+  for (const std::uint8_t generation : {5, 7}) {
+    receive_report(ouch::Executed{.match_number = MatchNumber{get_generation_base(generation) + 9},
+                                  .is_restated = true});
+  }
+  receive_end_marker({get_generation_base(2) + 1});
+  ASSERT_EQ(counts.size(), 2U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts[0], get_generation_base(1) + 1), "Which is: 5");
 }
 
 TEST_F(RecoveryTest, CursorInsideOnExecutedCountsTheExecutionsThatAreNotRetained) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "running_group_test.h"
 
 namespace kestrel {
@@ -71,6 +73,28 @@ TEST_P(MarkerTest, MarkerThatIsOlderThanItsDirectoryErasesNoCommit) {
   expect_restart();
   exchange_markers(old_markers);
   expect_restart();
+}
+
+/// Expected to fail: replication-9 in journal/bugs.
+TEST_P(MarkerTest, KnownBugMarkerThatAnEarlierReleaseMadeObsoleteErasesNoCommit) {
+  using replication::DurableState;
+  const Markers old_markers = exchange_markers();
+  expect_restart();
+  const std::uint64_t committed_index = get_replica(0).get_applied_index();
+  exchange_markers(old_markers);
+  for (Host& host : hosts) {  // Releases before 0.2.0 never changed `log_id`.
+    replication::Marker marker{host.disk};
+    ASSERT_TRUE(marker.open(1 << 20));
+    auto record = load_value<DurableState::Record>(marker.read_record());
+    record.log_id = DurableState::read_file_record(host.disk).value().value().log_id;
+    marker.write_record(to_bytes(record));
+  }
+  proposal_probability = 0;
+  start_missing_replicas();
+  run_step();
+  const std::optional<LogPosition> position = get_replica(0).get_intact_position();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(position && position->index < committed_index),
+                          "committed_index");
 }
 
 TEST_P(MarkerTest, MarkerOfAProcessThatNeverVotedErasesNoLaterCommit) {
