@@ -1,20 +1,22 @@
-# initiators-4: the automatic return took back an account that another login had
+# initiators-4: the automatic return and a failover took back an account that another login had
 
-Status: partly fixed. A failover still takes a moved account back.
+Status: fixed, once the client has the report of the move. Before that, in the second after the move or while it is
+disconnected, its new session is the later login and takes the account.
 
 Found by: a model tester.
 
 Symptom: A login with two accounts failed over, and another login took one of them. When the first gateway was back, the
-first client returned to it with a new session, and the second client stopped.
+first client returned to it with a new session, and the second client stopped. Another failover had the same effect.
 
-Cause: Neither library's condition for the return considered moved accounts.
+Cause: Neither library's condition for the return considered moved accounts, and every login took all of its accounts.
 
-Fix: After the report of a move, the client does not return until its next new session. That includes the login's
-accounts beyond `account_count`, whose reports were ignored. A failover still takes every account, as does a return in
-the second before the report: the protocol has no login for a chosen subset of accounts. Stopping instead would cost
-the client its other accounts, with their open orders.
+Fix: After the report of a move, the client does not return, and each new session names the moved accounts in the debug
+packet `+exclude_accounts`. The gateway opens those as moved, without a request to the sequencer. That includes the
+login's accounts beyond `account_count`. Only `move_to_gateway` takes them back.
 
-Test: `FailoverTest.MovedAccountPreventsTheReturnUntilTheNextSession` and `test_moved_account_prevents_the_return`.
-`test_failover_leaves_a_moved_account_with_its_new_login` shows the remainder, as an expected failure.
+Test: `FailoverTest.MovedAccountPreventsTheReturnUntilTheNextSession` and `test_moved_account_prevents_the_return` check
+the return. `test_failover_leaves_a_moved_account_with_its_new_login`, `LoginOrderTest.ExcludedAccountKeepsItsOwner`,
+`FailoverTest.OnlyARequestedMoveTakesUnusedMovedAccountsBack` and `ExcludedAccountTest` fail without the exclusion.
 
-Cost: Such a client stays away from its first gateway.
+Cost: One optional packet in the client protocol, which earlier gateways ignore. Until `move_to_gateway`, such a client
+stays away from its first gateway, and gets neither resolutions nor missed executions for the moved account.

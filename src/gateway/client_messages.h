@@ -135,6 +135,7 @@ struct LoginTerms {
   bool is_abandoned = false;
   bool is_resumable = true;        // The client gets Login Accepted.
   std::uint64_t client_token = 0;  // 0 for none. See ClientTokens.
+  bool is_excluded = false;        // The client has requested that the account keeps its owner.
 };
 
 /// Where an account's reports go.

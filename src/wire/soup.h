@@ -79,6 +79,9 @@ inline constexpr std::string_view kReportMovesText = "report_moves";
 inline constexpr std::string_view kReportWaitsText = "report_waits";
 /// Starts a debug packet behind a Login Request. The client's token follows in hexadecimal.
 inline constexpr std::string_view kClientTokenPrefix = "client_token=";
+/// Starts a debug packet behind a Login Request. The UserRefIdx values of the accounts that the new
+/// session must not take follow in decimal, separated by commas.
+inline constexpr std::string_view kExcludeAccountsPrefix = "exclude_accounts=";
 
 struct LoginAccepted {
   SessionName session_name = kBlankSessionName;

@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 
-from kestrel_client import (Client, ConnectionClosed, OrderResolution, Rejected, ResolvedState,
-                            SessionConfig, Side, parse_price)
+from kestrel_client import (Accepted, AccountReady, Client, OrderResolution, RecoveryOutcome,
+                            Rejected, ResolvedState, SessionConfig, Side, parse_price)
 from support.cluster import BUILD_DIRECTORY
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, SYMBOLS, get_credentials, open_session
@@ -87,20 +87,25 @@ def test_lost_order_does_not_get_another_clients_execution(start_exchange, side,
         assert (resolution.state, resolution.executed_quantity) == (expected_state, 0)
 
 
-@pytest.mark.xfail(reason="initiators-4: a login takes all of its accounts",
-                   raises=pytest.fail.Exception, strict=True)
 def test_failover_leaves_a_moved_account_with_its_new_login(start_exchange):
     cluster = start_exchange()
     password = RiskDesk(cluster).apply_action("login create firm 1 2")["password"]
     config = SessionConfig(silence_timeout=TIMEOUT_SECONDS, login_timeout=TIMEOUT_SECONDS)
     with Client(cluster.gateway_addresses, "firm", password, account_count=2,
                 config=config) as client:
-        client.wait_until_ready(TIMEOUT_SECONDS)
+        def wait_for_outcome():
+            return client.wait_for_event(AccountReady, TIMEOUT_SECONDS, account_index=1).outcome
+
+        assert wait_for_outcome() is RecoveryOutcome.COMPLETE
         other_session = open_session(cluster, 2, 1 - client.gateway_index)
         client.wait_for_event(Rejected, TIMEOUT_SECONDS)  # The report of the move.
         cluster.gateways[client.gateway_index].kill()
-        client.wait_for_event(ConnectionClosed, TIMEOUT_SECONDS)
+        assert wait_for_outcome() is RecoveryOutcome.NOT_FENCED
         client.wait_until_ready(TIMEOUT_SECONDS)
-        if client.is_account_ready(1):
-            pytest.fail("the failover took account 2 back")
-        other_session.enter_order(1)
+        other_order_id = other_session.enter_order(1)
+        order_id = client.enter_order(SYMBOLS[0], Side.BUY, 1, parse_price("100"))
+        client.wait_for_event(Accepted, TIMEOUT_SECONDS, order_id=order_id)
+
+        client.move_to_gateway(client.gateway_index)
+        assert wait_for_outcome() is RecoveryOutcome.COMPLETE
+        client.wait_for_event(OrderResolution, 0, account_index=1, order_id=other_order_id)

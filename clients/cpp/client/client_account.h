@@ -29,8 +29,9 @@ class alignas(64) ClientAccount {
   SubmitResult<> submit_request(const ouch::ModifyOrder& request);
   SubmitResult<> query_balance();
 
-  /// With `must_cancel_orders`, each known order is canceled when it is restated.
-  void on_session_start(bool must_cancel_orders);
+  /// With `must_cancel_orders`, each known order is canceled when it is restated. With
+  /// `is_excluded`, the login has requested that the account keeps its owner.
+  void on_session_start(bool must_cancel_orders, bool is_excluded);
   void on_session_resume();
   /// Discards an unfinished restatement, of which the application has seen nothing.
   void on_disconnect();
@@ -68,13 +69,12 @@ class alignas(64) ClientAccount {
   /// executions twice, or be taken for the answer to a later balance query. Nor may a request
   /// be resent into a later trading day, or in an order that changes its outcome.
   [[nodiscard]] bool is_resumable() const {
-    return is_recovered() && pending_balance_query_count_ == 0 &&
-           !orders_.has_previous_day_entries() && !orders_.has_order_dependent_requests();
+    return pending_balance_query_count_ == 0 &&
+           (is_unfenced() ? is_excluded_
+                          : is_recovered() && !orders_.has_previous_day_entries() &&
+                                !orders_.has_order_dependent_requests());
   }
   [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
-  /// The gateway has reported that another session has the account.
-  [[nodiscard]] bool is_moved() const { return is_moved_; }
-  void mark_moved() { is_moved_ = true; }
   /// An unfenced account has moved, so no wait gives its cancels an effect.
   [[nodiscard]] bool has_pending_reductions() const {
     return !deferred_mass_cancels_.empty() || orders_.has_pending_reductions();
@@ -156,11 +156,11 @@ class alignas(64) ClientAccount {
   std::vector<ouch::EnterOrder> failed_replaces_;  // Empty between reports.
   std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
   std::size_t pending_balance_query_count_ = 0;
-  Epoch epoch_{};                  // The newest known to be this client's; 0 if unknown.
-  std::uint32_t trading_day_ = 0;  // Of the table's orders; 0 if unknown.
-  bool is_moved_ = false;
-  bool needs_day_executions_ = false;                    // Ignored once there is a cursor.
-  bool has_unsent_reductions_ = false;                   // Submitted since the last end marker.
+  Epoch epoch_{};                       // The newest known to be this client's; 0 if unknown.
+  std::uint32_t trading_day_ = 0;       // Of the table's orders; 0 if unknown.
+  bool is_excluded_ = false;            // See on_session_start.
+  bool needs_day_executions_ = false;   // Ignored once there is a cursor.
+  bool has_unsent_reductions_ = false;  // Submitted since the last end marker.
   std::vector<ouch::MassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
   std::unique_ptr<Restatement> restatement_;
   /// For each failed replace whose resolution is undelivered, the order that it leaves open.

@@ -44,14 +44,14 @@ std::uint64_t find_cursor_base(const ouch::Executed& report, const ouch::Execute
 
 }  // namespace
 
-void ClientAccount::on_session_start(bool must_cancel_orders) {
+void ClientAccount::on_session_start(bool must_cancel_orders, bool is_excluded) {
   if (must_cancel_orders) {
     for (ClientOrder* order : orders_.get_sorted_orders()) {
       order->cancel_quantity = 0;
     }
   }
   state_ = State::kRecovering;
-  is_moved_ = false;
+  is_excluded_ = is_excluded;
   restatement_ = std::make_unique<Restatement>();
   writer_.append_request(ouch::AccountQuery{.account_index = account_index_,
                                             .is_restated = true,
@@ -60,6 +60,10 @@ void ClientAccount::on_session_start(bool must_cancel_orders) {
 }
 
 void ClientAccount::on_session_resume() {
+  if (is_excluded_) {
+    return set_ready(
+        RecoveryOutcome::kNotFenced);  // The reject of a resend could name a live order.
+  }
   // The gateway drops an order id that it has seen, and a cancel is idempotent.
   for (const ClientOrder* order : orders_.get_sorted_orders()) {
     resend_request(*order);
@@ -210,6 +214,7 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
     set_ready(RecoveryOutcome::kNotFenced);
     return;
   }
+  is_excluded_ = false;
   has_unsent_reductions_ = false;  // Each was sent when its order was restated.
   deliver_missed_executions(*restatement, end_marker);
   epoch_ = end_marker.account_epoch.value_or(Epoch{});

@@ -94,7 +94,7 @@ bool ClientSession::are_all_accounts_ready() const {
 }
 
 bool ClientSession::can_move_without_loss() const {
-  return !has_cancel_on_disconnect_ && !is_logout_requested_ && !has_moved_account_ &&
+  return !has_cancel_on_disconnect_ && !is_logout_requested_ && moved_indexes_.empty() &&
          std::ranges::all_of(accounts_, [](const ClientAccount& account) {
            return account.is_recovered() && account.get_orders().count_unanswered_requests() == 0;
          });
@@ -186,16 +186,17 @@ void ClientSession::on_login_accepted(Bytes payload, MonotonicTime now) {
   if (tap_ != nullptr) {
     tap_->on_session_start(gateway_index_, *login, is_resumed);
   }
-  for (ClientAccount& account : accounts_) {
+  for (std::size_t index = 0; index < accounts_.size(); ++index) {
     if (is_resumed) {
-      account.on_session_resume();
+      accounts_[index].on_session_resume();
     } else {
+      const bool is_excluded = moved_indexes_.contains(index);
       // This session's fence may precede the cancel for the previous one, and then prevents it.
-      account.on_session_start(/*must_cancel_orders=*/has_cancel_on_disconnect_);
+      accounts_[index].on_session_start(
+          /*must_cancel_orders=*/has_cancel_on_disconnect_ && !is_excluded, is_excluded);
     }
   }
   if (!is_resumed) {
-    has_moved_account_ = false;
     writer_.append_debug(soup::kReportMovesText);
   }
 }
@@ -252,10 +253,14 @@ void ClientSession::on_report(const Report& report, MonotonicTime now) {
   }
   if constexpr (std::is_same_v<Report, ouch::AccountQueryResponse>) {
     has_cancel_on_disconnect_ = report.has_cancel_on_disconnect;
+    if (report.execution_cursor) {
+      moved_indexes_.erase(report.account_index);  // A gateway up to 0.3.0 excludes no account.
+    }
   }
   account.on_report(report);
   if constexpr (std::is_same_v<Report, ouch::Rejected>) {
-    if (report.reason == RejectReason::kStaleEpoch) {
+    if (report.reason == RejectReason::kStaleEpoch &&
+        !moved_indexes_.contains(report.account_index)) {
       reclaim_accounts(now);
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -73,7 +74,8 @@ class ClientSession {
   /// Writes queued output to the transport.
   void flush();
 
-  /// Makes the next on_poll start a new session at `gateway_index`, also after a stop.
+  /// Makes the next on_poll start a new session at `gateway_index`, also after a stop. It takes
+  /// the moved accounts back.
   void move_to_gateway(std::size_t gateway_index);
   /// From now on, a new session starts only if no other has had the account since `epoch`, that of
   /// a query's answer. With Epoch{}, none starts. Requires an `account_count` of 1.
@@ -178,7 +180,9 @@ class ClientSession {
   bool is_logout_requested_ = false;
   bool is_deadline_extended_ = false;
   bool has_cancel_on_disconnect_ = false;
-  bool has_moved_account_ = false;  // Includes the login's accounts beyond account_count.
+  /// Of the accounts that another login has taken, also beyond account_count. A failover excludes
+  /// them.
+  std::set<std::uint8_t> moved_indexes_;
   std::optional<Epoch> expected_epoch_;
   std::optional<ClientStopReason> stop_reason_;
   std::optional<std::size_t> requested_gateway_index_;

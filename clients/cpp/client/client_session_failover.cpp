@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/crc.hpp>
@@ -112,6 +112,7 @@ void ClientSession::run_requested_transition(MonotonicTime now) {
     gateway_index_ = *gateway_index;
     failure_count_ = 0;
     stop_reason_.reset();
+    moved_indexes_.clear();
   }
 }
 
@@ -142,6 +143,10 @@ void ClientSession::open_connection(MonotonicTime now) {
   writer_.append_debug(soup::kReportWaitsText);
   if (config_.client_token != 0) {
     writer_.append_debug(fmt::format("{}{:x}", soup::kClientTokenPrefix, config_.client_token));
+  }
+  if (!request.is_resume() && !moved_indexes_.empty()) {
+    writer_.append_debug(
+        fmt::format("{}{}", soup::kExcludeAccountsPrefix, fmt::join(moved_indexes_, ",")));
   }
   login_hold_deadline_ = {};
   transport_.connect(gateway_index_);
@@ -243,12 +248,17 @@ bool ClientSession::reclaim_accounts(MonotonicTime now) {
 
 /// The gateway sends no End of Session while the login has an account left, even an unused one.
 void ClientSession::on_account_moved(const ouch::Rejected& report, MonotonicTime now) {
-  has_moved_account_ = true;
-  if (report.account_index >= accounts_.size() || reclaim_accounts(now)) {
+  const bool is_used = report.account_index < accounts_.size();
+  if (is_used && !moved_indexes_.contains(report.account_index) && reclaim_accounts(now)) {
     return;
   }
-  accounts_[report.account_index].mark_moved();
-  if (std::ranges::all_of(accounts_, &ClientAccount::is_moved)) {
+  moved_indexes_.insert(report.account_index);
+  if (!is_used) {
+    return;
+  }
+  if (std::ranges::count_if(moved_indexes_, [this](std::size_t index) {
+        return index < accounts_.size();
+      }) == std::ssize(accounts_)) {
     stop_session(ClientStopReason::kSessionEnded, "another login has taken the accounts");
   } else {
     listener_.invoke_callback<&ClientListener::on_rejected>(report);

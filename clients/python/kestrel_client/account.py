@@ -36,8 +36,8 @@ class Account:
         self.execution_cursor: ExecutionCursor | None = None
         self.is_ready = False
         self.is_unfenced = False
-        self.is_moved = False  # The gateway has reported that another session has the account.
         self.has_cancel_on_disconnect = False
+        self._is_excluded = False  # The login has requested that the account keeps its owner.
         self._index = account_index
         self._send_request = send_request
         self._emit_event = emit_event
@@ -52,7 +52,9 @@ class Account:
 
     def is_resumable(self) -> bool:
         """A resume resends requests. A query has no id; a resend must keep its outcome."""
-        return (self.is_ready and not self.is_unfenced and self._pending_balance_query_count == 0
+        if self.is_unfenced:
+            return self._is_excluded and self._pending_balance_query_count == 0
+        return (self.is_ready and self._pending_balance_query_count == 0
                 and not any(order.may_precede_open for order in self._table.orders.values())
                 and not self._table.has_order_dependent_requests())
 
@@ -132,17 +134,20 @@ class Account:
         """The application has seen every event so far."""
         self._table.failed_replaces.clear()
 
-    def on_session_start(self) -> None:
-        if self.has_cancel_on_disconnect:
+    def on_session_start(self, is_excluded: bool = False) -> None:
+        if self.has_cancel_on_disconnect and not is_excluded:
             # This session's fence may precede the cancel for the previous one, and prevent it.
             for order in self._table.orders.values():
                 order.cancel_quantity = 0
         self._restatement = _Restatement()
-        self.is_moved = False
+        self._is_excluded = is_excluded
         self._send_request(AccountQuery(
             is_restated=True, execution_cursor=self.execution_cursor, account_index=self._index))
 
     def on_session_resume(self) -> None:
+        if self._is_excluded:  # The reject of a resend could name a live order.
+            self._set_ready(RecoveryOutcome.NOT_FENCED)
+            return
         # The gateway drops an order id that it has seen, and a cancel is idempotent.
         for order_id, order in sorted(self._table.orders.items()):
             if order.pending_request is not None:
@@ -288,6 +293,7 @@ class Account:
             self.next_order_id = max(self.next_order_id, self._min_order_id)
             self._set_ready(RecoveryOutcome.NOT_FENCED)
             return
+        self._is_excluded = False
         attribution = ExecutionAttribution(self._table.orders, self._trading_day, self._epoch,
                                            restatement.open_orders, end_marker)
         for execution in restatement.missed_executions:

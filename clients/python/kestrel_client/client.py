@@ -164,7 +164,10 @@ class Client:
             int(engine_id): count for engine_id, count in cursor.items()}  # JSON keys are text.
 
     def move_to_gateway(self, gateway_index: int) -> None:
-        """Start a new session at `gateway_addresses[gateway_index]`, also after a stop."""
+        """Start a new session at `gateway_addresses[gateway_index]`, also after a stop.
+
+        It takes the moved accounts back.
+        """
         self._session.move_to_gateway(gateway_index)
 
     def log_out(self, timeout: float = 5.0) -> None:

@@ -10,7 +10,7 @@ from .account import Account
 from .connection import Address, Connection
 from .errors import BackPressureError, DecodeError, StoppedError
 from .events import ConnectionClosed, Event, Stopped, StopReason
-from .messages import Accepted, Rejected, Report, Request, SystemEvent
+from .messages import Accepted, AccountQueryResponse, Rejected, Report, Request, SystemEvent
 from .probe import GatewayProbe
 from .signals import defer_signals
 from .values import RejectReason
@@ -49,7 +49,8 @@ class Session:
         self._resumable_gateway_index: int | None = None
         self._stop_reason: StopReason | None = None
         self._is_logged_in = False
-        self._has_moved_account = False  # Includes the login's accounts beyond account_count.
+        # Of the accounts that another login has taken, also beyond account_count.
+        self._moved_indexes: set[int] = set()
         self._login_hold_deadline = 0.0  # Until then, the gateway is known to hold the login.
         self._home_gateway_index = 0  # The application's choice.
         self._probe = GatewayProbe(credentials, config.return_interval)
@@ -120,6 +121,7 @@ class Session:
         self.gateway_index = self._home_gateway_index = gateway_index
         self._failure_count = 0
         self._stop_reason = None
+        self._moved_indexes.clear()
 
     @defer_signals()
     def log_out(self) -> None:
@@ -133,7 +135,7 @@ class Session:
         if self.gateway_index == self._home_gateway_index or not self._config.return_interval:
             self._probe.reset()
         elif (self._probe.poll_gateway(self._addresses[self._home_gateway_index])
-              and not self._has_moved_account  # A new session would take it back.
+              and not self._moved_indexes  # move_to_gateway would take them back.
               and all(account.can_move_without_loss() for account in self.accounts)):
             self.move_to_gateway(self._home_gateway_index)
 
@@ -213,13 +215,12 @@ class Session:
         self._resumable_gateway_index = self.gateway_index
         self._login_time = time.monotonic()
         self._heartbeat_deadline = self._login_time + self._config.heartbeat_interval
-        for account in self.accounts:
+        for index, account in enumerate(self.accounts):
             if is_resumed:
                 account.on_session_resume()
             else:
-                account.on_session_start()
+                account.on_session_start(is_excluded=index in self._moved_indexes)
         if not is_resumed:
-            self._has_moved_account = False
             self._send_packet(soup.encode_packet(soup.DEBUG, soup.REPORT_MOVES))
 
     def _on_login_rejected(self, reason: bytes) -> None:
@@ -254,17 +255,22 @@ class Session:
         if isinstance(report, Rejected) and report.order_id == 0 and not account.is_ready:
             self._fail_over("the gateway rejected the query for a restatement")
             return
+        if isinstance(report, AccountQueryResponse) and report.execution_cursor is not None:
+            self._moved_indexes.discard(report.account_index)  # A gateway to 0.3.0 excludes none.
         account.on_report(report)
-        if isinstance(report, Rejected) and report.reason == RejectReason.STALE_EPOCH:
+        if (isinstance(report, Rejected) and report.reason == RejectReason.STALE_EPOCH
+                and report.account_index not in self._moved_indexes):
             self._reclaim_accounts()
 
     def _on_account_moved(self, report: Rejected) -> None:
         """No End of Session follows while the login has an account left, even an unused one."""
-        self._has_moved_account = True
-        if report.account_index >= len(self.accounts) or self._reclaim_accounts():
+        is_used = report.account_index < len(self.accounts)
+        if is_used and report.account_index not in self._moved_indexes and self._reclaim_accounts():
             return
-        self.accounts[report.account_index].is_moved = True
-        if all(account.is_moved for account in self.accounts):
+        self._moved_indexes.add(report.account_index)
+        if not is_used:
+            return
+        if self._moved_indexes.issuperset(range(len(self.accounts))):
             self._stop_session(StopReason.SESSION_ENDED)
         else:
             self.events.append(report)
@@ -291,6 +297,10 @@ class Session:
         self._connection = Connection(self._addresses[self.gateway_index])
         self._connection.output += soup.encode_login_request(*self._credentials, position)
         self._connection.output += soup.encode_packet(soup.DEBUG, soup.REPORT_WAITS)
+        if self._moved_indexes and not self._can_resume():
+            indexes = ",".join(map(str, sorted(self._moved_indexes))).encode()
+            self._connection.output += soup.encode_packet(soup.DEBUG,
+                                                          soup.EXCLUDE_ACCOUNTS + indexes)
         self._connection.flush()
         self._reader = soup.PacketReader()
         self._login_hold_deadline = 0.0

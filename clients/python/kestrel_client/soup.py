@@ -22,6 +22,7 @@ SESSION_UNAVAILABLE = b"S"
 
 REPORT_MOVES = b"report_moves"  # A debug packet that requests a Rejected for each moved account.
 REPORT_WAITS = b"report_waits"  # A debug packet that requests heartbeats while the login waits.
+EXCLUDE_ACCOUNTS = b"exclude_accounts="  # Starts a list of the indexes that a login must not take.
 
 
 class Packet(NamedTuple):

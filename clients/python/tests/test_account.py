@@ -269,3 +269,18 @@ def test_resumes_once_every_entry_that_crossed_the_open_is_answered_or_closed(re
         assert not account.is_resumable()
         account.on_report(report)
     assert account.is_resumable()
+
+
+def test_excluded_account_resumes_unfenced_without_a_resend_or_a_cancel():
+    recorded = RecordedAccount()
+    account = recorded.account
+    account.has_cancel_on_disconnect = True
+    account.submit_request(EnterOrder(2, Side.SELL, 9, "A", 5))
+    account.on_disconnect()
+    account.on_session_start(is_excluded=True)
+    account.on_report(AccountQueryResponse(1))
+    assert account.is_resumable() and not account.has_pending_reductions()
+    account.on_disconnect()
+    recorded.requests.clear()
+    account.on_session_resume()
+    assert account.is_unfenced and recorded.requests == []

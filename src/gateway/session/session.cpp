@@ -107,13 +107,13 @@ inline void Session::send_report(const auto& report) {
   }
 }
 
-void Session::start(const LoginTerms& terms) {
+void Session::start(const LoginTerms& terms, const AccountIndexSet& excluded_indexes) {
   expected_epoch_ = terms.expected_epoch;
   report_market_phase(MarketPhase::kOpen);
   if (context_.reference_data.get_market_state().phase == MarketPhase::kClosed) {
     report_market_phase(MarketPhase::kClosed);
   }
-  open_accounts(terms);
+  open_accounts(terms, excluded_indexes);
 }
 
 void Session::reject_request(const auto& request, RejectReason reason) {
@@ -424,7 +424,7 @@ void Session::record_unbound_id(std::size_t account_index, const ClientRequest& 
   }
 }
 
-void Session::open_accounts(const LoginTerms& terms) {
+void Session::open_accounts(LoginTerms terms, const AccountIndexSet& excluded_indexes) {
   const Login& login = *context_.reference_data.find_login(username);
   const std::size_t account_count = expected_epoch_ == Epoch{} ? login.account_ids.size() : 1;
   for (std::size_t index = slots_.size(); index < account_count; ++index) {
@@ -434,6 +434,7 @@ void Session::open_accounts(const LoginTerms& terms) {
       slot.max_resent_id = slot.recovery->get_max_resent_id();
       ++recovering_count_;
     }
+    terms.is_excluded = excluded_indexes[index];
     slot.account = &context_.accounts.open_account(login.account_ids[index],
                                                    {this, static_cast<std::uint8_t>(index)},
                                                    cancel_on_disconnect_, terms);

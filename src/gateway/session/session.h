@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 #include <functional>
 #include <map>
 #include <memory>
@@ -31,6 +32,9 @@ enum class RecoveryMode : std::uint8_t {
   kPlain,   // See PlainRecovery.
 };
 
+/// Indexed by UserRefIdx.
+using AccountIndexSet = std::bitset<kMaxAccountsPerLogin>;
+
 class Session;
 struct DirtyTag;
 
@@ -53,8 +57,9 @@ class Session final : public Client, public ListHook<DirtyTag> {
           const Credential& credential);
 
   /// Reports the market's phase, and takes the login's accounts. With an expected epoch, it takes
-  /// only the first, and ends instead if that has had a later owner.
-  void start(const LoginTerms& terms);
+  /// only the first, and ends instead if that has had a later owner. The accounts of
+  /// `excluded_indexes` keep their owners, and count as moved.
+  void start(const LoginTerms& terms, const AccountIndexSet& excluded_indexes);
   /// `message` is one OUCH request. An error closes the connection.
   [[nodiscard]] ouch::DecodeResult<> on_request(Bytes message);
   void on_heartbeat();
@@ -134,7 +139,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   /// Keeps a resend of the rejected `request` from being accepted once `account_index` is bound.
   void record_unbound_id(std::size_t account_index, const ClientRequest& request);
   /// Takes the accounts of the login that this session does not have yet.
-  void open_accounts(const LoginTerms& terms);
+  void open_accounts(LoginTerms terms, const AccountIndexSet& excluded_indexes = {});
   void on_account_moved(std::size_t account_index);
   void report_move(Slot& slot);
   void report_market_phase(MarketPhase phase);

@@ -41,19 +41,40 @@ bool is_cancel(const ouch::Request& request) {
          std::holds_alternative<ouch::MassCancel>(request);
 }
 
-/// Returns 0 unless one of `packets` is a debug packet with a valid client token.
-std::uint64_t find_client_token(Bytes packets) {
+/// Returns the text after `prefix` in the first debug packet that starts with it; empty if none
+/// does.
+std::string_view find_debug_value(Bytes packets, std::string_view prefix) {
   while (const auto packet = soup::PacketReader::consume_packet(packets)) {
     const std::string_view text{reinterpret_cast<const char*>(packet->payload.data()),
                                 packet->payload.size()};
-    if (packet->type == soup::PacketType::kDebug && text.starts_with(soup::kClientTokenPrefix)) {
-      std::uint64_t token = 0;
-      const auto result =
-          std::from_chars(text.begin() + soup::kClientTokenPrefix.size(), text.end(), token, 16);
-      return result.ptr == text.end() ? token : 0;
+    if (packet->type == soup::PacketType::kDebug && text.starts_with(prefix)) {
+      return text.substr(prefix.size());
     }
   }
-  return 0;
+  return {};
+}
+
+/// Returns 0 unless one of `packets` is a debug packet with a valid client token.
+std::uint64_t find_client_token(Bytes packets) {
+  const std::string_view text = find_debug_value(packets, soup::kClientTokenPrefix);
+  std::uint64_t token = 0;
+  return std::from_chars(text.begin(), text.end(), token, 16).ptr == text.end() ? token : 0;
+}
+
+/// Skips each list item that is not a UserRefIdx.
+AccountIndexSet find_excluded_accounts(Bytes packets) {
+  AccountIndexSet indexes;
+  for (std::string_view text = find_debug_value(packets, soup::kExcludeAccountsPrefix);
+       !text.empty();) {
+    const std::string_view item = text.substr(0, text.find(','));
+    text.remove_prefix(std::min(item.size() + 1, text.size()));
+    std::uint8_t index = 0;
+    const auto result = std::from_chars(item.begin(), item.end(), index);
+    if (result.ec == std::errc{} && result.ptr == item.end()) {
+      indexes.set(index);
+    }
+  }
+  return indexes;
 }
 
 LoginTerms make_request_terms(AppliedPosition arrival, MonotonicTime max_arrival_time) {
@@ -430,7 +451,7 @@ void SessionServer::start_session(Session& session, const PendingLogin& login) {
     terms.arrival_time = *login.segment_time;
   }
   terms.client_token = find_client_token(login.early_packets);
-  session.start(terms);
+  session.start(terms, find_excluded_accounts(login.early_packets));
 }
 
 void SessionServer::attach_session(Connection& connection, Session& session,

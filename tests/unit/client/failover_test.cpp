@@ -137,6 +137,81 @@ TEST_F(FailoverTest, MovedAccountPreventsTheReturnUntilTheNextSession) {
   EXPECT_TRUE(session_.can_move_without_loss());
 }
 
+TEST_F(FailoverTest, OnlyARequestedMoveTakesUnusedMovedAccountsBack) {
+  complete_login();
+  for (const std::uint8_t index : {255, 1}) {
+    receive_report(ouch::Rejected{.reason = RejectReason::kStaleEpoch, .account_index = index});
+  }
+  advance_time(kConfig.silence_timeout);
+  EXPECT_THAT(transport_.debug_texts,
+              testing::ElementsAre("report_waits", "exclude_accounts=1,255"));
+  session_.move_to_gateway(0);
+  advance_time(0s);
+  EXPECT_THAT(transport_.debug_texts, testing::ElementsAre("report_waits"));
+}
+
+/// A two-account session with cancel on disconnect. Its second account has moved with an open and
+/// an unanswered order, and a failover that abandoned one login has reached Login Accepted.
+class ExcludedAccountTest : public ClientSessionFixture {
+ protected:
+  static constexpr ouch::Rejected kMoveReport{.reason = RejectReason::kStaleEpoch,
+                                              .account_index = 1};
+
+  void SetUp() override {
+    std::destroy_at(&session_);
+    std::construct_at(&session_, ClientSessionConfig{.account_count = 2, .gateway_count = 3},
+                      transport_, recorder_);
+    accept_login();
+    receive_marker(0, ouch::ExecutionCursor{});
+    receive_marker(1, ouch::ExecutionCursor{});
+    const OrderId order_id = session_.enter_order({.quantity = 100, .account_index = 1}).value();
+    receive_report(ouch::Accepted{.order_id = order_id, .quantity = 100, .account_index = 1});
+    ASSERT_TRUE(session_.enter_order({.quantity = 100, .account_index = 1}));
+    receive_report(kMoveReport);
+    advance_time(kConfig.silence_timeout);
+    advance_time(kConfig.login_timeout);
+    ASSERT_THAT(transport_.debug_texts, testing::Contains("exclude_accounts=1"));
+    accept_login();
+    receive_marker(0, ouch::ExecutionCursor{});
+    take_events();
+  }
+
+  void receive_marker(std::uint8_t account_index,
+                      const std::optional<ouch::ExecutionCursor>& cursor) {
+    ouch::AccountQueryResponse marker{.next_order_id = OrderId{1}, .account_index = account_index};
+    marker.execution_cursor = cursor;
+    marker.has_cancel_on_disconnect = true;
+    receive_report(marker);
+  }
+};
+
+TEST_F(ExcludedAccountTest, RejectsStartNoSessionAndNoCancelIsPending) {
+  receive_marker(1, std::nullopt);
+  receive_report(kMoveReport);
+  const OrderId order_id = session_.enter_order({.quantity = 100, .account_index = 1}).value();
+  receive_report(ouch::Rejected{
+      .order_id = order_id, .reason = RejectReason::kStaleEpoch, .account_index = 1});
+  EXPECT_EQ(take_events(), (Events{"not_fenced", "rejected 0", "rejected 3"}));
+  EXPECT_TRUE(session_.are_all_accounts_ready());
+  EXPECT_FALSE(session_.has_pending_reductions());
+}
+
+TEST_F(ExcludedAccountTest, ResumeResendsNoneOfItsRequests) {
+  receive_marker(1, std::nullopt);
+  advance_time(kConfig.retry_interval);
+  drop_connection();
+  EXPECT_EQ(transport_.login->session_name, kSessionName);
+  accept_login();
+  EXPECT_EQ(take_requests(), Requests{});
+  EXPECT_EQ(take_events(), (Events{"not_fenced", "ready", "not_fenced"}));
+}
+
+TEST_F(ExcludedAccountTest, AccountThatTheGatewayTookIsNoLongerExcluded) {
+  receive_marker(1, ouch::ExecutionCursor{});
+  advance_time(kConfig.silence_timeout);
+  EXPECT_THAT(transport_.debug_texts, testing::ElementsAre("report_waits"));
+}
+
 TEST_F(FailoverTest, LoginThatIsWrittenAtItsDeadlineGetsOneSilenceTimeout) {
   transport_.max_write_size = 0;
   advance_time(0s);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "client/client_transport.h"
@@ -18,6 +19,7 @@ struct ScriptedTransport : ClientTransport {
     reader.reset();
     requests.clear();
     packet_types.clear();
+    debug_texts.clear();
   }
 
   std::size_t write(Bytes bytes) override {
@@ -27,6 +29,9 @@ struct ScriptedTransport : ClientTransport {
       packet_types.push_back(packet.type);
       if (packet.type == soup::PacketType::kLoginRequest) {
         login = soup::decode_login_request(packet.payload).value();
+      } else if (packet.type == soup::PacketType::kDebug) {
+        debug_texts.emplace_back(reinterpret_cast<const char*>(packet.payload.data()),
+                                 packet.payload.size());
       } else if (packet.type == soup::PacketType::kUnsequencedData) {
         requests.push_back(ouch::decode_request(packet.payload).value());
       }
@@ -45,6 +50,7 @@ struct ScriptedTransport : ClientTransport {
   std::optional<soup::LoginRequest> login;
   std::vector<ouch::Request> requests;
   std::vector<soup::PacketType> packet_types;
+  std::vector<std::string> debug_texts;
   soup::PacketReader reader;
 };
 

@@ -778,6 +778,23 @@ TEST_P(SupersededAccountTest, OrderBehindTheLoginIsRejectedUnlessItIsAResend) {
               ElementsAre("login 1", "event S", "rejected 2 stale_epoch"));
 }
 
+TEST_P(LoginOrderTest, ExcludedAccountKeepsItsOwner) {
+  TestClient owner = start_session("TRADER", GetParam());
+  owner.execute_requests(make_buy(1, 1));
+  TestClient broker = connect_client(make_login("BROKER"));
+  ByteBuffer packet;
+  soup::append_debug(packet, "exclude_accounts=257,1x,,-1,0,255");
+  broker.send_bytes(packet);
+  ouch::EnterOrder order = make_buy(7, 1);
+  order.account_index = 1;
+  broker.send_requests(make_buy(1, 1), make_buy(2, 1), make_cancel(1), order);
+  EXPECT_THAT(broker.receive_packets(100ms),
+              UnorderedElementsAre("login 1", "event S", "rejected 2 stale_epoch",
+                                   StartsWith("accepted 7 1")));
+  broker.disconnect();
+  EXPECT_THAT(owner.execute_requests(make_cancel(1)), ElementsAre("canceled 1 1 U"));
+}
+
 TEST_F(LoginTest, SupersededAccountRejectsNoOrderThatAnUnfencedEngineCanAccept) {
   start_session("BROKER");
   get_cluster().run_for(1s);
