@@ -10,10 +10,12 @@ import pytest
 from kestrel_client import format_price
 from kestrel_client.messages import AccountQuery, Executed
 from support.cluster import kill_nodes, run_kestrel
+from support.recovery import corrupt_file
 from support.risk_desk import RiskDesk
-from support.session import LARGE_ACCOUNT_IDS, PRICE, open_session, send_login
+from support.session import LARGE_ACCOUNT_IDS, PRICE, SYMBOLS, open_session, send_login
 from support.small_disk import SmallDisk
 from support.waiting import wait_for_value, wait_until
+from test_stored_data import archive_name, stopped_cluster, stored_cluster  # noqa: F401
 
 SMALL_FILES = ("replication.segment_bytes=131072", "replication.checkpoint_interval_bytes=131072",
                "stream.ledger_checkpoint_event_count=1000")
@@ -27,7 +29,7 @@ def generate_reports(cluster, count, account_id=LARGE_ACCOUNT_IDS[0]):
     wait_for_value(lambda: len(desk.export_trades("--after", after)), count)
 
 
-def advance_checkpoints(cluster):
+def advance_checkpoints(cluster, account_id=LARGE_ACCOUNT_IDS[0]):
     """Trade until every replica and account service has two checkpoints past the present end."""
     last_sequence = RiskDesk(cluster).fetch_last_sequence()
     counters = []
@@ -39,7 +41,7 @@ def advance_checkpoints(cluster):
             counters.append((node, counter_name, node.fetch_metric(counter_name) + 3))
 
     def has_checkpoints():
-        generate_reports(cluster, 2000)
+        generate_reports(cluster, 2000, account_id)
         return all(node.fetch_metric(name) >= count for node, name, count in counters)
 
     wait_until(has_checkpoints)
@@ -145,6 +147,36 @@ def test_cursor_of_a_trimmed_generation_gets_the_retained_executions(start_excha
         while isinstance(report := session.receive_report(), Executed):
             execution_count += 1
         assert (execution_count, report.is_history_unavailable) == (4, False)
+
+
+def void_one_match(cluster, account_id, backup):
+    """Return the number of listed rows for a match of engine 1 that follows `backup`."""
+    open_session(cluster, account_id).generate_trade_reports(2, SYMBOLS[1])
+    cluster.run_command("down")
+    cluster.run_command("new-generation", "--accept-data-loss", "--generation=1",
+                        "--source", backup / "sequencer")
+    return (cluster.directory / "voided-executions.generation-0.csv").read_text().count("\n") - 1
+
+
+def test_voided_executions_are_listed_after_retention(start_exchange, tmp_path):
+    cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1")
+    open_session(cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(2, SYMBOLS[1])
+    generate_reports(cluster, 20_000)
+    roll_day(RiskDesk(cluster))
+    trim_first_file(cluster)
+    cluster.run_command("backup", tmp_path / "backup")
+    assert void_one_match(cluster, LARGE_ACCOUNT_IDS[0], tmp_path / "backup") == 2
+
+
+@pytest.mark.xfail(reason="archives-1: that release began the generation without execution totals",
+                   raises=AssertionError, strict=False)
+@pytest.mark.parametrize("release", ["22a83c2"])
+def test_voided_executions_are_listed_without_totals(stored_cluster, tmp_path):  # noqa: F811
+    generate_reports(stored_cluster, 20_000, account_id=6)
+    advance_checkpoints(stored_cluster, account_id=6)
+    stored_cluster.run_command("backup", tmp_path / "backup")
+    corrupt_file(next((tmp_path / "backup/sequencer").glob("trades*.open")), offset=100_000)
+    assert void_one_match(stored_cluster, 6, tmp_path / "backup") == 2
 
 
 @pytest.mark.parametrize("row_count, format_name, should_follow",

@@ -95,11 +95,13 @@ void JournalTail::record_request(const StreamEvent& event) {
     unidentified_sequences_.push_back(event.sequence);
     return;
   }
-  requests_.add_request({.request_id = key.id,
-                         .request_hash = compute_request_hash(key.id, event),
-                         .sequence = event.sequence,
-                         .is_transfer = is_transfer(event),
-                         .request_id_high = key.id_high});
+  CompletedRequest request{.request_id = key.id,
+                           .request_hash = compute_request_hash(key.id, event),
+                           .sequence = event.sequence,
+                           .is_transfer = is_transfer(event),
+                           .request_id_high = key.id_high};
+  request.request_date = requests_.select_storage_date(request, get_date(read_clocks().wall));
+  requests_.add_request(request, true);
 }
 
 }  // namespace kestrel

@@ -154,11 +154,14 @@ Result<EngineLog> merge_engine_logs(const ClusterConfig& config, const Genesis& 
   return log;
 }
 
-/// Searches the surviving trade journals backward, only as far as is needed.
+/// Finds an engine's last surviving match from the generation's execution totals. If an earlier
+/// release began it without those, searches the trade journals backward, only as far as is needed.
 class SurvivorFinder {
  public:
   SurvivorFinder(const Genesis& genesis, const SurvivingState& state)
-      : base_sequence_{get_generation_range(genesis.generation).after},
+      : next_genesis_{state.next_genesis},
+        base_sequence_{get_generation_range(genesis.generation).after},
+        generation_{genesis.generation},
         unread_end_{state.checkpoint_sequence},
         match_numbers_{state.last_match_numbers} {
     for (const SourceSummary& source : state.sources) {
@@ -176,6 +179,9 @@ class SurvivorFinder {
   Result<MatchNumber> find_last_survivor(MatchNumber base_match_number) {
     constexpr std::uint64_t kChunkEventCount = 1 << 16;
     const EngineId engine_id = get_engine_id(base_match_number);
+    if (generation_ >= next_genesis_.first_counted_generation.value_or(UINT8_MAX)) {
+      return MatchNumber{to_underlying(base_match_number) + count_matches(engine_id)};
+    }
     while (!match_numbers_.contains(engine_id) && unread_end_ > base_sequence_) {
       const Sequence after = unread_end_ - std::min(kChunkEventCount, unread_end_ - base_sequence_);
       KESTREL_RETURN_IF_ERROR(read_chunk(after));
@@ -188,6 +194,16 @@ class SurvivorFinder {
   }
 
  private:
+  [[nodiscard]] std::uint64_t count_matches(EngineId engine_id) const {
+    std::uint64_t report_count = 0;
+    for (const ExecutionTotal& total : next_genesis_.execution_totals) {
+      if (total.generation == generation_ && total.engine_id == engine_id) {
+        report_count += total.count;
+      }
+    }
+    return report_count / 2;  // One for each side.
+  }
+
   /// Changes nothing unless every event is readable: the missing one could be an engine's last.
   Result<> read_chunk(Sequence after) {
     MatchNumbers match_numbers = match_numbers_;
@@ -206,7 +222,9 @@ class SurvivorFinder {
     return {};
   }
 
+  const Genesis& next_genesis_;
   Sequence base_sequence_;
+  std::uint8_t generation_;
   Sequence unread_end_;
   MatchNumbers match_numbers_;
   std::vector<std::unique_ptr<DiskReader>> disks_;

@@ -19,10 +19,15 @@ def _set_python_handler(signal_number: int, handler: _Handler) -> None:
     """Keep the kernel's handler and flags, which a native library may have set."""
     action = _SignalAction()
     _sigaction(signal_number, None, action)
+    is_main_thread = True
     try:
         signal.signal(signal_number, handler)
+    except ValueError:  # A write could undo the main thread's change since the read.
+        is_main_thread = False
+        raise
     finally:
-        _sigaction(signal_number, action, None)
+        if is_main_thread:
+            _sigaction(signal_number, action, None)
 
 
 @contextlib.contextmanager

@@ -1,3 +1,4 @@
+import concurrent.futures
 import faulthandler
 import signal
 import subprocess
@@ -64,3 +65,13 @@ def test_subinterpreter_has_no_signal_to_defer():
                "signal.signal(signal.SIGTERM, print)\n"
                f"interpreters.run_string(interpreters.create(), {source!r})")
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "entered\n"
+
+
+def test_worker_thread_writes_no_signal_action(received_signals, monkeypatch):
+    """A write could undo a change that the main thread has made since the read."""
+    written_actions = []
+    monkeypatch.setattr(signals, "_sigaction",
+                        lambda number, action, previous_action: written_actions.append(action))
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(defer_signals()(lambda: None)).result()
+    assert not any(written_actions)
