@@ -312,19 +312,26 @@ Account::HoldReason Account::reject_request(const ClientRequest& request, Reject
   } else if (request.order_id > get_highest_sent_id()) {
     use_order_id(request.order_id);
     send_reject(request, reason);
+  } else if (!is_resend(request)) {
+    use_order_id(request.order_id);
+    orders_.defer_reject(make_reject(request, reason));
   }
   return HoldReason::kNone;
+}
+
+ClientReport Account::make_reject(const ClientRequest& request, RejectReason reason) const {
+  return {.type = ReportType::kRejected,
+          .code = to_underlying(reason),
+          .time = context_.now.wall,
+          .order_id = request.order_id,
+          .reference = to_underlying(context_.stream.get_applied_sequence()),
+          .attributes = request.attributes};
 }
 
 void Account::send_reject(const ClientRequest& request, RejectReason reason) const {
   context_.metrics.rejected_count.add();
   context_.metrics.gap_reject_count.add(reason == RejectReason::kStreamGap ? 1 : 0);
-  get_client().send_report({.type = ReportType::kRejected,
-                            .code = to_underlying(reason),
-                            .time = context_.now.wall,
-                            .order_id = request.order_id,
-                            .reference = to_underlying(context_.stream.get_applied_sequence()),
-                            .attributes = request.attributes});
+  get_client().send_report(make_reject(request, reason));
 }
 
 void Account::hold_request(const ClientRequest& request) {

@@ -209,6 +209,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   HoldReason decide_replace(const ClientRequest& request, MonotonicTime arrival_time);
   HoldReason hold_or_reject(const ClientRequest& request, Usage required);
   HoldReason reject_request(const ClientRequest& request, RejectReason reason);
+  [[nodiscard]] ClientReport make_reject(const ClientRequest& request, RejectReason reason) const;
   void send_reject(const ClientRequest& request, RejectReason reason) const;
   [[nodiscard]] HoldReason check_readiness() const;
   [[nodiscard]] RejectReason check_rules(const OrderTerms& terms,

@@ -6,6 +6,8 @@
 namespace kestrel::gateway {
 namespace {
 
+constexpr std::size_t kMaxDeferredRejectCount = 1024;  // Each answer to a Replace visits them all.
+
 constexpr std::uint8_t kSellMask = 0xF & ~(1 << to_underlying(pack_side(Side::kBuy)));
 
 /// Side{} selects every side.
@@ -362,6 +364,30 @@ void OrderTracker::expire_withheld_rejects() {
   }
 }
 
+void OrderTracker::defer_reject(const ClientReport& report) {
+  if (deferred_rejects_.size() < kMaxDeferredRejectCount) {
+    deferred_rejects_.push_back({report, highest_replacement_id_, pending_replace_count_});
+  } else {
+    client_.send_report({.type = ReportType::kAborted});
+  }
+}
+
+void OrderTracker::resolve_deferred_rejects(OrderId replacement_id, bool is_ignored) {
+  for (DeferredReject& reject : std::exchange(deferred_rejects_, {})) {
+    const bool is_earlier = replacement_id <= reject.max_replacement_id;
+    if (is_earlier && !is_ignored && replacement_id >= reject.report.order_id) {
+      continue;
+    }
+    if (is_earlier && --reject.unanswered_count == 0) {
+      context_.metrics.rejected_count.add();
+      reject.report.time = context_.now.wall;
+      client_.send_report(reject.report);
+    } else {
+      deferred_rejects_.push_back(reject);
+    }
+  }
+}
+
 void OrderTracker::on_mass_cancel_answered(const OrderResponse& response) {
   const auto entry = mass_cancels_.find(response.order_id);
   if (entry == mass_cancels_.end()) {
@@ -465,6 +491,9 @@ inline bool OrderTracker::on_replace_answered(Order& order, const OrderResponse&
   }
   if (--pending_replace_count_ == 0) {
     highest_replacement_id_ = {};
+  }
+  if (!deferred_rejects_.empty()) [[unlikely]] {
+    resolve_deferred_rejects(order.id, response.outcome == Outcome::kIgnored);
   }
   return response.outcome != Outcome::kIgnored && !order.is_of_previous_day;
 }

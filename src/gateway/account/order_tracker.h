@@ -94,6 +94,10 @@ class OrderTracker {
   void expire_withheld_rejects();
   [[nodiscard]] bool has_withheld_rejects() const { return !withheld_rejects_.empty(); }
 
+  /// Takes the reject of an id that is not above get_highest_replacement_id. It is sent once the
+  /// unanswered Replaces have left that id free; otherwise its request was a resend.
+  void defer_reject(const ClientReport& report);
+
   /// Marks the orders at `engines`, whose last responses are in flight, and the unanswered mass
   /// cancels as yesterday's.
   void mark_previous_day_orders(EngineSet engines);
@@ -151,6 +155,12 @@ class OrderTracker {
     bool is_of_previous_day = false;
   };
 
+  struct DeferredReject {
+    ClientReport report;
+    OrderId max_replacement_id{};        // Of the Replaces that preceded its request.
+    std::uint32_t unanswered_count = 0;  // Of those Replaces.
+  };
+
   struct EngineCounts {
     std::uint32_t pending_count = 0;
     std::uint32_t taker_count = 0;        // Unanswered orders that may execute on arrival.
@@ -166,6 +176,7 @@ class OrderTracker {
   void on_request_answered(const EngineResponse& response, Usage released);
   /// Returns whether the Replace has used up its id today.
   bool on_replace_answered(Order& order, const OrderResponse& response);
+  void resolve_deferred_rejects(OrderId replacement_id, bool is_ignored);
   void insert_order(const Order& order);
   void erase_order(const Order& order);
   void reduce_order(Order& order, const Reduction& reduction);
@@ -211,6 +222,7 @@ class OrderTracker {
   std::map<OrderId, PendingMassCancel> mass_cancels_;
   std::vector<ClientReport> withheld_rejects_;
   MonotonicTime withheld_reject_deadline_;
+  std::vector<DeferredReject> deferred_rejects_;
 };
 
 }  // namespace kestrel::gateway

@@ -226,6 +226,59 @@ TEST_F(RequestOrderTest, IgnoredReplaceLeavesItsIdAndTheLowerOnesFree) {
                           "canceled 100 2 U"));
 }
 
+TEST_F(RequestOrderTest, TimedOutReuseOfAnIgnoredReplacesIdIsRejectedOnce) {
+  config.gateway.hold_timeout = 50ms;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1, 100, kEngine1Symbol));
+  delay_engine(0);
+  const ouch::EnterOrder order = make_buy(4, 1, 100, kEngine1Symbol);
+  client.send_requests(make_immediate_buy(2, 1), make_replace(2, 4, 1), make_mass_cancel(3), order,
+                       order);
+  EXPECT_THAT(client.receive_packets(200ms), IsEmpty());
+  EXPECT_THAT(client.execute_requests(make_replace(1, 5, 2)), ElementsAre("replaced 1>5 2"));
+  EXPECT_THAT(release_engine(client),
+              ElementsAre("accepted 2 1", "canceled 2 1 I", "rejected 3 unavailable",
+                          "rejected 4 unavailable"));
+  EXPECT_THAT(client.execute_requests(order), IsEmpty());
+}
+
+TEST_F(RequestOrderTest, TimedOutResendOfAReplaceGetsNoReject) {
+  config.gateway.hold_timeout = 50ms;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  delay_engine(0);
+  client.send_requests(make_immediate_buy(2, 1), make_replace(2, 3, 1), make_replace(1, 4, 2),
+                       make_replace(2, 3, 1), make_replace(1, 4, 2));
+  EXPECT_THAT(client.receive_packets(200ms), IsEmpty());
+  EXPECT_THAT(release_engine(client),
+              ElementsAre("accepted 2 1", "canceled 2 1 I", "replaced 1>4 2"));
+}
+
+TEST_F(RequestOrderTest, RejectOfAReusedReplaceIdPrecedesTheStartOfDay) {
+  TestClient client = start_session();
+  get_cluster().set_delay_filter([](NodeId source, NodeId destination, MessageKind /*kind*/) {
+    return source.role == Role::kEngine && destination == kGateway0;
+  });
+  client.execute_requests(make_immediate_buy(1, 1), make_replace(1, 2, 1), make_buy(2, 1));
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  EXPECT_THAT(release_engine(client), ElementsAre("event E", "accepted 1 1", "canceled 1 1 I",
+                                                  "rejected 2 market_closed", "event S"));
+  EXPECT_THAT(client.execute_requests(make_buy(1, 1)), ElementsAre("accepted 1 1"));
+}
+
+TEST_F(RequestOrderTest, TooManyRejectsThatWaitForAReplaceEndTheSession) {
+  config.gateway.hold_timeout = 50ms;
+  TestClient client = start_session();
+  client.execute_requests(make_buy(1, 1));
+  delay_engine(0);
+  client.send_requests(make_replace(1, 5000, 2));
+  for (std::uint32_t order_id = 2; order_id < 2000; ++order_id) {
+    client.send_requests(make_buy(order_id, 1));
+  }
+  EXPECT_THAT(client.receive_packets(200ms), ElementsAre("closed"));
+}
+
 TEST_F(RequestOrderTest, CancelReachesTheReuseOfACanceledAndIgnoredReplacementId) {
   TestClient client = start_session();
   EXPECT_THAT(client.execute_requests(make_immediate_buy(1, 1), make_replace(1, 2, 1),
