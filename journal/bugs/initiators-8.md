@@ -11,7 +11,7 @@ after its resends avoids that.
 Cause: The open frees every UserRefNum, so a resend that arrives afterwards would be a new order and could execute a
 second time. OUCH does not mark a resend. The gateway takes only a heartbeat for the end of a resume's resends.
 
-Fix: None. Four rules were considered, and none was implemented, because each lets a resend enter the new day:
+Fix: None. Each of these rules lets a resend enter the new day:
 
 - A timeout after the resume: a client that paces its resends, or a slow link, can exceed any timeout.
 - The check for unread input of [records-2](records-2.md): it cannot see a resend that is still in the network.
@@ -19,11 +19,15 @@ Fix: None. Four rules were considered, and none was implemented, because each le
 - A new UserRefNum as their end: it may be the resend of a lost request, and further resends may follow, also of other
   accounts' orders that have executed.
 
+The strictest combination was implemented and removed: a new UserRefNum more than 15 s after the resume, in a session
+with one account. The busy session survived the open, but a paced resend of a lost order was accepted on the next day.
+
 No other rule can do better. A client that paces the resends of requests that were lost with its old connection sends the
 same bytes at the same times as this one, so the gateway must treat both alike. It can accept the next order, which breaks
 the promise, or refuse every order until a heartbeat, which stops the busy client for good. Only a close lets both
 continue. A new UserRefNum of every account would rule out a second execution, but not a first one on the wrong day.
 
 Test: `PlainClientTest.KnownBugBusySessionSurvivesAnOpenLongAfterItsResume`.
+`.PacedResendsOfLostRequestsCannotCrossTheOpen` fails with the removed rule.
 
 Cost: None.

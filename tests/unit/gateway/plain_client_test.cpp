@@ -242,6 +242,22 @@ TEST_F(PlainClientTest, ResendsOfAResumeCannotCrossTheOpen) {
   EXPECT_EQ(client.receive_packets().back(), "closed");
 }
 
+TEST_F(PlainClientTest, PacedResendsOfLostRequestsCannotCrossTheOpen) {
+  soup::LoginRequest request = make_login("TRADER");
+  request.session_name = start_session().get_session_name();
+  TestClient client = connect_client(request);  // Orders 1 to 41 were lost with the old connection.
+  for (std::uint32_t order_id = 1; order_id <= 40; ++order_id) {
+    client.send_requests(make_immediate_buy(order_id, 1));
+    ASSERT_THAT(client.receive_packets(500ms), testing::Contains(StartsWith("accepted")));
+  }
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+  change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+  if (!client.get_socket().is_closed) {
+    client.send_requests(make_immediate_buy(41, 1));
+  }
+  EXPECT_THAT(client.receive_packets(), testing::Not(testing::Contains(StartsWith("accepted"))));
+}
+
 /// Expected to fail: initiators-8 in journal/bugs.
 TEST_F(PlainClientTest, KnownBugBusySessionSurvivesAnOpenLongAfterItsResume) {
   soup::LoginRequest request = make_login("TRADER");
