@@ -17,6 +17,12 @@ std::optional<Duration> compute_max_clock_offset(const SendingTime& sending_time
   return sending_time.time + sending_time.resolution - arrival_time;
 }
 
+/// `undelayed_time` is accurate to `resolution`. Only a clearly delayed message gets its lower
+/// bound.
+bool is_delayed(WallTime time, WallTime undelayed_time, Duration resolution) {
+  return time - undelayed_time >= 2 * resolution;
+}
+
 bool has_fraction(const InboundMessage& message) {
   return find_sending_time(message.text).time.time_since_epoch() % 1s != 0s;
 }
@@ -53,9 +59,15 @@ void ArrivalEstimator::set_arrival_times(const SocketRead& read,
     if (const SendingTime sending_time = parse_sending_time(message);
         sending_time.is_valid() && max_clock_offset_) {
       time = std::max(time, sending_time.time - *max_clock_offset_);
+      detect_offset_change(sending_time, read);
       time = subtract_network_delay(time, sending_time, read.receive_time);
     }
     message.arrival_time = last_arrival_time_ = std::min(time, read.receive_time);
+    if (read.time < uncertainty_deadline_) {
+      message.min_sending_time = min_sending_time_;
+    } else {
+      min_sending_time_ = message.arrival_time;
+    }
     message.min_receive_time = empty_time_.monotonic;
     message.read_time = read.time;
   }
@@ -63,6 +75,33 @@ void ArrivalEstimator::set_arrival_times(const SocketRead& read,
     max_clock_offset_ = clock_offset;  // The client's clock may drift or be set.
   }
   advance_offset_window(read.time);
+}
+
+WallTime ArrivalEstimator::revise_arrival_time(const InboundMessage& message) const {
+  const SendingTime sending_time = parse_sending_time(message);
+  if (!sending_time.is_valid() || get_reference_offset() == Duration::min()) {
+    return message.arrival_time;
+  }
+  const WallTime undelayed_time = sending_time.time - get_reference_offset();
+  return is_delayed(message.arrival_time, undelayed_time, sending_time.resolution)
+             ? undelayed_time - sending_time.resolution
+             : message.arrival_time;
+}
+
+void ArrivalEstimator::detect_offset_change(const SendingTime& sending_time,
+                                            const SocketRead& read) {
+  const bool is_first = get_reference_offset() == Duration::min();
+  const Duration delay =
+      (is_first ? Duration{} : get_reference_offset()) - (sending_time.time - read.receive_time);
+  const bool has_changed =
+      std::chrono::abs(delay) >= kMinOffsetChange + 2 * sending_time.resolution;
+  if (has_changed) {
+    uncertainty_deadline_ = read.time + kBacklogTimeout;
+  }
+  last_delay_ = has_changed && !is_first ? std::max(delay, Duration{}) : Duration{};
+  if (read.time < backlog_deadline_) {  // Only SendingTime dates the messages of a backlog.
+    last_delay_ = std::max<Duration>(last_delay_, 2 * sending_time.resolution);
+  }
 }
 
 SendingTime ArrivalEstimator::parse_sending_time(const InboundMessage& message) const {
@@ -85,12 +124,10 @@ WallTime ArrivalEstimator::subtract_network_delay(WallTime time, const SendingTi
     }
   }
   window_clock_offset_ = std::max(window_clock_offset_, sending_time.time - receive_time);
-  const WallTime undelayed_time =
-      sending_time.time - std::max(window_clock_offset_, previous_window_clock_offset_);
-  // It is accurate to `resolution`. Only a clearly delayed message gets the lower bound.
+  const WallTime undelayed_time = sending_time.time - get_reference_offset();
   const Duration resolution = sending_time.resolution;
-  const bool is_delayed = time - undelayed_time >= 2 * resolution;
-  const WallTime bound = is_delayed ? undelayed_time - resolution : undelayed_time + resolution;
+  const WallTime bound = is_delayed(time, undelayed_time, resolution) ? undelayed_time - resolution
+                                                                      : undelayed_time + resolution;
   return std::min(time, std::max(last_arrival_time_, bound));
 }
 

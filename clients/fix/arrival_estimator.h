@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -24,6 +25,9 @@ struct SocketRead {
 /// The kernel's timestamp is exact for the last message of a read, except in a backlog. Any other
 /// message is dated from such a one by the difference of their SendingTimes. A message that took
 /// longer than the fastest recent one is dated earlier by the difference.
+///
+/// Timestamps alone cannot separate a delay from a step of the client's clock, or from the offset
+/// of its first message. Around either, messages also get a `min_sending_time`. See ClockProbe.
 class ArrivalEstimator {
  public:
   /// A full read shows a backlog if the socket has not been found empty for this long.
@@ -33,19 +37,36 @@ class ArrivalEstimator {
   /// A network delay that all messages have for this long counts as a change of the clock offset.
   static constexpr Duration kOffsetWindow = 1min;
 
+  /// A smaller change of the offset, beyond the resolution of SendingTime, leaves it certain.
+  static constexpr Duration kMinOffsetChange = 250ms;
+  /// A Logon's SendingTime and its client's clock may each be 2 min from the adapter's clock.
+  static constexpr Duration kMaxLogonDelay = 4min;
+
   explicit ArrivalEstimator(ClockReading connect_time)
-      : empty_time_{connect_time}, last_drain_time_{connect_time.monotonic} {}
+      : empty_time_{connect_time},
+        last_drain_time_{connect_time.monotonic},
+        min_sending_time_{connect_time.wall - kMaxLogonDelay} {}
 
   /// The socket had no unread input at some time after `now`.
   void on_socket_empty(ClockReading now);
-  /// Sets `arrival_time`, `min_receive_time` and `read_time` of the messages that `read` completed.
+  /// Sets every time of the messages that `read` completed.
   void set_arrival_times(const SocketRead& read, std::span<InboundMessage> messages);
+  /// Returns the `arrival_time` of `message`, less any delay that later messages have revealed.
+  [[nodiscard]] WallTime revise_arrival_time(const InboundMessage& message) const;
+  /// Returns how much too early the last message may be dated, after an offset change or a backlog.
+  [[nodiscard]] Duration get_last_delay() const { return last_delay_; }
 
  private:
   [[nodiscard]] SendingTime parse_sending_time(const InboundMessage& message) const;
   /// Records the message's clock offset, and returns `time` less the delay that this offset shows.
   WallTime subtract_network_delay(WallTime time, const SendingTime& sending_time,
                                   WallTime receive_time);
+  /// Must precede subtract_network_delay, which records the message's clock offset.
+  void detect_offset_change(const SendingTime& sending_time, const SocketRead& read);
+  /// Returns Duration::min() before the first valid SendingTime.
+  [[nodiscard]] Duration get_reference_offset() const {
+    return std::max(window_clock_offset_, previous_window_clock_offset_);
+  }
   void advance_offset_window(MonotonicTime read_time);
 
   ClockReading empty_time_;        // All input from before this has been read.
@@ -59,6 +80,9 @@ class ArrivalEstimator {
   std::optional<MonotonicTime> window_deadline_;
   WallTime last_sending_time_;
   WallTime last_arrival_time_;
+  WallTime min_sending_time_;           // The last arrival time for which the offset was certain.
+  MonotonicTime uncertainty_deadline_;  // The offset is uncertain until this.
+  Duration last_delay_{};
   bool has_fractions_ = false;  // Some SendingTime was not a whole second.
 };
 

@@ -49,6 +49,7 @@ void Connection::on_data(Bytes bytes, SocketRead read) {
   for (InboundMessage& message : messages) {
     // The kernel rounds the time of the handshake, which may stand for the start of the day.
     message.arrival_time = std::max(message.arrival_time, connect_time_);
+    clock_probe_.on_message(message);
     if (++received_message_count_ == 2) {  // A disconnect may prevent its processing.
       is_logon_refused_ = is_sequence_number_refusal(message.text);
     }
@@ -158,6 +159,7 @@ void Connection::on_adapter_pause() {
   refusal_wait_start_time_ = context_.now.monotonic;
   recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   timer_start_time_ = recovery_deadline_;
+  clock_probe_.restart_timeout(context_.now.monotonic);
 }
 
 /// Requests keep their order, so a cancel also ends the wait of those before it.
@@ -172,6 +174,34 @@ bool Connection::must_hold_requests() const {
   }
   return has_outstanding_reports(tracker) && !input_.has_cancel() &&
          (context_.now.monotonic < backlog_deadline_ || output_.size() >= kReportPauseSize);
+}
+
+/// Returns whether the first message is dated today, but may be a request of the previous day.
+bool Connection::is_request_day_uncertain() const {
+  const InboundMessage& message = input_.get_first_message();
+  const WallTime start_time = session_->get_day_start_time();
+  return message.min_sending_time < start_time && message.arrival_time >= start_time &&
+         is_day_bound_request(message.text);
+}
+
+bool Connection::must_await_clock_probe() const {
+  return session_->get_tracker().is_current() && is_request_day_uncertain() &&
+         !clock_probe_.has_finished(session_->get_day_start_time(), context_.now.monotonic);
+}
+
+/// It is also due if the client's next request would be dated before the start of day.
+void Connection::send_due_clock_probe(SessionEngine& engine) {
+  const WallTime start_time = session_->get_day_start_time();
+  if (is_closed() || !session_->get_tracker().is_current() ||
+      clock_probe_.has_started(start_time)) {
+    return;
+  }
+  const Duration delay = arrival_estimator_.get_last_delay();
+  const bool may_seem_stale =
+      delay > 0s && std::max(context_.now.wall - delay, connect_time_) < start_time;
+  if (may_seem_stale || (!input_.is_empty() && is_request_day_uncertain())) {
+    engine.send_message(clock_probe_.start_probe(start_time, read_clocks()));
+  }
 }
 
 /// After the state was lost or replaced by an old copy, the client answers the adapter's Logon with
@@ -214,17 +244,22 @@ void Connection::process_input(SessionEngine& engine) {
   }
   const auto can_process = [&] {
     return !is_closed() && !input_.is_empty() && output_.size() < kRequestPauseSize &&
-           !engine.is_resending() &&
+           !engine.is_resending() && !must_await_clock_probe() &&
            (!must_hold_requests() || is_session_message(input_.get_first_message().text));
   };
   for (int count = 0; count < kMaxMessagesPerPoll && can_process(); ++count) {
     update_logon_acceptance(engine);
+    if (is_request_day_uncertain()) {
+      input_.set_first_arrival_time(
+          arrival_estimator_.revise_arrival_time(input_.get_first_message()));
+    }
     input_.process_message(engine);
   }
   if (!engine.is_logged_on()) {
     close("the Logon was rejected by the session layer");
     return;
   }
+  send_due_clock_probe(engine);
   run_timers(engine, /*is_holding=*/!input_.is_empty() && !can_process());
   has_pending_work_ = can_process() || tracker.has_mass_cancel() || must_unblock_recovery() ||
                       (can_report() && (engine.is_resending() || session_->has_pending_work()));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fix/arrival_estimator.h"
+#include "fix/clock_probe.h"
 #include "fix/input_queue.h"
 #include "fix/message_framer.h"
 #include "fix/session.h"
@@ -70,11 +71,15 @@ class Connection {
   void run_timers(SessionEngine& engine, bool is_holding);
   void drain_cancels();
   [[nodiscard]] bool must_hold_requests() const;
+  [[nodiscard]] bool is_request_day_uncertain() const;
+  [[nodiscard]] bool must_await_clock_probe() const;
+  void send_due_clock_probe(SessionEngine& engine);
 
   AdapterContext& context_;
   std::uint32_t address_;
   WallTime connect_time_;
   ArrivalEstimator arrival_estimator_;
+  ClockProbe clock_probe_;
   MessageFramer framer_;
   InputQueue input_;
   std::string output_;

@@ -52,6 +52,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
   [[nodiscard]] bool is_ready() const { return tracker_.is_ready(); }
   [[nodiscard]] const OrderTracker& get_tracker() const { return tracker_; }
+  [[nodiscard]] WallTime get_day_start_time() const { return store_.get_day_start_time(); }
   [[nodiscard]] int get_next_inbound_number() { return store_.get_sequence_numbers().next_inbound; }
   [[nodiscard]] bool has_pending_work() const {
     return is_repeating_reports_ || tracker_.has_pending_work() || store_.may_have_expired_rows();

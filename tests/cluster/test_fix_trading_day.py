@@ -12,7 +12,7 @@ import pytest
 
 from kestrel_client import SystemEvent, parse_price
 from support.cluster import kill_nodes
-from support.fix import (Adapter, RawConnection, format_time, log_on, make_cancel,
+from support.fix import (Adapter, RawConnection, check_fields, format_time, log_on, make_cancel,
                          make_mass_cancel, make_order, make_status_request, pause_adapter, roll_day,
                          sell_single_shares)
 from support.risk_desk import RiskDesk
@@ -77,6 +77,42 @@ def wait_for_open_market(connection, allowed_reasons=("market_closed",)):
         connection.send_message(make_order(client_order_id))
         report = connection.skip_to_message(ClOrdID=client_order_id)
         assert report["ExecType"] == "0" or report["Text"].startswith(allowed_reasons), report
+        return report["ExecType"] == "0"
+
+    wait_until(try_order)
+
+
+def add_sending_time(fields, clock_offset):
+    return fields | dict(SendingTime=format_precise_time(clock_offset))
+
+
+def answer_test_request(connection, request, clock_offset):
+    connection.send_message(
+        add_sending_time(dict(MsgType=0, TestReqID=request["TestReqID"]), clock_offset))
+
+
+def receive_report(connection, clock_offset):
+    """Return the next ExecutionReport, and answer each TestRequest before it."""
+    while (message := connection.receive_message())["MsgType"] != "8":
+        if message["MsgType"] == "1":
+            answer_test_request(connection, message, clock_offset)
+    return message
+
+
+def log_on_with_clock_offset(fix_adapter, clock_offset):
+    connection = RawConnection(fix_adapter).send_logon(**add_sending_time({}, clock_offset))
+    connection.send_message(add_sending_time(make_status_request("unused"), clock_offset))
+    assert receive_report(connection, clock_offset)["ExecType"] == "I"
+    return connection
+
+
+def wait_for_accepted_order(connection, clock_offset):
+    """Unlike wait_for_open_market, answer each TestRequest."""
+    def try_order():
+        connection.send_message(
+            add_sending_time(make_order(f"order{connection.next_number}"), clock_offset))
+        report = receive_report(connection, clock_offset)
+        assert report["ExecType"] == "0" or report["Text"] == "market_closed", report
         return report["ExecType"] == "0"
 
     wait_until(try_order)
@@ -245,7 +281,70 @@ def test_order_that_waits_in_the_network_does_not_enter_the_next_day(fix_adapter
     connection.expect_message(ExecType="C")
     time.sleep(0.2)  # Until the adapter has read the start of day, the gateway rejects any order.
     connection.socket.sendall(delayed_data)
-    connection.expect_message(ExecType=8, ClOrdID="before_roll")
+    check_fields(connection.skip_to_message(MsgType=8), dict(ExecType=8, ClOrdID="before_roll"))
+
+
+@pytest.mark.parametrize("step_seconds", [3, 30])  # Below and above the delay.
+def test_forward_clock_step_does_not_hide_a_wait_in_the_network(fix_adapter, cluster, step_seconds):
+    observer = open_session(cluster, 2)
+    connection = log_on_with_clock_offset(fix_adapter, -step_seconds)
+    delayed_data = connection.encode_message(add_sending_time(make_order("before_roll"), 0))
+    time.sleep(1)  # The delay of the answer to a TestRequest counts as clock offset.
+    roll_day(cluster, observer)
+    time.sleep(3)
+    connection.socket.sendall(delayed_data)
+    check_fields(receive_report(connection, 0), dict(ClOrdID="before_roll", OrdRejReason=8))
+    wait_for_accepted_order(connection, 0)
+
+
+@pytest.mark.parametrize("clock_offset", [-30, 0, 30])
+def test_order_that_waits_with_its_logon_does_not_enter_the_next_day(fix_adapter, cluster,
+                                                                     clock_offset):
+    encoder = RawConnection(fix_adapter)
+    logon = dict(MsgType="A", EncryptMethod=0, HeartBtInt=300, Username=encoder.username,
+                 Password=encoder.password)
+    delayed_data = b"".join(encoder.encode_message(add_sending_time(fields, clock_offset))
+                            for fields in [logon, make_order("before_roll")])
+    time.sleep(1)  # The delay of the answer to a TestRequest counts as clock offset.
+    roll_day(cluster, open_session(cluster, 2))
+    connection = RawConnection(fix_adapter, encoder.next_number)  # As a tunnel that resumes.
+    connection.socket.sendall(delayed_data)
+    check_fields(receive_report(connection, clock_offset),
+                 dict(ClOrdID="before_roll", OrdRejReason=8))
+    wait_for_accepted_order(connection, clock_offset)
+
+
+@pytest.mark.parametrize("clock_offset", [-30, 30])
+def test_clock_offset_does_not_make_an_order_behind_the_logon_stale(fix_adapter, cluster,
+                                                                    clock_offset):
+    roll_day(cluster, open_session(cluster, 2))
+    connection = RawConnection(fix_adapter).send_logon(**add_sending_time({}, clock_offset))
+    wait_for_accepted_order(connection, clock_offset)
+
+
+def test_clock_that_was_set_back_does_not_make_the_next_day_stale(fix_adapter, cluster):
+    step_seconds = 5
+    observer = open_session(cluster, 2)
+    connection = log_on_with_clock_offset(fix_adapter, 0)
+    time.sleep(step_seconds)  # SendingTime does not decrease, so the step looks like a delay.
+    connection.send_message(add_sending_time(dict(MsgType=0), -step_seconds))
+    roll_day(cluster, observer)
+    answer_test_request(connection, connection.skip_to_message(MsgType=1), -step_seconds)
+    wait_for_accepted_order(connection, -step_seconds)
+
+
+def test_backlog_with_whole_seconds_does_not_make_the_next_day_stale(fix_adapter, cluster):
+    observer = open_session(cluster, 2)
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    with pause_adapter(fix_adapter):
+        connection.socket.sendall(
+            b"".join(connection.encode_message(dict(MsgType=0)) for _ in range(300)))
+        time.sleep(0.2)  # Above kMinBacklogAge.
+    roll_day(cluster, observer)
+    request = connection.skip_to_message(MsgType=1)
+    connection.send_message(dict(MsgType=0, TestReqID=request["TestReqID"]))
+    wait_for_open_market(connection)
 
 
 def test_backlog_since_the_logon_does_not_make_the_next_day_stale(fix_adapter, cluster):

@@ -179,6 +179,13 @@ bool may_reduce_orders(const std::string& text) {
          find_message_type(text) == message_type::kOrderCancelReplaceRequest;
 }
 
+bool is_day_bound_request(const std::string& text) {
+  const std::string type = find_message_type(text);
+  return type == message_type::kNewOrderSingle ||
+         type == message_type::kOrderCancelReplaceRequest ||
+         type == message_type::kOrderMassCancelRequest;
+}
+
 bool is_logout_message(const std::string& text) {
   return find_message_type(text) == FIX::MsgType_Logout;
 }

@@ -108,6 +108,9 @@ struct InboundMessage {
   bool is_truncated = false;  // It exceeds kMaxMessageSize, and `text` is only its start.
   bool is_answered = false;   // It is a TestRequest that was answered while it was held.
   std::chrono::system_clock::time_point arrival_time;  // See ArrivalEstimator.
+  // Replaces arrival_time as a lower bound if the client's clock offset is uncertain.
+  std::chrono::system_clock::time_point min_sending_time =
+      std::chrono::system_clock::time_point::max();
   // It reached the socket between these times.
   std::chrono::steady_clock::time_point min_receive_time;
   std::chrono::steady_clock::time_point read_time;
@@ -137,6 +140,9 @@ bool is_cancel_message(const std::string& text);
 /// Also true for a replace: only the stored order shows whether that is a size reduction.
 bool may_reduce_orders(const std::string& text);
 
+/// Returns whether `text` is an order, a replace or a mass cancel, which a day roll makes stale.
+bool is_day_bound_request(const std::string& text);
+
 bool is_logout_message(const std::string& text);
 
 /// Returns whether `tag` belongs to neither the standard header nor the trailer.
@@ -149,6 +155,7 @@ Message reverse_route(const Message& request);
 std::string describe_tag(Tag tag);
 
 namespace message_type {
+constexpr const char* kTestRequest = "1";
 constexpr const char* kExecutionReport = "8";
 constexpr const char* kOrderCancelReject = "9";
 constexpr const char* kLogon = "A";

@@ -32,6 +32,7 @@ class ArrivalEstimatorTest : public testing::TestWithParam<int> {
     read.time = make_time(receive_time_ms).monotonic;
     read.receive_time = make_time(receive_time_ms).wall;
     estimator_.set_arrival_times(read, messages);
+    last_message_ = messages.back();
     std::vector<std::int64_t> times(messages.size());
     std::ranges::transform(messages, times.begin(), [](const InboundMessage& message) {
       return (message.arrival_time - make_time(0).wall) / 1ms;
@@ -39,6 +40,13 @@ class ArrivalEstimatorTest : public testing::TestWithParam<int> {
     return times;
   }
 
+  /// Also outlasts the uncertainty of the first message's offset.
+  void establish_offset(int step_ms) {
+    read_messages({step_ms - 9990}, -9990);
+    read_messages({step_ms + 10}, 10);
+  }
+
+  InboundMessage last_message_;
   std::size_t timestamp_size_ = std::string::npos;
   ArrivalEstimator estimator_{make_time(0)};
 };
@@ -149,6 +157,44 @@ TEST_P(ArrivalEstimatorTest, SendingTimesACenturyApartDoNotOverflowTheOffset) {
     estimator_.set_arrival_times({.time = now.monotonic, .receive_time = now.wall}, messages);
     EXPECT_THAT(read_messages({time_ms + 500}, time_ms + 500), ElementsAre(time_ms + 500));
   }
+}
+
+TEST_P(ArrivalEstimatorTest, LaterMessageRevealsTheDelayBehindAForwardStep) {
+  establish_offset(-1500);
+  read_messages({100}, 5000);
+  const InboundMessage order = last_message_;
+  EXPECT_EQ(order.min_sending_time, make_time(10).wall);
+  read_messages({5010}, 5010);
+  EXPECT_EQ(estimator_.revise_arrival_time(order), make_time(99).wall);
+}
+
+TEST_P(ArrivalEstimatorTest, LaterMessageRevealsTheDelayOfTheFirst) {
+  read_messages({100}, 5000);
+  const InboundMessage order = last_message_;
+  EXPECT_LT(order.min_sending_time, make_time(100).wall);
+  read_messages({5010}, 5010);
+  EXPECT_EQ(estimator_.revise_arrival_time(order), make_time(99).wall);
+}
+
+TEST_P(ArrivalEstimatorTest, JitterLeavesTheOffsetCertain) {
+  establish_offset(0);
+  read_messages({1000}, 1200);
+  EXPECT_EQ(last_message_.min_sending_time, WallTime::max());
+  EXPECT_EQ(estimator_.get_last_delay(), 0s);
+}
+
+/// Expected to fail: forward-clock-step in journal/bugs.
+TEST_P(ArrivalEstimatorTest, KnownBugForwardStepThatEqualsTheDelayIsDetected) {
+  establish_offset(-4900);
+  read_messages({100}, 5000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(last_message_.min_sending_time < make_time(100).wall),
+                          "min_sending_time");
+}
+
+/// Expected to fail: backlogs-1 in journal/bugs.
+TEST_P(ArrivalEstimatorTest, KnownBugFirstMessageAfterABackwardStepIsNotDelayed) {
+  establish_offset(4000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(read_messages({9000}, 9000), ElementsAre(9000)), "{ 4999 }");
 }
 
 /// Expected to fail: backlogs-4 in journal/bugs.
