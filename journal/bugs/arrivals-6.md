@@ -1,21 +1,26 @@
 # arrivals-6: a client's own finished login gets its next one closed
 
-Status: open. 22a83c2 does not have it. The client can log in again.
+Status: partly fixed. The login is still closed if it follows the previous grant by less than the delay of the
+sequencer's reply, or if a sequencer leader change leaves too little of that grant's age. It is also closed if its
+connection is older than that grant, because it may have arrived first. The client can log in again.
 
 Found by: a model tester.
 
 Symptom: During a gateway's pause, a client logs in elsewhere, disconnects, and sends Login and Enter to the paused
-gateway. That closes the session: 34 of 13,436 logins under a load with pauses. If the previous session was
-still open, it ends too.
+gateway. That closed the session: 34 of 13,436 logins under a load with pauses. If the previous session was
+still open, it ended too. 22a83c2 does not close it.
 
 Cause: `check_overtaken_login` compares the previous grant with the gateway's stream position at the pause's start. The
-reply has that grant's age only if it is below 100 ms.
+reply had that grant's age only if it was below 100 ms.
 
-Fix: None. Reporting that age up to a minute was undone: a leader change overstates it, which let a dead order go live
-([departures-5](departures-5.md)).
+Fix: The reply has that age again, less 0.1% for clock drift. Since [renewals-1](renewals-1.md) no leader change
+overstates it, and the gateway measures the wait from the earliest possible arrival to the reply. So a wait within the
+age proves that the grant preceded the login. The time before a gateway's first poll now counts as a pause, or a later
+heartbeat would have dated a login too late there. The remainder needs an upper bound of the grant's time on the
+gateway's clock, and the reply's arrival is the only one.
 
-Test: `test_own_previous_login_does_not_close_the_next`,
-`LoginTest.KnownBugLoginThatPrecededAWaitingOneLeavesItsOrdersValid` and
-`KnownBugLateReplyKeepsTheOrdersBehindAClientsNextLogin`, as expected failures.
+Test: `test_own_previous_login_does_not_close_the_next`, `LoginTest.LoginThatPrecededAWaitingOneLeavesItsOrdersValid`
+and `AppliedPositionsTest.TimeBeforeTheFirstSampleIsAPause` fail without the fix.
+`LoginTest.KnownBugLateReplyKeepsTheOrdersBehindAClientsNextLogin` shows the remainder.
 
-Cost: None.
+Cost: The flag `uses_grant_age`, in a byte that released logs have as 0.

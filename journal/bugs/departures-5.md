@@ -10,9 +10,8 @@ sequencer backup on a slow link became the leader, and the order was then accept
 Cause: The reply had the previous grant's age in log time. A new leader advances that time by its round trip, which
 overstated the age, so `check_overtaken_login` passed.
 
-Fix: The reply has an age only within 100 ms of log time again. Whether a jump of 50 to 100 ms can affect that case is
-untested.
+Fix: 0.3.0 reports an age only within 100 ms of log time. [renewals-1](renewals-1.md) removed the cause.
 
 Test: `SequencerTest.LogTimeJumpIsNotReportedAsGrantAge` fails without the fix.
 
-Cost: arrivals-6 is open again.
+Cost: 0.3.0 has arrivals-6.

@@ -13,7 +13,7 @@ declare the order dead.
 
 Fix: None. A gateway cannot tell a close from a half-close before it writes, and a half-closed client can resume.
 Ignoring that grant could revive a dead order. Undoing the fix of closes-4 would drop cancels without any fault, which
-is worse.
+is worse. The grant's age ([arrivals-6](arrivals-6.md)) does not help: that grant does follow the second login's arrival.
 
 Test: `test_logout_of_a_closed_connection_does_not_close_the_next_login`, as an expected failure.
 

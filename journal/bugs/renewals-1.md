@@ -1,18 +1,24 @@
-# renewals-1: a sequencer's leader change revives an order that an end marker declared dead
+# renewals-1: a sequencer's leader change revived an order that an end marker declared dead
 
-Status: open. 22a83c2 has it too. It is what remains of [departures-5](departures-5.md).
+Status: fixed. It was what remained of [departures-5](departures-5.md). The earlier login can still take the account,
+without its orders ([grants-6](grants-6.md)).
 
 Found by: a model tester of the login fixes.
 
-Symptom: Two logins wait at two paused gateways, the earlier one with an order. The sequencer's backups are 53 ms from
-their leader, which crashes between the two grants. The order goes live after the later login's end marker has omitted
-it.
+Symptom: Two logins waited at two paused gateways, the earlier one with an order. The sequencer's backups were 53 ms from
+their leader, which crashed between the two grants. The order went live after the later login's end marker had omitted
+it. With three waiting logins, a restart of the whole group did the same.
 
-Cause: The new leader advances the log time by more than has passed. `LastLogins` then dates the earlier login after the
-later one, and overstates `conflict_age_ms`.
+Cause: The new leader advances the log time by more than has passed, which overstated `conflict_age_ms`.
 
-Fix: None was tried. The sequencer could report no age for a grant of an earlier view.
+Fix: A view's first entry ends each account's window of concurrent grants, and removes the gap since the previous entry
+from the age of its last grant. An age is thus a sum of intervals, each on one leader's clock. Only ending the window was
+rejected: the next window reports the age of the grant before it.
 
-Test: `test_omitted_order_stays_dead_across_a_sequencer_leader_change`, as an expected failure.
+Test: `test_omitted_order_stays_dead_across_a_sequencer_leader_change` and
+`LoginTest.EndMarkerBeforeASequencerRestartKeepsItsOrdersDead` fail without the fix. `LoginAgeTest` checks the ages.
 
-Cost: None.
+Cost: The rule starts at `RuleVersion::kViewGaps`, so `replica.state` has version 4 and the protocol between nodes
+version 5. If two logins wait through a leader
+change, the later one has an order behind it, and the account's previous login was among the old leader's last entries,
+both sessions end, where [grants-4](grants-4.md) kept the later. The closed client can log in again.

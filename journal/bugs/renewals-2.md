@@ -1,16 +1,17 @@
-# renewals-2: `IFEPOCH` with the epoch of a kill is rejected at the same gateway
+# renewals-2: `IFEPOCH` with the epoch of a kill was rejected at the same gateway
 
-Status: open. It is what remains of [departures-4](departures-4.md).
+Status: fixed. It was what remained of [departures-4](departures-4.md).
 
 Found by: a model tester of the login fixes.
 
-Symptom: A client reads its Epoch during a kill and disconnects. `IFEPOCH` with it gets Login Rejected `S` at that
-gateway, and succeeds at another.
+Symptom: A client read its Epoch during a kill and disconnected. `IFEPOCH` with it got Login Rejected `S` at that
+gateway, and succeeded at another.
 
-Cause: The query reports the kill's epoch, and the gateway compares with its session's.
+Cause: The query reports the kill's epoch, and the gateway compared with its session's.
 
-Fix: None was tried.
+Fix: The gateway accepts every epoch through that of the ledger, which the query reports.
 
-Test: `test_conditional_login_accepts_the_epoch_of_a_kill`, as an expected failure.
+Test: `test_conditional_login_accepts_the_epoch_of_a_kill` and
+`LoginOrderTest.ConditionalLoginAcceptsTheEpochOfAKillButNoLaterOne` fail without the fix.
 
 Cost: None.

@@ -114,6 +114,10 @@ void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
     state_machine.get_application().on_log_time_skipped(cursor.context.skipped_milliseconds);
   }
   if (cursor.context.history_id != previous.context.history_id) {
+    if (cursor.context.rule_version >= RuleVersion::kViewGaps) {
+      state_machine.get_application().on_view_started(cursor.get_time().log -
+                                                      previous.get_time().log);
+    }
     state_machine.on_history_started(cursor.context.history_id);
   }
 }

@@ -19,8 +19,9 @@ inline constexpr CommandTag kFirstReservedTag = 0xFF00;
 enum class RuleVersion : std::uint8_t {
   kInitial,
   kEntryStamps,  // An engine's output for a gateway starts with an EntryStamp.
+  kViewGaps,     // A view's first entry calls Application::on_view_started.
 };
-inline constexpr RuleVersion kCurrentRuleVersion = RuleVersion::kEntryStamps;
+inline constexpr RuleVersion kCurrentRuleVersion = RuleVersion::kViewGaps;
 
 struct Command {
   CommandTag tag = 0;
@@ -41,6 +42,9 @@ class Application {
   /// The log time has jumped by `milliseconds`, modulo 2^32, more than the time that passed. Every
   /// replica gets this call at the same entry.
   virtual void on_log_time_skipped(std::uint32_t /*milliseconds*/) {}
+  /// A view's first entry is `log_time_gap` after the previous entry. The two times are from
+  /// different clocks, so any part of the gap may not have passed.
+  virtual void on_view_started(Duration /*log_time_gap*/) {}
 
   /// Returns whether only the responder's output matters. A leader that does not respond then
   /// applies commands when it is idle, and otherwise as soon as they are committed.

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kSectionMarker = UINT64_MAX;  // No count has this value.
 constexpr Duration kMaxTransitDuration = 1min;
+constexpr int kDriftDivisor = 1000;  // NTP slews each clock by at most 500 ppm.
 
 // It assumes a transit time of zero, so it depends on no wall clock.
 LogTime get_max_arrival_time(const LoginAcquireRequest& request, EntryTime time) {
@@ -58,13 +59,16 @@ void LastLogins::add_login(GatewayId gateway_id, const LoginAcquireRequest& requ
                            Sequence sequence, AcquireReply& reply) {
   Entry& entry = entries_[request.acquire.account_id];
   reply.previous_sequence = entry.sequence;
-  if (entry.window_start_time < time.log - kLateGrantDelay) {
-    // No age is reported: a leader change can advance the log time by more than has passed.
+  const bool is_new_window = entry.window_start_time < time.log - kLateGrantDelay;
+  if (is_new_window) {
     entry.window_start_time = time.log;
     entry.conflict_time = entry.grant_time;
-  } else {
-    reply.conflict_age_ms = static_cast<std::uint16_t>(
-        std::clamp<std::int64_t>((time.log - entry.conflict_time) / 1ms, 0, UINT16_MAX));
+  }
+  if (entry.conflict_time != LogTime::min() && (!is_new_window || request.acquire.uses_grant_age)) {
+    const Duration age = time.log - entry.conflict_time;
+    const Duration drift = request.acquire.uses_grant_age ? age / kDriftDivisor : Duration{};
+    reply.conflict_age_ms =
+        static_cast<std::uint16_t>(std::clamp<std::int64_t>((age - drift) / 1ms, 0, UINT16_MAX));
   }
   const LogTime arrival_time = estimate_arrival_time(request, time);
   entry.arrival_time = std::max(entry.arrival_time, arrival_time);
@@ -84,6 +88,16 @@ void LastLogins::on_log_time_skipped(Duration duration) {
   for (auto& [account_id, entry] : entries_) {
     entry.arrival_time += duration;
     entry.unconditional_arrival_time += duration;
+  }
+}
+
+// The time between two views is unknown, so their grants are never concurrent.
+void LastLogins::on_view_started(Duration log_time_gap) {
+  for (auto& [account_id, entry] : entries_) {
+    entry.window_start_time = LogTime::min();
+    if (entry.grant_time != LogTime::min()) {
+      entry.grant_time += log_time_gap;
+    }
   }
 }
 

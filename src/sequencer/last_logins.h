@@ -24,6 +24,8 @@ class LastLogins {
 
   /// The log time has jumped by `duration` more than the wall clocks show to have passed.
   void on_log_time_skipped(Duration duration);
+  /// Excludes `log_time_gap` from the ages of the recorded grants, so that none is overstated.
+  void on_view_started(Duration log_time_gap);
 
   /// A count must follow it in the checkpoint.
   void save_state(CheckpointWriter& checkpoint) const;
@@ -38,7 +40,7 @@ class LastLogins {
     LogTime window_start_time = LogTime::min();
     /// No login arrived later, and none that precedes the window was granted later.
     LogTime conflict_time = LogTime::min();
-    // Of the newest grant to a login that was not abandoned.
+    // Of the newest grant to a login that was not abandoned. Each later view adds its gap.
     LogTime grant_time = LogTime::min();
     Sequence sequence{};
     GatewayId gateway_id = kNoGateway;  // Of the newest grant to any login.

@@ -26,6 +26,9 @@ class Sequencer final : public Service {
   void on_log_time_skipped(std::uint32_t milliseconds) override {
     last_logins_.on_log_time_skipped(milliseconds * 1ms);
   }
+  void on_view_started(Duration log_time_gap) override {
+    last_logins_.on_view_started(log_time_gap);
+  }
   void on_channel_closed(NodeId peer) override { admin_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override;
   void load_state(Bytes& checkpoint) override;

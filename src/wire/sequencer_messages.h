@@ -59,7 +59,8 @@ struct AcquireRequest {
   Flag is_sessionless = false;  // For a withdrawal.
   /// Selects the rules of version 0.3.0 for a login. The logs of earlier releases have false.
   Flag uses_v3_rules = false;
-  std::uint8_t padding = 0;
+  /// Every grant to a login has a `conflict_age_ms`. The logs of 0.3.0 and earlier have false.
+  Flag uses_grant_age = false;
   AccountId account_id{};
   Epoch expected_epoch{};  // If non-zero, grant only if no later session has the account.
   std::uint64_t tag = 0;   // Echoed.

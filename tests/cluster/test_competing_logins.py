@@ -12,7 +12,7 @@ from kestrel_client.messages import (
 )
 from kestrel_client.values import RejectReason
 
-from support.cluster import run_kestrel
+from support.cluster import kill_nodes, run_kestrel
 from support.session import PRICE, RawSession, get_credentials, open_session, send_login
 from support.waiting import sleep_until, wait_until
 
@@ -30,6 +30,12 @@ def send_cancel_and_logout(cluster, order_id):
 def wait_for_close(session):
     while session.receive_packet():
         pass
+
+
+def wait_for_close_without_ack(session):
+    while packet := session.receive_packet():
+        if packet.packet_type == soup.SEQUENCED_DATA:
+            assert not isinstance(ouch.decode_report(packet.payload), Accepted)
 
 
 def test_order_that_a_resumed_marker_omitted_stays_dead(start_exchange):
@@ -54,9 +60,7 @@ def test_order_that_a_resumed_marker_omitted_stays_dead(start_exchange):
     assert marker.next_order_id == order_id + 1
     sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
     cluster.gateways[1].resume()
-    while packet := trader.receive_packet():
-        if packet.packet_type == soup.SEQUENCED_DATA:
-            assert not isinstance(ouch.decode_report(packet.payload), Accepted)
+    wait_for_close_without_ack(trader)
 
 
 @pytest.mark.xfail(reason="departures-6: a closed connection counts as resumable", strict=False)
@@ -177,7 +181,6 @@ def test_conditional_login_ignores_epochs_without_a_session(start_exchange, comm
     assert session.expect_report(AccountQueryResponse).epoch >= position.sequence_number + 2
 
 
-@pytest.mark.xfail(reason="renewals-2: the gateway compares with its session's epoch", strict=False)
 def test_conditional_login_accepts_the_epoch_of_a_kill(start_exchange):
     def query_epoch():
         session.send_requests(AccountQuery(is_balance_query=True))
@@ -193,7 +196,6 @@ def test_conditional_login_accepts_the_epoch_of_a_kill(start_exchange):
     send_login(cluster, 1, 0, position).expect_login()
 
 
-@pytest.mark.xfail(reason="renewals-1: a leader change advances the log time", strict=False)
 def test_omitted_order_stays_dead_across_a_sequencer_leader_change(start_exchange):
     cluster = start_exchange()
     for account_id in range(1, 6):  # The grants must be at most 100 ms apart in log time.
@@ -221,6 +223,23 @@ def test_omitted_order_stays_dead_across_a_sequencer_leader_change(start_exchang
         leader.send_signal(signal.SIGKILL)
         later.expect_report(AccountQueryResponse)
         cluster.gateways[1].resume()
-        sleep_until(time.monotonic() + 1)
+        wait_for_close_without_ack(earlier)
         assert open_session(cluster, account_id).restated_orders == {}
         cluster.start_nodes()
+
+
+def test_new_generation_replays_a_login_that_yielded_after_a_sequencer_restart(start_exchange):
+    cluster = start_exchange()
+    cluster.gateways[0].pause()
+    earlier = send_login(cluster)
+    sleep_until(time.monotonic() + LOGIN_DELAY_SECONDS)
+    open_session(cluster, 1, 1)
+    for replica in cluster.get_nodes("sequencer"):
+        replica.kill()
+    cluster.gateways[0].resume()
+    cluster.start_nodes()
+    wait_for_close(earlier)
+    open_session(cluster, 2)  # A replay that grants `earlier` contradicts this login's event.
+    kill_nodes(cluster.get_nodes("sequencer"))
+    cluster.run_command("down", "--force")
+    cluster.run_command("new-generation", "--accept-data-loss")

@@ -153,12 +153,11 @@ def test_undated_login_with_an_order_is_closed_and_takes_no_account(start_exchan
     later.expect_report(AccountQueryResponse, next_order_id=1)
 
 
-@pytest.mark.xfail(reason="arrivals-6: the login dates from the start of the pause", strict=False)
 def test_own_previous_login_does_not_close_the_next(start_exchange):
-    cluster = start_exchange()
+    cluster = start_exchange("replication.leader_timeout=2s")  # A leader change reduces the age.
     cluster.gateways[0].pause()
     open_session(cluster, 1, 1).socket.close()
-    sleep_until(time.monotonic() + 0.3)  # The gateway tolerates a delay of 100 ms.
+    sleep_until(time.monotonic() + 2)  # The grant's age must exceed any delay of the next reply.
     session = send_login(cluster)
     session.send_order(1)
     sleep_until(time.monotonic() + 0.2)

@@ -27,6 +27,10 @@ class ReplayedSequencer final : public Service {
   }
   bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
   void resume_command() override { sequencer_.resume_command(); }
+  void on_log_time_skipped(std::uint32_t milliseconds) override {
+    sequencer_.on_log_time_skipped(milliseconds);
+  }
+  void on_view_started(Duration log_time_gap) override { sequencer_.on_view_started(log_time_gap); }
   void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override {
     sequencer_.save_state(checkpoint);

@@ -71,6 +71,13 @@ bool Ownership::is_superseded(const LoginTerms& terms, const Account& owner) con
           (terms.early_request_sequence && owner.get_epoch() != Epoch{}));
 }
 
+// A query reports the ledger's epoch, which is the kill's while the account is killed.
+bool Ownership::is_session_epoch(const Account& account, Epoch epoch) const {
+  const Epoch first_epoch = claims_.at(account.get_id()).first_epoch;
+  return first_epoch != Epoch{} && first_epoch <= epoch &&
+         epoch <= std::max(account.get_epoch(), account.get_ledger().epoch);
+}
+
 void Ownership::release_account(Account& account) {
   if (account.get_state() != AccountState::kMoved) {
     stream_.cancel_ledger_load(account.get_id());
@@ -295,6 +302,7 @@ AcquireRequest Ownership::start_request(AccountId account_id) {
   claim.probe_time = MonotonicTime::max();
   return {.is_sessionless = claim.is_sessionless,
           .uses_v3_rules = true,
+          .uses_grant_age = true,
           .account_id = account_id,
           .expected_epoch = claim.expected_epoch,
           .tag = claim.tag};

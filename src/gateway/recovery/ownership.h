@@ -45,10 +45,9 @@ class Ownership {
   /// Schedules the next question to the sequencer whether a killed account has been reinstated.
   void schedule_kill_probe(const Account& account, bool has_waiting_requests);
 
-  /// Returns whether `epoch` lies between the first and the newest grant of the current `account`.
-  [[nodiscard]] bool is_session_epoch(const Account& account, Epoch epoch) const {
-    return claims_.at(account.get_id()).first_epoch <= epoch && epoch <= account.get_epoch();
-  }
+  /// Returns whether `epoch` lies between the first grant of the current `account` and its newest
+  /// grant or kill.
+  [[nodiscard]] bool is_session_epoch(const Account& account, Epoch epoch) const;
 
   /// The client of `account`, which is not active, has disconnected or logged out.
   void on_client_detached(Account& account);

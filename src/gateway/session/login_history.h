@@ -32,7 +32,8 @@ class AppliedPositions {
     return next == samples_.begin() ? Sequence{} : std::prev(next)->sequence;
   }
 
-  /// Returns the start of the oldest pause of this process that ended after `min_end_time`.
+  /// Returns the start of the oldest pause of this process that ended after `min_end_time`. The
+  /// time before the first sample counts as a pause, because the listener is already open.
   [[nodiscard]] std::optional<MonotonicTime> find_pause_start(MonotonicTime min_end_time,
                                                               MonotonicTime now) const {
     std::optional<MonotonicTime> start_time;
@@ -42,7 +43,7 @@ class AppliedPositions {
       start_time = end_time - sample->time > kMaxSampleInterval ? sample->time : start_time;
       end_time = sample->time;
     }
-    return start_time;
+    return end_time > min_end_time && !samples_.full() ? MonotonicTime::min() : start_time;
   }
 
  private:

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "core/password.h"
+#include "gateway/session/login_history.h"
 #include "io/login_throttle.h"
 #include "unit/gateway/gateway_fixture.h"
 #include "wire/stream_messages.h"
@@ -555,6 +556,23 @@ TEST_P(LoginOrderTest, ConditionalLoginIgnoresARenewalOfItsSession) {
               testing::Contains("closed"));
 }
 
+TEST_P(LoginOrderTest, ConditionalLoginAcceptsTheEpochOfAKillButNoLaterOne) {
+  TestClient client = start_session();
+  change_account(EventType::kAccountKilled, EpochChange{});
+  client.receive_packets(100ms);
+  client.execute_requests(kBalanceQuery);
+  ASSERT_EQ(client.get_last_report<ouch::AccountQueryResponse>().epoch, Epoch{3});
+  soup::LoginRequest request = make_login("TRADER");
+  request.session_name = soup::kConditionalSessionName;
+  request.sequence_number = 4;
+  EXPECT_THAT(connect_client(request, GetParam()).receive_packets(100ms),
+              testing::Contains("closed"));
+  EXPECT_THAT(client.receive_packets(), IsEmpty());
+  request.sequence_number = 3;
+  EXPECT_THAT(connect_client(request, GetParam()).receive_packets(100ms),
+              ElementsAre("login 1", "event S"));
+}
+
 TEST_F(LoginTest, LogoutReportsACancelThatIsStillUnanswered) {
   TestClient client = log_out_during_takeover();
   EXPECT_THAT(client.receive_packets(config.gateway.login_timeout + 100ms),
@@ -827,8 +845,7 @@ TEST_F(LoginTest, LoginWithAnOrderYieldsToALaterLoginWithin100Milliseconds) {
   EXPECT_THAT(later.receive_packets(), IsEmpty());
 }
 
-/// Expected to fail: arrivals-6 in journal/bugs.
-TEST_F(LoginTest, KnownBugLoginThatPrecededAWaitingOneLeavesItsOrdersValid) {
+TEST_F(LoginTest, LoginThatPrecededAWaitingOneLeavesItsOrdersValid) {
   delay_input_from(Role::kSequencer);
   start_session("TRADER", 1).disconnect();
   get_cluster().run_for(50ms);
@@ -836,9 +853,7 @@ TEST_F(LoginTest, KnownBugLoginThatPrecededAWaitingOneLeavesItsOrdersValid) {
   client.send_requests(make_buy(1, 1));
   get_cluster().run_for(200ms);
   get_cluster().set_delay_filter({});
-  const Packets packets = client.receive_packets(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, ElementsAre("login 1", "event S", "accepted 1 1")),
-                          "delayed");
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("login 1", "event S", "accepted 1 1"));
 }
 
 /// Expected to fail: arrivals-6 in journal/bugs.
@@ -852,7 +867,9 @@ TEST_F(LoginTest, KnownBugLateReplyKeepsTheOrdersBehindAClientsNextLogin) {
   get_cluster().run_for(200ms);
   get_cluster().set_delay_filter({});
   const Packets packets = client.receive_packets(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(packets, testing::Contains("accepted 1 1")), "delayed");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(packets, ElementsAre("login 1", "event S", "accepted 1 1")),
+      R"({ "login 1", "event S", "+the account changed while this login was delayed", "closed" })");
 }
 
 /// Expected to fail: arrivals-7 in journal/bugs.
@@ -900,6 +917,26 @@ TEST_F(LoginTest, EndMarkerLongBeforeAGrantKeepsItsOrdersDead) {
   EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
 }
 
+TEST_F(LoginTest, EndMarkerBeforeASequencerRestartKeepsItsOrdersDead) {
+  get_cluster().run_for(1s);
+  const auto log_in_late = [&](Duration age) {
+    TestClient client{get_cluster(), 1};
+    client.get_socket().input_age = age;
+    client.send_login(make_login("TRADER"));
+    EXPECT_THAT(client.receive_packets(20ms), ElementsAre("login 1", "event S"));
+    return client;
+  };
+  // Both logins at gateway 1 arrived before the order, and the first's end marker omits it.
+  ASSERT_THAT(log_in_late(800ms).execute_requests(kRestatedQuery), ElementsAre("next 1"));
+  get_cluster().restart_sequencers(100ms);
+  get_cluster().run_for(1900ms);
+  log_in_late(2700ms);
+  TestClient late = connect_late_client(2500ms);
+  late.send_requests(make_buy(1, 1));
+  EXPECT_THAT(late.receive_packets(100ms), testing::Contains(StartsWith("+the account changed")));
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
+}
+
 TEST_F(LoginTest, DelayedAcquireRequestYieldsToALaterLogin) {
   delay_acquire_requests();
   TestClient earlier = connect_client(make_login("TRADER"));
@@ -920,6 +957,20 @@ TEST_F(LoginTest, TradeDuringAWaitingLoginKeepsItsOrders) {
   get_cluster().run_for(200ms);
   get_cluster().set_delay_filter({});
   EXPECT_THAT(client.receive_packets(100ms), testing::Contains("accepted 2 1"));
+}
+
+// A later heartbeat replaces the timestamp of a login that waits for a gateway's first poll.
+TEST(AppliedPositionsTest, TimeBeforeTheFirstSampleIsAPause) {
+  AppliedPositions positions;
+  MonotonicTime now{1h};
+  EXPECT_EQ(positions.find_pause_start(now - 1s, now), MonotonicTime::min());
+  positions.add_sample({now});
+  EXPECT_EQ(positions.find_pause_start(now - 1s, now), MonotonicTime::min());
+  EXPECT_EQ(positions.find_pause_start(now, now + 1ms), std::nullopt);
+  for (int count = 0; count < 300; ++count) {
+    positions.add_sample({now += 1ms});
+  }
+  EXPECT_EQ(positions.find_pause_start(now - 280ms, now), std::nullopt);
 }
 
 TEST_F(LoginTest, OrderBehindALateLoginStaysDead) {

@@ -54,20 +54,29 @@ void TestCluster::run_for(Duration duration) {
   }
 }
 
-void TestCluster::restart_engines(Duration downtime) {
+template <typename ReplicaNode>
+void TestCluster::restart_replicas(Role role, Duration downtime) {
   for (auto& [node_id, process] : processes_) {
-    if (node_id.role == Role::kEngine) {
+    if (node_id.role == role) {
       process.node.reset();
     }
   }
   run_for(downtime);
   for (auto& [node_id, process] : processes_) {
-    if (node_id.role == Role::kEngine) {
+    if (node_id.role == role) {
       process.context.emplace(NodeContext{node_id, process.context->nonce + 1, config_, genesis_,
                                           process.transport, restarted_metrics_.emplace_back()});
-      process.node = std::make_unique<EngineNode>(*process.context, process.disk);
+      process.node = std::make_unique<ReplicaNode>(*process.context, process.disk);
     }
   }
+}
+
+void TestCluster::restart_engines(Duration downtime) {
+  restart_replicas<EngineNode>(Role::kEngine, downtime);
+}
+
+void TestCluster::restart_sequencers(Duration downtime) {
+  restart_replicas<SequencerNode>(Role::kSequencer, downtime);
 }
 
 void TestCluster::set_delay_filter(DatagramFilter filter) {

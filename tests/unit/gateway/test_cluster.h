@@ -69,6 +69,7 @@ class TestCluster {
   void run_for(Duration duration);
   /// Crashes every engine replica, and starts new processes after `downtime`.
   void restart_engines(Duration downtime);
+  void restart_sequencers(Duration downtime);
   void step_wall_clock(Duration step) { now_.wall += step; }
 
   /// Matching datagrams are lost.
@@ -94,6 +95,8 @@ class TestCluster {
   };
 
   Process& add_process(NodeId node_id);
+  template <typename ReplicaNode>
+  void restart_replicas(Role role, Duration downtime);
   void run_step();
   void route_packet(const Packet& packet);
   void on_admin_datagram(const Datagram& datagram);

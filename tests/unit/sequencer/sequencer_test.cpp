@@ -1,6 +1,7 @@
 #include "sequencer/sequencer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -164,12 +165,57 @@ TEST_F(SequencerTest, RestartKeepsTheLoginOrderAndReportsNoGrantAge) {
   EXPECT_EQ(reply.conflict_age_ms, 0);
 }
 
-// A new leader advances the log time by its round trip, which would overstate that age.
+// The logs of 0.3.0 have neither `uses_grant_age` nor view gaps.
 TEST_F(SequencerTest, LogTimeJumpIsNotReportedAsGrantAge) {
   const LoginAcquireRequest request{.acquire = {.uses_v3_rules = true, .account_id = kAccount}};
   sequencer_->on_messages(kGatewayA, to_bytes(request), {kNow, LogTime{1s}});
   sequencer_->on_messages(kGatewayB, to_bytes(request), {kNow, LogTime{1s + 220ms}});
   EXPECT_EQ(harness_.take_messages<AcquireReply>(kGatewayB).at(0).conflict_age_ms, 0);
+}
+
+class LoginAgeTest : public SequencerTest {
+ protected:
+  AcquireReply send_login(NodeId gateway, Duration log_time, Duration age = {}) {
+    const LoginAcquireRequest request{
+        .age_us = static_cast<std::uint32_t>(age / 1us),
+        .acquire = {.uses_v3_rules = true, .uses_grant_age = true, .account_id = kAccount}};
+    sequencer_->on_messages(gateway, to_bytes(request), {kNow, LogTime{log_time}});
+    return harness_.take_messages<AcquireReply>(gateway).at(0);
+  }
+};
+
+TEST_F(LoginAgeTest, GrantAgeExcludesClockDriftAndViewGaps) {
+  EXPECT_EQ(send_login(kGatewayA, 1s).conflict_age_ms, 0);
+  EXPECT_EQ(send_login(kGatewayB, 3s).conflict_age_ms, 1998);
+  sequencer_->on_view_started(1h);
+  sequencer_->on_view_started(300ms);
+  EXPECT_EQ(send_login(kGatewayA, 1h + 4300ms).conflict_age_ms, 999);
+}
+
+TEST_F(LoginAgeTest, GrantsOfDifferentViewsAreNotConcurrent) {
+  send_login(kGatewayA, 1s, 500ms);
+  sequencer_->on_view_started(60ms);
+  EXPECT_EQ(send_login(kGatewayB, 1070ms, 520ms).conflict_age_ms, 9);
+}
+
+/// Expected to fail: grants-6 in journal/bugs.
+TEST_F(LoginAgeTest, KnownBugEarlierLoginYieldsAfterARestartWithAWallClockAhead) {
+  ASSERT_EQ(send_login(kGatewayA, 1s).status, RequestStatus::kOk);
+  // The outage takes 1 s, and the new leader's wall clock is 2 s ahead.
+  sequencer_->on_log_time_skipped((1h - 3s) / 1ms);
+  sequencer_->on_view_started(1h);
+  const RequestStatus status = send_login(kGatewayB, 1h + 1s, 1500ms).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, RequestStatus::kStaleEpoch), "kStaleEpoch");
+  EXPECT_EQ(status, RequestStatus::kOk);
+}
+
+/// Expected to fail: grants-6 in journal/bugs.
+TEST_F(LoginAgeTest, KnownBugEarlierLoginYieldsAfterALeaderChangeAdvancesTheLogTime) {
+  ASSERT_EQ(send_login(kGatewayA, 1s).status, RequestStatus::kOk);
+  sequencer_->on_view_started(260ms);  // Of which 200 ms pass.
+  const RequestStatus status = send_login(kGatewayB, 1260ms, 220ms).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, RequestStatus::kStaleEpoch), "kStaleEpoch");
+  EXPECT_EQ(status, RequestStatus::kOk);
 }
 
 TEST_F(SequencerTest, OnlyAnotherSessionFailsAConditionalLogin) {
