@@ -4,6 +4,7 @@ import csv
 import hashlib
 import json
 import shutil
+import uuid
 
 from kestrel_client import parse_price, soup
 from kestrel_client.values import RejectReason
@@ -35,7 +36,7 @@ def repeat_actions(cluster, rows):
         path = "/api/v1/" + row["action"].replace(" ", "/")
         wait_until(lambda: admin.send_request("POST", path, json.dumps(body))[0] == 200, path)
         if needs_kill:
-            desk.run_command("account reinstate", row["account_id"])
+            desk.run_command("account reinstate", row["account_id"], "--request-id", uuid.uuid4())
 
 
 def list_lost_actions(cluster, surviving_sequence):
@@ -98,6 +99,15 @@ def test_runbook_repeats_deposits_whose_sum_exceeds_the_maximum_balance(start_ex
     account = RiskDesk(cluster).fetch_json("account show 1")
     assert parse_price(account["balance"]) == BALANCE + parse_price("60000000000000")
     assert not account["killed"]
+
+
+def test_runbook_repeats_actions_whose_dated_ids_are_old(start_exchange, tmp_path):
+    cluster = start_exchange()
+    commands = [f"account {action} --request-id auto-20200101-{uuid.uuid4().hex}"
+                for action in ("withdraw 1 5", "deposit 1 7")]
+    repeat_actions(cluster, roll_back_actions(cluster, commands, tmp_path))
+    account = RiskDesk(cluster).fetch_json("account show 1")
+    assert parse_price(account["balance"]) == BALANCE + parse_price("2")
 
 
 def test_backup_of_an_earlier_generation_is_a_source(start_exchange, tmp_path):

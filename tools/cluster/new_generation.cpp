@@ -357,7 +357,7 @@ std::vector<std::string> describe_unidentified_actions(const SurvivingState& sta
   for (const Sequence sequence : state.unidentified_sequences) {
     descriptions.push_back(fmt::format(
         "the action at sequence {} survives, but no log or audit record here has its request id; a "
-        "retry would apply it again",
+        "retry of it, or of an unaudited action just before it, would apply again",
         sequence));
   }
   return descriptions;
