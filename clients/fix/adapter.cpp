@@ -32,7 +32,9 @@ void Adapter::on_data(ConnectionId connection_id, Bytes bytes, ClockReading now)
 }
 
 void Adapter::on_disconnect(ConnectionId connection_id, ClockReading /*now*/) {
-  sockets_.extract(connection_id).mapped()->on_disconnect();
+  Connection& connection = *sockets_.extract(connection_id).mapped();
+  connection.on_output_acknowledged(transport_.get_unacknowledged_size(connection_id));
+  connection.on_disconnect();
 }
 
 void Adapter::wait_for_event(int server_descriptor) {
@@ -40,7 +42,7 @@ void Adapter::wait_for_event(int server_descriptor) {
   Duration timeout = kTimerInterval;
   for (Connection& connection : connections_) {
     timeout = connection.has_pending_work() ? 0ms : timeout;
-    if (const Session* session = connection.get_session()) {
+    if (const Session* session = connection.get_session(); session && !connection.is_finished()) {
       entries.push_back(session->get_poll_entry());
     }
   }
@@ -58,6 +60,9 @@ Result<> Adapter::finish_round() {
     if (!transport_.has_unread_input(connection_id)) {
       connection->on_socket_empty();
     }
+    connection->on_output_acknowledged(connection->has_unacknowledged_output()
+                                           ? transport_.get_unacknowledged_size(connection_id)
+                                           : 0);
   }
   for (Connection& connection : connections_) {
     poll_connection(connection);
@@ -66,13 +71,18 @@ Result<> Adapter::finish_round() {
   for (Connection& connection : connections_) {
     if (Session* session = connection.get_session()) {
       session->flush_gateway_output();
+      if (connection.is_finished()) {
+        session->close_gateway();  // Cancel on disconnect must not wait for the FIX output.
+      }
     }
   }
   for (const auto& [connection_id, connection] : sockets_) {
     flush_socket(connection_id, *connection);
   }
-  std::erase_if(sockets_, [](const auto& entry) { return entry.second->is_closed(); });
-  connections_.remove_if([](const Connection& connection) { return connection.is_finished(); });
+  std::erase_if(sockets_, [](const auto& entry) { return !entry.second->has_socket(); });
+  connections_.remove_if([](const Connection& connection) {
+    return connection.is_finished() && !connection.has_socket();
+  });
   update_metrics();
   return {};
 }
@@ -121,7 +131,7 @@ void Adapter::start_session(Connection& connection, const LogonCredentials& cred
   }
   connection.start_session();
   for (Connection* other : others) {
-    if (must_suspend_session(*other)) {
+    if (!other->is_finished() && must_suspend_session(*other)) {
       other->get_session()->disconnect_gateway();
     }
   }
@@ -155,8 +165,9 @@ void Adapter::flush_socket(ConnectionId connection_id, Connection& connection) {
   if (const std::string& output = connection.get_output(); !output.empty()) {
     connection.on_output_written(transport_.write(connection_id, std::as_bytes(std::span{output})));
   }
-  if (connection.is_closed()) {
+  if (connection.can_close_socket()) {
     transport_.close(connection_id);
+    connection.on_socket_closed();
   } else if (const auto is_paused = connection.update_reading_pause()) {
     transport_.set_reading_paused(connection_id, *is_paused);
   }

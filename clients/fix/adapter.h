@@ -30,7 +30,7 @@ class Adapter final : public ConnectionHandler {
   /// Processes input, commits and writes output. After a failure, the process must exit.
   [[nodiscard]] Result<> finish_round();
   void close_connections(const std::string& reason);
-  /// Includes the closed connections whose cancels are still pursued.
+  /// Includes the closed connections whose cancels or output are still pending.
   [[nodiscard]] bool has_connections() const { return !connections_.empty(); }
 
  private:

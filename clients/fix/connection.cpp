@@ -11,6 +11,7 @@ constexpr Duration kRefusalTimeout = 500ms;
 constexpr Duration kGapRefusalTimeout = 10s;
 constexpr Duration kHoldTimeout = 5s;
 constexpr Duration kDrainTimeout = 30s;
+constexpr Duration kOutputStallTimeout = 2s;  // Of a closed connection.
 constexpr std::ptrdiff_t kMaxInputSize = 16 << 20;
 // Reports pause first, so that a slow reader's heartbeats and cancels are still processed.
 constexpr std::size_t kReportPauseSize = 4 << 20;
@@ -40,6 +41,9 @@ Connection::Connection(AdapterContext& context, std::uint32_t address, ClockRead
       logon_deadline_{context.now.monotonic + kLogonTimeout} {}
 
 void Connection::on_data(Bytes bytes, SocketRead read) {
+  if (is_closed()) {
+    return;
+  }
   last_transfer_time_ = context_.now.monotonic;
   std::vector<InboundMessage> messages;
   const Result<> result =
@@ -65,10 +69,33 @@ void Connection::on_data(Bytes bytes, SocketRead read) {
 
 void Connection::on_output_written(std::size_t size) {
   output_.erase(0, size);
+  written_size_ += size;
   last_transfer_time_ = size > 0 ? context_.now.monotonic : last_transfer_time_;
 }
 
+void Connection::on_output_acknowledged(std::size_t unacknowledged_size) {
+  const std::uint64_t size = written_size_ - std::min(written_size_, unacknowledged_size);
+  if (size > acknowledged_size_) {
+    acknowledged_size_ = size;
+    acknowledgment_time_ = context_.now.monotonic;
+  }
+  if (session_) {
+    session_->get_delivery_tracker().acknowledge_bytes(acknowledged_size_);
+  }
+}
+
+bool Connection::can_close_socket() {
+  if (!is_closed()) {
+    return false;
+  }
+  const MonotonicTime now = context_.now.monotonic;
+  return !session_ || !drain_deadline_ || now >= *drain_deadline_ ||
+         now - acknowledgment_time_ >= kOutputStallTimeout ||
+         (output_.empty() && !session_->get_delivery_tracker().has_checkpoints());
+}
+
 void Connection::on_disconnect() {
+  on_socket_closed();
   if (session_) {
     spdlog::info("login {} disconnected", session_->get_username());
   }
@@ -76,7 +103,7 @@ void Connection::on_disconnect() {
 }
 
 std::optional<bool> Connection::update_reading_pause() {
-  const bool is_full = input_.get_byte_count() >= kMaxInputSize;
+  const bool is_full = !is_closed() && input_.get_byte_count() >= kMaxInputSize;
   return std::exchange(is_reading_paused_, is_full) == is_full ? std::nullopt
                                                                : std::optional{is_full};
 }
@@ -132,11 +159,19 @@ void Connection::on_poll() {
     session_->on_logon_answer(*is_logon_refused_);
     is_logon_refused_.reset();
   }
+  const bool has_output_backlog = !output_.empty();
   if (!is_closed()) {
     serve_client();
   }
+  if (const SessionEngine* engine = get_engine(); engine != nullptr && !drain_deadline_) {
+    session_->get_delivery_tracker().add_checkpoint(written_size_ + output_.size(),
+                                                    engine->get_first_unsent_number());
+  }
   if (is_closed() && !is_finished()) {
     drain_cancels();
+  }
+  if (session_ && is_activated_) {
+    session_->save_delivery_state(/*is_required=*/is_closed() || has_output_backlog);
   }
 }
 
@@ -282,10 +317,13 @@ void Connection::run_timers(SessionEngine& engine, bool is_holding) {
   }
 }
 
-/// Applies no report: the client may reset its sequence numbers, and so delete the stored messages,
-/// before it could receive one. The next session reports the outcomes instead.
+/// Applies no report, because the client could not receive it. The next session reports the
+/// outcomes instead.
 void Connection::drain_cancels() {
-  drain_deadline_ = drain_deadline_.value_or(context_.now.monotonic + kDrainTimeout);
+  if (!drain_deadline_) {
+    drain_deadline_ = context_.now.monotonic + kDrainTimeout;
+    acknowledgment_time_ = context_.now.monotonic;
+  }
   session_->on_connection_end();
   const bool has_cancel_on_disconnect = session_->get_tracker().has_cancel_on_disconnect();
   if (session_->get_stop_reason() || has_cancel_on_disconnect) {
@@ -307,7 +345,7 @@ void Connection::drain_cancels() {
       input_.process_message(*engine);
     }
     session_->process_mass_cancel_slice();
-    output_.resize(output_size);  // The client gets these messages by a resend, if at all.
+    output_.resize(output_size);  // The next logon gets these by a resend or a repetition.
     has_pending_work_ = has_input() || tracker.has_mass_cancel();
     if (has_pending_work_) {
       return;

@@ -13,7 +13,8 @@ inline constexpr Duration kMinPause = 1s;
 
 /// One FIX client's byte stream: framing, limits, the wait for authentication, and the hold of
 /// input during a failover. A held message has used no sequence number, so a crash cannot lose it.
-/// After it has closed, its OUCH session continues until the client's cancels have taken effect.
+/// After it has closed, its OUCH session continues until the client's cancels have taken effect,
+/// and its socket stays open while the client is receiving the remaining output.
 class Connection {
  public:
   /// `connect_time` is that of the handshake, which precedes the accept.
@@ -22,7 +23,10 @@ class Connection {
   void on_data(Bytes bytes, SocketRead read);
   void on_socket_empty() { arrival_estimator_.on_socket_empty(context_.now); }
   void on_output_written(std::size_t size);
+  /// The client's TCP has acknowledged all written bytes but the last `unacknowledged_size`.
+  void on_output_acknowledged(std::size_t unacknowledged_size);
   void on_disconnect();
+  void on_socket_closed() { has_socket_ = false; }
 
   /// Returns the credentials of the first message, until a session starts. Closes the connection
   /// if that message is invalid.
@@ -47,7 +51,13 @@ class Connection {
   [[nodiscard]] bool is_closed() const {
     return is_closed_ || (session_ && session_->is_disconnected());
   }
-  /// Returns whether the connection may be destroyed after the round's commit.
+  /// Returns whether the socket has no further use.
+  [[nodiscard]] bool can_close_socket();
+  [[nodiscard]] bool has_socket() const { return has_socket_; }
+  [[nodiscard]] bool has_unacknowledged_output() const {
+    return acknowledged_size_ < written_size_;
+  }
+  /// Returns whether the OUCH session may end after the round's commit.
   [[nodiscard]] bool is_finished() const { return is_closed() && (!is_activated_ || is_drained_); }
   [[nodiscard]] bool is_authenticating() const {
     return session_ && !is_activated_ && !is_closed();
@@ -83,19 +93,23 @@ class Connection {
   MessageFramer framer_;
   InputQueue input_;
   std::string output_;
+  std::uint64_t written_size_ = 0;
+  std::uint64_t acknowledged_size_ = 0;
   std::string client_comp_id_ = "UNKNOWN";
   const char* logon_delay_cause_ = "";
   MonotonicTime logon_deadline_;
   MonotonicTime refusal_wait_start_time_;
-  MonotonicTime recovery_deadline_;   // Until this, requests wait for a recovery.
-  MonotonicTime backlog_deadline_;    // Until this, requests wait for outstanding reports.
-  MonotonicTime timer_start_time_;    // The engine's timeouts do not run before this.
-  MonotonicTime last_transfer_time_;  // When the client last sent or accepted bytes.
+  MonotonicTime recovery_deadline_;    // Until this, requests wait for a recovery.
+  MonotonicTime backlog_deadline_;     // Until this, requests wait for outstanding reports.
+  MonotonicTime timer_start_time_;     // The engine's timeouts do not run before this.
+  MonotonicTime last_transfer_time_;   // When the client last sent or accepted bytes.
+  MonotonicTime acknowledgment_time_;  // When acknowledged_size_ last rose, or of the close.
   std::optional<MonotonicTime> drain_deadline_;
   std::optional<LogonCredentials> credentials_;
   std::unique_ptr<Session> session_;
   std::size_t received_message_count_ = 0;
   std::optional<bool> is_logon_refused_;  // By the second message, until the session has that.
+  bool has_socket_ = true;
   bool has_pending_work_ = false;
   bool is_reset_requested_ = false;
   bool is_logon_accepted_ = false;  // By the client.

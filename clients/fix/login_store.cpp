@@ -1,6 +1,7 @@
 #include "fix/login_store.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <cstring>
 #include <utility>
 
@@ -10,6 +11,8 @@ namespace kestrel::fix {
 namespace {
 
 constexpr int kMaxDeletedRowCount = 512;
+// Far below 0, which SQLite must not assign to an appended row. See DeferredMessage::position.
+constexpr std::int64_t kMaxPrependedPosition = -(std::int64_t{1} << 62);
 
 // UserRefNums keep rising across day rolls, so that a late report of one day cannot name an order
 // of the next. A series above kRestartOrderId restarts once the engines show that it is unused.
@@ -42,6 +45,25 @@ void visit_login_columns(auto& state, const auto& visitor) {
 
 std::optional<Order> get_first_order(std::vector<Order> orders) {
   return orders.empty() ? std::nullopt : std::optional{std::move(orders.front())};
+}
+
+/// Returns the fields with which the stored message `text` can be sent under another MsgSeqNum,
+/// unless it belongs to the session layer.
+std::optional<Message> parse_stored_report(const std::string& text) {
+  if (parse_message(text).empty()) {
+    return make_news(
+        "message_lost",
+        "a stored message is corrupt; reconcile with Order Status and the trade export");
+  }
+  if (is_session_message(text)) {
+    return std::nullopt;
+  }
+  Message fields = decode_fields(text);  // Unlike parse_message, it keeps the Text of a News.
+  for (const Tag tag : {Tag::kBeginString, Tag::kBodyLength, Tag::kMsgSeqNum, Tag::kSenderCompId,
+                        Tag::kSendingTime, Tag::kTargetCompId, Tag::kCheckSum}) {
+    fields.erase(tag);
+  }
+  return fields;
 }
 
 }  // namespace
@@ -95,6 +117,7 @@ std::map<int, std::string> LoginStore::load_messages(int first_number, int last_
 /// The old messages stay for now. None can be resent, because each number is saved before its use.
 void LoginStore::reset_session() {
   state_.sequence_numbers = {};
+  delivery_tracker_ = {};
   may_have_expired_rows_ = true;
 }
 
@@ -125,6 +148,72 @@ std::optional<DeferredMessage> LoginStore::pop_message(MessageQueue queue) {
       },
       username_, queue);
   return message;
+}
+
+void LoginStore::load_delivery_state() {
+  database_.query_rows(
+      "SELECT fields FROM deferred_messages WHERE username = ? AND queue = ?",
+      [&](SQLite::Statement& row) {
+        Message fields;
+        read_columns(row, fields);
+        saved_undelivered_number_ = std::atoi(get_field(fields, Tag::kMsgSeqNum).c_str());
+      },
+      username_, MessageQueue::kFirstUndeliveredNumber);
+  const int last_number = state_.sequence_numbers.next_outbound - 1;
+  if (saved_undelivered_number_ > 0 && saved_undelivered_number_ <= last_number) {
+    delivery_tracker_.add_reports(saved_undelivered_number_, last_number);
+  }
+}
+
+void LoginStore::save_delivery_state(bool is_required) {
+  const int number = delivery_tracker_.get_first_undelivered_number();
+  if (number == saved_undelivered_number_ || (saved_undelivered_number_ == 0 && !is_required)) {
+    return;
+  }
+  saved_undelivered_number_ = number;
+  delete_messages(MessageQueue::kFirstUndeliveredNumber);
+  if (number != 0) {
+    push_message(MessageQueue::kFirstUndeliveredNumber,
+                 {.fields = {{Tag::kMsgSeqNum, std::to_string(number)}}});
+  }
+}
+
+void LoginStore::queue_undelivered_reports() {
+  const int first_number = delivery_tracker_.get_first_undelivered_number();
+  if (first_number == 0) {
+    return;
+  }
+  delivery_tracker_ = {};
+  std::int64_t position = 0;
+  std::int64_t unconfirmed_count = 0;  // These are the newest reports.
+  database_.query_rows(
+      "SELECT (SELECT min(position) FROM deferred_messages), count(*) FROM deferred_messages "
+      "WHERE username = ? AND queue = ?",
+      [&](SQLite::Statement& row) { read_columns(row, position, unconfirmed_count); }, username_,
+      MessageQueue::kUnconfirmedReports);
+  position = std::min(position, kMaxPrependedPosition);
+  for (int number = state_.sequence_numbers.next_outbound - 1; number >= first_number; --number) {
+    std::optional<Message> report = parse_stored_report(load_messages(number, number)[number]);
+    if (report && --unconfirmed_count < 0) {
+      push_message(MessageQueue::kRefusedReports,
+                   {.fields = std::move(*report), .position = --position});
+    }
+  }
+}
+
+bool LoginStore::has_cancel_on_disconnect() {
+  bool has_row = false;
+  database_.query_rows(
+      "SELECT 1 FROM deferred_messages WHERE username = ? AND queue = ?",
+      [&](SQLite::Statement&) { has_row = true; }, username_, MessageQueue::kCancelOnDisconnect);
+  return has_row;
+}
+
+void LoginStore::set_cancel_on_disconnect(bool is_enabled) {
+  delete_messages(MessageQueue::kCancelOnDisconnect);
+  if (is_enabled) {
+    push_message(MessageQueue::kCancelOnDisconnect, {});
+  }
 }
 
 void LoginStore::delete_expired_rows() {

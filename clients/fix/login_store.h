@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "fix/database.h"
+#include "fix/delivery_tracker.h"
 #include "fix/engine/session_engine.h"
 #include "fix/order.h"
 #include "fix/request_parser.h"
@@ -34,6 +35,9 @@ enum class MessageQueue : std::uint8_t {
   kUnconfirmedReports = 1,  // Sent before the client showed whether it accepts the Logon.
   /// Sent behind a Logon that the client refused or may have missed, or waiting behind those.
   kRefusedReports = 2,
+  // These have at most one row, which is no message to send.
+  kFirstUndeliveredNumber = 3,  // Its MsgSeqNum is DeliveryTracker::get_first_undelivered_number.
+  kCancelOnDisconnect = 4,      // See LoginStore::has_cancel_on_disconnect.
 };
 
 struct DeferredMessage {
@@ -43,7 +47,7 @@ struct DeferredMessage {
 };
 
 /// One login's rows. Constructing it writes nothing; only one instance for a login may write. Every
-/// method does a bounded amount of work.
+/// method but queue_undelivered_reports does a bounded amount of work.
 class LoginStore final : public SessionStore {
  public:
   LoginStore(Database& database, std::string username, WallTime now);
@@ -59,6 +63,15 @@ class LoginStore final : public SessionStore {
   /// Removes and returns the oldest message of `queue`.
   [[nodiscard]] std::optional<DeferredMessage> pop_message(MessageQueue queue);
 
+  /// Restores the delivery tracker. Call it once, before this instance stores a message.
+  void load_delivery_state();
+  /// Without `is_required`, only keeps an existing row current, which spares most rounds a commit.
+  void save_delivery_state(bool is_required);
+  [[nodiscard]] DeliveryTracker& get_delivery_tracker() { return delivery_tracker_; }
+  /// Puts the undelivered reports at the front of kRefusedReports, except for those that are in
+  /// kUnconfirmedReports. Must precede a reset. Its work is proportional to their number.
+  void queue_undelivered_reports();
+
   [[nodiscard]] std::optional<StoredRequest> find_request(const std::string& client_order_id);
   /// Finds the open order whose current or pending terms have `order_id`. Closed orders are
   /// excluded, because another trading day may reuse their UserRefNums.
@@ -68,6 +81,10 @@ class LoginStore final : public SessionStore {
 
   /// Returns whether an open order has a pending cancel or reduction.
   [[nodiscard]] bool has_pending_cancels();
+
+  /// Returns whether the last gateway session that reconciled the orders had cancel on disconnect.
+  [[nodiscard]] bool has_cancel_on_disconnect();
+  void set_cancel_on_disconnect(bool is_enabled);
 
   /// Returns a new order of this adapter, which is not yet saved.
   [[nodiscard]] Order create_order(const ouch::EnterOrder& entry, OrderTerms terms);
@@ -153,6 +170,8 @@ class LoginStore final : public SessionStore {
   std::string username_;
   State state_;
   State saved_state_;
+  DeliveryTracker delivery_tracker_;
+  int saved_undelivered_number_ = 0;
   bool is_day_known_ = true;
   bool may_have_expired_rows_ = true;
 };

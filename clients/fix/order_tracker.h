@@ -152,6 +152,7 @@ class OrderTracker final : public ClientListener {
   [[nodiscard]] bool has_day_ended(const Order& order) const;
 
   // These and the Reconciliation's process_event are in order_tracker_recovery.cpp.
+  void complete_cancel_on_disconnect(const Reconciliation& reconciliation);
   void start_reconciliation(Reconciliation& reconciliation);
   [[nodiscard]] OrderId find_highest_own_order_id(const Reconciliation& reconciliation);
   void process_missed_execution(const ouch::Executed& report, Reconciliation& reconciliation);

@@ -48,6 +48,12 @@ std::optional<ouch::ExecutionCursor> find_start_cursor(const std::deque<ouch::Ex
   return cursor;
 }
 
+/// Without PriorEpoch, only the marker's own epoch is known not to be another client's.
+Epoch get_prior_epoch(const ouch::AccountQueryResponse& marker) {
+  const Epoch epoch = marker.account_epoch.value_or(Epoch{UINT64_MAX});
+  return marker.prior_epoch.value_or(Epoch{to_underlying(epoch) - 1});
+}
+
 /// Returns whether an order with `terms` could have had the execution `report`.
 bool is_possible_execution(const Order& order, const OrderTerms& terms,
                            const ouch::Executed& report) {
@@ -114,11 +120,28 @@ void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutc
   reconciliation.day_start_time =
       find_day_start_time(reconciliation.end_marker, now_,
                           std::min(now_, std::exchange(first_recovery_time_, WallTime::max())));
+  if (!has_reconciled_) {  // After a failover, the client library does this.
+    complete_cancel_on_disconnect(reconciliation);
+  }
   events_.emplace_back(std::make_unique<Reconciliation>(std::move(reconciliation)));
   std::ranges::move(recovery_->live_reports, std::back_inserter(events_));
   recovery_.reset();
   is_awaiting_day_ = false;
   ++barrier_count_;
+}
+
+/// This session's fence may have preceded the cancel for the previous connection, and so prevented
+/// it. Orders that another client's login has taken since then stay open.
+void OrderTracker::complete_cancel_on_disconnect(const Reconciliation& reconciliation) {
+  if (!store_.has_cancel_on_disconnect() ||
+      get_prior_epoch(reconciliation.end_marker) > store_.get_exclusive_epoch()) {
+    return;
+  }
+  for (const auto& [order_id, resolution] : reconciliation.open_orders) {
+    if (const std::optional<Order> order = store_.find_open_order(order_id)) {
+      output_.send_cancel(*order, 0);
+    }
+  }
 }
 
 void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
@@ -138,6 +161,7 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
   reconciliation.has_account_changed =
       marker.account_id && store_.update_account_id(*marker.account_id);
   reconciliation.is_history_unavailable |= reconciliation.has_account_changed;
+  store_.set_cancel_on_disconnect(marker.has_cancel_on_disconnect);
   reconciliation.first_unused_order_id = store_.get_next_order_id();
   is_market_closed_ = reconciliation.is_market_closed;
   store_.set_trading_day(marker.trading_day, marker.next_order_id, origin);
@@ -186,9 +210,8 @@ bool OrderTracker::may_follow_other_login(const ouch::Executed& report,
                                           const Reconciliation& reconciliation) const {
   const ouch::AccountQueryResponse& marker = reconciliation.end_marker;
   const Epoch epoch = marker.account_epoch.value_or(Epoch{UINT64_MAX});
-  // Without PriorEpoch, only the marker's own epoch is known not to be another client's.
-  const Epoch prior_epoch = marker.prior_epoch.value_or(Epoch{to_underlying(epoch) - 1});
-  return std::min(prior_epoch, report.account_epoch.value_or(epoch)) > store_.get_exclusive_epoch();
+  return std::min(get_prior_epoch(marker), report.account_epoch.value_or(epoch)) >
+         store_.get_exclusive_epoch();
 }
 
 /// Another client may have used the UserRefNum of `order`: on a later day, in a later generation,

@@ -71,10 +71,13 @@ void Session::poll_gateway() {
 
 void Session::start_engine(bool is_reset_requested) {
   engine_.emplace(get_username(), store_, static_cast<SessionListener&>(*this));
+  store_.load_delivery_state();
   // The previous Logon's answer may not have reached the client, and a reset prevents a resend.
   if (is_reset_requested) {
+    store_.queue_undelivered_reports();
     store_.move_messages(MessageQueue::kUnconfirmedReports, MessageQueue::kRefusedReports);
   } else {
+    engine_->expect_resend(get_delivery_tracker().get_first_undelivered_number());
     store_.delete_messages(MessageQueue::kUnconfirmedReports);
   }
 }
@@ -147,7 +150,7 @@ void Session::stop_engine() {
 }
 
 void Session::flush_gateway_output() {
-  is_flushing_ = true;
+  is_flushing_ = !is_gateway_closed_;
   client_.flush();
   is_flushing_ = false;
 }
@@ -270,13 +273,14 @@ void Session::send_report(const Message& report, std::int64_t queue_position) {
     on_fix_refusal(
         fmt::format("ClOrdID {:.64} was refused: {}",
                     get_field(report, Tag::kClOrdId, get_field(report, Tag::kBusinessRejectRefId)),
-                    report.at(Tag::kText)));
+                    get_field(report, Tag::kText)));
   }
+  const int number = store_.get_sequence_numbers().next_outbound;
+  get_delivery_tracker().add_reports(number, number);
   if (!has_logon_answer_) {
     store_.push_message(MessageQueue::kUnconfirmedReports,
                         {.fields = report, .position = queue_position});
-    first_unconfirmed_number_ =
-        first_unconfirmed_number_.value_or(store_.get_sequence_numbers().next_outbound);
+    first_unconfirmed_number_ = first_unconfirmed_number_.value_or(number);
   }
   engine_->send_message(report);
 }

@@ -28,6 +28,11 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   void disconnect_gateway() {
     client_.on_disconnect(context_.now.monotonic, "the login has a new Logon");
   }
+  /// Ends the OUCH session. Neither poll_gateway nor disconnect_gateway may follow.
+  void close_gateway() {
+    is_gateway_closed_ = true;
+    socket_.close();
+  }
   /// Runs one slice of the work on stored orders. Requires an engine that has logged on.
   void process_slice();
   void process_mass_cancel_slice();
@@ -45,6 +50,9 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   }
   /// Must precede each commit.
   void save_state();
+  /// See LoginStore::save_delivery_state. Requires that start_engine has been called.
+  void save_delivery_state(bool is_required) { store_.save_delivery_state(is_required); }
+  [[nodiscard]] DeliveryTracker& get_delivery_tracker() { return store_.get_delivery_tracker(); }
   /// Must directly follow a commit.
   void flush_gateway_output();
 
@@ -111,6 +119,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   bool is_authenticated_ = false;
   bool is_disconnected_ = false;
   bool is_flushing_ = false;
+  bool is_gateway_closed_ = false;
   bool has_logon_answer_ = false;
   std::optional<int>
       first_unconfirmed_number_;      // MsgSeqNum of the first report before that answer.

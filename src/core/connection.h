@@ -47,6 +47,12 @@ class ConnectionTransport {
   /// Returns true if on_disconnect is known to follow the connection's remaining input.
   [[nodiscard]] virtual bool has_peer_closed(ConnectionId /*connection_id*/) { return false; }
 
+  /// Returns how many written bytes the client's TCP has yet to acknowledge, or 0 if that is
+  /// unknown. Also valid during on_disconnect.
+  [[nodiscard]] virtual std::size_t get_unacknowledged_size(ConnectionId /*connection_id*/) {
+    return 0;
+  }
+
   /// Closes the connection. No further event is delivered for it.
   virtual void close(ConnectionId connection_id) = 0;
 };

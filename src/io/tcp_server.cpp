@@ -24,6 +24,12 @@ tcp_info get_tcp_info(const FileDescriptor& socket) {
   return info;
 }
 
+std::size_t query_unacknowledged_size(const FileDescriptor& socket) {
+  int byte_count = 0;
+  ::ioctl(socket.get(), TIOCOUTQ, &byte_count);
+  return byte_count;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<TcpServer>> TcpServer::open(const SocketAddress& address,
@@ -225,6 +231,7 @@ std::size_t TcpServer::serve_connection(const epoll_event& event, ConnectionHand
   const ClockReading now = clock.read();
   const bool is_open = connection.is_open();
   if (!size) {
+    final_unacknowledged_size_ = query_unacknowledged_size(connection.socket);
     release_connection(connection_id);
     if (is_open) {
       handler.on_disconnect(connection_id, now);
@@ -263,6 +270,11 @@ bool TcpServer::has_unread_input(ConnectionId connection_id) {
 
 bool TcpServer::has_peer_closed(ConnectionId connection_id) {
   return is_input_shut_down(get_open_connection(connection_id).socket);
+}
+
+std::size_t TcpServer::get_unacknowledged_size(ConnectionId connection_id) {
+  const FileDescriptor& socket = connections_.at(to_underlying(connection_id)).socket;
+  return socket.is_open() ? query_unacknowledged_size(socket) : final_unacknowledged_size_;
 }
 
 TcpServer::Connection& TcpServer::get_open_connection(ConnectionId connection_id) {

@@ -59,6 +59,7 @@ class TcpServer final : public ConnectionTransport {
   [[nodiscard]] bool has_single_input_segment(ConnectionId connection_id) override;
   [[nodiscard]] bool has_unread_input(ConnectionId connection_id) override;
   [[nodiscard]] bool has_peer_closed(ConnectionId connection_id) override;
+  [[nodiscard]] std::size_t get_unacknowledged_size(ConnectionId connection_id) override;
 
  private:
   struct Connection {
@@ -97,7 +98,8 @@ class TcpServer final : public ConnectionTransport {
   std::optional<MonotonicTime> accept_retry_time_;  // Set while the listener is not polled.
   std::array<epoll_event, 32> events_{};
   std::array<std::byte, kMaxReadSize> read_buffer_{};
-  Duration input_age_{};  // Of the newest segment in `read_buffer_`.
+  Duration input_age_{};                       // Of the newest segment in `read_buffer_`.
+  std::size_t final_unacknowledged_size_ = 0;  // Of the connection in on_disconnect.
   StageTimer socket_wait_timer_;
   Metric& connection_count_;
   Metric& read_count_;

@@ -1,10 +1,12 @@
 """Cancels and answers of `kestrel-fix` while a gateway or an engine is down, and after a close."""
 
 import contextlib
+import select
 import shutil
 import signal
 import socket
 import sqlite3
+import threading
 import time
 
 import pytest
@@ -730,3 +732,90 @@ def test_execution_of_an_earlier_day_is_reported_after_the_state_is_lost(fix_ada
     if message["MsgType"] != "B":
         pytest.fail(f"no News preceded {message}")
     assert message["Headline"] == "unknown_execution"
+
+
+@pytest.fixture
+def proxied_adapter(fix_adapter):
+    """An adapter whose gateway never learns that one of its connections has closed."""
+    host, port = fix_adapter.cluster.gateway_addresses[0].split(":")
+    listener = socket.create_server((host, 0))
+    sockets = [listener]
+    stop_event = threading.Event()
+
+    def forward_data():
+        peers = {}
+        while not stop_event.is_set():
+            for source in select.select([listener, *peers], [], [], 0.05)[0]:
+                if source is listener:
+                    client, server = listener.accept()[0], socket.create_connection((host, port))
+                    sockets.extend([client, server])
+                    peers |= {client: server, server: client}
+                elif source in peers:
+                    with contextlib.suppress(ConnectionError):
+                        if data := source.recv(1 << 16):
+                            peers[source].sendall(data)
+                            continue
+                    del peers[peers.pop(source)]
+
+    thread = threading.Thread(target=forward_data)
+    thread.start()
+    try:
+        fix_adapter.stop_process()
+        address_index = fix_adapter.command.index("--gateways") + 1
+        fix_adapter.command[address_index] = f"{host}:{listener.getsockname()[1]}"
+        fix_adapter.start_process()
+        yield fix_adapter
+    finally:
+        stop_event.set()
+        thread.join()
+        for entry in sockets:
+            entry.close()
+
+
+def set_cancel_on_disconnect(cluster, value):
+    RiskDesk(cluster).apply_action(f"login update U00001 --cancel-on-disconnect {value}")
+
+
+@pytest.mark.parametrize("has_crash", [False, True])
+def test_next_logon_completes_cancel_on_disconnect(proxied_adapter, has_crash):
+    set_cancel_on_disconnect(proxied_adapter.cluster, "true")
+    connection = log_on(proxied_adapter)
+    connection.enter_order("a")
+    if has_crash:
+        proxied_adapter.stop_process()
+        proxied_adapter.start_process()
+    else:
+        connection.log_out()
+    connection = log_on_with_reset(proxied_adapter)
+    connection.expect_message(ExecType=4, ClOrdID="a")
+    wait_for_empty_book(proxied_adapter.cluster)
+
+
+def expect_open_order(connection, client_order_id):
+    connection.enter_order("barrier")  # Its New follows the answer to any earlier cancel.
+    connection.send_message(make_status_request(client_order_id))
+    connection.expect_message(ExecType="I", OrdStatus=0)
+
+
+def test_logon_keeps_the_orders_of_a_session_without_cancel_on_disconnect(fix_adapter):
+    set_cancel_on_disconnect(fix_adapter.cluster, "true")
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    connection.log_out()
+    set_cancel_on_disconnect(fix_adapter.cluster, "false")
+    connection = log_on_with_reset(fix_adapter)
+    connection.enter_order("a")
+    connection.log_out()
+    set_cancel_on_disconnect(fix_adapter.cluster, "true")
+    expect_open_order(log_on_with_reset(fix_adapter), "a")
+
+
+def test_cancel_on_disconnect_spares_the_orders_that_another_login_has_taken(fix_adapter):
+    cluster = fix_adapter.cluster
+    set_cancel_on_disconnect(cluster, "true")
+    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    assert open_session(cluster, "DESK").restated_orders == {1: 10}
+    connection.expect_message(MsgType=5)
+    expect_open_order(log_on_with_reset(fix_adapter), "a")

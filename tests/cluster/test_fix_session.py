@@ -5,6 +5,7 @@ import resource
 import select
 import shutil
 import signal
+import socket
 import sqlite3
 import subprocess
 import time
@@ -12,7 +13,8 @@ import time
 import pytest
 
 from support.cluster import kill_nodes
-from support.fix import RawConnection, format_time, log_on, make_order, make_status_request
+from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
+                         make_order, make_status_request, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
 from support.waiting import TIMEOUT_SECONDS, Deadline, wait_until
@@ -349,3 +351,120 @@ def test_default_address_is_loopback(fix_adapter):
         first_line = process.stderr.readline()
         process.terminate()
     assert b"listening on 127.0.0.1:" in first_line
+
+
+BACKLOG_TRADE_COUNT = 4000
+
+
+def log_on_with_output_backlog(fix_adapter):
+    """Return a connection whose unread Trades exceed the buffers of both sockets."""
+    connection = RawConnection(fix_adapter)
+    connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+    connection.send_logon().expect_message(MsgType="A")
+    # Each Trade echoes the reference.
+    connection.enter_order("a", OrderQty=BACKLOG_TRADE_COUNT, SecondaryClOrdID="x" * 3000)
+    sell_single_shares(open_session(fix_adapter.cluster, 2), BACKLOG_TRADE_COUNT)
+    wait_until(lambda: fix_adapter.fetch_metric("fix_reports_total") > 1400)  # Over 4 MiB.
+    wait_until(lambda: fix_adapter.fetch_metric("tcp_short_writes_total") > 2)
+    return connection
+
+
+def read_remaining_messages(connection):
+    messages = []
+    with contextlib.suppress(ConnectionResetError):
+        while message := connection.receive_message():
+            messages.append(message)
+    return messages
+
+
+def get_executed_quantities(messages):
+    return [int(message["CumQty"]) for message in messages if message.get("ExecType") == "F"]
+
+
+def expect_other_trades_after_reset(fix_adapter, received_count):
+    """The client has the first `received_count` Trades, so only PossResend may repeat those."""
+    connection = log_on_with_reset(fix_adapter)
+    messages = []
+    while received_count < BACKLOG_TRADE_COUNT:
+        messages.append(message := connection.receive_message())
+        for quantity in get_executed_quantities([message]):
+            assert quantity == received_count + 1 or (
+                quantity <= received_count and message.get("PossResend") == "Y")
+            received_count = max(received_count, quantity)
+    quantities = get_executed_quantities(messages)
+    assert quantities == sorted(set(quantities))
+
+
+@pytest.mark.parametrize("is_reading", [False, True])
+@pytest.mark.parametrize("cause", ["logout", "sigterm", "sigkill", "shutdown"])
+def test_reset_repeats_the_reports_that_were_not_delivered(fix_adapter, cause, is_reading):
+    connection = log_on_with_output_backlog(fix_adapter)
+    if cause == "logout":
+        connection.send_message(dict(MsgType=5))
+    elif cause == "shutdown":
+        connection.socket.shutdown(socket.SHUT_WR)
+    else:
+        fix_adapter.process.send_signal(getattr(signal, cause.upper()))
+    messages = read_remaining_messages(connection) if is_reading else []
+    if is_reading and cause in ("logout", "sigterm"):
+        assert messages[-1]["MsgType"] == "5"
+    if cause.startswith("sig"):
+        fix_adapter.process.wait(TIMEOUT_SECONDS)
+        fix_adapter.start_process()
+    else:
+        fix_adapter.wait_for_log_message("is logged out" if cause == "logout" else "disconnected")
+    if not is_reading:  # Take only what the client's TCP has acknowledged.
+        connection.socket.shutdown(socket.SHUT_RDWR)
+        messages = read_remaining_messages(connection)
+    expect_other_trades_after_reset(fix_adapter, len(get_executed_quantities(messages)))
+
+
+def test_undelivered_reports_outlast_a_logon_without_a_resend(fix_adapter):
+    connection = log_on_with_output_backlog(fix_adapter)
+    connection.socket.shutdown(socket.SHUT_RDWR)
+    received_count = len(get_executed_quantities(read_remaining_messages(connection)))
+    fix_adapter.wait_for_log_message("disconnected")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.expect_message(ExecType="F")
+    connection.socket.close()
+    wait_until(lambda: fix_adapter.fetch_metric("tcp_connections") == 0)
+    expect_other_trades_after_reset(fix_adapter, received_count)
+
+
+def test_reset_repeats_no_report_that_a_resend_has_delivered(fix_adapter):
+    connection = log_on_with_output_backlog(fix_adapter)
+    connection.socket.close()
+    fix_adapter.wait_for_log_message("disconnected")
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(dict(MsgType=2, BeginSeqNo=3, EndSeqNo=0))
+    quantities = set()
+    while len(quantities) < BACKLOG_TRADE_COUNT:
+        quantities.update(get_executed_quantities([connection.receive_message()]))
+    connection.send_message(dict(MsgType=5))
+    assert read_remaining_messages(connection)[-1]["MsgType"] == "5"
+    log_on_with_reset(fix_adapter).wait_until_recovered()
+
+
+def test_reset_repeats_the_answers_that_followed_the_close(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.wait_until_recovered()
+    connection.send_before_framing_error(make_order("a"), make_cancel("b", "a"))
+    fix_adapter.wait_for_log_message("ClOrdID b was refused")
+    connection = log_on_with_reset(fix_adapter)
+    assert "connection_closed" in connection.expect_message(ClOrdID="a", PossResend="Y")["Text"]
+    connection.expect_message(ClOrdID="b", MsgType=9, PossResend="Y")
+
+
+@pytest.mark.xfail(reason="resends-2: TCP acknowledges a report before the client has read it",
+                   raises=pytest.fail.Exception, strict=True)
+def test_reset_repeats_a_report_that_the_client_received_but_did_not_read(fix_adapter):
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    open_session(fix_adapter.cluster, 2).execute_order(4, side="S")
+    assert b"150=F" in connection.socket.recv(1 << 16, socket.MSG_PEEK)
+    connection.send_message(dict(MsgType=5))  # Its segment acknowledges the Trade.
+    fix_adapter.wait_for_log_message("is logged out")
+    connection = log_on_with_reset(fix_adapter)
+    connection.send_message(make_status_request("a"))
+    if (report := connection.expect_message(ClOrdID="a"))["ExecType"] != "F":
+        pytest.fail(f"no Trade precedes {report}")

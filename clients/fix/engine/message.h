@@ -14,6 +14,8 @@ enum class Tag : int {
   kAccount = 1,
   kAvgPx = 6,
   kBeginString = 8,
+  kBodyLength = 9,
+  kCheckSum = 10,
   kClOrdId = 11,
   kCumQty = 14,
   kCurrency = 15,

@@ -262,6 +262,20 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   FIX::Session& get_session() { return session_; }
   bool is_resending() const { return next_resend_number_ != 0; }
 
+  void expect_resend(int first_number) {
+    missing_range_ = {first_number, numbers_.next_outbound - 1};
+  }
+
+  int get_first_unsent_number() const {
+    if (is_output_ended_) {
+      return 0;
+    }
+    if (missing_range_.first != 0 && missing_range_.first <= missing_range_.last) {
+      return missing_range_.first;
+    }
+    return is_resending() ? 0 : numbers_.next_outbound;
+  }
+
   bool has_logon_gap() const { return numbers_.next_inbound == logon_gap_number_; }
   std::chrono::seconds get_heartbeat_interval() const { return heartbeat_interval_; }
 
@@ -368,7 +382,13 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     FIX::Message& message = decoded.message;
     const std::string type = get_type(message);
     const int number = get_sequence_number(message);
-    may_request_resend_ &= input.arrival_time - logon_time_ < kResendRequestDelay;
+    if (may_request_resend_ && input.arrival_time - logon_time_ >= kResendRequestDelay) {
+      may_request_resend_ = false;
+      // A slow client's first message may be its ResendRequest, or a Logout that refuses the Logon.
+      if (type != FIX::MsgType_ResendRequest && type != FIX::MsgType_Logout) {
+        missing_range_ = {};
+      }
+    }
     // These act whatever their number.
     const bool is_immediate =
         type == FIX::MsgType_Logout || type == FIX::MsgType_ResendRequest ||
@@ -441,6 +461,7 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     const int expected_number = numbers_.next_inbound;
     const int number = get_sequence_number(logon);
     gap_queue_ = {};
+    missing_range_ = is_reset ? ResendRange{} : missing_range_;
     logon_gap_number_ = !is_reset && number > expected_number ? expected_number : 0;
     may_request_resend_ = !is_reset && numbers_.next_outbound > 1;
     logon_time_ = std::chrono::system_clock::now();
@@ -504,6 +525,10 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     session_.next(request, FIX::UtcTimeStamp{});
     if (is_sliced && is_resend_request_valid_) {
       next_resend_number_ = first_number + kResendSliceSize;
+    }
+    if (is_resend_request_valid_ && missing_range_.first != 0) {
+      missing_range_.first =
+          std::max(missing_range_.first, is_sliced ? next_resend_number_ : last_number + 1);
     }
   }
 
@@ -607,7 +632,8 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
   FIX::Message resend_request_;
   int next_resend_number_ = 0;  // 0 outside a sliced resend, and while a slice is being sent.
   std::string deferred_output_;
-  ResendRange resend_range_;  // Of the newest resend.
+  ResendRange resend_range_;   // Of the newest resend.
+  ResendRange missing_range_;  // Undelivered before the Logon, and not yet resent.
   std::chrono::steady_clock::time_point resend_start_time_;
   bool is_output_ended_ = false;
 
@@ -657,6 +683,14 @@ void SessionEngine::abandon_resend() { implementation_->abandon_resend(); }
 
 void SessionEngine::discard_stored_messages(int first_number) {
   implementation_->discard_stored_messages(first_number);
+}
+
+void SessionEngine::expect_resend(int first_number) {
+  implementation_->expect_resend(first_number);
+}
+
+int SessionEngine::get_first_unsent_number() const {
+  return implementation_->get_first_unsent_number();
 }
 
 bool SessionEngine::is_logged_on() const { return implementation_->get_session().isLoggedOn(); }

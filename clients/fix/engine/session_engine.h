@@ -86,6 +86,12 @@ class SessionEngine {
   /// Makes a resend replace the messages sent so far, from `first_number` on, with a GapFill.
   void discard_stored_messages(int first_number);
 
+  /// Precedes the Logon. The client may lack the stored messages from `first_number` on.
+  void expect_resend(int first_number);
+  /// Returns the first MsgSeqNum that a client would lack after it has read all output so far, or 0
+  /// if that is unknown.
+  int get_first_unsent_number() const;
+
   /// Stores `message` for resending, and outputs it if the client is logged on.
   void send_message(const Message& message);
   /// Disconnects, after a Logout with `reason` unless the client may still be missing messages.
