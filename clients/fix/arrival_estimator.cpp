@@ -23,6 +23,10 @@ bool is_delayed(WallTime time, WallTime undelayed_time, Duration resolution) {
   return time - undelayed_time >= 2 * resolution;
 }
 
+bool is_significant(Duration offset_change, Duration resolution) {
+  return std::chrono::abs(offset_change) >= ArrivalEstimator::kMinOffsetChange + 2 * resolution;
+}
+
 bool has_fraction(const InboundMessage& message) {
   return find_sending_time(message.text).time.time_since_epoch() % 1s != 0s;
 }
@@ -59,6 +63,10 @@ void ArrivalEstimator::set_arrival_times(const SocketRead& read,
     if (const SendingTime sending_time = parse_sending_time(message);
         sending_time.is_valid() && max_clock_offset_) {
       time = std::max(time, sending_time.time - *max_clock_offset_);
+      if (const Duration offset = sending_time.time - read.receive_time;
+          offset <= kMaxClockOffset) {
+        connection_clock_offset_ = std::max(connection_clock_offset_.value_or(offset), offset);
+      }
       detect_offset_change(sending_time, read);
       time = subtract_network_delay(time, sending_time, read.receive_time);
     }
@@ -88,13 +96,17 @@ WallTime ArrivalEstimator::revise_arrival_time(const InboundMessage& message) co
              : message.arrival_time;
 }
 
+Duration ArrivalEstimator::get_clock_offset() const {
+  const Duration offset = std::max(connection_clock_offset_.value_or(0s), -kMaxClockOffset);
+  return is_significant(offset, has_fractions_ ? 1ms : 1000ms) ? offset : 0s;
+}
+
 void ArrivalEstimator::detect_offset_change(const SendingTime& sending_time,
                                             const SocketRead& read) {
   const bool is_first = get_reference_offset() == Duration::min();
   const Duration delay =
       (is_first ? Duration{} : get_reference_offset()) - (sending_time.time - read.receive_time);
-  const bool has_changed =
-      std::chrono::abs(delay) >= kMinOffsetChange + 2 * sending_time.resolution;
+  const bool has_changed = is_significant(delay, sending_time.resolution);
   if (has_changed) {
     uncertainty_deadline_ = read.time + kBacklogTimeout;
   }

@@ -39,8 +39,10 @@ class ArrivalEstimator {
 
   /// A smaller change of the offset, beyond the resolution of SendingTime, leaves it certain.
   static constexpr Duration kMinOffsetChange = 250ms;
-  /// A Logon's SendingTime and its client's clock may each be 2 min from the adapter's clock.
-  static constexpr Duration kMaxLogonDelay = 4min;
+  /// The session layer refuses a SendingTime that is further from the adapter's clock.
+  static constexpr Duration kMaxClockOffset = 2min;
+  /// A Logon's SendingTime may be that much behind, and its client's clock that much ahead.
+  static constexpr Duration kMaxLogonDelay = 2 * kMaxClockOffset;
 
   explicit ArrivalEstimator(ClockReading connect_time)
       : empty_time_{connect_time},
@@ -55,6 +57,9 @@ class ArrivalEstimator {
   [[nodiscard]] WallTime revise_arrival_time(const InboundMessage& message) const;
   /// Returns how much too early the last message may be dated, after an offset change or a backlog.
   [[nodiscard]] Duration get_last_delay() const { return last_delay_; }
+  /// Returns the most by which the client's clock has been ahead, or 0 if it may be accurate.
+  /// Unlike the reference for delays, no decrease of SendingTime lowers it.
+  [[nodiscard]] Duration get_clock_offset() const;
 
  private:
   [[nodiscard]] SendingTime parse_sending_time(const InboundMessage& message) const;
@@ -83,7 +88,8 @@ class ArrivalEstimator {
   WallTime min_sending_time_;           // The last arrival time for which the offset was certain.
   MonotonicTime uncertainty_deadline_;  // The offset is uncertain until this.
   Duration last_delay_{};
-  bool has_fractions_ = false;  // Some SendingTime was not a whole second.
+  std::optional<Duration> connection_clock_offset_;  // The largest of all messages.
+  bool has_fractions_ = false;                       // Some SendingTime was not a whole second.
 };
 
 }  // namespace kestrel::fix

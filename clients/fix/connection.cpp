@@ -155,6 +155,9 @@ void Connection::discard_session() {
 
 void Connection::on_poll() {
   has_pending_work_ = false;
+  if (session_) {
+    session_->set_clock_offset(arrival_estimator_.get_clock_offset());
+  }
   if (is_logon_refused_ && get_engine() != nullptr) {
     session_->on_logon_answer(*is_logon_refused_);
     is_logon_refused_.reset();

@@ -20,7 +20,8 @@ bool is_resend(const Message& request) {
          get_field(request, Tag::kPossResend) == "Y";
 }
 
-/// Returns whether `request` is a resend that was first sent in a second before that of `time`.
+/// Returns whether `request` is a resend that was first sent in a second before that of `time`,
+/// which is by the client's clock.
 bool was_first_sent_before(const Message& request, WallTime time) {
   const std::string text = format_timestamp(time);
   const std::string bound = text.substr(0, text.find('.'));
@@ -187,7 +188,7 @@ bool RequestHandler::may_be_duplicate(const Message& request) const {
 
 bool RequestHandler::is_stale(const Message& request) const {
   const WallTime start_time = store_.get_day_start_time();
-  return arrival_time_ < start_time || was_first_sent_before(request, start_time);
+  return arrival_time_ < start_time || was_first_sent_before(request, start_time + clock_offset_);
 }
 
 tl::expected<ouch::EnterOrder, OrderRejection> RequestHandler::check_order(const Message& request) {
@@ -231,7 +232,7 @@ void RequestHandler::enter_order(const Message& request) {
     const bool is_of_earlier_day =
         result.error().code == OrderRejectCode::kStaleOrder ||
         (is_stale(request) &&
-         was_first_sent_before(request, tracker_.get_observed_day_start_time()));
+         was_first_sent_before(request, tracker_.get_observed_day_start_time() + clock_offset_));
     store_.save_rejection(request.at(Tag::kClOrdId), result.error(), is_of_earlier_day);
     tracker_.send_answer(make_order_reject(request, result.error()));
   }

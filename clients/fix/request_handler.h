@@ -23,6 +23,8 @@ class RequestHandler {
 
   /// `request` satisfies the contract of SessionListener::on_fix_request.
   void on_request(const Message& request, WallTime arrival_time);
+  /// The client's clock is ahead of the adapter's by `offset`.
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }
   /// From now on, a request can only reduce orders.
   void on_connection_end() { is_connection_closed_ = true; }
   /// Handles the mass cancels that an earlier connection could not decide. Call it after each slice
@@ -61,6 +63,7 @@ class RequestHandler {
   const WallTime& now_;
   ExpectedValues expected_values_;
   WallTime arrival_time_;  // Of the request in progress.
+  Duration clock_offset_{};
   bool is_connection_closed_ = false;
   bool may_have_deferred_requests_ = true;
 };

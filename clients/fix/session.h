@@ -48,6 +48,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
     request_handler_.on_connection_end();
     client_.restrict_logins(epoch_);
   }
+  void set_clock_offset(Duration offset) { request_handler_.set_clock_offset(offset); }
   /// Must precede each commit.
   void save_state();
   /// See LoginStore::save_delivery_state. Requires that start_engine has been called.

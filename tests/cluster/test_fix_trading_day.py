@@ -608,6 +608,23 @@ def test_requests_resent_from_before_a_roll_are_rejected(fix_adapter, cluster):
     connection.enter_order("old")  # The ClOrdID is free today.
 
 
+@pytest.mark.parametrize("clock_offset", [-30, 30])
+def test_clock_offset_has_no_effect_on_the_day_of_a_resend(fix_adapter, cluster, clock_offset):
+    def resend_order(client_order_id, flag, fields):
+        connection.send_message(
+            add_sending_time({flag: "Y"}, clock_offset) | fields | make_order(client_order_id))
+        return check_fields(receive_report(connection, clock_offset), dict(ClOrdID=client_order_id))
+
+    connection = log_on_with_clock_offset(fix_adapter, clock_offset)
+    old_time = format_precise_time(clock_offset - 2)  # Resends are compared by the second.
+    roll_day(cluster, open_session(cluster, 2))
+    wait_for_accepted_order(connection, clock_offset)
+    new_time = format_precise_time(clock_offset)
+    for flag, time_field in [("PossDupFlag", "OrigSendingTime"), ("PossResend", "TransactTime")]:
+        check_fields(resend_order(f"old{flag}", flag, {time_field: old_time}), dict(OrdRejReason=8))
+        check_fields(resend_order(f"new{flag}", flag, {time_field: new_time}), dict(ExecType=0))
+
+
 def test_order_that_waits_behind_a_gap_does_not_enter_the_next_day(fix_adapter, cluster):
     connection = log_on(fix_adapter)
     connection.enter_order("a")

@@ -176,6 +176,13 @@ TEST_P(ArrivalEstimatorTest, LaterMessageRevealsTheDelayOfTheFirst) {
   EXPECT_EQ(estimator_.revise_arrival_time(order), make_time(99).wall);
 }
 
+TEST_P(ArrivalEstimatorTest, ClockOffsetIgnoresAnOldOrRefusedSendingTime) {
+  read_messages({10}, 10);
+  read_messages({-30'000}, 20);
+  read_messages({600'000}, 30);
+  EXPECT_EQ(estimator_.get_clock_offset(), GetParam() * 1ms);
+}
+
 TEST_P(ArrivalEstimatorTest, JitterLeavesTheOffsetCertain) {
   establish_offset(0);
   read_messages({1000}, 1200);
