@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kStartDelay = 1ms;  // A session without other accounts has ended by then.
 constexpr Duration kRetryInterval = 50ms;
 
+/// No session has had an account with its generation's initial epoch, so no fence is due.
+bool is_initial_epoch(Epoch epoch) { return to_underlying(epoch) % get_generation_base(1) == 1; }
+
 }  // namespace
 
 void OrderIdLookups::start_lookup(const Account& account) {
@@ -37,7 +40,9 @@ void OrderIdLookups::on_engine_reply(const OrderIdReply& reply) {
     return;
   }
   Lookup& lookup = entry->second;
-  lookup.has_stale_reply |= reply.epoch < lookup.min_epoch || reply.day_number > lookup.day_number;
+  lookup.has_stale_reply |=
+      (reply.epoch < lookup.min_epoch && !is_initial_epoch(lookup.min_epoch)) ||
+      reply.day_number > lookup.day_number;
   if (reply.day_number == lookup.day_number) {
     lookup.highest_order_id = std::max(lookup.highest_order_id, reply.highest_order_id);
   }

@@ -107,6 +107,9 @@ class SessionServer {
     bool has_throttle_slot = false;             // See LoginThrottle::Entry::begin_wait.
     std::optional<MonotonicTime> check_time;    // Set in `delayed_logins_`.
     MonotonicTime read_time = MonotonicTime::max();  // See admit_resume_early.
+    // Each is of the first such debug packet, and outlasts a discard of `early_packets`.
+    std::optional<std::uint64_t> client_token;
+    std::optional<AccountIndexSet> excluded_indexes;
   };
   using LoginIterator = std::list<PendingLogin>::iterator;
 

@@ -41,31 +41,16 @@ bool is_cancel(const ouch::Request& request) {
          std::holds_alternative<ouch::MassCancel>(request);
 }
 
-/// Returns the text after `prefix` in the first debug packet that starts with it; empty if none
-/// does.
-std::string_view find_debug_value(Bytes packets, std::string_view prefix) {
-  while (const auto packet = soup::PacketReader::consume_packet(packets)) {
-    const std::string_view text{reinterpret_cast<const char*>(packet->payload.data()),
-                                packet->payload.size()};
-    if (packet->type == soup::PacketType::kDebug && text.starts_with(prefix)) {
-      return text.substr(prefix.size());
-    }
-  }
-  return {};
-}
-
-/// Returns 0 unless one of `packets` is a debug packet with a valid client token.
-std::uint64_t find_client_token(Bytes packets) {
-  const std::string_view text = find_debug_value(packets, soup::kClientTokenPrefix);
+/// Returns 0 unless `text` is a hexadecimal number.
+std::uint64_t parse_client_token(std::string_view text) {
   std::uint64_t token = 0;
   return std::from_chars(text.begin(), text.end(), token, 16).ptr == text.end() ? token : 0;
 }
 
 /// Skips each list item that is not a UserRefIdx.
-AccountIndexSet find_excluded_accounts(Bytes packets) {
+AccountIndexSet parse_account_indexes(std::string_view text) {
   AccountIndexSet indexes;
-  for (std::string_view text = find_debug_value(packets, soup::kExcludeAccountsPrefix);
-       !text.empty();) {
+  while (!text.empty()) {
     const std::string_view item = text.substr(0, text.find(','));
     text.remove_prefix(std::min(item.size() + 1, text.size()));
     std::uint8_t index = 0;
@@ -157,6 +142,15 @@ void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& 
     }
   } else if (packet.type == soup::PacketType::kLogoutRequest) {
     login.has_logout_after_cancel = login.has_cancel;
+  } else if (packet.type == soup::PacketType::kDebug) {
+    const std::string_view text{reinterpret_cast<const char*>(packet.payload.data()),
+                                packet.payload.size()};
+    if (text.starts_with(soup::kClientTokenPrefix) && !login.client_token) {
+      login.client_token = parse_client_token(text.substr(soup::kClientTokenPrefix.size()));
+    } else if (text.starts_with(soup::kExcludeAccountsPrefix) && !login.excluded_indexes) {
+      login.excluded_indexes =
+          parse_account_indexes(text.substr(soup::kExcludeAccountsPrefix.size()));
+    }
   }
   // The end of input would close the connection before the Logout has waited for the cancel.
   if (login.has_logout_after_cancel ||
@@ -450,8 +444,8 @@ void SessionServer::start_session(Session& session, const PendingLogin& login) {
     // A pause of the whole host delays that timestamp too, so it is not trusted with orders.
     terms.arrival_time = *login.segment_time;
   }
-  terms.client_token = find_client_token(login.early_packets);
-  session.start(terms, find_excluded_accounts(login.early_packets));
+  terms.client_token = login.client_token.value_or(0);
+  session.start(terms, login.excluded_indexes.value_or(AccountIndexSet{}));
 }
 
 void SessionServer::attach_session(Connection& connection, Session& session,

@@ -338,6 +338,23 @@ TEST_F(LoginTest, ClosedConnectionWithManyOrdersTakesNoAccount) {
   EXPECT_THAT(owner.receive_packets(200ms), IsEmpty());
 }
 
+TEST_F(LoginTest, ClosedConnectionWithManyOrdersAndACancelTakesNoExcludedAccount) {
+  TestClient owner = start_session("TRADER", 1);
+  TestClient abandoned = connect_client(make_login("BROKER"));
+  ByteBuffer packet;
+  soup::append_debug(packet, "exclude_accounts=0");
+  abandoned.send_bytes(packet);
+  for (std::uint32_t order_id = 1; order_id <= 100; ++order_id) {
+    abandoned.send_requests(make_buy(order_id, 1));
+  }
+  abandoned.get_socket().has_peer_closed = true;
+  EXPECT_THAT(abandoned.receive_packets(), IsEmpty());
+  ASSERT_FALSE(abandoned.get_socket().is_paused);
+  abandoned.send_requests(make_cancel(1));
+  abandoned.disconnect();
+  EXPECT_THAT(owner.receive_packets(200ms), IsEmpty());
+}
+
 TEST_F(LoginTest, WaitingLoginGetsHeartbeatsOnlyOnRequest) {
   start_sequencer_outage();
   TestClient client = connect_client(make_login("TRADER"));
@@ -811,6 +828,16 @@ TEST_P(LoginOrderTest, ExcludedAccountKeepsItsOwner) {
                                    StartsWith("accepted 7 1")));
   broker.disconnect();
   EXPECT_THAT(owner.execute_requests(make_cancel(1)), ElementsAre("canceled 1 1 U"));
+}
+
+TEST_F(LoginTest, OrderForAnExcludedAccountWithoutAnOwnerIsRejected) {
+  TestClient broker = connect_client(make_login("BROKER"));
+  ByteBuffer packet;
+  soup::append_debug(packet, "exclude_accounts=0");
+  broker.send_bytes(packet);
+  broker.send_requests(make_buy(1, 1));
+  EXPECT_THAT(broker.receive_packets(100ms),
+              ElementsAre("login 1", "event S", "rejected 1 stale_epoch"));
 }
 
 TEST_F(LoginTest, SupersededAccountRejectsNoOrderThatAnUnfencedEngineCanAccept) {
