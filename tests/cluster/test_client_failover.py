@@ -1,12 +1,14 @@
 """Tests that both client libraries survive the loss of their gateway."""
 
+import contextlib
 import signal
 import subprocess
 
 import pytest
 
-from kestrel_client import (Accepted, AccountReady, Client, OrderResolution, RecoveryOutcome,
-                            Rejected, ResolvedState, SessionConfig, Side, parse_price)
+from kestrel_client import (Accepted, AccountReady, Canceled, Client, OrderResolution,
+                            RecoveryOutcome, Rejected, ResolvedState, SessionConfig, Side,
+                            parse_price)
 from support.cluster import BUILD_DIRECTORY
 from support.risk_desk import RiskDesk
 from support.session import FULL_QUANTITY, SYMBOLS, get_credentials, open_session
@@ -109,3 +111,53 @@ def test_failover_leaves_a_moved_account_with_its_new_login(start_exchange):
         client.move_to_gateway(client.gateway_index)
         assert wait_for_outcome() is RecoveryOutcome.COMPLETE
         client.wait_for_event(OrderResolution, 0, account_index=1, order_id=other_order_id)
+
+
+@contextlib.contextmanager
+def open_two_account_client(cluster, **settings):
+    """Yield a client of accounts 1 and 2, after the AccountReady of account 2."""
+    password = RiskDesk(cluster).apply_action("login create firm 1 2")["password"]
+    config = SessionConfig(silence_timeout=TIMEOUT_SECONDS, login_timeout=TIMEOUT_SECONDS,
+                           **settings)
+    with Client(cluster.gateway_addresses, "firm", password, account_count=2,
+                config=config) as client:
+        assert wait_for_second_account(client) is RecoveryOutcome.COMPLETE
+        yield client
+
+
+def wait_for_second_account(client):
+    return client.wait_for_event(AccountReady, TIMEOUT_SECONDS, account_index=1).outcome
+
+
+def test_rejected_mass_cancel_cancels_no_order_after_a_move(start_exchange):
+    cluster = start_exchange()
+    with open_two_account_client(cluster) as client:
+        own_order_id = client.enter_order(SYMBOLS[0], Side.BUY, 5, parse_price("100"),
+                                          account_index=1)
+        client.wait_for_event(Accepted, TIMEOUT_SECONDS, order_id=own_order_id)
+        other_session = open_session(cluster, 2, 1 - client.gateway_index)
+        client.wait_for_event(Rejected, TIMEOUT_SECONDS)  # The report of the move.
+        cluster.gateways[client.gateway_index].kill()
+        assert wait_for_second_account(client) is RecoveryOutcome.NOT_FENCED
+        client.wait_for_event(Rejected, TIMEOUT_SECONDS,
+                              order_id=client.cancel_orders(account_index=1))
+        other_session.next_order_id = 50
+        other_order_id = other_session.enter_order(5)
+
+        client.move_to_gateway(client.gateway_index)
+        assert wait_for_second_account(client) is RecoveryOutcome.COMPLETE
+        for order_id in (other_order_id, own_order_id):
+            client.cancel_order(order_id, 4, account_index=1)
+            assert client.wait_for_event(Canceled, TIMEOUT_SECONDS, order_id=order_id).quantity == 1
+
+
+@pytest.mark.xfail(reason="initiators-4: a login excludes only the reported moves",
+                   raises=pytest.fail.Exception, strict=True)
+def test_failover_before_the_report_leaves_a_moved_account_with_its_new_login(start_exchange):
+    cluster = start_exchange()
+    # The gateway reports a move only after a heartbeat or a cancel.
+    with open_two_account_client(cluster, heartbeat_interval=3600) as client:
+        open_session(cluster, 2, 1 - client.gateway_index).enter_order(1)
+        cluster.gateways[client.gateway_index].kill()
+        if wait_for_second_account(client) is not RecoveryOutcome.NOT_FENCED:
+            pytest.fail("the failover took account 2 back")

@@ -44,7 +44,7 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::ReplaceOrder request) 
   });
 }
 
-SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request) {
+SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request, bool is_moved) {
   if (is_ready()) {
     if (const SubmitResult<> result = allocate_order_id(request.order_id); !result) {
       return tl::unexpected{result.error()};
@@ -55,6 +55,10 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request) {
                                  .account_index = account_index_};
     orders_.insert_order({terms, ClientOrder::State::kPendingMassCancel});
     writer_.append_request(request);
+    if (is_moved) {
+      has_failed_mass_cancel_ = true;
+      return request.order_id;
+    }
   } else {
     request.order_id = OrderId{};
   }
@@ -106,6 +110,7 @@ SubmitResult<> ClientAccount::submit_request(const ouch::ModifyOrder& request) {
   order->has_overlapping_modifies |= order->get_final_side() != order->terms.side;
   order->modified_side = request.side;
   if (admit_reduction(order)) {
+    order->record_sent_side(request.side);
     writer_.append_request(request);
   }
   return {};
@@ -163,13 +168,15 @@ bool ClientAccount::admit_reduction(const ClientOrder* order) {
   return false;
 }
 
-void ClientAccount::send_pending_reduction(const ClientOrder& order, const ClientOrder& current) {
+void ClientAccount::send_pending_reduction(ClientOrder& order, const ClientOrder& current) {
   const OrderId order_id = order.terms.order_id;
   const Quantity quantity = std::min(order.cancel_quantity, kMaxQuantity);
   // After a resume, the side in `current` may precede an earlier Modify that the gateway has read.
-  const bool may_differ =
-      order.modified_side != current.terms.side || current.has_overlapping_modifies;
+  const bool may_differ = order.modified_side != current.terms.side ||
+                          current.has_overlapping_modifies ||
+                          current.unanswered_side_change_count > 0;
   if (order.modified_side != Side{} && may_differ && quantity > 0) {
+    order.record_sent_side(order.modified_side);
     writer_.append_request(
         ouch::ModifyOrder{order_id, order.modified_side, quantity, account_index_});
   } else if (order.cancel_quantity < current.open_quantity) {
@@ -220,7 +227,7 @@ void ClientAccount::apply_report(const ouch::Modified& report) {
     return;  // As for Canceled.
   }
   if (ClientOrder* order = orders_.find_order(report.order_id)) {
-    order->terms.side = report.side;
+    order->apply_reported_side(report.side);
     reduce_order(*order, order->open_quantity - std::min(order->open_quantity, report.quantity));
   }
   listener_.invoke_callback<&ClientListener::on_modified>(report);
@@ -299,7 +306,7 @@ void ClientAccount::erase_pending_request(OrderId order_id) {
   if (order == nullptr || order->state == ClientOrder::State::kOpen) {
     return;
   }
-  const ClientOrder* const original = orders_.find_original_order(*order);
+  ClientOrder* const original = orders_.find_original_order(*order);
   if (original != nullptr && original->cancel_quantity == 0 && order->cancel_quantity == 0) {
     send_pending_reduction(*original, *original);  // See record_cancel.
   }

@@ -24,7 +24,8 @@ class alignas(64) ClientAccount {
 
   SubmitResult<OrderId> submit_request(ouch::EnterOrder request);
   SubmitResult<OrderId> submit_request(ouch::ReplaceOrder request);
-  SubmitResult<OrderId> submit_request(ouch::MassCancel request);
+  /// With `is_moved`, the gateway will reject `request`, so a sent one selects no order.
+  SubmitResult<OrderId> submit_request(ouch::MassCancel request, bool is_moved);
   SubmitResult<> submit_request(const ouch::CancelOrder& request);
   SubmitResult<> submit_request(const ouch::ModifyOrder& request);
   SubmitResult<> query_balance();
@@ -37,6 +38,11 @@ class alignas(64) ClientAccount {
   void on_disconnect();
   /// A trading day has started during the session.
   void on_day_start();
+  /// The known orders keep their pending cancels.
+  void discard_deferred_mass_cancels() {
+    deferred_mass_cancels_.clear();
+    has_failed_mass_cancel_ = false;
+  }
 
   /// Handles Accepted, Replaced, Modified, Canceled, Executed, Rejected and MassCancelResponse.
   void on_report(const auto& report) {
@@ -77,7 +83,8 @@ class alignas(64) ClientAccount {
   [[nodiscard]] bool is_unfenced() const { return state_ == State::kUnfenced; }
   /// An unfenced account has moved, so no wait gives its cancels an effect.
   [[nodiscard]] bool has_pending_reductions() const {
-    return !deferred_mass_cancels_.empty() || orders_.has_pending_reductions();
+    return has_failed_mass_cancel_ || !deferred_mass_cancels_.empty() ||
+           orders_.has_pending_reductions();
   }
   [[nodiscard]] OrderId get_next_order_id() const { return next_order_id_; }
   [[nodiscard]] const ClientOrderTable& get_orders() const { return orders_; }
@@ -104,7 +111,7 @@ class alignas(64) ClientAccount {
   /// Replaces a zero `order_id` with the next id, and marks the id as used.
   SubmitResult<> allocate_order_id(OrderId& order_id);
   /// Sends the Cancel or Modify that has yet to change `order`, which is in the state `current`.
-  void send_pending_reduction(const ClientOrder& order, const ClientOrder& current);
+  void send_pending_reduction(ClientOrder& order, const ClientOrder& current);
   /// A `quantity` of 0 also applies to the orders that `order` has yet to replace. Their cancels
   /// are sent once a reject or a restatement shows that the replace has failed.
   void record_cancel(ClientOrder& order, Quantity quantity);
@@ -156,11 +163,12 @@ class alignas(64) ClientAccount {
   std::vector<ouch::EnterOrder> failed_replaces_;  // Empty between reports.
   std::vector<std::uint64_t> execution_counts_;    // By engine id; empty if there is no cursor yet.
   std::size_t pending_balance_query_count_ = 0;
-  Epoch epoch_{};                       // The newest known to be this client's; 0 if unknown.
-  std::uint32_t trading_day_ = 0;       // Of the table's orders; 0 if unknown.
-  bool is_excluded_ = false;            // See on_session_start.
-  bool needs_day_executions_ = false;   // Ignored once there is a cursor.
-  bool has_unsent_reductions_ = false;  // Submitted since the last end marker.
+  Epoch epoch_{};                        // The newest known to be this client's; 0 if unknown.
+  std::uint32_t trading_day_ = 0;        // Of the table's orders; 0 if unknown.
+  bool is_excluded_ = false;             // See on_session_start.
+  bool needs_day_executions_ = false;    // Ignored once there is a cursor.
+  bool has_unsent_reductions_ = false;   // Submitted since the last end marker.
+  bool has_failed_mass_cancel_ = false;  // Sent while another login has the account.
   std::vector<ouch::MassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
   std::unique_ptr<Restatement> restatement_;
   /// For each failed replace whose resolution is undelivered, the order that it leaves open.

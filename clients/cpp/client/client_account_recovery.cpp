@@ -65,8 +65,14 @@ void ClientAccount::on_session_resume() {
         RecoveryOutcome::kNotFenced);  // The reject of a resend could name a live order.
   }
   // The gateway drops an order id that it has seen, and a cancel is idempotent.
-  for (const ClientOrder* order : orders_.get_sorted_orders()) {
+  for (ClientOrder* order : orders_.get_sorted_orders()) {
     resend_request(*order);
+    if (order->unanswered_side_change_count > 0 && order->sent_side != order->modified_side) {
+      // It may be lost, and then the next change might get no answer.
+      writer_.append_request(ouch::ModifyOrder{order->terms.order_id, order->sent_side,
+                                               std::min(order->cancel_quantity, kMaxQuantity),
+                                               account_index_});
+    }
     send_pending_reduction(*order, *order);
   }
   set_ready(RecoveryOutcome::kComplete);
@@ -187,8 +193,10 @@ void ClientAccount::buffer_open_order(const ouch::Accepted& report) {
   restated_order.is_provisional = true;
   orders_.insert_order(restated_order);
 
-  const ClientOrder& order = *orders_.find_order(report.order_id);
+  ClientOrder& order = *orders_.find_order(report.order_id);
   if (is_same_order(order, restated_order)) {
+    order.sent_side = report.side;
+    order.unanswered_side_change_count = 0;
     send_pending_reduction(order, restated_order);
   }
 }
@@ -215,6 +223,7 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
     return;
   }
   is_excluded_ = false;
+  has_failed_mass_cancel_ = false;
   has_unsent_reductions_ = false;  // Each was sent when its order was restated.
   deliver_missed_executions(*restatement, end_marker);
   epoch_ = end_marker.account_epoch.value_or(Epoch{});
@@ -228,7 +237,7 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
     std::visit([this](const auto& message) { apply_report(message); }, report);
   }
   if (has_unsent_reductions_) {  // The callbacks above have submitted them.
-    for (const ClientOrder* order : orders_.get_sorted_orders()) {
+    for (ClientOrder* order : orders_.get_sorted_orders()) {
       send_pending_reduction(*order, *order);
     }
   }
@@ -306,6 +315,8 @@ std::vector<OrderResolution> ClientAccount::resolve_orders(
     if (ClientOrder& open_order = entry->second; is_open) {
       open_order.cancel_quantity = order->cancel_quantity;
       open_order.modified_side = order->modified_side;
+      open_order.sent_side = order->sent_side;
+      open_order.unanswered_side_change_count = order->unanswered_side_change_count;
       resolutions.push_back(resolve_open_order(open_order, resolution.was_unanswered));
     } else {
       resolutions.push_back(resolve_open_order(open_order, /*was_unanswered=*/false));

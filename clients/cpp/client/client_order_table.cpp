@@ -96,13 +96,16 @@ bool ClientOrderTable::has_previous_day_entries() const {
 bool ClientOrderTable::has_order_dependent_requests() const {
   bool has_side_change = false;
   bool has_dependent_request = false;
+  bool has_multiple_side_changes = false;
   entries_.visit_entries([&](const Entry& entry) {
     const ClientOrder& order = pool_.orders[entry.pool_index];
-    has_side_change |= order.get_final_side() != order.terms.side || order.has_overlapping_modifies;
+    has_side_change |= order.get_final_side() != order.terms.side ||
+                       order.has_overlapping_modifies || order.unanswered_side_change_count > 0;
     has_dependent_request |= order.state == ClientOrder::State::kPendingReplace ||
                              order.state == ClientOrder::State::kPendingMassCancel;
+    has_multiple_side_changes |= order.unanswered_side_change_count > 1;
   });
-  return has_side_change && has_dependent_request;
+  return (has_side_change && has_dependent_request) || has_multiple_side_changes;
 }
 
 ClientOrder& ClientOrderTable::get_order(OrderId order_id) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "core/probing_table.h"
@@ -25,10 +26,31 @@ struct ClientOrder {
   OrderId next_replace_id{};
   bool has_ambiguous_execution = false;  // A restated one may be of another order with this id.
   bool may_precede_open = false;         // Older than System Event S, and not accepted after it.
+  Side sent_side{};  // Once every sent Modify has applied; Side{} for terms.side.
+  std::uint32_t unanswered_side_change_count = 0;  // Sent in the current session.
+
+  void record_sent_side(Side side) {
+    unanswered_side_change_count += side != (sent_side == Side{} ? terms.side : sent_side) ? 1 : 0;
+    sent_side = side;
+  }
+  /// `side` is that of a Modified.
+  void apply_reported_side(Side side) {
+    if (std::exchange(terms.side, side) == side) {
+      return;
+    }
+    // No single change leads from `side` to itself, so the gateway has merged the last two.
+    if (unanswered_side_change_count <= (side == sent_side ? 2 : 1)) {
+      unanswered_side_change_count = 0;
+      sent_side = side;
+    } else {
+      --unanswered_side_change_count;
+    }
+  }
 
   [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
   [[nodiscard]] bool has_pending_reduction() const {
-    return has_pending_cancel() || get_final_side() != terms.side;
+    return has_pending_cancel() || get_final_side() != terms.side ||
+           unanswered_side_change_count > 0;
   }
   [[nodiscard]] Side get_final_side() const {
     return modified_side == Side{} ? terms.side : modified_side;
@@ -93,7 +115,7 @@ class ClientOrderTable {
   [[nodiscard]] bool has_pending_reductions() const;
   [[nodiscard]] bool has_previous_day_entries() const;
   /// Returns whether a side change is pending beside a Replace or Mass Cancel, whose outcome
-  /// depends on which came first.
+  /// depends on which came first, or beside another one of its order.
   [[nodiscard]] bool has_order_dependent_requests() const;
 
  private:

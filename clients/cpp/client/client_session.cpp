@@ -40,9 +40,9 @@ SubmitResult<> ClientSession::check_submit(std::uint8_t account_index) const {
   return {};
 }
 
-auto ClientSession::submit_request(const auto& request) {
+auto ClientSession::submit_request(const auto& request, auto... arguments) {
   return check_submit(request.account_index).and_then([&] {
-    return accounts_[request.account_index].submit_request(request);
+    return accounts_[request.account_index].submit_request(request, arguments...);
   });
 }
 
@@ -63,7 +63,8 @@ SubmitResult<> ClientSession::modify_order(const ouch::ModifyOrder& request) {
 }
 
 SubmitResult<OrderId> ClientSession::cancel_orders(const ouch::MassCancel& request) {
-  return submit_request(request);
+  const bool is_moved = moved_indexes_.contains(request.account_index) && !requested_gateway_index_;
+  return submit_request(request, is_moved);
 }
 
 SubmitResult<> ClientSession::query_balance(std::uint8_t account_index) {
@@ -81,7 +82,14 @@ void ClientSession::flush() {
 void ClientSession::move_to_gateway(std::size_t gateway_index) {
   KESTREL_ASSERT(gateway_index < config_.gateway_count, "gateway_index {} of {}", gateway_index,
                  config_.gateway_count);
-  requested_gateway_index_ = gateway_index;
+  if (std::exchange(requested_gateway_index_, gateway_index)) {
+    return;  // A Mass Cancel since the previous call applies to the new session.
+  }
+  for (const std::uint8_t index : moved_indexes_) {
+    if (index < accounts_.size()) {
+      accounts_[index].discard_deferred_mass_cancels();  // They would select the owner's orders.
+    }
+  }
 }
 
 void ClientSession::log_out() {

@@ -139,7 +139,7 @@ class ClientSession {
   enum class State : std::uint8_t { kDisconnected, kLoggingIn, kLoggedIn };
 
   [[nodiscard]] SubmitResult<> check_submit(std::uint8_t account_index) const;
-  auto submit_request(const auto& request);
+  auto submit_request(const auto& request, auto... arguments);
 
   /// Prefetches for the first packets of `bytes`, and returns the bytes after them.
   [[nodiscard]] Bytes prefetch_reports(Bytes bytes) const;

@@ -44,6 +44,7 @@ class Account:
         self._table = OrderTable(account_index, emit_event)
         self._restatement: _Restatement | None = None
         self._deferred_mass_cancels: set[MassCancel] = set()
+        self._has_failed_mass_cancel = False  # Sent while another login has the account.
         self._pending_balance_query_count = 0
         self._min_order_id = 1  # Lower than the next only before a day's first request.
         self._epoch = 0  # The newest known to be this client's; 0 if unknown.
@@ -65,7 +66,7 @@ class Account:
                             for order in self._table.orders.values()))
 
     def has_pending_reductions(self) -> bool:
-        return (bool(self._deferred_mass_cancels)
+        return (self._has_failed_mass_cancel or bool(self._deferred_mass_cancels)
                 or any(map(Order.has_pending_reduction, self._table.orders.values())))
 
     def submit_request(self, request: EnterOrder | ReplaceOrder | MassCancel) -> int:
@@ -99,6 +100,8 @@ class Account:
                 raise ValueError(f"side {request.side!r} is opposite to the order's {order.side!r}")
         if self.is_ready or self._is_addressable(request.order_id):
             self._send_request(request)
+            if order is not None and isinstance(request, ModifyOrder):
+                order.record_sent_side(request.side)
         else:
             ouch.encode_message(request)  # Validates the fields.
         if order is not None:
@@ -109,9 +112,13 @@ class Account:
             if request.quantity == 0:
                 self._cancel_original_orders(order)
 
-    def cancel_orders(self, request: MassCancel) -> int:
+    def cancel_orders(self, request: MassCancel, is_moved: bool = False) -> int:
+        """With `is_moved`, the gateway will reject `request`, so a sent one selects no order."""
         if self.is_ready:
             request_id = self.submit_request(request)
+            if is_moved:
+                self._has_failed_mass_cancel = True
+                return request_id
         else:
             ouch.encode_message(request)  # Validates the filter.
             request_id = 0
@@ -124,6 +131,11 @@ class Account:
                 if not self.is_ready and self._is_addressable(order_id):
                     self._send_pending_reduction(order_id, order, order)
         return request_id
+
+    def discard_deferred_mass_cancels(self) -> None:
+        """The known orders keep their pending cancels."""
+        self._deferred_mass_cancels.clear()
+        self._has_failed_mass_cancel = False
 
     def query_balance(self) -> None:
         self._require_ready()
@@ -152,6 +164,11 @@ class Account:
         for order_id, order in sorted(self._table.orders.items()):
             if order.pending_request is not None:
                 self._send_request(order.pending_request)
+            if order.unanswered_side_change_count > 0 and order.sent_side != order.modified_side:
+                # It may be lost, and then the next change might get no answer.
+                quantity = min(order.cancel_quantity, _MAX_QUANTITY)
+                self._send_request(
+                    ModifyOrder(order_id, order.sent_side, quantity, account_index=self._index))
             self._send_pending_reduction(order_id, order, order)
         self._set_ready(RecoveryOutcome.COMPLETE)
 
@@ -231,10 +248,12 @@ class Account:
         """Send the Cancel or Modify that has yet to change `order`, whose state is `current`."""
         quantity = min(order.cancel_quantity, _MAX_QUANTITY)
         # After a resume, `current.side` may precede an earlier Modify that the gateway has read.
-        may_differ = order.modified_side != current.side or current.has_overlapping_modifies
+        may_differ = (order.modified_side != current.side or current.has_overlapping_modifies
+                      or current.unanswered_side_change_count > 0)
         if order.modified_side and may_differ and quantity > 0:
             self._send_request(
                 ModifyOrder(order_id, order.modified_side, quantity, account_index=self._index))
+            order.record_sent_side(order.modified_side)
         elif order.cancel_quantity < current.open_quantity:
             self._send_request(CancelOrder(order_id, quantity, account_index=self._index))
 
@@ -274,6 +293,7 @@ class Account:
             restated_order.cancel_quantity = 0
         order = self._table.orders.setdefault(report.order_id, restated_order)
         if order.matches_report(report):
+            order.sent_side, order.unanswered_side_change_count = report.side, 0
             self._send_pending_reduction(report.order_id, order, restated_order)
 
     def _finish_recovery(self, restatement: _Restatement, end_marker: AccountQueryResponse) -> None:
@@ -293,7 +313,7 @@ class Account:
             self.next_order_id = max(self.next_order_id, self._min_order_id)
             self._set_ready(RecoveryOutcome.NOT_FENCED)
             return
-        self._is_excluded = False
+        self._is_excluded = self._has_failed_mass_cancel = False
         attribution = ExecutionAttribution(self._table.orders, self._trading_day, self._epoch,
                                            restatement.open_orders, end_marker)
         for execution in restatement.missed_executions:

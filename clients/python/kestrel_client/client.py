@@ -96,7 +96,8 @@ class Client:
                       order_id: int = 0, account_index: int = 0) -> int:
         """Cancel each matching order. Return the request's id, or 0 if the account is not ready."""
         return self._get_writable_account(account_index).cancel_orders(
-            MassCancel(order_id, symbol=symbol, side_filter=side, account_index=account_index))
+            MassCancel(order_id, symbol=symbol, side_filter=side, account_index=account_index),
+            self._session.is_account_moved(account_index))
 
     @defer_signals()
     def query_balance(self, account_index: int = 0) -> None:

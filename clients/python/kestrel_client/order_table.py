@@ -28,9 +28,27 @@ class Order:
     is_provisional: bool = False  # Known only from a restatement that has not been delivered.
     has_ambiguous_execution: bool = False  # A restated one may be of another order with this id.
     may_precede_open: bool = False  # Older than System Event S, and not accepted after it.
+    sent_side: str = ""  # Once every sent Modify has applied; empty for `side`.
+    unanswered_side_change_count: int = 0  # Sent in the current session.
+
+    def record_sent_side(self, side: str) -> None:
+        if side != (self.sent_side or self.side):
+            self.unanswered_side_change_count += 1
+        self.sent_side = side
+
+    def apply_reported_side(self, side: str) -> None:
+        """`side` is that of a Modified."""
+        if side == self.side:
+            return
+        self.side = side
+        # No single change leads from `side` to itself, so the gateway has merged the last two.
+        if self.unanswered_side_change_count <= (2 if side == self.sent_side else 1):
+            self.sent_side, self.unanswered_side_change_count = side, 0
+        else:
+            self.unanswered_side_change_count -= 1
 
     def has_pending_reduction(self) -> bool:
-        return (self.cancel_quantity < self.open_quantity
+        return (self.cancel_quantity < self.open_quantity or self.unanswered_side_change_count > 0
                 or self.modified_side not in ("", self.side))
 
     def matches_filter(self, request: MassCancel) -> bool:
@@ -61,10 +79,12 @@ class OrderTable:
         self._emit_event = emit_event
 
     def has_order_dependent_requests(self) -> bool:
-        """Return whether a side change is pending beside a Replace or a Mass Cancel."""
+        """Return whether a side change is pending beside another, a Replace or a Mass Cancel."""
         orders = self.orders.values()
+        if any(order.unanswered_side_change_count > 1 for order in orders):
+            return True
         return (any(order.modified_side not in ("", order.side) or order.has_overlapping_modifies
-                    for order in orders)
+                    or order.unanswered_side_change_count > 0 for order in orders)
                 and any(isinstance(order.pending_request, (ReplaceOrder, MassCancel))
                         for order in orders))
 
@@ -105,7 +125,8 @@ class OrderTable:
             order.executed_quantity += report.quantity
             order.open_quantity -= report.quantity
         elif isinstance(report, Modified):
-            order.side, order.open_quantity = report.side, report.quantity
+            order.apply_reported_side(report.side)
+            order.open_quantity = report.quantity
         elif isinstance(report, Canceled):
             order.open_quantity -= report.quantity
         elif isinstance(report, (Rejected, MassCancelResponse)) and order.pending_request:
@@ -147,6 +168,9 @@ class OrderTable:
             if is_open:
                 open_orders[order_id].cancel_quantity = order.cancel_quantity
                 open_orders[order_id].modified_side = order.modified_side
+                open_orders[order_id].sent_side = order.sent_side
+                open_orders[order_id].unanswered_side_change_count = (
+                    order.unanswered_side_change_count)
             else:
                 reused_ids.add(order_id)
             self._emit_event(OrderResolution(

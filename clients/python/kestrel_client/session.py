@@ -112,6 +112,9 @@ class Session:
         if self._connection is not None and self._is_logged_in and not self.is_batching:
             self._connection.flush()
 
+    def is_account_moved(self, account_index: int) -> bool:
+        return account_index in self._moved_indexes
+
     @defer_signals()
     def move_to_gateway(self, gateway_index: int) -> None:
         if not 0 <= gateway_index < len(self._addresses):
@@ -121,6 +124,9 @@ class Session:
         self.gateway_index = self._home_gateway_index = gateway_index
         self._failure_count = 0
         self._stop_reason = None
+        for index, account in enumerate(self.accounts):
+            if index in self._moved_indexes:
+                account.discard_deferred_mass_cancels()  # They would select the owner's orders.
         self._moved_indexes.clear()
 
     @defer_signals()

@@ -284,3 +284,55 @@ def test_excluded_account_resumes_unfenced_without_a_resend_or_a_cancel():
     recorded.requests.clear()
     account.on_session_resume()
     assert account.is_unfenced and recorded.requests == []
+
+
+def modify_sides(account, sides):
+    for side in sides:
+        account.reduce_order(ModifyOrder(1, side, 9))
+
+
+def answer_modifies(account, sides):
+    """Assert a pending reduction before each Modified, and none after the last."""
+    for side in sides:
+        assert account.has_pending_reductions()
+        account.on_report(Modified(1, side, 9))
+    assert not account.has_pending_reductions()
+
+
+@pytest.mark.parametrize("requested_sides, reported_sides", [
+    ("TS", "TS"), ("TSSTS", "TSTS"), ("TET", "TET"), ("S", ""),
+    ("TE", "E"),  # The gateway has merged them.
+])
+def test_side_change_is_pending_until_its_answer(requested_sides, reported_sides):
+    account = RecordedAccount().account
+    modify_sides(account, requested_sides)
+    answer_modifies(account, reported_sides)
+    assert account.is_resumable()
+
+
+@pytest.mark.parametrize("restated_side, later_sides, expected_sides", [
+    ("S", "", ""), ("T", "", "S"), ("S", "TS", "TS"), ("T", "T", "ST"),
+])
+def test_new_session_resolves_two_unanswered_side_changes(restated_side, later_sides,
+                                                          expected_sides):
+    recorded = RecordedAccount()
+    modify_sides(recorded.account, "TS")
+    assert not recorded.account.is_resumable()
+    recorded.start_session()
+    recorded.account.on_report(Accepted(1, restated_side, 9, "A", 5, is_restated=True))
+    modify_sides(recorded.account, later_sides)
+    assert recorded.account.has_pending_reductions() == bool(expected_sides)
+    recorded.send_marker(2, trading_day=1)
+    assert recorded.requests == [ModifyOrder(1, side, 9) for side in expected_sides]
+    answer_modifies(recorded.account, expected_sides)
+
+
+def test_resume_resends_an_unanswered_side_change_before_an_unsent_one():
+    recorded = RecordedAccount()
+    modify_sides(recorded.account, "T")
+    recorded.account.on_disconnect()
+    modify_sides(recorded.account, "S")
+    recorded.requests.clear()
+    recorded.account.on_session_resume()
+    assert recorded.requests == [ModifyOrder(1, side, 9) for side in "TS"]
+    answer_modifies(recorded.account, "TS")

@@ -412,3 +412,17 @@ def test_signal_handler_can_log_out_during_a_wait(client, signal_number, monkeyp
     with monkeypatch.context() as patch:
         patch.setattr(selectors.DefaultSelector, "select", interrupt_select)
         assert client.poll_events(30)[-1] == Stopped(StopReason.LOGGED_OUT)
+
+
+def test_move_discards_the_deferred_mass_cancel_of_a_moved_account(addresses, exchange):
+    with Client(addresses, "USER", PASSWORD, account_count=2, config=CONFIG) as client:
+        client.wait_until_ready()
+        with exchange.lock:
+            exchange.send_report(Rejected(0, RejectReason.STALE_EPOCH, account_index=1))
+        client.wait_for_event(Rejected, account_index=1)
+        account = client._session.accounts[1]
+        account.on_disconnect()
+        assert client.cancel_orders(account_index=1) == 0
+        assert account.has_pending_reductions()
+        client.move_to_gateway(0)
+        assert not account.has_pending_reductions()

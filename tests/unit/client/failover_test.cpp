@@ -206,6 +206,40 @@ TEST_F(ExcludedAccountTest, ResumeResendsNoneOfItsRequests) {
   EXPECT_EQ(take_events(), (Events{"not_fenced", "ready", "not_fenced"}));
 }
 
+TEST_F(ExcludedAccountTest, MoveAppliesOnlyLaterMassCancelsToUnknownOrders) {
+  ASSERT_TRUE(session_.cancel_orders({.account_index = 1}));
+  receive_report(ouch::AccountQueryResponse{.account_index = 1});  // No cancel on disconnect.
+  ASSERT_TRUE(session_.cancel_orders({.account_index = 1, .side_filter = Side::kBuy}));
+  session_.move_to_gateway(0);
+  ASSERT_TRUE(session_.cancel_orders({.account_index = 1, .side_filter = Side::kSell}));
+  start_move(0);
+  take_requests();
+  for (const auto& [order_id, side] :
+       {std::pair{OrderId{1}, Side::kBuy}, {OrderId{50}, Side::kBuy}, {OrderId{51}, Side::kSell}}) {
+    receive_report(ouch::Accepted{.order_id = order_id,
+                                  .side = side,
+                                  .quantity = 100,
+                                  .account_index = 1,
+                                  .is_restated = true});
+  }
+  EXPECT_EQ(take_requests(),
+            (Requests{ouch::CancelOrder{OrderId{1}, 0, 1}, ouch::CancelOrder{OrderId{51}, 0, 1}}));
+}
+
+TEST_F(ExcludedAccountTest, RejectedMassCancelIsPendingUntilTheMoveAndCancelsNothing) {
+  receive_report(ouch::AccountQueryResponse{.account_index = 1});  // No cancel on disconnect.
+  const OrderId order_id = session_.cancel_orders({.account_index = 1}).value();
+  receive_report(ouch::Rejected{
+      .order_id = order_id, .reason = RejectReason::kStaleEpoch, .account_index = 1});
+  EXPECT_TRUE(session_.has_pending_reductions());
+  start_move(0);
+  take_requests();
+  receive_report(ouch::Accepted{
+      .order_id = OrderId{1}, .quantity = 100, .account_index = 1, .is_restated = true});
+  EXPECT_EQ(take_requests(), Requests{});
+  EXPECT_FALSE(session_.has_pending_reductions());
+}
+
 TEST_F(ExcludedAccountTest, AccountThatTheGatewayTookIsNoLongerExcluded) {
   receive_marker(1, ouch::ExecutionCursor{});
   advance_time(kConfig.silence_timeout);

@@ -270,16 +270,81 @@ TEST_F(RecoveryTest, ClosedOrderIsNotResolvedAsNotLiveWithoutHistory) {
   EXPECT_EQ(take_events(), (Events{"resolved 1 unknown 0/0", "history_unavailable"}));
 }
 
-TEST_F(RecoveryTest, ResumeResendsAModifyThatRevertsAnUnansweredOne) {
-  complete_login();
-  const OrderId order_id = session_.enter_order({.side = Side::kSell, .quantity = 100}).value();
-  receive_report(ouch::Accepted{.order_id = order_id, .quantity = 100});
-  const ouch::ModifyOrder last_modify{order_id, Side::kSell, 100};
-  ASSERT_TRUE(session_.modify_order({order_id, Side::kSellShort, 100}));
-  ASSERT_TRUE(session_.modify_order(last_modify));
+/// A sell order is open, and its change to a short sale is unanswered.
+class SideChangeTest : public RecoveryTest {
+ protected:
+  static constexpr OrderId kOrderId{1};
+  static constexpr ouch::ModifyOrder kChange{kOrderId, Side::kSellShort, 100};
+  static constexpr ouch::ModifyOrder kRevert{kOrderId, Side::kSell, 100};
+
+  void SetUp() override {
+    complete_login();
+    ASSERT_TRUE(session_.enter_order({.side = Side::kSell, .quantity = 100}));
+    receive_report(ouch::Accepted{.order_id = kOrderId, .quantity = 100});
+    ASSERT_TRUE(session_.modify_order(kChange));
+  }
+
+  /// Expects a pending reduction before each Modified, and none after the last.
+  void answer_modifies(std::initializer_list<Side> sides) {
+    for (const Side side : sides) {
+      EXPECT_TRUE(session_.has_pending_reductions());
+      receive_report(ouch::Modified{.order_id = kOrderId, .side = side, .quantity = 100});
+    }
+    EXPECT_FALSE(session_.has_pending_reductions());
+  }
+
+  void revert_and_reconnect() {
+    ASSERT_TRUE(session_.modify_order(kRevert));
+    drop_connection();
+    accept_login();
+    take_requests();
+  }
+};
+
+TEST_F(SideChangeTest, EachChangeIsPendingUntilItsAnswer) {
+  for (const ouch::ModifyOrder& modify : {kRevert, kRevert, kChange, kRevert}) {
+    ASSERT_TRUE(session_.modify_order(modify));
+  }
+  answer_modifies({Side::kSellShort, Side::kSell, Side::kSellShort, Side::kSell});
+}
+
+TEST_F(SideChangeTest, OneAnswerCompletesTwoMergedChanges) {
+  ASSERT_TRUE(session_.modify_order({kOrderId, Side::kSellShortExempt, 100}));
+  answer_modifies({Side::kSellShortExempt});
+}
+
+TEST_F(SideChangeTest, LostRevertIsResent) {
+  revert_and_reconnect();
+  restate_order(kOrderId, 100, Side::kSellShort);
+  EXPECT_EQ(take_requests(), Requests{kRevert});
+  EXPECT_TRUE(session_.has_pending_reductions());
+  receive_end_marker();
+  answer_modifies({Side::kSell});
+}
+
+TEST_F(SideChangeTest, NothingIsPendingIfBothChangesWereLost) {
+  revert_and_reconnect();
+  restate_order(kOrderId, 100, Side::kSell);
+  receive_end_marker();
+  EXPECT_EQ(take_requests(), Requests{});
+  EXPECT_FALSE(session_.has_pending_reductions());
+}
+
+TEST_F(SideChangeTest, ChangesDuringARecoveryStayPendingAfterIt) {
+  start_move(1);
+  restate_order(kOrderId, 100, Side::kSell);
+  ASSERT_TRUE(session_.modify_order(kRevert));
+  receive_end_marker();
+  answer_modifies({Side::kSellShort, Side::kSell});
+}
+
+TEST_F(SideChangeTest, ResumeResendsAModifyThatRevertsAnUnansweredOne) {
   drop_connection();
+  ASSERT_TRUE(session_.modify_order(kRevert));
+  EXPECT_TRUE(session_.has_pending_reductions());
   accept_login();
-  EXPECT_EQ(take_requests(), Requests{last_modify});
+  EXPECT_EQ(take_requests(), (Requests{kChange, kRevert}));
+  answer_modifies({Side::kSellShort, Side::kSell});
 }
 
 TEST_F(RecoveryTest, OrderIdsLeaveNoGapThatTheGatewayRejects) {
