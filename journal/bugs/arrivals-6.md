@@ -14,7 +14,7 @@ Cause: `check_overtaken_login` compares the previous grant with the gateway's st
 reply had that grant's age only if it was below 100 ms.
 
 Fix: The reply has that age again, less 0.1% for clock drift. Since [renewals-1](renewals-1.md) no leader change
-overstates it, and the gateway measures the wait from the earliest possible arrival to the reply. So a wait within the
+overstates it, and the gateway measures the wait from the [earliest possible arrival](views-1.md) to the reply. So a wait within the
 age proves that the grant preceded the login. The time before a gateway's first poll now counts as a pause, or a later
 heartbeat would have dated a login too late there. The remainder needs an upper bound of the grant's time on the
 gateway's clock, and the reply's arrival is the only one.

@@ -130,6 +130,8 @@ struct LoginTerms {
   MonotonicTime max_arrival_time = arrival_time;  // The login yields only to a later arrival.
   /// Set if requests preceded Login Accepted: the stream was applied through it at `arrival_time`.
   std::optional<Sequence> early_request_sequence;
+  /// No early request is older. `arrival_time` is an estimate, which a later segment can raise.
+  MonotonicTime min_request_time = MonotonicTime::max();
   /// The connection closes behind a cancel. Only an owner can apply that, and no client would
   /// learn of a refusal, so the login yields to no other.
   bool is_abandoned = false;

@@ -149,9 +149,11 @@ void Ownership::on_account_lost(Account& account, bool may_be_withdrawal) {
 // takeover.
 void Ownership::check_overtaken_login(Account& account, const Claim& claim,
                                       const AcquireReply& grant) const {
+  const MonotonicTime now = context_.now.monotonic;
+  const bool is_conflict_earlier =
+      now - grant.conflict_age_ms * 1ms <= std::min(claim.login_time, claim.terms.min_request_time);
   if (account.get_client().sink != nullptr && grant.previous_sequence > claim.login_sequence &&
-      context_.now.monotonic - claim.login_time >
-          std::max<Duration>(kLateGrantDelay, grant.conflict_age_ms * 1ms)) {
+      now - claim.login_time > kLateGrantDelay && !is_conflict_earlier) {
     account.get_client().send_report(
         {.type = ReportType::kOvertaken, .code = account.has_held_requests()});
     account.abandon_held_orders();

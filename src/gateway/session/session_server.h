@@ -96,6 +96,7 @@ class SessionServer {
     std::uint32_t peer_address = 0;
     ReadBarrier barrier;
     AppliedPosition arrival;
+    MonotonicTime min_arrival_time;  // That of the connection, when the request was read.
     MonotonicTime max_arrival_time;
     MonotonicTime reduction_deadline;           // See must_wait_for_reductions.
     std::optional<MonotonicTime> segment_time;  // The kernel's, unless later input replaced it.

@@ -24,6 +24,7 @@ constexpr std::uint64_t kSessionNumberMask = 0xFF'FFFF'FFFF;  // Ten hexadecimal
 // Input that is younger counts as having arrived at the current stream position.
 constexpr Duration kMaxCurrentInputAge = 50ms;
 constexpr Duration kMaxBacklogDuration = 1s;  // Input of a pause is read within it.
+constexpr Duration kMaxJiffy = 10ms;          // The resolution of a connection's age.
 constexpr Duration kMaxStartDuration = 100ms;
 constexpr Duration kReductionTimeout = kLateGrantDelay / 2;  // The wait alone makes no login late.
 // The client libraries request this session before they leave a working one for this gateway.
@@ -62,10 +63,12 @@ AccountIndexSet parse_account_indexes(std::string_view text) {
   return indexes;
 }
 
-LoginTerms make_request_terms(AppliedPosition arrival, MonotonicTime max_arrival_time) {
+LoginTerms make_request_terms(AppliedPosition arrival, MonotonicTime min_arrival_time,
+                              MonotonicTime max_arrival_time) {
   return {.arrival_time = arrival.time,
           .max_arrival_time = std::max(max_arrival_time, arrival.time),
-          .early_request_sequence = arrival.sequence};
+          .early_request_sequence = arrival.sequence,
+          .min_request_time = min_arrival_time - kMaxJiffy};
 }
 
 }  // namespace
@@ -91,7 +94,8 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
   connection.pending_login = waiting_logins_.insert(
       waiting_logins_.end(),
       {*request, &connection, connection.peer_address, stream_.request_read_barrier(), arrival,
-       estimate_max_arrival_time(connection), now_.monotonic + kReductionTimeout});
+       connection.min_arrival_time, estimate_max_arrival_time(connection),
+       now_.monotonic + kReductionTimeout});
   if (transport_.has_single_input_segment(connection.id)) {
     (*connection.pending_login)->segment_time =
         now_.monotonic - transport_.get_input_age(connection.id);
@@ -126,10 +130,12 @@ MonotonicTime SessionServer::estimate_max_arrival_time(const Connection& connect
 
 LoginTerms SessionServer::estimate_request_terms(const Session& session) {
   if (replayed_login_ != nullptr) {
-    return make_request_terms(replayed_login_->arrival, replayed_login_->max_arrival_time);
+    return make_request_terms(replayed_login_->arrival, replayed_login_->min_arrival_time,
+                              replayed_login_->max_arrival_time);
   }
   const Connection& connection = *find_connection(session.connection_id);
-  return make_request_terms(estimate_arrival(connection), estimate_max_arrival_time(connection));
+  return make_request_terms(estimate_arrival(connection), connection.min_arrival_time,
+                            estimate_max_arrival_time(connection));
 }
 
 void SessionServer::queue_early_packet(PendingLogin& login, const soup::Packet& packet) {
@@ -440,6 +446,7 @@ void SessionServer::start_session(Session& session, const PendingLogin& login) {
   if (!terms.is_abandoned &&
       (login.has_order_id || login.early_packets.size() > kMaxEarlyPacketBytes)) {
     terms.early_request_sequence = login.arrival.sequence;
+    terms.min_request_time = login.min_arrival_time - kMaxJiffy;
   } else if (login.segment_time) {
     // A pause of the whole host delays that timestamp too, so it is not trusted with orders.
     terms.arrival_time = *login.segment_time;

@@ -883,6 +883,28 @@ TEST_F(LoginTest, LoginThatPrecededAWaitingOneLeavesItsOrdersValid) {
   EXPECT_THAT(client.receive_packets(100ms), ElementsAre("login 1", "event S", "accepted 1 1"));
 }
 
+// A later heartbeat has replaced the login's timestamp, and the kernel can understate the
+// connection's age by a jiffy.
+TEST_F(LoginTest, OrderOnAConnectionThatMayPrecedeAnotherGrantStaysDead) {
+  for (const Duration age_error : {0ms, 8ms}) {
+    delay_input_from(Role::kSequencer);
+    const MonotonicTime connect_time = get_cluster().get_time().monotonic;
+    start_session("TRADER", 1).disconnect();
+    get_cluster().run_for(50ms);
+    TestClient client{get_cluster(), 0};
+    client.get_socket().connection_age =
+        get_cluster().get_time().monotonic - connect_time - age_error;
+    client.send_login(make_login("TRADER"));
+    client.send_requests(make_buy(1, 1));
+    get_cluster().run_for(200ms);
+    get_cluster().set_delay_filter({});
+    EXPECT_THAT(client.receive_packets(100ms),
+                ElementsAre("login 1", "event S",
+                            "+the account changed while this login was delayed", "closed"));
+    get_cluster().run_for(1s);
+  }
+}
+
 /// Expected to fail: arrivals-6 in journal/bugs.
 TEST_F(LoginTest, KnownBugLateReplyKeepsTheOrdersBehindAClientsNextLogin) {
   get_cluster().run_for(1s);

@@ -21,6 +21,7 @@ struct TestSocket {
   std::size_t capacity = SIZE_MAX;
   std::size_t write_count = 0;
   Duration input_age{};
+  Duration connection_age{};
   bool is_recording = true;  // Otherwise written bytes are discarded.
   bool is_paused = false;
   bool is_closed = false;
@@ -32,6 +33,9 @@ struct TestSockets final : ConnectionTransport {
   std::size_t write(ConnectionId connection_id, Bytes bytes) override;
   void set_reading_paused(ConnectionId connection_id, bool is_paused) override {
     sockets.at(to_underlying(connection_id)).is_paused = is_paused;
+  }
+  Duration get_connection_age(ConnectionId connection_id) override {
+    return sockets.at(to_underlying(connection_id)).connection_age;
   }
   Duration get_input_age(ConnectionId connection_id) override {
     return sockets.at(to_underlying(connection_id)).input_age;
