@@ -1,7 +1,9 @@
 # archives-1: after retention, a new generation listed no voided execution
 
-Status: partly fixed. It remains for a generation that a release before 0.2.0 began. That has no execution totals, so
-nothing in the surviving state says where an engine's trimmed trades end. The command says that it cannot list them.
+Status: partly fixed (also totals-2). It remains for a generation that a release before 0.2.0 began, which has no
+execution totals, if a trimmed or corrupt event follows the engine's last readable trade. The command says that it cannot
+list them. Comparing the message counts of the engine's and the sequencer's channel could decide that case, and was not
+tried.
 
 Found by: a model tester.
 
@@ -12,9 +14,9 @@ Cause: An engine's last surviving match was searched for in the trade journal, a
 search.
 
 Fix: Match numbers are consecutive, so the generation's execution totals give that match. A backup's check of a stopped
-engine uses them too.
+engine uses them too. Without totals, the search now uses the events after the newest hole (totals-2).
 
-Test: `test_voided_executions_are_listed_after_retention` fails without the fix.
-`test_voided_executions_are_listed_without_totals` shows the remainder, as an expected failure.
+Test: `test_voided_executions_are_listed_after_retention` and `test_voided_executions_are_listed_without_totals` fail
+without the fix. The latter's second case shows the remainder, as an expected failure.
 
 Cost: None.

@@ -9,7 +9,7 @@ they followed a lost withdrawal.
 
 Cause: Step 6.3 reinstated the withdrawal's account with a generated id, whose date then counts as the current one.
 
-Fix: The step uses an undated id. The refusal itself is documented, and changes nothing.
+Fix: Every new id of that step is undated. A first fix missed the id of a new password (totals-3). The refusal itself is documented, and changes nothing.
 
 The same tester read that several unaudited actions in a journal's tail get one warning. The warning now says so.
 

@@ -1,6 +1,6 @@
 # tests-under-stalls: tests failed if a process stalled
 
-Status: fixed
+Status: fixed, except for the two tests named last. The product was right.
 
 Found by: runs of all cluster tests with random stalls of up to 400 ms in every node, and a model that read the tests.
 
@@ -17,12 +17,11 @@ third signals only running nodes. Nine more tests, in which only reading found a
 which looked like a step back. With 50 ms after that message it failed, and it passes now that the offset is constant.
 
 Three tests failed if a gateway stalled for longer than a client's `silence_timeout` of 300 ms, because their clients
-then failed over. `test_builtin_workload_has_the_documented_mix` and
-`test_stress_is_checked_and_reported_apart_from_bystanders` now set heartbeats of 500 ms, which gives the load a
-[timeout of 1.5 s](bench-slow-heartbeats.md). `test_session_ends_when_only_its_account_of_the_login_moves` repeats the
-move if, and only if, the adapter has failed over since. No assertion changed.
+then failed over. `test_builtin_workload_has_the_documented_mix` now sets heartbeats of 500 ms, which gives the load a
+[timeout of 1.5 s](bench-slow-heartbeats.md). The same change to `test_stress_is_checked_and_reported_apart_from_bystanders`,
+and a repeated move in `test_session_ends_when_only_its_account_of_the_login_moves`, were undone: a model tester showed
+that both made the tests looser. Those two pass with stalls of up to 250 ms.
 
-Test: The same. With SIGSTOP pauses of a gateway for 450 to 800 ms, 7 of 10 runs of those three failed before the change,
-and 0 of 30 after it.
+Test: The same.
 
 Cost: None.

@@ -67,8 +67,7 @@ def test_builtin_workload_has_the_documented_mix(transport):
     ("--workload", "at-limit"), ("--workload", "sweeps"), ("--noisy-client",),
     ("--workload", "large-books", "--account-count", 2000)], ids=lambda options: options[:2][-1])
 def test_stress_is_checked_and_reported_apart_from_bystanders(options):
-    report = run_bench("--rate", 3000, "--duration", 2.5, "--warmup", 0.5, "--seed", 1, *options,
-                       SLOW_HEARTBEATS)
+    report = run_bench("--rate", 3000, "--duration", 2.5, "--warmup", 0.5, "--seed", 1, *options)
     stress, bystanders = report["stress_accounts"], report["bystanders"]
     assert stress["accepted_count"] + bystanders["accepted_count"] == report["accepted_count"]
     assert min(stress["accepted_count"], bystanders["accepted_count"]) > 0

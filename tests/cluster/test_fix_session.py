@@ -2,7 +2,6 @@
 
 import contextlib
 import resource
-import select
 import shutil
 import signal
 import socket
@@ -17,7 +16,7 @@ from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, 
                          make_order, make_status_request, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
-from support.waiting import TIMEOUT_SECONDS, Deadline, wait_until
+from support.waiting import TIMEOUT_SECONDS, wait_until
 
 
 def test_refused_logons_name_the_cause_and_change_nothing(fix_adapter):
@@ -237,22 +236,7 @@ def test_session_ends_when_only_its_account_of_the_login_moves(fix_adapter):
     cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1 2")["password"]
     connection = log_on(fix_adapter, login="DESK")
     connection.enter_order("a")
-
-    def has_input():
-        return select.select([connection.socket], [], [], 0)[0]
-
-    # After a gateway's stall, the adapter fails over, and its own login then takes the account.
-    # Only such a recovery justifies another move.
-    deadline = Deadline("a move without a failover")
-    while not has_input():
-        deadline.check()
-        wait_until(lambda: has_input() or fix_adapter.fetch_metric("fix_unready_sessions") == 0)
-        recovery_count = fix_adapter.fetch_metric("fix_recoveries_total")
-        with contextlib.suppress(ConnectionError):  # That login can end this session.
-            open_session(cluster, 1, gateway_index=1)
-        wait_until(lambda: has_input()
-                   or fix_adapter.fetch_metric("fix_recoveries_total") > recovery_count,
-                   "the Logout")
+    open_session(cluster, 1, gateway_index=1)
     assert "another login" in connection.expect_message(MsgType=5)["Text"]
 
 

@@ -168,15 +168,21 @@ def test_voided_executions_are_listed_after_retention(start_exchange, tmp_path):
     assert void_one_match(cluster, LARGE_ACCOUNT_IDS[0], tmp_path / "backup") == 2
 
 
-@pytest.mark.xfail(reason="archives-1: that release began the generation without execution totals",
-                   raises=AssertionError, strict=False)
 @pytest.mark.parametrize("release", ["22a83c2"])
-def test_voided_executions_are_listed_without_totals(stored_cluster, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("is_last_match_readable", [True, pytest.param(
+    False, marks=pytest.mark.xfail(reason="archives-1: the generation has no execution totals",
+                                   raises=pytest.fail.Exception, strict=True))])
+def test_voided_executions_are_listed_without_totals(stored_cluster, tmp_path,  # noqa: F811
+                                                     is_last_match_readable):
     generate_reports(stored_cluster, 20_000, account_id=6)
+    if is_last_match_readable:
+        open_session(stored_cluster, 6).generate_trade_reports(2, SYMBOLS[1])
     advance_checkpoints(stored_cluster, account_id=6)
     stored_cluster.run_command("backup", tmp_path / "backup")
-    corrupt_file(next((tmp_path / "backup/sequencer").glob("trades*.open")), offset=100_000)
-    assert void_one_match(stored_cluster, 6, tmp_path / "backup") == 2
+    path = next((tmp_path / "backup/sequencer").glob("trades*.open"))
+    corrupt_file(path, offset=250_000)  # Within the 20,000 reports.
+    if (row_count := void_one_match(stored_cluster, 6, tmp_path / "backup")) != 2:
+        pytest.fail(f"the list has {row_count} rows")
 
 
 @pytest.mark.parametrize("row_count, format_name, should_follow",

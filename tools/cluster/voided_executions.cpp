@@ -182,9 +182,12 @@ class SurvivorFinder {
     if (generation_ >= next_genesis_.first_counted_generation.value_or(UINT8_MAX)) {
       return MatchNumber{to_underlying(base_match_number) + count_matches(engine_id)};
     }
-    while (!match_numbers_.contains(engine_id) && unread_end_ > base_sequence_) {
+    while (!match_numbers_.contains(engine_id) && (missing_sequence_ || unread_end_ > base_sequence_)) {
+      if (missing_sequence_) {
+        return make_error("no trade journal has sequence {}", *missing_sequence_);
+      }
       const Sequence after = unread_end_ - std::min(kChunkEventCount, unread_end_ - base_sequence_);
-      KESTREL_RETURN_IF_ERROR(read_chunk(after));
+      read_chunk(after);
       unread_end_ = after;
     }
     const auto entry = match_numbers_.find(engine_id);
@@ -204,8 +207,8 @@ class SurvivorFinder {
     return report_count / 2;  // One for each side.
   }
 
-  /// Changes nothing unless every event is readable: the missing one could be an engine's last.
-  Result<> read_chunk(Sequence after) {
+  /// Ignores the events before a missing one, which could be an engine's last.
+  void read_chunk(Sequence after) {
     MatchNumbers match_numbers = match_numbers_;
     while (after < unread_end_) {
       EventSpan events;
@@ -213,19 +216,22 @@ class SurvivorFinder {
         events = reader->find_events(after + 1, unread_end_ - after);
       }
       if (events.empty()) {
-        return make_error("no trade journal has sequence {}", after + 1);
+        after = after + 1;
+        missing_sequence_ = after;
+        match_numbers = match_numbers_;
+        continue;
       }
       record_match_numbers(events, match_numbers);
       after = events.back().sequence;
     }
     match_numbers_ = std::move(match_numbers);
-    return {};
   }
 
   const Genesis& next_genesis_;
   Sequence base_sequence_;
   std::uint8_t generation_;
   Sequence unread_end_;
+  std::optional<Sequence> missing_sequence_;  // The newest; the search ends there.
   MatchNumbers match_numbers_;
   std::vector<std::unique_ptr<DiskReader>> disks_;
   std::vector<TradeJournalReader> readers_;
