@@ -168,10 +168,11 @@ def test_voided_executions_are_listed_after_retention(start_exchange, tmp_path):
     assert void_one_match(cluster, LARGE_ACCOUNT_IDS[0], tmp_path / "backup") == 2
 
 
-@pytest.mark.parametrize("release", ["22a83c2"])
-@pytest.mark.parametrize("is_last_match_readable", [True, pytest.param(
-    False, marks=pytest.mark.xfail(reason="archives-1: the generation has no execution totals",
-                                   raises=pytest.fail.Exception, strict=True))])
+@pytest.mark.parametrize("release, is_last_match_readable", [
+    ("22a83c2", False), ("cb9feb4", True),
+    pytest.param("cb9feb4", False, marks=pytest.mark.xfail(
+        reason="archives-1: the generation has neither execution totals nor message counts",
+        raises=pytest.fail.Exception, strict=True))])
 def test_voided_executions_are_listed_without_totals(stored_cluster, tmp_path,  # noqa: F811
                                                      is_last_match_readable):
     generate_reports(stored_cluster, 20_000, account_id=6)

@@ -237,6 +237,13 @@ Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Sourc
                       newest.summary.directory.string(), *conflict_sequence);
   }
 
+  for (std::size_t index = 0; index < context.config.engine_count; ++index) {
+    const auto engine_id = static_cast<EngineId>(index);
+    const ChannelState& channel = channels.get_channel(make_engine_node(engine_id)).state;
+    if (channel.v1_received_offset == 0) {
+      result.received_counts[engine_id] = channel.received_count;
+    }
+  }
   ExchangeState state = service.get_sequencer().get_state();
   RequestLog requests = service.get_sequencer().get_request_log();
   result.log_sequence = state.get_last_sequence();

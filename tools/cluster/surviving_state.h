@@ -33,6 +33,8 @@ struct SurvivingState {
   std::vector<StreamEvent> unjournaled_events;  // Those that only the log had, ascending.
   Sequence checkpoint_sequence{};               // At which the replay started.
   MatchNumbers last_match_numbers;              // Of the events after `checkpoint_sequence`.
+  /// The number of each engine's messages in the log. Omits a channel that log format 1 began.
+  std::map<EngineId, std::uint64_t> received_counts;
 };
 
 struct RecoveryOptions {

@@ -18,9 +18,11 @@ namespace {
 /// Collects every trade that an engine has queued for the sequencer, in its checkpoint or later.
 class TradeRecorder final : public ServiceMachine {
  public:
-  TradeRecorder(const NodeContext& context, ChannelTable& channels, Engine& engine)
+  TradeRecorder(const NodeContext& context, ChannelTable& channels, Engine& engine,
+                std::optional<std::uint64_t> received_count)
       : ServiceMachine{context, channels, engine},
-        channel_{channels.get_channel(make_sequencer_node())} {}
+        channel_{channels.get_channel(make_sequencer_node())},
+        received_count_{received_count} {}
 
   /// A confirmation discards messages, so they are collected before each command.
   void apply_command(Command command, EntryTime time) override {
@@ -33,6 +35,16 @@ class TradeRecorder final : public ServiceMachine {
     return std::move(trades_);
   }
 
+  /// Follows take_trades. Returns the last match among the first `received_count` messages, unless
+  /// the log starts after them or has another numbering.
+  [[nodiscard]] std::optional<MatchNumber> find_last_received_match(MatchNumber last) const {
+    if (!received_count_ || v1_offset_ != 0 || first_count_ > *received_count_) {
+      return std::nullopt;
+    }
+    return first_unreceived_match_ ? MatchNumber{to_underlying(*first_unreceived_match_) - 1}
+                                   : last;
+  }
+
  private:
   void collect_trades() {
     const MessageQueue& queue = channel_.state.outbound;
@@ -40,15 +52,18 @@ class TradeRecorder final : public ServiceMachine {
     if (std::exchange(v1_offset_, channel_.state.v1_confirmed_offset) != v1_offset_) {
       collected_count_ = 0;
     }
-    const ByteBuffer bytes =
-        queue.copy_messages(std::max(collected_count_, queue.get_begin_count()));
-    collected_count_ = queue.get_end_count();
-    for (Bytes messages = bytes; !messages.empty();) {
+    collected_count_ = std::max(collected_count_, queue.get_begin_count());
+    first_count_ = std::min(first_count_, collected_count_);
+    const ByteBuffer bytes = queue.copy_messages(collected_count_);
+    for (Bytes messages = bytes; !messages.empty(); ++collected_count_) {
       const Bytes message = consume_message(messages);
       if (get_message_type(message) != MessageType::kTrade) {
         continue;
       }
       const auto trade = load_value<Trade>(message);
+      if (!first_unreceived_match_ && collected_count_ >= received_count_) {
+        first_unreceived_match_ = trade.match_number;
+      }
       if (trades_.empty() || trade.match_number > trades_.back().match_number) {
         trades_.push_back(trade);
       }
@@ -56,6 +71,9 @@ class TradeRecorder final : public ServiceMachine {
   }
 
   const Channel& channel_;
+  std::optional<std::uint64_t> received_count_;  // By the surviving sequencer.
+  std::optional<MatchNumber> first_unreceived_match_;
+  std::uint64_t first_count_ = UINT64_MAX;  // Of the messages that precede the collected ones.
   std::uint64_t collected_count_ = 0;
   std::uint64_t v1_offset_ = 0;
   std::vector<Trade> trades_;
@@ -65,12 +83,14 @@ class TradeRecorder final : public ServiceMachine {
 struct EngineLog {
   MatchNumber base_match_number{};  // Precedes the generation's first.
   MatchNumber last_match_number{};
-  std::vector<Trade> trades;  // Ascending. Trimmed ones are missing.
-  bool is_confirmed = false;  // The sequencer has confirmed every message.
+  std::vector<Trade> trades;                       // Ascending. Trimmed ones are missing.
+  bool is_confirmed = false;                       // The sequencer has confirmed every message.
+  std::optional<MatchNumber> last_received_match;  // By the surviving sequencer's log.
 };
 
 Result<EngineLog> replay_engine(const ClusterConfig& config, const Genesis& genesis,
                                 EngineId engine_id, DiskReader& disk,
+                                std::optional<std::uint64_t> received_count,
                                 std::uint64_t last_index = UINT64_MAX) {
   DiscardingTransport transport;
   Metrics metrics;
@@ -79,14 +99,15 @@ Result<EngineLog> replay_engine(const ClusterConfig& config, const Genesis& gene
   ChannelTable channels;
   const auto engine = std::make_unique<Engine>(context, channels);
   const MatchNumber base_match_number = engine->get_last_match_number();
-  TradeRecorder recorder{context, channels, *engine};
+  TradeRecorder recorder{context, channels, *engine, received_count};
   const auto start_index = find_oldest_replay_index(disk);
   KESTREL_RETURN_IF_ERROR(start_index);
   const auto should_apply = [&](std::uint64_t index) { return index <= last_index; };
   KESTREL_RETURN_IF_ERROR(replay_stored_log(disk, recorder, should_apply, *start_index));
   const MessageQueue& queue = channels.get_channel(make_sequencer_node()).state.outbound;
   return EngineLog{base_match_number, engine->get_last_match_number(), recorder.take_trades(),
-                   queue.get_begin_count() == queue.get_end_count()};
+                   queue.get_begin_count() == queue.get_end_count(),
+                   recorder.find_last_received_match(engine->get_last_match_number())};
 }
 
 struct EngineSource {
@@ -133,15 +154,19 @@ Result<std::uint64_t> find_common_index(const EngineSource& source, LogPosition 
 /// Returns the most recent log, with the earlier trades of the others: a log starts at a checkpoint
 /// of its own replica, which is recent if that replica has refilled its disk.
 Result<EngineLog> merge_engine_logs(const ClusterConfig& config, const Genesis& genesis,
+                                    const SurvivingState& state,
                                     const EngineDirectories& directories, EngineId engine_id) {
   const auto sources = open_engine_sources(genesis, directories, engine_id);
   KESTREL_RETURN_IF_ERROR(sources);
-  auto log = replay_engine(config, genesis, engine_id, *sources->front().disk);
+  const auto entry = state.received_counts.find(engine_id);
+  const auto received_count =
+      entry == state.received_counts.end() ? std::nullopt : std::optional{entry->second};
+  auto log = replay_engine(config, genesis, engine_id, *sources->front().disk, received_count);
   KESTREL_RETURN_IF_ERROR(log);
   for (const EngineSource& source : *sources | std::views::drop(1)) {
     const auto other_log =
         find_common_index(source, sources->front().position).and_then([&](std::uint64_t index) {
-          return replay_engine(config, genesis, engine_id, *source.disk, index);
+          return replay_engine(config, genesis, engine_id, *source.disk, received_count, index);
         });
     if (other_log) {  // Otherwise the summary shows whether trades are missing.
       std::vector<Trade> trades;
@@ -149,6 +174,11 @@ Result<EngineLog> merge_engine_logs(const ClusterConfig& config, const Genesis& 
                              &Trade::match_number, &Trade::match_number);
       log->trades = std::move(trades);
       log->last_match_number = std::max(log->last_match_number, other_log->last_match_number);
+      // A shorter log can end before the last received match.
+      if (!log->last_received_match &&
+          other_log->last_received_match < other_log->last_match_number) {
+        log->last_received_match = other_log->last_received_match;
+      }
     }
   }
   return log;
@@ -182,7 +212,8 @@ class SurvivorFinder {
     if (generation_ >= next_genesis_.first_counted_generation.value_or(UINT8_MAX)) {
       return MatchNumber{to_underlying(base_match_number) + count_matches(engine_id)};
     }
-    while (!match_numbers_.contains(engine_id) && (missing_sequence_ || unread_end_ > base_sequence_)) {
+    while (!match_numbers_.contains(engine_id) &&
+           (missing_sequence_ || unread_end_ > base_sequence_)) {
       if (missing_sequence_) {
         return make_error("no trade journal has sequence {}", *missing_sequence_);
       }
@@ -269,9 +300,12 @@ void append_rows(const Genesis& genesis, std::span<const Trade> trades, std::str
 /// Appends the engine's voided executions to `rows`, and returns their description.
 Result<std::string> list_engine_executions(const EngineLog& log, SurvivorFinder& finder,
                                            const Genesis& next_genesis, std::string& rows) {
-  const auto survivor = log.last_match_number == log.base_match_number
-                            ? log.base_match_number
-                            : finder.find_last_survivor(log.base_match_number);
+  auto survivor = log.last_match_number == log.base_match_number
+                      ? log.base_match_number
+                      : finder.find_last_survivor(log.base_match_number);
+  if (!survivor && log.last_received_match) {  // No journal's tail has a later match.
+    survivor = *log.last_received_match;
+  }
   KESTREL_RETURN_IF_ERROR(survivor);
   if (log.last_match_number <= *survivor) {
     return "its log has no voided execution";
@@ -307,7 +341,7 @@ VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genes
   const Genesis& instrument_genesis = is_generation_void ? genesis : state.next_genesis;
   for (std::size_t index = 0; index < config.engine_count; ++index) {
     const auto summary =
-        merge_engine_logs(config, genesis, directories, static_cast<EngineId>(index))
+        merge_engine_logs(config, genesis, state, directories, static_cast<EngineId>(index))
             .and_then([&](const EngineLog& log) {
               return list_engine_executions(log, finder, instrument_genesis, result.csv);
             });
@@ -327,7 +361,7 @@ Result<std::optional<MatchRange>> find_unconfirmed_matches(const ClusterConfig& 
                                                            std::uint64_t last_index) {
   const auto disk = open_posix_disk_reader(directory);
   KESTREL_RETURN_IF_ERROR(disk);
-  return replay_engine(config, genesis, engine_id, **disk, last_index)
+  return replay_engine(config, genesis, engine_id, **disk, std::nullopt, last_index)
       .map([](const EngineLog& log) {
         const bool is_delivered =
             log.is_confirmed || log.last_match_number == log.base_match_number;
