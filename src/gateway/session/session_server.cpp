@@ -23,6 +23,8 @@ constexpr Duration kMaxTimerDelay = 100ms;
 // cheap.
 constexpr Duration kMaxHeartbeatInterval = 900ms;
 constexpr Duration kHeartbeatIntervalPerSession = 500us;
+// The FIX adapter, which sends a client token, has no setting for its silence_timeout of 300 ms.
+constexpr Duration kMaxTokenHeartbeatInterval = 100ms;
 constexpr std::size_t kMaxSkippedSessionsPerFlush = 32;
 constexpr Duration kMemoryCheckInterval = 1ms;
 constexpr Duration kHistoryDivisionInterval = 10ms;  // While the histories exceed their limit.
@@ -308,6 +310,11 @@ bool SessionServer::on_packet(Connection& connection, const soup::Packet& packet
       (*connection.pending_login)->has_heartbeats = true;
     } else {
       queue_early_packet(**connection.pending_login, packet);
+      connection.has_client_token = (*connection.pending_login)->client_token.value_or(0) != 0;
+      if (const MonotonicTime deadline = now_.monotonic + get_heartbeat_interval(connection);
+          deadline < connection.timer_deadline) {
+        schedule_timer(connection, deadline);
+      }
     }
     return true;
   }
@@ -465,7 +472,9 @@ void SessionServer::send_heartbeat(Connection& connection) {
 
 // Kestrel's clients fail over after a short silence. Their first packet may still be on its way.
 Duration SessionServer::get_heartbeat_interval(const Connection& connection) const {
-  const Duration interval = config_.gateway.heartbeat_interval;
+  const Duration interval =
+      std::min(config_.gateway.heartbeat_interval,
+               connection.has_client_token ? kMaxTokenHeartbeatInterval : Duration::max());
   if (connection.session == nullptr || connection.session->get_mode() == RecoveryMode::kCursor ||
       (connection.session->get_mode() == RecoveryMode::kUndecided &&
        now_.monotonic - connection.receive_time < kMaxHeartbeatInterval)) {

@@ -120,6 +120,7 @@ class SessionServer {
     ConnectionId id{};
     bool is_blocked = false;              // Waiting for on_writable.
     bool has_previous_day_input = false;  // Its next packet counts as sent before the market open.
+    bool has_client_token = false;        // It limits the heartbeat interval.
     Session* session = nullptr;
     MonotonicTime receive_time;
     MonotonicTime send_time;

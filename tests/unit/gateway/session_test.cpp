@@ -51,6 +51,19 @@ TEST_F(SessionTest, SendsHeartbeatsAndClosesSilentConnection) {
   EXPECT_THAT(client.receive_packets(200ms), ElementsAre("+client_timeout expired", "closed"));
 }
 
+TEST_F(SessionTest, ClientTokenLimitsTheHeartbeatInterval) {
+  config.gateway.heartbeat_interval = 500ms;
+  TestClient other_client = start_session();
+  TestClient client = connect_client(make_login("LARGE"));
+  ByteBuffer token;
+  soup::append_debug(token, "client_token=1");
+  client.send_bytes(token);
+  EXPECT_THAT(client.receive_packets(450ms), ElementsAre("login 1", "event S"));
+  EXPECT_EQ(client.get_heartbeat_count(), 4);
+  EXPECT_THAT(other_client.receive_packets(450ms), IsEmpty());
+  EXPECT_EQ(other_client.get_heartbeat_count(), 1);
+}
+
 TEST_F(SessionTest, WritesOncePerPoll) {
   TestClient client = start_session();
   client.get_socket().write_count = 0;
