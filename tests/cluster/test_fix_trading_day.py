@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import itertools
 import shutil
 import signal
 import socket
@@ -99,8 +100,9 @@ def receive_report(connection, clock_offset):
     return message
 
 
-def log_on_with_clock_offset(fix_adapter, clock_offset):
-    connection = RawConnection(fix_adapter).send_logon(**add_sending_time({}, clock_offset))
+def log_on_with_clock_offset(fix_adapter, clock_offset, login=1):
+    connection = RawConnection(fix_adapter, login=login)
+    connection.send_logon(**add_sending_time({}, clock_offset))
     connection.send_message(add_sending_time(make_status_request("unused"), clock_offset))
     assert receive_report(connection, clock_offset)["ExecType"] == "I"
     return connection
@@ -281,37 +283,66 @@ def test_order_that_waits_in_the_network_does_not_enter_the_next_day(fix_adapter
     connection.expect_message(ExecType="C")
     time.sleep(0.2)  # Until the adapter has read the start of day, the gateway rejects any order.
     connection.socket.sendall(delayed_data)
-    check_fields(connection.skip_to_message(MsgType=8), dict(ExecType=8, ClOrdID="before_roll"))
+    if (message := connection.receive_message())["MsgType"] == "1":
+        message = connection.receive_message()
+    check_fields(message, dict(MsgType=8, ExecType=8, ClOrdID="before_roll"))
+
+
+ORDER_AGE_SECONDS = 1  # Of a delayed order at the day roll.
+
+
+def expect_stale_order(delay_order, clock_offset):
+    """`delay_order(login)` rolls the day, and returns a connection and its delayed data.
+
+    The delay of the answer to a TestRequest counts as clock offset. So a trial is repeated with
+    another login if the order enters and that delay may have reached ORDER_AGE_SECONDS.
+    """
+    logins = itertools.count(3)
+
+    def run_trial():
+        connection, delayed_data = delay_order(next(logins))
+        start_time = time.monotonic()
+        connection.socket.sendall(delayed_data)
+        report = receive_report(connection, clock_offset)
+        if report["ExecType"] == "0" and time.monotonic() - start_time >= ORDER_AGE_SECONDS:
+            return False
+        check_fields(report, dict(ClOrdID="before_roll", OrdRejReason=8))
+        wait_for_accepted_order(connection, clock_offset)
+        return True
+
+    wait_until(run_trial)
 
 
 @pytest.mark.parametrize("step_seconds", [3, 30])  # Below and above the delay.
 def test_forward_clock_step_does_not_hide_a_wait_in_the_network(fix_adapter, cluster, step_seconds):
     observer = open_session(cluster, 2)
-    connection = log_on_with_clock_offset(fix_adapter, -step_seconds)
-    delayed_data = connection.encode_message(add_sending_time(make_order("before_roll"), 0))
-    time.sleep(1)  # The delay of the answer to a TestRequest counts as clock offset.
-    roll_day(cluster, observer)
-    time.sleep(3)
-    connection.socket.sendall(delayed_data)
-    check_fields(receive_report(connection, 0), dict(ClOrdID="before_roll", OrdRejReason=8))
-    wait_for_accepted_order(connection, 0)
+
+    def delay_order(login):
+        connection = log_on_with_clock_offset(fix_adapter, -step_seconds, login)
+        delayed_data = connection.encode_message(add_sending_time(make_order("before_roll"), 0))
+        time.sleep(ORDER_AGE_SECONDS)
+        roll_day(cluster, observer)
+        time.sleep(3)
+        return connection, delayed_data
+
+    expect_stale_order(delay_order, 0)
 
 
 @pytest.mark.parametrize("clock_offset", [-30, 0, 30])
 def test_order_that_waits_with_its_logon_does_not_enter_the_next_day(fix_adapter, cluster,
                                                                      clock_offset):
-    encoder = RawConnection(fix_adapter)
-    logon = dict(MsgType="A", EncryptMethod=0, HeartBtInt=300, Username=encoder.username,
-                 Password=encoder.password)
-    delayed_data = b"".join(encoder.encode_message(add_sending_time(fields, clock_offset))
-                            for fields in [logon, make_order("before_roll")])
-    time.sleep(1)  # The delay of the answer to a TestRequest counts as clock offset.
-    roll_day(cluster, open_session(cluster, 2))
-    connection = RawConnection(fix_adapter, encoder.next_number)  # As a tunnel that resumes.
-    connection.socket.sendall(delayed_data)
-    check_fields(receive_report(connection, clock_offset),
-                 dict(ClOrdID="before_roll", OrdRejReason=8))
-    wait_for_accepted_order(connection, clock_offset)
+    def delay_order(login):
+        encoder = RawConnection(fix_adapter, login=login)
+        logon = dict(MsgType="A", EncryptMethod=0, HeartBtInt=300, Username=encoder.username,
+                     Password=encoder.password)
+        delayed_data = b"".join(encoder.encode_message(add_sending_time(fields, clock_offset))
+                                for fields in [logon, make_order("before_roll")])
+        time.sleep(ORDER_AGE_SECONDS)
+        roll_day(cluster, open_session(cluster, 2))
+        # As a tunnel that resumes.
+        return RawConnection(fix_adapter, encoder.next_number, login), delayed_data
+
+    expect_stale_order(delay_order, clock_offset)
 
 
 @pytest.mark.parametrize("clock_offset", [-30, 30])
