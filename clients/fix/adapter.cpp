@@ -11,6 +11,8 @@ namespace kestrel::fix {
 namespace {
 
 constexpr Duration kTimerInterval = 10ms;
+// A Logon with a reset copies its undelivered reports. After this much, Logons wait for a round.
+constexpr Duration kMaxActivationTimePerRound = 10ms;
 constexpr const char* kAlreadyLoggedOn = "the login has another FIX connection";
 
 }  // namespace
@@ -64,6 +66,7 @@ Result<> Adapter::finish_round() {
                                            ? transport_.get_unacknowledged_size(connection_id)
                                            : 0);
   }
+  activation_time_ = {};
   for (Connection& connection : connections_) {
     poll_connection(connection);
   }
@@ -102,8 +105,11 @@ void Adapter::poll_connection(Connection& connection) {
     if (!must_suspend_session(connection)) {
       session->poll_gateway();
     }
-    if (session->is_authenticated() && connection.is_authenticating()) {
+    if (session->is_authenticated() && connection.is_authenticating() &&
+        activation_time_ < kMaxActivationTimePerRound) {
+      const MonotonicTime start_time = std::chrono::steady_clock::now();
       activate_session(connection);
+      activation_time_ += std::chrono::steady_clock::now() - start_time;
     }
   }
   connection.on_poll();

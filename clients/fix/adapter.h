@@ -48,6 +48,7 @@ class Adapter final : public ConnectionHandler {
   LogonThrottle logon_throttle_;
   std::list<Connection> connections_;  // Each may outlive its socket, whose id is reused.
   std::map<ConnectionId, Connection*> sockets_;
+  Duration activation_time_{};  // In the current round.
 };
 
 }  // namespace kestrel::fix

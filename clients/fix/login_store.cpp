@@ -47,16 +47,20 @@ std::optional<Order> get_first_order(std::vector<Order> orders) {
   return orders.empty() ? std::nullopt : std::optional{std::move(orders.front())};
 }
 
-/// Returns the fields with which the stored message `text` can be sent under another MsgSeqNum,
-/// unless it belongs to the session layer.
-std::optional<Message> parse_stored_report(const std::string& text) {
+bool is_intact_session_message(const std::string& text) {
+  return is_session_message(text) && !parse_message(text).empty();
+}
+
+/// Returns the fields with which the stored message `text` can be sent under another MsgSeqNum, or
+/// none if it belongs to the session layer.
+Message parse_stored_report(const std::string& text) {
+  if (is_intact_session_message(text)) {
+    return {};
+  }
   if (parse_message(text).empty()) {
     return make_news(
         "message_lost",
         "a stored message is corrupt; reconcile with Order Status and the trade export");
-  }
-  if (is_session_message(text)) {
-    return std::nullopt;
   }
   Message fields = decode_fields(text);  // Unlike parse_message, it keeps the Text of a News.
   for (const Tag tag : {Tag::kBeginString, Tag::kBodyLength, Tag::kMsgSeqNum, Tag::kSenderCompId,
@@ -144,7 +148,10 @@ std::optional<DeferredMessage> LoginStore::pop_message(MessageQueue queue) {
       "WHERE username = ? AND queue = ?) RETURNING fields, time, position",
       [&](SQLite::Statement& row) {
         auto& [fields, time, position] = message.emplace();
-        read_columns(row, fields, time, position);
+        const bool is_unparsed = row.isColumnNull(1);  // See queue_undelivered_reports.
+        std::string text;
+        read_columns(row, text, time, position);
+        fields = is_unparsed ? parse_stored_report(text) : decode_fields(text);
       },
       username_, queue);
   return message;
@@ -191,25 +198,40 @@ void LoginStore::queue_undelivered_reports() {
       "WHERE username = ? AND queue = ?",
       [&](SQLite::Statement& row) { read_columns(row, position, unconfirmed_count); }, username_,
       MessageQueue::kUnconfirmedReports);
-  position = std::min(position, kMaxPrependedPosition);
-  for (int number = state_.sequence_numbers.next_outbound - 1; number >= first_number; --number) {
-    std::optional<Message> report = parse_stored_report(load_messages(number, number)[number]);
-    if (report && --unconfirmed_count < 0) {
-      push_message(MessageQueue::kRefusedReports,
-                   {.fields = std::move(*report), .position = --position});
-    }
+  int last_number = state_.sequence_numbers.next_outbound - 1;
+  for (; unconfirmed_count > 0 && last_number >= first_number; --last_number) {
+    const std::string text = load_messages(last_number, last_number)[last_number];
+    unconfirmed_count -= is_intact_session_message(text) ? 0 : 1;
   }
+  if (last_number < first_number) {
+    return;
+  }
+  // Parsing would block every other login, so pop_message does it for each row without a time.
+  database_.execute_statement(
+      "WITH RECURSIVE numbers(number) AS "
+      "(SELECT ?3 UNION ALL SELECT number + 1 FROM numbers WHERE number < ?4) "
+      "INSERT INTO deferred_messages SELECT ?5 - (?4 - number), ?1, ?2, text, NULL "
+      "FROM numbers LEFT JOIN messages ON username = ?1 AND sequence_number = number",
+      username_, MessageQueue::kRefusedReports, first_number, last_number,
+      std::min(position, kMaxPrependedPosition) - 1);
 }
 
-bool LoginStore::has_cancel_on_disconnect() {
+bool LoginStore::has_messages(MessageQueue queue) {
   bool has_row = false;
   database_.query_rows(
-      "SELECT 1 FROM deferred_messages WHERE username = ? AND queue = ?",
-      [&](SQLite::Statement&) { has_row = true; }, username_, MessageQueue::kCancelOnDisconnect);
+      "SELECT 1 FROM deferred_messages WHERE username = ? AND queue = ? LIMIT 1",
+      [&](SQLite::Statement&) { has_row = true; }, username_, queue);
   return has_row;
 }
 
+void LoginStore::record_takeover() {
+  if (!has_takeover()) {
+    push_message(MessageQueue::kTakeover, {});
+  }
+}
+
 void LoginStore::set_cancel_on_disconnect(bool is_enabled) {
+  delete_messages(MessageQueue::kTakeover);
   delete_messages(MessageQueue::kCancelOnDisconnect);
   if (is_enabled) {
     push_message(MessageQueue::kCancelOnDisconnect, {});

@@ -38,6 +38,7 @@ enum class MessageQueue : std::uint8_t {
   // These have at most one row, which is no message to send.
   kFirstUndeliveredNumber = 3,  // Its MsgSeqNum is DeliveryTracker::get_first_undelivered_number.
   kCancelOnDisconnect = 4,      // See LoginStore::has_cancel_on_disconnect.
+  kTakeover = 5,                // See LoginStore::record_takeover.
 };
 
 struct DeferredMessage {
@@ -60,7 +61,7 @@ class LoginStore final : public SessionStore {
   void push_message(MessageQueue queue, const DeferredMessage& message);
   void move_messages(MessageQueue source, MessageQueue destination);
   void delete_messages(MessageQueue queue);
-  /// Removes and returns the oldest message of `queue`.
+  /// Removes and returns the oldest message of `queue`. One without fields is to be skipped.
   [[nodiscard]] std::optional<DeferredMessage> pop_message(MessageQueue queue);
 
   /// Restores the delivery tracker. Call it once, before this instance stores a message.
@@ -83,8 +84,14 @@ class LoginStore final : public SessionStore {
   [[nodiscard]] bool has_pending_cancels();
 
   /// Returns whether the last gateway session that reconciled the orders had cancel on disconnect.
-  [[nodiscard]] bool has_cancel_on_disconnect();
+  [[nodiscard]] bool has_cancel_on_disconnect() {
+    return has_messages(MessageQueue::kCancelOnDisconnect);
+  }
+  /// Also clears has_takeover.
   void set_cancel_on_disconnect(bool is_enabled);
+  /// A gateway has ended the login's session, so another client may have its orders.
+  void record_takeover();
+  [[nodiscard]] bool has_takeover() { return has_messages(MessageQueue::kTakeover); }
 
   /// Returns a new order of this adapter, which is not yet saved.
   [[nodiscard]] Order create_order(const ouch::EnterOrder& entry, OrderTerms terms);
@@ -164,6 +171,7 @@ class LoginStore final : public SessionStore {
 
   [[nodiscard]] bool is_new_day(std::uint32_t trading_day, std::optional<OrderId> next_order_id,
                                 const DayOrigin& origin) const;
+  [[nodiscard]] bool has_messages(MessageQueue queue);
   std::vector<Order> query_orders(const char* sql, const auto&... parameters);
 
   Database& database_;

@@ -72,6 +72,9 @@ class OrderTracker final : public ClientListener {
   void on_query_answer(const ouch::AccountQueryResponse& answer);
   /// Repeats the pending cancels of `order_ids`, without waiting for the end of a recovery.
   void repeat_cancels(std::span<const OrderId> order_ids);
+  /// Completes the previous connection's cancel on disconnect for the restated `order_ids`, whose
+  /// end marker is overdue.
+  void cancel_orders_before_marker(std::span<const OrderId> order_ids);
 
   void on_accepted(const ouch::Accepted& report) override { receive_report(report); }
   void on_replaced(const ouch::Replaced& report) override { receive_report(report); }
@@ -153,6 +156,7 @@ class OrderTracker final : public ClientListener {
 
   // These and the Reconciliation's process_event are in order_tracker_recovery.cpp.
   void complete_cancel_on_disconnect(const Reconciliation& reconciliation);
+  void cancel_stored_order(OrderId order_id);
   void start_reconciliation(Reconciliation& reconciliation);
   [[nodiscard]] OrderId find_highest_own_order_id(const Reconciliation& reconciliation);
   void process_missed_execution(const ouch::Executed& report, Reconciliation& reconciliation);

@@ -138,9 +138,23 @@ void OrderTracker::complete_cancel_on_disconnect(const Reconciliation& reconcili
     return;
   }
   for (const auto& [order_id, resolution] : reconciliation.open_orders) {
-    if (const std::optional<Order> order = store_.find_open_order(order_id)) {
-      output_.send_cancel(*order, 0);
+    cancel_stored_order(order_id);
+  }
+}
+
+/// Only the end marker has PriorEpoch. Without it, the rule is that of the client library's
+/// failover: the orders are canceled unless a gateway has reported a takeover.
+void OrderTracker::cancel_orders_before_marker(std::span<const OrderId> order_ids) {
+  if (!has_reconciled_ && store_.has_cancel_on_disconnect() && !store_.has_takeover()) {
+    for (const OrderId order_id : order_ids) {
+      cancel_stored_order(order_id);
     }
+  }
+}
+
+void OrderTracker::cancel_stored_order(OrderId order_id) {
+  if (const std::optional<Order> order = store_.find_open_order(order_id)) {
+    output_.send_cancel(*order, 0);
   }
 }
 

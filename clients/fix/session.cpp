@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kReadSize = 64 << 10;
 constexpr Duration kEpochQueryInterval = 100ms;
+constexpr Duration kEndMarkerTimeout = 500ms;  // The marker waits for every engine.
 constexpr int kMaxRepeatedReportsPerSlice = 512;
 constexpr int kMaxLoggedRefusalsPerSecond = 100;
 constexpr const char* kUnsentMarker = "N";  // PossResend of a queued report that was never sent.
@@ -57,6 +58,9 @@ void Session::poll_gateway() {
     client_.on_data(*input, now.monotonic);
   }
   tracker_.repeat_cancels(std::exchange(changed_order_ids_, {}));
+  if (!restated_order_ids_.empty() && context_.now.monotonic >= end_marker_deadline_) {
+    tracker_.cancel_orders_before_marker(std::exchange(restated_order_ids_, {}));
+  }
   if (tracker_.is_awaiting_day() && !is_day_requested_) {
     is_day_requested_ = client_.query_balance().has_value();
   }
@@ -100,7 +104,7 @@ void Session::repeat_refused_reports() {
     std::optional<DeferredMessage> report = store_.pop_message(MessageQueue::kRefusedReports);
     is_repeating_reports_ = report.has_value();
     is_queuing_reports_ &= is_repeating_reports_;
-    if (report) {
+    if (report && !report->fields.empty()) {
       if (report->fields.emplace(Tag::kPossResend, "Y").first->second == kUnsentMarker) {
         report->fields.erase(Tag::kPossResend);
       }
@@ -145,6 +149,9 @@ void Session::save_state() {
 }
 
 void Session::stop_engine() {
+  if (engine_ && get_stop_reason() == ClientStopReason::kSessionEnded) {
+    store_.record_takeover();
+  }
   save_state();
   engine_.reset();
 }
@@ -187,6 +194,7 @@ void Session::on_session_start(std::size_t /*gateway_index*/, const soup::LoginA
   if (!is_resumed) {
     context_.recovery_count.add();
     recovery_executed_quantities_.clear();
+    restated_order_ids_.clear();
     tracker_.start_recovery();
   }
 }
@@ -204,11 +212,16 @@ void Session::on_report(Bytes message) {
       is_day_requested_ = false;
       epoch_ = report.epoch.value_or(epoch_);
       recovery_executed_quantities_.clear();
+      restated_order_ids_.clear();
       tracker_.on_query_answer(report);
     } else if constexpr (std::is_same_v<Report, ouch::Rejected>) {
       is_day_requested_ &= report.order_id != OrderId{};  // A query has no order id.
     } else if constexpr (std::is_same_v<Report, ouch::Accepted>) {
       if (report.is_restated) {
+        if (restated_order_ids_.empty()) {
+          end_marker_deadline_ = context_.now.monotonic + kEndMarkerTimeout;
+        }
+        restated_order_ids_.push_back(report.order_id);
         changed_order_ids_.push_back(report.order_id);
         recovery_executed_quantities_[report.order_id] += report.executed_quantity;
       } else {

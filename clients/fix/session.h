@@ -111,6 +111,9 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   // Restated or executed in the current read from the gateway. The tracker may apply that much
   // later.
   std::vector<OrderId> changed_order_ids_;
+  // Restated in a recovery that lacks its end marker, which is overdue at the deadline.
+  std::vector<OrderId> restated_order_ids_;
+  MonotonicTime end_marker_deadline_;
   // By the reports of an unfinished recovery, which neither the library nor the store has applied.
   std::map<OrderId, Quantity> recovery_executed_quantities_;
   bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.

@@ -19,4 +19,4 @@ and `test_reset_repeats_the_answers_that_followed_the_close` fail without the fi
 
 Cost: A report whose acknowledgment was lost or late comes again after a reset, with PossResend and the same ExecID. A stop
 waits for up to 30 s for a slow reader, and 2 s for one that reads nothing. A round makes one more system call for each
-connection with unacknowledged output. The undelivered reports are queued in one round, which delays other logins.
+connection with unacknowledged output. A reset copies the undelivered reports in one step ([heartbeats-2](heartbeats-2.md)).

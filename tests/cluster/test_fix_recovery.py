@@ -791,6 +791,25 @@ def test_next_logon_completes_cancel_on_disconnect(proxied_adapter, has_crash):
     wait_for_empty_book(proxied_adapter.cluster)
 
 
+@pytest.mark.parametrize("has_crash", [False, True])
+def test_next_logon_completes_cancel_on_disconnect_while_an_engine_is_down(proxied_adapter,
+                                                                           has_crash):
+    cluster = proxied_adapter.cluster
+    set_cancel_on_disconnect(cluster, "true")
+    connection = log_on(proxied_adapter)
+    connection.enter_order("a")
+    stop_second_engine(cluster)
+    if has_crash:
+        proxied_adapter.stop_process()
+        proxied_adapter.start_process()
+    else:
+        connection.log_out()
+    connection = log_on_with_reset(proxied_adapter)
+    wait_for_empty_book(cluster)
+    cluster.start_nodes()
+    connection.skip_to_message(ExecType=4, ClOrdID="a")
+
+
 def expect_open_order(connection, client_order_id):
     connection.enter_order("barrier")  # Its New follows the answer to any earlier cancel.
     connection.send_message(make_status_request(client_order_id))
@@ -819,3 +838,22 @@ def test_cancel_on_disconnect_spares_the_orders_that_another_login_has_taken(fix
     assert open_session(cluster, "DESK").restated_orders == {1: 10}
     connection.expect_message(MsgType=5)
     expect_open_order(log_on_with_reset(fix_adapter), "a")
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_overdue_end_marker_spares_the_orders_that_no_disconnect_cancels(fix_adapter, has_takeover):
+    cluster = fix_adapter.cluster
+    set_cancel_on_disconnect(cluster, "true" if has_takeover else "false")
+    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
+    connection = log_on(fix_adapter)
+    connection.enter_order("a")
+    if has_takeover:
+        assert open_session(cluster, "DESK").restated_orders == {1: 10}
+        connection.expect_message(MsgType=5)
+    else:
+        connection.log_out()
+    stop_second_engine(cluster)
+    connection = log_on_with_reset(fix_adapter)
+    connection.send_message(make_status_request("a"))
+    connection.expect_message(MsgType="j")  # After kHoldTimeout, which exceeds kEndMarkerTimeout.
+    assert max(cluster.fetch_metrics("engine-0", "engine_open_orders")) == 1

@@ -5,8 +5,8 @@ target_link_libraries(kestrel_node_replay PUBLIC kestrel_accounts kestrel_bench 
                       kestrel_gateway kestrel_sequencer kestrel_test_support)
 
 # A separate executable, because it replaces operator new.
-add_executable(allocation_test allocation_test.cpp allocation_counter.cpp)
-target_link_libraries(allocation_test PRIVATE kestrel_node_replay GTest::gtest_main)
+add_executable(allocation_test allocation_test.cpp allocation_counter.cpp fix_allocation_test.cpp)
+target_link_libraries(allocation_test PRIVATE kestrel_fix kestrel_node_replay GTest::gtest_main)
 add_test(NAME allocation_test COMMAND allocation_test --gtest_brief=1)
 
 foreach(release 22a83c2 452669b 03d0eda)
