@@ -85,6 +85,7 @@ A second election by timeout within 20 timeouts doubles the timeout, up to 32 ti
 | A leader gives up its role when | After |
 |---|---|
 | No backup answers | 4 timeouts |
+| It receives no two consecutive acks, and both backups are running | 200 ms, 2 heartbeat intervals and 1 timeout |
 | Its log accepts no appends | 500 ms |
 | Its link or disk is clearly slower than both backups' | 1 s |
 | It loses over three quarters of both backups' acks | Two periods of 500 ms or 20 acks, whichever is longer |

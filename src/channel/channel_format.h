@@ -55,7 +55,9 @@ struct Probe {
 /// From a receiver, and never logged. Followed by the replication::Gaps to resend.
 struct Ack {
   SegmentType type = SegmentType::kAck;
-  Flag is_stalled = false;  // The group has entries to apply, and has applied none for a second.
+  /// For a second, the leader has applied none of its pending entries, or no backup has answered
+  /// a heartbeat of that second.
+  Flag is_stalled = false;
   std::array<std::uint8_t, 2> padding{};
   std::uint32_t session = 0;
   std::uint64_t nonce = 0;           // Of the session; 0 if it is closed.

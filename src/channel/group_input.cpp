@@ -202,6 +202,7 @@ void GroupInput::run_tick(ClockReading now) {
   const bool has_applied = std::exchange(applied_index_, applied_index) != applied_index;
   const bool is_stalled = !has_applied && host_.replica.has_unapplied_entries();
   stalled_duration_ = is_stalled ? stalled_duration_ + config_.heartbeat_interval : 0s;
+  unconfirmed_tick_count_ = is_confirmation_late(now.monotonic) ? unconfirmed_tick_count_ + 1 : 0;
   const Duration elapsed = measure_connected_time();
   gateway_count_ = 0;
   for (auto& [node_id, channel] : host_.channels.get_channels()) {
@@ -294,9 +295,17 @@ void GroupInput::announce_state(Peer& peer, MonotonicTime now) {
   }
 }
 
+/// Returns whether a commit would take kChannelStallTimeout, judging by the heartbeats.
+bool GroupInput::is_confirmation_late(MonotonicTime now) const {
+  return host_.replica.get_log_time({.monotonic = now}) - host_.replica.get_confirmed_time() >=
+         kChannelStallTimeout + host_.node.config.replication.heartbeat_interval;
+}
+
 Ack GroupInput::make_ack(const Peer& peer, MonotonicTime now) const {
-  const bool is_stalled = stalled_duration_ >= kChannelStallTimeout &&
-                          host_.replica.get_applied_index() == applied_index_;
+  // One late tick may follow a pause of this process.
+  const bool is_stalled = (stalled_duration_ >= kChannelStallTimeout &&
+                           host_.replica.get_applied_index() == applied_index_) ||
+                          (unconfirmed_tick_count_ > 1 && is_confirmation_late(now));
   return {.is_stalled = is_stalled,
           .view = view_,
           .log_time = host_.replica.get_log_time({.monotonic = now}),

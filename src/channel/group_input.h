@@ -96,6 +96,7 @@ class GroupInput {
   void verify_history(ClockReading now);
   void send_due_ack(Peer& peer, MonotonicTime now);
   void announce_state(Peer& peer, MonotonicTime now);
+  [[nodiscard]] bool is_confirmation_late(MonotonicTime now) const;
   [[nodiscard]] Ack make_ack(const Peer& peer, MonotonicTime now) const;
 
   HostContext& host_;
@@ -106,9 +107,10 @@ class GroupInput {
   Duration unverified_duration_{};
   std::uint64_t applied_index_ = 0;  // As of the last tick.
   Duration stalled_duration_{};
-  LogTime confirmed_time_;             // As of the last tick.
-  Duration uncounted_time_{};          // By which confirmed_time_ is ahead of the ticks.
-  std::uint64_t unapplied_count_ = 0;  // The gateways' proposed messages.
+  std::uint64_t unconfirmed_tick_count_ = 0;  // Consecutive ticks with is_confirmation_late.
+  LogTime confirmed_time_;                    // As of the last tick.
+  Duration uncounted_time_{};                 // By which confirmed_time_ is ahead of the ticks.
+  std::uint64_t unapplied_count_ = 0;         // The gateways' proposed messages.
   std::uint64_t gateway_count_ = 0;
   std::deque<Peer*> waiting_peers_;  // They may have kept segments that follow no gap.
   MonotonicTime deadline_;

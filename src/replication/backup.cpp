@@ -25,6 +25,7 @@ void Backup::on_heartbeat(const Heartbeat& heartbeat) {
     return;
   }
   history_id_ = heartbeat.history_id;
+  is_leader_unanswered_ = heartbeat.is_unanswered;
   on_leader_time(heartbeat.send_time);
   if (heartbeat.echoed_nonce == group_.node.nonce) {
     confirmed_ack_time_ = std::max(confirmed_ack_time_, heartbeat.echoed_ack_time);

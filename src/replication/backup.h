@@ -31,6 +31,8 @@ class Backup {
   void flush_ack(ClockReading now);
 
   [[nodiscard]] std::uint64_t get_view() const { return view_; }
+  /// Returns Heartbeat::is_unanswered of the last heartbeat.
+  [[nodiscard]] bool is_leader_unanswered() const { return is_leader_unanswered_; }
   /// Returns whether the state machine has ever reached the leader's commit index in this view.
   [[nodiscard]] bool check_caught_up();
   /// Returns a lower bound, on this replica's clock, of when the leader sent its newest heartbeat.
@@ -75,6 +77,7 @@ class Backup {
   std::uint64_t leader_commit_index_ = 0;
   std::uint64_t leader_quorum_index_ = 0;
   bool has_caught_up_ = false;
+  bool is_leader_unanswered_ = false;
   ReorderBuffer batches_;
   std::optional<Transfer> transfer_;
 

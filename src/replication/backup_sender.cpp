@@ -107,8 +107,9 @@ bool BackupSender::check_history(HistoryPosition matched) {
   return false;
 }
 
-void BackupSender::poll(bool is_urgent, bool requests_ping) {
+void BackupSender::poll(bool is_urgent, bool requests_ping, bool is_unanswered) {
   requests_ping_ = requests_ping;
+  is_unanswered_ = is_unanswered;
   select_stream();
   add_catch_up_credit(is_urgent);
   send_heartbeat_if_due();
@@ -350,6 +351,7 @@ void BackupSender::on_unusable_entry(std::uint64_t index, Error error) {
 
 void BackupSender::send_heartbeat(std::uint64_t last_sent_index) {
   last_heartbeat_ = {.requests_ping = requests_ping_,
+                     .is_unanswered = is_unanswered_,
                      .view = view_start_.view,
                      .history_id = view_start_.history_id,
                      .send_time = group_.get_log_time(),

@@ -29,7 +29,8 @@ class BackupSender {
   }
   /// Runs the timers. A backup that lags is sent data at a limited rate, which protects the latency
   /// of commits, so the limit is higher if `is_urgent`: they may be waiting for this backup.
-  void poll(bool is_urgent, bool requests_ping);
+  /// The other parameters are for the Heartbeat's flags.
+  void poll(bool is_urgent, bool requests_ping, bool is_unanswered);
 
   /// Returns when poll is next needed, in active time.
   [[nodiscard]] Duration get_deadline() const;
@@ -87,6 +88,7 @@ class BackupSender {
 
   std::shared_ptr<const CheckpointImage> checkpoint_;  // Set during a transfer.
   bool requests_ping_ = false;
+  bool is_unanswered_ = false;
   bool is_rebuilding_ = false;  // From a transfer's first ack until the backup has caught up.
   std::uint64_t rebuild_start_offset_ = 0;
   std::uint64_t sent_number_;

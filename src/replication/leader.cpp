@@ -12,8 +12,11 @@ constexpr Duration kDiskStallTimeout = 500ms;
 /// another process takes from its CPU, and the difference between two disks' syncs.
 constexpr Duration kLagTolerance = 25ms;
 constexpr int kLagRoundTripCount = 2;
-/// How long a slow leader refuses proposals for a backup to get its whole log.
+/// How long a slow leader refuses proposals for a backup to get its whole log, plus a round trip.
 constexpr Duration kMaxYieldTime = 1s;
+/// After this time and two heartbeat intervals without an ack, the backups' timeouts start to run.
+/// Only they can tell a leader that receives nothing from their own stall.
+constexpr Duration kAckSilenceTimeout = 200ms;
 /// A candidate waits four leader timeouts, for its own sync and then a voter's.
 constexpr int kMaxSyncTimeoutFactor = 2;
 
@@ -42,6 +45,10 @@ bool Leader::propose(CommandTag tag, Bytes header, Bytes body) {
 
 void Leader::on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps) {
   const std::size_t backup_number = get_backup_number(peer_index);
+  // The few acks that pass a lossy link must not keep this leader in its role.
+  if (ack.number == senders_[backup_number].get_last_ack().number + 1) {
+    last_ack_time_ = group_.active_time;
+  }
   if (!senders_[backup_number].on_ack(ack, gaps)) {
     return;
   }
@@ -58,7 +65,9 @@ void Leader::on_ack(std::uint8_t peer_index, const Ack& ack, Bytes gaps) {
 /// A backup wins the election only with the whole log, and only one may stand.
 void Leader::offer_handover(std::uint8_t peer_index, const Ack& ack) {
   const bool is_preferred = peer_index == 0 && group_.config.prefer_first_replica;
-  if (is_preferred) {
+  // In an idle group, a replica keeps up however slow its link is.
+  if (is_preferred && group_.get_log_time() - ack.echoed_send_time <
+                          group_.config.leader_timeout + group_.config.heartbeat_interval) {
     handover_.on_ready_ack(ack.quorum_index);
   }
   const bool is_due = yield_end_time_ ? offered_peer_index_.value_or(peer_index) == peer_index
@@ -106,7 +115,7 @@ void Leader::check_own_speed() {
   }
   spdlog::warn("{}: handing over, because its {} is slower than the backups'", group_.name,
                slow_part);
-  yield_end_time_ = now + kMaxYieldTime;
+  yield_end_time_ = now + kMaxYieldTime + get_min_round_trip_time();
   offered_peer_index_.reset();
   group_.start_backoff();
 }
@@ -141,9 +150,11 @@ void Leader::poll() {
   check_own_speed();
   const bool is_committing =
       group_.active_time - last_commit_time_ < group_.config.heartbeat_interval;
+  const bool is_unanswered = group_.active_time - last_ack_time_ >=
+                             kAckSilenceTimeout + 2 * group_.config.heartbeat_interval;
   for (std::size_t number = 0; number < senders_.size(); ++number) {
     senders_[number].poll(responding_backup_ == number || !is_committing,
-                          slowness_.is_link_suspect(group_.active_time));
+                          slowness_.is_link_suspect(group_.active_time), is_unanswered);
   }
   if (!is_handing_over()) {
     writer_.poll(select_responder());
@@ -152,8 +163,7 @@ void Leader::poll() {
 
 std::uint8_t Leader::select_responder() {
   const Duration tolerance = std::max(kLagTolerance, 2 * group_.config.heartbeat_interval) +
-                             kLagRoundTripCount * std::min(senders_[0].get_round_trip_time(),
-                                                           senders_[1].get_round_trip_time());
+                             kLagRoundTripCount * get_min_round_trip_time();
   const auto is_fit = [tolerance](const BackupSender& sender) {
     return sender.get_readiness().can_respond && sender.get_lag_time() < tolerance;
   };

@@ -56,6 +56,9 @@ class Leader {
     return peer_index == group_.peer_indexes[0] ? 0 : 1;
   }
   [[nodiscard]] bool is_handing_over() const { return handover_.is_active() || yield_end_time_; }
+  [[nodiscard]] Duration get_min_round_trip_time() const {
+    return std::min(senders_[0].get_round_trip_time(), senders_[1].get_round_trip_time());
+  }
   void offer_handover(std::uint8_t peer_index, const Ack& ack);
   void check_own_speed();
   [[nodiscard]] std::uint8_t select_responder();
@@ -73,6 +76,8 @@ class Leader {
   ResponderSelector responder_selector_;
   std::optional<std::size_t> responding_backup_;
   Duration last_commit_time_{};
+  /// When either backup's ack last followed the previous one without a loss.
+  Duration last_ack_time_ = group_.active_time;
 };
 
 }  // namespace kestrel::replication

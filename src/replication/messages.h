@@ -90,7 +90,8 @@ struct Prepare {
 struct Heartbeat {
   MessageTag tag = MessageTag::kHeartbeat;
   Flag requests_ping = false;  // The leader suspects its own link.
-  std::array<std::uint8_t, 6> padding{};
+  Flag is_unanswered = false;  // Its acks are lost, so its messages do not prevent a timeout.
+  std::array<std::uint8_t, 5> padding{};
   std::uint64_t view = 0;
   HistoryId history_id{};
   LogTime send_time;

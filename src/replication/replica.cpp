@@ -143,8 +143,8 @@ bool Replica::dispatch_message(std::uint8_t peer_index, Bytes message) {
   switch (load_value<MessageTag>(message)) {
     case MessageTag::kAppend:
     case MessageTag::kUnsyncedAppend:
-      if (backup_ && peer_index == get_leader_index() && backup_->on_append(message)) {
-        std::ignore = election_.on_leader_message(peer_index, get_view());
+      if (is_current_leader(peer_index)) {
+        on_append(message);
       }
       return true;
     case MessageTag::kPrepare:
@@ -155,7 +155,11 @@ bool Replica::dispatch_message(std::uint8_t peer_index, Bytes message) {
       });
     case MessageTag::kHeartbeat:
       return handle(consume_value<Heartbeat>(body), [&](const Heartbeat& heartbeat) {
-        if (accept_leader_message(peer_index, heartbeat.view)) {
+        // Such a heartbeat is no contact, but its ack lets the view continue if the link recovers.
+        const bool needs_only_ack = heartbeat.is_unanswered && heartbeat.view == get_view() &&
+                                    is_current_leader(peer_index);
+        timer_time_ = {};
+        if (needs_only_ack || accept_leader_message(peer_index, heartbeat.view)) {
           backup_->on_heartbeat(heartbeat);
         }
       });
@@ -192,6 +196,17 @@ bool Replica::dispatch_message(std::uint8_t peer_index, Bytes message) {
                     [&](const Digest& digest) { digests_.on_digest(peer_index, digest); });
   }
   return false;
+}
+
+void Replica::on_append(Bytes message) {
+  if (!backup_->is_leader_unanswered()) [[likely]] {
+    if (backup_->on_append(message)) {
+      std::ignore = election_.on_leader_message(get_leader_index(), get_view());
+    }
+  } else if (election_.get_role() == ReplicaRole::kBackup) {
+    // After the timeout the log must not grow, because the pre-vote compares last positions.
+    std::ignore = backup_->on_append(message);
+  }
 }
 
 bool Replica::accept_leader_message(std::uint8_t peer_index, std::uint64_t view) {

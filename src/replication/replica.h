@@ -138,6 +138,10 @@ class Replica {
   [[nodiscard]] bool is_waiting_for_disk() const;
   [[nodiscard]] bool dispatch_message(std::uint8_t peer_index, Bytes message);
   void on_election_input(std::uint8_t peer_index, bool has_peer_stopped);
+  [[nodiscard]] bool is_current_leader(std::uint8_t peer_index) const {
+    return backup_ && peer_index == get_leader_index();
+  }
+  void on_append(Bytes message);
   [[nodiscard]] bool accept_leader_message(std::uint8_t peer_index, std::uint64_t view);
   void update_role();
   void update_serving();

@@ -307,6 +307,22 @@ TEST_P(ChannelScenarioTest, GroupThatCommitsNothingIsUnavailableToIdleClientsToo
   }
 }
 
+TEST_P(ChannelScenarioTest, LeaderWithDelayedInputIsUnavailableToIdleClientsToo) {
+  network_.config.replication.leader_timeout = 10s;
+  const TestClient& idle = start_cluster();
+  const NodeId leader = network_.find_leader(kEngine);
+  network_.replicas.erase(network_.find_responder(kEngine));  // Prevents a handover.
+  network_.run_for(1s);
+  network_.filter = [leader](NodeId /*source*/, const RecordedDatagram& datagram) {
+    return Delays{datagram.destination == leader ? 1500ms : 0ms};
+  };
+  const auto is_answering = [&] { return idle.channel->is_answering(); };
+  network_.run_for(1300ms);
+  EXPECT_FALSE(network_.run_until(is_answering, 3s));
+  network_.filter = {};
+  EXPECT_TRUE(network_.run_until(is_answering, 300ms));
+}
+
 TEST_P(ChannelScenarioTest, PauseOfTheGroupIsNotTheClientsSilence) {
   TestClient& client = start_cluster();
   network_.now.monotonic += 1min;

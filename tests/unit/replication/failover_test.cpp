@@ -86,6 +86,86 @@ TEST_F(FailoverTest, LeaderThatReceivesNothingResigns) {
   EXPECT_THAT(get_states(), ElementsAre("electing", "leader", "backup"));
 }
 
+/// With the settings of `cluster init`, four leader timeouts exceed an order's deadline.
+class LongTimeoutFailoverTest : public RunningGroupTest {
+ protected:
+  LongTimeoutFailoverTest() {
+    config.replication.heartbeat_interval = 20ms;
+    config.replication.leader_timeout = 400ms;
+    config.replication.segment_bytes = 4 << 20;
+    config.replication.checkpoint_interval_bytes = 128 << 20;
+  }
+
+  void expect_one_election() {
+    run_for(750ms);
+    EXPECT_TRUE(get_replica(1).is_leader() || get_replica(2).is_leader());
+    run_for(5s);
+    EXPECT_EQ(get_total("elections_won"), 2);
+    EXPECT_EQ(stale_read_count, 0);
+  }
+};
+
+TEST_F(LongTimeoutFailoverTest, LeaderThatReceivesNothingIsReplacedBeforeOrdersExpire) {
+  jitter = 3ms;
+  hosts[0].input_loss_probability = 1;
+  expect_one_election();
+}
+
+TEST_F(LongTimeoutFailoverTest, LeaderWithDelayedInputIsReplacedBeforeOrdersExpire) {
+  hosts[0].input_delay = 1'100ms;
+  expect_one_election();
+}
+
+TEST_F(LongTimeoutFailoverTest, LeaderThatLosesMostDatagramsInBothDirectionsIsReplaced) {
+  proposal_probability = 0.05;
+  for (int round = 0; round < 10; ++round) {
+    const std::uint64_t election_count = get_total("elections_won");
+    Host& leader = hosts[get_replica(0).get_leader_index()];
+    leader.input_loss_probability = leader.output_loss_probability = 0.85;
+    EXPECT_TRUE(run_until([&] { return get_total("elections_won") > election_count; }, 2s))
+        << "in round " << round;
+    leader.input_loss_probability = leader.output_loss_probability = 0;
+    run_for(10s);  // Prevents a doubled timeout.
+  }
+}
+
+TEST_F(LongTimeoutFailoverTest, ModerateLossOnEveryLinkCausesNoElection) {
+  proposal_probability = 0;
+  loss_probability = 0.3;
+  duplicate_probability = 0.1;
+  jitter = 30ms;
+  run_for(60s);
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
+TEST_F(LongTimeoutFailoverTest, StallOfBothBackupsCausesNoTimeout) {
+  for (int round = 0; round < 3; ++round) {
+    hosts[1].is_paused = hosts[2].is_paused = true;
+    run_for(900ms);
+    hosts[1].is_paused = hosts[2].is_paused = false;
+    run_for(1s);
+  }
+  EXPECT_EQ(get_total("leader_timeouts"), 0);
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
+TEST_F(LongTimeoutFailoverTest, BackupWhoseAcksAloneAreLostKeepsServing) {
+  hosts[1].is_link_cut[0] = true;
+  run_for(2s);
+  EXPECT_EQ(get_total("leader_timeouts"), 0);
+}
+
+TEST_F(LongTimeoutFailoverTest, ViewContinuesWhenTheOnlyBackupsAcksArriveAgain) {
+  kill_replica(2);
+  hosts[0].input_loss_probability = 1;
+  run_for(1s);
+  hosts[0].input_loss_probability = 0;
+  run_for(100ms);
+  EXPECT_THAT(get_states(), ElementsAre("leader", "backup", "down"));
+  EXPECT_TRUE(run_until_commit(200ms));
+  EXPECT_EQ(get_total("elections_won"), 1);
+}
+
 TEST_F(FailoverTest, OwnStallDoesNotCountAgainstTheLeader) {
   for (Host& host : hosts) {
     host.is_paused = true;

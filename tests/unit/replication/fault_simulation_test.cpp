@@ -15,11 +15,13 @@ class FaultSimulation {
       : group{seed % 3 == 0 ? Durability::kFsync : Durability::kReplicated, seed},
         overlap_probability_{std::array{1.0, 0.0, 0.25}[seed % 3]} {}
 
-  void inject_faults() {
+  void inject_faults(bool has_input_faults = false) {
     group.start_missing_replicas();
     for (int round = 0; round < 60 && !testing::Test::HasFailure(); ++round) {
       const auto index = static_cast<std::uint8_t>(group.draw_below(kReplicaCount));
-      if (group.draw_chance(0.35)) {
+      if (has_input_faults && group.draw_chance(0.4)) {
+        inject_leader_input_fault();
+      } else if (group.draw_chance(0.35)) {
         inject_data_loss(index);
       } else {
         inject_transient_fault(index);
@@ -72,6 +74,16 @@ class FaultSimulation {
         },
     };
     faults[group.draw_below(std::size(faults))]();
+  }
+
+  void inject_leader_input_fault() {
+    for (SimulatedGroup::Host& host : group.hosts) {
+      if (host.process && host.process->replica.is_leader()) {
+        host.input_loss_probability = group.draw_chance(0.5) ? 1 : 0;
+        host.input_delay = group.draw_below(1'500) * 1ms;
+      }
+    }
+    group.run_for(group.draw_below(600) * 1ms);
   }
 
   void inject_data_loss(std::uint8_t index) {
@@ -142,6 +154,8 @@ class FaultSimulation {
     for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
       SimulatedGroup::Host& host = group.hosts[index];
       host.is_paused = false;
+      host.input_loss_probability = 0;
+      host.input_delay = {};
       host.is_disk_stalled = false;
       host.disk.set_full(false);
       host.disk.set_sync_failure(false);
@@ -185,6 +199,22 @@ TEST(FaultSimulationTest, KeepsEveryCommitAndRecoversLiveness) {
   for (const auto& [name, total] : totals) {
     fmt::print("{} {}\n", name, total);
     EXPECT_TRUE(total > 0 || seed_count < kDefaultSeedCount) << name << " was never reached";
+  }
+}
+
+TEST(FaultSimulationTest, KeepsEveryCommitWhileLeadersLoseTheirInput) {
+  const std::uint64_t first_seed = read_environment_number("KESTREL_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_environment_number("KESTREL_SEED_COUNT", 20);
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE(fmt::format("KESTREL_FIRST_SEED={} KESTREL_SEED_COUNT=1", seed));
+    FaultSimulation simulation{seed};
+    // The backups time out before such a leader resigns.
+    simulation.group.config.replication.leader_timeout = 120ms;
+    simulation.inject_faults(true);
+    simulation.check_liveness();
+    ASSERT_FALSE(HasFailure());
+    ASSERT_EQ(simulation.group.get_total("digest_mismatches"), 0);
+    ASSERT_EQ(simulation.group.stale_read_count, 0);
   }
 }
 

@@ -78,6 +78,16 @@ TEST_F(HandoverTest, IdleReplicaWhoseSyncsOutlastAnElectionIsNotOfferedTheRole) 
   EXPECT_EQ(get_replica(1).get_view(), view);
 }
 
+TEST_F(HandoverTest, IdleReplicaWithDelayedInputIsNotOfferedTheRole) {
+  proposal_probability = 0;
+  const std::uint64_t view = get_replica(1).get_view();
+  hosts[0].input_delay = 1'100ms;
+  start_replica(0);
+  run_for(15s);
+  EXPECT_EQ(get_state(0), "backup");
+  EXPECT_EQ(get_replica(1).get_view(), view);
+}
+
 TEST_F(HandoverTest, CrashAtAnyStepOfAHandoverLosesNoCommit) {
   loss_probability = 0.05;
   duplicate_probability = 0.05;
@@ -131,6 +141,20 @@ class SlowLeaderTest : public RunningGroupTest {
 TEST_F(SlowLeaderTest, LeaderWithASlowLinkHandsOver) {
   hosts[0].link_time_per_byte = 5us;  // The load needs 4 us or less.
   expect_one_handover();
+}
+
+TEST_F(SlowLeaderTest, LeaderWhoseInputDelayExceedsTheYieldTimeHandsOver) {
+  proposal_probability = 0;
+  while (hosts[0].input_delay < 1'500ms) {  // No step causes a timeout.
+    hosts[0].input_delay += 50ms;
+    run_for(100ms);
+  }
+  ASSERT_EQ(get_total("elections_won"), 1);
+  proposal_probability = 0.1;
+  EXPECT_TRUE(run_until([&] { return get_total("elections_won") == 2; }, 3s));
+  run_for(5s);
+  EXPECT_EQ(get_total("elections_won"), 2);
+  EXPECT_TRUE(run_until_commit(50ms));
 }
 
 TEST_F(SlowLeaderTest, LeaderWithASlowDiskHandsOver) {

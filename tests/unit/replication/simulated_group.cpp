@@ -155,7 +155,8 @@ void SimulatedGroup::route_datagrams(std::uint8_t source_index) {
     ++datagram_count;
     const std::uint8_t destination_index = datagram.destination.replica_index;
     if (source.is_link_cut[destination_index] ||
-        draw_chance(std::max(loss_probability, hosts[destination_index].input_loss_probability))) {
+        draw_chance(std::max({loss_probability, source.output_loss_probability,
+                              hosts[destination_index].input_loss_probability}))) {
       continue;
     }
     Duration& idle_time = source.link_idle_times[destination_index];
@@ -167,7 +168,8 @@ void SimulatedGroup::route_datagrams(std::uint8_t source_index) {
     max_queue_delay = std::max(max_queue_delay, queue_delay);
     idle_time = time_ + queue_delay + time_per_byte * std::ssize(datagram.payload);
     auto& inbox = hosts[destination_index].inbox;
-    const Duration arrival_time = idle_time + delay + Duration(draw_below(jitter.count() + 1));
+    const Duration arrival_time = idle_time + delay + hosts[destination_index].input_delay +
+                                  Duration(draw_below(jitter.count() + 1));
     inbox.emplace(arrival_time, std::pair{source_index, datagram.payload});
     if (draw_chance(duplicate_probability)) {
       // Late enough to outlive a view or a process.

@@ -39,6 +39,8 @@ class SimulatedGroup {
     double disk_completion_probability = 0.6;  // Of each further operation in one step.
     Duration link_time_per_byte{};             // Added to the group's, for what this host sends.
     double input_loss_probability = 0;
+    double output_loss_probability = 0;
+    Duration input_delay{};
     Duration wall_clock_offset{};
     Duration monotonic_clock_offset{};
     std::array<bool, kReplicaCount> is_link_cut{};          // By destination.
