@@ -1,19 +1,19 @@
-# ledgers-3: An engine leader with a slow inbound link kept its role, and every order expired
+# ledgers-3: a new generation forgot the day starts and the known holes (also ledgers-8)
 
-Status: fixed
+Status: fixed.
 
-Found by: a model tester.
+Found by: a model tester, and a model that reviewed the change.
 
-Symptom: With its input delayed by 1.0 to 1.6 s, the leader logged `handing over` every 2 s and never did.
+Symptom: after `new-generation`, a retained day's balance got `not_retained`, and a hole that was known before made
+every backup fail. Both lasted until the scrub reached that file.
 
-Cause: It offers the role on an ack for its whole log, and refused proposals for only 1 s to get one.
+Cause: only the journal files and the trimmed sequence were carried over, not `trades.days` and `trades.lost`.
 
-Fix: It waits for 1 s plus the round trip to its faster backup. A sudden delay is now ended sooner, by
-[ledgers-2](ledgers-2.md). In an idle group, such a replica 0 also counted as keeping up and took the role back, so its acks
-now count only with a round trip within `leader_timeout`.
+Fix: the new directories get the day starts of all sources, and every hole that no source filled. A first fix kept only
+the recorded holes, and missed one that `new-generation` itself had found and reported (ops-3).
 
-Test: `SlowLeaderTest.LeaderWhoseInputDelayExceedsTheYieldTimeHandsOver` and
-`HandoverTest.IdleReplicaWithDelayedInputIsNotOfferedTheRole` failed without the fix.
+Test: `test_past_balance_needs_no_event_before_its_day` and
+`test_known_hole_does_not_block_a_backup_in_the_next_generation` in tests/cluster/test_journal_retention.py. Without the
+fix, the query is refused and the backup exits with 1.
 
-Cost: A handover that fails refuses proposals for one more round trip. A delay that rose gradually in an idle group is noticed
-only with the next entry, and orders can expire until the handover, 1 s and one round trip later.
+Cost: none.

@@ -1,18 +1,16 @@
-# ledgers-4: A slow engine leader made a healthy, busy gateway close all its sessions
+# ledgers-4: a recovering account service was reported as broken links
 
-Status: fixed
+Status: fixed.
 
 Found by: a model tester.
 
-Symptom: With the input of an engine's leader delayed by 1.5 s, the busy gateway called itself isolated, and cancel on
-disconnect removed its clients' orders at the other engine.
+Symptom: `cluster status` named broken links with every gateway on an intact network, while a service caught up.
 
-Cause: As in [core-6](core-6.md), an idle gateway reported that it had every group. It counted late acks as answers, and the
-leader reported no stall, because it had no entry to apply while it refused proposals.
+Cause: a service that was not ready ignored the probes of desk-16.
 
-Fix: A leader also reports a stall while no backup has answered a heartbeat of the last second. Such a leader is now
-replaced, too: [ledgers-2](ledgers-2.md), [ledgers-3](ledgers-3.md).
+Fix: it answers a probe, and says that it is not ready. A gateway counts that for the link, but not as a service that
+can complete a login.
 
-Test: `ChannelScenarioTest.LeaderWithDelayedInputIsUnavailableToIdleClientsToo` failed without the fix on all ten seeds.
+Test: `AccountServiceTest.AnswersALinkProbeWhileItRecovers`. Without the fix, there is no reply.
 
-Cost: An idle group without backups is `unavailable` after about 1.2 s, instead of when its leader resigns.
+Cost: a snapshot reply is 8 bytes longer.
