@@ -21,4 +21,6 @@ Test: `test_omitted_order_stays_dead_across_a_sequencer_leader_change` and
 Cost: The rule starts at `RuleVersion::kViewGaps`, so `replica.state` has version 4 and the protocol between nodes
 version 5. If two logins wait through a leader
 change, the later one has an order behind it, and the account's previous login was among the old leader's last entries,
-both sessions end, where [grants-4](grants-4.md) kept the later. The closed client can log in again.
+both sessions end, where [grants-4](grants-4.md) kept the later. On an idle cluster that login can be a minute old: a
+model tester saw it in 12 of 20 restarts of the whole group, and in 0 of 30 leader crashes (views-4). The closed client can
+log in again, which is better than a dead order that goes live.

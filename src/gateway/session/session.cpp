@@ -109,6 +109,7 @@ inline void Session::send_report(const auto& report) {
 
 void Session::start(const LoginTerms& terms, const AccountIndexSet& excluded_indexes) {
   expected_epoch_ = terms.expected_epoch;
+  day_number_ = context_.reference_data.get_market_state().day_number;
   report_market_phase(MarketPhase::kOpen);
   if (context_.reference_data.get_market_state().phase == MarketPhase::kClosed) {
     report_market_phase(MarketPhase::kClosed);
@@ -264,9 +265,12 @@ void Session::on_login_disabled() {
   request_close(SessionState::kEnding);
 }
 
-void Session::on_market_changed(MarketPhase phase) {
+void Session::on_market_changed(MarketState market) {
   report_day_start();
-  if (phase == MarketPhase::kOpen) {
+  if (market.phase == MarketPhase::kOpen) {
+    if (market.day_number > std::exchange(day_number_, market.day_number) + 1) {
+      return abort("this gateway skipped a trading day");  // A rejoin has only the newest open.
+    }
     if (connection_id && may_have_unread_resends_) {
       abort("the trading day changed directly after a resume");
     }
@@ -284,7 +288,7 @@ void Session::on_market_changed(MarketPhase phase) {
     is_day_start_due = true;
     try_report_day_start();
   } else {
-    report_market_phase(phase);
+    report_market_phase(market.phase);
   }
 }
 

@@ -81,7 +81,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
     return state == SessionState::kOpen && !is_day_start_due &&
            sequence_number > day_start_sequence_number_;
   }
-  void on_market_changed(MarketPhase phase);
+  void on_market_changed(MarketState market);
   /// Sends the start of day, if only that input delayed it.
   void end_previous_day_input();
   /// Submits the queries that wait for the end of that input.
@@ -161,6 +161,7 @@ class Session final : public Client, public ListHook<DirtyTag> {
   void send_report(const auto& report);
 
   RecoveryMode mode_ = RecoveryMode::kUndecided;
+  std::uint32_t day_number_ = 0;  // The client derives it by counting System Events.
   bool cancel_on_disconnect_;
   bool may_have_unread_resends_ = false;  // A heartbeat follows the resends of a resume.
   bool reports_moves_ = false;

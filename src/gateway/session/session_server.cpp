@@ -66,7 +66,7 @@ void SessionServer::on_connect(ConnectionId connection_id) {
   connections_[index] = std::make_unique<Connection>();
   Connection& connection = *connections_[index];
   connection.id = connection_id;
-  connection.receive_time = now_.monotonic;
+  connection.accept_time = connection.receive_time = now_.monotonic;
   connection.peer_address = transport_.get_peer_address(connection_id);
   schedule_timer(connection, now_.monotonic + config_.gateway.heartbeat_interval);
 }
@@ -147,7 +147,7 @@ void SessionServer::on_reference_event(const StreamEvent& event) {
       }
     }
     for (auto& [name, session] : sessions_) {
-      session.on_market_changed(phase);
+      session.on_market_changed(event.get_body<MarketState>());
       const Connection* const connection = find_connection(session.connection_id);
       if (phase == MarketPhase::kOpen && connection != nullptr && connection->is_paused()) {
         session.abort("the trading day changed while requests were unread");

@@ -132,6 +132,7 @@ class SessionServer {
     bool has_partial_output = false;  // At that logout. A further packet would corrupt a report.
     /// No unread packet is older: the connection began then, or a timer found no unread input.
     MonotonicTime min_arrival_time;
+    MonotonicTime accept_time;
     MonotonicTime timer_deadline;  // Identifies the connection's entry in `timers_`.
     std::uint32_t peer_address = 0;
     /// How much more input can count as the previous day's. At 0, only a partly read packet does.

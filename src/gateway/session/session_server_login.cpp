@@ -108,12 +108,15 @@ bool SessionServer::on_login_request(Connection& connection, Bytes payload) {
 }
 
 // The kernel keeps only the time of the newest input. A login that was unread during a pause of
-// this process can be as old as that pause, but no older than `min_arrival_time`.
+// this process can be as old as that pause, but no older than `min_arrival_time`. A wait in the
+// accept queue is such a pause, even if the process served other connections meanwhile.
 AppliedPosition SessionServer::estimate_arrival(const Connection& connection) const {
   const MonotonicTime now = now_.monotonic;
   MonotonicTime time = now - transport_.get_input_age(connection.id);
-  if (const auto pause_start = positions_.find_pause_start(
-          std::max(connection.min_arrival_time, now - kMaxBacklogDuration), now)) {
+  if (connection.accept_time - connection.min_arrival_time > kMaxCurrentInputAge) {
+    time = std::min(time, connection.min_arrival_time);
+  } else if (const auto pause_start = positions_.find_pause_start(
+                 std::max(connection.min_arrival_time, now - kMaxBacklogDuration), now)) {
     time = std::min(time, std::max(connection.min_arrival_time, *pause_start));
   }
   return {time, now - time > kMaxCurrentInputAge ? positions_.find_sequence(time)

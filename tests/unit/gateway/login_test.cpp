@@ -66,6 +66,19 @@ class LoginTest : public GatewayTest {
     return client;
   }
 
+  /// Ends the loss of the stream, whose gap is then no longer retained.
+  void force_rejoin() {
+    get_cluster().set_drop_filter({});
+    get_cluster().set_payload_editor([](MessageKind kind, ByteBuffer& payload) {
+      if (kind == MessageKind::kRetransmitReply) {
+        auto reply = load_value<RangeHeader>(payload);
+        reply.status = RangeStatus::kTrimmed;
+        payload.clear();
+        append_bytes(payload, to_bytes(reply));
+      }
+    });
+  }
+
   /// Cancels order 1 and logs out, while the account's grant is delayed.
   TestClient log_out_during_takeover() {
     delay_acquire_requests();
@@ -254,19 +267,30 @@ TEST_F(LoginTest, RejoinClosesTheSessionsOfALoginThatChangedInTheGap) {
     credential.is_enabled = is_enabled;
     change_reference_data(EventType::kCredentialChanged, credential);
   }
-  get_cluster().set_drop_filter({});
-  get_cluster().set_payload_editor([](MessageKind kind, ByteBuffer& payload) {
-    if (kind == MessageKind::kRetransmitReply) {
-      auto reply = load_value<RangeHeader>(payload);
-      reply.status = RangeStatus::kTrimmed;
-      payload.clear();
-      append_bytes(payload, to_bytes(reply));
-    }
-  });
+  force_rejoin();
   const Packets packets = changed_client.receive_packets(1s);
   ASSERT_EQ(get_metric("stream_resets_total"), 1);
   EXPECT_THAT(packets, ElementsAre(StartsWith("+the login"), "closed"));
   EXPECT_THAT(other_client.receive_packets(), IsEmpty());
+}
+
+// A client counts the trading days by their System Events.
+TEST_F(LoginTest, RejoinClosesASessionOnlyIfItSkippedAWholeDay) {
+  TestClient client = start_session();
+  const auto skip_day_rolls = [&](int roll_count) {
+    get_cluster().set_drop_filter(select_stream(kGateway0));
+    for (int index = 0; index < roll_count; ++index) {
+      change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kClosing});
+      change_reference_data(EventType::kMarketChanged, MarketState{.phase = MarketPhase::kOpen});
+    }
+    force_rejoin();
+    return client.receive_packets(1s);
+  };
+  EXPECT_THAT(skip_day_rolls(1), ElementsAre("event E", "event S"));
+  EXPECT_THAT(skip_day_rolls(1), ElementsAre("event E", "event S"));
+  const Packets packets = skip_day_rolls(2);
+  ASSERT_EQ(get_metric("stream_resets_total"), 3);
+  EXPECT_THAT(packets, ElementsAre("event E", "+this gateway skipped a trading day", "closed"));
 }
 
 TEST_F(LoginTest, UnknownAccountIndexIsNotFinalDuringAStreamGap) {
@@ -890,7 +914,7 @@ TEST_F(LoginTest, OrderOnAConnectionThatMayPrecedeAnotherGrantStaysDead) {
     delay_input_from(Role::kSequencer);
     const MonotonicTime connect_time = get_cluster().get_time().monotonic;
     start_session("TRADER", 1).disconnect();
-    get_cluster().run_for(50ms);
+    get_cluster().run_for(20ms);
     TestClient client{get_cluster(), 0};
     client.get_socket().connection_age =
         get_cluster().get_time().monotonic - connect_time - age_error;
@@ -1028,6 +1052,19 @@ TEST_F(LoginTest, OrderBehindALateLoginStaysDead) {
   EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
   get_cluster().run_for(100ms);
   abandoned.get_socket().input_age = 200ms;
+  abandoned.send_login(make_login("TRADER"));
+  abandoned.send_requests(make_buy(1, 1));
+  get_cluster().run_for(50ms);
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
+}
+
+// The gateway never pauses, and a later heartbeat has replaced the login's timestamp.
+TEST_F(LoginTest, OrderThatWaitedInTheAcceptQueueStaysDead) {
+  get_cluster().run_for(2s);
+  EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
+  get_cluster().run_for(100ms);
+  TestClient abandoned{get_cluster(), 0};
+  abandoned.get_socket().connection_age = 300ms;
   abandoned.send_login(make_login("TRADER"));
   abandoned.send_requests(make_buy(1, 1));
   get_cluster().run_for(50ms);
