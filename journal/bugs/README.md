@@ -5,9 +5,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 ## Open
 
-- [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
-- [backlogs-1](backlogs-1.md): an inexact SendingTime gets a new day's first FIX orders rejected
-- [backlogs-3](backlogs-3.md): a FIX order gets `unavailable` while repeated reports are read slowly
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [departures-6](departures-6.md): a closed connection's Logout gets the client's next login closed
 - [initiators-8](initiators-8.md): the market open closes a busy session that was resumed long before
@@ -17,31 +14,40 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
-- [renewals-1](renewals-1.md): a sequencer's leader change revives an order that an end marker declared dead
-- [renewals-2](renewals-2.md): `IFEPOCH` with the epoch of a kill is rejected at the same gateway
 - [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
 
 ## Partly fixed
 
+- [archives-1](archives-1.md): after retention, a new generation listed no voided execution
 - [arrivals-4](arrivals-4.md): Login, Cancel and Logout lost the cancel if a later login had the account
-- [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
+- [arrivals-6](arrivals-6.md): a client's own finished login gets its next one closed
 - [arrivals-7](arrivals-7.md): both of two nearly simultaneous logins end
+- [backlogs-1](backlogs-1.md): an inexact SendingTime got a new day's first FIX orders rejected
 - [backlogs-4](backlogs-4.md): FIX orders that waited in a tunnel entered the next day
-- [departures-7](departures-7.md): a Restated query releases the reject of a live order
+- [clients-7](clients-7.md): a C++ cursor that was stored in `on_executed` repeated executions after a new generation
+- [commands-4](commands-4.md): an import split an unquoted amount in a row that omitted its empty cells
+- [fix-reused-username](fix-reused-username.md): another account's execution was reported as a Trade of a FIX order
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
-- [initiators-4](initiators-4.md): the automatic return took back an account that another login had
+- [forward-clock-step](forward-clock-step.md): a forward step of a FIX client's clock hid a wait across a day roll
+- [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
+- [initiators-4](initiators-4.md): the automatic return and a failover took back an account that another login had
 - [K2](K2.md): an order that an end marker had declared dead went live
 - [K5](K5.md): a lost FIX state directory lost execution reports
 - [K11](K11.md): a gateway approved orders while it lacked events
 - [K15](K15.md): a repeated day roll granted the day's credit again
 - [K16](K16.md): a kill could apply twice after its id had expired
+- [K17](K17.md): the audit record could lack an action or its outcome
 - [K22](K22.md): the stream stalls when background work falls behind
 - [K33](K33.md): the fleet's faults, CPU contention and the login storm had not run at peak load
 - [K38](K38.md): some paths have little or no test
+- [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
 - [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
+- [replication-9](replication-9.md): a marker older than its data directory erased acked orders
+- [resends-2](resends-2.md): a repeated FIX Logon with ResetSeqNumFlag lost the missed Trades
 - [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
 - [upgrades-3](upgrades-3.md): a rerun of the day roll granted the balances again in three cases
+- [upgrades-11](upgrades-11.md): after the upgrade, the repeat of an applied import could exit with 1
 - [verdicts-5](verdicts-5.md): the later login gets End of Session after both gateways paused
 
 ## Fixed
@@ -52,23 +58,32 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [ancestors-1](ancestors-1.md): stopping the FIX adapter rejects a held, resent mass cancel
 - [ancestors-2](ancestors-2.md): the FIX adapter does not pursue a held size reduction after a close
 - [ancestors-3](ancestors-3.md): the runbook's order of lost actions can make a confirmed deposit fail
+- [archives-2](archives-2.md): a Python client in a worker thread undid a change of a signal's action
+- [archives-3](archives-3.md): a new generation dropped request ids beyond 8 million chosen ones
+- [archives-4](archives-4.md): the runbook's reinstatement expired the ids of old lost actions
 - [arrivals-1](arrivals-1.md): a login after a gateway's pause was dated at the pause's start and got End of Session
 - [arrivals-2](arrivals-2.md): a library's immediate next login at a paused gateway stopped it
 - [arrivals-3](arrivals-3.md): a forward step of the wall clock stopped a library that was failing over
+- [arrivals-5](arrivals-5.md): orders for a superseded account of a plain login with several accounts got no reply
+- [backlogs-3](backlogs-3.md): a FIX order got `unavailable` while repeated reports were read slowly
 - [backlogs-5](backlogs-5.md): a backup waited silently during a change of the admin token
+- [bench-slow-heartbeats](bench-slow-heartbeats.md): the load's idle sessions failed over between two heartbeats
+- [brokers-1](brokers-1.md): a FIX login with cancel on disconnect kept its orders after a fast Logon
+- [brokers-2](brokers-2.md): the FIX adapter discarded its unwritten reports at a close, and a reset lost them
+- [brokers-3](brokers-3.md): the offset of a FIX client's clock decided the day of a resent order
 - [central-check-relay](central-check-relay.md): a test of the central check failed if its fault rules were set slowly
 - [checker-lag](checker-lag.md): the bench's checker made 60 s runs at peak load refuse millions of orders
 - [cli-1](cli-1.md): `new-generation` ignored a mistyped engine or admin source
 - [clients-1](clients-1.md): the C++ client dropped a cancel that was submitted in a recovery callback
 - [clients-2](clients-2.md): cancels that preceded a logout were discarded
 - [clients-3](clients-3.md): the automatic return left a working session for a gateway where no login could complete
-- [clients-7](clients-7.md): a C++ cursor that was stored in `on_executed` repeated executions after a new generation
 - [clients-8](clients-8.md): after an interrupted restatement, a resolution counted executions twice
 - [clients-9](clients-9.md): a client that did not read made a gateway allocate gigabytes
 - [clients-10](clients-10.md): a resent Replace got a Canceled for shares that had executed
 - [clients-11](clients-11.md): a resume within the window was refused once other sessions had been busy
 - [clients-12](clients-12.md): a plain client's resends grew a gateway's memory without bound
 - [clients-13](clients-13.md): cancels that were sent during a login were dropped if the connection then closed
+- [clock-offset-overflow](clock-offset-overflow.md): SendingTimes a century apart overflowed the FIX adapter's clock offset
 - [closed-day-hole](closed-day-hole.md): a new generation dropped executions of a day that 0.1.0 had closed, without the flag
 - [closes-1](closes-1.md): a pause that has ended closes a session at its first order for a bound account
 - [closes-2](closes-2.md): a FIX backlog crossed a day roll if the adapter and its gateway paused together
@@ -77,7 +92,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [commands-1](commands-1.md): the list of voided executions omitted some that the log had
 - [commands-2](commands-2.md): `cluster move` abandoned the only intact copy of an audit line
 - [commands-3](commands-3.md): an empty `--reason=` consumed the next option, so a deposit applied twice
-- [commands-4](commands-4.md): an import split an unquoted amount in a row that omitted its empty cells
 - [commands-5](commands-5.md): a backup took empty mount points for the admin nodes' record
 - [commands-6](commands-6.md): `--generation 255` left no generation for a backup or restore
 - [commands-7](commands-7.md): a backup omitted executions that the engines had yet to deliver
@@ -111,6 +125,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [departures-2](departures-2.md): an expired login of a closed connection ended a live session
 - [departures-4](departures-4.md): `IFEPOCH` was refused after its own session renewed the epoch
 - [departures-5](departures-5.md): a leader change let a dead order go live
+- [departures-7](departures-7.md): a Restated query released the reject of a live order
 - [desk-2](desk-2.md): a replaced password or a disabled login opened a session
 - [desk-4](desk-4.md): an action that exited with 1 applied later, and its repeat got another outcome
 - [desk-5](desk-5.md): an import silently dropped the data rows above the header
@@ -131,6 +146,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [desk-24](desk-24.md): queries and exports succeeded with stale state, or with no rows
 - [drains-1](drains-1.md): stopping the FIX adapter dropped the held cancel of a connected client
 - [drains-2](drains-2.md): a refused gateway login hid another client's login from the FIX adapter
+- [exclusions-1](exclusions-1.md): a rejected Mass Cancel canceled another login's orders at a later `move_to_gateway`
+- [exclusions-2](exclusions-2.md): `log_out` reported success while a Modify that reverted another was unapplied
+- [exclusions-3](exclusions-3.md): a plain session's order for an excluded account without an owner got no reply
+- [exclusions-4](exclusions-4.md): a closed login with over 4 KiB behind it lost its `+exclude_accounts`
 - [first-election](first-election.md): a group that lost two disks could start again as a new one
 - [fix-0](fix-0.md): one unauthenticated Logon aborted the FIX adapter
 - [fix-1](fix-1.md): a FIX session of a login with several accounts continued after losing its account
@@ -147,7 +166,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-15](fix-15.md): a stored FIX cancel waited for every engine, or canceled an order of the next day
 - [fix-average-price](fix-average-price.md): a restated order's AvgPx included an execution of an earlier generation
 - [fix-refused-logon](fix-refused-logon.md): a refused or aborted Logon ended the pursuit of a cancel
-- [fix-reused-username](fix-reused-username.md): another account's execution was reported as a Trade of a FIX order
 - [fix-slow-reader-reduction](fix-slow-reader-reduction.md): a slow FIX reader's size reduction left too much open
 - [fix-stale-resend](fix-stale-resend.md): the previous day's resent order used a ClOrdID of today
 - [flaky-snapshot-count](flaky-snapshot-count.md): a test counted background reconciliation as requests of the order path
@@ -156,8 +174,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [grants-3](grants-3.md): a library repeated its superseded login, and ended the later session
 - [grants-4](grants-4.md): the later of two waiting logins was closed because of the earlier one
 - [grants-5](grants-5.md): an earlier login with a cancel made the sequencer refuse a later login
-- [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
 - [grants-7](grants-7.md): a leader with a hung disk stayed beside backups whose syncs took 70 to 90 ms
+- [heartbeats-1](heartbeats-1.md): a fast FIX Logon kept the orders of cancel on disconnect while another engine was down
+- [heartbeats-2](heartbeats-2.md): FIX Logons with a reset and many undelivered reports stopped the adapter for seconds
 - [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
@@ -180,7 +199,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K10](K10.md): a reduction overtook a held request and changed its outcome
 - [K12](K12.md): retention could remove the only way to rebuild the ledgers
 - [K14](K14.md): a resent order executed again in a new generation
-- [K17](K17.md): the audit record could lack an action or its outcome
 - [K20](K20.md): an account at its limit got `unavailable` under load
 - [K23](K23.md): the sequencer disks filled together without any report of free space
 - [K24](K24.md): a holder of the admin token could recover a login's password
@@ -194,6 +212,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K32](K32.md): the sanitizers, the fuzzer and a long sweep had not run on this code
 - [K37](K37.md): a plain client got no reject while an engine was down
 - [late-restatement](late-restatement.md): the history checker reported a false overspend for a restatement that was read late
+- [leader-link-1](leader-link-1.md): An engine leader that received nothing cost 1.6 s of expired orders
+- [leader-link-2](leader-link-2.md): An engine leader with a slow inbound link kept its role, and every order expired
+- [leader-link-3](leader-link-3.md): A slow engine leader made a healthy, busy gateway close all its sessions
+- [leader-link-4](leader-link-4.md): A leader with 85% loss in both directions failed its handover again and again
 - [leads-1](leads-1.md): after an abandoned login took one of a login's accounts, its cancels and executions were lost silently
 - [leads-2](leads-2.md): both libraries dropped a deferred `cancel_orders` at an end marker without a cursor
 - [leads-5](leads-5.md): under overload a later order overtook a partial Cancel or a Modify
@@ -221,7 +243,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [library-foreign-execution](library-foreign-execution.md): both client libraries resolved an order with another order's execution
 - [links-1](links-1.md): after a new generation, a FIX logon during a kill lost Trade reports
 - [links-2](links-2.md): a FIX session that had logged out took the account back, and its mass cancel hit later orders
-- [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
 - [links-5](links-5.md): after a lost FIX state directory, a resent mass cancel ran again while an engine was down
 - [links-7](links-7.md): an upgrade from 0.1.0 on a later trading day expired every open FIX order
 - [links-8](links-8.md): a FIX order in flight at a start of day was booked to the previous day
@@ -302,8 +323,11 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [records-15](records-15.md): after `move`, `cluster down` on the old host stopped nothing
 - [refills-1](refills-1.md): the Python client's deferral of signals broke three kinds of handler
 - [refills-4](refills-4.md): the manual misdescribed a raise of the rate limit just after a reduction
+- [renewals-1](renewals-1.md): a sequencer's leader change revived an order that an end marker declared dead
+- [renewals-2](renewals-2.md): `IFEPOCH` with the epoch of a kill was rejected at the same gateway
 - [repeated-import-and-roll](repeated-import-and-roll.md): step 6 of a new generation omitted what an import and a day start need
 - [replace-behind-mass-cancel](replace-behind-mass-cancel.md): a Mass Cancel for a dead engine blocked a Replace at a healthy one
+- [replayed-login-order](replayed-login-order.md): `new-generation` granted a login that the sequencer had refused
 - [replicas-1](replicas-1.md): the log time could go back, so an order was accepted seconds after its deadline
 - [replicas-3](replicas-3.md): an empty group's markers marked the restored logs as damaged
 - [replicas-4](replicas-4.md): a start without the data directory destroyed a crashed replica's marker
@@ -318,7 +342,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [replication-6](replication-6.md): a leader with a lossy link kept its role, and service stalled
 - [replication-7](replication-7.md): a slow disk at replica 0 caused elections without end
 - [replication-8](replication-8.md): one wrong clock reached timestamps
-- [replication-9](replication-9.md): a marker older than its data directory erased acked orders
 - [replication-10](replication-10.md): a start dropped the clean-stop position, so corruption lost acked orders silently
 - [replication-11](replication-11.md): a disk that filled during the conversion from 0.1.0 failed the replica until its restart
 - [reruns-1](reruns-1.md): an uncommitted order blocked the backup while an engine had no quorum
@@ -327,7 +350,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [reruns-4](reruns-4.md): the runbook's "Adding engines" left the market closed
 - [reruns-5](reruns-5.md): a chosen request id of the dated form counted as no chosen id
 - [resends-1](resends-1.md): a FIX size reduction subtracted the executions of another account
-- [resends-2](resends-2.md): a repeated FIX Logon with ResetSeqNumFlag lost the missed Trades
 - [resends-3](resends-3.md): a FIX order that waited for its connection's first recovery entered the next day
 - [resends-4](resends-4.md): one UserRefNum gets Rejected and then Accepted
 - [resends-5](resends-5.md): a Logout's close has no debug packet after an account has moved
@@ -342,6 +364,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [restores-4](restores-4.md): the console rounded sequences and epochs from generation 32 on
 - [restores-5](restores-5.md): a misleading error and two incomplete steps in the procedure for a new generation
 - [retention-test-race](retention-test-race.md): the test of a retention limit on a full disk failed now and then
+- [reused-replace-number](reused-replace-number.md): a request that reused an ignored Replace's number got no reply
 - [risk-1](risk-1.md): a sell or a Replace that fitted was canceled with `K` or refused
 - [risk-2](risk-2.md): after a self-trade cancel, a Replace that could not fit stalled the account
 - [risk-3](risk-3.md): an order that fitted after a self-trade cancel got `insufficient_balance`
@@ -370,6 +393,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [runbook-10](runbook-10.md): a commented-out row created an instrument
 - [runbook-11](runbook-11.md): `audit list --account-id` omits the import that created the account
 - [runbook-12](runbook-12.md): one corrupt block of a host's only sequencer replica fails that host's backup
+- [sides-5](sides-5.md): an executed order was resolved as Not live after a gateway skipped a whole day
 - [slow-disk-handover](slow-disk-handover.md): on a saturated shared disk, leaders handed over to backups that could not sync a view
 - [stall-timeout](stall-timeout.md): the pause of one engine leader gave `unavailable` to orders that fitted
 - [stamps-1](stamps-1.md): one start of an earlier release on upgraded data marked its replicas as diverged
@@ -399,6 +423,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [tools-10](tools-10.md): the runbook's "kill switches first" reinstated a killed account
 - [tools-11](tools-11.md): `day show` gave `closed` with a sequence before the last trades of the day
 - [tools-paused-node](tools-paused-node.md): `new-generation` took a paused node for stopped
+- [totals-1](totals-1.md): the FIX adapter failed over between two heartbeats, and canceled an idle client's orders
 - [unconfigured-source](unconfigured-source.md): `new-generation` ignored the `--source` of a node that the config lacked
 - [upgrade-edit-order](upgrade-edit-order.md): the upgrade steps had `cluster.toml` edited before the old executable stopped the nodes
 - [upgrades-1](upgrades-1.md): a stopped cluster that had lost a host had no documented way to start
@@ -410,7 +435,6 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [upgrades-8](upgrades-8.md): `cluster restart` could not apply a new admin token
 - [upgrades-9](upgrades-9.md): a refused export named a void sequence, and left a file that blocked the next one
 - [upgrades-10](upgrades-10.md): `new-generation --genesis` installed another cluster's genesis
-- [upgrades-11](upgrades-11.md): after the upgrade, the repeat of an applied import could exit with 1
 - [upgrades-12](upgrades-12.md): with a short timeout, a pending kill did not name the engine
 - [verdicts-1](verdicts-1.md): an order that a resumed session's end marker omitted executes
 - [verdicts-2](verdicts-2.md): an order for a moved account closed the whole plain session
@@ -421,6 +445,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [versions-2](versions-2.md): after an upgrade from 22a83c2, a resent FIX order executed twice
 - [versions-3](versions-3.md): an order that waited in a paused FIX adapter's socket entered the next day
 - [versions-4](versions-4.md): one corrupt engine log made a backup omit a confirmed trade
+- [views-1](views-1.md): a grant's age revived an order whose login was dated too late
+- [views-3](views-3.md): an order that waited in a running gateway's accept queue went live after it was declared dead
 - [waiting-login](waiting-login.md): a login that waited for its credentials took the account from a later login
 - [walk-stops-at-hole](walk-stops-at-hole.md): a short or cursor replay ended at a hole that had only a login of the account
 - [xfail-in-setup](xfail-in-setup.md): an expected failure came from the test's set-up
@@ -428,6 +454,8 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 ## Not a bug
 
 - [departures-3](departures-3.md): a log of an unreleased build can fail every sequencer
+- [exclusions-5](exclusions-5.md): a FIX Logon takes the login's accounts that the adapter does not trade
 - [K35](K35.md): a confirmed kill may not be synced at the engines
 - [proofs-1](proofs-1.md): a log of 85189ac with a numbered day start replays differently
 - [rolls-1](rolls-1.md): the FIX adapter rejected every order on a cluster of 85189ac
+- [views-5](views-5.md): an older executable's backup of a running newer cluster waits for minutes

@@ -1,21 +1,16 @@
-# ledgers-1: a request that reused an ignored Replace's number got no reply
+# ledgers-1: link probes steered logins to the slowest account service
 
-Status: fixed
+Status: fixed.
 
-Found by: a model tester.
+Found by: a model tester, and a model that reviewed the change.
 
-Symptom: An order filled while its Replace was in flight, and the client reused that number for an Enter or a Mass
-Cancel. The Replace's engine did not answer for `hold_timeout`. The request had no effect and never got a report.
+Symptom: with one service 400 ms slow, the median login took 54 ms, against 8 ms at 22a83c2.
 
-Cause: Such a request waits for the Replace's answer. If a timeout, a disconnect or the market open ended the wait, the
-gateway took the request for a resend.
+Cause: the replies to the probes of desk-16 reached `LedgerLoader`, which prefers the service that answered last and
+times its retries by every reply.
 
-Fix: The reject is kept until the earlier Replaces are answered, and is sent unless one of them used that number or a
-higher one. A wait without a timeout would block the account's later requests, and a close would end a session that only
-resent its Replace, while no login can complete.
+Fix: the loader ignores a reply without ledgers.
 
-Test: `RequestOrderTest.TimedOutReuseOfAnIgnoredReplacesIdIsRejectedOnce` and
-`.RejectOfAReusedReplaceIdPrecedesTheStartOfDay` fail without the fix. `.TimedOutResendOfAReplaceGetsNoReject` checks
-the resend.
+Test: `LedgerLoaderTest.ReplyToALinkProbeDoesNotSelectItsService`. Without the fix, the slow service gets the request.
 
-Cost: The reject comes only when that engine answers. More than 1,024 waiting rejects of one account close its session.
+Cost: none.
