@@ -265,14 +265,21 @@ void Connection::process_input(SessionEngine& engine) {
   } else if (engine.is_logged_on() && can_report()) {
     engine.is_resending() ? engine.resend_next_slice() : session_->process_slice();
   }
-  // No request waits for a slow reader of repeated reports, and no cancel for their repetition.
+  const auto is_recovery_blocked = [&] {
+    return !is_closed() && is_logon_accepted_ &&
+           session_->is_recovery_blocked(engine.is_resending() ||
+                                         output_.size() >= kReportPauseSize);
+  };
+  // No request waits for a recovery that a slow reader blocks, and no cancel for a repetition.
   const auto must_unblock_recovery = [&] {
-    return !is_closed() && is_logon_accepted_ && session_->is_recovery_blocked() &&
+    return is_recovery_blocked() &&
            (input_.has_cancel() || (!input_.is_empty() && output_.size() >= kReportPauseSize &&
                                     !is_session_message(input_.get_first_message().text)));
   };
   if (must_unblock_recovery()) {
     session_->process_blocked_recovery_slice();
+  } else if (is_recovery_blocked()) {  // The reader's delay does not count toward kHoldTimeout.
+    recovery_deadline_ = context_.now.monotonic + kHoldTimeout;
   }
   if (tracker.is_current()) {
     recovery_deadline_ = context_.now.monotonic + kHoldTimeout;

@@ -88,6 +88,7 @@ void Session::start_engine(bool is_reset_requested) {
 
 void Session::on_logon_answer(bool is_refusal) {
   has_logon_answer_ = true;
+  is_logon_refused_ = is_refusal;
   if (is_refusal) {
     is_repeating_reports_ = false;  // The rest stay queued for the next Logon.
     store_.move_messages(MessageQueue::kUnconfirmedReports, MessageQueue::kRefusedReports);
@@ -133,6 +134,7 @@ void Session::process_mass_cancel_slice() {
 }
 
 void Session::process_blocked_recovery_slice() {
+  is_repeating_reports_ = true;
   is_queuing_reports_ = true;
   tracker_.process_slice();
   request_handler_.process_deferred_requests();

@@ -36,9 +36,11 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   /// Runs one slice of the work on stored orders. Requires an engine that has logged on.
   void process_slice();
   void process_mass_cancel_slice();
-  /// Returns whether the tracker would be current but for the reports that are yet to be repeated.
-  [[nodiscard]] bool is_recovery_blocked() const {
-    return is_repeating_reports_ && tracker_.is_ready() && !tracker_.is_current();
+  /// Returns whether the tracker would be current but for the reports that are yet to be repeated,
+  /// or but for other output if `is_output_busy`.
+  [[nodiscard]] bool is_recovery_blocked(bool is_output_busy) const {
+    return (is_repeating_reports_ || (is_output_busy && !is_logon_refused_)) &&
+           tracker_.is_ready() && !tracker_.is_current();
   }
   /// Runs one slice of a blocked recovery. Until the repetition ends, new reports join its queue.
   void process_blocked_recovery_slice();
@@ -125,6 +127,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   bool is_flushing_ = false;
   bool is_gateway_closed_ = false;
   bool has_logon_answer_ = false;
+  bool is_logon_refused_ = false;
   std::optional<int>
       first_unconfirmed_number_;      // MsgSeqNum of the first report before that answer.
   bool is_repeating_reports_ = true;  // MessageQueue::kRefusedReports may have more.

@@ -321,6 +321,40 @@ def test_order_survives_a_slow_read_of_repeated_reports(fix_adapter):
     assert (report["ExecType"], report.get("Text")) == ("0", None)
 
 
+@pytest.mark.parametrize("has_resend", [False, True])
+@pytest.mark.parametrize("idle_seconds", [0, 6])  # Below and above kHoldTimeout.
+def test_order_enters_before_missed_trades_are_read(fix_adapter, has_resend, idle_seconds):
+    def fetch_open_order_count():
+        return max(fix_adapter.cluster.fetch_metrics("engine-0", "engine_open_orders"))
+
+    trade_count = 8000
+    seller = open_session(fix_adapter.cluster, 2)
+    connection = log_on(fix_adapter)
+    # Each Trade echoes the reference, so that they exceed the socket's and the adapter's buffers.
+    connection.enter_order("a", OrderQty=trade_count, SecondaryClOrdID="x" * 3000)
+    received_count = 3000 if has_resend else 0
+    sell_single_shares(seller, received_count)
+    expect_all_trades(connection, received_count)
+    connection.log_out()
+    sell_single_shares(seller, trade_count - received_count)
+    wait_until(lambda: fetch_open_order_count() == 0)
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(
+        dict(MsgType=2, BeginSeqNo=3, EndSeqNo=received_count + 2) if has_resend
+        else dict(MsgType=0))
+    time.sleep(idle_seconds)
+    connection.socket.sendall(b"".join(
+        map(connection.encode_message, [make_order("b"), make_cancel("c", "a")])))
+    time.sleep(6 - idle_seconds)
+    quantities = set()
+    while (message := connection.receive_message()).get("ClOrdID") != "b":
+        if message.get("ExecType") == "F":
+            assert "PossResend" not in message
+            quantities.add(int(message["CumQty"]))
+    assert (message["ExecType"], message.get("Text")) == ("0", None)
+    assert quantities == set(range(1, trade_count + 1))
+
+
 @pytest.mark.parametrize("has_second_reset", [False, True])
 def test_requests_take_effect_before_repeated_reports_are_read(fix_adapter, has_second_reset):
     def fetch_open_order_count():

@@ -16,7 +16,7 @@ from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, 
                          make_order, make_status_request, sell_single_shares)
 from support.risk_desk import RiskDesk
 from support.session import open_session
-from support.waiting import TIMEOUT_SECONDS, wait_until
+from support.waiting import TIMEOUT_SECONDS, sleep_until, wait_until
 
 
 def test_refused_logons_name_the_cause_and_change_nothing(fix_adapter):
@@ -413,6 +413,25 @@ def test_undelivered_reports_outlast_a_logon_without_a_resend(fix_adapter):
     connection.socket.close()
     wait_until(lambda: fix_adapter.fetch_metric("tcp_connections") == 0)
     expect_other_trades_after_reset(fix_adapter, received_count)
+
+
+@pytest.mark.parametrize("text", [None, pytest.param("end of day", marks=pytest.mark.xfail(
+    reason="heartbeats-4: a Logout with a Text may refuse the Logon", raises=pytest.fail.Exception,
+    strict=True))])
+def test_reset_repeats_no_report_after_a_logout_without_a_resend_request(fix_adapter, text):
+    connection = log_on_with_output_backlog(fix_adapter)
+    connection.socket.close()
+    fix_adapter.wait_for_log_message("disconnected")
+    connection = log_on(fix_adapter, connection.next_number)  # As a client that has no gap.
+    logon_time = time.monotonic()
+    connection.skip_to_message(ExecType="F", CumQty=BACKLOG_TRADE_COUNT)
+    sleep_until(logon_time + 1.5)  # Above kResendRequestDelay.
+    connection.send_message(dict(MsgType=5, Text=text))
+    assert read_remaining_messages(connection)[-1]["MsgType"] == "5"
+    connection = log_on_with_reset(fix_adapter)
+    connection.send_message(make_status_request("unused"))
+    if (report := connection.receive_message())["ExecType"] != "I":
+        pytest.fail(f"the report with ExecID {report['ExecID']} was repeated")
 
 
 def test_reset_repeats_no_report_that_a_resend_has_delivered(fix_adapter):

@@ -384,8 +384,10 @@ class SessionEngine::Implementation final : FIX::NullApplication, FIX::Responder
     const int number = get_sequence_number(message);
     if (may_request_resend_ && input.arrival_time - logon_time_ >= kResendRequestDelay) {
       may_request_resend_ = false;
-      // A slow client's first message may be its ResendRequest, or a Logout that refuses the Logon.
-      if (type != FIX::MsgType_ResendRequest && type != FIX::MsgType_Logout) {
+      // A slow client's first message may be its ResendRequest, or a Logout whose Text refuses the
+      // Logon.
+      if (type != FIX::MsgType_ResendRequest &&
+          (type != FIX::MsgType_Logout || !message.isSetField(FIX::FIELD::Text))) {
         missing_range_ = {};
       }
     }
