@@ -1,7 +1,7 @@
 # exclusions-1: a rejected Mass Cancel canceled another login's orders at a later `move_to_gateway`
 
 Status: fixed. A Mass Cancel that precedes the report of the move, or that a disconnected client accepts, still leaves
-pending cancels for the orders that the client knew.
+pending cancels for the orders that the client knew. [sides-1](sides-1.md) covers End of Session and an incomplete takeover.
 
 Found by: a model tester.
 

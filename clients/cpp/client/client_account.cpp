@@ -44,7 +44,8 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::ReplaceOrder request) 
   });
 }
 
-SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request, bool is_moved) {
+SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request, bool is_moved,
+                                                    bool is_move_requested) {
   if (is_ready()) {
     if (const SubmitResult<> result = allocate_order_id(request.order_id); !result) {
       return tl::unexpected{result.error()};
@@ -55,18 +56,18 @@ SubmitResult<OrderId> ClientAccount::submit_request(ouch::MassCancel request, bo
                                  .account_index = account_index_};
     orders_.insert_order({terms, ClientOrder::State::kPendingMassCancel});
     writer_.append_request(request);
-    if (is_moved) {
-      has_failed_mass_cancel_ = true;
-      return request.order_id;
-    }
   } else {
     request.order_id = OrderId{};
   }
-  if (!is_recovered()) {
-    ouch::MassCancel filter = request;
-    filter.order_id = OrderId{};
-    if (std::ranges::count(deferred_mass_cancels_, filter) == 0) {
-      deferred_mass_cancels_.push_back(filter);
+  has_failed_mass_cancel_ |= is_moved;
+  if (is_moved && is_ready()) {
+    return request.order_id;
+  }
+  if (!is_recovered() || is_move_requested) {
+    DeferredMassCancel deferred{request, is_taking_over_ && !is_moved};
+    deferred.filter.order_id = OrderId{};
+    if (std::ranges::count(deferred_mass_cancels_, deferred) == 0) {
+      deferred_mass_cancels_.push_back(deferred);
     }
   }
   // The reply shows receipt, not completion, so each order records its own pending cancel.
@@ -103,7 +104,9 @@ SubmitResult<> ClientAccount::submit_request(const ouch::ModifyOrder& request) {
   if (order == nullptr) {
     return tl::unexpected{is_ready() ? SubmitError::kUnknownOrder : SubmitError::kNotReady};
   }
-  if (is_buy(request.side) != is_buy(order->terms.side)) {
+  const bool is_sell = request.side == Side::kSell || request.side == Side::kSellShort ||
+                       request.side == Side::kSellShortExempt;
+  if (!(is_buy(order->terms.side) ? is_buy(request.side) : is_sell)) {
     return tl::unexpected{SubmitError::kInvalidSide};
   }
   record_cancel(*order, request.quantity);
@@ -203,6 +206,7 @@ void ClientAccount::on_report(const ouch::AccountQueryResponse& report) {
 
 void ClientAccount::apply_report(const ouch::Accepted& report) {
   if (ClientOrder* order = orders_.find_order(report.order_id)) {
+    order->order_reference = report.order_reference;
     confirm_order(*order, report.state, report.quantity);
   }
   listener_.invoke_callback<&ClientListener::on_accepted>(report);
@@ -213,6 +217,7 @@ void ClientAccount::apply_report(const ouch::Replaced& report) {
   ClientOrder* original = orders_.find_order(report.original_order_id);
   if (ClientOrder* order = orders_.find_order(report.order_id)) {
     order->executed_quantity = original != nullptr ? original->executed_quantity : 0;
+    order->order_reference = report.order_reference;
     confirm_order(*order, report.state, report.quantity);
   }
   if (original != nullptr) {
@@ -228,6 +233,7 @@ void ClientAccount::apply_report(const ouch::Modified& report) {
   }
   if (ClientOrder* order = orders_.find_order(report.order_id)) {
     order->apply_reported_side(report.side);
+    order->clear_confirmed_modify();
     reduce_order(*order, order->open_quantity - std::min(order->open_quantity, report.quantity));
   }
   listener_.invoke_callback<&ClientListener::on_modified>(report);

@@ -24,8 +24,10 @@ class alignas(64) ClientAccount {
 
   SubmitResult<OrderId> submit_request(ouch::EnterOrder request);
   SubmitResult<OrderId> submit_request(ouch::ReplaceOrder request);
-  /// With `is_moved`, the gateway will reject `request`, so a sent one selects no order.
-  SubmitResult<OrderId> submit_request(ouch::MassCancel request, bool is_moved);
+  /// With `is_moved`, the gateway will reject `request`, so a sent one selects no order. With
+  /// `is_move_requested`, `request` also applies to the orders that the next session restates.
+  SubmitResult<OrderId> submit_request(ouch::MassCancel request, bool is_moved,
+                                       bool is_move_requested);
   SubmitResult<> submit_request(const ouch::CancelOrder& request);
   SubmitResult<> submit_request(const ouch::ModifyOrder& request);
   SubmitResult<> query_balance();
@@ -38,11 +40,10 @@ class alignas(64) ClientAccount {
   void on_disconnect();
   /// A trading day has started during the session.
   void on_day_start();
-  /// The known orders keep their pending cancels.
-  void discard_deferred_mass_cancels() {
-    deferred_mass_cancels_.clear();
-    has_failed_mass_cancel_ = false;
-  }
+  /// The application has requested a new session for an account that it no longer owns. With
+  /// `is_moved`, another login has had it. The known orders have their pending cancels, so a filter
+  /// could only add that login's orders, unless its own takeover is still incomplete.
+  void on_takeover(bool is_moved);
 
   /// Handles Accepted, Replaced, Modified, Canceled, Executed, Rejected and MassCancelResponse.
   void on_report(const auto& report) {
@@ -100,6 +101,13 @@ class alignas(64) ClientAccount {
 
   using OrderReport = std::variant<ouch::Accepted, ouch::Replaced, ouch::Canceled, ouch::Executed,
                                    ouch::Rejected, ouch::MassCancelResponse, ouch::Modified>;
+
+  struct DeferredMassCancel {
+    ouch::MassCancel filter;
+    bool is_for_takeover = false;  // Submitted for the orders that a takeover inherits.
+
+    bool operator==(const DeferredMassCancel&) const = default;
+  };
 
   /// The reports of a new session that precede the account's end marker.
   struct Restatement {
@@ -169,7 +177,8 @@ class alignas(64) ClientAccount {
   bool needs_day_executions_ = false;    // Ignored once there is a cursor.
   bool has_unsent_reductions_ = false;   // Submitted since the last end marker.
   bool has_failed_mass_cancel_ = false;  // Sent while another login has the account.
-  std::vector<ouch::MassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
+  bool is_taking_over_ = true;           // From the start or on_takeover until a fenced recovery.
+  std::vector<DeferredMassCancel> deferred_mass_cancels_;  // Apply to orders not yet restated.
   std::unique_ptr<Restatement> restatement_;
   /// For each failed replace whose resolution is undelivered, the order that it leaves open.
   std::map<OrderId, OrderId> cancel_targets_;

@@ -18,7 +18,8 @@ ClientOrder make_restated_order(const ouch::Accepted& report) {
                     .client_order_id = report.client_order_id,
                     .account_index = report.account_index},
           .open_quantity = report.quantity,
-          .executed_quantity = report.executed_quantity};
+          .executed_quantity = report.executed_quantity,
+          .order_reference = report.order_reference};
 }
 
 OrderResolution resolve_open_order(const ClientOrder& order, bool was_unanswered) {
@@ -83,6 +84,15 @@ void ClientAccount::on_disconnect() {
   restatement_.reset();
 }
 
+void ClientAccount::on_takeover(bool is_moved) {
+  if (is_moved) {
+    std::erase_if(deferred_mass_cancels_,
+                  [](const DeferredMassCancel& deferred) { return !deferred.is_for_takeover; });
+    has_failed_mass_cancel_ = false;
+  }
+  is_taking_over_ = true;
+}
+
 void ClientAccount::on_day_start() {
   if (!is_recovered()) {
     return;  // The next end marker has the day.
@@ -118,8 +128,9 @@ bool ClientAccount::is_addressable(const ClientOrder& order) const {
 }
 
 bool ClientAccount::matches_deferred_cancel(const ClientOrder& order) const {
-  return std::ranges::any_of(deferred_mass_cancels_,
-                             [&](const auto& filter) { return matches_filter(order, filter); });
+  return std::ranges::any_of(deferred_mass_cancels_, [&](const auto& deferred) {
+    return matches_filter(order, deferred.filter);
+  });
 }
 
 std::optional<ouch::ExecutionCursor> ClientAccount::get_execution_cursor() const {
@@ -163,7 +174,7 @@ void ClientAccount::resend_request(const ClientOrder& order) {
 
 void ClientAccount::set_ready(RecoveryOutcome outcome) {
   state_ = outcome == RecoveryOutcome::kNotFenced ? State::kUnfenced : State::kActive;
-  if (is_recovered()) {
+  if (is_recovered() && !is_taking_over_) {  // The old session can resume before a requested move.
     deferred_mass_cancels_.clear();
   }
   for (std::size_t index = 0; index < pending_balance_query_count_; ++index) {
@@ -223,6 +234,7 @@ void ClientAccount::finish_recovery(const ouch::AccountQueryResponse& end_marker
     return;
   }
   is_excluded_ = false;
+  is_taking_over_ = false;
   has_failed_mass_cancel_ = false;
   has_unsent_reductions_ = false;  // Each was sent when its order was restated.
   deliver_missed_executions(*restatement, end_marker);
@@ -317,6 +329,7 @@ std::vector<OrderResolution> ClientAccount::resolve_orders(
       open_order.modified_side = order->modified_side;
       open_order.sent_side = order->sent_side;
       open_order.unanswered_side_change_count = order->unanswered_side_change_count;
+      open_order.clear_confirmed_modify();
       resolutions.push_back(resolve_open_order(open_order, resolution.was_unanswered));
     } else {
       resolutions.push_back(resolve_open_order(open_order, /*was_unanswered=*/false));

@@ -14,7 +14,7 @@ struct ClientOrder {
 
   ouch::EnterOrder terms;  // A mass cancel uses symbol and side, with Side{} for both sides.
   State state = State::kOpen;
-  Side modified_side{};                   // Of the newest Modify; Side{} for none.
+  Side modified_side{};                   // Of the newest Modify; Side{} once confirmed.
   bool has_overlapping_modifies = false;  // A side change followed one that was unanswered.
   bool is_provisional = false;  // Known only from a restatement that has not been delivered.
   Quantity open_quantity = 0;
@@ -28,6 +28,7 @@ struct ClientOrder {
   bool may_precede_open = false;         // Older than System Event S, and not accepted after it.
   Side sent_side{};  // Once every sent Modify has applied; Side{} for terms.side.
   std::uint32_t unanswered_side_change_count = 0;  // Sent in the current session.
+  std::uint64_t order_reference = 0;  // Unique across days; 0 until the order is answered.
 
   void record_sent_side(Side side) {
     unanswered_side_change_count += side != (sent_side == Side{} ? terms.side : sent_side) ? 1 : 0;
@@ -47,10 +48,22 @@ struct ClientOrder {
     }
   }
 
+  /// Call when the gateway has reported terms.side. A resend could undo another login's Modify.
+  void clear_confirmed_modify() {
+    if (!has_pending_side_change()) {
+      modified_side = Side{};
+    }
+  }
+
+  /// After an interrupted restatement, sent_side is newer than terms.side.
+  [[nodiscard]] bool has_pending_side_change() const {
+    return unanswered_side_change_count > 0 ||
+           (modified_side != Side{} &&
+            (modified_side != terms.side || (sent_side != Side{} && sent_side != terms.side)));
+  }
   [[nodiscard]] bool has_pending_cancel() const { return cancel_quantity < open_quantity; }
   [[nodiscard]] bool has_pending_reduction() const {
-    return has_pending_cancel() || get_final_side() != terms.side ||
-           unanswered_side_change_count > 0;
+    return has_pending_cancel() || has_pending_side_change();
   }
   [[nodiscard]] Side get_final_side() const {
     return modified_side == Side{} ? terms.side : modified_side;

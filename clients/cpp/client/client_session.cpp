@@ -64,7 +64,7 @@ SubmitResult<> ClientSession::modify_order(const ouch::ModifyOrder& request) {
 
 SubmitResult<OrderId> ClientSession::cancel_orders(const ouch::MassCancel& request) {
   const bool is_moved = moved_indexes_.contains(request.account_index) && !requested_gateway_index_;
-  return submit_request(request, is_moved);
+  return submit_request(request, is_moved, requested_gateway_index_.has_value());
 }
 
 SubmitResult<> ClientSession::query_balance(std::uint8_t account_index) {
@@ -85,9 +85,11 @@ void ClientSession::move_to_gateway(std::size_t gateway_index) {
   if (std::exchange(requested_gateway_index_, gateway_index)) {
     return;  // A Mass Cancel since the previous call applies to the new session.
   }
-  for (const std::uint8_t index : moved_indexes_) {
-    if (index < accounts_.size()) {
-      accounts_[index].discard_deferred_mass_cancels();  // They would select the owner's orders.
+  for (std::size_t index = 0; index < accounts_.size(); ++index) {
+    const bool is_moved =
+        moved_indexes_.contains(index) || stop_reason_ == ClientStopReason::kSessionEnded;
+    if (is_moved || stop_reason_) {
+      accounts_[index].on_takeover(is_moved);
     }
   }
 }

@@ -23,6 +23,7 @@ bool matches_generation(const ouch::Executed& report, Epoch epoch) {
 
 bool is_same_order(const ClientOrder& known, const ClientOrder& restated) {
   return known.state != ClientOrder::State::kPendingMassCancel &&
+         (known.order_reference == 0 || known.order_reference == restated.order_reference) &&
          known.terms.client_order_id == restated.terms.client_order_id &&
          known.terms.symbol == restated.terms.symbol && known.terms.price == restated.terms.price &&
          is_buy(known.terms.side) == is_buy(restated.terms.side);

@@ -13,7 +13,7 @@ enum class SubmitError : std::uint8_t {
   kUnknownOrder,    // The order to replace or modify is neither open nor unanswered.
   kInvalidOrderId,  // order_id is below the account's next id, or the ids are exhausted.
   kStopped,
-  kInvalidSide,  // A Modify cannot turn a buy into a sell, or a sell into a buy.
+  kInvalidSide,  // A Modify's side is undefined, or turns a buy into a sell or a sell into a buy.
 };
 
 template <typename Value = void>

@@ -12,6 +12,7 @@ from .messages import (
     ExecutionCursor, MassCancel, Modified, ModifyOrder, Rejected, ReplaceOrder, Report, Request,
 )
 from .order_table import Order, OrderTable, make_restated_order
+from .values import Side
 
 _ENGINE_ID_SHIFT = 56  # The top byte of a match number is the engine id.
 _MAX_QUANTITY = 999_999
@@ -43,7 +44,9 @@ class Account:
         self._emit_event = emit_event
         self._table = OrderTable(account_index, emit_event)
         self._restatement: _Restatement | None = None
-        self._deferred_mass_cancels: set[MassCancel] = set()
+        # The value is True if the filter was submitted for the orders that a takeover inherits.
+        self._deferred_mass_cancels: dict[MassCancel, bool] = {}
+        self._is_taking_over = True  # From the start or `on_takeover` until a fenced recovery.
         self._has_failed_mass_cancel = False  # Sent while another login has the account.
         self._pending_balance_query_count = 0
         self._min_order_id = 1  # Lower than the next only before a day's first request.
@@ -96,7 +99,7 @@ class Account:
         if isinstance(request, ModifyOrder):
             if order is None:
                 raise UnknownOrderError(f"order {request.order_id} is not open")
-            if (request.side == "B") != (order.side == "B"):
+            if (Side(request.side) is Side.BUY) != (order.side == "B"):
                 raise ValueError(f"side {request.side!r} is opposite to the order's {order.side!r}")
         if self.is_ready or self._is_addressable(request.order_id):
             self._send_request(request)
@@ -116,14 +119,15 @@ class Account:
         """With `is_moved`, the gateway will reject `request`, so a sent one selects no order."""
         if self.is_ready:
             request_id = self.submit_request(request)
-            if is_moved:
-                self._has_failed_mass_cancel = True
-                return request_id
         else:
             ouch.encode_message(request)  # Validates the filter.
             request_id = 0
+        self._has_failed_mass_cancel |= is_moved
+        if is_moved and self.is_ready:
+            return request_id
         if not self.is_ready or self.is_unfenced:
-            self._deferred_mass_cancels.add(request)
+            self._deferred_mass_cancels[request] = (self._deferred_mass_cancels.get(request, False)
+                                                    or (self._is_taking_over and not is_moved))
         # The reply shows receipt, not completion, so each order records its own pending cancel.
         for order_id, order in self._table.orders.items():
             if order.matches_filter(request):
@@ -132,10 +136,18 @@ class Account:
                     self._send_pending_reduction(order_id, order, order)
         return request_id
 
-    def discard_deferred_mass_cancels(self) -> None:
-        """The known orders keep their pending cancels."""
-        self._deferred_mass_cancels.clear()
-        self._has_failed_mass_cancel = False
+    def on_takeover(self, is_moved: bool) -> None:
+        """The application has requested a new session for an account that it no longer owns.
+
+        With `is_moved`, another login has had it. The known orders have their pending cancels, so
+        a filter could only add that login's orders, unless its own takeover is still incomplete.
+        """
+        if is_moved:
+            self._deferred_mass_cancels = {
+                request: True for request, is_for_takeover in self._deferred_mass_cancels.items()
+                if is_for_takeover}
+            self._has_failed_mass_cancel = False
+        self._is_taking_over = True
 
     def query_balance(self) -> None:
         self._require_ready()
@@ -313,7 +325,7 @@ class Account:
             self.next_order_id = max(self.next_order_id, self._min_order_id)
             self._set_ready(RecoveryOutcome.NOT_FENCED)
             return
-        self._is_excluded = self._has_failed_mass_cancel = False
+        self._is_excluded = self._has_failed_mass_cancel = self._is_taking_over = False
         attribution = ExecutionAttribution(self._table.orders, self._trading_day, self._epoch,
                                            restatement.open_orders, end_marker)
         for execution in restatement.missed_executions:

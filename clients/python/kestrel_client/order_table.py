@@ -20,7 +20,7 @@ class Order:
     executed_quantity: int = 0  # Of the replace chain.
     price: int = 0
     client_order_id: str = ""
-    modified_side: str = ""  # Of the newest Modify.
+    modified_side: str = ""  # Of the newest Modify, until it is confirmed.
     has_overlapping_modifies: bool = False  # A side change followed one that was unanswered.
     cancel_quantity: int = NO_CANCEL  # The lowest open quantity that a cancel has requested.
     pending_request: EnterOrder | ReplaceOrder | MassCancel | None = None
@@ -30,6 +30,7 @@ class Order:
     may_precede_open: bool = False  # Older than System Event S, and not accepted after it.
     sent_side: str = ""  # Once every sent Modify has applied; empty for `side`.
     unanswered_side_change_count: int = 0  # Sent in the current session.
+    order_reference: int = 0  # Unique across days; 0 until the order is answered.
 
     def record_sent_side(self, side: str) -> None:
         if side != (self.sent_side or self.side):
@@ -47,9 +48,19 @@ class Order:
         else:
             self.unanswered_side_change_count -= 1
 
+    def clear_confirmed_modify(self) -> None:
+        """Call when the gateway has reported `side`. A resend could undo another login's Modify."""
+        if not self.has_pending_side_change():
+            self.modified_side = ""
+
+    def has_pending_side_change(self) -> bool:
+        """After an interrupted restatement, `sent_side` is newer than `side`."""
+        return (self.unanswered_side_change_count > 0
+                or (self.modified_side != "" and (self.modified_side != self.side
+                                                  or self.sent_side not in ("", self.side))))
+
     def has_pending_reduction(self) -> bool:
-        return (self.cancel_quantity < self.open_quantity or self.unanswered_side_change_count > 0
-                or self.modified_side not in ("", self.side))
+        return self.cancel_quantity < self.open_quantity or self.has_pending_side_change()
 
     def matches_filter(self, request: MassCancel) -> bool:
         return (not isinstance(self.pending_request, MassCancel)
@@ -58,6 +69,8 @@ class Order:
 
     def matches_report(self, report: Accepted) -> bool:
         """Another day, or another client of the account, may have used this order's id."""
+        if self.order_reference not in (0, report.order_reference):
+            return False
         return (self.symbol.rstrip(" "), self.price, self.client_order_id.rstrip(" "),
                 self.side == "B") == (report.symbol, report.price, report.client_order_id,
                                       report.side == "B")
@@ -65,7 +78,7 @@ class Order:
 
 def make_restated_order(report: Accepted) -> Order:
     return Order(report.symbol, report.side, report.quantity, report.executed_quantity,
-                 report.price, report.client_order_id)
+                 report.price, report.client_order_id, order_reference=report.order_reference)
 
 
 class OrderTable:
@@ -117,6 +130,7 @@ class OrderTable:
         if isinstance(report, (Accepted, Replaced)):
             self._clear_pending_request(order)
             order.may_precede_open = False
+            order.order_reference = report.order_reference
             order.open_quantity = report.quantity if report.state == "L" else 0
             if isinstance(report, Replaced):
                 original = self._close_order(report.original_order_id)
@@ -126,6 +140,7 @@ class OrderTable:
             order.open_quantity -= report.quantity
         elif isinstance(report, Modified):
             order.apply_reported_side(report.side)
+            order.clear_confirmed_modify()
             order.open_quantity = report.quantity
         elif isinstance(report, Canceled):
             order.open_quantity -= report.quantity
@@ -171,6 +186,7 @@ class OrderTable:
                 open_orders[order_id].sent_side = order.sent_side
                 open_orders[order_id].unanswered_side_change_count = (
                     order.unanswered_side_change_count)
+                open_orders[order_id].clear_confirmed_modify()
             else:
                 reused_ids.add(order_id)
             self._emit_event(OrderResolution(

@@ -123,10 +123,11 @@ class Session:
         self._restart_session("the application requested a move")
         self.gateway_index = self._home_gateway_index = gateway_index
         self._failure_count = 0
-        self._stop_reason = None
         for index, account in enumerate(self.accounts):
-            if index in self._moved_indexes:
-                account.discard_deferred_mass_cancels()  # They would select the owner's orders.
+            is_moved = index in self._moved_indexes or self._stop_reason is StopReason.SESSION_ENDED
+            if is_moved or self._stop_reason is not None:
+                account.on_takeover(is_moved)
+        self._stop_reason = None
         self._moved_indexes.clear()
 
     @defer_signals()

@@ -336,3 +336,59 @@ def test_resume_resends_an_unanswered_side_change_before_an_unsent_one():
     recorded.account.on_session_resume()
     assert recorded.requests == [ModifyOrder(1, side, 9) for side in "TS"]
     answer_modifies(recorded.account, "TS")
+
+
+def test_revert_after_an_interrupted_restatement_is_pending():
+    recorded = RecordedAccount()
+    restated_order = Accepted(1, "T", 9, "A", 5, is_restated=True)
+    modify_sides(recorded.account, "T")
+    recorded.start_session()
+    recorded.account.on_report(restated_order)
+    recorded.account.on_disconnect()
+    modify_sides(recorded.account, "S")
+    assert recorded.account.has_pending_reductions()
+    recorded.start_session()
+    recorded.account.on_report(restated_order)
+    recorded.send_marker(2, trading_day=1)
+    assert recorded.requests == [ModifyOrder(1, "S", 9)]
+    answer_modifies(recorded.account, "S")
+
+
+@pytest.mark.parametrize("reported_sides, restated_sides", [("T", "E"), ("", "TE")])
+def test_confirmed_modify_is_not_resent(reported_sides, restated_sides):
+    recorded = RecordedAccount()
+    modify_sides(recorded.account, "T")
+    for side in reported_sides:
+        recorded.account.on_report(Modified(1, side, 9))
+    for side in restated_sides:
+        recorded.start_session()
+        recorded.account.on_report(Accepted(1, side, 9, "A", 5, is_restated=True))
+        recorded.send_marker(2, trading_day=1)
+        assert recorded.requests == [] and not recorded.account.has_pending_reductions()
+
+
+def test_modify_with_an_undefined_side_is_refused():
+    account = RecordedAccount().account
+    with pytest.raises(ValueError, match="'X'"):
+        modify_sides(account, "X")
+    assert not account.has_pending_reductions()
+
+
+@pytest.mark.parametrize("restated_reference, expected_requests, expected_states", [
+    (7, [CancelOrder(2)], [ResolvedState.OPEN]),
+    (8, [], [ResolvedState.NOT_LIVE, ResolvedState.OPEN]),
+])
+def test_cancel_applies_only_to_a_restated_order_with_the_same_reference(
+        restated_reference, expected_requests, expected_states):
+    recorded = RecordedAccount()
+    account = recorded.account
+    account.submit_request(EnterOrder(2, Side.SELL, 9, "A", 5))
+    account.on_report(Accepted(2, "S", 9, "A", 5, order_reference=7))
+    account.reduce_order(CancelOrder(2))
+    recorded.start_session()
+    account.on_report(
+        Accepted(2, "S", 9, "A", 5, order_reference=restated_reference, is_restated=True))
+    recorded.send_marker(3, trading_day=1)
+    assert recorded.requests == expected_requests
+    assert [event.state for event in recorded.events
+            if isinstance(event, OrderResolution) and event.order_id == 2] == expected_states

@@ -426,3 +426,43 @@ def test_move_discards_the_deferred_mass_cancel_of_a_moved_account(addresses, ex
         assert account.has_pending_reductions()
         client.move_to_gateway(0)
         assert not account.has_pending_reductions()
+
+
+def cancel_during_an_ended_recovery(client, exchange):
+    """Call `cancel_orders` in a recovery that another login ends, and take the account back."""
+    session_count = exchange.session_count
+    with exchange.lock:  # The restatement reaches neither an order nor its end marker.
+        exchange.answers_queries = False
+        exchange.orders, earlier_orders = {}, exchange.orders
+    client.move_to_gateway(0)
+    assert client.cancel_orders() == 0
+    while exchange.session_count == session_count:
+        client.poll_events(0.01)
+    with exchange.lock:
+        exchange.send_packet(soup.encode_packet(soup.END_OF_SESSION))
+        exchange.connection = None
+        exchange.answers_queries = True
+        exchange.orders = {**earlier_orders, (0, 50): Accepted(50, "B", 100, "AB", 5)}
+    client.wait_for_event(Stopped)
+    client.move_to_gateway(0)
+    client.wait_until_ready()
+    client.log_out()
+
+
+def test_mass_cancel_before_end_of_session_selects_only_the_known_orders(client, exchange):
+    open_order(client)
+    cancel_during_an_ended_recovery(client, exchange)
+    assert list(exchange.orders) == [(0, 50)]
+
+
+def test_mass_cancel_of_a_first_login_selects_the_orders_of_an_earlier_run(addresses, exchange):
+    exchange.orders[0, 5] = Accepted(5, "B", 100, "AB", 5)
+    cancel_during_an_ended_recovery(Client(addresses, "USER", PASSWORD, config=CONFIG), exchange)
+    assert (0, 5) not in exchange.orders
+
+
+@pytest.mark.xfail(reason="sides-1: an incomplete takeover cannot tell which orders are later",
+                   raises=AssertionError, strict=True)
+def test_mass_cancel_of_a_first_login_spares_a_later_login(addresses, exchange):
+    cancel_during_an_ended_recovery(Client(addresses, "USER", PASSWORD, config=CONFIG), exchange)
+    assert (0, 50) in exchange.orders

@@ -240,6 +240,64 @@ TEST_F(ExcludedAccountTest, RejectedMassCancelIsPendingUntilTheMoveAndCancelsNot
   EXPECT_FALSE(session_.has_pending_reductions());
 }
 
+/// A two-account session whose second account has moved, and has had no new session since.
+class MovedAccountTest : public ExcludedAccountTest {
+ protected:
+  void SetUp() override {
+    std::destroy_at(&session_);
+    std::construct_at(&session_, ClientSessionConfig{.account_count = 2}, transport_, recorder_);
+    accept_login();
+    receive_marker(0, ouch::ExecutionCursor{});
+    receive_marker(1, ouch::ExecutionCursor{});
+    receive_report(kMoveReport);
+    advance_time(kConfig.retry_interval);
+  }
+
+  void expect_cancel_in_new_session() {
+    EXPECT_TRUE(session_.has_pending_reductions());
+    accept_login();
+    take_requests();
+    receive_report(ouch::Accepted{
+        .order_id = OrderId{50}, .quantity = 100, .account_index = 1, .is_restated = true});
+    EXPECT_EQ(take_requests(), (Requests{ouch::CancelOrder{OrderId{50}, 0, 1}}));
+  }
+};
+
+TEST_F(MovedAccountTest, MassCancelAfterARequestedMoveAppliesToTheNewSession) {
+  session_.move_to_gateway(0);
+  ASSERT_TRUE(session_.cancel_orders({.account_index = 1}));
+  expect_cancel_in_new_session();
+}
+
+TEST_F(MovedAccountTest, MassCancelAfterARequestedMoveOutlastsAResume) {
+  drop_connection();
+  ByteBuffer packet;
+  soup::append_login_accepted(packet, {kSessionName, transport_.login.value().sequence_number});
+  session_.move_to_gateway(0);
+  ASSERT_TRUE(session_.cancel_orders({.account_index = 1}));
+  session_.on_data(packet, now_);
+  ASSERT_TRUE(session_.are_all_accounts_ready());
+  expect_cancel_in_new_session();
+}
+
+TEST_F(MovedAccountTest, MassCancelOfAnIncompleteTakeoverOutlastsAnotherMove) {
+  start_move(0);
+  ASSERT_TRUE(session_.cancel_orders({.account_index = 1}));
+  receive_marker(0, ouch::ExecutionCursor{});
+  receive_marker(1, std::nullopt);
+  receive_report(kMoveReport);
+  session_.move_to_gateway(0);
+  expect_cancel_in_new_session();
+}
+
+TEST_F(MovedAccountTest, DeferredMassCancelStaysPendingAfterAResume) {
+  drop_connection();
+  ASSERT_TRUE(session_.cancel_orders({.account_index = 1}));
+  accept_login();
+  ASSERT_TRUE(session_.are_all_accounts_ready());
+  EXPECT_TRUE(session_.has_pending_reductions());
+}
+
 TEST_F(ExcludedAccountTest, AccountThatTheGatewayTookIsNoLongerExcluded) {
   receive_marker(1, ouch::ExecutionCursor{});
   advance_time(kConfig.silence_timeout);

@@ -347,6 +347,105 @@ TEST_F(SideChangeTest, ResumeResendsAModifyThatRevertsAnUnansweredOne) {
   answer_modifies({Side::kSellShort, Side::kSell});
 }
 
+TEST_F(SideChangeTest, RevertAfterAnInterruptedRestatementIsPending) {
+  start_move(1);
+  restate_order(kOrderId, 100, Side::kSellShort);
+  drop_connection();
+  ASSERT_TRUE(session_.modify_order(kRevert));
+  EXPECT_TRUE(session_.has_pending_reductions());
+  accept_login();
+  take_requests();
+  restate_order(kOrderId, 100, Side::kSellShort);
+  EXPECT_EQ(take_requests(), Requests{kRevert});
+  receive_end_marker();
+  answer_modifies({Side::kSell});
+}
+
+TEST_F(SideChangeTest, AnsweredModifyIsNotResent) {
+  answer_modifies({Side::kSellShort});
+  start_move(1);
+  take_requests();
+  restate_order(kOrderId, 100, Side::kSellShortExempt);
+  receive_end_marker();
+  EXPECT_EQ(take_requests(), Requests{});
+  EXPECT_FALSE(session_.has_pending_reductions());
+}
+
+TEST_F(SideChangeTest, ModifyThatARestatementConfirmedIsNotResent) {
+  for (const Side side : {Side::kSellShort, Side::kSellShortExempt}) {
+    start_move(1);
+    take_requests();
+    restate_order(kOrderId, 100, side);
+    receive_end_marker();
+    EXPECT_EQ(take_requests(), Requests{});
+  }
+}
+
+TEST_F(SideChangeTest, UndefinedSideIsRefused) {
+  const SubmitResult<> result = session_.modify_order({kOrderId, Side{'X'}, 100});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error(), SubmitError::kInvalidSide);
+  answer_modifies({Side::kSellShort});
+}
+
+TEST_F(RecoveryTest, CancelAppliesOnlyToARestatedOrderWithTheSameReference) {
+  complete_login();
+  for (const OrderId order_id : {enter_order(), enter_order(), enter_order()}) {
+    receive_report(ouch::Accepted{.order_id = order_id, .quantity = 100, .order_reference = 7});
+  }
+  const OrderId replace_id =
+      session_.replace_order({.original_order_id = OrderId{3}, .quantity = 100}).value();
+  receive_report(ouch::Replaced{.original_order_id = OrderId{3},
+                                .order_id = replace_id,
+                                .quantity = 100,
+                                .order_reference = 8});
+  ASSERT_TRUE(session_.cancel_orders({}));
+  receive_report(ouch::MassCancelResponse{.order_id = OrderId{5}});
+  start_move(1);
+  take_requests();
+  take_events();
+  for (const auto& [order_id, reference] : {std::pair{1U, 7U}, {2U, 9U}, {4U, 9U}}) {
+    receive_report(ouch::Accepted{.order_id = OrderId{order_id},
+                                  .quantity = 100,
+                                  .order_reference = reference,
+                                  .is_restated = true});
+  }
+  receive_end_marker();
+  EXPECT_EQ(take_requests(), Requests{ouch::CancelOrder{OrderId{1}}});
+  EXPECT_EQ(take_events(),
+            (Events{"resolved 1 open 100/0", "resolved 2 not_live 0/0", "resolved 2 open 100/0",
+                    "resolved 4 not_live 0/0", "resolved 4 open 100/0", "ready"}));
+}
+
+/// Another login ends the session while a Mass Cancel waits for a restatement.
+class EndedRecoveryTest : public RecoveryTest {
+ protected:
+  /// Returns the requests that follow the restatement of `order_ids` at the next move.
+  Requests cancel_and_take_over(std::initializer_list<OrderId> order_ids) {
+    EXPECT_TRUE(session_.cancel_orders({}));
+    receive_packet(soup::PacketType::kEndOfSession);
+    EXPECT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
+    start_move(0);
+    take_requests();
+    for (const OrderId order_id : order_ids) {
+      restate_order(order_id, 100);
+    }
+    return take_requests();
+  }
+};
+
+TEST_F(EndedRecoveryTest, MassCancelSelectsOnlyTheKnownOrders) {
+  complete_login();
+  const OrderId order_id = open_order();
+  start_move(1);
+  EXPECT_EQ(cancel_and_take_over({order_id, OrderId{50}}), Requests{ouch::CancelOrder{order_id}});
+}
+
+TEST_F(EndedRecoveryTest, MassCancelOfAFirstLoginSelectsTheOrdersOfAnEarlierRun) {
+  accept_login();
+  EXPECT_EQ(cancel_and_take_over({OrderId{5}}), Requests{ouch::CancelOrder{OrderId{5}}});
+}
+
 TEST_F(RecoveryTest, OrderIdsLeaveNoGapThatTheGatewayRejects) {
   complete_login();
   constexpr OrderId kFirstDenseId{4'000'000'001};
