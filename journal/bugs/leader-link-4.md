@@ -17,5 +17,6 @@ rejected: it comes seconds later, and the pre-vote prefers the lossy replica for
 Test: `LongTimeoutFailoverTest.LeaderThatLosesMostDatagramsInBothDirectionsIsReplaced` failed without the fix in 7 of its 10
 rounds. `ModerateLossOnEveryLinkCausesNoElection` is the control.
 
-Cost: A loss of half the datagrams or more on every link can cause more elections. Loss is random, so the leader change can
+Cost: A loss of half the datagrams or more on every link can cause more elections. At 75 to 80%, a model tester counted
+34 elections and 1,396 expired orders in 80 s, against 9 and 361 in 0.3.0 (handovers-2). Up to 70%, it was no worse. Loss is random, so the leader change can
 take longer than an order's deadline.

@@ -69,9 +69,9 @@ class Replica {
 
   /// True once this replica leads the view and has applied every command of earlier views.
   [[nodiscard]] bool is_leader() const { return leader_ && is_serving_; }
-  /// True for a leader that a backup still followed one `leader_timeout` ago, so that no timeout
-  /// can have replaced it. This includes its own pauses. A handover or a restarted voter can have
-  /// replaced it, so a read needs a ReadIndex.
+  /// True for a leader that a backup still followed one `leader_timeout` ago. This includes its own
+  /// pauses. A handover, a restarted voter or a timeout that Heartbeat::is_unanswered let run can
+  /// have replaced it since, so a read needs a ReadIndex.
   [[nodiscard]] bool is_leadership_confirmed(ClockReading now) const;
   [[nodiscard]] LeaderProgress get_leader_progress(ClockReading now) const;
   /// Makes a leader send a heartbeat soon after `now`, whose answer confirms a ReadIndex.

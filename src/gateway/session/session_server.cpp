@@ -67,6 +67,9 @@ void SessionServer::on_connect(ConnectionId connection_id) {
   Connection& connection = *connections_[index];
   connection.id = connection_id;
   connection.accept_time = connection.receive_time = now_.monotonic;
+  if (!transport_.has_unread_input(connection_id)) {
+    connection.min_arrival_time = now_.monotonic;
+  }
   connection.peer_address = transport_.get_peer_address(connection_id);
   schedule_timer(connection, now_.monotonic + config_.gateway.heartbeat_interval);
 }

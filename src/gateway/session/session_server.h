@@ -130,7 +130,7 @@ class SessionServer {
     /// The session that it left at `receive_time`, while its close waits for that one's answers.
     std::optional<soup::SessionName> logout_session_name;
     bool has_partial_output = false;  // At that logout. A further packet would corrupt a report.
-    /// No unread packet is older: the connection began then, or a timer found no unread input.
+    /// No unread packet is older: the connection began then, or had no unread input.
     MonotonicTime min_arrival_time;
     MonotonicTime accept_time;
     MonotonicTime timer_deadline;  // Identifies the connection's entry in `timers_`.

@@ -915,7 +915,8 @@ TEST_F(LoginTest, OrderOnAConnectionThatMayPrecedeAnotherGrantStaysDead) {
     const MonotonicTime connect_time = get_cluster().get_time().monotonic;
     start_session("TRADER", 1).disconnect();
     get_cluster().run_for(20ms);
-    TestClient client{get_cluster(), 0};
+    TestClient client{get_cluster(), 0, {.has_unread_input = true}};
+    client.get_socket().has_unread_input = false;
     client.get_socket().connection_age =
         get_cluster().get_time().monotonic - connect_time - age_error;
     client.send_login(make_login("TRADER"));
@@ -1063,12 +1064,22 @@ TEST_F(LoginTest, OrderThatWaitedInTheAcceptQueueStaysDead) {
   get_cluster().run_for(2s);
   EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
   get_cluster().run_for(100ms);
-  TestClient abandoned{get_cluster(), 0};
-  abandoned.get_socket().connection_age = 300ms;
+  TestClient abandoned{get_cluster(), 0, {.connection_age = 300ms, .has_unread_input = true}};
+  abandoned.get_socket().has_unread_input = false;
   abandoned.send_login(make_login("TRADER"));
   abandoned.send_requests(make_buy(1, 1));
   get_cluster().run_for(50ms);
   EXPECT_THAT(start_session("TRADER", 1).execute_requests(kRestatedQuery), ElementsAre("next 1"));
+}
+
+TEST_F(LoginTest, LoginThatFollowsALateAcceptKeepsItsOrder) {
+  get_cluster().run_for(2s);
+  start_session("TRADER", 1).disconnect();
+  get_cluster().run_for(100ms);
+  TestClient client{get_cluster(), 0, {.connection_age = 300ms}};
+  client.send_login(make_login("TRADER"));
+  client.send_requests(make_buy(1, 1));
+  EXPECT_THAT(client.receive_packets(100ms), ElementsAre("login 1", "event S", "accepted 1 1"));
 }
 
 TEST_F(LoginTest, LargeInputBehindALoginPausesTheConnection) {

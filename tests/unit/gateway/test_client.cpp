@@ -55,12 +55,13 @@ std::string describe_report(const ouch::AccountQueryResponse& report) {
 
 }  // namespace
 
-TestClient::TestClient(TestCluster& cluster, std::uint16_t gateway_index)
+TestClient::TestClient(TestCluster& cluster, std::uint16_t gateway_index, TestSocket socket)
     : cluster_{cluster},
       gateway_{dynamic_cast<ConnectionHandler&>(*cluster.get_gateway(gateway_index).node)},
       connection_id_{
           static_cast<ConnectionId>(cluster.get_gateway(gateway_index).connections.sockets.size())},
-      socket_{cluster.get_gateway(gateway_index).connections.sockets.emplace_back()} {
+      socket_{
+          cluster.get_gateway(gateway_index).connections.sockets.emplace_back(std::move(socket))} {
   gateway_.on_connect(connection_id_, cluster_.get_time());
 }
 

@@ -14,7 +14,7 @@ using Packets = std::vector<std::string>;
 /// U".
 class TestClient {
  public:
-  TestClient(TestCluster& cluster, std::uint16_t gateway_index);
+  TestClient(TestCluster& cluster, std::uint16_t gateway_index, TestSocket socket = {});
 
   void send_bytes(Bytes bytes);
   void send_login(const soup::LoginRequest& request);
