@@ -220,9 +220,7 @@ void Session::on_report(Bytes message) {
       is_day_requested_ &= report.order_id != OrderId{};  // A query has no order id.
     } else if constexpr (std::is_same_v<Report, ouch::Accepted>) {
       if (report.is_restated) {
-        if (restated_order_ids_.empty()) {
-          end_marker_deadline_ = context_.now.monotonic + kEndMarkerTimeout;
-        }
+        end_marker_deadline_ = context_.now.monotonic + kEndMarkerTimeout;
         restated_order_ids_.push_back(report.order_id);
         changed_order_ids_.push_back(report.order_id);
         recovery_executed_quantities_[report.order_id] += report.executed_quantity;
@@ -230,7 +228,10 @@ void Session::on_report(Bytes message) {
         is_epoch_query_due_ = true;
       }
     } else if constexpr (std::is_same_v<Report, ouch::Executed>) {
-      if (!report.is_restated) {
+      if (report.is_restated) {
+        // The replay follows every engine's fence reply, so the marker waits for no engine.
+        end_marker_deadline_ = MonotonicTime::max();
+      } else {
         on_live_execution(report);
       }
     } else if constexpr (std::is_same_v<Report, ouch::SystemEvent>) {

@@ -8,7 +8,7 @@ Symptom: As in [brokers-1](brokers-1.md), but engine 1 had no quorum. The order 
 
 Cause: The adapter canceled at the end marker, which has PriorEpoch but waits for every engine.
 
-Fix: If the marker is missing 500 ms after an order's restatement, the adapter follows the client library's rule: it cancels
+Fix: If the marker is missing 500 ms after the last restated order ([overdue-1](overdue-1.md)), the adapter follows the client library's rule: it cancels
 the order unless a gateway has reported that another session took the account. That report is a row of `deferred_messages`.
 
 Test: `test_next_logon_completes_cancel_on_disconnect_while_an_engine_is_down` fails without the fix.

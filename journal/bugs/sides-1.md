@@ -1,7 +1,8 @@
 # sides-1: a Mass Cancel from before End of Session canceled the other login's later orders
 
 Status: partly fixed. A `cancel_orders` during a takeover, which is the first login or the return of a lost account, still
-selects the orders of a login that interrupts that takeover.
+selects the orders of a login that interrupts that takeover. So does one of a client that gets no report of the other login
+([references-1](references-1.md)).
 
 Found by: a model tester.
 

@@ -1,6 +1,6 @@
 # sides-4: a confirmed Modify was sent again, and undid another login's Modify
 
-Status: fixed. A Modify that changes nothing gets no answer, so it is unconfirmed until the next restatement, and can be resent then.
+Status: partly fixed. A Modify that changes nothing gets no answer, so it is unconfirmed until the next restatement, and can be resent then.
 
 Found by: a model tester.
 
@@ -12,5 +12,6 @@ Fix: They clear it when a Modified or a complete restatement leaves no side chan
 
 Test: `SideChangeTest.AnsweredModifyIsNotResent`, `ModifyThatARestatementConfirmedIsNotResent` and
 `test_confirmed_modify_is_not_resent`; without the fix each resends it.
+`test_modify_that_changed_nothing_is_not_resent` shows the remainder, as an expected failure.
 
 Cost: None known.

@@ -1,6 +1,7 @@
 # sides-6: an expired order's cancel was applied to a later order with the same id and terms
 
-Status: fixed. An unanswered order has no reference, so only its id and terms identify it.
+Status: partly fixed. An unanswered order has no reference, so only its id and terms identify it. The FIX adapter
+stores none ([references-3](references-3.md)).
 
 Found by: a model tester.
 
@@ -13,5 +14,6 @@ Fix: They also compare the order reference of the Accepted or Replaced. An engin
 
 Test: `RecoveryTest.CancelAppliesOnlyToARestatedOrderWithTheSameReference` and
 `test_cancel_applies_only_to_a_restated_order_with_the_same_reference`; without the fix the other order is canceled.
+`test_cancel_of_an_unanswered_order_spares_a_later_order_with_its_id_and_terms` shows the remainder, as an expected failure.
 
 Cost: 8 bytes for each open order in a client.

@@ -11,7 +11,7 @@ import time
 
 import pytest
 
-from kestrel_client import Executed, parse_price
+from kestrel_client import Executed, parse_price, soup
 from support.cluster import kill_nodes
 from support.fix import (RawConnection, format_time, log_on, log_on_with_reset, make_cancel,
                          make_mass_cancel, make_order, make_status_request, pause_adapter, roll_day,
@@ -67,12 +67,12 @@ def test_slow_recovery_gives_no_stale_answer_and_loses_no_mass_cancel(fix_adapte
     assert canceled_ids == {"OUCH-2", "OUCH-3"}
 
 
-def store_lost_cancel(fix_adapter, connection):
-    """Leave a cancel of the order "a" in the stopped adapter's database, and in no gateway."""
+def store_lost_cancel(fix_adapter, connection, client_order_id="a"):
+    """Leave a cancel of `client_order_id` in the stopped adapter's database, and in no gateway."""
     for gateway in fix_adapter.cluster.gateways:
         gateway.pause()
-    connection.send_message(make_cancel("cancel", "a"))
-    connection.send_message(make_cancel("repeated", "a"))
+    connection.send_message(make_cancel("cancel", client_order_id))
+    connection.send_message(make_cancel("repeated", client_order_id))
     connection.expect_message(MsgType=9, CxlRejReason=3)
     fix_adapter.stop_process()
     kill_nodes(fix_adapter.cluster.gateways)
@@ -104,6 +104,38 @@ def test_stored_cancel_spares_the_next_days_order_with_its_number(fix_adapter):
     connection.enter_order("b", Price=99)  # Follows any cancel at the engine.
     connection.log_out()
     assert open_session(cluster).restated_orders == {1: 10, 2: 10}
+
+
+def store_lost_cancel_of_an_imported_order(fix_adapter):
+    open_session(fix_adapter.cluster).enter_order(10)
+    connection = log_on(fix_adapter)
+    connection.expect_message(ExecType="D", ClOrdID="OUCH-1")
+    store_lost_cancel(fix_adapter, connection, "OUCH-1")
+    return connection.next_number
+
+
+def test_stored_cancel_of_an_imported_order_is_sent_while_another_engine_is_down(fix_adapter):
+    next_number = store_lost_cancel_of_an_imported_order(fix_adapter)
+    stop_second_engine(fix_adapter.cluster)
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, next_number)
+    wait_for_empty_book(fix_adapter.cluster)
+    fix_adapter.cluster.start_nodes()
+    connection.skip_to_message(ExecType=4, OrigClOrdID="OUCH-1")
+
+
+@pytest.mark.xfail(reason="references-3: the adapter stores no order reference", strict=False)
+def test_stored_cancel_of_an_imported_order_spares_the_next_days_order(fix_adapter):
+    cluster = fix_adapter.cluster
+    next_number = store_lost_cancel_of_an_imported_order(fix_adapter)
+    roll_day(cluster, open_session(cluster, 2))
+    assert open_session(cluster).enter_order(100) == 1
+    fix_adapter.start_process()
+    connection = log_on(fix_adapter, next_number)
+    connection.skip_to_message(ExecType="D", ClOrdID="OUCH-1")
+    connection.send_message(make_order("b", Price=99))  # Follows any cancel at the engine.
+    connection.skip_to_message(ExecType=0, ClOrdID="b")
+    assert open_session(cluster).restated_orders == {1: 100, 2: 10}
 
 
 def test_cancel_before_a_logout_survives_its_gateway(fix_adapter):
@@ -736,7 +768,11 @@ def test_execution_of_an_earlier_day_is_reported_after_the_state_is_lost(fix_ada
 
 @pytest.fixture
 def proxied_adapter(fix_adapter):
-    """An adapter whose gateway never learns that one of its connections has closed."""
+    """An adapter whose gateway never learns that one of its connections has closed.
+
+    `filter_output(connection, data)` returns the bytes to forward for the gateway's `data`.
+    """
+    fix_adapter.filter_output = lambda connection, data: data
     host, port = fix_adapter.cluster.gateway_addresses[0].split(":")
     listener = socket.create_server((host, 0))
     sockets = [listener]
@@ -753,6 +789,8 @@ def proxied_adapter(fix_adapter):
                 elif source in peers:
                     with contextlib.suppress(ConnectionError):
                         if data := source.recv(1 << 16):
+                            if source in sockets[2::2]:  # The connections to the gateway.
+                                data = fix_adapter.filter_output(source, data)
                             peers[source].sendall(data)
                             continue
                     del peers[peers.pop(source)]
@@ -856,4 +894,49 @@ def test_overdue_end_marker_spares_the_orders_that_no_disconnect_cancels(fix_ada
     connection = log_on_with_reset(fix_adapter)
     connection.send_message(make_status_request("a"))
     connection.expect_message(MsgType="j")  # After kHoldTimeout, which exceeds kEndMarkerTimeout.
+    assert max(cluster.fetch_metrics("engine-0", "engine_open_orders")) == 1
+
+
+def make_restatement_filter(last_message_type):
+    """Forward the reports through the first of `last_message_type` in one write, and no others."""
+    inputs, reports, truncated_connections = {}, {}, set()
+
+    def filter_output(connection, data):
+        data, output = inputs.get(connection, b"") + data, b""
+        while len(data) >= (size := 2 + int.from_bytes(data[:2], "big")):
+            packet, data = data[:size], data[size:]
+            if packet[2:3] != soup.SEQUENCED_DATA:
+                output += packet
+            elif connection not in truncated_connections:
+                reports[connection] = reports.get(connection, b"") + packet
+                if packet[3:4] == last_message_type:
+                    output += reports[connection]
+                    truncated_connections.add(connection)
+        inputs[connection] = data
+        return output
+
+    return filter_output
+
+
+@pytest.mark.parametrize("last_message_type", [b"E", pytest.param(b"A", marks=pytest.mark.xfail(
+    reason="overdue-1: a delay before the replay looks like an engine failure", strict=False))])
+def test_slow_replay_spares_the_orders_of_an_unseen_takeover(proxied_adapter, last_message_type):
+    cluster = proxied_adapter.cluster
+    set_cancel_on_disconnect(cluster, "true")
+    cluster.passwords["DESK"] = RiskDesk(cluster).apply_action("login create DESK 1")["password"]
+    connection = log_on(proxied_adapter)
+    connection.enter_order("a")
+    assert open_session(cluster, "DESK").restated_orders == {1: 10}
+    connection.expect_message(MsgType=5)
+    proxied_adapter.stop_process()
+    path = proxied_adapter.state_directory / "fix.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        # Without MessageQueue::kTakeover, the state is that of a crash before the End of Session.
+        database.executescript("DELETE FROM deferred_messages WHERE queue = 5")
+    open_session(cluster, 2).execute_order(4, side="S")
+    proxied_adapter.filter_output = make_restatement_filter(last_message_type)
+    proxied_adapter.start_process()
+    connection = log_on_with_reset(proxied_adapter)
+    connection.send_message(make_status_request("a"))
+    connection.skip_to_message(MsgType="j")  # After kHoldTimeout, which exceeds kEndMarkerTimeout.
     assert max(cluster.fetch_metrics("engine-0", "engine_open_orders")) == 1

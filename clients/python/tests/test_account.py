@@ -392,3 +392,39 @@ def test_cancel_applies_only_to_a_restated_order_with_the_same_reference(
     assert recorded.requests == expected_requests
     assert [event.state for event in recorded.events
             if isinstance(event, OrderResolution) and event.order_id == 2] == expected_states
+
+
+@pytest.mark.xfail(reason="sides-4: a Modify that changes nothing has no answer",
+                   raises=AssertionError, strict=True)
+def test_modify_that_changed_nothing_is_not_resent():
+    recorded = RecordedAccount()
+    modify_sides(recorded.account, "S")
+    recorded.start_session()
+    recorded.account.on_report(Accepted(1, "E", 9, "A", 5, is_restated=True))
+    recorded.send_marker(2, trading_day=1)
+    assert recorded.requests == []
+
+
+@pytest.mark.xfail(reason="sides-6: an unanswered order has no order reference",
+                   raises=AssertionError, strict=True)
+def test_cancel_of_an_unanswered_order_spares_a_later_order_with_its_id_and_terms():
+    recorded = RecordedAccount()
+    account = recorded.account
+    account.submit_request(EnterOrder(2, Side.SELL, 9, "A", 5))
+    account.reduce_order(CancelOrder(2))
+    recorded.start_session()
+    account.on_report(Accepted(2, "S", 100, "A", 5, order_reference=8, is_restated=True))
+    recorded.send_marker(3, trading_day=3)
+    assert recorded.requests == []
+
+
+@pytest.mark.xfail(reason="sides-1, references-1: a disconnected client sees no other login",
+                   raises=AssertionError, strict=True)
+def test_mass_cancel_of_a_disconnected_client_spares_a_later_login():
+    recorded = RecordedAccount()
+    recorded.account.on_disconnect()
+    recorded.account.cancel_orders(MassCancel())
+    recorded.start_session()
+    recorded.account.on_report(Accepted(50, "S", 9, "A", 5, is_restated=True))
+    recorded.send_marker(51, trading_day=2)
+    assert recorded.requests == []

@@ -446,6 +446,15 @@ TEST_F(EndedRecoveryTest, MassCancelOfAFirstLoginSelectsTheOrdersOfAnEarlierRun)
   EXPECT_EQ(cancel_and_take_over({OrderId{5}}), Requests{ouch::CancelOrder{OrderId{5}}});
 }
 
+/// Expected to fail: references-2 in journal/bugs.
+TEST_F(RecoveryTest, KnownBugMassCancelDirectlyAfterTheMoveOfAStoppedClientIsAccepted) {
+  complete_login();
+  receive_packet(soup::PacketType::kEndOfSession);
+  ASSERT_EQ(session_.get_stop_reason(), ClientStopReason::kSessionEnded);
+  session_.move_to_gateway(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(session_.cancel_orders({})), "cancel_orders");
+}
+
 TEST_F(RecoveryTest, OrderIdsLeaveNoGapThatTheGatewayRejects) {
   complete_login();
   constexpr OrderId kFirstDenseId{4'000'000'001};
