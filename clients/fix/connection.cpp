@@ -289,7 +289,8 @@ void Connection::process_input(SessionEngine& engine) {
   }
   const auto can_process = [&] {
     return !is_closed() && !input_.is_empty() && output_.size() < kRequestPauseSize &&
-           !engine.is_resending() && !must_await_clock_probe() &&
+           session_->get_queued_answer_size() < kRequestPauseSize && !engine.is_resending() &&
+           !must_await_clock_probe() &&
            (!must_hold_requests() || is_session_message(input_.get_first_message().text));
   };
   for (int count = 0; count < kMaxMessagesPerPoll && can_process(); ++count) {

@@ -105,6 +105,7 @@ void Session::repeat_refused_reports() {
     std::optional<DeferredMessage> report = store_.pop_message(MessageQueue::kRefusedReports);
     is_repeating_reports_ = report.has_value();
     is_queuing_reports_ &= is_repeating_reports_;
+    queued_answer_size_ = is_queuing_reports_ ? queued_answer_size_ : 0;
     if (report && !report->fields.empty()) {
       if (report->fields.emplace(Tag::kPossResend, "Y").first->second == kUnsentMarker) {
         report->fields.erase(Tag::kPossResend);
@@ -279,6 +280,9 @@ void Session::send_report(const Message& report) {
   }
   DeferredMessage message{.fields = report};
   message.fields.emplace(Tag::kPossResend, kUnsentMarker);
+  if (!is_recovery_blocked(/*is_output_busy=*/true)) {
+    queued_answer_size_ += encode_fields(report).size();
+  }
   store_.push_message(MessageQueue::kRefusedReports, message);
 }
 

@@ -44,6 +44,8 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   }
   /// Runs one slice of a blocked recovery. Until the repetition ends, new reports join its queue.
   void process_blocked_recovery_slice();
+  /// Returns the bytes that have joined that queue, other than a recovery's, since it was empty.
+  [[nodiscard]] std::size_t get_queued_answer_size() const { return queued_answer_size_; }
   /// From now on, requests can only reduce orders, and a failover takes the account only if no
   /// other session has had it.
   void on_connection_end() {
@@ -116,6 +118,7 @@ class Session final : SessionListener, OrderTracker::Output, ClientTransport, Cl
   // Restated in a recovery that lacks its end marker, which is overdue at the deadline.
   std::vector<OrderId> restated_order_ids_;
   MonotonicTime end_marker_deadline_;
+  std::size_t queued_answer_size_ = 0;
   // By the reports of an unfinished recovery, which neither the library nor the store has applied.
   std::map<OrderId, Quantity> recovery_executed_quantities_;
   bool is_epoch_query_due_ = false;  // An order was accepted, perhaps under a renewed epoch.

@@ -355,6 +355,24 @@ def test_order_enters_before_missed_trades_are_read(fix_adapter, has_resend, idl
     assert quantities == set(range(1, trade_count + 1))
 
 
+def test_requests_pause_while_their_answers_queue_behind_missed_trades(fix_adapter):
+    trade_count, request_count = 6000, 8000
+    connection = log_on(fix_adapter)
+    # Each report echoes the reference, so that they exceed the socket's and the adapter's buffers.
+    connection.enter_order("a", OrderQty=trade_count + 1, SecondaryClOrdID="x" * 3000)
+    connection.log_out()
+    sell_single_shares(open_session(fix_adapter.cluster, 2), trade_count)
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.socket.sendall(b"".join(
+        connection.encode_message(make_status_request("a")) for _ in range(request_count)))
+    wait_until(lambda: fix_adapter.fetch_metric("fix_requests_total") > 1000)
+    time.sleep(3)  # The duration of the fault: the client reads nothing.
+    assert fix_adapter.fetch_metric("fix_requests_total") < request_count
+    expect_all_trades(connection, trade_count)
+    for _ in range(request_count):
+        connection.expect_message(ExecType="I", CumQty=trade_count)
+
+
 @pytest.mark.parametrize("has_second_reset", [False, True])
 def test_requests_take_effect_before_repeated_reports_are_read(fix_adapter, has_second_reset):
     def fetch_open_order_count():
@@ -446,3 +464,12 @@ def test_closed_connection_builds_no_resend(fix_adapter):
                                          make_cancel("b", "unknown"))
     fix_adapter.wait_for_log_message("ClOrdID b was refused")
     assert "corrupt or missing" not in fix_adapter.log_path.read_text()
+
+
+@pytest.mark.xfail(reason="overdue-3: 0.3.0 accepts version 4, but misreads its queued reports",
+                   raises=AssertionError, strict=True)
+def test_schema_version_makes_earlier_releases_refuse_the_database(fix_adapter):
+    fix_adapter.stop_process()
+    path = fix_adapter.state_directory / "fix.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        assert database.execute("PRAGMA user_version").fetchone()[0] > 4
