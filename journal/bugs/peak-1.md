@@ -24,6 +24,11 @@ The two releases alternated on 32 vCPUs. The wait is the time for which those vC
 
 In the last series, c0fc9b8 gave `overloaded` to 3,317 to 25,360 orders in each run, and 22a83c2 to 24,750 in one.
 
+Three later series ran on hosts that were slower even when quiet. 03d0eda did not recover in 1 of 3 runs, and
+f6cb592 and 164f434 in 6 of 15. Two of those seven runs had a wait of under 2 s. In the bad run whose states were polled, the
+restarted replica stayed `recovering` throughout. In the three whose seconds were listed, most seconds had no refusal, and
+the longer outages began after half a minute.
+
 Cause: By the nodes' logs and counters, the profile leaves no CPU or disk bandwidth for a replica to catch up.
 
 1. The new sequencer leader shares its CPU with four engine replicas, and all 27 replicas share one disk.
@@ -32,8 +37,7 @@ Cause: By the nodes' logs and counters, the profile leaves no CPU or disk bandwi
 3. Stalls of 50 ms start elections. Each election of a sequencer opens gaps at the gateways, whose repair adds load.
 4. Engine leaders handed over for a slow disk, and the election then failed on the same disk.
 
-Fix: Only the last loop and [one at gateways on rings](stream-starvation.md) are removed, and no series since
-has had a busy host. The others need less work for each
+Fix: Only the last loop and [one at gateways on rings](stream-starvation.md) are removed. The others need less work for each
 order or more hardware, which is a matter of speed.
 
 Test: `test_sequencer_crash_at_peak_costs_one_failover`, expected to fail on a busy host. It needs a whole host, so it runs

@@ -23,7 +23,7 @@ class GroupClock {
   }
 
   void on_leader_time(LogTime time, MonotonicTime now) {
-    leader_offset_ = std::max(leader_offset_, subtract_duration(time, now.time_since_epoch()));
+    leader_offset_ = std::max(leader_offset_, compute_offset(time, now));
     offset_ = std::max(offset_, leader_offset_);
   }
 
@@ -31,7 +31,7 @@ class GroupClock {
   /// gained on the leader's, which a peer's report cannot, because the peer may be behind.
   void on_leader_round_trip(std::uint64_t view, LogTime time, MonotonicTime earliest_time) {
     add_upper_bound(view, time, earliest_time);
-    const Duration offset = subtract_duration(time, earliest_time.time_since_epoch());
+    const Duration offset = compute_offset(time, earliest_time);
     if (offset < leader_offset_ - kLagTolerance) {
       leader_offset_ = std::max(offset, kUnknownOffset);
     }
@@ -40,7 +40,7 @@ class GroupClock {
   /// The clock of the leader of `view` read at most `time` at `earliest_time`. That takes a round
   /// trip to show, because a leader's timestamp can be delayed for any time.
   void add_upper_bound(std::uint64_t view, LogTime time, MonotonicTime earliest_time) {
-    const Duration offset = subtract_duration(time, earliest_time.time_since_epoch());
+    const Duration offset = compute_offset(time, earliest_time);
     if (view > bounded_view_ || (view == bounded_view_ && offset < max_offset_)) {
       bounded_view_ = view;
       max_offset_ = offset;
@@ -84,6 +84,14 @@ class GroupClock {
     KESTREL_ASSERT(!has_overflow, "log time {} ns minus {} ns overflows",
                    time.time_since_epoch().count(), duration.count());
     return Duration{difference};
+  }
+
+  /// Leaves room to add any later monotonic time.
+  static Duration compute_offset(LogTime time, MonotonicTime instant) {
+    const Duration offset = subtract_duration(time, instant.time_since_epoch());
+    KESTREL_ASSERT(offset < Duration::max() / 2, "log time {} ns is too high",
+                   time.time_since_epoch().count());
+    return offset;
   }
 
   Duration offset_ = kUnknownOffset;
