@@ -11,7 +11,8 @@
 namespace kestrel::fix {
 namespace {
 
-constexpr int kSchemaVersion = 4;
+// Version 5 has the tables of version 4, but a row of `deferred_messages` may hold a whole message.
+constexpr int kSchemaVersion = 5;
 
 // A new file is created in version 2 and then converted. The columns after `username` in `logins`
 // and `orders` are those of the visit functions in login_store.cpp. The `order_key` of a request
@@ -127,7 +128,7 @@ Database::Database(const std::filesystem::path& path, Durability durability)
         "BEGIN; {} {} {} {} {} PRAGMA user_version = {}; COMMIT",
         version == 1 ? kRenameVersion1Tables : "", version <= 1 ? kVersion2Schema : "",
         version == 1 ? kConvertVersion1Tables : "", version <= 2 ? kConvertVersion2Tables : "",
-        kConvertVersion3Tables, kSchemaVersion));
+        version <= 3 ? kConvertVersion3Tables : "", kSchemaVersion));
   } else if (version != kSchemaVersion) {
     throw std::runtime_error{
         fmt::format("schema version is {}; expected {}", version, kSchemaVersion)};

@@ -17,4 +17,4 @@ Test: `QueuingUndeliveredReportsParsesNone` fails without the fix. `UndeliveredR
 copy. Only the tester's script covers the limit per round.
 
 Cost: The copy for one login is still one step, proportional to its undelivered reports. A row of `deferred_messages` without
-a time holds a whole message; the schema is unchanged.
+a time holds a whole message; the schema version is therefore 5 ([overdue-3](overdue-3.md)).

@@ -32,6 +32,13 @@ def test_stored_session_and_order_continue(release, stored_cluster):  # noqa: F8
         assert connection.enter_order("new")["OrderID"] == "U00005-2"
 
 
+def test_converted_database_has_the_current_version(stored_cluster):  # noqa: F811
+    with contextlib.closing(Adapter(stored_cluster)) as adapter:
+        path = adapter.state_directory / "fix.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        assert database.execute("PRAGMA user_version").fetchone() == (5,)
+
+
 def restart_with_pending_requests(fix_adapter, statement=""):
     """`statement` changes the stored database first."""
     fix_adapter.stop_process()

@@ -464,12 +464,3 @@ def test_closed_connection_builds_no_resend(fix_adapter):
                                          make_cancel("b", "unknown"))
     fix_adapter.wait_for_log_message("ClOrdID b was refused")
     assert "corrupt or missing" not in fix_adapter.log_path.read_text()
-
-
-@pytest.mark.xfail(reason="overdue-3: 0.3.0 accepts version 4, but misreads its queued reports",
-                   raises=AssertionError, strict=True)
-def test_schema_version_makes_earlier_releases_refuse_the_database(fix_adapter):
-    fix_adapter.stop_process()
-    path = fix_adapter.state_directory / "fix.sqlite"
-    with contextlib.closing(sqlite3.connect(path)) as database:
-        assert database.execute("PRAGMA user_version").fetchone()[0] > 4

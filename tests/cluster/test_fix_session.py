@@ -325,8 +325,8 @@ def test_state_that_is_in_use_or_of_another_version_is_refused(fix_adapter):
     fix_adapter.stop_process()
     path = fix_adapter.state_directory / "fix.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as database:
-        database.execute("PRAGMA user_version = 5")
-    assert "schema version is 5; expected 4" in read_startup_error()
+        database.execute("PRAGMA user_version = 6")
+    assert "schema version is 6; expected 5" in read_startup_error()
 
 
 def test_default_address_is_loopback(fix_adapter):

@@ -303,8 +303,12 @@ def expect_stale_order(delay_order, clock_offset):
         connection, delayed_data = delay_order(next(logins))
         start_time = time.monotonic()
         connection.socket.sendall(delayed_data)
-        report = receive_report(connection, clock_offset)
-        if report["ExecType"] == "0" and time.monotonic() - start_time >= ORDER_AGE_SECONDS:
+        answer_delay = 0  # Without a TestRequest, the trial is not repeated.
+        while (report := connection.receive_message())["MsgType"] != "8":
+            if report["MsgType"] == "1":
+                answer_test_request(connection, report, clock_offset)
+                answer_delay = time.monotonic() - start_time
+        if report["ExecType"] == "0" and answer_delay >= ORDER_AGE_SECONDS:
             return False
         check_fields(report, dict(ClOrdID="before_roll", OrdRejReason=8))
         wait_for_accepted_order(connection, clock_offset)
