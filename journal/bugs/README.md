@@ -14,6 +14,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [K34](K34.md): the target of 20 µs at p99 is missed
 - [K36](K36.md): an election waits for both remaining disks
 - [peak-1](peak-1.md): at peak load on a busy host, one crash turns into lasting refusals and elections
+- [references-1](references-1.md): a disconnected client's `cancel_orders` cancels another login's later orders
+- [references-2](references-2.md): a stopped C++ client refuses `cancel_orders` directly after `move_to_gateway`
+- [references-3](references-3.md): the FIX adapter applies an expired imported order's cancel to the next day's order
 - [tokens-4](tokens-4.md): after an upgrade from 22a83c2, a FIX order's own fill is unknown and resends are rejected
 
 ## Partly fixed
@@ -30,6 +33,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [fix-stop-drops-cancels](fix-stop-drops-cancels.md): stopping the FIX adapter dropped the cancels that it was pursuing
 - [forward-clock-step](forward-clock-step.md): a forward step of a FIX client's clock hid a wait across a day roll
 - [grants-6](grants-6.md): a slow link to the sequencer let the earlier login win
+- [heartbeats-4](heartbeats-4.md): a reset repeated the reports of a FIX session that had ended cleanly
 - [initiators-4](initiators-4.md): the automatic return and a failover took back an account that another login had
 - [K2](K2.md): an order that an end marker had declared dead went live
 - [K5](K5.md): a lost FIX state directory lost execution reports
@@ -43,8 +47,12 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [links-4](links-4.md): with an old copy of the FIX state directory, a Trade was lost for good
 - [monotonic-step](monotonic-step.md): a backup's clock jump expires the orders in flight when it later leads
 - [operator-9](operator-9.md): a restore repeated the sequences and match numbers of an earlier generation
+- [overdue-1](overdue-1.md): a FIX Logon with a long replay canceled the orders that another login had taken
 - [replication-9](replication-9.md): a marker older than its data directory erased acked orders
 - [resends-2](resends-2.md): a repeated FIX Logon with ResetSeqNumFlag lost the missed Trades
+- [sides-1](sides-1.md): a Mass Cancel from before End of Session canceled the other login's later orders
+- [sides-4](sides-4.md): a confirmed Modify was sent again, and undid another login's Modify
+- [sides-6](sides-6.md): an expired order's cancel was applied to a later order with the same id and terms
 - [stream-9](stream-9.md): after a new generation with retention, every cursor recovery gave HistoryUnavailable
 - [upgrades-3](upgrades-3.md): a rerun of the day roll granted the balances again in three cases
 - [upgrades-11](upgrades-11.md): after the upgrade, the repeat of an applied import could exit with 1
@@ -68,6 +76,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [backlogs-3](backlogs-3.md): a FIX order got `unavailable` while repeated reports were read slowly
 - [backlogs-5](backlogs-5.md): a backup waited silently during a change of the admin token
 - [bench-slow-heartbeats](bench-slow-heartbeats.md): the load's idle sessions failed over between two heartbeats
+- [bounded-time-overflow](bounded-time-overflow.md): a faulty replica's log time overflowed a later addition
 - [brokers-1](brokers-1.md): a FIX login with cancel on disconnect kept its orders after a fast Logon
 - [brokers-2](brokers-2.md): the FIX adapter discarded its unwritten reports at a close, and a reset lost them
 - [brokers-3](brokers-3.md): the offset of a FIX client's clock decided the day of a resent order
@@ -175,8 +184,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [grants-4](grants-4.md): the later of two waiting logins was closed because of the earlier one
 - [grants-5](grants-5.md): an earlier login with a cancel made the sequencer refuse a later login
 - [grants-7](grants-7.md): a leader with a hung disk stayed beside backups whose syncs took 70 to 90 ms
+- [handovers-1](handovers-1.md): a login that was sent after a gateway's pause was dated by its connect
 - [heartbeats-1](heartbeats-1.md): a fast FIX Logon kept the orders of cancel on disconnect while another engine was down
 - [heartbeats-2](heartbeats-2.md): FIX Logons with a reset and many undelivered reports stopped the adapter for seconds
+- [heartbeats-3](heartbeats-3.md): a FIX order got `unavailable` while missed Trades or a resend were read slowly
 - [history-3](history-3.md): a Modify sent during a login was applied again, and undid a later one
 - [history-5](history-5.md): a withdrawal ended a live session with End of Session
 - [history-12](history-12.md): a Cancel waited for a stream gap that spanned `day start`
@@ -289,6 +300,9 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [orders-3](orders-3.md): the reinstatement closed a session that had logged in while its account was killed
 - [orders-4](orders-4.md): after a new generation, a killed account's balance was reported as of sequence 0
 - [orders-5](orders-5.md): with one engine down, orders that fitted were refused or delayed at the other
+- [overdue-2](overdue-2.md): a FIX client that read nothing filled the adapter's disk
+- [overdue-3](overdue-3.md): the FIX adapter of 0.3.0 opened a newer database, and lost its queued reports
+- [overdue-4](overdue-4.md): a second FIX order waits for a slow reader of missed reports
 - [overtaken-login](overtaken-login.md): a delayed login that the gateway closed still sent its held orders
 - [peak-2](peak-2.md): `kestrel bench` failed with "log entry N was trimmed" at peak load
 - [proofs-2](proofs-2.md): the Python client could not log in from a subinterpreter
@@ -393,7 +407,10 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 - [runbook-10](runbook-10.md): a commented-out row created an instrument
 - [runbook-11](runbook-11.md): `audit list --account-id` omits the import that created the account
 - [runbook-12](runbook-12.md): one corrupt block of a host's only sequencer replica fails that host's backup
+- [sides-2](sides-2.md): C++ `cancel_orders` directly after `move_to_gateway` left the other login's orders open
+- [sides-3](sides-3.md): `log_out` missed a reverting Modify after an interrupted restatement
 - [sides-5](sides-5.md): an executed order was resolved as Not live after a gateway skipped a whole day
+- [sides-7](sides-7.md): `log_out` failed after a Modify with an undefined side
 - [slow-disk-handover](slow-disk-handover.md): on a saturated shared disk, leaders handed over to backups that could not sync a view
 - [stall-timeout](stall-timeout.md): the pause of one engine leader gave `unavailable` to orders that fitted
 - [stamps-1](stamps-1.md): one start of an earlier release on upgraded data marked its replicas as diverged

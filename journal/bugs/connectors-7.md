@@ -12,7 +12,7 @@ Cause: Both libraries compared the requested side with the side before the repla
 Fix: An order whose side changes overlapped gets its last Modify again at each resume. A Modify without effect has no
 reply.
 
-Test: `RecoveryTest.ResumeResendsAModifyThatRevertsAnUnansweredOne` and its Python twin; without the fix nothing is
+Test: `SideChangeTest` (since [exclusions-2](exclusions-2.md)) and its Python twin; without the fix nothing is
 resent.
 
 Cost: None known.
