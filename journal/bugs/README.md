@@ -7,6 +7,7 @@ cost. A duplicate is named in the file of the bug that it shares a cause with. M
 
 - [cancel-behind-replace](cancel-behind-replace.md): a Cancel waits behind a held request that names or crosses its order
 - [departures-6](departures-6.md): a closed connection's Logout gets the client's next login closed
+- [finale-1](finale-1.md): a reset after a FIX adapter's crash lost reports that it had yet to write
 - [initiators-8](initiators-8.md): the market open closes a busy session that was resumed long before
 - [K9](K9.md): an order executed long after its 1 s deadline
 - [K18](K18.md): Timestamps stand still after every clock of a group was ahead
