@@ -15,7 +15,7 @@ from test_stored_data import (FIXTURE_DIRECTORY, archive_name, release,  # noqa:
                               stopped_cluster, stored_cluster)
 
 STORED_ORDER_IDS = {"cb9feb4": 1, "22a83c2": "U00005-1", "452669b": "U00005-1",
-                    "03d0eda": "U00005-1"}
+                    "03d0eda": "U00005-1", "1d88627": "U00005-1"}
 BACKDATE_MESSAGES = "UPDATE messages SET text = replace(text, '52=2027', '52=2000')"
 
 

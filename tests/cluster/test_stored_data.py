@@ -21,7 +21,7 @@ from support.waiting import wait_until
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
 
 
-@pytest.fixture(params=["cb9feb4", "22a83c2", "452669b", "03d0eda"])
+@pytest.fixture(params=["cb9feb4", "22a83c2", "452669b", "03d0eda", "1d88627"])
 def release(request):
     return request.param
 

@@ -136,7 +136,12 @@ INSTANTIATE_TEST_SUITE_P(
                             .first_engine = {9507479632069345800U, 8041382342546563766U},
                             .second_engine = {17403042938472033641U, 18044055988250827668U},
                             .sequencer = {1412103735322213426U, 17945614936437898661U},
-                            .event_digest = 13099650510689500283U}),
+                            .event_digest = 13099650510689500283U},
+                    Release{.commit = "1d88627",
+                            .first_engine = {4170034034079240350U, 10637038072455446982U},
+                            .second_engine = {13547491014647816912U, 417493225993330983U},
+                            .sequencer = {11549638129672264333U, 16561713509276430202U},
+                            .event_digest = 2677482764385879181U}),
     [](const auto& test) { return test.param.commit; });
 
 }  // namespace
