@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "bench/workload_shape.h"
-#include "gateway/account/exposure.h"
-#include "gateway/account/reservation.h"
+#include "gateway/risk/exposure.h"
+#include "gateway/risk/reservation.h"
 
 // Times the arithmetic and memory accesses of the risk logic.
 // Accounts and instruments are Zipf-distributed. node_benchmark times the whole gateway.

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "admin/request_id.h"
+#include "admin/actions/request_id.h"
 #include "channel/channel_client.h"
 #include "wire/sequencer_messages.h"
 

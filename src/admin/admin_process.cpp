@@ -3,8 +3,8 @@
 #include <fmt/chrono.h>
 #include <malloc.h>
 
-#include "admin/api_server.h"
-#include "admin/outcome_resolver.h"
+#include "admin/api/api_server.h"
+#include "admin/audit/outcome_resolver.h"
 
 namespace kestrel::admin {
 namespace {

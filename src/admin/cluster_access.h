@@ -3,8 +3,8 @@
 #include <mutex>
 
 #include "admin/admin_node.h"
-#include "admin/cluster_reader.h"
-#include "admin/stream_end_cache.h"
+#include "admin/queries/cluster_reader.h"
+#include "admin/queries/stream_end_cache.h"
 #include "stream/reference_data.h"
 
 namespace kestrel {

@@ -5,8 +5,8 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 
-#include "admin/request_id.h"
-#include "admin/trade_download.h"
+#include "admin/actions/request_id.h"
+#include "cli/trade_download.h"
 #include "config/whole_file.h"
 #include "inspection/text_output.h"
 

@@ -6,7 +6,6 @@
 #include "cli/operation_commands.h"
 #include "cli/recovery_commands.h"
 #include "cluster/applied_config.h"
-#include "cluster/generation_record.h"
 #include "cluster/init.h"
 #include "cluster/node_actions.h"
 #include "cluster/profile.h"
@@ -14,6 +13,7 @@
 #include "cluster/stored_replica.h"
 #include "config/credentials.h"
 #include "config/genesis_file.h"
+#include "recovery/generation_record.h"
 
 namespace kestrel {
 namespace {

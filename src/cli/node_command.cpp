@@ -7,12 +7,12 @@
 
 #include "accounts/account_service.h"
 #include "admin/admin_process.h"
-#include "cluster/generation_record.h"
 #include "cluster/storage_routes.h"
 #include "config/genesis_file.h"
 #include "engine/engine_node.h"
 #include "gateway/gateway.h"
 #include "io/node_runtime.h"
+#include "recovery/generation_record.h"
 #include "sequencer/sequencer_node.h"
 
 namespace kestrel {

@@ -1,15 +1,15 @@
 #include "cli/recovery_commands.h"
 
 #include "cli/cluster_command.h"
-#include "cluster/audit_files.h"
-#include "cluster/backup.h"
-#include "cluster/generation_record.h"
-#include "cluster/journal_carryover.h"
-#include "cluster/new_generation.h"
-#include "cluster/voided_executions.h"
 #include "config/genesis_file.h"
 #include "config/settings.h"
 #include "config/whole_file.h"
+#include "recovery/audit_files.h"
+#include "recovery/backup.h"
+#include "recovery/generation_record.h"
+#include "recovery/journal_carryover.h"
+#include "recovery/new_generation.h"
+#include "recovery/voided_executions.h"
 
 namespace kestrel {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "gateway/recovery/exposure_queries.h"
+#include "gateway/queries/exposure_queries.h"
 
 namespace kestrel {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "channel/channel_client.h"
 #include "core/node_context.h"
-#include "gateway/account/engine_link.h"
+#include "gateway/orders/engine_link.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel::gateway {

@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
-#include "admin/api_client.h"
-#include "admin/request_id.h"
+#include "admin/actions/request_id.h"
+#include "admin/client/api_client.h"
 #include "bench/stress_sources.h"
 #include "cluster/init.h"
 #include "cluster/profile.h"

@@ -7,7 +7,7 @@
 #include <set>
 #include <thread>
 
-#include "admin/audit_mirror.h"
+#include "admin/audit/audit_mirror.h"
 #include "cluster/storage_routes.h"
 #include "io/http_client.h"
 

@@ -3,7 +3,7 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 
-#include "admin/arguments.h"
+#include "admin/api/arguments.h"
 #include "engine/engine_node.h"
 #include "io/http_client.h"
 #include "sequencer/sequencer_node.h"

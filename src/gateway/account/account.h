@@ -7,12 +7,12 @@
 #include <vector>
 
 #include "gateway/account/account_context.h"
-#include "gateway/account/conflict_index.h"
-#include "gateway/account/exposure.h"
-#include "gateway/account/hold_queue.h"
-#include "gateway/account/kill_fence.h"
-#include "gateway/account/order_tracker.h"
-#include "gateway/account/rate_limiter.h"
+#include "gateway/orders/order_tracker.h"
+#include "gateway/ownership/kill_fence.h"
+#include "gateway/risk/exposure.h"
+#include "gateway/scheduling/conflict_index.h"
+#include "gateway/scheduling/hold_queue.h"
+#include "gateway/scheduling/rate_limiter.h"
 #include "gateway/work_list.h"
 #include "stream/account_ledger.h"
 

@@ -4,8 +4,8 @@
 
 #include "core/cluster_config.h"
 #include "core/metrics.h"
-#include "gateway/account/engine_link.h"
-#include "gateway/account/gap_tracker.h"
+#include "gateway/orders/engine_link.h"
+#include "gateway/scheduling/gap_tracker.h"
 #include "stream/reference_data.h"
 
 namespace kestrel::gateway {

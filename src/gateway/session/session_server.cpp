@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "gateway/account/request_window.h"
+#include "gateway/scheduling/request_window.h"
 
 namespace kestrel::gateway {
 namespace {

@@ -11,7 +11,7 @@
 #include "core/connection.h"
 #include "core/node_context.h"
 #include "gateway/health_monitor.h"
-#include "gateway/session/login_history.h"
+#include "gateway/login/login_history.h"
 #include "gateway/session/session.h"
 #include "io/login_throttle.h"
 #include "stream/client/stream_subscriber.h"

@@ -21,7 +21,7 @@ from .cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_kestrel
 from .session import SYMBOLS, get_credentials
 from .waiting import TIMEOUT_SECONDS, Deadline, wait_until
 
-DICTIONARY_PATH = REPOSITORY_DIRECTORY / "clients/fix/dictionary/FIX44.xml"
+DICTIONARY_PATH = REPOSITORY_DIRECTORY / "src/fix/dictionary/FIX44.xml"
 TAGS = {field.get("name"): int(field.get("number"))
         for field in ElementTree.parse(DICTIONARY_PATH).find("fields")}
 NAMES = {str(tag): name for name, tag in TAGS.items()}

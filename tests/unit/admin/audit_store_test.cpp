@@ -1,4 +1,4 @@
-#include "admin/audit_store.h"
+#include "admin/audit/audit_store.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "admin/balance_rollback.h"
+#include "admin/queries/balance_rollback.h"
 
 #include <gtest/gtest.h>
 

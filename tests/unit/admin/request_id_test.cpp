@@ -1,4 +1,4 @@
-#include "admin/request_id.h"
+#include "admin/actions/request_id.h"
 
 #include <gtest/gtest.h>
 

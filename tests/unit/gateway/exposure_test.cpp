@@ -1,4 +1,4 @@
-#include "gateway/account/exposure.h"
+#include "gateway/risk/exposure.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 #include <gtest/gtest-spi.h>
-#include "gateway/account/hold_queue.h"
+#include "gateway/scheduling/hold_queue.h"
 
 #include "unit/gateway/gateway_fixture.h"
 

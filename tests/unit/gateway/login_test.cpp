@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "core/password.h"
-#include "gateway/session/login_history.h"
+#include "gateway/login/login_history.h"
 #include "io/login_throttle.h"
 #include "unit/gateway/gateway_fixture.h"
 #include "wire/stream_messages.h"

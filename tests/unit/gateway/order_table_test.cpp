@@ -1,4 +1,4 @@
-#include "gateway/account/order_table.h"
+#include "gateway/orders/order_table.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "gateway/account/rate_limiter.h"
+#include "gateway/scheduling/rate_limiter.h"
 
 #include <gtest/gtest.h>
 #include <array>

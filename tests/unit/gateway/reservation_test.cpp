@@ -1,4 +1,4 @@
-#include "gateway/account/reservation.h"
+#include "gateway/risk/reservation.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,147 @@
+#include "admin/actions/import_file.h"
+#include "admin/api/handlers.h"
+#include "config/reference_csv.h"
+
+namespace kestrel::admin {
+namespace {
+
+ApiResult<Json> submit_event(Call& call, const StreamEvent& event, KeptFields kept_fields = {}) {
+  return call.submit_request({.kept_fields = kept_fields, .event = event},
+                             fmt::format("account {}", event.account_id));
+}
+
+ApiResult<Json> submit_transfer(Call& call, EventType type) {
+  if (!call.find_value<std::string>("request_id")) {
+    return make_api_error(kInvalidArgument, "missing parameter \"request_id\"");
+  }
+  const auto amount = call.get_value<Money>("amount");
+  if (amount == Money{}) {
+    return make_api_error(kInvalidArgument, "amount: the value must be above 0");
+  }
+  return submit_event(call, make_event(type, call.get_account_id(), Transfer{.amount = amount}));
+}
+
+/// The body of a kSymbolRestricted that the sequencer refuses, and so stores as the outcome of the
+/// request id. The other fields tell it from different requests with that id.
+struct UnknownSymbolRequest {
+  SymbolRestriction restriction{kNoInstrument, false};
+  Symbol symbol{};
+  EventType type{};
+  Flag is_restricted = false;
+};
+
+/// `type` is kSymbolRestricted or kMassCancelOrdered.
+ApiResult<Json> submit_symbol_event(Call& call, EventType type, bool is_restricted = false) {
+  const auto symbol = call.get_value<Symbol>("symbol");
+  // The instrument may have been added after an earlier attempt, or before a concurrent one.
+  const bool should_resolve = call.select_variant(3) != 1;
+  InstrumentId instrument_id = kNoInstrument;
+  if (should_resolve) {
+    KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+      if (const Instrument* instrument = data.find_instrument(symbol)) {
+        instrument_id = instrument->id;
+      }
+    }));
+  }
+  const AccountId account_id = call.get_account_id();
+  if (instrument_id == kNoInstrument) {
+    const UnknownSymbolRequest body{.symbol = symbol, .type = type, .is_restricted = is_restricted};
+    return call.submit_request(
+        {.event = make_event(EventType::kSymbolRestricted, account_id, body)},
+        fmt::format("account {}, instrument {}", account_id, trim_text(symbol)));
+  }
+  return submit_event(
+      call, type == EventType::kSymbolRestricted
+                ? make_event(type, account_id, SymbolRestriction{instrument_id, is_restricted})
+                : make_event(type, account_id, MassCancelOrder{instrument_id}));
+}
+
+}  // namespace
+
+ApiResult<Json> create_account(Call& call) {
+  const Transfer opening{.amount = call.find_value<Money>("balance").value_or(Money{})};
+  return submit_event(call, make_event(EventType::kAccountCreated, call.get_account_id(), opening));
+}
+
+ApiResult<Json> import_accounts(Call& call) {
+  ImportFile file{call};
+  const auto accounts = load_accounts(file.get_source(), file.make_row_recorder());
+  if (!accounts) {
+    return make_api_error(kInvalidArgument, "{}", accounts.error().message);
+  }
+  if (accounts->empty()) {
+    return make_api_error(kInvalidArgument, "{} contains no accounts",
+                          file.get_source().path.native());
+  }
+  std::vector<AdminRequest> batch;
+  for (const GenesisAccount& account : *accounts) {
+    batch.push_back({.event = make_event(EventType::kAccountCreated, account.id,
+                                         Transfer{.amount = account.balance})});
+    if (account.limits != AccountLimits{}) {
+      batch.push_back({.event = make_event(EventType::kLimitsChanged, account.id, account.limits)});
+    }
+  }
+  const auto format_subject = [file, rows = *accounts](std::size_t, const AdminRequest& request) {
+    const auto account = std::ranges::find(rows, request.event.account_id, &GenesisAccount::id);
+    return file.format_location(account - rows.begin(), "account_id");
+  };
+  auto result = call.submit_batch(std::move(batch), format_subject);
+  KESTREL_RETURN_IF_ERROR(result);
+  (*result)["row_count"] = accounts->size();
+  return result;
+}
+
+ApiResult<Json> deposit_amount(Call& call) { return submit_transfer(call, EventType::kDeposit); }
+
+ApiResult<Json> withdraw_amount(Call& call) {
+  return submit_transfer(call, EventType::kWithdrawal);
+}
+
+ApiResult<Json> set_limits(Call& call) {
+  constexpr int kLimitCount = 5;
+  AccountLimits limits;
+  KeptFields kept;
+  call.set_or_keep<Money>("max_order_notional", limits.max_order_notional, kept,
+                          KeptFields::kMaxOrderNotional);
+  call.set_or_keep<std::uint32_t>("max_order_quantity", limits.max_order_quantity, kept,
+                                  KeptFields::kMaxOrderQuantity);
+  call.set_or_keep<std::uint32_t>("max_open_orders", limits.max_open_orders, kept,
+                                  KeptFields::kMaxOpenOrders);
+  call.set_or_keep<std::uint32_t>("max_messages_per_second", limits.max_messages_per_second, kept,
+                                  KeptFields::kMaxMessagesPerSecond);
+  call.set_or_keep<ChoiceIndex>("self_trade_prevention", limits.self_trade_prevention, kept,
+                                KeptFields::kSelfTradePrevention);
+  if (std::popcount(kept.mask) == kLimitCount) {
+    return make_api_error(kInvalidArgument, "expected at least one limit to change");
+  }
+  return submit_event(call, make_event(EventType::kLimitsChanged, call.get_account_id(), limits),
+                      kept);
+}
+
+ApiResult<Json> restrict_symbol(Call& call) {
+  return submit_symbol_event(call, EventType::kSymbolRestricted, true);
+}
+
+ApiResult<Json> unrestrict_symbol(Call& call) {
+  return submit_symbol_event(call, EventType::kSymbolRestricted, false);
+}
+
+ApiResult<Json> kill_account(Call& call) {
+  return submit_event(call,
+                      {.account_id = call.get_account_id(), .type = EventType::kAccountKilled});
+}
+
+ApiResult<Json> reinstate_account(Call& call) {
+  return submit_event(call,
+                      {.account_id = call.get_account_id(), .type = EventType::kAccountReinstated});
+}
+
+ApiResult<Json> cancel_orders(Call& call) {
+  if (call.find_value<Symbol>("symbol")) {
+    return submit_symbol_event(call, EventType::kMassCancelOrdered);
+  }
+  return submit_event(
+      call, make_event(EventType::kMassCancelOrdered, call.get_account_id(), MassCancelOrder{}));
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,158 @@
+#include "admin/actions/action_attempt.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/audit/audit_record.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kAuditTimeout = 2s;
+constexpr Duration kKillSwitchAuditTimeout = 100ms;
+constexpr Duration kMaxRetryInterval = 160ms;
+
+tl::unexpected<ApiError> make_audit_error(const Error& cause) {
+  return make_api_error(kUnavailable, "cannot record the action: {}", cause.message);
+}
+
+}  // namespace
+
+ApiResult<Json> ActionAttempt::poll_result() {
+  while (step_ != nullptr) {
+    if (!(this->*step_)()) {
+      return Call::retry_later();
+    }
+  }
+  return result_;
+}
+
+bool ActionAttempt::record_attempt() {
+  // While the disk fails, records accumulate in memory.
+  if (const auto status = audit_.check_local_disk(); !status && !endpoint_.is_kill_switch()) {
+    result_ = make_audit_error(status.error());
+    step_ = nullptr;
+    return true;
+  }
+  run_handler();
+  if (result_) {
+    key_ = make_request_key(call_->get_value<std::string>("request_id"));
+    if (endpoint_.is_kill_switch()) {
+      key_.date = {};  // A kill is never refused as expired, so its id must never expire.
+    }
+    set_attempt_identity(record_, key_, submission_.batch);
+    set_account_ranges(record_, submission_.batch);
+    append_record(&ActionAttempt::check_attempt_record);
+  } else {
+    record_outcome();
+  }
+  return true;
+}
+
+bool ActionAttempt::check_attempt_record() {
+  const auto status = audit_.check_local_copy(file_size_, has_timed_out());
+  if (!status) {
+    return false;
+  }
+  if (*status || endpoint_.is_kill_switch()) {
+    audit_.spool_record(record_, file_size_);
+    if (!*status && !audit_.check_local_disk()) {
+      fallback_number_ = audit_.get_fallback_sender().send_record(record_);
+    }
+    deadline_ = read_clocks().monotonic + AdminNode::kSubmitTimeout;
+    step_ = &ActionAttempt::check_reply;
+    send_submission();
+  } else {
+    result_ = make_audit_error(status->error());
+    record_outcome();
+  }
+  return true;
+}
+
+bool ActionAttempt::check_reply() {
+  const std::optional<AdminReply> reply = reply_->get_reply();
+  if (reply && reply->status == RequestStatus::kOk) {
+    (*result_)["sequence"] = reply->sequence;
+    (*result_)["duplicate"] = reply->refused_index != key_.attempt_id;
+  } else if (reply && reply->status == RequestStatus::kRequestIdConflict &&
+             submission_.has_next_variant) {
+    run_handler();
+    if (result_) {
+      set_attempt_identity(record_, key_, submission_.batch);
+      send_submission();
+      return false;
+    }
+  } else if (reply && reply->status != RequestStatus::kUnavailable) {
+    result_ = tl::unexpected{submission_.describe_refusal(*reply)};
+  } else if (has_timed_out() || (read_clocks().monotonic >= report_time_ &&
+                                 call_->get_cluster().find_unconfirmed_reply(key_.id))) {
+    result_ = tl::unexpected{call_->get_cluster().describe_timeout(key_.id)};
+  } else {
+    if (reply && read_clocks().monotonic >= retry_time_) {
+      send_submission();
+    }
+    return false;
+  }
+  record_outcome();
+  return true;
+}
+
+bool ActionAttempt::check_outcome_record() {
+  const auto copies = audit_.check_copies(file_size_, has_timed_out());
+  if (!copies) {
+    return false;
+  }
+  step_ = nullptr;
+  if (endpoint_.is_kill_switch() && find_attempt_identity(record_)) {
+    audit_.spool_record(record_, file_size_);
+    if (copies->count == 0 || fallback_number_ > 0) {
+      fallback_number_ = audit_.get_fallback_sender().send_record(record_);
+      deadline_ = read_clocks().monotonic + kKillSwitchAuditTimeout;
+      step_ = &ActionAttempt::check_fallback_record;
+    }
+  }
+  if (copies->count == 1) {
+    spdlog::warn("only one disk has {}: {}", format_json(record_), copies->error_message);
+  } else if (copies->count == 0) {
+    spdlog::error("cannot record {}: {}", format_json(record_), copies->error_message);
+  }
+  if (copies->count == 0 && result_ && !endpoint_.is_kill_switch()) {
+    result_ =
+        make_api_error(kOutcomeUnknown, "cannot record the outcome: {}", copies->error_message);
+  }
+  return true;
+}
+
+bool ActionAttempt::check_fallback_record() {
+  if (!audit_.get_fallback_sender().is_stored(fallback_number_) && !has_timed_out()) {
+    return false;
+  }
+  step_ = nullptr;
+  return true;
+}
+
+void ActionAttempt::run_handler() {
+  result_ = call_.and_then(std::get<Endpoint::JsonHandler>(endpoint_.handler));
+  if (result_) {
+    submission_ = call_->take_submission();
+  }
+}
+
+void ActionAttempt::send_submission() {
+  reply_ = call_->get_cluster().submit_batch(key_, submission_.batch);
+  retry_time_ = read_clocks().monotonic + retry_interval_;
+  retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
+}
+
+void ActionAttempt::record_outcome() {
+  add_outcome(record_, result_);
+  append_record(&ActionAttempt::check_outcome_record);
+}
+
+void ActionAttempt::append_record(Step next_step) {
+  file_size_ = audit_.append_record(record_number_, record_);
+  deadline_ = read_clocks().monotonic +
+              (endpoint_.is_kill_switch() ? kKillSwitchAuditTimeout : kAuditTimeout);
+  step_ = next_step;
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "admin/api/call.h"
+#include "admin/api/endpoints.h"
+#include "admin/audit/audit_mirror.h"
+
+namespace kestrel::admin {
+
+/// Takes one HTTP request for an action to its outcome. It never waits for a disk, a peer or an
+/// engine, so no number of waiting actions delays a kill switch.
+///
+/// The attempt is durable before the sequencer sees it, and its outcome before the caller does.
+/// Only the kill switch proceeds without that; its records are spooled until a disk accepts them,
+/// and go to the sequencer replicas if no admin disk does.
+class ActionAttempt {
+ public:
+  /// `record` describes `request`, with an unknown outcome.
+  ActionAttempt(const Endpoint& endpoint, const ReceivedRequest& request, ApiResult<Call> call,
+                AuditMirror& audit, Json record)
+      : endpoint_{endpoint},
+        call_{std::move(call)},
+        audit_{audit},
+        record_(std::move(record)),
+        report_time_{request.receive_time +
+                     std::min<Duration>(request.client_timeout, 1min) * 4 / 5} {}
+
+  /// Returns Call::retry_later() until the attempt has ended. For one thread at a time.
+  [[nodiscard]] ApiResult<Json> poll_result();
+
+ private:
+  /// Returns whether it has selected the next step. That is null at the end.
+  using Step = bool (ActionAttempt::*)();
+
+  bool record_attempt();
+  bool check_attempt_record();
+  bool check_reply();
+  bool check_outcome_record();
+  bool check_fallback_record();
+
+  void run_handler();
+  void send_submission();
+  void record_outcome();
+  void append_record(Step next_step);
+  [[nodiscard]] bool has_timed_out() const { return read_clocks().monotonic >= deadline_; }
+
+  const Endpoint& endpoint_;
+  ApiResult<Call> call_;
+  AuditMirror& audit_;
+  Json record_;
+  MonotonicTime report_time_;  // When to name unconfirmed engines, before the client times out.
+  Step step_ = &ActionAttempt::record_attempt;
+  MonotonicTime deadline_;  // Of `step_`.
+  std::uint64_t record_number_ = audit_.get_store().allocate_number();
+  std::uint64_t file_size_ = 0;        // After this attempt's newest record.
+  std::uint64_t fallback_number_ = 0;  // Of the newest record for the sequencer replicas, or 0.
+  ApiResult<Json> result_;
+  RequestKey key_;
+  Submission submission_;
+  std::shared_ptr<PendingReply> reply_;  // To the newest transmission.
+  MonotonicTime retry_time_;
+  Duration retry_interval_ = 20ms;
+};
+
+}  // namespace kestrel::admin

@@ -1,0 +1,139 @@
+#include <sodium.h>
+
+#include "admin/actions/request_id.h"
+#include "admin/api/call.h"
+#include "admin/api/handlers.h"
+#include "core/password.h"
+
+namespace kestrel::admin {
+namespace {
+
+/// A keyed hash of the request id, so that a retry at any admin node returns the same password.
+/// Earlier releases included the admin token, which can change between two attempts.
+Password derive_password(const Call& call, const Username& username, bool is_of_earlier_release) {
+  const Deployment& deployment = call.get_cluster().get_initial_deployment();
+  const SecretKey& key = deployment.cluster.password_key;
+  const std::string token = is_of_earlier_release ? deployment.admin_token : "";
+  const std::string input = fmt::format("password {} {} {}", token, trim_text(username),
+                                        call.get_value<std::string>("request_id"));
+  SecretKey hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(input.data()),
+                     input.size(), key.data(), key.size());
+  return make_password(hash);
+}
+
+void append_bindings(const Call& call, std::vector<AdminRequest>& batch) {
+  for (const AccountId account_id :
+       call.find_value<AccountIds>("account_ids").value_or(AccountIds{})) {
+    const AccountBinding binding{.username = call.get_value<Username>("username"),
+                                 .account_id = account_id};
+    batch.push_back({.event = make_event(EventType::kAccountBound, kNoAccount, binding)});
+  }
+}
+
+ApiResult<Json> submit_login_batch(Call& call, const std::vector<AdminRequest>& batch) {
+  const auto username = call.get_value<Username>("username");
+  return call.submit_batch(batch, [username](std::size_t, const AdminRequest& request) {
+    const StreamEvent& event = request.event;
+    std::string subject = fmt::format("login {}", trim_text(username));
+    if (event.type == EventType::kAccountBound) {
+      subject += fmt::format(", account {}", event.get_body<AccountBinding>().account_id);
+    }
+    return subject;
+  });
+}
+
+ApiResult<Json> submit_new_password(Call& call, AdminRequest request, Credential credential) {
+  credential.username = call.get_value<Username>("username");
+  const bool is_guessable = !has_random_form(call.get_value<std::string>("request_id"));
+  const std::size_t variant_count = is_guessable ? 3 : 2;
+  const std::size_t variant_index = call.select_variant(variant_count);
+  if (is_guessable && variant_index == 0) {
+    // The sequencer refuses a deposit without an account, unless an earlier release has used the
+    // id. The other variants then get its outcome.
+    return call.submit_request({.event = {.type = EventType::kDeposit}},
+                               "request_id: its repeat returns the password, so it needs 32 random "
+                               "hexadecimal digits or a UUID");
+  }
+  const bool is_of_earlier_release = variant_index + 1 == variant_count;
+  const Password password = derive_password(call, credential.username, is_of_earlier_release);
+  const SecretKey& key = call.get_cluster().get_initial_deployment().cluster.password_key;
+  credential.password_hash = hash_password(key, credential.username, password);
+  request.event = make_event(EventType::kCredentialChanged, kNoAccount, credential);
+  std::vector batch{request};
+  append_bindings(call, batch);
+  auto result = submit_login_batch(call, batch);
+  KESTREL_RETURN_IF_ERROR(result);
+  (*result)["username"] = trim_text(credential.username);
+  // The audit record of an earlier release shows the request id to every holder of the token.
+  (*result)["password"] =
+      is_of_earlier_release || is_guessable ? Json() : Json(trim_text(password));
+  return result;
+}
+
+Json describe_login(const Login& login) {
+  Json result = describe_credential(login.credential);
+  result["account_ids"] = login.account_ids;
+  return result;
+}
+
+}  // namespace
+
+ApiResult<Json> create_login(Call& call) {
+  return submit_new_password(
+      call, {.is_new_login = true},
+      {.cancel_on_disconnect = call.find_value<bool>("cancel_on_disconnect").value_or(false)});
+}
+
+ApiResult<Json> update_login(Call& call) {
+  Credential credential{call.get_value<Username>("username")};
+  KeptFields kept;
+  call.set_or_keep<bool>("enabled", credential.is_enabled, kept, KeptFields::kIsEnabled);
+  call.set_or_keep<bool>("cancel_on_disconnect", credential.cancel_on_disconnect, kept,
+                         KeptFields::kCancelOnDisconnect);
+  if (kept.mask == (KeptFields::kIsEnabled | KeptFields::kCancelOnDisconnect)) {
+    return make_api_error(kInvalidArgument, "expected enabled or cancel_on_disconnect");
+  }
+  kept.mask |= KeptFields::kPasswordHash;
+  return submit_login_batch(
+      call, {{.kept_fields = kept,
+              .event = make_event(EventType::kCredentialChanged, kNoAccount, credential)}});
+}
+
+ApiResult<Json> reset_password(Call& call) {
+  return submit_new_password(
+      call, {.kept_fields = {KeptFields::kIsEnabled | KeptFields::kCancelOnDisconnect}}, {});
+}
+
+ApiResult<Json> bind_accounts(Call& call) {
+  std::vector<AdminRequest> batch;
+  append_bindings(call, batch);
+  return submit_login_batch(call, batch);
+}
+
+ApiResult<Json> show_login(Call& call) {
+  const auto username = call.get_value<Username>("username");
+  ApiResult<Json> result =
+      make_api_error(kUnknownLogin, "login {} does not exist", trim_text(username));
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    if (const Login* login = data.find_login(username)) {
+      result = describe_login(*login);
+    }
+  }));
+  return result;
+}
+
+ApiResult<Json> list_logins(Call& call) {
+  const auto account_id = call.find_value<AccountId>("account_id");
+  Json logins = Json::array();
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    for (const auto& [username, login] : data.get_logins()) {
+      if (!account_id || std::ranges::count(login.account_ids, *account_id) != 0) {
+        logins.push_back(describe_login(login));
+      }
+    }
+  }));
+  return Json{{"logins", std::move(logins)}};
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,150 @@
+#include <xxhash.h>
+
+#include "admin/actions/import_file.h"
+#include "admin/api/handlers.h"
+#include "config/reference_csv.h"
+#include "core/decimal.h"
+
+namespace kestrel::admin {
+namespace {
+
+std::size_t get_engine_count(const Call& call) {
+  return call.get_cluster().get_initial_deployment().cluster.engine_count;
+}
+
+/// Returns the engine count for default assignments. An earlier attempt may have had fewer engines.
+std::size_t select_default_engine_count(Call& call) {
+  return get_engine_count(call) - call.select_variant(get_engine_count(call));
+}
+
+/// The sequencer refuses an absent engine, because a refusal here would not outlast its addition.
+std::optional<std::string> describe_absent_engine(const AdminRequest& request,
+                                                  std::size_t engine_count) {
+  const std::size_t index = to_underlying(request.event.get_body<Instrument>().engine_id);
+  if (index < engine_count) {
+    return std::nullopt;
+  }
+  return fmt::format("{} is not from 0 to {}", index, engine_count - 1);
+}
+
+AdminRequest make_request(InstrumentChange change, const Instrument& instrument) {
+  return {.instrument_change = change,
+          .event = make_event(EventType::kInstrumentChanged, kNoAccount, instrument)};
+}
+
+ApiResult<Json> submit_change(Call& call, InstrumentChange change, Instrument instrument) {
+  instrument.symbol = call.get_value<Symbol>("symbol");
+  instrument.lower_band = call.find_value<Price>("lower_band").value_or(instrument.lower_band);
+  instrument.upper_band = call.find_value<Price>("upper_band").value_or(instrument.upper_band);
+  if (instrument.lower_band > instrument.upper_band) {
+    return make_api_error(kInvalidArgument, "lower_band {} is above upper_band {}",
+                          format_price(instrument.lower_band), format_price(instrument.upper_band));
+  }
+  const AdminRequest request = make_request(change, instrument);
+  const auto problem = describe_absent_engine(request, get_engine_count(call));
+  return call.submit_request(request, fmt::format("instrument {}{}", trim_text(instrument.symbol),
+                                                  problem ? ", engine " + *problem : ""));
+}
+
+ApiResult<Json> submit_phase(Call& call, MarketPhase phase, const std::string& subject) {
+  const auto day_number = call.find_value<std::uint32_t>("day_number");
+  MarketState market{.phase = phase};
+  market.day_number = day_number.value_or(market.day_number);
+  return call.submit_request(
+      {.has_day_number = day_number.has_value(),
+       .event = make_event(EventType::kMarketChanged, kNoAccount, market)},
+      day_number ? fmt::format("day {} is not the {} day, or {}", *day_number,
+                               phase == MarketPhase::kOpen ? "next" : "current", subject)
+                 : subject);
+}
+
+}  // namespace
+
+ApiResult<Json> add_instrument(Call& call) {
+  const auto symbol = call.get_value<Symbol>("symbol");
+  const auto tick_size = call.get_value<Price>("tick_size");
+  const auto reference_price = call.get_value<Price>("reference_price");
+  if (tick_size > reference_price) {
+    return make_api_error(kInvalidArgument, "tick_size {} is above reference_price {}",
+                          format_price(tick_size), format_price(reference_price));
+  }
+  const auto chosen_index = call.find_value<std::uint32_t>("engine");
+  const std::size_t engine_index =
+      chosen_index ? *chosen_index
+                   : XXH3_64bits(symbol.data(), symbol.size()) % select_default_engine_count(call);
+  if (engine_index >= kMaxEngineCount) {
+    return make_api_error(kInvalidArgument, "engine: {} is not from 0 to {}", engine_index,
+                          get_engine_count(call) - 1);
+  }
+  Instrument instrument = make_banded_instrument(symbol, tick_size, reference_price);
+  instrument.engine_id = static_cast<EngineId>(engine_index);
+  return submit_change(call, InstrumentChange::kAdd, instrument);
+}
+
+ApiResult<Json> import_instruments(Call& call) {
+  ImportFile file{call};
+  const auto instruments = load_instruments(file.get_source(), select_default_engine_count(call),
+                                            file.make_row_recorder(), kMaxEngineCount);
+  if (!instruments) {
+    return make_api_error(kInvalidArgument, "{}", instruments.error().message);
+  }
+  if (instruments->empty()) {
+    return make_api_error(kInvalidArgument, "{} contains no instruments",
+                          file.get_source().path.native());
+  }
+  std::vector<AdminRequest> batch;
+  for (const Instrument& instrument : *instruments) {
+    batch.push_back(make_request(InstrumentChange::kAdd, instrument));
+  }
+  const auto format_subject = [file, engine_count = get_engine_count(call)](
+                                  std::size_t index, const AdminRequest& request) {
+    const auto problem = describe_absent_engine(request, engine_count);
+    return problem ? file.format_location(index, "engine") + ": " + *problem
+                   : file.format_location(index, "symbol");
+  };
+  auto result = call.submit_batch(std::move(batch), format_subject);
+  KESTREL_RETURN_IF_ERROR(result);
+  (*result)["row_count"] = instruments->size();
+  return result;
+}
+
+ApiResult<Json> halt_instrument(Call& call) {
+  return submit_change(call, InstrumentChange::kSetHalted, {.is_halted = true});
+}
+
+ApiResult<Json> resume_instrument(Call& call) {
+  return submit_change(call, InstrumentChange::kSetHalted, {.is_halted = false});
+}
+
+ApiResult<Json> set_bands(Call& call) {
+  return submit_change(call, InstrumentChange::kSetBands, {});
+}
+
+ApiResult<Json> list_instruments(Call& call) {
+  Json instruments = Json::array();
+  KESTREL_RETURN_IF_ERROR(call.visit_reference_data([&](const ReferenceData& data) {
+    std::ranges::transform(data.get_instruments(), std::back_inserter(instruments),
+                           describe_instrument);
+  }));
+  return Json{{"instruments", std::move(instruments)}};
+}
+
+ApiResult<Json> end_day(Call& call) {
+  return submit_phase(call, MarketPhase::kClosing, "only an open day can end");
+}
+
+ApiResult<Json> start_day(Call& call) {
+  return submit_phase(call, MarketPhase::kOpen,
+                      "the previous day must have ended, and a roll applies once");
+}
+
+ApiResult<Json> show_day(Call& call) {
+  Json result;
+  const auto sequence = call.visit_reference_data(
+      [&](const ReferenceData& data) { result = describe_market(data.get_market_state()); });
+  KESTREL_RETURN_IF_ERROR(sequence);
+  result["sequence"] = *sequence;
+  return result;
+}
+
+}  // namespace kestrel::admin

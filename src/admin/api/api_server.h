@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+#include "admin/api/call.h"
+#include "admin/api/endpoints.h"
+#include "admin/audit/audit_mirror.h"
+#include "io/http_router.h"
+
+namespace kestrel::admin {
+
+/// Serves each Endpoint over HTTP: argument validation and the audit record.
+class ApiServer {
+ public:
+  ApiServer(ClusterAccess& cluster, AuditMirror& audit, NodeId node_id)
+      : cluster_{cluster}, audit_{audit}, node_id_{node_id} {}
+
+  void add_routes(HttpRouter& router);
+
+ private:
+  HttpRoute make_route(const Endpoint& endpoint);
+  HttpResponse serve_query(const Endpoint& endpoint, const ReceivedRequest& request);
+  HttpResponse serve_action(const Endpoint& endpoint, const ReceivedRequest& request);
+  void record_unauthorized_action(const Endpoint& endpoint, const ReceivedRequest& request);
+  ApiResult<Call> make_call(const Endpoint& endpoint, const ApiResult<Json>& values,
+                            const ReceivedRequest& request);
+
+  ClusterAccess& cluster_;
+  AuditMirror& audit_;
+  NodeId node_id_;
+  std::int64_t unauthorized_second_ = 0;  // Monotonic time of the last such record.
+  std::int64_t unauthorized_query_second_ = 0;
+};
+
+}  // namespace kestrel::admin

@@ -1,0 +1,90 @@
+#include "admin/api/call.h"
+
+namespace kestrel::admin {
+namespace {
+
+ErrorKind get_error_kind(RequestStatus status) {
+  constexpr int kConflict = 409;
+  switch (status) {
+    case RequestStatus::kUnknownAccount:
+      return kUnknownAccount;
+    case RequestStatus::kUnknownInstrument:
+      return kUnknownInstrument;
+    case RequestStatus::kUnknownLogin:
+      return kUnknownLogin;
+    case RequestStatus::kAccountExists:
+    case RequestStatus::kInstrumentExists:
+    case RequestStatus::kLoginExists:
+    case RequestStatus::kAccountAlreadyBound:
+      return {kConflict, "already_exists"};
+    case RequestStatus::kAccountKilled:  // Only as an outcome that the first release stored.
+      return {kConflict, "account_killed"};
+    case RequestStatus::kInsufficientBalance:
+      return {kConflict, "insufficient_balance"};
+    case RequestStatus::kBalanceTooLarge:
+    case RequestStatus::kCapacityExceeded:
+    case RequestStatus::kRequestTableFull:
+    case RequestStatus::kSequencesExhausted:
+      return {kConflict, "capacity_exceeded"};
+    case RequestStatus::kWrongMarketPhase:
+    case RequestStatus::kRepeatedDayStart:
+      return {kConflict, "wrong_market_phase"};
+    case RequestStatus::kRequestIdConflict:
+      return {kConflict, "request_id_conflict"};
+    case RequestStatus::kRequestIdExpired:
+      return {kConflict, "request_id_expired"};
+    default:
+      return kInvalidArgument;
+  }
+}
+
+}  // namespace
+
+ApiError Submission::describe_refusal(const AdminReply& reply) const {
+  return {
+      get_error_kind(reply.status),
+      fmt::format("{}: {}{}", format_subject(reply.refused_index, batch.at(reply.refused_index)),
+                  describe_status(reply.status),
+                  reply.is_duplicate ? " (the earlier outcome of this request id)" : "")};
+}
+
+ApiResult<Json> Call::submit_batch(std::vector<AdminRequest> batch,
+                                   Submission::SubjectFormatter format_subject) {
+  if (batch.size() > kMaxAdminBatchSize) {
+    return make_api_error(
+        kInvalidArgument, "{}: the limit is {} changes in one import; split the file",
+        format_subject(kMaxAdminBatchSize, batch[kMaxAdminBatchSize]), kMaxAdminBatchSize);
+  }
+  submission_.batch = std::move(batch);
+  submission_.format_subject = std::move(format_subject);
+  return Json{{"request_id", get_value<std::string>("request_id")},
+              {"sequence", nullptr},
+              {"duplicate", nullptr}};
+}
+
+ApiResult<Json> Call::submit_request(const AdminRequest& request, const std::string& subject) {
+  return submit_batch({request}, [subject](std::size_t, const AdminRequest&) { return subject; });
+}
+
+ApiResult<Sequence> Call::begin_read() {
+  if (!reader_) {
+    auto reader = cluster_.acquire_reader();
+    KESTREL_RETURN_IF_ERROR(reader);
+    reader_ = std::move(*reader);
+    reader_->set_cancellation(request_.is_abandoned);
+  }
+  return reader_->fetch_last_sequence();
+}
+
+ApiResult<LedgerSnapshot> Call::fetch_ledger() {
+  return begin_read().and_then(
+      [&](Sequence sequence) { return reader_->fetch_ledger(get_account_id(), sequence); });
+}
+
+ApiResult<Sequence> Call::visit_reference_data(
+    const std::function<void(const ReferenceData&)>& visit) {
+  return begin_read().and_then(
+      [&](Sequence sequence) { return cluster_.visit_reference_data(*reader_, sequence, visit); });
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,233 @@
+#include "admin/api/endpoints.h"
+
+#include "admin/api/handlers.h"
+#include "admin/queries/trade_formatter.h"
+#include "config/reference_csv.h"
+
+namespace kestrel::admin {
+namespace {
+
+using enum EndpointKind;
+
+constexpr bool kRequired = true;
+
+std::vector<Endpoint> make_account_endpoints() {
+  const Parameter account{"account_id", AccountId{}, "Account id", kRequired};
+  const Parameter amount{"amount", Money{}, "Decimal with up to four places", kRequired};
+  const Parameter symbol{"symbol", Symbol{}, "Instrument symbol", kRequired};
+  const Parameter limit{"limit", std::uint32_t{}, "Maximum row count (default 20)"};
+  return {
+      {"create",
+       "Create an account",
+       kAction,
+       create_account,
+       {account, {"balance", Money{}, "Opening balance (default 0)"}}},
+      {"import", "Create all accounts of a CSV file, or none", kUpload, import_accounts},
+      {"deposit", "Increase the balance", kAction, deposit_amount, {account, amount}},
+      {"withdraw",
+       "Decrease the balance, if the amount is available",
+       kAction,
+       withdraw_amount,
+       {account, amount}},
+      {"set-limits",
+       "Change the given limits; 0 disables one",
+       kAction,
+       set_limits,
+       {account,
+        {"max_order_notional", Money{}, "Largest price times quantity of an order"},
+        {"max_order_quantity", std::uint32_t{}, "Largest quantity of an order"},
+        {"max_open_orders", std::uint32_t{}, "Most orders open at once"},
+        {"max_messages_per_second", std::uint32_t{}, "Most new orders and replaces a second"},
+        {"self_trade_prevention", ChoiceIndex{}, "off, cancel_newest or cancel_oldest", !kRequired,
+         kSelfTradeModes}}},
+      {"restrict",
+       "Reject the account's new orders in a symbol",
+       kAction,
+       restrict_symbol,
+       {account, symbol}},
+      {"unrestrict", "Remove a restriction", kAction, unrestrict_symbol, {account, symbol}},
+      {"kill", "Cancel all orders and block new ones", kAction, kill_account, {account}},
+      {"reinstate", "Let a killed account trade again", kAction, reinstate_account, {account}},
+      {"cancel-orders",
+       "Cancel the account's open orders",
+       kAction,
+       cancel_orders,
+       {account, {"symbol", Symbol{}, "Only orders in this symbol"}}},
+      {"show",
+       "Show the ledger, limits and the owning gateway's view",
+       kQuery,
+       show_account,
+       {account}},
+      {"exposure",
+       "Ask gateways for balance, reserved, filled, epoch and sequence",
+       kQuery,
+       show_exposure,
+       {account, {"gateway", std::string{}, "Ask only this node, such as gateway-0"}}},
+      {"balance",
+       "Show the balance and filled amount as of a sequence",
+       kQuery,
+       show_balance,
+       {account, {"sequence", Sequence{}, "Stream sequence (default: the newest)"}}},
+      {"history",
+       "List the account's newest stream events",
+       kQuery,
+       list_account_events,
+       {account, limit}},
+      {"list",
+       "List accounts by id",
+       kQuery,
+       list_accounts,
+       {{"after", AccountId{}, "Only ids above this one"},
+        {"killed", false, "Only accounts with this kill switch state"},
+        {"kill_pending", false, "true: only accounts whose kill an engine has yet to confirm"},
+        {"limit", std::uint32_t{}, "Maximum row count (default: all)"}}},
+      {"top", "List the accounts nearest their limit", kQuery, list_top_accounts, {limit}},
+  };
+}
+
+std::vector<Endpoint> make_login_endpoints() {
+  const Parameter username{"username", Username{}, "1 to 6 letters or digits", kRequired};
+  const Parameter accounts{"account_ids", AccountIds{}, "In UserRefIdx order", kRequired};
+  const Parameter cancel_on_disconnect{"cancel_on_disconnect", false,
+                                       "true cancels a session's orders when its connection ends"};
+  return {
+      {"create",
+       "Create a login and print its password",
+       kAction,
+       create_login,
+       {username, accounts, cancel_on_disconnect}},
+      {"update",
+       "Change a login's settings",
+       kAction,
+       update_login,
+       {username, {"enabled", false, "false also ends its sessions"}, cancel_on_disconnect}},
+      {"reset-password",
+       "Replace the password and print the new one",
+       kAction,
+       reset_password,
+       {username}},
+      {"bind", "Append accounts to a login", kAction, bind_accounts, {username, accounts}},
+      {"show", "Show a login's settings and accounts", kQuery, show_login, {username}},
+      {"list",
+       "List logins",
+       kQuery,
+       list_logins,
+       {{"account_id", AccountId{}, "Only logins that have this account"}}},
+  };
+}
+
+std::vector<Endpoint> make_instrument_endpoints() {
+  const Parameter symbol{"symbol", Symbol{}, "Instrument symbol", kRequired};
+  return {
+      {"add",
+       "Add an instrument",
+       kAction,
+       add_instrument,
+       {symbol,
+        {"tick_size", Price{}, "Price increment", kRequired},
+        {"reference_price", Price{}, "Center of the default band", kRequired},
+        {"lower_band", Price{}, "Lowest price (default: 10% below the reference)"},
+        {"upper_band", Price{}, "Highest price (default: 10% above the reference)"},
+        {"engine", std::uint32_t{}, "Engine index (default: by a hash of the symbol)"}}},
+      {"import", "Add all instruments of a CSV file, or none", kUpload, import_instruments},
+      {"halt", "Reject new orders in an instrument", kAction, halt_instrument, {symbol}},
+      {"resume", "End a halt", kAction, resume_instrument, {symbol}},
+      {"set-bands",
+       "Change the price band",
+       kAction,
+       set_bands,
+       {symbol,
+        {"lower_band", Price{}, "Lowest price", kRequired},
+        {"upper_band", Price{}, "Highest price", kRequired}}},
+      {"list", "List instruments", kQuery, list_instruments},
+  };
+}
+
+std::vector<Endpoint> make_day_endpoints() {
+  return {
+      {"end",
+       "Close the market and expire all orders",
+       kAction,
+       end_day,
+       {{"day_number", std::uint32_t{}, "Refuse unless this is the current day"}}},
+      {"start",
+       "Reset filled amounts and open the next day",
+       kAction,
+       start_day,
+       {{"day_number", std::uint32_t{}, "Refuse unless this is the next day"}}},
+      {"show", "Show the day number and market phase", kQuery, show_day},
+  };
+}
+
+Endpoint make_export_endpoint() {
+  return {"export",
+          "Export trade reports in sequence order",
+          kQuery,
+          export_trades,
+          {{"after", Sequence{}, "Only sequences above this one"},
+           {"through", Sequence{}, "Only sequences up to this one"},
+           {"account_id", AccountId{}, "Only this account's reports"},
+           {"format", ChoiceIndex{}, "csv (default) or jsonl", !kRequired, kTradeFormatNames},
+           {"position", std::string{}, "Fail unless the stream contains this Kestrel-Position"},
+           {"follow", false, "Wait for new trades"}}};
+}
+
+Endpoint make_audit_endpoint() {
+  return {"list",
+          "List the newest actions, oldest first",
+          kQuery,
+          list_audit_records,
+          {{"limit", std::uint32_t{}, "Maximum row count (default 100)"},
+           {"account_id", AccountId{}, "Only actions with this account_id"},
+           {"request_id", std::string{}, "Only attempts of this request"}}};
+}
+
+Endpoint make_node_endpoint() {
+  return {"list",
+          "List each node's state",
+          kQuery,
+          list_nodes,
+          {{"metrics", false, "true includes all metrics"}}};
+}
+
+void add_common_parameters(Endpoint& endpoint) {
+  auto& parameters = endpoint.parameters;
+  if (endpoint.kind == kUpload) {
+    parameters.push_back({"file", std::string{}, "CSV file", kRequired});
+  }
+  if (endpoint.kind != kQuery) {
+    parameters.push_back(
+        {"request_id", std::string{}, "Idempotency key: a repeated request applies once"});
+    parameters.push_back({"operator", std::string{}, "Name for the audit record"});
+    parameters.push_back({"reason", std::string{}, "Comment for the audit record"});
+  }
+}
+
+std::vector<EndpointGroup> make_endpoint_groups() {
+  std::vector<EndpointGroup> groups{
+      {"account", "Manage accounts, balances, limits and the kill switch",
+       make_account_endpoints()},
+      {"login", "Manage client credentials", make_login_endpoints()},
+      {"instrument", "Manage instruments", make_instrument_endpoints()},
+      {"day", "End and start trading days", make_day_endpoints()},
+      {"trades", "Export the trade journal", {make_export_endpoint()}},
+      {"audit", "Read the record of administrative actions", {make_audit_endpoint()}},
+      {"node", "Show nodes as an admin node sees them", {make_node_endpoint()}},
+  };
+  for (EndpointGroup& group : groups) {
+    for (Endpoint& endpoint : group.endpoints) {
+      endpoint.group_name = group.name;
+      add_common_parameters(endpoint);
+    }
+  }
+  return groups;
+}
+
+}  // namespace
+
+const std::vector<EndpointGroup>& get_endpoint_groups() {
+  static const std::vector<EndpointGroup> groups = make_endpoint_groups();
+  return groups;
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <variant>
+
+#include "admin/api/arguments.h"
+
+namespace kestrel::admin {
+
+class Call;
+
+/// A part of the trade export.
+struct TradePage {
+  std::string rows;
+  const char* content_type = "";
+  Sequence last_sequence{};  // The page is complete through this sequence.
+  Sequence end_sequence{};   // The stream's newest event, or `through` if that is earlier.
+  std::string position;      // Identifies the stream through `last_sequence`.
+};
+inline constexpr std::uint64_t kPageSequenceCount = 16'384;
+inline constexpr const char* kLastSequenceHeader = "Kestrel-Last-Sequence";
+inline constexpr const char* kEndSequenceHeader = "Kestrel-End-Sequence";
+inline constexpr const char* kPositionHeader = "Kestrel-Position";
+
+inline constexpr std::size_t kMaxUploadBytes = 16 << 20;
+
+enum class EndpointKind : std::uint8_t {
+  kQuery,   // GET, with arguments in the query string.
+  kAction,  // POST, with arguments as a JSON object. Audited.
+  kUpload,  // POST, with arguments in the query string and a file as the body. Audited.
+};
+
+/// One operation: both `kestrel <group> <name>` and /api/v1/<group>/<name>.
+struct Endpoint {
+  using JsonHandler = ApiResult<Json> (*)(Call&);
+  using PageHandler = ApiResult<TradePage> (*)(Call&);
+
+  std::string name;
+  const char* help = "";
+  EndpointKind kind{};
+  std::variant<JsonHandler, PageHandler> handler;
+  std::vector<Parameter> parameters;
+  std::string group_name;
+
+  [[nodiscard]] std::string get_path() const {
+    return fmt::format("/api/v1/{}/{}", group_name, name);
+  }
+  /// A kill switch has its own threads, and waits neither for a disk nor for a slow admin node.
+  [[nodiscard]] bool is_kill_switch() const { return name == "kill"; }
+};
+
+struct EndpointGroup {
+  const char* name = "";
+  const char* help = "";
+  std::vector<Endpoint> endpoints;
+};
+
+[[nodiscard]] const std::vector<EndpointGroup>& get_endpoint_groups();
+
+}  // namespace kestrel::admin

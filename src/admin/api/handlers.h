@@ -1,0 +1,57 @@
+#pragma once
+
+#include "admin/api/endpoints.h"
+
+// endpoints.cpp lists each handler's purpose and parameters.
+
+namespace kestrel::admin {
+
+// account_actions.cpp
+ApiResult<Json> create_account(Call& call);
+ApiResult<Json> import_accounts(Call& call);
+ApiResult<Json> deposit_amount(Call& call);
+ApiResult<Json> withdraw_amount(Call& call);
+ApiResult<Json> set_limits(Call& call);
+ApiResult<Json> restrict_symbol(Call& call);
+ApiResult<Json> unrestrict_symbol(Call& call);
+ApiResult<Json> kill_account(Call& call);
+ApiResult<Json> reinstate_account(Call& call);
+ApiResult<Json> cancel_orders(Call& call);
+
+// account_queries.cpp
+ApiResult<Json> show_account(Call& call);
+ApiResult<Json> show_exposure(Call& call);
+ApiResult<Json> show_balance(Call& call);
+ApiResult<Json> list_account_events(Call& call);
+
+// account_list.cpp
+ApiResult<Json> list_accounts(Call& call);
+ApiResult<Json> list_top_accounts(Call& call);
+
+// login_handlers.cpp
+ApiResult<Json> create_login(Call& call);
+ApiResult<Json> update_login(Call& call);
+ApiResult<Json> reset_password(Call& call);
+ApiResult<Json> bind_accounts(Call& call);
+ApiResult<Json> show_login(Call& call);
+ApiResult<Json> list_logins(Call& call);
+
+// market_handlers.cpp
+ApiResult<Json> add_instrument(Call& call);
+ApiResult<Json> import_instruments(Call& call);
+ApiResult<Json> halt_instrument(Call& call);
+ApiResult<Json> resume_instrument(Call& call);
+ApiResult<Json> set_bands(Call& call);
+ApiResult<Json> list_instruments(Call& call);
+ApiResult<Json> end_day(Call& call);
+ApiResult<Json> start_day(Call& call);
+ApiResult<Json> show_day(Call& call);
+
+// trade_export.cpp
+ApiResult<TradePage> export_trades(Call& call);
+
+// operator_queries.cpp
+ApiResult<Json> list_audit_records(Call& call);
+ApiResult<Json> list_nodes(Call& call);
+
+}  // namespace kestrel::admin

@@ -1,0 +1,111 @@
+#include "admin/audit/outcome_resolver.h"
+
+#include <condition_variable>
+#include <sstream>
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kMaxLookupInterval = 60s;
+/// After this long, an attempt without a second record has lost its process.
+constexpr Duration kMaxAttemptDuration = 2 * AdminNode::kSubmitTimeout;
+constexpr std::size_t kMaxLookupCount = 128;  // At once.
+
+}  // namespace
+
+void OutcomeResolver::start_thread() {
+  thread_ = std::jthread{[this](const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::condition_variable_any condition;
+    std::unique_lock lock{mutex};
+    while (!stop_token.stop_requested()) {
+      read_new_lines(stop_token);
+      resolve_due_attempts();
+      condition.wait_for(lock, stop_token, kPollInterval, [] { return false; });
+    }
+  }};
+}
+
+void OutcomeResolver::read_new_lines(const std::stop_token& stop_token) {
+  for (const auto& [file_name, size] : audit_.get_store().get_file_sizes()) {
+    std::uint64_t& offset = read_sizes_[file_name];
+    while (offset < size && !stop_token.stop_requested()) {
+      const auto lines = audit_.get_store().read_lines(file_name, offset);
+      if (!lines) {
+        break;  // Until AuditMirror has repaired the file.
+      }
+      offset += lines->size();
+      std::istringstream stream{*lines};
+      for (std::string line; std::getline(stream, line);) {
+        read_record(file_name, Json::parse(line));
+      }
+    }
+  }
+}
+
+void OutcomeResolver::read_record(const std::string& file_name, Json record) {
+  const auto identity = find_attempt_identity(record);
+  if (!identity) {
+    return;
+  }
+  const AttemptKey key{identity->request.request_id, identity->attempt_id};
+  if (record["outcome"] != "unknown") {
+    if (open_attempts_.erase(key) == 0) {
+      resolved_keys_.insert(key);
+    }
+  } else if (!resolved_keys_.contains(key)) {
+    const bool has_ended =
+        !record["error"].is_null() || (file_name != audit_.get_store().get_own_file_name() &&
+                                       file_name.find(file_name_part_) != std::string::npos);
+    const MonotonicTime now = read_clocks().monotonic;
+    open_attempts_.insert_or_assign(key, OpenAttempt{std::move(record), *identity, now,
+                                                     has_ended ? now : now + kMaxAttemptDuration});
+  }
+}
+
+void OutcomeResolver::resolve_due_attempts() {
+  const MonotonicTime now = read_clocks().monotonic;
+  std::vector<AttemptKey> keys;
+  std::vector<OutcomeRequest> requests;
+  for (auto& [key, attempt] : open_attempts_) {
+    if (attempt.lookup_time <= now && keys.size() < kMaxLookupCount) {
+      attempt.lookup_time = now + std::min((now - attempt.read_time) / 4, kMaxLookupInterval);
+      keys.push_back(key);
+      requests.push_back(attempt.identity.request);
+    }
+  }
+  if (keys.empty() || !audit_.check_local_disk()) {
+    return;
+  }
+  const auto reader = cluster_.acquire_reader();
+  if (!reader) {
+    return;
+  }
+  const auto outcomes = (*reader)->fetch_outcomes(requests);
+  for (const AttemptKey& key : keys) {
+    // An appended outcome closes its attempt when it is read.
+    if (const auto outcome = outcomes.find(key.first);
+        outcome != outcomes.end() && !append_outcome(open_attempts_.at(key), outcome->second)) {
+      open_attempts_.erase(key);
+    }
+  }
+}
+
+bool OutcomeResolver::append_outcome(const OpenAttempt& attempt, const CompletedRequest& outcome) {
+  const bool is_applied = outcome.status == RequestStatus::kOk;
+  const bool is_own = is_applied && outcome.refused_index == attempt.identity.attempt_id;
+  if (!is_own && outcome.request_hash != attempt.identity.request_hash) {
+    return false;
+  }
+  Json record = attempt.record;
+  if (is_applied) {
+    add_outcome(record, Json{{"duplicate", !is_own}, {"sequence", outcome.sequence}});
+  } else {
+    add_outcome(record, make_api_error(kInvalidArgument, "{}", describe_status(outcome.status)));
+  }
+  audit_.append_record(audit_.get_store().allocate_number(), std::move(record));
+  return true;
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,98 @@
+#include "admin/client/api_client.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <regex>
+
+#include "admin/client/progress_reporter.h"
+
+namespace kestrel::admin {
+namespace {
+
+/// A node can be healthy by its own account and yet unable to complete a kill switch.
+constexpr Duration kKillSwitchHedgeDelay = 400ms;
+
+HttpRequest make_request(const Endpoint& endpoint, const Json& values, const std::string& upload) {
+  if (endpoint.kind == EndpointKind::kAction) {
+    return {"POST", endpoint.get_path(), format_json(values)};
+  }
+  QueryParameters parameters;
+  for (const auto& [name, value] : values.items()) {
+    parameters.emplace(name, value.is_string() ? value.get<std::string>() : value.dump());
+  }
+  return {endpoint.kind == EndpointKind::kUpload ? "POST" : "GET",
+          format_target(endpoint.get_path(), parameters), upload, "text/csv"};
+}
+
+/// A refusal without a code, such as that of the token, comes from one node's HTTP server or from a
+/// proxy. It is not the outcome of the request id.
+bool is_local_refusal(const HttpResponse& response) {
+  return response.status != 200 && !Json::parse(response.body, nullptr, false).contains("code");
+}
+
+Result<> add_config_defaults(ClientOptions& options) {
+  const auto deployment = load_deployment(options.config_path);
+  KESTREL_RETURN_IF_ERROR(deployment);
+  if (options.token.empty()) {
+    options.token = deployment->admin_token;
+  }
+  if (!options.urls.empty()) {
+    return {};
+  }
+  for (const NodeConfig& node : deployment->nodes) {
+    if (node.id.role == Role::kAdmin) {
+      options.urls.push_back(format_node_url(*deployment, node));
+    }
+  }
+  return options.urls.empty() ? make_error("{} has no admin node", deployment->config_path.native())
+                              : Result<>{};
+}
+
+}  // namespace
+
+Result<ApiClient> ApiClient::create(ClientOptions options) {
+  if (!options.config_path.empty()) {
+    KESTREL_RETURN_IF_ERROR(add_config_defaults(options));
+  }
+  if (options.urls.empty() || options.token.empty()) {
+    return make_error("pass --config, or pass --url and set KESTREL_ADMIN_TOKEN");
+  }
+  const std::regex url_pattern{R"((https?://[\w.-]+(:\d{1,5})?)/?)"};
+  for (std::string& url : options.urls) {
+    std::smatch match;
+    if (!std::regex_match(url, match, url_pattern)) {
+      return make_error("URL \"{}\" is not of the form http://HOST:PORT", url);
+    }
+    url = match.str(1);
+  }
+  return ApiClient{std::move(options)};
+}
+
+Result<HttpResponse> ApiClient::call_endpoint(const Endpoint& endpoint, const Json& values,
+                                              const std::string& upload) {
+  return send_request(make_request(endpoint, values, upload),
+                      endpoint.is_kill_switch() ? kKillSwitchHedgeDelay : Duration::max());
+}
+
+Result<std::string> ApiClient::find_console_url() {
+  KESTREL_RETURN_IF_ERROR(send_request({"HEAD", "/"}, Duration::max()));
+  std::string suffix = format_target("/", {{"token", options_.token}});
+  std::ranges::replace(suffix, '?', '#');
+  return options_.urls[std::atomic_ref{url_index_}] + suffix;
+}
+
+Result<HttpResponse> ApiClient::send_request(const HttpRequest& request, Duration hedge_delay) {
+  ProgressReporter progress;
+  const std::chrono::duration<double> timeout{options_.timeout_seconds};
+  const FailoverPolicy policy{std::chrono::duration_cast<Duration>(timeout), hedge_delay,
+                              [&](const std::string& text) { progress.report_progress(text); },
+                              request.method == "POST" ? is_local_refusal : nullptr};
+  auto result = send_with_failover(options_.urls, std::atomic_ref{url_index_}, request,
+                                   options_.token, policy);
+  KESTREL_RETURN_IF_ERROR(result);
+  std::atomic_ref{url_index_}.store(result->url_index);
+  return std::move(result->response);
+}
+
+}  // namespace kestrel::admin

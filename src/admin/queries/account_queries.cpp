@@ -1,0 +1,152 @@
+#include "admin/api/call.h"
+#include "admin/api/handlers.h"
+#include "admin/queries/account_history.h"
+#include "admin/queries/account_usage.h"
+#include "core/decimal.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr std::uint32_t kDefaultEventCount = 20;
+constexpr std::uint32_t kMaxEventCount = 10'000;
+
+Json describe_view(const GatewayView& view) {
+  const AccountExposure& exposure = view.exposure;
+  return {{"gateway", describe_gateway(view.gateway_id)},
+          {"state", view.header.has_stream_gap ? "stream_gap" : "active"},
+          {"balance", format_money(exposure.balance)},
+          {"reserved", format_money(exposure.reserved)},
+          {"filled", format_money(exposure.filled)},
+          {"available", format_money(exposure.balance - exposure.reserved - exposure.filled)},
+          {"open_order_count", exposure.open_order_count},
+          {"epoch", exposure.epoch},
+          {"sequence", view.header.sequence}};
+}
+
+/// Also copies the view into `usage`.
+Json fetch_owner_view(ClusterReader& reader, AccountUsage& usage) {
+  const AccountLedger& ledger = *usage.ledger;
+  GatewayViews result;
+  if (ledger.owner != kNoGateway) {
+    result = reader.fetch_views({{ledger.owner, {ledger.account_id}}}, ledger.last_sequence);
+  }
+  if (!result.views.empty()) {
+    usage.copy_view(result.views.front());
+    return describe_view(result.views.front());
+  }
+  return {{"gateway", describe_gateway(ledger.owner)},
+          {"state", result.unresponsive_gateways.empty() ? "inactive" : "unresponsive"}};
+}
+
+/// Gives events of all types the same three fields.
+Json describe_history_row(const StreamEvent& event, const ReferenceData& data) {
+  const Json fields = describe_event(event);
+  Json details = Json::object();
+  for (const auto& [key, value] : fields.items()) {
+    if (key == "instrument_id") {
+      details["symbol"] = trim_text(data.find_instrument(value.get<InstrumentId>())->symbol);
+    } else if (key != "type" && key != "account_id" && !key.ends_with("sequence")) {
+      details[key] = value;
+    }
+  }
+  return {{"sequence", event.sequence}, {"type", fields["type"]}, {"details", std::move(details)}};
+}
+
+}  // namespace
+
+ApiResult<Json> show_account(Call& call) {
+  const auto snapshot = call.fetch_ledger();
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  const AccountLedger& ledger = snapshot->ledger;
+  Json symbols = Json::array();
+  const auto add_symbols = [&](const ReferenceData& data) {
+    for (const auto id : std::span{ledger.restricted_instruments}.first(ledger.restricted_count)) {
+      symbols.push_back(trim_text(data.find_instrument(id)->symbol));
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
+      call.get_reader(), ledger.last_sequence, add_symbols));
+  AccountUsage usage{ledger};
+  Json owner = fetch_owner_view(call.get_reader(), usage);
+  add_engine_totals(call, {&usage, 1});
+  const auto& [ledger_pointer, balance, filled, view_sequence, reserved, open_order_count] = usage;
+  return Json{{"account_id", ledger.account_id},
+              {"sequence", std::max(view_sequence, snapshot->sequence)},
+              {"balance", format_money(balance)},
+              {"filled", format_money(filled)},
+              {"reserved", reserved ? Json(format_money(*reserved)) : Json()},
+              {"available", reserved ? Json(format_money(balance - filled - *reserved)) : Json()},
+              {"open_order_count", open_order_count ? Json(*open_order_count) : Json()},
+              {"killed", ledger.is_kill_confirmed()},
+              {"kill_pending", bool{ledger.is_kill_pending}},
+              {"epoch", ledger.epoch},
+              {"restricted_symbols", std::move(symbols)},
+              {"limits", describe_limits(ledger.limits)},
+              {"owner", std::move(owner)}};
+}
+
+ApiResult<Json> show_exposure(Call& call) {
+  const auto gateway_name = call.find_value<std::string>("gateway");
+  const auto deployment = call.get_cluster().load_current_deployment();
+  std::map<GatewayId, AccountIds> account_ids;
+  for (const NodeConfig& node : deployment->nodes) {
+    if (node.id.role == Role::kGateway &&
+        (!gateway_name || gateway_name == format_node_name(node.id))) {
+      account_ids[GatewayId{node.id.index}] = {call.get_account_id()};
+    }
+  }
+  if (account_ids.empty()) {
+    return make_api_error(kInvalidArgument, "gateway: the cluster has no gateway \"{}\"",
+                          gateway_name.value_or(""));
+  }
+  const auto sequence = call.begin_read();
+  KESTREL_RETURN_IF_ERROR(sequence);
+  const auto [views, unresponsive_gateways] = call.get_reader().fetch_views(account_ids, *sequence);
+  Json result{{"account_id", call.get_account_id()},
+              {"unresponsive_gateways", Json::array()},
+              {"views", Json::array()}};
+  std::ranges::transform(unresponsive_gateways, std::back_inserter(result["unresponsive_gateways"]),
+                         describe_gateway);
+  std::ranges::transform(views, std::back_inserter(result["views"]), describe_view);
+  return result;
+}
+
+ApiResult<Json> show_balance(Call& call) {
+  const auto snapshot = call.fetch_ledger();
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  const AccountLedger& ledger = snapshot->ledger;
+  const Genesis& genesis = call.get_cluster().get_genesis();
+  const Sequence sequence = call.find_value<Sequence>("sequence").value_or(snapshot->sequence);
+  const auto amounts = fetch_past_amounts(call.get_reader(), genesis, *snapshot, sequence);
+  KESTREL_RETURN_IF_ERROR(amounts);
+  return Json{{"account_id", ledger.account_id},
+              {"sequence", sequence},
+              {"balance", format_money(amounts->balance)},
+              {"filled", format_money(amounts->filled)}};
+}
+
+ApiResult<Json> list_account_events(Call& call) {
+  const auto limit = call.find_value<std::uint32_t>("limit").value_or(kDefaultEventCount);
+  if (limit == 0 || limit > kMaxEventCount) {
+    return make_api_error(kInvalidArgument, "limit: {} is not from 1 to {}", limit, kMaxEventCount);
+  }
+  const auto snapshot = call.fetch_ledger();
+  KESTREL_RETURN_IF_ERROR(snapshot);
+  const Sequence last_sequence = snapshot->ledger.last_sequence;
+  const auto history = fetch_account_history(call.get_reader(), call.get_cluster().get_genesis(),
+                                             snapshot->ledger, limit);
+  KESTREL_RETURN_IF_ERROR(history);
+  Json rows = Json::array();
+  const auto add_rows = [&](const ReferenceData& data) {
+    for (const StreamEvent& event : history->events) {
+      rows.push_back(describe_history_row(event, data));
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(
+      call.get_cluster().visit_reference_data(call.get_reader(), last_sequence, add_rows));
+  return Json{{"account_id", call.get_account_id()},
+              {"trimmed", history->is_trimmed},
+              {"events", std::move(rows)}};
+}
+
+}  // namespace kestrel::admin

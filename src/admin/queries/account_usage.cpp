@@ -1,0 +1,93 @@
+#include "admin/queries/account_usage.h"
+
+#include <vector>
+
+namespace kestrel::admin {
+
+void AccountUsage::copy_view(const GatewayView& view) {
+  if (view.header.has_stream_gap) {
+    return;
+  }
+  const AccountExposure& exposure = view.exposure;
+  view_sequence = view.header.sequence;
+  balance = exposure.balance;
+  filled = exposure.filled;
+  reserved = exposure.reserved;
+  open_order_count = exposure.open_order_count;
+}
+
+namespace {
+
+std::optional<std::map<AccountId, EngineTotals>> fetch_totals(Call& call,
+                                                              std::span<const AccountId> ids) {
+  return call.get_reader().fetch_engine_totals(
+      ids, call.get_cluster().get_initial_deployment().cluster.engine_count);
+}
+
+// As at a gateway, a trade that the ledger lacks still counts as reserved.
+void add_total(AccountUsage& account, const AccountLedger& ledger, const EngineTotals& total) {
+  account.reserved = total.net_reserved - ledger.consumed;
+  account.open_order_count = total.open_order_count;
+}
+
+bool is_within_balance(const AccountUsage& account) {
+  return *account.reserved >= Money{} && account.filled + *account.reserved <= account.balance;
+}
+
+/// The engines' totals are newer than the ledger, so they can include orders that only a later
+/// deposit, day or trade made possible. Reads both again until they belong together.
+void confirm_total(Call& call, AccountUsage& account) {
+  constexpr int kMaxReadCount = 3;
+  AccountLedger ledger = *account.ledger;
+  const AccountId account_id = ledger.account_id;
+  for (int count = 0; count < kMaxReadCount; ++count) {
+    const auto later = call.begin_read().and_then(
+        [&](Sequence sequence) { return call.get_reader().fetch_ledger(account_id, sequence); });
+    if (!later) {
+      break;
+    }
+    if (later->ledger.last_sequence == ledger.last_sequence ||
+        (later->ledger.balance == ledger.balance && later->ledger.filled >= ledger.filled &&
+         is_within_balance(account))) {
+      return;
+    }
+    const auto totals = fetch_totals(call, {&account_id, 1});
+    if (!totals) {
+      break;
+    }
+    ledger = later->ledger;
+    account.balance = ledger.balance;
+    account.filled = ledger.filled;
+    account.view_sequence = later->sequence;
+    add_total(account, ledger, totals->at(account_id));
+  }
+  account.reserved.reset();
+  account.open_order_count.reset();
+}
+
+}  // namespace
+
+void add_engine_totals(Call& call, std::span<AccountUsage> accounts) {
+  const Epoch initial_epoch = make_ledger({}, call.get_cluster().get_genesis().generation).epoch;
+  std::vector<AccountId> account_ids;
+  for (AccountUsage& account : accounts) {
+    if (account.ledger->epoch == initial_epoch) {  // No gateway has ever owned it.
+      account.reserved = Money{};
+      account.open_order_count = 0;
+    } else if (!account.reserved) {
+      account_ids.push_back(account.ledger->account_id);
+    }
+  }
+  const auto totals = fetch_totals(call, account_ids);
+  for (AccountUsage& account : accounts) {
+    if (totals && !account.reserved) {
+      add_total(account, *account.ledger, totals->at(account.ledger->account_id));
+      // A list can have a million rows, so it confirms only those that are impossible.
+      if (accounts.size() == 1 || !is_within_balance(account)) {
+        confirm_total(call, account);
+      }
+    }
+  }
+}
+
+}  // namespace kestrel::admin

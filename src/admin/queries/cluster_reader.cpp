@@ -1,0 +1,409 @@
+#include "admin/queries/cluster_reader.h"
+
+#include "stream/client/range_fetcher.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kProgressTimeout = 3s;
+constexpr Duration kExposureTimeout = 1s;
+constexpr Duration kRetryInterval = 5ms;
+constexpr Duration kCancellationCheckInterval = 20ms;
+/// The leader can trail a backup briefly, so only a lasting denial proves a mismatch.
+constexpr Duration kMismatchTimeout = 500ms;
+constexpr const char* kSequencerName = "sequencer replica";
+constexpr const char* kAccountServiceName = "account service";
+
+/// Calls `send_request` at once, and then once every kRetryInterval.
+auto make_retrying_poll(auto send_request) {
+  return [send_request, send_time = MonotonicTime::min()](MonotonicTime now) mutable {
+    if (now >= send_time) {
+      send_time = now + kRetryInterval;
+      send_request(now);
+    }
+  };
+}
+
+struct ExposureQuery {
+  std::span<const AccountId> account_ids;  // Not answered yet.
+  std::uint64_t tag = 0;
+  MonotonicTime deadline;
+  MonotonicTime send_time;
+  std::optional<NodeId> responder;  // Of the previous page; it gets the first attempt alone.
+
+  [[nodiscard]] std::span<const AccountId> get_page() const {
+    return account_ids.first(std::min(account_ids.size(), kMaxExposureCount));
+  }
+  [[nodiscard]] bool is_active(MonotonicTime now) const {
+    return !account_ids.empty() && now < deadline;
+  }
+
+  void send_request(Transport& transport, NodeId peer, MonotonicTime now) {
+    send_time = now + kRetryInterval;
+    const std::optional<NodeId> only_destination = std::exchange(responder, std::nullopt);
+    const std::uint8_t replica_count = is_replicated(peer.role) ? kReplicaCount : 1;
+    for (std::uint8_t index = 0; index < replica_count; ++index) {
+      if (const NodeId node = get_replica(peer, index); only_destination.value_or(node) == node) {
+        transport.send(node, MessageKind::kExposureRequest, to_bytes(ExposureRequest{tag}),
+                       std::as_bytes(get_page()));
+      }
+    }
+  }
+};
+
+}  // namespace
+
+ClusterReader::ClusterReader(const ClusterConfig& config, const Genesis& genesis,
+                             std::unique_ptr<ToolEndpoint> endpoint)
+    : endpoint_{std::move(endpoint)},
+      context_{endpoint_->get_node_id(), 1, config, genesis, *endpoint_, metrics_},
+      selector_{context_.node_id},
+      // Two tools can draw the same node id, and then receive each other's replies.
+      last_tag_(read_clocks().wall.time_since_epoch().count()) {}
+
+ApiResult<Sequence> ClusterReader::fetch_last_sequence() {
+  const MonotonicTime start_time = read_clocks().monotonic;
+  Sequence last_sequence{};
+  const auto poll = make_retrying_poll([&](MonotonicTime now) {
+    send_to_sequencers(MessageKind::kBarrierRequest,
+                       to_bytes(BarrierRequest{now, context_.node_id}));
+  });
+  const auto on_reply = [&](Datagram datagram, MonotonicTime) {
+    const auto reply = consume_value<BarrierReply>(datagram.payload);
+    if (reply && reply->request_time >= start_time) {
+      last_sequence = reply->last_sequence;
+      progress_ = Progress::kComplete;
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(
+      run_exchange("sequencer leader", poll, MessageKind::kBarrierReply, on_reply));
+  return last_sequence;
+}
+
+ApiResult<StreamPosition> ClusterReader::confirm_position(StreamPosition earlier_position,
+                                                          Sequence sequence) {
+  const MonotonicTime start_time = read_clocks().monotonic;
+  std::optional<StreamPosition> position;
+  const auto poll = make_retrying_poll([&](MonotonicTime now) {
+    send_to_sequencers(MessageKind::kStatusRequest,
+                       to_bytes(StatusRequest{now, earlier_position, sequence}));
+  });
+  const auto on_reply = [&](Datagram datagram, MonotonicTime) {
+    const auto reply = consume_value<StatusReply>(datagram.payload);
+    if (!reply || reply->request_time < start_time ||
+        (!reply->is_leader && !reply->is_current_backup)) {
+      return;
+    }
+    const bool is_contained = reply->check == PositionCheck::kContained;
+    if (is_contained && reply->position.sequence == sequence) {
+      position = reply->position;
+    }
+    if (position || (!is_contained && reply->is_leader &&
+                     reply->request_time >= start_time + kMismatchTimeout)) {
+      progress_ = Progress::kComplete;
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(run_exchange(kSequencerName, poll, MessageKind::kStatusReply, on_reply));
+  if (!position) {
+    return make_api_error(
+        kHistoryMismatch,
+        "position: the stream does not contain the event {} that was read earlier; "
+        "the cluster was restored from a backup, or is another cluster",
+        earlier_position.sequence);
+  }
+  return *position;
+}
+
+ApiResult<ReferenceSnapshot> ClusterReader::fetch_reference_events(Sequence after,
+                                                                   Sequence min_sequence) {
+  ReferenceLoader loader{context_, selector_};
+  loader.start_load(after, min_sequence);
+  std::optional<ReferenceSnapshot> snapshot;
+  const auto poll = [&](MonotonicTime now) { loader.on_poll(now); };
+  const auto on_reply = [&](const Datagram& datagram, MonotonicTime now) {
+    snapshot = loader.on_reply(datagram, now);
+    progress_ = snapshot ? Progress::kComplete : Progress::kPartial;
+  };
+  KESTREL_RETURN_IF_ERROR(
+      run_exchange(kSequencerName, poll, MessageKind::kReferenceReply, on_reply));
+  return std::move(*snapshot);
+}
+
+ApiResult<LedgerSnapshot> ClusterReader::fetch_ledger(AccountId account_id, Sequence min_sequence) {
+  std::size_t service_index = service_index_;
+  LedgerSnapshot snapshot;
+  const auto poll = make_retrying_poll([&](MonotonicTime now) {
+    endpoint_->send(
+        make_account_service_node(service_index++ % context_.config.account_service_count),
+        MessageKind::kSnapshotRequest, to_bytes(SnapshotRequest{now}), to_bytes(account_id));
+  });
+  const auto on_reply = [&](Datagram datagram, MonotonicTime) {
+    const auto header = consume_value<SnapshotReply>(datagram.payload);
+    const auto ledger = consume_value<AccountLedger>(datagram.payload);
+    if (header && ledger && ledger->account_id == account_id && header->sequence >= min_sequence) {
+      snapshot = {header->sequence, *ledger};
+      service_index_ = datagram.source.index;
+      progress_ = Progress::kComplete;
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(
+      run_exchange(kAccountServiceName, poll, MessageKind::kSnapshotReply, on_reply));
+  if (snapshot.ledger.epoch == Epoch{}) {
+    return make_api_error(kUnknownAccount, "account {} does not exist", account_id);
+  }
+  return snapshot;
+}
+
+ApiResult<LedgerCopy> ClusterReader::fetch_all_ledgers(Sequence min_sequence) {
+  LedgerTransfer transfer{context_, min_sequence};
+  std::optional<LedgerCopy> copy;
+  const auto poll = [&](MonotonicTime now) { transfer.on_poll(now); };
+  const auto on_reply = [&](const Datagram& datagram, MonotonicTime now) {
+    Bytes payload = datagram.payload;
+    const auto header = consume_value<SnapshotReply>(payload);
+    if (header && header->sequence >= min_sequence) {
+      copy = transfer.on_reply(datagram, now);
+      progress_ = copy ? Progress::kComplete : Progress::kPartial;
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(
+      run_exchange(kAccountServiceName, poll, MessageKind::kSnapshotReply, on_reply));
+  return std::move(*copy);
+}
+
+GatewayViews ClusterReader::fetch_views(
+    const std::map<GatewayId, std::vector<AccountId>>& account_ids, Sequence min_sequence) {
+  std::map<NodeId, std::span<const AccountId>> ids_by_node;
+  for (const auto& [gateway_id, ids] : account_ids) {
+    ids_by_node.emplace(make_gateway_node(gateway_id), ids);
+  }
+  GatewayViews result;
+  const auto add_views = [&](NodeId gateway, const ExposureReply& header, Bytes rows) {
+    if (header.sequence < min_sequence && !header.has_stream_gap) {
+      return false;
+    }
+    while (const auto exposure = consume_value<AccountExposure>(rows)) {
+      result.views.push_back({GatewayId{gateway.index}, header, *exposure});
+    }
+    return true;
+  };
+  for (const NodeId gateway : fetch_exposure_pages(ids_by_node, add_views)) {
+    result.unresponsive_gateways.push_back(GatewayId{gateway.index});
+  }
+  return result;
+}
+
+std::optional<std::map<AccountId, EngineTotals>> ClusterReader::fetch_engine_totals(
+    std::span<const AccountId> account_ids, std::size_t engine_count) {
+  std::map<NodeId, std::span<const AccountId>> ids_by_node;
+  for (std::size_t index = 0; index < engine_count; ++index) {
+    ids_by_node.emplace(make_engine_node(static_cast<EngineId>(index)), account_ids);
+  }
+  std::map<AccountId, EngineTotals> totals;
+  std::map<NodeId, ReadIndex> read_indexes;
+  const auto add_rows = [&](NodeId replica, const ExposureReply& header, Bytes rows) {
+    ReadIndex& read_index = read_indexes[get_replica(replica, 0)];
+    read_index.add_progress(header.leader);
+    if (!read_index.is_reached(header.applied_index)) {
+      return false;
+    }
+    while (const auto row = consume_value<EngineExposure>(rows)) {
+      EngineTotals& total = totals[row->account_id];
+      total.net_reserved += row->net_reserved;
+      total.open_order_count += row->open_order_count;
+    }
+    return true;
+  };
+  if (!fetch_exposure_pages(ids_by_node, add_rows).empty()) {
+    return std::nullopt;
+  }
+  return totals;
+}
+
+std::vector<NodeId> ClusterReader::fetch_exposure_pages(
+    const std::map<NodeId, std::span<const AccountId>>& account_ids,
+    const ExposurePageHandler& on_page) {
+  std::map<NodeId, ExposureQuery> queries;
+  for (const auto& [peer, ids] : account_ids) {
+    queries[peer] = {ids, ++last_tag_, read_clocks().monotonic + kExposureTimeout};
+  }
+  const auto poll = [&](MonotonicTime now) {
+    bool is_active = false;
+    for (auto& [peer, query] : queries) {
+      is_active = is_active || query.is_active(now);
+      if (query.is_active(now) && now >= query.send_time) {
+        query.send_request(*endpoint_, peer, now);
+      }
+    }
+    progress_ = is_active ? Progress::kPartial : Progress::kComplete;
+  };
+  const auto on_reply = [&](Datagram datagram, MonotonicTime now) {
+    const auto header = consume_value<ExposureReply>(datagram.payload);
+    ExposureQuery& query = queries[get_replica(datagram.source, 0)];
+    if (header && header->tag == query.tag && on_page(datagram.source, *header, datagram.payload)) {
+      query = {query.account_ids.subspan(query.get_page().size()),
+               ++last_tag_,
+               now + kExposureTimeout,
+               {},
+               datagram.source};
+    }
+  };
+  // It cannot fail: each query has its own deadline.
+  std::ignore = run_exchange("node", poll, MessageKind::kExposureReply, on_reply);
+  std::vector<NodeId> unresponsive_peers;
+  for (const auto& [peer, query] : queries) {
+    if (!query.account_ids.empty()) {
+      unresponsive_peers.push_back(peer);
+    }
+  }
+  return unresponsive_peers;
+}
+
+ApiResult<> ClusterReader::visit_range(SequenceRange range,
+                                       const std::function<void(EventSpan)>& visit_events) {
+  RangeFetcher fetcher{context_, range.after, [&](EventSpan events, Sequence) {
+                         visit_events(events);
+                         progress_ = Progress::kPartial;
+                       }};
+  fetcher.get_selector() = selector_;
+  fetcher.extend_range(range.last);
+  const auto poll = [&](MonotonicTime now) {
+    fetcher.on_poll(now);
+    if (!fetcher.has_gap() || fetcher.is_gap_final()) {
+      progress_ = Progress::kComplete;
+    }
+  };
+  const auto on_reply = [&](const Datagram& datagram, MonotonicTime now) {
+    // A late reply to an earlier call must not extend the range.
+    Bytes payload = datagram.payload;
+    const auto header = consume_value<RangeHeader>(payload);
+    if (header && (header->status != RangeStatus::kOk || header->range.last <= range.last)) {
+      fetcher.on_datagram(datagram, now);
+    }
+  };
+  KESTREL_RETURN_IF_ERROR(
+      run_exchange(kSequencerName, poll, MessageKind::kRetransmitReply, on_reply));
+  selector_ = fetcher.get_selector();
+  if (const auto lost_range = fetcher.find_lost_range(); lost_range && fetcher.has_gap()) {
+    return make_api_error(kNotRetained,
+                          "every replica's trade journal has lost the sequences {} to {}",
+                          lost_range->after + 1, lost_range->last);
+  }
+  if (fetcher.has_gap()) {
+    // The range of a generation's last file ends with void sequences.
+    const Sequence trimmed = fetcher.get_trimmed_sequence();
+    const auto& last_sequences = context_.genesis.previous_last_sequences;
+    const auto last = std::ranges::find(last_sequences, get_generation(trimmed), get_generation);
+    return make_api_error(kNotRetained, "the trade journal no longer has the sequences through {}",
+                          last == last_sequences.end() ? trimmed : std::min(trimmed, *last));
+  }
+  return {};
+}
+
+ApiResult<> ClusterReader::walk_chain(AccountId account_id, SequenceRange range,
+                                      const ChainWalker::EventVisitor& visit_event) {
+  const EventRing retention{1};
+  ChainWalker walker{context_, retention, selector_};
+  bool has_all_events = false;
+  const auto on_event = [&](const StreamEvent& event) {
+    progress_ = Progress::kPartial;
+    return visit_event(event);
+  };
+  walker.start_walk(account_id, range, on_event, [&](bool is_complete) {
+    has_all_events = is_complete;
+    progress_ = Progress::kComplete;
+  });
+  const auto poll = [&](MonotonicTime now) { walker.on_poll(now); };
+  const auto on_reply = [&](const Datagram& datagram, MonotonicTime now) {
+    walker.on_reply(datagram, now);
+  };
+  KESTREL_RETURN_IF_ERROR(run_exchange(kSequencerName, poll, MessageKind::kHistoryReply, on_reply));
+  if (!has_all_events) {
+    return make_api_error(kNotRetained,
+                          "the trade journal no longer has the required events of account {}",
+                          account_id);
+  }
+  return {};
+}
+
+ApiResult<AccountPage> ClusterReader::fetch_account_page(const AccountRequest& request) {
+  auto page = try_fetch_account_page(request);
+  if (page && page->is_trimmed) {
+    return make_api_error(kNotRetained,
+                          "the trade journal no longer has the required events of account {}",
+                          request.account_id);
+  }
+  return page;
+}
+
+ApiResult<AccountPage> ClusterReader::try_fetch_account_page(const AccountRequest& request) {
+  AccountFetcher fetcher{context_, selector_};
+  AccountPage page;
+  fetcher.start_query(request, [&](const AccountPage& result) {
+    page = result;
+    progress_ = Progress::kComplete;
+  });
+  const auto poll = [&](MonotonicTime now) { fetcher.on_poll(now); };
+  const auto on_reply = [&](const Datagram& datagram, MonotonicTime now) {
+    fetcher.on_reply(datagram, now);
+  };
+  KESTREL_RETURN_IF_ERROR(run_exchange(kSequencerName, poll, MessageKind::kAccountReply, on_reply));
+  return page;
+}
+
+std::map<RequestId, CompletedRequest> ClusterReader::fetch_outcomes(
+    std::span<const OutcomeRequest> requests) {
+  constexpr Duration kOutcomeTimeout = 100ms;
+  for (const OutcomeRequest& request : requests) {
+    send_to_sequencers(MessageKind::kOutcomeRequest, to_bytes(request));
+  }
+  std::map<RequestId, CompletedRequest> outcomes;
+  const auto poll = [&, deadline = read_clocks().monotonic + kOutcomeTimeout](MonotonicTime now) {
+    progress_ = now < deadline ? Progress::kPartial : Progress::kComplete;
+  };
+  const auto on_reply = [&](Datagram datagram, MonotonicTime) {
+    if (const auto outcome = consume_value<CompletedRequest>(datagram.payload)) {
+      outcomes.emplace(outcome->request_id, *outcome);
+    }
+  };
+  // It cannot fail: `poll` has its own deadline.
+  std::ignore = run_exchange(kSequencerName, poll, MessageKind::kOutcomeReply, on_reply);
+  return outcomes;
+}
+
+void ClusterReader::send_to_sequencers(MessageKind kind, Bytes request) {
+  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+    endpoint_->send(make_sequencer_node(index), kind, request, {});
+  }
+}
+
+ApiResult<> ClusterReader::run_exchange(
+    const char* source_name, const std::function<void(MonotonicTime)>& poll, MessageKind reply_kind,
+    const std::function<void(const Datagram&, MonotonicTime)>& on_datagram) {
+  progress_ = Progress::kPartial;
+  MonotonicTime deadline;
+  while (progress_ != Progress::kComplete) {
+    const MonotonicTime now = read_clocks().monotonic;
+    if (std::exchange(progress_, Progress::kNone) == Progress::kPartial) {
+      deadline = now + kProgressTimeout;
+    } else if (now >= deadline) {
+      return make_api_error(kUnavailable, "no {} supplied current data within {} s", source_name,
+                            kProgressTimeout / 1s);
+    }
+    if (is_cancelled_ && now >= cancellation_check_time_) {
+      cancellation_check_time_ = now + kCancellationCheckInterval;
+      if (is_cancelled_()) {
+        return make_api_error(kUnavailable, "the client has closed its connection");
+      }
+    }
+    poll(now);
+    endpoint_->receive(progress_ == Progress::kComplete ? 0ms : 1ms, [&](const Datagram& datagram) {
+      if (datagram.kind == reply_kind && progress_ != Progress::kComplete) {
+        on_datagram(datagram, read_clocks().monotonic);
+      }
+    });
+  }
+  return {};
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,86 @@
+#include <future>
+
+#include "admin/actions/request_id.h"
+#include "admin/api/call.h"
+#include "admin/api/handlers.h"
+#include "admin/audit/audit_mirror.h"
+#include "io/http_client.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr std::uint32_t kDefaultRecordCount = 100;
+constexpr std::uint32_t kMaxRecordCount = 100'000;
+constexpr Duration kStatusTimeout = 500ms;
+
+Json fetch_node_row(const Deployment& deployment, const NodeConfig& node, bool has_metrics) {
+  const auto body = fetch_status_text(format_node_url(deployment, node), kStatusTimeout);
+  const Json status = Json::parse(body.value_or(""), nullptr, false);
+  Json row{{"name", format_node_name(node.id)},
+           {"role", get_role_name(node.id.role)},
+           {"url", format_node_url(deployment, node)},
+           {"state", "unreachable"},
+           {"healthy", false}};
+  if (status.is_object() && status.value("name", Json()) == row["name"]) {
+    for (const auto& [key, value] : status.items()) {
+      if (has_metrics || row.contains(key)) {
+        row[key] = value;
+      }
+    }
+  }
+  return row;
+}
+
+}  // namespace
+
+ApiResult<Json> list_audit_records(Call& call) {
+  const auto limit = call.find_value<std::uint32_t>("limit").value_or(kDefaultRecordCount);
+  if (limit > kMaxRecordCount) {
+    return make_api_error(kInvalidArgument, "limit: {} is above {}; read the audit files instead",
+                          limit, kMaxRecordCount);
+  }
+  Json filter = Json::object();
+  if (const auto request_id = call.find_value<std::string>("request_id")) {
+    filter["request_key"] = format_request_key(make_request_key(*request_id).id);
+  }
+  if (const auto account_id = call.find_value<AccountId>("account_id")) {
+    filter["account_id"] = *account_id;
+  }
+  const std::vector<std::string> unreachable_names = call.get_audit().copy_from_peers();
+  call.get_audit().copy_from_sequencers();
+  // The extra record shows whether the limit omits any.
+  auto records = call.get_audit().get_store().read_records(filter, limit + 1);
+  if (!records) {
+    call.get_audit().repair_files();
+    records = call.get_audit().get_store().read_records(filter, limit + 1);
+  }
+  if (!records) {
+    return make_api_error(kUnavailable, "{}", records.error().message);
+  }
+  const bool is_truncated = records->size() > limit;
+  Json result{{"records", std::move(*records)}, {"unreachable_nodes", unreachable_names}};
+  if (is_truncated) {
+    result["records"].erase(0);
+    result["truncated"] = true;
+  }
+  return result;
+}
+
+ApiResult<Json> list_nodes(Call& call) {
+  const bool has_metrics = call.find_value<bool>("metrics").value_or(false);
+  const auto deployment = call.get_cluster().load_current_deployment();
+  // In parallel, so that any number of unresponsive nodes costs one timeout.
+  std::vector<std::future<Json>> rows;
+  rows.reserve(deployment->nodes.size());
+  for (const NodeConfig& node : deployment->nodes) {
+    rows.push_back(std::async(std::launch::async, fetch_node_row, std::cref(*deployment),
+                              std::cref(node), has_metrics));
+  }
+  Json nodes = Json::array();
+  for (std::future<Json>& row : rows) {
+    nodes.push_back(row.get());
+  }
+  return Json{{"nodes", std::move(nodes)}};
+}
+
+}  // namespace kestrel::admin

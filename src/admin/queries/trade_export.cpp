@@ -1,0 +1,138 @@
+#include "admin/api/call.h"
+#include "admin/api/handlers.h"
+#include "admin/queries/account_history.h"
+#include "admin/queries/trade_formatter.h"
+#include "core/decimal.h"
+#include "stream/client/range_fetcher.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kFollowTimeout = 1s;
+constexpr std::size_t kMaxAccountQueryCount = 64;  // For one page.
+
+/// With `follow`, defers the call for up to kFollowTimeout until there is an event above `after`.
+ApiResult<Sequence> wait_for_events(Call& call, Sequence after) {
+  const bool should_wait =
+      call.find_value<bool>("follow").value_or(false) && call.get_age() < kFollowTimeout;
+  StreamEndCache& cache = call.get_cluster().get_stream_end_cache();
+  if (should_wait && !cache.should_poll(after, read_clocks().monotonic)) {
+    return Call::retry_later();
+  }
+  const auto sequence = call.begin_read();
+  KESTREL_RETURN_IF_ERROR(sequence);
+  cache.set_last_sequence(*sequence);
+  return should_wait && *sequence <= after ? Call::retry_later() : sequence;
+}
+
+/// Returns the rest of the first generation that has sequences above `after`.
+ApiResult<SequenceRange> find_generation_rest(const Genesis& genesis, Sequence after) {
+  if (after < get_oldest_sequence(genesis)) {
+    return make_api_error(kNotRetained,
+                          "after: {} precedes the kept generations, which start after {}", after,
+                          get_oldest_sequence(genesis));
+  }
+  // An export of a generation without events ends at its base. If this history has skipped that
+  // generation, it may have started from an older state, and the export lacks the trades since.
+  if (after > get_oldest_sequence(genesis) &&
+      after == get_generation_range(get_generation(after)).after &&
+      is_skipped_generation(genesis, get_generation(after))) {
+    return make_api_error(kHistoryMismatch,
+                          "after: {} is void, because this history has no event of generation {}; "
+                          "continue after the last exported row",
+                          after, get_generation(after));
+  }
+  for (const Sequence last : genesis.previous_last_sequences) {
+    if (after < last) {
+      return SequenceRange{after, last};
+    }
+    if (after > last && get_generation(after) == get_generation(last)) {
+      return make_api_error(kHistoryMismatch,
+                            "after: {} is void, because generation {} ended at {}", after,
+                            get_generation(last), last);
+    }
+    after = std::max(after, get_generation_range(get_generation(last) + 1).after);
+  }
+  return SequenceRange{after, kMaxSequence};
+}
+
+ApiResult<StreamPosition> parse_position(std::string_view text) {
+  const std::size_t separator = std::min(text.find('-'), text.size());
+  const auto sequence = parse_unsigned(text.substr(0, separator));
+  const auto history_id = parse_unsigned(text.substr(std::min(separator + 1, text.size())));
+  if (!sequence || !history_id) {
+    return make_api_error(kInvalidArgument, "position: \"{}\" is not a value of {}", text,
+                          kPositionHeader);
+  }
+  return StreamPosition{HistoryId{*history_id}, Sequence{*sequence}};
+}
+
+/// Visits a prefix of `range`, and returns its last sequence.
+ApiResult<Sequence> visit_page(Call& call, SequenceRange range,
+                               const std::function<void(EventSpan)>& visit_events) {
+  const auto account_id = call.find_value<AccountId>("account_id");
+  if (!account_id) {
+    range.last = std::min(range.last, range.after + kPageSequenceCount);
+    return call.get_reader().visit_range(range, visit_events).map([&] { return range.last; });
+  }
+  for (std::size_t count = 0; count < kMaxAccountQueryCount && !range.is_empty(); ++count) {
+    const auto page =
+        call.get_reader().fetch_account_page({range, *account_id, AccountQuery::kEvents});
+    KESTREL_RETURN_IF_ERROR(page);
+    visit_events(page->events);
+    range = page->unread_range;
+  }
+  return range.after;
+}
+
+ApiResult<TradePage> read_page(Call& call, SequenceRange range, Sequence newest_sequence) {
+  const auto format =
+      static_cast<TradeFormat>(call.find_value<ChoiceIndex>("format").value_or(ChoiceIndex{}));
+  TradePage page{.rows = std::string{format == TradeFormat::kCsv ? kTradeCsvHeader : ""},
+                 .content_type = format == TradeFormat::kCsv ? "text/csv" : "application/jsonl",
+                 .last_sequence = range.after};
+  if (range.is_empty()) {
+    return page;
+  }
+  std::optional<TradeFormatter> formatter;
+  const auto create_formatter = [&](const ReferenceData& data) {
+    formatter.emplace(format, data.get_instruments());
+  };
+  KESTREL_RETURN_IF_ERROR(call.get_cluster().visit_reference_data(
+      call.get_reader(), newest_sequence, create_formatter));
+  const auto last_sequence = visit_page(call, range, [&](EventSpan events) {
+    for (const StreamEvent& event : events) {
+      if (event.type == EventType::kTradeReport) {
+        formatter->append_row(event, page.rows);
+      }
+    }
+  });
+  KESTREL_RETURN_IF_ERROR(last_sequence);
+  page.last_sequence = *last_sequence;
+  return page;
+}
+
+}  // namespace
+
+ApiResult<TradePage> export_trades(Call& call) {
+  const Genesis& genesis = call.get_cluster().get_genesis();
+  const auto rest = find_generation_rest(
+      genesis, call.find_value<Sequence>("after").value_or(get_oldest_sequence(genesis)));
+  KESTREL_RETURN_IF_ERROR(rest);
+  const auto position = parse_position(call.find_value<std::string>("position").value_or("0-0"));
+  KESTREL_RETURN_IF_ERROR(position);
+  const auto newest_sequence = wait_for_events(call, rest->after);
+  KESTREL_RETURN_IF_ERROR(newest_sequence);
+  const Sequence through = call.find_value<Sequence>("through").value_or(*newest_sequence);
+  const Sequence end_sequence = std::min(through, *newest_sequence);
+  auto page = read_page(call, {rest->after, std::min(rest->last, end_sequence)}, *newest_sequence);
+  KESTREL_RETURN_IF_ERROR(page);
+  const auto next_position = call.get_reader().confirm_position(
+      *position, std::min(page->last_sequence, *newest_sequence));
+  KESTREL_RETURN_IF_ERROR(next_position);
+  page->end_sequence = end_sequence;
+  page->position = fmt::format("{}-{}", next_position->sequence, next_position->history_id);
+  return page;
+}
+
+}  // namespace kestrel::admin

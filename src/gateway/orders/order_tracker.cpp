@@ -1,0 +1,625 @@
+#include "gateway/orders/order_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr std::size_t kMaxDeferredRejectCount = 1024;  // Each answer to a Replace visits them all.
+
+constexpr std::uint8_t kSellMask = 0xF & ~(1 << to_underlying(pack_side(Side::kBuy)));
+
+/// Side{} selects every side.
+std::uint8_t get_side_mask(Side side) {
+  return side == Side{} ? 0xF : 1 << to_underlying(pack_side(side));
+}
+
+/// Returns the instrument indexes below `count` that `filter` selects, as a half-open range.
+std::pair<std::size_t, std::size_t> select_instruments(OrderFilter filter, std::size_t count) {
+  if (filter.instrument_id == kNoInstrument) {
+    return {0, count};
+  }
+  const std::size_t index = to_underlying(filter.instrument_id);
+  return {index, std::min(index + 1, count)};
+}
+
+bool is_reduction(MessageType type) {
+  return type == MessageType::kCancelRequest || type == MessageType::kModifyRequest;
+}
+
+}  // namespace
+
+inline void OrderTracker::send_request(EngineId engine_id, auto request, PendingRequest pending) {
+  request.account_id = account_id_;
+  request.epoch = pending.epoch = epoch_;
+  pending_count_ += pending.is_broadcast ? 0 : 1;
+  ++engine_counts_[to_underlying(engine_id)].pending_count;
+  client_.sink->pending_counts.add_request(engine_id);
+  unbounded_count_ += pending.may_cancel_orders ? 1 : 0;
+  bound_.on_request_sent(pending.position, pending.max_release);
+  if (is_ahead_of_stream_) [[unlikely]] {
+    context_.get_engine(engine_id).send_ahead_of_stream(request, pending);
+  } else {
+    context_.get_engine(engine_id).send_request(request, pending);
+  }
+}
+
+inline PendingRequest OrderTracker::add_pending_order(const Order& order, Usage max_release,
+                                                      SelfTradePrevention mode) {
+  engine_counts_[to_underlying(order.engine_id)].taker_count += order.may_take_liquidity ? 1 : 0;
+  return {
+      .max_release = max_release,
+      .position = get_oldest_position(),
+      .taker_order_id = order.may_take_liquidity ? order.id : OrderId{},
+      .may_cancel_orders = order.may_take_liquidity && mode == SelfTradePrevention::kCancelOldest};
+}
+
+inline void OrderTracker::insert_order(const Order& order) {
+  orders_.insert(order);
+  if (has_side_masks_) [[unlikely]] {
+    ++get_side_count(order);
+    index_order(order);
+  } else if (orders_.size() >= OrderTable::kMaxPrimarySize) [[unlikely]] {
+    build_side_masks();  // Its first mass cancel would scan a larger book.
+  }
+}
+
+inline void OrderTracker::erase_order(const Order& order) {
+  previous_day_count_ -= order.is_of_previous_day ? 1 : 0;
+  if (order.has_unsent_reduction) [[unlikely]] {
+    --unbounded_count_;
+    --engine_counts_[to_underlying(order.engine_id)].unsent_count;
+  }
+  if (has_side_masks_ && --get_side_count(order) == 0) [[unlikely]] {
+    side_masks_[to_underlying(order.instrument_id)] &= is_buy(order.side) ? kSellMask : ~kSellMask;
+  }
+  orders_.erase(order.id);
+}
+
+void OrderTracker::send_enter(const Order& order, const Reservation& reservation,
+                              SelfTradePrevention mode) {
+  send_request(order.engine_id,
+               EnterRequest{.quantity = order.open_quantity,
+                            .side = pack_side(order.side),
+                            .self_trade_prevention = mode,
+                            .order_id = order.id,
+                            .instrument_id = order.instrument_id,
+                            .price = order.price,
+                            .is_immediate_or_cancel = order.time_in_force != TimeInForce::kDay,
+                            .reserve_price = reservation.reserve_price,
+                            .attributes = order.attributes},
+               add_pending_order(order, {reservation.amount, 1}, mode));
+  insert_order(order);
+}
+
+void OrderTracker::send_replace(const Order& order, const Order& original, Quantity chain_quantity,
+                                const Reservation& reservation, SelfTradePrevention mode) {
+  Usage max_release{compute_notional(original.price, original.get_uncanceled_quantity()), 2};
+  // Each share of a passive replacement rests, or has executed at the original's price meanwhile.
+  // After a reduction that share may be one that the reduction's own bound counts.
+  if (!order.may_take_liquidity && original.cancel_quantity == kMaxQuantity) {
+    const Money kept_amount =
+        compute_notional(std::min(order.price, original.price), order.open_quantity);
+    max_release.amount -= std::min<WideAmount>(max_release.amount, kept_amount.units);
+    max_release.order_count = order.open_quantity > 0 ? 1 : 2;
+  }
+  max_release.amount += reservation.amount.units;
+  send_request(order.engine_id,
+               ReplaceRequest{.is_immediate_or_cancel = order.time_in_force != TimeInForce::kDay,
+                              .order_id = order.id,
+                              .original_order_id = original.id,
+                              .quantity = chain_quantity,
+                              .price = order.price,
+                              .reserve_price = reservation.reserve_price,
+                              .self_trade_prevention = mode,
+                              .reports_chain = true,
+                              .additional_reserved = reservation.amount,
+                              .attributes = order.attributes},
+               add_pending_order(order, max_release, mode));
+  ++orders_.find(original.id)->pending_replace_count;
+  ++pending_replace_count_;
+  highest_replacement_id_ = order.id;
+  insert_order(order);
+}
+
+bool OrderTracker::reduce_order(const Reduction& reduction) {
+  Order* const order = orders_.find(reduction.order_id);
+  if (order == nullptr || order->is_of_previous_day) {
+    return false;
+  }
+  reduce_order(*order, reduction);
+  return true;
+}
+
+void OrderTracker::reduce_order(Order& order, const Reduction& reduction) {
+  const Quantity old_quantity = order.get_uncanceled_quantity();
+  bool has_effect = reduction.quantity < old_quantity;
+  if (reduction.side != Side{}) [[unlikely]] {
+    if (is_buy(reduction.side) != is_buy(order.side) || old_quantity == 0) {
+      return;
+    }
+    has_effect |= reduction.side != order.get_final_side();
+    order.modified_side = reduction.side;
+    index_order(order);
+  }
+  if (!has_effect || are_reductions_stopped_) {
+    return;
+  }
+  order.cancel_quantity = std::min(old_quantity, reduction.quantity);
+  if (reduction.quantity > 0 && order.has_pending_reduction &&
+      (order.has_unsent_reduction ||
+       context_.get_engine(order.engine_id)
+           .must_refuse_order(
+               client_.sink->pending_counts.by_engine[to_underlying(order.engine_id)])))
+      [[unlikely]] {
+    postpone_reduction(order);
+  } else if (order.has_unsent_reduction) [[unlikely]] {
+    send_merged_reduction(order);
+  } else {
+    send_reduction(order, reduction, old_quantity - order.cancel_quantity);
+  }
+}
+
+void OrderTracker::postpone_reduction(Order& order) {
+  if (!std::exchange(order.has_unsent_reduction, true)) {
+    ++unbounded_count_;
+    ++engine_counts_[to_underlying(order.engine_id)].unsent_count;
+  }
+}
+
+void OrderTracker::send_merged_reduction(Order& order) {
+  order.has_unsent_reduction = false;
+  --unbounded_count_;
+  --engine_counts_[to_underlying(order.engine_id)].unsent_count;
+  if (!are_reductions_stopped_ && !order.is_of_previous_day && order.open_quantity > 0) {
+    const bool is_modify = order.cancel_quantity > 0 && order.get_final_side() != order.side;
+    // The client may have sent its first part before any of the held requests.
+    send_reduction(
+        order,
+        {.position = get_oldest_position(), .side = is_modify ? order.modified_side : Side{}},
+        order.open_quantity - order.get_uncanceled_quantity());
+  }
+}
+
+inline void OrderTracker::send_reduction(Order& order, const Reduction& reduction,
+                                         Quantity max_removed_quantity) {
+  order.has_pending_reduction = true;
+  const Quantity quantity = order.cancel_quantity;
+  const Usage max_release{compute_notional(order.price, max_removed_quantity),
+                          quantity == 0 ? 1 : 0};
+  if (reduction.side == Side{}) [[likely]] {
+    const CancelRequest request{
+        .reason = reduction.reason, .order_id = order.id, .quantity = quantity};
+    send_request(order.engine_id, request,
+                 {.max_release = max_release, .position = reduction.position});
+  } else {
+    const ModifyRequest request{.side = reduction.side, .order_id = order.id, .quantity = quantity};
+    send_request(order.engine_id, request,
+                 {.max_release = max_release, .position = reduction.position});
+  }
+}
+
+void OrderTracker::send_unrestated_reduction(EngineId engine_id, const ClientRequest& request) {
+  const auto send_message = [&](auto message) {
+    message.order_id = request.order_id;
+    message.quantity = request.quantity;
+    // The order's price is unknown, so the release has no bound.
+    send_request(
+        engine_id, message,
+        {.position = get_oldest_position(), .may_cancel_orders = true, .is_broadcast = true});
+  };
+  if (request.type == RequestType::kCancel) {
+    send_message(CancelRequest{});
+  } else {
+    send_message(ModifyRequest{.side = request.side});
+  }
+}
+
+void OrderTracker::start_mass_cancel(const ClientRequest& request, OrderFilter filter) {
+  // An engine with any sell must see the id, or a resend could select what a later Modify changes.
+  const bool has_sell_filter = filter.side != Side{} && !is_buy(filter.side);
+  EngineSet engines = find_matching_engines(
+      filter.instrument_id, has_sell_filter ? kSellMask : get_side_mask(filter.side));
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    // Mass cancels have no bound, so an overloaded engine gets individual cancels instead. So does
+    // one that is ahead of the client, at which the id would be of the wrong day, and one whose
+    // answers could be confused with those for the previous day's use of the id.
+    if (engines[index] &&
+        (context_.engines[index].is_overloaded() || is_ahead_of_client() ||
+         engine_counts_[index].unsent_count > 0 || mass_cancels_.contains(request.order_id))) {
+      cancel_known_orders(filter, get_oldest_position(), [](const Order&) { return true; });
+      engines.reset();
+    }
+  }
+  if (engines.none()) {
+    confirm_mass_cancel(request);
+    return;
+  }
+  const auto [begin, end] = select_instruments(filter, side_masks_.size());
+  for (std::size_t index = begin; index < end; ++index) {
+    side_masks_[index] &= ~get_side_mask(filter.side);
+  }
+  send_mass_cancel(
+      {.instrument_id = filter.instrument_id, .order_id = request.order_id, .side = filter.side},
+      engines);
+  mass_cancels_[request.order_id] = {request, engines.count()};
+}
+
+void OrderTracker::cancel_known_orders(OrderFilter filter, RequestPosition position,
+                                       const std::function<bool(const Order&)>& can_cancel) {
+  if (!may_have_orders(filter)) {
+    return;
+  }
+  std::ranges::fill(side_masks_, 0);
+  orders_.visit_entries([&](Order& order) {
+    const bool is_selected =
+        (filter.instrument_id == kNoInstrument || filter.instrument_id == order.instrument_id) &&
+        (filter.side == Side{} || filter.side == order.get_final_side());
+    if (is_selected && !order.is_of_previous_day && can_cancel(order)) {
+      reduce_order(order, {.position = position});
+    }
+    index_order(order);
+  });
+}
+
+bool OrderTracker::may_have_orders(OrderFilter filter) {
+  return find_matching_engines(filter.instrument_id, get_side_mask(filter.side)).any();
+}
+
+void OrderTracker::cancel_all_orders() {
+  for (EngineLink& engine : context_.engines) {
+    engine.send_waiting_fence(account_id_);
+  }
+  send_mass_cancel({.reason = CancelReason::kSystem}, context_.get_all_engines());
+}
+
+void OrderTracker::send_mass_cancel(const MassCancelRequest& request, EngineSet engines) {
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    if (engines[index]) {
+      ++engine_counts_[index].mass_cancel_count;
+      send_request(static_cast<EngineId>(index), request,
+                   {.position = get_oldest_position(), .may_cancel_orders = true});
+    }
+  }
+}
+
+void OrderTracker::send_barriers() {
+  // No order is restated without a session.
+  EngineSet engines = client_.sink == nullptr ? context_.get_all_engines() : EngineSet{};
+  orders_.visit_entries([&](const Order& order) { engines.set(to_underlying(order.engine_id)); });
+  for (std::size_t index = 0; index < context_.engines.size(); ++index) {
+    if (engines[index]) {
+      ++barrier_count_;
+      context_.engines[index].send_request(
+          CancelRequest{.epoch = epoch_, .account_id = account_id_},
+          {.epoch = epoch_, .is_barrier = true});
+    }
+  }
+}
+
+EngineSet OrderTracker::find_matching_engines(InstrumentId instrument_id, std::uint8_t side_mask) {
+  if (!has_side_masks_) {
+    build_side_masks();
+  }
+  EngineSet engines;
+  const auto [begin, end] = select_instruments({instrument_id}, side_masks_.size());
+  for (std::size_t index = begin; index < end; ++index) {
+    if ((side_masks_[index] & side_mask) != 0) {
+      engines.set(to_underlying(context_.reference_data.get_instruments()[index].engine_id));
+    }
+  }
+  return engines;
+}
+
+void OrderTracker::build_side_masks() {
+  has_side_masks_ = true;
+  side_masks_.clear();
+  side_counts_.clear();
+  orders_.visit_entries([this](const Order& order) {
+    ++get_side_count(order);
+    index_order(order);
+  });
+}
+
+std::uint32_t& OrderTracker::get_side_count(const Order& order) {
+  const std::size_t index = to_underlying(order.instrument_id);
+  if (index >= side_counts_.size()) {
+    side_counts_.resize(index + 1);
+    side_masks_.resize(index + 1);
+  }
+  return side_counts_[index][is_buy(order.side)];
+}
+
+void OrderTracker::index_order(const Order& order) {
+  if (has_side_masks_ && order.get_uncanceled_quantity() > 0) {
+    side_masks_[to_underlying(order.instrument_id)] |= get_side_mask(order.get_final_side());
+  }
+}
+
+inline void OrderTracker::send_or_withhold_report(ClientReport& report) {
+  if (report.type != ReportType::kRejected ||
+      report.code != to_underlying(RejectReason::kStaleEpoch)) [[likely]] {
+    return client_.send_report(report);
+  }
+  if (withheld_rejects_.empty()) {
+    withheld_reject_deadline_ = context_.now.monotonic + context_.config.hold_timeout;
+  }
+  withheld_rejects_.push_back(report);
+  if (has_previous_day_orders()) {
+    send_withheld_rejects(RejectReason::kMarketClosed);  // It must precede the start of day.
+  }
+}
+
+void OrderTracker::send_withheld_rejects(RejectReason reason) {
+  for (ClientReport& report : std::exchange(withheld_rejects_, {})) {
+    report.code = to_underlying(reason);
+    client_.send_report(report);
+  }
+}
+
+void OrderTracker::expire_withheld_rejects() {
+  if (has_withheld_rejects() && context_.now.monotonic >= withheld_reject_deadline_) {
+    send_withheld_rejects(RejectReason::kUnavailable);
+  }
+}
+
+void OrderTracker::defer_reject(const ClientReport& report) {
+  if (deferred_rejects_.size() < kMaxDeferredRejectCount) {
+    deferred_rejects_.push_back({report, highest_replacement_id_, pending_replace_count_});
+  } else {
+    client_.send_report({.type = ReportType::kAborted});
+  }
+}
+
+void OrderTracker::resolve_deferred_rejects(OrderId replacement_id, bool is_ignored) {
+  for (DeferredReject& reject : std::exchange(deferred_rejects_, {})) {
+    const bool is_earlier = replacement_id <= reject.max_replacement_id;
+    if (is_earlier && !is_ignored && replacement_id >= reject.report.order_id) {
+      continue;
+    }
+    if (is_earlier && --reject.unanswered_count == 0) {
+      context_.metrics.rejected_count.add();
+      reject.report.time = context_.now.wall;
+      client_.send_report(reject.report);
+    } else {
+      deferred_rejects_.push_back(reject);
+    }
+  }
+}
+
+void OrderTracker::on_mass_cancel_answered(const OrderResponse& response) {
+  const auto entry = mass_cancels_.find(response.order_id);
+  if (entry == mass_cancels_.end()) {
+    return;
+  }
+  PendingMassCancel& pending = entry->second;
+  const bool is_rejected = response.outcome == Outcome::kRejected;
+  const bool is_last_answer = --pending.unanswered_count == 0;
+  has_side_masks_ &= !is_rejected;  // They omit the orders that it would have canceled.
+  if ((is_rejected || is_last_answer) && !std::exchange(pending.is_reported, true)) {
+    if (is_rejected) {
+      ClientReport report{.type = ReportType::kRejected,
+                          .code = response.code,
+                          .time = context_.now.wall,
+                          .order_id = response.order_id,
+                          .attributes = pending.request.attributes};
+      send_or_withhold_report(report);
+    } else {
+      confirm_mass_cancel(pending.request);
+    }
+    previous_day_count_ -= pending.is_of_previous_day ? 1 : 0;
+  }
+  if (is_last_answer) {
+    mass_cancels_.erase(entry);
+  }
+}
+
+void OrderTracker::confirm_mass_cancel(const ClientRequest& request) const {
+  client_.send_report({.type = ReportType::kMassCanceled,
+                       .side = request.side,
+                       .time = context_.now.wall,
+                       .order_id = request.order_id,
+                       .firm = request.firm,
+                       .symbol = request.symbol});
+}
+
+inline Order* OrderTracker::find_responding_order(const OrderResponse& response) {
+  Order* const order = orders_.find(response.order_id);
+  // Such a reduction was of an ignored Replace, whose id this one has reused.
+  return order != nullptr && order->is_pending_replacement &&
+                 is_reduction(response.completed_request)
+             ? nullptr
+             : order;
+}
+
+OrderId OrderTracker::on_response(const EngineResponse& response) {
+  const OrderResponse& message = response.message;
+  Usage released{message.released, 0};
+  OrderId used_order_id{};
+  if (message.completed_request == MessageType::kMassCancelRequest) [[unlikely]] {
+    if (response.request) {
+      --engine_counts_[to_underlying(response.engine_id)].mass_cancel_count;
+      on_mass_cancel_answered(message);
+    }
+  } else if (Order* const order = find_responding_order(message)) {
+    if (order->is_pending_replacement && on_replace_answered(*order, message)) {
+      used_order_id = order->id;
+    }
+    update_order(*order, response);
+    if (order->open_quantity == 0) {
+      released.order_count = 1;
+      erase_order(*order);
+    }
+    if (message.outcome == Outcome::kReplaced) {
+      if (const Order* const original = orders_.find(message.original_order_id)) {
+        erase_order(*original);
+      }
+    }
+  }
+  if (response.request) {
+    on_request_answered(response, released);
+  }
+  return used_order_id;
+}
+
+inline void OrderTracker::on_request_answered(const EngineResponse& response, Usage released) {
+  const PendingRequest& request = *response.request;
+  if (request.is_barrier) [[unlikely]] {
+    --barrier_count_;
+    return;
+  }
+  pending_count_ -= request.is_broadcast ? 0 : 1;
+  --engine_counts_[to_underlying(response.engine_id)].pending_count;
+  client_.sink->pending_counts.remove_request(response.engine_id);
+  unbounded_count_ -= request.may_cancel_orders ? 1 : 0;
+  bound_.on_request_answered(request.position, request.max_release, released);
+  if (request.taker_order_id != OrderId{}) {
+    --engine_counts_[to_underlying(response.engine_id)].taker_count;
+    // The last response may be for another order, which self-trade prevention has canceled.
+    if (Order* const taker = orders_.find(request.taker_order_id)) {
+      taker->may_take_liquidity = false;
+    }
+  }
+}
+
+// A replacement's first response is kReplaced, kRejected or kIgnored.
+inline bool OrderTracker::on_replace_answered(Order& order, const OrderResponse& response) {
+  order.is_pending_replacement = false;
+  if (Order* const original = orders_.find(response.original_order_id)) {
+    --original->pending_replace_count;
+  }
+  if (--pending_replace_count_ == 0) {
+    highest_replacement_id_ = {};
+  }
+  if (!deferred_rejects_.empty()) [[unlikely]] {
+    resolve_deferred_rejects(order.id, response.outcome == Outcome::kIgnored);
+  }
+  return response.outcome != Outcome::kIgnored && !order.is_of_previous_day;
+}
+
+inline ClientReport OrderTracker::describe_order(ReportType type, const Order& order,
+                                                 std::uint64_t reference, WallTime time) const {
+  return {.type = type,
+          .side = order.side,
+          .time_in_force = order.time_in_force,
+          .time = time,
+          .order_id = order.id,
+          .quantity = order.open_quantity,
+          .price = order.price,
+          .symbol = context_.reference_data.find_instrument(order.instrument_id)->symbol,
+          .reference = reference,
+          .attributes = order.attributes};
+}
+
+// P4: every acknowledgement that a client gets comes from here, for a committed response.
+inline void OrderTracker::update_order(Order& order, const EngineResponse& response) {
+  const OrderResponse& message = response.message;
+  const bool is_reduction_answer = is_reduction(message.completed_request);
+  ClientReport report = describe_order({}, order, message.reference, response.entry_time);
+  report.code = message.code;
+  report.quantity = message.quantity;
+  bool has_report = true;
+  switch (message.outcome) {
+    case Outcome::kAccepted:
+      report.type = ReportType::kAccepted;
+      report.commit_time = order.requests_commit_time ? response.commit_time : WallTime{};
+      context_.metrics.latency_histogram.record_value(
+          to_wrapping_microseconds(context_.now.monotonic) - order.arrival_time_us);
+      break;
+    case Outcome::kReplaced:
+      report.type = ReportType::kReplaced;
+      report.original_order_id = message.original_order_id;
+      order.executed_quantity += order.open_quantity - message.quantity;  // Raced the replace.
+      order.open_quantity = message.quantity;
+      break;
+    case Outcome::kModified:
+      report.type = ReportType::kModified;
+      report.side = order.side = static_cast<Side>(message.code);
+      order.open_quantity = message.quantity;
+      break;
+    case Outcome::kExecuted:
+      report.type = ReportType::kExecuted;
+      report.price = message.price;
+      order.open_quantity -= message.quantity;
+      order.executed_quantity += message.quantity;
+      break;
+    case Outcome::kCanceled:
+      report.type = ReportType::kCanceled;
+      order.open_quantity -= message.quantity;
+      break;
+    case Outcome::kRejected:
+    case Outcome::kIgnored:
+      report.type = ReportType::kRejected;
+      has_report = message.outcome == Outcome::kRejected && !is_reduction_answer;
+      order.open_quantity = is_reduction_answer ? order.open_quantity : 0;
+      break;
+  }
+  if (has_report) {
+    send_or_withhold_report(report);
+  }
+  if (is_reduction_answer) {
+    order.has_pending_reduction = false;
+    if (order.has_unsent_reduction) [[unlikely]] {
+      send_merged_reduction(order);
+    }
+  }
+}
+
+void OrderTracker::restate_order(EngineId engine_id, const OpenOrder& open_order,
+                                 WallTime entry_time) {
+  const Order order{.id = open_order.order_id,
+                    .instrument_id = open_order.instrument_id,
+                    .engine_id = engine_id,
+                    .side = open_order.side,
+                    .price = open_order.price,
+                    .open_quantity = open_order.open_quantity,
+                    .executed_quantity = open_order.executed_quantity,
+                    .attributes = open_order.attributes};
+  insert_order(order);
+  ClientReport report =
+      describe_order(ReportType::kAccepted, order, open_order.order_reference, entry_time);
+  report.is_restated = true;
+  report.executed_quantity = order.executed_quantity;
+  client_.send_report(report);
+}
+
+void OrderTracker::mark_previous_day_orders(EngineSet engines) {
+  highest_replacement_id_ = {};
+  orders_.visit_entries([&](Order& order) {
+    if (engines[to_underlying(order.engine_id)] && !std::exchange(order.is_of_previous_day, true)) {
+      ++previous_day_count_;
+    }
+  });
+  for (auto& [order_id, pending] : mass_cancels_) {
+    if (!pending.is_reported && !std::exchange(pending.is_of_previous_day, true)) {
+      ++previous_day_count_;
+    }
+  }
+}
+
+std::optional<Usage> OrderTracker::get_releasable() const {
+  return unbounded_count_ > 0 ? std::nullopt : std::optional{bound_.get_releasable()};
+}
+
+bool OrderTracker::may_change_order(const Order& order) const {
+  const EngineCounts& counts = engine_counts_[to_underlying(order.engine_id)];
+  return order.is_pending_replacement || order.pending_replace_count > 0 ||
+         counts.taker_count > 0 || counts.mass_cancel_count > 0;
+}
+
+bool OrderTracker::expects_answers() const {
+  for (std::size_t index = 0; index < engine_counts_.size(); ++index) {
+    if (engine_counts_[index].pending_count > 0 && !context_.engines[index].is_stalled()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool OrderTracker::has_pending_takers() const {
+  return std::ranges::any_of(engine_counts_,
+                             [](EngineCounts counts) { return counts.taker_count > 0; });
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,228 @@
+#pragma once
+
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "gateway/account/account_context.h"
+#include "gateway/client_messages.h"
+#include "gateway/orders/order_table.h"
+#include "gateway/risk/release_bound.h"
+#include "gateway/risk/reservation.h"
+
+namespace kestrel::gateway {
+
+/// A Cancel or a Modify.
+struct Reduction {
+  OrderId order_id{};
+  Quantity quantity = 0;  // The open quantity to leave.
+  RequestPosition position = 0;
+  Side side{};  // Side{} for a Cancel.
+  CancelReason reason = CancelReason::kUser;
+};
+
+/// The orders that a mass cancel selects. The default values select all.
+struct OrderFilter {
+  InstrumentId instrument_id = kNoInstrument;
+  Side side{};
+};
+
+/// An engine's response, with what the gateway knows of it.
+struct EngineResponse {
+  EngineId engine_id{};
+  OrderResponse message;
+  std::optional<PendingRequest> request;  // Which it completes.
+  WallTime entry_time;
+  WallTime commit_time;
+};
+
+/// One account's orders: sends its requests to engines under its epoch, applies their responses,
+/// and reports those to the client. It makes no risk decision.
+///
+/// It never refuses a reduction. Yet once an overloaded engine refuses the session's orders, its
+/// channel grows by at most two messages for each open order, because reductions are merged.
+class OrderTracker {
+ public:
+  OrderTracker(const AccountContext& context, AccountId account_id, ClientAddress client)
+      : context_{context},
+        account_id_{account_id},
+        client_{client},
+        engine_counts_(context.engines.size()) {}
+
+  void set_epoch(Epoch epoch) { epoch_ = epoch; }
+  /// Ends all requests with an EpochTag, which must not follow a later fence of this gateway.
+  void stop_reductions() { are_reductions_stopped_ = true; }
+
+  void send_enter(const Order& order, const Reservation& reservation, SelfTradePrevention mode);
+  /// `chain_quantity` includes the executions of `original`.
+  void send_replace(const Order& order, const Order& original, Quantity chain_quantity,
+                    const Reservation& reservation, SelfTradePrevention mode);
+  /// Returns false if the order is unknown.
+  bool reduce_order(const Reduction& reduction);
+
+  /// Cancels at the engines that have a matching order, and answers the client after all of them.
+  void start_mass_cancel(const ClientRequest& request, OrderFilter filter);
+  void confirm_mass_cancel(const ClientRequest& request) const;
+  /// Cancels, one by one, the orders that match `filter` and that `can_cancel` accepts.
+  void cancel_known_orders(OrderFilter filter, RequestPosition position,
+                           const std::function<bool(const Order&)>& can_cancel);
+  /// Returns false only if no uncanceled order matches `filter`.
+  [[nodiscard]] bool may_have_orders(OrderFilter filter);
+  /// Also cancels the orders that have not been restated.
+  void cancel_all_orders();
+  /// Sends a Cancel or Modify to `engine_id`, which has yet to restate its orders.
+  /// has_pending_requests ignores it, because the order's restatement causes a second copy.
+  void send_unrestated_reduction(EngineId engine_id, const ClientRequest& request);
+
+  /// Sends a request without effect to each engine at which the account may have an order. Its
+  /// answer follows every release that the engine has made so far, for the risk desk too.
+  void send_barriers();
+  [[nodiscard]] bool has_pending_barriers() const { return barrier_count_ > 0; }
+
+  /// Returns the id of today's Replace that the response shows to be used up, or else 0.
+  OrderId on_response(const EngineResponse& response);
+  void restate_order(EngineId engine_id, const OpenOrder& open_order, WallTime entry_time);
+
+  /// An engine answers kStaleEpoch after both a kill and a move, so on_response withholds such a
+  /// reject. This sends them all, with `reason`.
+  void send_withheld_rejects(RejectReason reason);
+  /// Sends them with kUnavailable once the oldest has waited for `hold_timeout`.
+  void expire_withheld_rejects();
+  [[nodiscard]] bool has_withheld_rejects() const { return !withheld_rejects_.empty(); }
+
+  /// Takes the reject of an id that is not above get_highest_replacement_id. It is sent once the
+  /// unanswered Replaces have left that id free; otherwise its request was a resend.
+  void defer_reject(const ClientReport& report);
+
+  /// Marks the orders at `engines`, whose last responses are in flight, and the unanswered mass
+  /// cancels as yesterday's.
+  void mark_previous_day_orders(EngineSet engines);
+
+  /// `is_ahead` if an engine has started a day that the gateway's stream has yet to reach.
+  void set_ahead_of_stream(bool is_ahead) { is_ahead_of_stream_ = is_ahead; }
+  [[nodiscard]] bool is_ahead_of_stream() const { return is_ahead_of_stream_; }
+  /// Returns whether the client has yet to be told of the day's new series of order ids.
+  [[nodiscard]] bool is_ahead_of_client() const {
+    return is_ahead_of_stream_ || client_.sink->is_day_start_due;
+  }
+
+  /// Returns null unless the order is today's.
+  [[nodiscard]] const Order* find_order(OrderId order_id) const {
+    const Order* const order = orders_.find(order_id);
+    return order != nullptr && !order->is_of_previous_day ? order : nullptr;
+  }
+  void prefetch_order(OrderId order_id) const { orders_.prefetch(order_id); }
+
+  /// Returns the most that can still be released for the oldest undecided request, or std::nullopt
+  /// if there is no bound.
+  [[nodiscard]] std::optional<Usage> get_releasable() const;
+  [[nodiscard]] Usage get_later_released() const { return bound_.get_later_released(); }
+  /// Returns whether unanswered requests may close `order` or execute against it.
+  [[nodiscard]] bool may_change_order(const Order& order) const;
+  /// Returns whether an unanswered order may execute against the account's own orders.
+  [[nodiscard]] bool has_pending_takers() const;
+  /// Returns whether a request is pending at an engine that is not stalled.
+  [[nodiscard]] bool expects_answers() const;
+  /// No Enter or Replace may overtake them.
+  [[nodiscard]] bool has_unsent_reductions(EngineId engine_id) const {
+    return engine_counts_[to_underlying(engine_id)].unsent_count > 0;
+  }
+  /// Returns a bound of the ids of today's unanswered Replaces. An engine may yet leave them free.
+  [[nodiscard]] OrderId get_highest_replacement_id() const { return highest_replacement_id_; }
+  void on_request_held() { bound_.on_request_held(); }
+  void on_held_request_decided() { bound_.on_oldest_request_decided(); }
+  [[nodiscard]] RequestPosition get_arrival_position() const {
+    return bound_.get_arrival_position();
+  }
+  [[nodiscard]] RequestPosition get_oldest_position() const { return bound_.get_oldest_position(); }
+
+  [[nodiscard]] AccountId get_account_id() const { return account_id_; }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] const ClientAddress& get_client() const { return client_; }
+  [[nodiscard]] std::uint32_t get_order_count() const { return orders_.size(); }
+  [[nodiscard]] bool has_pending_requests() const { return pending_count_ > 0; }
+  [[nodiscard]] bool has_previous_day_orders() const { return previous_day_count_ > 0; }
+
+ private:
+  struct PendingMassCancel {
+    ClientRequest request;
+    std::size_t unanswered_count = 0;
+    bool is_reported = false;  // The first reject is reported at once.
+    bool is_of_previous_day = false;
+  };
+
+  struct DeferredReject {
+    ClientReport report;
+    OrderId max_replacement_id{};        // Of the Replaces that preceded its request.
+    std::uint32_t unanswered_count = 0;  // Of those Replaces.
+  };
+
+  struct EngineCounts {
+    std::uint32_t pending_count = 0;
+    std::uint32_t taker_count = 0;        // Unanswered orders that may execute on arrival.
+    std::uint32_t unsent_count = 0;       // Orders with an unsent reduction.
+    std::uint32_t mass_cancel_count = 0;  // Unanswered.
+  };
+
+  void send_request(EngineId engine_id, auto request, PendingRequest pending);
+  /// Also counts the order if it is a taker.
+  [[nodiscard]] PendingRequest add_pending_order(const Order& order, Usage max_release,
+                                                 SelfTradePrevention mode);
+  [[nodiscard]] Order* find_responding_order(const OrderResponse& response);
+  void on_request_answered(const EngineResponse& response, Usage released);
+  /// Returns whether the Replace has used up its id today.
+  bool on_replace_answered(Order& order, const OrderResponse& response);
+  void resolve_deferred_rejects(OrderId replacement_id, bool is_ignored);
+  void insert_order(const Order& order);
+  void erase_order(const Order& order);
+  void reduce_order(Order& order, const Reduction& reduction);
+  void send_reduction(Order& order, const Reduction& reduction, Quantity max_removed_quantity);
+  void postpone_reduction(Order& order);
+  void send_merged_reduction(Order& order);
+
+  void send_mass_cancel(const MassCancelRequest& request, EngineSet engines);
+  /// Returns the engines that may have such an uncanceled order. kNoInstrument selects all.
+  EngineSet find_matching_engines(InstrumentId instrument_id, std::uint8_t side_mask);
+  void build_side_masks();
+  void index_order(const Order& order);
+  [[nodiscard]] std::uint32_t& get_side_count(const Order& order);
+  void on_mass_cancel_answered(const OrderResponse& response);
+  void send_or_withhold_report(ClientReport& report);
+
+  void update_order(Order& order, const EngineResponse& response);
+  [[nodiscard]] ClientReport describe_order(ReportType type, const Order& order,
+                                            std::uint64_t reference, WallTime time) const;
+
+  const AccountContext& context_;
+  AccountId account_id_;
+  std::uint32_t pending_count_ = 0;
+  Epoch epoch_{};
+  ClientAddress client_;
+  OrderTable orders_;
+  std::uint32_t previous_day_count_ = 0;
+  bool has_side_masks_ = false;
+  bool are_reductions_stopped_ = false;
+  bool is_ahead_of_stream_ = false;
+  ReleaseBound bound_;
+  /// Unanswered requests that may cancel other orders, and unsent reductions.
+  std::uint32_t unbounded_count_ = 0;
+  std::uint32_t pending_replace_count_ = 0;
+  OrderId highest_replacement_id_{};
+  std::uint32_t barrier_count_ = 0;
+  boost::container::small_vector<EngineCounts, 8> engine_counts_;  // Indexed by EngineId.
+  /// By InstrumentId, a bit for each side that may have an uncanceled order. Only an account that
+  /// has sent a mass cancel or has had a large book maintains it.
+  std::vector<std::uint8_t> side_masks_;
+  /// Maintained with `side_masks_`: by InstrumentId, the numbers of sells and of buys.
+  std::vector<std::array<std::uint32_t, 2>> side_counts_;
+  std::map<OrderId, PendingMassCancel> mass_cancels_;
+  std::vector<ClientReport> withheld_rejects_;
+  MonotonicTime withheld_reject_deadline_;
+  std::vector<DeferredReject> deferred_rejects_;
+};
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,1 @@
+kestrel_add_library(recovery kestrel_cluster)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "cluster/local_cluster.h"
+#include "recovery/journal_tail.h"
+#include "recovery/surviving_state.h"
+
+// The audit record in backups and new generations. File system errors are exceptions.
+
+namespace kestrel {
+
+/// Writes to `destination` each audit file of `sources`, with every line from a copy that has it
+/// intact. Fails if there is none, or if two intact copies differ. `destination` may be a source.
+[[nodiscard]] Result<> merge_audit_files(std::span<const std::filesystem::path> sources,
+                                         const std::filesystem::path& destination);
+
+/// Merges all nodes' audit files and this host's spools into `destination`. A record may be on one
+/// disk only, so if an admin node cannot be read, it fails unless the others have the outcome of
+/// every action of `requests`. Returns the names of such nodes.
+[[nodiscard]] Result<std::vector<std::string>> copy_audit_record(
+    const LocalCluster& cluster, std::span<const CompletedRequest> requests,
+    const std::filesystem::path& destination);
+
+/// Gives a stopped admin node of this host the audit files in the sequencer directories `sources`,
+/// which a new generation archives. Without such a node, returns what the operator must copy.
+[[nodiscard]] Result<std::vector<std::string>> collect_fallback_records(
+    const LocalCluster& cluster, std::span<const SourceSummary> sources);
+
+/// Skips missing directories and corrupt lines.
+[[nodiscard]] AuditedRequests read_audited_requests(
+    std::span<const std::filesystem::path> directories);
+
+/// Returns the audit files in `directory`, or none if it is missing.
+[[nodiscard]] std::vector<std::filesystem::path> list_audit_files(
+    const std::filesystem::path& directory);
+
+}  // namespace kestrel

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "recovery/surviving_state.h"
+#include "wire/stream_messages.h"
+
+namespace kestrel {
+
+/// Reads every surviving event, and returns the ranges that no source has and none has trimmed.
+[[nodiscard]] Result<std::vector<SequenceRange>> find_journal_holes(const SurvivingState& state);
+
+/// Fills the new `directory` with the trade journals of all generations that precede
+/// `state.next_genesis`, through their surviving sequences. Each event comes from a source that has
+/// it intact. It shares files only with `own_directory`, which it is to replace.
+[[nodiscard]] Result<> carry_over_journals(const ClusterConfig& config, const SurvivingState& state,
+                                           const std::filesystem::path& own_directory,
+                                           const std::filesystem::path& directory);
+
+/// Removes the events after `state.log_sequence` from the only source of `state`, which is a copy.
+[[nodiscard]] Result<> cut_journal_at_log_end(const SurvivingState& state);
+
+}  // namespace kestrel

@@ -1,0 +1,107 @@
+#include "recovery/journal_tail.h"
+
+#include <xxhash.h>
+
+#include "wire/sequencer_messages.h"
+#include "wire/stream_messages.h"
+
+namespace kestrel {
+namespace {
+
+using enum EventType;
+
+/// Where the sequencer's commands put an event.
+enum class EventPosition : std::uint8_t { kAlone, kFirst, kLast, kAny };
+
+EventPosition classify_event(const StreamEvent& event) {
+  switch (event.type) {
+    case kTradeReport:
+      return event.get_body<TradeReport>().liquidity == Liquidity::kAdded ? EventPosition::kFirst
+                                                                          : EventPosition::kLast;
+    case kMarketChanged:
+      return event.get_body<MarketState>().phase == MarketPhase::kOpen ? EventPosition::kLast
+                                                                       : EventPosition::kAlone;
+    case kEpochGranted:
+    case kDeposit:
+    case kWithdrawal:
+    case kSymbolRestricted:
+    case kAccountKilled:
+    case kAccountReinstated:
+    case kMassCancelOrdered:
+    case kKillConfirmed:
+      return EventPosition::kAlone;
+    default:  // Imports, logins and the start of a day have any number of these.
+      return EventPosition::kAny;
+  }
+}
+
+bool is_requested(const StreamEvent& event) {
+  if (event.type == kMarketChanged) {
+    return event.get_body<MarketState>().phase != MarketPhase::kClosed;
+  }
+  return event.type != kTradeReport && event.type != kEpochGranted && event.type != kKillConfirmed;
+}
+
+/// Exact for an action whose event has all of its arguments. For another, such as an import, the
+/// hash differs, so that a retry is refused as a conflict and still changes nothing.
+std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& event) {
+  AdminRequest request{
+      .request_id = request_id,
+      .event = {.account_id = event.account_id, .type = event.type, .body = event.body}};
+  if (is_transfer(event) || event.type == kAccountCreated) {
+    request.event.set_body(Transfer{.amount = event.get_body<Transfer>().amount});
+  } else if (event.type == kMarketChanged) {
+    request.event.set_body(MarketOpen{{.phase = event.get_body<MarketState>().phase}});
+  } else if (event.type == kAccountKilled) {
+    request.event.body = {};
+  }
+  const auto hashed_bytes = get_hashed_bytes(request);
+  return XXH3_64bits(hashed_bytes.data(), hashed_bytes.size());
+}
+
+}  // namespace
+
+void JournalTail::add_event(const StreamEvent& event) {
+  const EventPosition position = classify_event(event);
+  if (position == EventPosition::kAlone || position == EventPosition::kFirst) {
+    apply_held_events();
+  }
+  held_events_.push_back(event);
+  if (position == EventPosition::kAlone || position == EventPosition::kLast ||
+      (position == EventPosition::kAny && audited_requests_.contains(event.sequence))) {
+    apply_held_events();
+  }
+}
+
+void JournalTail::apply_held_events() {
+  for (const StreamEvent& event : held_events_) {
+    state_.publish_event(event);
+  }
+  if (!held_events_.empty() && is_requested(held_events_.back())) {
+    record_request(held_events_.back());
+  }
+  held_events_.clear();
+}
+
+void JournalTail::record_request(const StreamEvent& event) {
+  admin::RequestKey key;
+  if (is_transfer(event)) {
+    const auto transfer = event.get_body<Transfer>();
+    key = {transfer.request_id, transfer.request_id_high};
+  } else if (const auto entry = audited_requests_.find(event.sequence);
+             entry != audited_requests_.end()) {
+    key = entry->second;
+  } else {
+    unidentified_sequences_.push_back(event.sequence);
+    return;
+  }
+  CompletedRequest request{.request_id = key.id,
+                           .request_hash = compute_request_hash(key.id, event),
+                           .sequence = event.sequence,
+                           .is_transfer = is_transfer(event),
+                           .request_id_high = key.id_high};
+  request.request_date = requests_.select_storage_date(request, get_date(read_clocks().wall));
+  requests_.add_request(request, true);
+}
+
+}  // namespace kestrel

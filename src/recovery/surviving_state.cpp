@@ -1,0 +1,315 @@
+#include "recovery/surviving_state.h"
+
+#include <ranges>
+
+#include "channel/service_machine.h"
+#include "cluster/stored_replica.h"
+#include "replication/log_replay.h"
+#include "sequencer/sequencer.h"
+#include "storage/posix_disk.h"
+#include "stream/journal/trade_journal_reader.h"
+#include "stream/server/stream_state.h"
+#include "wire/stream_messages.h"
+
+namespace kestrel {
+namespace {
+
+/// The replicated state of a SequencerNode, without its disk and its subscribers.
+class ReplayedSequencer final : public Service {
+ public:
+  ReplayedSequencer(const NodeContext& context, ChannelTable& channels, EventSink sink)
+      : sink_{std::move(sink)},
+        stream_state_{context.genesis},
+        sequencer_{context, channels, [this](EventSpan events) { append_events(events); }} {}
+
+  void on_messages(NodeId peer, Bytes messages, EntryTime time) override {
+    sequencer_.on_messages(peer, messages, time);
+  }
+  bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
+  void resume_command() override { sequencer_.resume_command(); }
+  void on_log_time_skipped(std::uint32_t milliseconds) override {
+    sequencer_.on_log_time_skipped(milliseconds);
+  }
+  void on_view_started(Duration log_time_gap) override { sequencer_.on_view_started(log_time_gap); }
+  void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
+  void save_state(CheckpointWriter& checkpoint) const override {
+    sequencer_.save_state(checkpoint);
+    stream_state_.save_state(checkpoint);
+  }
+  void load_state(Bytes& checkpoint) override {
+    sequencer_.load_state(checkpoint);
+    stream_state_.load_state(checkpoint);
+  }
+  void load_v1_state(Bytes& checkpoint) override {
+    sequencer_.load_v1_state(checkpoint);
+    stream_state_.load_v1_state(checkpoint);
+  }
+  void on_v1_events(Bytes events) override {
+    while (const auto event = consume_value<StreamEvent>(events)) {
+      append_events({&*event, 1});
+    }
+  }
+
+  [[nodiscard]] const Sequencer& get_sequencer() const { return sequencer_; }
+  [[nodiscard]] const TradingDay& get_trading_day() const {
+    return stream_state_.get_trading_day();
+  }
+
+ private:
+  void append_events(EventSpan events) {
+    for (const StreamEvent& event : events) {
+      stream_state_.append_event(event);
+    }
+    sink_(events);
+  }
+
+  EventSink sink_;
+  StreamState stream_state_;
+  Sequencer sequencer_;
+};
+
+/// One replica's data directory.
+struct Source {
+  SourceSummary summary;
+  std::unique_ptr<DiskReader> disk;
+  std::optional<TradeJournalReader> trades;
+  EventSpan unread_events;  // The rest of the record that `trades` read last.
+
+  /// Returns std::nullopt if the event is trimmed, corrupt or past the journal's end.
+  std::optional<StreamEvent> read_event(Sequence sequence) {
+    if (sequence < trades->get_first_sequence() || sequence > summary.journal_sequence) {
+      return std::nullopt;
+    }
+    if (unread_events.empty() || unread_events.front().sequence != sequence) {
+      unread_events = trades->read_events(sequence).value_or(EventSpan{});
+    }
+    if (unread_events.empty()) {
+      return std::nullopt;
+    }
+    return std::exchange(unread_events, unread_events.subspan(1)).front();
+  }
+};
+
+Result<> check_generation(DiskReader& disk, std::uint8_t generation) {
+  const auto generations = list_journal_generations(disk);
+  KESTREL_RETURN_IF_ERROR(generations);
+  if (!generations->contains(generation)) {
+    return make_error("it has no trade journal of generation {}", generation);
+  }
+  return {};
+}
+
+Result<Source> open_source(const std::filesystem::path& directory, const Genesis& genesis) {
+  auto disk = open_posix_disk_reader(directory);
+  KESTREL_RETURN_IF_ERROR(disk);
+  KESTREL_RETURN_IF_ERROR(check_generation(**disk, genesis.generation));
+  const auto log_position = read_log_position(**disk, genesis);
+  KESTREL_RETURN_IF_ERROR(log_position);
+  auto trades = TradeJournalReader::open(**disk, genesis.generation);
+  KESTREL_RETURN_IF_ERROR(trades);
+  Source source{{.directory = directory, .journal_sequence = trades->get_last_sequence()},
+                std::move(*disk),
+                std::move(*trades)};
+  source.summary.log_position = *log_position;
+  return source;
+}
+
+/// Trade journals hold committed events only, so any copy of an event is authoritative.
+std::optional<StreamEvent> find_journaled_event(std::span<Source> sources, Sequence sequence) {
+  for (Source& source : sources) {
+    if (const auto event = source.read_event(sequence)) {
+      return event;
+    }
+  }
+  return std::nullopt;
+}
+
+/// A checkpoint of format 1 omits the open of a day that is closed. If the journals lack it too,
+/// returns the start of the first missing range that can have it, so that a replay of the day
+/// notices the loss.
+Sequence find_day_start(std::span<Source> sources, const SurvivingState& state) {
+  constexpr std::uint64_t kChunkEventCount = 1 << 16;  // A journal is read forwards.
+  const auto find_event = [&](Sequence sequence) {
+    const auto& events = state.unjournaled_events;
+    const auto event = std::ranges::lower_bound(events, sequence, {}, &StreamEvent::sequence);
+    return event != events.end() && event->sequence == sequence
+               ? std::optional{*event}
+               : find_journaled_event(sources, sequence);
+  };
+  SequenceRange range{get_generation_range(get_generation(state.last_sequence)).after,
+                      state.last_sequence};
+  Sequence first_stored = state.checkpoint_sequence + 1;
+  for (const Source& source : sources) {
+    first_stored = std::min(first_stored, source.trades->get_first_sequence());
+  }
+  const std::uint32_t day_number = state.next_genesis.market.day_number;
+  Sequence day_start = range.after;
+  while (!range.is_empty() && range.last >= first_stored) {
+    const Sequence after = range.last - std::min(kChunkEventCount, range.get_count());
+    std::optional<Sequence> boundary;  // After the chunk's last event of an earlier day.
+    bool has_earlier_day = false;
+    for (Sequence sequence = after + 1; sequence <= range.last; sequence = sequence + 1) {
+      const auto event = find_event(sequence);
+      if (!event) {
+        boundary = boundary.value_or(sequence - 1);
+      } else if (event->type == EventType::kMarketChanged &&
+                 event->get_body<MarketState>().day_number != day_number) {
+        has_earlier_day = true;
+        boundary.reset();
+      } else if (is_day_start(*event)) {
+        return sequence;
+      }
+    }
+    day_start = boundary.value_or(day_start);
+    if (has_earlier_day) {
+      return day_start;
+    }
+    range.last = after;
+  }
+  return range.is_empty() ? day_start : range.after;
+}
+
+/// No order survives, so no reservation does, and a day that was closing is closed.
+Genesis make_genesis(const ExchangeState& state, std::size_t engine_count) {
+  const ReferenceData& data = state.get_reference_data();
+  Genesis genesis{
+      .generation = static_cast<std::uint8_t>(state.get_generation() + 1),
+      .instruments = {data.get_instruments().begin(), data.get_instruments().end()},
+      .market = state.get_market(),
+      .firms = {data.get_firms().begin(), data.get_firms().end()},
+      .engine_count = std::max<std::uint8_t>(engine_count, state.get_market().engine_count)};
+  for (const auto& [username, login] : data.get_logins()) {
+    genesis.logins.push_back(login);
+  }
+  if (genesis.market.phase == MarketPhase::kClosing) {
+    genesis.market.phase = MarketPhase::kClosed;
+  }
+  for (AccountIndex index = 0; index < state.get_ledgers().get_count(); ++index) {
+    const AccountLedger ledger = state.get_ledgers().get_ledger(index);
+    const auto restricted = std::span{ledger.restricted_instruments}.first(ledger.restricted_count);
+    genesis.accounts.push_back({ledger.account_id,
+                                ledger.balance,
+                                ledger.filled,
+                                ledger.limits,
+                                ledger.is_killed,
+                                {restricted.begin(), restricted.end()},
+                                state.get_ledgers().get_net_filled(index),
+                                ledger.firm_id});
+  }
+  return genesis;
+}
+
+Result<SurvivingState> merge_sources(const NodeContext& context, std::span<Source> sources,
+                                     const RecoveryOptions& options) {
+  SurvivingState result;
+  std::optional<Sequence> first_sequence;
+  std::optional<Sequence> conflict_sequence;
+  const auto check_events = [&](EventSpan events) {
+    record_match_numbers(events, result.last_match_numbers);
+    for (const StreamEvent& event : events) {
+      first_sequence = first_sequence.value_or(event.sequence);
+      const auto journaled_event = find_journaled_event(sources, event.sequence);
+      if (!journaled_event) {
+        result.unjournaled_events.push_back(event);
+      } else if (*journaled_event != event && !conflict_sequence) {
+        conflict_sequence = event.sequence;
+      }
+    }
+  };
+  ChannelTable channels;
+  ReplayedSequencer service{context, channels, check_events};
+  ServiceMachine machine{context, channels, service};
+  Source& newest = *std::ranges::max_element(
+      sources, {}, [](const Source& source) { return source.summary.log_position; });
+  const auto log_end = find_last_stored_cursor(*newest.disk);
+  KESTREL_RETURN_IF_ERROR(log_end);
+  const Sequence journal_end =
+      std::ranges::max(sources | std::views::transform([](const Source& source) {
+                         return source.summary.journal_sequence;
+                       }));
+  const auto should_apply = [&](std::uint64_t index) {
+    return options.keeps_unconfirmed_entries || index <= log_end->context.commit_index ||
+           service.get_sequencer().get_state().get_last_sequence() < journal_end;
+  };
+  KESTREL_RETURN_IF_ERROR(replay_stored_log(*newest.disk, machine, should_apply));
+  if (conflict_sequence) {
+    return make_error("the log in {} contradicts the committed event {}; choose sources without it",
+                      newest.summary.directory.string(), *conflict_sequence);
+  }
+
+  for (std::size_t index = 0; index < context.config.engine_count; ++index) {
+    const auto engine_id = static_cast<EngineId>(index);
+    const ChannelState& channel = channels.get_channel(make_engine_node(engine_id)).state;
+    if (channel.v1_received_offset == 0) {
+      result.received_counts[engine_id] = channel.received_count;
+    }
+  }
+  ExchangeState state = service.get_sequencer().get_state();
+  RequestLog requests = service.get_sequencer().get_request_log();
+  result.log_sequence = state.get_last_sequence();
+  JournalTail tail{state, requests,
+                   options.audited_requests};  // `state` passes its events to `service`.
+  result.readable_sequence = result.log_sequence;
+  while (const auto event = find_journaled_event(sources, result.readable_sequence + 1)) {
+    tail.add_event(*event);
+    result.readable_sequence = event->sequence;
+  }
+  result.unidentified_sequences = tail.get_unidentified_sequences();
+  result.last_sequence = state.get_last_sequence();
+  result.checkpoint_sequence = first_sequence ? *first_sequence - 1 : result.last_sequence;
+  std::ranges::transform(sources, std::back_inserter(result.sources), &Source::summary);
+
+  Genesis& genesis = result.next_genesis = make_genesis(state, context.config.engine_count);
+  requests.copy_to_genesis(genesis);
+  genesis.previous_last_sequences = context.genesis.previous_last_sequences;
+  genesis.previous_last_sequences.push_back(result.last_sequence);
+  genesis.empty_ancestor_generations = context.genesis.empty_ancestor_generations;
+  if (result.last_sequence == get_generation_range(context.genesis.generation).after) {
+    genesis.empty_ancestor_generations.push_back(context.genesis.generation);
+  }
+  genesis.first_counted_generation =
+      context.genesis.first_counted_generation.value_or(genesis.generation);
+  genesis.execution_totals = context.genesis.execution_totals;
+  std::ranges::copy(state.get_ledgers().list_execution_totals(),
+                    std::back_inserter(genesis.execution_totals));
+  const std::optional<Sequence> day_start = service.get_trading_day().start_sequence;
+  genesis.day_start_sequence = day_start ? *day_start : find_day_start(sources, result);
+  genesis.day_start_time = service.get_trading_day().start_time;
+  return result;
+}
+
+}  // namespace
+
+void record_match_numbers(std::span<const StreamEvent> events, MatchNumbers& match_numbers) {
+  for (const StreamEvent& event : events) {
+    if (event.type == EventType::kTradeReport) {
+      const MatchNumber match_number = event.get_body<TradeReport>().match_number;
+      MatchNumber& highest = match_numbers[get_engine_id(match_number)];
+      highest = std::max(highest, match_number);
+    }
+  }
+}
+
+Result<SurvivingState> recover_surviving_state(const ClusterConfig& config, const Genesis& genesis,
+                                               std::span<const std::filesystem::path> directories,
+                                               const RecoveryOptions& options) {
+  KESTREL_ASSERT(!directories.empty(), "generation {} has no source", genesis.generation);
+  if (genesis.generation == UINT8_MAX) {
+    return make_error("generation {} is the last", genesis.generation);
+  }
+  std::vector<Source> sources;
+  for (const std::filesystem::path& directory : directories) {
+    auto source = open_source(directory, genesis);
+    if (!source) {
+      return make_error("cannot use {}: {}; name the usable directories with --source",
+                        directory.string(), source.error().message);
+    }
+    sources.push_back(std::move(*source));
+  }
+  DiscardingTransport transport;
+  Metrics metrics;
+  return merge_sources({make_sequencer_node(), 1, config, genesis, transport, metrics}, sources,
+                       options);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,383 @@
+#include "recovery/voided_executions.h"
+
+#include <algorithm>
+#include <optional>
+#include <ranges>
+
+#include "admin/queries/trade_formatter.h"
+#include "channel/service_machine.h"
+#include "cluster/stored_replica.h"
+#include "engine/engine.h"
+#include "replication/log_replay.h"
+#include "storage/posix_disk.h"
+#include "stream/journal/trade_journal_reader.h"
+
+namespace kestrel {
+namespace {
+
+/// Collects every trade that an engine has queued for the sequencer, in its checkpoint or later.
+class TradeRecorder final : public ServiceMachine {
+ public:
+  TradeRecorder(const NodeContext& context, ChannelTable& channels, Engine& engine,
+                std::optional<std::uint64_t> received_count)
+      : ServiceMachine{context, channels, engine},
+        channel_{channels.get_channel(make_sequencer_node())},
+        received_count_{received_count} {}
+
+  /// A confirmation discards messages, so they are collected before each command.
+  void apply_command(Command command, EntryTime time) override {
+    collect_trades();
+    ServiceMachine::apply_command(command, time);
+  }
+
+  [[nodiscard]] std::vector<Trade> take_trades() {
+    collect_trades();
+    return std::move(trades_);
+  }
+
+  /// Follows take_trades. Returns the last match among the first `received_count` messages, unless
+  /// the log starts after them or has another numbering.
+  [[nodiscard]] std::optional<MatchNumber> find_last_received_match(MatchNumber last) const {
+    if (!received_count_ || v1_offset_ != 0 || first_count_ > *received_count_) {
+      return std::nullopt;
+    }
+    return first_unreceived_match_ ? MatchNumber{to_underlying(*first_unreceived_match_) - 1}
+                                   : last;
+  }
+
+ private:
+  void collect_trades() {
+    const MessageQueue& queue = channel_.state.outbound;
+    // The upgrade from log format 1 renumbers the queue.
+    if (std::exchange(v1_offset_, channel_.state.v1_confirmed_offset) != v1_offset_) {
+      collected_count_ = 0;
+    }
+    collected_count_ = std::max(collected_count_, queue.get_begin_count());
+    first_count_ = std::min(first_count_, collected_count_);
+    const ByteBuffer bytes = queue.copy_messages(collected_count_);
+    for (Bytes messages = bytes; !messages.empty(); ++collected_count_) {
+      const Bytes message = consume_message(messages);
+      if (get_message_type(message) != MessageType::kTrade) {
+        continue;
+      }
+      const auto trade = load_value<Trade>(message);
+      if (!first_unreceived_match_ && collected_count_ >= received_count_) {
+        first_unreceived_match_ = trade.match_number;
+      }
+      if (trades_.empty() || trade.match_number > trades_.back().match_number) {
+        trades_.push_back(trade);
+      }
+    }
+  }
+
+  const Channel& channel_;
+  std::optional<std::uint64_t> received_count_;  // By the surviving sequencer.
+  std::optional<MatchNumber> first_unreceived_match_;
+  std::uint64_t first_count_ = UINT64_MAX;  // Of the messages that precede the collected ones.
+  std::uint64_t collected_count_ = 0;
+  std::uint64_t v1_offset_ = 0;
+  std::vector<Trade> trades_;
+};
+
+/// What one replica's log shows. An engine's match numbers are consecutive.
+struct EngineLog {
+  MatchNumber base_match_number{};  // Precedes the generation's first.
+  MatchNumber last_match_number{};
+  std::vector<Trade> trades;                       // Ascending. Trimmed ones are missing.
+  bool is_confirmed = false;                       // The sequencer has confirmed every message.
+  std::optional<MatchNumber> last_received_match;  // By the surviving sequencer's log.
+};
+
+Result<EngineLog> replay_engine(const ClusterConfig& config, const Genesis& genesis,
+                                EngineId engine_id, DiskReader& disk,
+                                std::optional<std::uint64_t> received_count,
+                                std::uint64_t last_index = UINT64_MAX) {
+  DiscardingTransport transport;
+  Metrics metrics;
+  const NodeContext context{
+      {Role::kEngine, 0, to_underlying(engine_id)}, 1, config, genesis, transport, metrics};
+  ChannelTable channels;
+  const auto engine = std::make_unique<Engine>(context, channels);
+  const MatchNumber base_match_number = engine->get_last_match_number();
+  TradeRecorder recorder{context, channels, *engine, received_count};
+  const auto start_index = find_oldest_replay_index(disk);
+  KESTREL_RETURN_IF_ERROR(start_index);
+  const auto should_apply = [&](std::uint64_t index) { return index <= last_index; };
+  KESTREL_RETURN_IF_ERROR(replay_stored_log(disk, recorder, should_apply, *start_index));
+  const MessageQueue& queue = channels.get_channel(make_sequencer_node()).state.outbound;
+  return EngineLog{base_match_number, engine->get_last_match_number(), recorder.take_trades(),
+                   queue.get_begin_count() == queue.get_end_count(),
+                   recorder.find_last_received_match(engine->get_last_match_number())};
+}
+
+struct EngineSource {
+  std::unique_ptr<DiskReader> disk;
+  LogPosition position;
+};
+
+/// Returns the engine's readable logs, the most recent first. Fails if there is none.
+Result<std::vector<EngineSource>> open_engine_sources(const Genesis& genesis,
+                                                      const EngineDirectories& directories,
+                                                      EngineId engine_id) {
+  std::vector<EngineSource> sources;
+  auto error = make_error("no data directory was given");
+  auto [entry, end] = directories.equal_range(engine_id);
+  for (; entry != end; ++entry) {
+    auto disk = open_posix_disk_reader(entry->second);
+    const auto position =
+        disk.and_then([&](const auto& reader) { return read_log_position(*reader, genesis); });
+    if (position && LogPosition{} < *position) {
+      sources.push_back({std::move(*disk), *position});
+    } else {
+      error = make_error("{}: {}", entry->second.string(),
+                         position ? "the log is empty" : position.error().message);
+    }
+  }
+  if (sources.empty()) {
+    return error;
+  }
+  std::ranges::sort(sources, std::ranges::greater{}, &EngineSource::position);
+  return sources;
+}
+
+/// Returns an index through which `source` has the entries of the log that ends at `newest`. After
+/// it, a deposed leader's log can have other trades with the same match numbers.
+Result<std::uint64_t> find_common_index(const EngineSource& source, LogPosition newest) {
+  if (source.position.view == newest.view) {
+    return source.position.index;
+  }
+  return find_last_stored_cursor(*source.disk).map([](const LogCursor& end) {
+    return end.context.commit_index;
+  });
+}
+
+/// Returns the most recent log, with the earlier trades of the others: a log starts at a checkpoint
+/// of its own replica, which is recent if that replica has refilled its disk.
+Result<EngineLog> merge_engine_logs(const ClusterConfig& config, const Genesis& genesis,
+                                    const SurvivingState& state,
+                                    const EngineDirectories& directories, EngineId engine_id) {
+  const auto sources = open_engine_sources(genesis, directories, engine_id);
+  KESTREL_RETURN_IF_ERROR(sources);
+  const auto entry = state.received_counts.find(engine_id);
+  const auto received_count =
+      entry == state.received_counts.end() ? std::nullopt : std::optional{entry->second};
+  auto log = replay_engine(config, genesis, engine_id, *sources->front().disk, received_count);
+  KESTREL_RETURN_IF_ERROR(log);
+  for (const EngineSource& source : *sources | std::views::drop(1)) {
+    const auto other_log =
+        find_common_index(source, sources->front().position).and_then([&](std::uint64_t index) {
+          return replay_engine(config, genesis, engine_id, *source.disk, received_count, index);
+        });
+    if (other_log) {  // Otherwise the summary shows whether trades are missing.
+      std::vector<Trade> trades;
+      std::ranges::set_union(log->trades, other_log->trades, std::back_inserter(trades), {},
+                             &Trade::match_number, &Trade::match_number);
+      log->trades = std::move(trades);
+      log->last_match_number = std::max(log->last_match_number, other_log->last_match_number);
+      // A shorter log can end before the last received match.
+      if (!log->last_received_match &&
+          other_log->last_received_match < other_log->last_match_number) {
+        log->last_received_match = other_log->last_received_match;
+      }
+    }
+  }
+  return log;
+}
+
+/// Finds an engine's last surviving match from the generation's execution totals. If an earlier
+/// release began it without those, searches the trade journals backward, only as far as is needed.
+class SurvivorFinder {
+ public:
+  SurvivorFinder(const Genesis& genesis, const SurvivingState& state)
+      : next_genesis_{state.next_genesis},
+        base_sequence_{get_generation_range(genesis.generation).after},
+        generation_{genesis.generation},
+        unread_end_{state.checkpoint_sequence},
+        match_numbers_{state.last_match_numbers} {
+    for (const SourceSummary& source : state.sources) {
+      auto disk = open_posix_disk_reader(source.directory);
+      auto reader = disk.and_then([&](const auto& opened) {
+        return TradeJournalReader::open(*opened, genesis.generation);
+      });
+      if (reader) {
+        disks_.push_back(std::move(*disk));
+        readers_.push_back(std::move(*reader));
+      }
+    }
+  }
+
+  Result<MatchNumber> find_last_survivor(MatchNumber base_match_number) {
+    constexpr std::uint64_t kChunkEventCount = 1 << 16;
+    const EngineId engine_id = get_engine_id(base_match_number);
+    if (generation_ >= next_genesis_.first_counted_generation.value_or(UINT8_MAX)) {
+      return MatchNumber{to_underlying(base_match_number) + count_matches(engine_id)};
+    }
+    while (!match_numbers_.contains(engine_id) &&
+           (missing_sequence_ || unread_end_ > base_sequence_)) {
+      if (missing_sequence_) {
+        return make_error("no trade journal has sequence {}", *missing_sequence_);
+      }
+      const Sequence after = unread_end_ - std::min(kChunkEventCount, unread_end_ - base_sequence_);
+      read_chunk(after);
+      unread_end_ = after;
+    }
+    const auto entry = match_numbers_.find(engine_id);
+    // The entry is lower if the stream ends in an earlier generation.
+    return entry == match_numbers_.end() ? base_match_number
+                                         : std::max(entry->second, base_match_number);
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t count_matches(EngineId engine_id) const {
+    std::uint64_t report_count = 0;
+    for (const ExecutionTotal& total : next_genesis_.execution_totals) {
+      if (total.generation == generation_ && total.engine_id == engine_id) {
+        report_count += total.count;
+      }
+    }
+    return report_count / 2;  // One for each side.
+  }
+
+  /// Ignores the events before a missing one, which could be an engine's last.
+  void read_chunk(Sequence after) {
+    MatchNumbers match_numbers = match_numbers_;
+    while (after < unread_end_) {
+      EventSpan events;
+      for (auto reader = readers_.begin(); events.empty() && reader != readers_.end(); ++reader) {
+        events = reader->find_events(after + 1, unread_end_ - after);
+      }
+      if (events.empty()) {
+        after = after + 1;
+        missing_sequence_ = after;
+        match_numbers = match_numbers_;
+        continue;
+      }
+      record_match_numbers(events, match_numbers);
+      after = events.back().sequence;
+    }
+    match_numbers_ = std::move(match_numbers);
+  }
+
+  const Genesis& next_genesis_;
+  Sequence base_sequence_;
+  std::uint8_t generation_;
+  Sequence unread_end_;
+  std::optional<Sequence> missing_sequence_;  // The newest; the search ends there.
+  MatchNumbers match_numbers_;
+  std::vector<std::unique_ptr<DiskReader>> disks_;
+  std::vector<TradeJournalReader> readers_;
+};
+
+/// An instrument whose addition was lost is named by its id.
+std::vector<Instrument> list_instruments(const Genesis& genesis, std::span<const Trade> trades) {
+  std::vector<Instrument> instruments = genesis.instruments;
+  for (const Trade& trade : trades) {
+    while (instruments.size() <= to_underlying(trade.instrument_id)) {
+      instruments.push_back({*pad_text<Symbol>(fmt::format("#{}", instruments.size()))});
+    }
+  }
+  return instruments;
+}
+
+void append_rows(const Genesis& genesis, std::span<const Trade> trades, std::string& rows) {
+  admin::TradeFormatter formatter{admin::TradeFormat::kCsv, list_instruments(genesis, trades)};
+  for (const Trade& trade : trades) {
+    for (const bool is_maker : {true, false}) {
+      const TradeParty& party = is_maker ? trade.maker : trade.taker;
+      const TradeReport report{.match_number = trade.match_number,
+                               .time = trade.time,
+                               .order_id = party.order_id,
+                               .quantity = trade.quantity,
+                               .price = trade.price,
+                               .instrument_id = trade.instrument_id,
+                               .side = is_maker ? trade.maker_side : trade.taker_side,
+                               .liquidity = is_maker ? Liquidity::kAdded : Liquidity::kRemoved};
+      formatter.append_row(make_event(EventType::kTradeReport, party.account_id, report), rows);
+    }
+  }
+}
+
+/// Appends the engine's voided executions to `rows`, and returns their description.
+Result<std::string> list_engine_executions(const EngineLog& log, SurvivorFinder& finder,
+                                           const Genesis& next_genesis, std::string& rows) {
+  auto survivor = log.last_match_number == log.base_match_number
+                      ? log.base_match_number
+                      : finder.find_last_survivor(log.base_match_number);
+  if (!survivor && log.last_received_match) {  // No journal's tail has a later match.
+    survivor = *log.last_received_match;
+  }
+  KESTREL_RETURN_IF_ERROR(survivor);
+  if (log.last_match_number <= *survivor) {
+    return "its log has no voided execution";
+  }
+  const std::span trades{std::ranges::upper_bound(log.trades, *survivor, {}, &Trade::match_number),
+                         log.trades.end()};
+  append_rows(next_genesis, trades, rows);
+  const std::uint64_t first = to_underlying(*survivor) + 1;
+  const std::uint64_t last = to_underlying(log.last_match_number);
+  if (!trades.empty() && to_underlying(trades.front().match_number) + trades.size() <= last) {
+    return fmt::format("match numbers {} to {} are void; its logs have {} of these {}", first, last,
+                       trades.size(), last - first + 1);
+  }
+  return fmt::format("match numbers {} to {} are void; its log has the last {} of these {}", first,
+                     last, trades.size(), last - first + 1);
+}
+
+}  // namespace
+
+VoidedExecutions find_voided_executions(const ClusterConfig& config, const Genesis& genesis,
+                                        const SurvivingState& state,
+                                        const EngineDirectories& directories) {
+  VoidedExecutions result{std::string{admin::kTradeCsvHeader}};
+  SurvivorFinder finder{genesis, state};
+  const bool is_generation_void = get_generation(state.last_sequence) < genesis.generation;
+  if (is_generation_void) {
+    result.summaries.push_back(fmt::format(
+        "All of generation {} is void. So is each earlier execution that the trade export lacks; "
+        "those are not listed.",
+        genesis.generation));
+  }
+  // Its instrument ids are those of the engines' logs.
+  const Genesis& instrument_genesis = is_generation_void ? genesis : state.next_genesis;
+  for (std::size_t index = 0; index < config.engine_count; ++index) {
+    const auto summary =
+        merge_engine_logs(config, genesis, state, directories, static_cast<EngineId>(index))
+            .and_then([&](const EngineLog& log) {
+              return list_engine_executions(log, finder, instrument_genesis, result.csv);
+            });
+    result.summaries.push_back(
+        summary ? fmt::format("engine-{}: {}", index, *summary)
+                : fmt::format("engine-{}: cannot list its voided executions ({}); any that the "
+                              "trade export lacks is void",
+                              index, summary.error().message));
+  }
+  return result;
+}
+
+Result<std::optional<MatchRange>> find_unconfirmed_matches(const ClusterConfig& config,
+                                                           const Genesis& genesis,
+                                                           const std::filesystem::path& directory,
+                                                           EngineId engine_id,
+                                                           std::uint64_t last_index) {
+  const auto disk = open_posix_disk_reader(directory);
+  KESTREL_RETURN_IF_ERROR(disk);
+  return replay_engine(config, genesis, engine_id, **disk, std::nullopt, last_index)
+      .map([](const EngineLog& log) {
+        const bool is_delivered =
+            log.is_confirmed || log.last_match_number == log.base_match_number;
+        return is_delivered
+                   ? std::nullopt
+                   : std::optional{MatchRange{log.base_match_number, log.last_match_number}};
+      });
+}
+
+Result<std::uint64_t> count_unsequenced_matches(const Genesis& genesis, const SurvivingState& state,
+                                                MatchRange matches) {
+  return SurvivorFinder{genesis, state}
+      .find_last_survivor(matches.after)
+      .map([&](MatchNumber survivor) {
+        return to_underlying(std::max(matches.last, survivor)) - to_underlying(survivor);
+      });
+}
+
+}  // namespace kestrel
