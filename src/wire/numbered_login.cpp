@@ -1,0 +1,58 @@
+#include "wire/numbered_login.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace kestrel::soup {
+namespace {
+
+/// Removes a decimal field and its separator from `text`. Returns whether the field is valid.
+bool consume_field(std::string_view& text, auto& value) {
+  const std::string_view field = text.substr(0, text.find(','));
+  text.remove_prefix(std::min(field.size() + 1, text.size()));
+  const auto [end, error] = std::from_chars(field.begin(), field.end(), value);
+  return error == std::errc{} && end == field.end();
+}
+
+}  // namespace
+
+void encode_numbered_login(const NumberedLogin& login, LoginRequest& request) {
+  request.session_name =
+      pad_text<SessionName>(fmt::format("{}{:09X}", login.is_reconnect ? 'R' : 'T', login.number))
+          .value();
+  request.sequence_number = login.run;
+}
+
+std::optional<NumberedLogin> decode_numbered_login(const LoginRequest& request) {
+  const std::string_view name{request.session_name.data(), request.session_name.size()};
+  NumberedLogin login{.run = request.sequence_number, .is_reconnect = name.front() == 'R'};
+  const bool has_number =
+      std::from_chars(name.begin() + 1, name.end(), login.number, 16).ptr == name.end();
+  if (!has_number || (!login.is_reconnect && name.front() != 'T')) {
+    return std::nullopt;
+  }
+  return login;
+}
+
+std::string encode_grant(const Grant& grant) {
+  return fmt::format("{}{},{},{}", kGrantPrefix, grant.account_index, to_underlying(grant.epoch),
+                     to_underlying(grant.prior_epoch));
+}
+
+std::optional<Grant> decode_grant(std::string_view text) {
+  if (!text.starts_with(kGrantPrefix)) {
+    return std::nullopt;
+  }
+  text.remove_prefix(kGrantPrefix.size());
+  std::uint8_t account_index = 0;
+  std::uint64_t epoch = 0;
+  std::uint64_t prior_epoch = 0;
+  if (!consume_field(text, account_index) || !consume_field(text, epoch) ||
+      !consume_field(text, prior_epoch)) {
+    return std::nullopt;
+  }
+  return Grant{account_index, Epoch{epoch}, Epoch{prior_epoch}};
+}
+
+}  // namespace kestrel::soup

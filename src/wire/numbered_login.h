@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "core/ids.h"
+#include "wire/soup.h"
+
+/// The SoupBinTCP extensions by which a client numbers its logins. See docs/protocol.md.
+namespace kestrel::soup {
+
+/// Orders the logins of one client.
+struct NumberedLogin {
+  std::uint64_t run = 0;      // Identifies the client object; random and not 0.
+  std::uint64_t number = 0;   // Rises with each login of the run; below 2^36.
+  bool is_reconnect = false;  // It takes no account whose last login had another run.
+
+  bool operator==(const NumberedLogin&) const = default;
+};
+
+/// Sets the session name and the sequence number of `request`.
+void encode_numbered_login(const NumberedLogin& login, LoginRequest& request);
+/// Returns std::nullopt unless the session name is `T` or `R` and nine hexadecimal digits.
+[[nodiscard]] std::optional<NumberedLogin> decode_numbered_login(const LoginRequest& request);
+
+/// An account that a numbered login has taken. Its debug packet precedes Login Accepted.
+struct Grant {
+  std::uint8_t account_index = 0;
+  Epoch epoch{};
+  Epoch prior_epoch{};  // Before the first of the consecutive logins with this client token.
+
+  bool operator==(const Grant&) const = default;
+};
+
+inline constexpr std::string_view kGrantPrefix = "grant=";
+/// The text of a debug packet before the End of Session of a login that was disabled.
+inline constexpr std::string_view kLoginDisabledText = "login_disabled";
+
+/// Returns the text of the debug packet: `grant=INDEX,EPOCH,PRIOR_EPOCH`, in decimal.
+[[nodiscard]] std::string encode_grant(const Grant& grant);
+/// Returns std::nullopt if `text` is not a well-formed grant. Ignores any further fields.
+[[nodiscard]] std::optional<Grant> decode_grant(std::string_view text);
+
+}  // namespace kestrel::soup
