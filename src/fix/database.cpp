@@ -11,8 +11,7 @@
 namespace kestrel::fix {
 namespace {
 
-// Version 5 has the tables of version 4, but a row of `deferred_messages` may hold a whole message.
-constexpr int kSchemaVersion = 5;
+constexpr int kSchemaVersion = 6;
 
 // A new file is created in version 2 and then converted. The columns after `username` in `logins`
 // and `orders` are those of the visit functions in login_store.cpp. The `order_key` of a request
@@ -99,6 +98,37 @@ constexpr const char* kConvertVersion3Tables = R"(
   ALTER TABLE logins ADD account_id DEFAULT 4294967295;  -- kNoAccount
 )";
 
+// Version 5 has the tables of version 4, but a row of `deferred_messages` may hold a whole message.
+// Their queue 1 has copies of the newest reports, whose Logon the client may have refused. The one
+// row of queue 3 has the first undelivered MsgSeqNum, and that of queue 4 means cancel on
+// disconnect. Queue 5 records a takeover, which PriorEpoch shows too.
+constexpr const char* kConvertVersion5Tables = R"(
+  ALTER TABLE logins ADD acknowledged_number DEFAULT 0;
+  UPDATE logins SET acknowledged_number = next_outbound - 1;
+  UPDATE logins SET acknowledged_number = min(acknowledged_number, substr(fields, 4) - 1)
+    FROM deferred_messages WHERE queue = 3 AND deferred_messages.username = logins.username;
+  WITH copies AS (
+      SELECT username, count(*) AS copy_count FROM deferred_messages WHERE queue = 1
+      GROUP BY username),
+    reports AS (
+      SELECT username, sequence_number, copy_count,
+        row_number() OVER (PARTITION BY username ORDER BY sequence_number DESC) AS report_number
+      FROM copies JOIN logins USING (username) JOIN messages USING (username)
+      WHERE sequence_number < next_outbound
+      AND text NOT GLOB '*' || char(1) || '35=[0-5A]' || char(1) || '*')
+    UPDATE logins SET acknowledged_number = min(acknowledged_number, sequence_number - 1)
+    FROM reports WHERE reports.username = logins.username AND report_number = copy_count;
+  ALTER TABLE logins ADD confirmed_day DEFAULT 0;
+  ALTER TABLE logins ADD confirmed_generation DEFAULT -1;
+  ALTER TABLE logins ADD first_confirmed_number DEFAULT 0;
+  ALTER TABLE logins ADD has_cancel_on_disconnect DEFAULT 0;
+  UPDATE logins SET has_cancel_on_disconnect = 1
+    WHERE username IN (SELECT username FROM deferred_messages WHERE queue = 4);
+  ALTER TABLE logins ADD granted_epoch DEFAULT 0;
+  DELETE FROM deferred_messages WHERE queue NOT IN (0, 2);
+  ALTER TABLE orders ADD imported_reference DEFAULT 0;
+)";
+
 constexpr char kFieldDelimiter = '\x01';
 
 }  // namespace
@@ -125,10 +155,10 @@ Database::Database(const std::filesystem::path& path, Durability durability)
   const int version = connection_.execAndGet("PRAGMA user_version").getInt();
   if (version >= 0 && version < kSchemaVersion) {
     connection_.exec(fmt::format(
-        "BEGIN; {} {} {} {} {} PRAGMA user_version = {}; COMMIT",
+        "BEGIN; {} {} {} {} {} {} PRAGMA user_version = {}; COMMIT",
         version == 1 ? kRenameVersion1Tables : "", version <= 1 ? kVersion2Schema : "",
         version == 1 ? kConvertVersion1Tables : "", version <= 2 ? kConvertVersion2Tables : "",
-        version <= 3 ? kConvertVersion3Tables : "", kSchemaVersion));
+        version <= 3 ? kConvertVersion3Tables : "", kConvertVersion5Tables, kSchemaVersion));
   } else if (version != kSchemaVersion) {
     throw std::runtime_error{
         fmt::format("schema version is {}; expected {}", version, kSchemaVersion)};

@@ -30,7 +30,7 @@ void visit_order_columns(auto& order, const auto& visitor) {
           terms.echoed_fields, terms.request_time, new_terms.order_id, new_terms.client_order_id,
           new_terms.quantity, new_terms.price, new_terms.time_in_force, new_terms.echoed_fields,
           new_terms.request_time, order.trading_day, order.generation, order.ouch_client_order_id,
-          order.has_ambiguous_execution);
+          order.has_ambiguous_execution, order.imported_reference);
 }
 
 /// Calls `visitor` with the fields of `state` after its cursor, in the schema's order.
@@ -40,7 +40,9 @@ void visit_login_columns(auto& state, const auto& visitor) {
           state.day_start_time, state.unknown_order_day_index, state.mass_cancel.report,
           state.mass_cancel.last_order_key, state.mass_cancel.order_count, state.generation,
           state.first_order_id_of_day, state.last_sending_time, state.exclusive_epoch,
-          state.last_accepted_order_id, state.account_id);
+          state.last_accepted_order_id, state.account_id, state.acknowledged_number,
+          state.day_confirmation.trading_day, state.day_confirmation.generation,
+          state.day_confirmation.first_number, state.has_cancel_on_disconnect, state.granted_epoch);
 }
 
 std::optional<Order> get_first_order(std::vector<Order> orders) {
@@ -98,7 +100,7 @@ void LoginStore::save_state() {
   const Bytes cursor_bytes = cursor ? Bytes{std::as_bytes(std::span{*cursor})} : Bytes{};
   visit_login_columns(state_, [&](const auto&... fields) {
     database_.execute_statement(
-        "REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)", username_,
+        "REPLACE INTO logins VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)", username_,
         cursor_bytes, fields...);
   });
 }
@@ -121,6 +123,8 @@ std::map<int, std::string> LoginStore::load_messages(int first_number, int last_
 /// The old messages stay for now. None can be resent, because each number is saved before its use.
 void LoginStore::reset_session() {
   state_.sequence_numbers = {};
+  state_.acknowledged_number = 0;
+  state_.day_confirmation.first_number = 0;
   delivery_tracker_ = {};
   may_have_expired_rows_ = true;
 }
@@ -232,10 +236,7 @@ void LoginStore::record_takeover() {
 
 void LoginStore::set_cancel_on_disconnect(bool is_enabled) {
   delete_messages(MessageQueue::kTakeover);
-  delete_messages(MessageQueue::kCancelOnDisconnect);
-  if (is_enabled) {
-    push_message(MessageQueue::kCancelOnDisconnect, {});
-  }
+  state_.has_cancel_on_disconnect = is_enabled;
 }
 
 void LoginStore::delete_expired_rows() {
@@ -338,7 +339,7 @@ void LoginStore::save_order(const Order& order) {
   visit_order_columns(order, [&](const auto&... fields) {
     database_.execute_statement(
         "REPLACE INTO orders VALUES "
-        "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
+        "(?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)",
         username_, fields...);
   });
 }

@@ -29,6 +29,15 @@ struct DayOrigin {
   WallTime start_time;                        // No earlier than the day's start.
 };
 
+/// The client sent its messages from `first_number` on when `trading_day` was open or next to open.
+struct DayConfirmation {
+  std::uint32_t trading_day = 0;  // 0 if no day is confirmed.
+  int generation = kUnknownGeneration;
+  int first_number = 0;
+
+  bool operator==(const DayConfirmation&) const = default;
+};
+
 /// What a connection leaves to the login's next one. The values are stored.
 enum class MessageQueue : std::uint8_t {
   kRequests = 0,
@@ -37,7 +46,6 @@ enum class MessageQueue : std::uint8_t {
   kRefusedReports = 2,
   // These have at most one row, which is no message to send.
   kFirstUndeliveredNumber = 3,  // Its MsgSeqNum is DeliveryTracker::get_first_undelivered_number.
-  kCancelOnDisconnect = 4,      // See LoginStore::has_cancel_on_disconnect.
   kTakeover = 5,                // See LoginStore::record_takeover.
 };
 
@@ -84,9 +92,7 @@ class LoginStore final : public SessionStore {
   [[nodiscard]] bool has_pending_cancels();
 
   /// Returns whether the last gateway session that reconciled the orders had cancel on disconnect.
-  [[nodiscard]] bool has_cancel_on_disconnect() {
-    return has_messages(MessageQueue::kCancelOnDisconnect);
-  }
+  [[nodiscard]] bool has_cancel_on_disconnect() const { return state_.has_cancel_on_disconnect; }
   /// Also clears has_takeover.
   void set_cancel_on_disconnect(bool is_enabled);
   /// A gateway has ended the login's session, so another client may have its orders.
@@ -134,7 +140,12 @@ class LoginStore final : public SessionStore {
   [[nodiscard]] std::string allocate_identifier();
 
   [[nodiscard]] const std::string& get_username() const { return username_; }
-  // save_state stores changes to these three.
+  // save_state stores changes to the following.
+  /// The client has read every message through this MsgSeqNum.
+  [[nodiscard]] int& get_acknowledged_number() { return state_.acknowledged_number; }
+  [[nodiscard]] DayConfirmation& get_day_confirmation() { return state_.day_confirmation; }
+  /// Of the login's newest gateway session, whether or not its recovery has ended.
+  [[nodiscard]] Epoch& get_granted_epoch() { return state_.granted_epoch; }
   /// No other client can have used the UserRefNum of a stored order through this epoch.
   [[nodiscard]] Epoch& get_exclusive_epoch() { return state_.exclusive_epoch; }
   [[nodiscard]] auto& get_execution_cursor() { return state_.execution_cursor; }
@@ -165,6 +176,10 @@ class LoginStore final : public SessionStore {
     Epoch exclusive_epoch{};
     OrderId last_accepted_order_id{};  // A higher one may be in flight at a start of day.
     AccountId account_id = kNoAccount;
+    int acknowledged_number = 0;
+    DayConfirmation day_confirmation;
+    bool has_cancel_on_disconnect = false;
+    Epoch granted_epoch{};
 
     bool operator==(const State&) const = default;
   };

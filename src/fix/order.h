@@ -57,6 +57,8 @@ struct Order {
   int generation = kUnknownGeneration;  // Of the cluster. A new one forgets all UserRefNums.
   std::string fix_order_id;
   std::string ouch_client_order_id;  // Padded. Empty for an order from database version 1 or 2.
+  /// The order reference of another client's order. 0 for one from database version 5 or earlier.
+  std::uint64_t imported_reference = 0;
   OrderStatus status = OrderStatus::kPendingNew;  // Never kPendingCancel or kPendingReplace.
   std::string symbol;
   Side side = Side::kBuy;

@@ -36,19 +36,43 @@ def test_converted_database_has_the_current_version(stored_cluster):  # noqa: F8
     with contextlib.closing(Adapter(stored_cluster)) as adapter:
         path = adapter.state_directory / "fix.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as database:
-        assert database.execute("PRAGMA user_version").fetchone() == (5,)
+        assert database.execute("PRAGMA user_version").fetchone() == (6,)
 
 
-def restart_with_pending_requests(fix_adapter, statement=""):
+def restart_with_pending_requests(fix_adapter, statement="", commit="cb9feb4"):
     """`statement` changes the stored database first."""
     fix_adapter.stop_process()
     shutil.rmtree(fix_adapter.state_directory)
     fix_adapter.state_directory.mkdir()
     path = fix_adapter.state_directory / "fix.sqlite"
-    shutil.copy(FIXTURE_DIRECTORY / "cb9feb4/fix_pending.sqlite", path)
+    shutil.copy(FIXTURE_DIRECTORY / commit / "fix_pending.sqlite", path)
     with contextlib.closing(sqlite3.connect(path)) as database:
         database.executescript(statement)
     fix_adapter.start_process()
+
+
+def test_conversion_of_version_5_keeps_the_delivery_state(fix_adapter):
+    """Login 1 lacks the reports from 4 on. Logins 2 and 3 got two reports behind a Logon, which 2
+    did not answer and 3 refused. Login 4 has cancel on disconnect, and lost its account."""
+    restart_with_pending_requests(fix_adapter, commit="1d88627")
+    fix_adapter.stop_process()
+    path = fix_adapter.state_directory / "fix.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        assert database.execute(
+            "SELECT acknowledged_number, has_cancel_on_disconnect FROM logins ORDER BY username"
+        ).fetchall() == [(3, 0), (5, 0), (8, 0), (3, 1), (3, 0)]
+        assert database.execute(
+            "SELECT username, queue FROM deferred_messages").fetchall() == [("U00003", 2)] * 2
+
+
+def test_requests_in_flight_of_version_5_are_each_answered(fix_adapter):
+    """The new cluster has none of the orders."""
+    restart_with_pending_requests(fix_adapter, commit="1d88627")
+    connection = log_on(fix_adapter, next_number=6, login=5, MsgSeqNum=4)
+    connection.expect_message(ExecType=4, ClOrdID="cancel", OrigClOrdID="OUCH-1")
+    connection.expect_message(ExecType=4, ClOrdID="first")
+    connection.expect_message(MsgType=9, ClOrdID="second")
+    connection.expect_message(ExecType=8, ClOrdID="unanswered")
 
 
 def test_stored_requests_in_flight_are_each_answered(fix_adapter):
