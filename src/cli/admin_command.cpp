@@ -65,7 +65,7 @@ void add_parameter(CLI::App& command, const admin::Parameter& parameter, Json& v
     name = fmt::format("--{}", name);
   }
   const auto set_value = [&](const auto& value) { values[parameter.name] = value; };
-  if (parameter.name == "follow") {
+  if (parameter.is_flag) {
     command.add_flag_callback(name, [set_value] { set_value(true); }, parameter.help);
   } else if (std::holds_alternative<admin::AccountIds>(parameter.prototype)) {
     command.add_option_function<std::vector<std::string>>(name, set_value, parameter.help)

@@ -51,7 +51,9 @@ std::uint64_t compute_request_hash(RequestId request_id, const StreamEvent& even
   if (is_transfer(event) || event.type == kAccountCreated) {
     request.event.set_body(Transfer{.amount = event.get_body<Transfer>().amount});
   } else if (event.type == kMarketChanged) {
-    request.event.set_body(MarketOpen{{.phase = event.get_body<MarketState>().phase}});
+    const auto market = event.get_body<MarketState>();
+    request.has_day_number = true;
+    request.event.set_body(MarketOpen{{.day_number = market.day_number, .phase = market.phase}});
   } else if (event.type == kAccountKilled) {
     request.event.body = {};
   }

@@ -16,7 +16,8 @@ namespace kestrel {
          event.get_body<MarketState>().phase == MarketPhase::kOpen;
 }
 
-/// See AdminRequest::request_hour.
+/// Only for the logs of 0.3.1 and earlier: since then, admin nodes send no start without a day
+/// number. See AdminRequest::request_hour.
 [[nodiscard]] bool is_repeated_start(const AdminRequest& request, const MarketState& market);
 
 /// Tries the requests of a batch in order, on a copy of only what they name.

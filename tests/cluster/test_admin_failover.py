@@ -207,7 +207,8 @@ def test_only_the_kill_switch_works_without_an_audit_disk(cluster, desk):
     for node in cluster.get_nodes("admin"):
         wait_until((node.data_directory / "reserved-space").exists)
         shutil.rmtree(node.data_directory)
-    status, text = cluster.nodes["admin-0"].send_request("POST", "/api/v1/day/end", "{}")
+    status, text = cluster.nodes["admin-0"].send_request("POST", "/api/v1/day/end",
+                                                         '{"day_number": 1}')
     assert status == 503 and "cannot record the action" in text
     assert desk.fetch_json("account kill 1")["sequence"] == 1
     cluster.nodes["admin-0"].wait_for_log_message("cannot record {")

@@ -97,10 +97,12 @@ def test_followed_export_has_each_trade_once_across_failovers(cluster, desk, tmp
 def test_balance_as_of_a_sequence_is_exact_across_days(cluster, desk):
     session = open_session(cluster)
     responses = [session.query_balance()]
-    for report_count in (4, 2, 6):
+    for day_number, report_count in enumerate((4, 2, 6), start=1):
         session.generate_trade_reports(report_count)
         session.wait_for_exposure(filled=report_count * PRICE)
-        for command in ["account deposit 1 7", "account withdraw 1 3", "day end", "day start"]:
+        for command in ["account deposit 1 7", "account withdraw 1 3",
+                        f"day end --day-number {day_number}",
+                        f"day start --day-number {day_number + 1}"]:
             responses.append(session.query_balance())
             desk.apply_action(command, "--request-id", len(responses))
             if command.startswith("day"):
@@ -122,7 +124,7 @@ def test_trimmed_history_is_refused_instead_of_omitted(start_exchange):
     desk = RiskDesk(cluster)
 
     def trade_and_export():
-        desk.apply_action("day end")
+        desk.end_day()
         desk.start_day()
         open_session(cluster, LARGE_ACCOUNT_IDS[0]).generate_trade_reports(50_000)
         return cluster.nodes["admin-0"].send_request("GET", "/api/v1/trades/export?through=9")[0]

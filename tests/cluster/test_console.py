@@ -249,9 +249,9 @@ def test_dialog_does_not_end_a_later_day_than_it_names(cluster, console):
     console.find_element("[href='#market']").click()
     console.wait_for_text("#instruments", r"SYM000\s+trading")
     console.open_dialog("#day-control button")
-    desk.run_command("day end")
+    desk.run_command("day end --day-number 1")
     console.wait_for_text("#instruments", r"SYM000\s+closed")
-    desk.run_command("day start")
+    desk.run_command("day start --day-number 2")
     console.find_element("[name=reason]").send_keys("test\n")
     console.wait_for_text("#action-result", "End day 1: refused")
     assert desk.fetch_json("day show")["phase"] == "open"

@@ -76,8 +76,9 @@ def format_engine_nodes(config_text, engine_index):
 def test_engine_is_added_by_day_start_and_cannot_be_removed_by_the_config(start_exchange):
     cluster = start_exchange()
     desk = RiskDesk(cluster)
-    for command in ["day end", "day start", "day end"]:
-        desk.run_command(command)
+    desk.end_day()
+    desk.start_day()
+    desk.end_day()
     closed_day = desk.fetch_json("day show")
     cluster.run_command("down")
     config_path = cluster.directory / "cluster.toml"
@@ -88,7 +89,7 @@ def test_engine_is_added_by_day_start_and_cannot_be_removed_by_the_config(start_
     cluster.start_nodes()
     assert desk.fetch_json("day show") == closed_day
     desk.expect_refusal("invalid_argument", "instrument add NEW 0.01 100 --engine 2")
-    desk.run_command("day start")
+    desk.start_day()
     desk.apply_action("instrument add NEW 0.01 100 --engine 2")
     open_session(cluster).enter_order(1, symbol="NEW")
 

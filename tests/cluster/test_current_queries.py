@@ -22,7 +22,7 @@ def test_admin_node_that_reaches_only_a_stale_replica_fails_its_queries(start_ex
     stale.set_fault_rules({"sources": other_names, "drop": 1})
     for name in other_names:
         cluster.nodes[name].set_fault_rules({"sources": [stale.name, "admin-0", "tool"], "drop": 1})
-    desk.run_command("day end")
+    desk.run_command("day end --day-number 1")
 
     assert admin.send_request("GET", "/api/v1/day/show")[0] == 503
     assert admin.send_request("GET", "/api/v1/trades/export")[0] == 503
@@ -35,7 +35,7 @@ def test_admin_node_that_reaches_only_a_stale_replica_fails_its_queries(start_ex
 
 def test_replica_that_has_not_replayed_its_log_answers_no_query(start_exchange):
     cluster = start_exchange()
-    RiskDesk(cluster).run_command("day end")
+    RiskDesk(cluster).run_command("day end --day-number 1")
     first, *others = cluster.get_nodes("sequencer")
     kill_nodes([first, *others])
     cluster.run_command("up", first.name, "--timeout", 0)
@@ -94,7 +94,7 @@ def test_closed_day_is_shown_with_a_sequence_that_includes_the_close(start_excha
                             {"kinds": ["reference_request"], "sources": ["tool"], "drop": 1})
     with desk.start_command("day show --json") as query:
         wait_until(lambda: any(cluster.fetch_metrics("sequencer", "fault_dropped_total")))
-        close = desk.fetch_json("day end")
+        close = desk.fetch_json("day end --day-number 1")
         cluster.set_fault_rules("sequencer")
         assert json.loads(query.stdout.read())["sequence"] >= close["sequence"]
 
@@ -122,7 +122,7 @@ def replace_unaware_leader(cluster, group):
 def test_replaced_sequencer_leader_answers_no_query(start_exchange):
     cluster = start_exchange(*SLOW_HEARTBEATS)
     other_replicas = replace_unaware_leader(cluster, "sequencer")
-    RiskDesk(cluster).run_command("day end")
+    RiskDesk(cluster).run_command("day end --day-number 1")
     for node in other_replicas:
         node.set_fault_rules({"kinds": ["barrier_request"], "drop": 1})
     assert cluster.nodes["admin-0"].send_request("GET", "/api/v1/trades/export")[0] == 503

@@ -227,10 +227,10 @@ def test_order_that_waits_in_the_socket_does_not_enter_the_next_day(fix_adapter,
         first_send_time = time.monotonic()
         if variant != "short_pause" and not has_later_order:
             time.sleep(2)  # Above kMinPause.
-        RiskDesk(cluster).run_command("day end")
+        RiskDesk(cluster).run_command("day end --day-number 1")
         observer.expect_report(SystemEvent, code="E")
         max_send_seconds = time.monotonic() - first_send_time
-        RiskDesk(cluster).run_command("day start")
+        RiskDesk(cluster).run_command("day start --day-number 2")
         observer.expect_report(SystemEvent, code="S")
         if has_later_order:
             time.sleep(0.003)  # SendingTime dates a request up to 2 ms too early.
@@ -256,8 +256,8 @@ def test_backlog_of_a_pause_with_the_gateway_does_not_enter_the_next_day(fix_ada
             connection.encode_message(make_order(f"buy{index}", OrderQty=1))
             for index in range(order_count)))
         time.sleep(2)  # SendingTime has whole seconds.
-        RiskDesk(cluster).run_command("day end")
-        RiskDesk(cluster).run_command("day start")
+        RiskDesk(cluster).run_command("day end --day-number 1")
+        RiskDesk(cluster).run_command("day start --day-number 2")
     for gateway in cluster.gateways:
         gateway.resume()
     for _ in range(order_count):

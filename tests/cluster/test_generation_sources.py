@@ -115,8 +115,8 @@ def test_day_start_that_the_journal_has_in_part_resets_no_account(start_exchange
     trade_and_wait(cluster, 2, account_id=2)
     trade_and_wait(cluster, 248)
     desk.run_command("account deposit 3 1")
-    desk.run_command("day end")
-    assert desk.fetch_json("day start")["sequence"] == 258  # The resets are 256 and 257.
+    desk.run_command("day end --day-number 1")
+    assert desk.start_day()["sequence"] == 258  # The resets are 256 and 257.
     stop_and_remove(cluster, "log-*", "trades*.tail")
     assert parse_sequence(start_new_generation(cluster)) == 255
     assert open_session(cluster, is_market_closed=True).query_balance().filled == 248 * PRICE
@@ -127,7 +127,7 @@ def test_actions_that_only_the_journal_has_do_not_apply_again(start_exchange):
     desk = RiskDesk(cluster)
     actions = ["account kill 1", "account reinstate 1", "account restrict 2 SYM000",
                "account unrestrict 2 SYM000", "account cancel-orders 2", "account create 5000",
-               "day end", "day start"]
+               "day end --day-number 1", "day start --day-number 2"]
     commands = [f"{action} --request-id id-{index}" for index, action in enumerate(actions)]
     results = [desk.fetch_json(command) for command in commands]
     halt = "instrument halt SYM000 --request-id halt"

@@ -55,7 +55,7 @@ def trim_first_file(cluster):
 
 def roll_day(desk):
     """Return the sequence of the close."""
-    desk.apply_action("day end")
+    desk.end_day()
     sequence = desk.fetch_last_sequence()
     desk.start_day()
     return sequence
@@ -354,7 +354,7 @@ def test_export_continues_after_the_sequence_that_its_refusal_names(start_exchan
     cluster = start_exchange(*SMALL_FILES, "stream.journal_retention_bytes=1")
     desk = RiskDesk(cluster)
     generate_reports(cluster, 10_000)
-    desk.apply_action("day end")
+    desk.end_day()
     start_generation(cluster)
     desk.apply_action("account deposit 1 1")
     desk.start_day()

@@ -18,8 +18,8 @@ LOST_COMMANDS = [
     "account kill 1", "account kill 2", "account reinstate 2",
     "account kill 3", "account deposit 3 1000", "account withdraw 3 1000500", "account reinstate 3",
     "account restrict 4 SYM000", "account set-limits 5 --max-order-quantity 1",
-    "login update U00006 --enabled false", "day end", "day start", "instrument halt SYM001",
-    "account withdraw 7 1",
+    "login update U00006 --enabled false", "day end --day-number 1", "day start --day-number 2",
+    "instrument halt SYM001", "account withdraw 7 1",
 ]
 
 
@@ -156,7 +156,8 @@ def test_runbook_repeats_an_import_and_a_day_roll(start_exchange, tmp_path):
     path = tmp_path / "new.csv"
     path.write_text("account_id,balance\n5001,100\n")
     import_row, *rows = roll_back_actions(
-        cluster, [f"account import {path}", "day end", "day start"], tmp_path)
+        cluster, [f"account import {path}", "day end --current", "day start --day-number 2"],
+        tmp_path)
     assert import_row["arguments"]["file"].endswith(path.name)
     assert import_row["arguments"]["sha256"] == hashlib.sha256(path.read_bytes()).hexdigest()
     desk.run_command("account import", path, "--request-id", import_row["request_id"])
@@ -165,6 +166,6 @@ def test_runbook_repeats_an_import_and_a_day_roll(start_exchange, tmp_path):
     assert parse_price(desk.fetch_json("account show 5001")["balance"]) == PRICE
 
     trade_and_wait(cluster, 2)
-    desk.run_command("day end")
-    desk.expect_refusal("wrong_market_phase", "day start")
-    desk.run_command("day start --day-number", desk.fetch_json("day show")["day_number"] + 1)
+    desk.end_day()
+    desk.expect_refusal("wrong_market_phase", "day start --day-number 2")
+    desk.run_command("day start --day-number 3")

@@ -74,7 +74,7 @@ def test_surviving_requests_keep_their_effects_and_do_not_apply_again(start_exch
     results = [desk.fetch_json(command) for command in transfers]
     desk.fetch_json("account kill 2")
     desk.fetch_json("instrument halt SYM001")
-    desk.fetch_json("day end")
+    desk.fetch_json("day end --day-number 1")
     lose_power(cluster)
     for path in list(cluster.directory.glob(f"data/sequencer-*/{lost_files}")):
         path.unlink()
@@ -86,7 +86,7 @@ def test_surviving_requests_keep_their_effects_and_do_not_apply_again(start_exch
     session = open_session(cluster, is_market_closed=True)
     assert session.query_balance().balance == BALANCE - 2 * PRICE
     session.expect_order_reject(RejectReason.MARKET_CLOSED)
-    desk.apply_action("day start")
+    desk.start_day()
     open_session(cluster, 2).expect_order_reject(RejectReason.ACCOUNT_KILLED)
     session = open_session(cluster)
     session.expect_order_reject(RejectReason.HALTED, symbol="SYM001")

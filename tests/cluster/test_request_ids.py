@@ -44,14 +44,14 @@ def test_repeat_keeps_its_outcome_after_a_new_engine_and_a_new_token(cluster, de
     replies = [desk.fetch_json(command) for command in commands]
     refused_command = "instrument add LATE 1 100 --engine 2 --request-id late"
     desk.expect_refusal("invalid_argument", refused_command)
-    desk.run_command("day end")
+    desk.run_command("day end --day-number 1")
     cluster.run_command("down")
     text = cluster.config_path.read_text()
     cluster.config_path.write_text(text + format_engine_nodes(text, 2))
     secrets_path = cluster.directory / "secrets.toml"
     secrets_path.write_text(secrets_path.read_text().replace(cluster.admin_token, "n" * 64))
     Cluster(cluster.directory).start_nodes()
-    desk.run_command("day start")
+    desk.run_command("day start --day-number 2")
 
     assert [desk.fetch_json(command) for command in commands] == [
         reply | {"duplicate": True} for reply in replies]
@@ -113,59 +113,43 @@ def test_repeated_roll_with_day_numbers_is_refused(desk):
     assert (day["day_number"], day["phase"]) == (2, "open")
 
 
-def test_repeated_roll_without_day_numbers_is_refused(cluster, desk):
-    def expect_refused_rerun():
-        trade_and_wait(cluster, 2)
-        desk.run_command("day end")
-        assert "day_number" in desk.expect_refusal("wrong_market_phase", "day start")
+@pytest.mark.parametrize("has_new_undated_ids", [False, True])
+def test_roll_without_day_numbers_changes_nothing(cluster, desk, has_new_undated_ids):
+    def expect_usage_error(command):
+        day = desk.fetch_json("day show")
+        options = ["--request-id", uuid.uuid4()] if has_new_undated_ids else []
+        assert "--day-number" in desk.expect_refusal("invalid_argument", command, *options)
+        assert desk.fetch_json("day show") == day
 
-    for _ in range(2):  # Without a trade, a rerun grants nothing.
-        desk.run_command("day end")
-        reply = desk.apply_action("day start")
-    for option in ["--day-number=4", "--request-id=open-5"]:
-        expect_refused_rerun()
-        desk.apply_action("day start", option)
-    assert desk.fetch_json("day start --request-id", reply["request_id"])["duplicate"]
-    cluster.run_command("down")
-    start_new_generation(cluster)
-    expect_refused_rerun()
-    assert desk.fetch_json("day show")["day_number"] == 5
-
-
-@pytest.mark.xfail(reason="K15: an unnamed `day end` can be an emergency close",
-                   raises=pytest.fail.Exception, strict=True)
-def test_repeated_roll_without_day_numbers_leaves_the_market_open(cluster, desk):
-    desk.run_command("day end")
-    desk.apply_action("day start")
-    trade_and_wait(cluster, 2)
-    for command in ["day end", "day start"]:
-        desk.start_command(command).communicate()
-    day = desk.fetch_json("day show")
-    assert day["day_number"] == 2
-    if day["phase"] != "open":
-        pytest.fail(f"the rerun left the market {day['phase']}")
-
-
-@pytest.mark.xfail(reason="upgrades-3: a new undated id names a new day",
-                   raises=pytest.fail.Exception, strict=True)
-def test_repeated_roll_with_new_undated_ids_is_refused(cluster, desk):
-    desk.run_command("day end")
+    desk.end_day()
     desk.start_day()
     trade_and_wait(cluster, 2)
-    desk.run_command("day end")
-    arguments = ["day start --request-id", uuid.uuid4()]
-    desk.start_command(*arguments).communicate()
-    if desk.fetch_json("day show")["day_number"] == 3:
-        pytest.fail("the rerun started day 3")
-    desk.expect_refusal("wrong_market_phase", *arguments)
+    expect_usage_error("day end")
+    expect_usage_error("day start")
+    desk.end_day()
+    expect_usage_error("day start")
 
 
-def test_roll_that_an_operator_completed_is_not_repeated(cluster, desk):
-    desk.run_command("day end")
-    desk.apply_action("day start --day-number 2")
+def test_emergency_close_ends_the_open_day_once(desk):
+    desk.end_day()
+    desk.expect_refusal("wrong_market_phase", "day end --current")
+    desk.start_day()
+    reply = desk.fetch_json("day end --current --request-id close")
+    assert desk.fetch_json("day show")["phase"] == "closed"
+    desk.start_day()
+    assert desk.fetch_json("day end --current --request-id close") == reply | {"duplicate": True}
+    assert desk.fetch_json("day show")["phase"] == "open"
+
+
+def test_roll_is_not_repeated_in_a_new_generation(cluster, desk):
+    desk.end_day()
+    desk.start_day()
     trade_and_wait(cluster, 2)
-    desk.run_command("day end")
-    desk.expect_refusal("wrong_market_phase", "day start")
+    cluster.run_command("down")
+    start_new_generation(cluster)
+    desk.expect_refusal("wrong_market_phase", "day end --day-number 1")
+    desk.end_day()
+    desk.expect_refusal("wrong_market_phase", "day start --day-number 2")
 
 
 def test_config_option_overrides_the_environment(cluster, desk, start_exchange):

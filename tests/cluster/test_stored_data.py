@@ -164,7 +164,7 @@ def test_stored_request_id_returns_its_outcome_but_no_password(stored_cluster):
 
 def test_engine_is_added_to_a_stored_cluster(stored_cluster):
     desk = RiskDesk(stored_cluster)
-    desk.run_command("day end")
+    desk.end_day()
     stored_cluster.run_command("down")
     config = stored_cluster.config
     engine_index = len(stored_cluster.get_nodes("engine")) // 3
@@ -175,6 +175,6 @@ def test_engine_is_added_to_a_stored_cluster(stored_cluster):
                        f'host = "{config["hosts"][0]["name"]}"\n'
                        f"udp_port = {port + 2 * index}\nhttp_port = {port + 2 * index + 1}\n")
     stored_cluster.start_nodes()
-    desk.run_command("day start")
+    desk.start_day()
     desk.apply_action("instrument add ADDED 0.01 100 --engine", engine_index)
     open_session(stored_cluster, 9).enter_order(1, symbol="ADDED")

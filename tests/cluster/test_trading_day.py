@@ -122,7 +122,7 @@ def test_trading_day(start_exchange, tmp_path, transport, has_failover):
     day.expect_buyer_view("gateway-1", balance=7_000, reserved=2_000, filled=5_000)
 
     # End the day and reconcile.
-    desk.apply_action("day end")
+    desk.end_day()
     day.expect_buyer_event(Canceled, order_id=order_id, quantity=40, reason="T")
     day.enter_buy("ACME", 1, Rejected, reason=RejectReason.MARKET_CLOSED)
     close = desk.fetch_json("day show")
@@ -130,7 +130,7 @@ def test_trading_day(start_exchange, tmp_path, transport, has_failover):
     day.reconcile_export(0, close["sequence"], expected_filled=5_000)
 
     # The next day has the whole balance again, and the first still reconciles.
-    desk.apply_action("day start")
+    desk.start_day()
     day.execute_trade("ACME", 100)
     day.execute_trade("GLOBEX", 100)
     day.expect_buyer_view("gateway-1", balance=7_000, reserved=0, filled=7_000)

@@ -46,16 +46,14 @@ ApiResult<Json> submit_change(Call& call, InstrumentChange change, Instrument in
                                                   problem ? ", engine " + *problem : ""));
 }
 
-ApiResult<Json> submit_phase(Call& call, MarketPhase phase, const std::string& subject) {
-  const auto day_number = call.find_value<std::uint32_t>("day_number");
+/// Without `day_number`, the request applies to whichever day is current.
+ApiResult<Json> submit_phase(Call& call, MarketPhase phase, std::optional<std::uint32_t> day_number,
+                             const std::string& subject) {
   MarketState market{.phase = phase};
   market.day_number = day_number.value_or(market.day_number);
-  return call.submit_request(
-      {.has_day_number = day_number.has_value(),
-       .event = make_event(EventType::kMarketChanged, kNoAccount, market)},
-      day_number ? fmt::format("day {} is not the {} day, or {}", *day_number,
-                               phase == MarketPhase::kOpen ? "next" : "current", subject)
-                 : subject);
+  return call.submit_request({.has_day_number = day_number.has_value(),
+                              .event = make_event(EventType::kMarketChanged, kNoAccount, market)},
+                             subject);
 }
 
 }  // namespace
@@ -130,12 +128,28 @@ ApiResult<Json> list_instruments(Call& call) {
 }
 
 ApiResult<Json> end_day(Call& call) {
-  return submit_phase(call, MarketPhase::kClosing, "only an open day can end");
+  const auto day_number = call.find_value<std::uint32_t>("day_number");
+  if (day_number.has_value() == call.find_value<bool>("current").value_or(false)) {
+    return make_api_error(
+        kInvalidArgument,
+        "expected exactly one of day_number (--day-number N), which names the day "
+        "to end, and current (--current), which is for an emergency");
+  }
+  return submit_phase(call, MarketPhase::kClosing, day_number,
+                      day_number ? fmt::format("day {} is not the open day", *day_number)
+                                 : "only an open day can end");
 }
 
+// A rerun of an unnamed start would equal the next day's start, and grant the balances again.
 ApiResult<Json> start_day(Call& call) {
-  return submit_phase(call, MarketPhase::kOpen,
-                      "the previous day must have ended, and a roll applies once");
+  const auto day_number = call.find_value<std::uint32_t>("day_number");
+  if (!day_number) {
+    return make_api_error(kInvalidArgument,
+                          "expected day_number (--day-number N), which names the day to start");
+  }
+  return submit_phase(
+      call, MarketPhase::kOpen, day_number,
+      fmt::format("day {} is not the next day, or the previous day has not ended", *day_number));
 }
 
 ApiResult<Json> show_day(Call& call) {

@@ -23,6 +23,7 @@ struct Parameter {
   const char* help = "";
   bool is_required = false;
   std::span<const std::string_view> choices;
+  bool is_flag = false;  // A boolean whose command-line option takes no value.
 };
 
 /// The validated arguments of one call.

@@ -11,6 +11,10 @@ using enum EndpointKind;
 
 constexpr bool kRequired = true;
 
+Parameter make_flag(const char* name, const char* help) {
+  return {.name = name, .prototype = false, .help = help, .is_flag = true};
+}
+
 std::vector<Endpoint> make_account_endpoints() {
   const Parameter account{"account_id", AccountId{}, "Account id", kRequired};
   const Parameter amount{"amount", Money{}, "Decimal with up to four places", kRequired};
@@ -149,12 +153,13 @@ std::vector<Endpoint> make_day_endpoints() {
        "Close the market and expire all orders",
        kAction,
        end_day,
-       {{"day_number", std::uint32_t{}, "Refuse unless this is the current day"}}},
+       {{"day_number", std::uint32_t{}, "The day to end; required without --current"},
+        make_flag("current", "End whichever day is open, in an emergency")}},
       {"start",
        "Reset filled amounts and open the next day",
        kAction,
        start_day,
-       {{"day_number", std::uint32_t{}, "Refuse unless this is the next day"}}},
+       {{"day_number", std::uint32_t{}, "The day to start; required"}}},
       {"show", "Show the day number and market phase", kQuery, show_day},
   };
 }
@@ -169,7 +174,7 @@ Endpoint make_export_endpoint() {
            {"account_id", AccountId{}, "Only this account's reports"},
            {"format", ChoiceIndex{}, "csv (default) or jsonl", !kRequired, kTradeFormatNames},
            {"position", std::string{}, "Fail unless the stream contains this Kestrel-Position"},
-           {"follow", false, "Wait for new trades"}}};
+           make_flag("follow", "Wait for new trades")}};
 }
 
 Endpoint make_audit_endpoint() {

@@ -12,12 +12,12 @@ import socket
 import subprocess
 import threading
 import time
-import uuid
 from xml.etree import ElementTree
 
 from kestrel_client import SystemEvent
 
-from .cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, run_kestrel
+from .cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
+from .risk_desk import RiskDesk
 from .session import SYMBOLS, get_credentials
 from .waiting import TIMEOUT_SECONDS, Deadline, wait_until
 
@@ -277,8 +277,9 @@ def pause_adapter(adapter):
 
 
 def roll_day(cluster, observer):
-    for command, expected_code in [("end", "E"), ("start", "S")]:
-        run_kestrel("day", command, "--config", cluster.directory, "--request-id", uuid.uuid4())
+    desk = RiskDesk(cluster)
+    for verb, expected_code in [("end", "E"), ("start", "S")]:
+        desk.run_command(desk.format_day_command(verb))
         observer.expect_report(SystemEvent, code=expected_code)
 
 

@@ -4,7 +4,6 @@ import csv
 import io
 import json
 import subprocess
-import uuid
 
 from .cluster import KESTREL, run_kestrel
 from .waiting import TIMEOUT_SECONDS, wait_until
@@ -36,9 +35,16 @@ class RiskDesk:
                                                                   result["sequence"])
         return result
 
-    def start_day(self):
-        """Start a day, however recently the previous one started."""
-        return self.apply_action("day start --request-id", uuid.uuid4())
+    def format_day_command(self, verb):
+        """Return the command that ends the current day (`verb` is "end") or starts the next."""
+        day_number = self.fetch_json("day show")["day_number"] + (verb == "start")
+        return f"day {verb} --day-number {day_number}"
+
+    def end_day(self, *arguments):
+        return self.apply_action(self.format_day_command("end"), *arguments)
+
+    def start_day(self, *arguments):
+        return self.apply_action(self.format_day_command("start"), *arguments)
 
     def expect_refusal(self, expected_code, command, *arguments):
         """Return the error message."""
