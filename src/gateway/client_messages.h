@@ -40,6 +40,12 @@ struct ClientRequest {
   Symbol symbol{};
   OrderAttributes attributes;
   PaddedText<4> firm{};  // kMassCancel echoes it.
+
+  /// An Enter or Replace then gets kUnavailable, once it is known not to be a resend.
+  void refuse_order() {
+    invalid_reason = type <= RequestType::kReplace ? RejectReason::kUnavailable : invalid_reason;
+  }
+  [[nodiscard]] bool is_refused() const { return invalid_reason == RejectReason::kUnavailable; }
 };
 
 /// Each comment names the ClientReport fields that the type sets, besides `time` and `order_id`.

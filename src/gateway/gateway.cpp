@@ -158,7 +158,7 @@ gateway::Account& Gateway::open_account(AccountId account_id, gateway::ClientAdd
                                         const gateway::LoginTerms& terms) {
   accounts_.flush_requests();
   if (terms.is_excluded) {
-    return accounts_.add_moved_account(account_id, client);
+    return ownership_.add_moved_account(account_id, client);
   }
   renew_stamps();  // Its restated orders can be canceled before its ledger is loaded.
   return ownership_.acquire_account(account_id, client, cancel_on_disconnect, terms);

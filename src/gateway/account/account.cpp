@@ -52,11 +52,10 @@ Order make_replacement(const Order& original, const ClientRequest& request) {
 }  // namespace
 
 Account::Account(const AccountContext& context, HoldTotals& hold_totals, AccountId account_id,
-                 ClientAddress client, RateLimiter rate_limiter)
+                 ClientAddress client)
     : context_{context},
       orders_{context, account_id, client},
       holds_{hold_totals},
-      rate_limiter_{rate_limiter},
       day_number_{context.reference_data.get_market_state().day_number},
       fence_time_{context.now.monotonic},
       login_progress_time_{context.now.monotonic},
@@ -248,6 +247,9 @@ Account::HoldReason Account::decide_replace(const ClientRequest& request,
     return HoldReason::kNone;  // OUCH ignores the replace of an order that is gone.
   }
   if (!is_valid_replace(request, *original)) [[unlikely]] {
+    if (request.is_refused()) {
+      return reject_request(request, request.invalid_reason);
+    }
     orders_.reduce_order({.order_id = original->id,
                           .position = orders_.get_oldest_position(),
                           .reason = CancelReason::kSystem});
@@ -425,6 +427,10 @@ void Account::abandon_held_orders() {
   holds_.visit_requests(
       [](HeldRequest& held) { held.is_abandoned = held.request.type <= RequestType::kReplace; });
   retry_requests();
+}
+
+void Account::refuse_held_orders() {
+  holds_.visit_requests([](HeldRequest& held) { held.request.refuse_order(); });
 }
 
 void Account::reject_held_requests(RejectReason reason) {

@@ -38,7 +38,7 @@ struct HoldingTag;
 class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<HoldingTag> {
  public:
   Account(const AccountContext& context, HoldTotals& hold_totals, AccountId account_id,
-          ClientAddress client, RateLimiter rate_limiter);
+          ClientAddress client);
 
   // Input from the client.
 
@@ -47,6 +47,8 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   void retry_requests();
   /// Rejects the held Enters and Replaces, each in its turn. The held reductions still apply.
   void abandon_held_orders();
+  /// Marks the held Enters and Replaces with ClientRequest::refuse_order.
+  void refuse_held_orders();
   /// Sends the deferred Cancels and Modifys without waiting for the fence replies, so that they
   /// precede the next login's fence. Does nothing unless the state is kFencing.
   void broadcast_deferred_reductions();
@@ -160,6 +162,7 @@ class alignas(64) Account : public ListHook<ChangedTag>, public ListHook<Holding
   [[nodiscard]] const OrderTracker& get_orders() const { return orders_; }
   [[nodiscard]] const AccountLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] RateLimiter get_rate_limiter() const { return rate_limiter_; }
+  void set_rate_limiter(RateLimiter rate_limiter) { rate_limiter_ = rate_limiter; }
   /// Returns each engine's reply to this object's first fence. A missing one has epoch 0.
   [[nodiscard]] std::span<const FenceReply> get_first_fence_replies() const {
     return first_fence_replies_;

@@ -16,6 +16,12 @@ AccountTable::AccountTable(const AccountContext& context,
 }
 
 Account& AccountTable::add_account(AccountId account_id, ClientAddress client) {
+  auto account = std::make_unique<Account>(context_, hold_totals_, account_id, client);
+  return *noncurrent_.emplace(account_id, std::move(account))->second;
+}
+
+void AccountTable::make_current(Account& account) {
+  const AccountId account_id = account.get_id();
   if (indexes_.find_index(account_id) == kNoAccountIndex) {
     current_.resize(indexes_.add_account(account_id) + 1);
     rate_limiters_.resize(current_.size());
@@ -23,23 +29,14 @@ Account& AccountTable::add_account(AccountId account_id, ClientAddress client) {
   const AccountIndex index = indexes_.find_index(account_id);
   KESTREL_ASSERT(!current_[index], "account {} is already current", account_id);
   ++current_count_;
-  current_[index] =
-      std::make_unique<Account>(context_, hold_totals_, account_id, client, rate_limiters_[index]);
-  return *current_[index];
-}
-
-Account& AccountTable::add_moved_account(AccountId account_id, ClientAddress client) {
-  auto account =
-      std::make_unique<Account>(context_, hold_totals_, account_id, client, RateLimiter{});
-  account->deactivate(AccountState::kMoved);
-  mark_changed(*account);
-  return *retired_.emplace(account_id, std::move(account))->second;
+  account.set_rate_limiter(rate_limiters_[index]);
+  current_[index] = extract_account(account);
 }
 
 void AccountTable::retire_account(Account& account) {
   const AccountIndex index = indexes_.find_index(account.get_id());
   rate_limiters_[index] = account.get_rate_limiter();
-  retired_.emplace(account.get_id(), std::move(current_[index]));
+  noncurrent_.emplace(account.get_id(), std::move(current_[index]));
   --current_count_;
 }
 
@@ -47,11 +44,15 @@ void AccountTable::erase_account(Account& account) {
   if (find_current(account.get_id()) == &account) {
     retire_account(account);
   }
-  const auto [first, last] = retired_.equal_range(account.get_id());
-  const auto entry = std::find_if(
-      first, last, [&](const auto& retired) { return retired.second.get() == &account; });
+  extract_account(account);
+}
+
+std::unique_ptr<Account> AccountTable::extract_account(const Account& account) {
+  const auto [first, last] = noncurrent_.equal_range(account.get_id());
+  const auto entry =
+      std::find_if(first, last, [&](const auto& other) { return other.second.get() == &account; });
   KESTREL_ASSERT(entry != last, "account {} is not in the table", account.get_id());
-  retired_.erase(entry);
+  return std::move(noncurrent_.extract(entry).mapped());
 }
 
 inline Account* AccountTable::find_account(AccountId account_id, const auto& predicate) const {
@@ -59,9 +60,9 @@ inline Account* AccountTable::find_account(AccountId account_id, const auto& pre
       [[likely]] {
     return account;
   }
-  const auto [first, last] = retired_.equal_range(account_id);
+  const auto [first, last] = noncurrent_.equal_range(account_id);
   const auto entry =
-      std::find_if(first, last, [&](const auto& retired) { return predicate(*retired.second); });
+      std::find_if(first, last, [&](const auto& other) { return predicate(*other.second); });
   return entry == last ? nullptr : entry->second.get();
 }
 

@@ -20,11 +20,11 @@ class AccountTable {
  public:
   AccountTable(const AccountContext& context, std::span<const GenesisAccount> genesis_accounts);
 
-  /// No other account with this id may be current. The new one inherits the rate limiter of the
-  /// last, so that a new login does not refill it.
+  /// Returns an account that is not current. It can hold requests until its grant.
   Account& add_account(AccountId account_id, ClientAddress client);
-  /// Returns an account that has moved without ever having been current.
-  Account& add_moved_account(AccountId account_id, ClientAddress client);
+  /// No other account with this id may be current. `account` inherits the rate limiter of the last,
+  /// so that a new login does not refill it.
+  void make_current(Account& account);
   /// Leaves `account` visible to find_by_epoch only, so that its last responses still arrive.
   void retire_account(Account& account);
   /// No request of `account` may be waiting for a flush.
@@ -54,7 +54,7 @@ class AccountTable {
     }
   }
 
-  /// Returns the account that has not moved, or null.
+  /// Returns the account that has been made current and has not moved, or null.
   [[nodiscard]] Account* find_current(AccountId account_id) const {
     const AccountIndex index = indexes_.find_index(account_id);
     return index == kNoAccountIndex ? nullptr : current_[index].get();
@@ -74,10 +74,10 @@ class AccountTable {
     }
   }
 
-  /// Also visits the accounts that have moved. `visitor` must not add, retire or erase any.
+  /// Also visits the other accounts. `visitor` must not add, retire or erase any.
   void visit_all(auto&& visitor) const {
     visit_current(visitor);
-    for (const auto& [account_id, account] : retired_) {
+    for (const auto& [account_id, account] : noncurrent_) {
       visitor(*account);
     }
   }
@@ -98,6 +98,8 @@ class AccountTable {
     ClientRequest request;
   };
 
+  /// `account` is not current.
+  std::unique_ptr<Account> extract_account(const Account& account);
   void submit_requests();
   void apply_responses();
   void apply_response(const EngineResponse& response);
@@ -113,7 +115,7 @@ class AccountTable {
   std::vector<std::unique_ptr<Account>> current_;  // By AccountIndex.
   std::vector<RateLimiter> rate_limiters_;  // By AccountIndex; stale while the account is current.
   std::size_t current_count_ = 0;
-  std::multimap<AccountId, std::unique_ptr<Account>> retired_;
+  std::multimap<AccountId, std::unique_ptr<Account>> noncurrent_;
   boost::container::static_vector<BatchedRequest, kPrefetchBatchSize> requests_;
   boost::container::static_vector<EngineResponse, kPrefetchBatchSize> responses_;
   std::vector<OrderIdReply> order_id_replies_;

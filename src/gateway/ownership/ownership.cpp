@@ -40,7 +40,7 @@ Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
         client.send_report({.type = ReportType::kOvertaken, .code = 1});
       }
       move_count_.add();
-      return accounts_.add_moved_account(account_id, client);
+      return add_moved_account(account_id, client);
     }
     deactivate_account(*previous, AccountState::kMoved);
   }
@@ -56,7 +56,16 @@ Account& Ownership::acquire_account(AccountId account_id, ClientAddress client,
   } else {
     send_login_request(account_id, terms);
   }
-  return accounts_.add_account(account_id, client);
+  Account& account = accounts_.add_account(account_id, client);
+  accounts_.make_current(account);
+  return account;
+}
+
+Account& Ownership::add_moved_account(AccountId account_id, ClientAddress client) {
+  Account& account = accounts_.add_account(account_id, client);
+  account.deactivate(AccountState::kMoved);
+  accounts_.mark_changed(account);
+  return account;
 }
 
 // A conditional login continues an earlier session, so it supersedes only a login whose requests

@@ -26,6 +26,8 @@ class Ownership {
   /// orders its own, and the sequencer those of different gateways. The other's account has moved.
   Account& acquire_account(AccountId account_id, ClientAddress client, bool cancel_on_disconnect,
                            const LoginTerms& terms);
+  /// Returns an account that has moved without ever having been current.
+  Account& add_moved_account(AccountId account_id, ClientAddress client);
   /// Destroys `account`.
   void release_account(Account& account);
 
