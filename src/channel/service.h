@@ -17,6 +17,9 @@ class Service : public Application {
   /// `messages` holds whole messages; read them with consume_message.
   virtual void on_messages(NodeId peer, Bytes messages, EntryTime time) = 0;
 
+  /// Pure, so that a class that wraps a service cannot omit it.
+  void set_rule_version(RuleVersion version) override = 0;
+
   /// In a backlog, announces the messages of the next calls. It must not change the state.
   virtual void prefetch_messages(std::span<const Bytes> /*commands*/) {}
   /// The following input belongs to a new leader's history.
@@ -28,7 +31,7 @@ class Service : public Application {
   /// The session of the client `peer` has ended, and its unconfirmed messages are gone.
   virtual void on_channel_closed(NodeId peer) = 0;
 
-  /// A checkpoint ends with this state.
+  /// A checkpoint ends with these sections. See core/checkpoint_section.h.
   virtual void save_state(CheckpointWriter& checkpoint) const = 0;
   virtual void load_state(Bytes& checkpoint) = 0;
   /// Like load_state, for this service's part of a checkpoint of format version 1.

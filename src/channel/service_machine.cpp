@@ -2,9 +2,10 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "core/checkpoint_section.h"
 #include "core/prefetch.h"
 #include "core/result.h"
-#include "core/serialization.h"
+#include "legacy/flat_checkpoint.h"
 #include "wire/message_type.h"
 
 namespace kestrel {
@@ -98,15 +99,28 @@ void ServiceMachine::on_history_started(HistoryId id) {
 }
 
 void ServiceMachine::save_state(CheckpointWriter& checkpoint) const {
-  save_field(checkpoint, verified_view_);
-  channels_.save_state(checkpoint);
+  save_field(checkpoint, kSectionsMagic);
+  save_section(checkpoint, SectionTag::kVerifiedView, verified_view_);
+  save_section(checkpoint, SectionTag::kChannels, channels_);
   service_.save_state(checkpoint);
+}
+
+Result<> ServiceMachine::check_state(Bytes checkpoint) const {
+  return is_flat_checkpoint(checkpoint)
+             ? Result<>{}
+             : check_sections(checkpoint.subspan(sizeof(kSectionsMagic)));
 }
 
 void ServiceMachine::load_state(Bytes checkpoint) {
   v1_state_.reset();
-  load_field(checkpoint, verified_view_);
-  channels_.load_state(checkpoint);
+  ByteBuffer converted;
+  if (is_flat_checkpoint(checkpoint)) {
+    converted = convert_flat_checkpoint(checkpoint, context_.node_id.role, context_.genesis);
+    checkpoint = converted;
+  }
+  checkpoint = checkpoint.subspan(sizeof(kSectionsMagic));
+  load_section(checkpoint, SectionTag::kVerifiedView, verified_view_);
+  load_section(checkpoint, SectionTag::kChannels, channels_);
   service_.load_state(checkpoint);
   KESTREL_ASSERT(checkpoint.empty(), "{} checkpoint bytes are unread", checkpoint.size());
 }

@@ -9,7 +9,7 @@
 namespace kestrel {
 
 /// Version of all messages between nodes. Nodes with different versions refuse each other.
-inline constexpr std::uint16_t kProtocolVersion = 5;
+inline constexpr std::uint16_t kProtocolVersion = 6;
 
 enum class MessageKind : std::uint8_t {
   kReplication,        // Within one replica group.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -11,7 +12,13 @@
 
 namespace kestrel {
 
+/// A class that encodes itself, with save_state and load_state.
+template <typename Part>
+concept CheckpointPart =
+    requires(CheckpointWriter& checkpoint, const Part& part) { part.save_state(checkpoint); };
+
 template <WireValue Value>
+  requires(!CheckpointPart<Value>)
 void save_field(CheckpointWriter& checkpoint, const Value& value) {
   checkpoint.write_bytes(to_bytes(value));
 }
@@ -28,6 +35,7 @@ void save_field(CheckpointWriter& checkpoint, const std::vector<Value>& values) 
 }
 
 template <WireValue Value>
+  requires(!CheckpointPart<Value>)
 void load_field(Bytes& checkpoint, Value& value) {
   value = load_value<Value>(checkpoint);
   checkpoint = checkpoint.subspan(sizeof(Value));
@@ -45,28 +53,41 @@ void load_field(Bytes& checkpoint, std::vector<Value>& values) {
   checkpoint = checkpoint.subspan(destination.size());
 }
 
+template <CheckpointPart Part>
+void save_field(CheckpointWriter& checkpoint, const Part& part) {
+  part.save_state(checkpoint);
+}
+
+template <CheckpointPart Part>
+void load_field(Bytes& checkpoint, Part& part) {
+  part.load_state(checkpoint);
+}
+
+template <WireValue Key, typename Value>
+void save_field(CheckpointWriter& checkpoint, const std::map<Key, Value>& entries) {
+  save_field(checkpoint, std::uint64_t{entries.size()});
+  for (const auto& [key, value] : entries) {
+    save_field(checkpoint, key);
+    save_field(checkpoint, value);
+  }
+}
+
+template <WireValue Key, typename Value>
+void load_field(Bytes& checkpoint, std::map<Key, Value>& entries) {
+  std::uint64_t count = 0;
+  load_field(checkpoint, count);
+  entries.clear();
+  for (; count > 0; --count) {
+    Key key{};
+    load_field(checkpoint, key);
+    load_field(checkpoint, entries[key]);
+  }
+}
+
 void save_fields(CheckpointWriter& checkpoint, const auto&... fields) {
   (save_field(checkpoint, fields), ...);
 }
 
 void load_fields(Bytes& checkpoint, auto&... fields) { (load_field(checkpoint, fields), ...); }
-
-/// Starts an optional section. An empty one has no bytes, as in the checkpoints of releases that
-/// lack it. `marker` must differ from the first 8 bytes of anything that can follow the section.
-inline void save_section_header(CheckpointWriter& checkpoint, std::uint64_t marker,
-                                std::uint64_t entry_count) {
-  if (entry_count != 0) {
-    save_fields(checkpoint, marker, entry_count);
-  }
-}
-
-/// Returns the section's entry count, or 0 without consuming input if the section is absent.
-inline std::uint64_t load_section_header(Bytes& checkpoint, std::uint64_t marker) {
-  std::uint64_t entry_count = 0;
-  if (load_value<std::uint64_t>(checkpoint) == marker) {
-    load_fields(checkpoint, marker, entry_count);
-  }
-  return entry_count;
-}
 
 }  // namespace kestrel

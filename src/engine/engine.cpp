@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/checkpoint_section.h"
 #include "engine/request_prefetch.h"
 #include "engine/v1_checkpoint.h"
 
@@ -105,30 +106,23 @@ void Engine::on_channel_closed(NodeId peer) {
 
 void Engine::save_state(CheckpointWriter& checkpoint) const {
   KESTREL_ASSERT(!has_unfinished_command(), "a checkpoint started within a command");
-  market_.save_state(checkpoint);
-  stamps_.save_state(checkpoint);
-  save_field(checkpoint, last_order_reference_);
-  matcher_.save_state(checkpoint);
-  accounts_.save_state(checkpoint);
-  orders_.save_state(checkpoint);
-  if (credentials_.select_changed_classes({}) != 0) {  // Earlier releases' checkpoints end here.
-    save_field(checkpoint, credentials_.sequences);
-  }
+  save_section(checkpoint, SectionTag::kMarket, market_);
+  save_section(checkpoint, SectionTag::kStamps, stamps_);
+  save_section(checkpoint, SectionTag::kEngineCounters, last_order_reference_, matcher_);
+  save_section(checkpoint, SectionTag::kEngineAccounts, accounts_);
+  save_section(checkpoint, SectionTag::kOrders, orders_);
+  save_optional_section(checkpoint, SectionTag::kCredentialSequences, credentials_);
 }
 
 void Engine::load_state(Bytes& checkpoint) {
   steps_.clear();
   canceler_.clear_summaries();
-  market_.load_state(checkpoint);
-  stamps_.load_state(checkpoint);
-  load_field(checkpoint, last_order_reference_);
-  matcher_.load_state(checkpoint);
-  accounts_.load_state(checkpoint);
-  orders_.load_state(checkpoint);
-  credentials_ = {};
-  if (!checkpoint.empty()) {
-    load_field(checkpoint, credentials_.sequences);
-  }
+  load_section(checkpoint, SectionTag::kMarket, market_);
+  load_section(checkpoint, SectionTag::kStamps, stamps_);
+  load_section(checkpoint, SectionTag::kEngineCounters, last_order_reference_, matcher_);
+  load_section(checkpoint, SectionTag::kEngineAccounts, accounts_);
+  load_section(checkpoint, SectionTag::kOrders, orders_);
+  load_optional_section(checkpoint, SectionTag::kCredentialSequences, credentials_);
   orders_.reserve_accounts(accounts_.get_account_count());
   for (std::uint16_t index = 0; const InstrumentRules& rules : market_.get_instruments()) {
     orders_.add_instrument(InstrumentId{index++}, std::max(rules.tick_size, Price{1}));

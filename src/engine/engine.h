@@ -23,6 +23,7 @@ class Engine final : public Service {
   Engine(const NodeContext& context, ChannelTable& channels);
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
+  void set_rule_version(RuleVersion version) override { rule_version_ = version; }
   void prefetch_messages(std::span<const Bytes> commands) override;
   [[nodiscard]] bool can_leader_defer_apply() const override { return true; }
   [[nodiscard]] bool has_unfinished_command() const override { return steps_.has_queued_steps(); }
@@ -97,6 +98,7 @@ class Engine final : public Service {
   Matcher matcher_;
   std::uint64_t last_order_reference_;
   EntryTime command_time_;
+  RuleVersion rule_version_ = kCurrentRuleVersion;
 
   Metric& request_count_;
   Metric& stale_request_count_;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/checkpoint_section.h"
 #include "engine/market_table.h"
 #include "engine/order_store.h"
 #include "engine/stamp_table.h"
@@ -66,11 +67,11 @@ ByteBuffer convert_v1_engine_checkpoint(Bytes& checkpoint) {
   const EngineAccountTable accounts = convert_accounts(old_accounts, orders);
 
   CheckpointWriter writer;
-  market.save_state(writer);
-  StampTable{}.save_state(writer);
-  save_fields(writer, last_order_reference, last_match_number);
-  accounts.save_state(writer);
-  save_fields(writer, orders, first_free_index);
+  save_section(writer, SectionTag::kMarket, market);
+  save_section(writer, SectionTag::kStamps, StampTable{});
+  save_section(writer, SectionTag::kEngineCounters, last_order_reference, last_match_number);
+  save_section(writer, SectionTag::kEngineAccounts, accounts);
+  save_section(writer, SectionTag::kOrders, orders, first_free_index);
   return writer.take_bytes();
 }
 

@@ -4,6 +4,7 @@
 
 #include "channel/service_machine.h"
 #include "cluster/stored_replica.h"
+#include "core/checkpoint_section.h"
 #include "replication/log_replay.h"
 #include "sequencer/sequencer.h"
 #include "storage/posix_disk.h"
@@ -25,6 +26,7 @@ class ReplayedSequencer final : public Service {
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override {
     sequencer_.on_messages(peer, messages, time);
   }
+  void set_rule_version(RuleVersion version) override { sequencer_.set_rule_version(version); }
   bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
   void resume_command() override { sequencer_.resume_command(); }
   void on_log_time_skipped(std::uint32_t milliseconds) override {
@@ -34,11 +36,11 @@ class ReplayedSequencer final : public Service {
   void on_channel_closed(NodeId peer) override { sequencer_.on_channel_closed(peer); }
   void save_state(CheckpointWriter& checkpoint) const override {
     sequencer_.save_state(checkpoint);
-    stream_state_.save_state(checkpoint);
+    save_section(checkpoint, SectionTag::kStream, stream_state_);
   }
   void load_state(Bytes& checkpoint) override {
     sequencer_.load_state(checkpoint);
-    stream_state_.load_state(checkpoint);
+    load_section(checkpoint, SectionTag::kStream, stream_state_);
   }
   void load_v1_state(Bytes& checkpoint) override {
     sequencer_.load_v1_state(checkpoint);

@@ -46,6 +46,7 @@ Result<> Applier::read_storage() {
   if (*checkpoint) {
     image_ = std::make_shared<CheckpointImage>(CheckpointImage::from_file(std::move(**checkpoint)));
     KESTREL_RETURN_IF_ERROR(group_.check_genesis_id(image_->get_cursor()));
+    KESTREL_RETURN_IF_ERROR(image_->check_support(state_machine_));
     stored_indexes_.push_back(image_->get_position().index);
   }
   KESTREL_RETURN_IF_ERROR(log_.scan(image_.get(), store_.get_fallback_index()));
@@ -211,6 +212,9 @@ bool Applier::can_install_checkpoint(const CheckpointImage& image) {
 }
 
 void Applier::install_checkpoint(CheckpointImage image) {
+  if (!group_.check_result(image.check_support(state_machine_))) {
+    return;
+  }
   received_image_ = std::make_shared<CheckpointImage>(std::move(image));
   store_image(received_image_, Phase::kInstalling);
 }

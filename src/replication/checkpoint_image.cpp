@@ -30,7 +30,7 @@ void CheckpointImage::write_header(CheckpointWriter& writer, LogCursor cursor,
 }
 
 CheckpointImage CheckpointImage::from_file(Checkpoint checkpoint) {
-  if (checkpoint.version == kReplicationFormatVersion) {
+  if (checkpoint.version > 1) {
     return {std::move(checkpoint.payload)};
   }
   Bytes state = checkpoint.payload;
@@ -56,11 +56,17 @@ Bytes CheckpointImage::get_state() const {
   return remainder.subspan(view_count * sizeof(LogPosition));
 }
 
+Result<> CheckpointImage::check_support(const StateMachine& state_machine) const {
+  KESTREL_RETURN_IF_ERROR(check_rule_version(get_cursor()));
+  return get_cursor().is_v1() ? Result<>{} : state_machine.check_state(get_state());
+}
+
 void CheckpointImage::load_into(StateMachine& state_machine) const {
   if (get_cursor().is_v1()) {
     state_machine.load_v1_state(get_state());
   } else {
     state_machine.load_state(get_state());
+    state_machine.get_application().set_rule_version(get_cursor().context.rule_version);
   }
 }
 

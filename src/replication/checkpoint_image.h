@@ -10,7 +10,8 @@
 namespace kestrel::replication {
 
 inline constexpr const char* kStateCheckpointName = "state";
-inline constexpr VersionRange kCheckpointVersions{1, kReplicationFormatVersion};
+/// Version 2 has the current header. Since version 3, a service's state consists of sections.
+inline constexpr VersionRange kCheckpointVersions{1, 3};
 
 /// A checkpoint in memory, shared with the thread that stores it and with transfers to backups.
 /// Equal states have equal bytes on all replicas.
@@ -26,6 +27,9 @@ struct CheckpointImage {
   [[nodiscard]] LogPosition get_position() const { return get_cursor().get_position(); }
   [[nodiscard]] std::vector<LogPosition> get_view_starts() const;
   [[nodiscard]] Bytes get_state() const;
+  /// Fails if the image needs a newer release.
+  [[nodiscard]] Result<> check_support(const StateMachine& state_machine) const;
+  /// Requires check_support.
   void load_into(StateMachine& state_machine) const;
 
   ByteBuffer bytes;

@@ -12,8 +12,8 @@ namespace {
 constexpr const char* kFileName = "replica.state";
 /// Also covers the rules by which the directory's log replays. A replica stores it before it
 /// appends an entry, so a build that lacks those rules refuses the directory.
-constexpr std::uint32_t kFileVersion = 4;
-static_assert(kCurrentRuleVersion == RuleVersion::kViewGaps,
+constexpr std::uint32_t kFileVersion = 5;
+static_assert(kCurrentRuleVersion == RuleVersion::kRelease040,
               "a new RuleVersion needs a new kFileVersion");
 constexpr VersionRange kVersions{1, kFileVersion};
 constexpr Duration kRetryInterval = 100ms;

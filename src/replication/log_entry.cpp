@@ -98,6 +98,14 @@ LogEntry decode_entry(const LogCursor& cursor, const StoredEntry& entry) {
   return decoded;
 }
 
+Result<> check_rule_version(const LogCursor& cursor) {
+  if (cursor.context.rule_version > kCurrentRuleVersion) {
+    return make_error("log entry {} has rule version {}, but this release knows only up to {}",
+                      cursor.index, cursor.context.rule_version, kCurrentRuleVersion);
+  }
+  return {};
+}
+
 void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
                          const LogCursor& cursor, const StoredEntry& entry) {
   if (entry.header.tag == kV1Tag) {
@@ -107,6 +115,7 @@ void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,
     }
     return;
   }
+  state_machine.get_application().set_rule_version(cursor.context.rule_version);
   if (previous.is_v1()) {
     state_machine.upgrade_state();
   }

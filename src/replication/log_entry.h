@@ -12,7 +12,7 @@
 
 namespace kestrel {
 
-/// Version of log segments, checkpoints and the marker.
+/// Version of log segments and the marker.
 inline constexpr std::uint32_t kReplicationFormatVersion = 2;
 
 /// Identifies an entry and, because one leader writes each view, every entry before it. The log
@@ -150,6 +150,9 @@ struct LogEntry {
 
 /// `cursor` is just past `entry`.
 [[nodiscard]] LogEntry decode_entry(const LogCursor& cursor, const StoredEntry& entry);
+
+/// Fails if the entry before `cursor` has rules that this build lacks.
+[[nodiscard]] Result<> check_rule_version(const LogCursor& cursor);
 
 /// Applies an entry that is not a command. `previous` and `cursor` are before and after it.
 void apply_control_entry(StateMachine& state_machine, const LogCursor& previous,

@@ -69,6 +69,7 @@ Result<LogCursor> follow_stored_state(DiskReader& disk, StateMachine* state_mach
   }
   const auto image = CheckpointImage::from_file(std::move(**checkpoint));
   if (state_machine != nullptr) {
+    KESTREL_RETURN_IF_ERROR(image.check_support(*state_machine));
     image.load_into(*state_machine);
   }
   return follow_log(disk, image.get_cursor(), state_machine, should_apply);

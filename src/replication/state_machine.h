@@ -6,6 +6,8 @@
 
 #include "core/checkpoint_writer.h"
 #include "core/history_id.h"
+#include "core/result.h"
+#include "core/rule_version.h"
 #include "core/time.h"
 
 namespace kestrel {
@@ -13,15 +15,6 @@ namespace kestrel {
 /// Stored with a command in the entry's header. Its meaning is the state machine's.
 using CommandTag = std::uint16_t;
 inline constexpr CommandTag kFirstReservedTag = 0xFF00;
-
-/// The rules by which a command is applied. Its leader logs them, so that a stored log keeps its
-/// results. Each version includes the earlier ones.
-enum class RuleVersion : std::uint8_t {
-  kInitial,
-  kEntryStamps,  // An engine's output for a gateway starts with an EntryStamp.
-  kViewGaps,     // A view's first entry calls Application::on_view_started.
-};
-inline constexpr RuleVersion kCurrentRuleVersion = RuleVersion::kViewGaps;
 
 struct Command {
   CommandTag tag = 0;
@@ -38,6 +31,10 @@ class Application {
   [[nodiscard]] virtual bool has_unfinished_command() const { return false; }
   /// Runs one bounded step of the unfinished command: one in each poll, or more in a backlog.
   virtual void resume_command() {}
+
+  /// `version` holds for the input that follows. Called at each context entry and after a
+  /// checkpoint is loaded, so mostly with an unchanged value.
+  virtual void set_rule_version(RuleVersion /*version*/) {}
 
   /// The log time has jumped by `milliseconds`, modulo 2^32, more than the time that passed. Every
   /// replica gets this call at the same entry.
@@ -88,7 +85,9 @@ class StateMachine {
   /// the same bytes, so a hash of them is the state digest. Large tables belong in a
   /// SnapshotVector, which is copied while later commands are applied.
   virtual void save_state(CheckpointWriter& checkpoint) const = 0;
-  /// Replaces the whole state with a checksum-verified result of save_state.
+  /// Fails if `checkpoint`, a checksum-verified result of save_state, needs a newer release.
+  [[nodiscard]] virtual Result<> check_state(Bytes /*checkpoint*/) const { return {}; }
+  /// Replaces the whole state with `checkpoint`, which has passed check_state.
   virtual void load_state(Bytes checkpoint) = 0;
 
   /// Log format 1 has rules of its own. These replace load_state and apply_command for its data.

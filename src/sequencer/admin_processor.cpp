@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "core/checkpoint_section.h"
 #include "wire/stream_messages.h"
 
 namespace kestrel {
@@ -104,30 +105,20 @@ std::size_t AdminProcessor::get_state_size() const {
 
 void AdminProcessor::save_state(CheckpointWriter& checkpoint) const {
   KESTREL_ASSERT(!active_, "request {} is unfinished", active_->outcome.request_id);
-  commands_.save_state(checkpoint);
-  withdrawals_.save_state(checkpoint);
-  actions_.save_state(checkpoint);
-  save_field(checkpoint, std::uint64_t{batches_.size()});
-  for (const auto& [peer, batch] : batches_) {
-    save_fields(checkpoint, peer, batch);
-  }
-  request_log_.save_state(checkpoint);
+  save_section(checkpoint, SectionTag::kEngineCommands, commands_);
+  save_section(checkpoint, SectionTag::kPendingWithdrawals, withdrawals_);
+  save_section(checkpoint, SectionTag::kAdminActions, actions_);
+  save_section(checkpoint, SectionTag::kAdminBatches, batches_);
+  save_section(checkpoint, SectionTag::kRequestLog, request_log_);
 }
 
 void AdminProcessor::load_state(Bytes& checkpoint) {
   active_.reset();
-  commands_.load_state(checkpoint);
-  withdrawals_.load_state(checkpoint);
-  actions_.load_state(checkpoint);
-  std::uint64_t batch_count = 0;
-  load_field(checkpoint, batch_count);
-  batches_.clear();
-  while (batches_.size() < batch_count) {
-    NodeId peer;
-    load_field(checkpoint, peer);
-    load_field(checkpoint, batches_[peer]);
-  }
-  request_log_.load_state(checkpoint);
+  load_section(checkpoint, SectionTag::kEngineCommands, commands_);
+  load_section(checkpoint, SectionTag::kPendingWithdrawals, withdrawals_);
+  load_section(checkpoint, SectionTag::kAdminActions, actions_);
+  load_section(checkpoint, SectionTag::kAdminBatches, batches_);
+  load_section(checkpoint, SectionTag::kRequestLog, request_log_);
 }
 
 void AdminProcessor::load_v1_state(Bytes& checkpoint) {

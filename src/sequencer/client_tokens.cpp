@@ -1,12 +1,6 @@
 #include "sequencer/client_tokens.h"
 
 namespace kestrel {
-namespace {
-
-// Neither a count nor the marker of LastLogins has this value.
-constexpr std::uint64_t kSectionMarker = UINT64_MAX - 0x100;
-
-}  // namespace
 
 Epoch ClientTokens::add_login(AccountId account_id, GatewayId gateway_id, std::uint64_t token,
                               Epoch previous_epoch) {
@@ -30,7 +24,7 @@ void ClientTokens::on_grant(GatewayId gateway_id, const AcquireRequest& request)
 }
 
 void ClientTokens::save_state(CheckpointWriter& checkpoint) const {
-  save_section_header(checkpoint, kSectionMarker, entries_.size());
+  save_field(checkpoint, std::uint64_t{entries_.size()});
   for (const auto& [account_id, entry] : entries_) {
     save_fields(checkpoint, account_id, entry.token, entry.prior_epoch, entry.gateway_id);
   }
@@ -38,7 +32,8 @@ void ClientTokens::save_state(CheckpointWriter& checkpoint) const {
 
 void ClientTokens::load_state(Bytes& checkpoint) {
   entries_.clear();
-  const std::uint64_t entry_count = load_section_header(checkpoint, kSectionMarker);
+  std::uint64_t entry_count = 0;
+  load_field(checkpoint, entry_count);
   while (entries_.size() < entry_count) {
     AccountId account_id{};
     Entry entry;

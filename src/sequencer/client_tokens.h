@@ -20,7 +20,7 @@ class ClientTokens {
   /// Records the grant of a request that is not a session's first.
   void on_grant(GatewayId gateway_id, const AcquireRequest& request);
 
-  /// A count must follow it in the checkpoint.
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 

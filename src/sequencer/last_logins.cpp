@@ -5,7 +5,6 @@
 namespace kestrel {
 namespace {
 
-constexpr std::uint64_t kSectionMarker = UINT64_MAX;  // No count has this value.
 constexpr Duration kMaxTransitDuration = 1min;
 constexpr int kDriftDivisor = 1000;  // NTP slews each clock by at most 500 ppm.
 
@@ -102,7 +101,7 @@ void LastLogins::on_view_started(Duration log_time_gap) {
 }
 
 void LastLogins::save_state(CheckpointWriter& checkpoint) const {
-  save_section_header(checkpoint, kSectionMarker, entries_.size());
+  save_field(checkpoint, std::uint64_t{entries_.size()});
   for (const auto& [account_id, entry] : entries_) {
     save_fields(checkpoint, account_id, entry.arrival_time, entry.unconditional_arrival_time,
                 entry.window_start_time, entry.conflict_time, entry.grant_time, entry.sequence,
@@ -112,7 +111,8 @@ void LastLogins::save_state(CheckpointWriter& checkpoint) const {
 
 void LastLogins::load_state(Bytes& checkpoint) {
   entries_.clear();
-  const std::uint64_t entry_count = load_section_header(checkpoint, kSectionMarker);
+  std::uint64_t entry_count = 0;
+  load_field(checkpoint, entry_count);
   while (entries_.size() < entry_count) {
     AccountId account_id{};
     Entry entry;

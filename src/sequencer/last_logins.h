@@ -27,7 +27,7 @@ class LastLogins {
   /// Excludes `log_time_gap` from the ages of the recorded grants, so that none is overstated.
   void on_view_started(Duration log_time_gap);
 
-  /// A count must follow it in the checkpoint.
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   void save_state(CheckpointWriter& checkpoint) const;
   void load_state(Bytes& checkpoint);
 

@@ -1,5 +1,7 @@
 #include "sequencer/sequencer.h"
 
+#include "core/checkpoint_section.h"
+
 namespace kestrel {
 
 Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink)
@@ -24,20 +26,20 @@ void Sequencer::resume_command() {
 }
 
 void Sequencer::save_state(CheckpointWriter& checkpoint) const {
-  state_.save_state(checkpoint);
-  last_logins_.save_state(checkpoint);
-  client_tokens_.save_state(checkpoint);
-  session_epochs_.save_state(checkpoint);
-  suspended_owners_.save_state(checkpoint);
+  save_section(checkpoint, SectionTag::kExchangeState, state_);
+  save_optional_section(checkpoint, SectionTag::kLastLogins, last_logins_);
+  save_optional_section(checkpoint, SectionTag::kClientTokens, client_tokens_);
+  save_optional_section(checkpoint, SectionTag::kSessionEpochs, session_epochs_);
+  save_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.save_state(checkpoint);
 }
 
 void Sequencer::load_state(Bytes& checkpoint) {
-  state_.load_state(checkpoint);
-  last_logins_.load_state(checkpoint);
-  client_tokens_.load_state(checkpoint);
-  session_epochs_.load_state(checkpoint);
-  suspended_owners_.load_state(checkpoint);
+  load_section(checkpoint, SectionTag::kExchangeState, state_);
+  load_optional_section(checkpoint, SectionTag::kLastLogins, last_logins_);
+  load_optional_section(checkpoint, SectionTag::kClientTokens, client_tokens_);
+  load_optional_section(checkpoint, SectionTag::kSessionEpochs, session_epochs_);
+  load_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.load_state(checkpoint);
 }
 

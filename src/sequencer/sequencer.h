@@ -19,6 +19,7 @@ class Sequencer final : public Service {
   Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink);
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
+  void set_rule_version(RuleVersion version) override { rule_version_ = version; }
   [[nodiscard]] bool has_unfinished_command() const override {
     return admin_.has_unfinished_request();
   }
@@ -58,6 +59,7 @@ class Sequencer final : public Service {
                                      Epoch expected_epoch);
 
   ChannelTable& channels_;
+  RuleVersion rule_version_ = kCurrentRuleVersion;
   ExchangeState state_;
   LastLogins last_logins_;
   ClientTokens client_tokens_;

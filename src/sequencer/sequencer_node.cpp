@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/checkpoint_section.h"
+
 namespace kestrel {
 
 SequencerNode::SequencerNode(const NodeContext& context, Disk& disk)
@@ -76,13 +78,13 @@ void SequencerNode::on_messages(NodeId peer, Bytes messages, EntryTime time) {
 
 void SequencerNode::save_state(CheckpointWriter& checkpoint) const {
   sequencer_.save_state(checkpoint);
-  stream_server_->save_state(checkpoint);
+  save_section(checkpoint, SectionTag::kStream, *stream_server_);  // Last: see StreamState.
   checkpoint_sequence_ = stream_server_->get_last_sequence();
 }
 
 void SequencerNode::load_state(Bytes& checkpoint) {
   sequencer_.load_state(checkpoint);
-  stream_server_->load_state(checkpoint);
+  load_section(checkpoint, SectionTag::kStream, *stream_server_);
 }
 
 void SequencerNode::on_v1_events(Bytes events) {

@@ -43,6 +43,7 @@ class SequencerNode final : public Node, private Service {
   void report_errors();
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
+  void set_rule_version(RuleVersion version) override { sequencer_.set_rule_version(version); }
   bool has_unfinished_command() const override { return sequencer_.has_unfinished_command(); }
   void resume_command() override { sequencer_.resume_command(); }
   void on_log_time_skipped(std::uint32_t milliseconds) override {

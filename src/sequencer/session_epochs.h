@@ -23,29 +23,11 @@ class SessionEpochs {
     return entry != epochs_.end() && entry->second <= epoch && epoch <= ledger.epoch;
   }
 
-  /// A count must follow it in the checkpoint.
-  void save_state(CheckpointWriter& checkpoint) const {
-    save_section_header(checkpoint, kSectionMarker, epochs_.size());
-    for (const auto& [account_id, epoch] : epochs_) {
-      save_fields(checkpoint, account_id, epoch);
-    }
-  }
-
-  void load_state(Bytes& checkpoint) {
-    epochs_.clear();
-    const std::uint64_t epoch_count = load_section_header(checkpoint, kSectionMarker);
-    while (epochs_.size() < epoch_count) {
-      AccountId account_id{};
-      Epoch epoch{};
-      load_fields(checkpoint, account_id, epoch);
-      epochs_.emplace(account_id, epoch);
-    }
-  }
+  [[nodiscard]] bool is_empty() const { return epochs_.empty(); }
+  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, epochs_); }
+  void load_state(Bytes& checkpoint) { load_field(checkpoint, epochs_); }
 
  private:
-  // Neither a count nor another section's marker has this value.
-  static constexpr std::uint64_t kSectionMarker = UINT64_MAX - 0x800;
-
   std::map<AccountId, Epoch> epochs_;
 };
 

@@ -152,6 +152,7 @@ struct CredentialSequences {
   void add_event(const StreamEvent& event) {
     sequences[get_index(event.get_body<Credential>().username)] = event.sequence;
   }
+  [[nodiscard]] bool is_empty() const { return select_changed_classes({}) == 0; }
   /// No change of `username` is above the result.
   [[nodiscard]] Sequence get_bound(const Username& username) const {
     return sequences[get_index(username)];

@@ -9,7 +9,9 @@
 
 #include "channel/service_machine.h"
 #include "config/genesis_file.h"
+#include "core/checkpoint_section.h"
 #include "engine/engine.h"
+#include "legacy/flat_checkpoint.h"
 #include "replication/log_replay.h"
 #include "sequencer/sequencer.h"
 #include "storage/posix_disk.h"
@@ -22,15 +24,38 @@ std::uint64_t extend_digest(std::uint64_t digest, Bytes bytes) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest);
 }
 
-/// Hashes every message that the service queues for a peer.
+/// Returns `state` in the layout of the releases: the payloads alone, three of them after a marker.
+/// Any other section, or another version of one, changes the result.
+ByteBuffer flatten_state(Bytes state) {
+  const std::map<SectionTag, std::uint64_t> markers{
+      {SectionTag::kLastLogins, UINT64_MAX},
+      {SectionTag::kClientTokens, UINT64_MAX - 0x100},
+      {SectionTag::kSessionEpochs, UINT64_MAX - 0x800}};
+  ByteBuffer flat_state;
+  state = state.subspan(sizeof(kSectionsMagic));
+  while (const auto section = consume_section(state)) {
+    if (const auto marker = markers.find(section->format.tag); marker != markers.end()) {
+      append_value(flat_state, marker->second);
+    }
+    append_bytes(flat_state, section->payload);
+  }
+  EXPECT_TRUE(state.empty());
+  return flat_state;
+}
+
+/// Hashes every message that the service queues for a peer. Also checks that a release's checkpoint
+/// converts to the current state, at regular intervals.
 class OutputHasher final : public ServiceMachine {
  public:
   OutputHasher(const NodeContext& context, ChannelTable& channels, Service& service)
-      : ServiceMachine{context, channels, service}, channels_{channels} {}
+      : ServiceMachine{context, channels, service}, context_{context}, channels_{channels} {}
 
   /// A command can discard messages, so those of the previous one are hashed first.
   void apply_command(Command command, EntryTime time) override {
     hash_new_messages();
+    if (command_count_++ % kConversionInterval == 0) {
+      expect_exact_conversion();
+    }
     ServiceMachine::apply_command(command, time);
   }
 
@@ -47,8 +72,21 @@ class OutputHasher final : public ServiceMachine {
     return digest_;
   }
 
+  void expect_exact_conversion() const {
+    const ByteBuffer state = serialize_state(*this);
+    const ByteBuffer flat_state = flatten_state(state);
+    ASSERT_TRUE(is_flat_checkpoint(flat_state) && !is_flat_checkpoint(state));
+    ASSERT_TRUE(convert_flat_checkpoint(flat_state, context_.node_id.role, context_.genesis) ==
+                state)
+        << "after " << command_count_ << " commands";
+  }
+
  private:
+  static constexpr std::uint64_t kConversionInterval = 7;
+
+  NodeContext context_;
   ChannelTable& channels_;
+  std::uint64_t command_count_ = 0;
   std::map<std::pair<NodeId, std::uint64_t>, std::uint64_t> hashed_counts_;  // By peer and session.
   std::uint64_t digest_ = 0;
 };
@@ -83,7 +121,8 @@ class ReleasedLogTest : public testing::TestWithParam<Release> {
                                              format_node_name(context.node_id));
     ASSERT_TRUE(replay_stored_log(*disk.value(), machine));
     EXPECT_EQ(machine.hash_new_messages(), expected.output);
-    EXPECT_EQ(extend_digest(0, serialize_state(machine)), expected.state);
+    EXPECT_EQ(extend_digest(0, flatten_state(serialize_state(machine))), expected.state);
+    machine.expect_exact_conversion();
   }
 
   void expect_engine_digests(const char* node_name, Digests expected) {

@@ -2,6 +2,7 @@
 
 #include <stdexcept>
 
+#include "core/checkpoint_section.h"
 #include "core/serialization.h"
 
 namespace kestrel {
@@ -24,11 +25,11 @@ void CountingService::on_messages(NodeId peer, Bytes messages, EntryTime /*time*
 }
 
 void CountingService::save_state(CheckpointWriter& checkpoint) const {
-  save_fields(checkpoint, request_count, group_messages);
+  save_section(checkpoint, SectionTag::kEngineCounters, request_count, group_messages);
 }
 
 void CountingService::load_state(Bytes& checkpoint) {
-  load_fields(checkpoint, request_count, group_messages);
+  load_section(checkpoint, SectionTag::kEngineCounters, request_count, group_messages);
 }
 
 TestReplica::TestReplica(NodeId node_id, const ClusterConfig& config, std::uint64_t nonce,

@@ -27,6 +27,7 @@ class CountingService final : public Service {
       : other_group_{node_id.role == Role::kEngine ? kSequencer : kEngine}, channels_{channels} {}
 
   void on_messages(NodeId peer, Bytes messages, EntryTime time) override;
+  void set_rule_version(RuleVersion /*version*/) override {}
   void on_peer_silent(NodeId /*peer*/) override { ++silence_count; }
   void on_channel_closed(NodeId /*peer*/) override { ++close_count; }
   void save_state(CheckpointWriter& checkpoint) const override;

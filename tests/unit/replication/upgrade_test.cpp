@@ -130,11 +130,11 @@ TEST(UpgradeTest, MarkersOfFormat1ProveThatACrashedGroupIsIntact) {
   EXPECT_EQ(group.get_total("recoveries") + group.get_total("group_restarts"), 0);
 }
 
-/// Releases without RuleVersion::kViewGaps read versions 1 to 3.
+/// Releases without RuleVersion::kRelease040 read versions 1 to 4.
 TEST(UpgradeTest, StateFileExcludesEarlierReleasesBeforeTheFirstNewEntry) {
   V1Group group{false};
   const auto is_readable = [&] {
-    return read_checksummed_file(group.hosts[0].disk, "replica.state", {1, 3}).has_value();
+    return read_checksummed_file(group.hosts[0].disk, "replica.state", {1, 4}).has_value();
   };
   ASSERT_TRUE(is_readable());
   group.start_replica(0);
@@ -161,7 +161,7 @@ TEST(UpgradeTest, StateFileOfAnUnknownVersionIsRefusedWithoutAWrite) {
 
   const auto expect_refusal = [](const auto& result) {
     ASSERT_FALSE(result.has_value());
-    EXPECT_EQ(result.error().message, "replica.state has format version 99, expected 4");
+    EXPECT_EQ(result.error().message, "replica.state has format version 99, expected 5");
   };
   expect_refusal(CommittedLogReader::open(disk));
   expect_refusal(summarize_log(disk, false));

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "core/checkpoint_section.h"
 #include "support/service_harness.h"
 
 namespace kestrel {
@@ -635,7 +636,7 @@ TEST_F(SequencerTest, LongRequestsRunInSlicesAndLaterMessagesWait) {
 TEST_F(SequencerTest, TradingEndsBeforeTheSequencesRunOut) {
   ByteBuffer checkpoint = serialize_state(*sequencer_);
   const Sequence last_sequence{get_generation_base(1) - ExchangeState::kReservedSequenceCount - 3};
-  std::ranges::copy(to_bytes(last_sequence), checkpoint.begin());
+  std::ranges::copy(to_bytes(last_sequence), checkpoint.begin() + sizeof(SectionHeader));
   Bytes bytes = checkpoint;
   sequencer_->load_state(bytes);
   const Trade trade{.quantity = 1, .price = Price{5}, .maker = {kAccount}, .taker = {kAccount}};
