@@ -49,6 +49,11 @@ struct OrderTerms {
 
 inline constexpr int kUnknownGeneration = -1;
 
+/// Returns the OUCH ClOrdID with which the adapter enters the order with `key`.
+[[nodiscard]] inline std::string make_ouch_client_order_id(std::uint64_t key) {
+  return fmt::format("{:014X}", key);
+}
+
 /// An order and its replacements. At most one OrderCancelRequest or replace is pending.
 struct Order {
   std::uint64_t key = 0;          // Rises through a login's orders, and is never reused.
@@ -57,7 +62,8 @@ struct Order {
   int generation = kUnknownGeneration;  // Of the cluster. A new one forgets all UserRefNums.
   std::string fix_order_id;
   std::string ouch_client_order_id;  // Padded. Empty for an order from database version 1 or 2.
-  /// The order reference of another client's order. 0 for one from database version 5 or earlier.
+  /// The order reference with which another client's order was restated. 0 for an order of this
+  /// adapter, and for one from database version 5 or earlier.
   std::uint64_t imported_reference = 0;
   OrderStatus status = OrderStatus::kPendingNew;  // Never kPendingCancel or kPendingReplace.
   std::string symbol;
@@ -93,14 +99,28 @@ struct Order {
     return std::nullopt;
   }
 
-  /// Returns whether the OUCH order `entry` may be this one, with `candidate_terms`. Another client
-  /// of the account may have used the same UserRefNum.
-  [[nodiscard]] bool matches_entry(const OrderTerms& candidate_terms,
-                                   const ouch::EnterOrder& entry) const {
+  /// Returns whether no other order can match this one, on any day.
+  [[nodiscard]] bool has_unique_identity() const {
+    return imported_reference != 0 || ouch_client_order_id == make_ouch_client_order_id(key);
+  }
+
+  /// Returns the ClOrdID of this adapter's OUCH requests for the order.
+  [[nodiscard]] std::string get_request_client_order_id() const {
+    return has_unique_identity() ? make_ouch_client_order_id(key) : ouch_client_order_id;
+  }
+
+  /// Returns whether the OUCH order with `entry` and `reference` may be this one, with
+  /// `candidate_terms`. Another client of the account may have used the same UserRefNum.
+  [[nodiscard]] bool matches_entry(const OrderTerms& candidate_terms, const ouch::EnterOrder& entry,
+                                   std::uint64_t reference) const {
+    if (imported_reference != 0 && imported_reference == reference) {
+      return true;
+    }
+    const std::string expected_id = get_request_client_order_id();
     const std::string_view entry_id{entry.client_order_id.data(), entry.client_order_id.size()};
     return symbol == trim_text(entry.symbol) && is_buy(side) == is_buy(entry.side) &&
            candidate_terms.price == static_cast<Price>(entry.price) &&
-           (ouch_client_order_id.empty() || ouch_client_order_id == entry_id);
+           (expected_id.empty() || expected_id == entry_id);
   }
 
   /// Also derives the status, so set `executed_quantity` and `terms` first.
@@ -113,11 +133,6 @@ struct Order {
     }
   }
 };
-
-/// Returns the OUCH ClOrdID with which the adapter enters the order with `key`.
-[[nodiscard]] inline std::string make_ouch_client_order_id(std::uint64_t key) {
-  return fmt::format("{:014X}", key);
-}
 
 [[nodiscard]] inline OrderTerms make_terms(const ouch::EnterOrder& entry,
                                            const std::string& client_order_id) {

@@ -68,6 +68,7 @@ class OrderTracker final : public ClientListener {
 
   /// A new OUCH session has started. Reports are buffered until on_account_ready.
   void start_recovery() { recovery_ = Recovery{}; }
+  void on_restated_order(const ouch::Accepted& report);
   /// Takes an end marker, before on_account_ready, or the answer to a balance query.
   void on_query_answer(const ouch::AccountQueryResponse& answer);
   /// Repeats the pending cancels of `order_ids`, without waiting for the end of a recovery.
@@ -82,7 +83,6 @@ class OrderTracker final : public ClientListener {
   void on_rejected(const ouch::Rejected& report) override { receive_report(report); }
   void on_executed(const ouch::Executed& report) override;
   void on_system_event(const ouch::SystemEvent& report) override;
-  void on_order_resolved(const OrderResolution& resolution) override;
   void on_account_ready(std::uint8_t account_index, RecoveryOutcome outcome) override;
   void on_connection_closed(std::size_t gateway_index, std::string_view cause) override;
 
@@ -93,12 +93,20 @@ class OrderTracker final : public ClientListener {
 
   enum class Attribution : std::uint8_t { kStoredOrder, kOtherOrder, kAmbiguous };
 
+  /// An order that is open at a new session's fence.
+  struct RestatedOrder {
+    ouch::EnterOrder entry;
+    Quantity open_quantity = 0;
+    Quantity executed_quantity = 0;
+    std::uint64_t reference = 0;
+  };
+
   /// What a new session restates, to be compared with the stored orders.
   struct Reconciliation {
     ouch::AccountQueryResponse end_marker;
     WallTime day_start_time;
-    std::deque<ouch::Executed> missed_executions;    // Those not yet applied.
-    std::map<OrderId, OrderResolution> open_orders;  // Those not yet matched.
+    std::deque<ouch::Executed> missed_executions;  // Those not yet applied.
+    std::map<OrderId, RestatedOrder> open_orders;  // Those not yet matched.
     /// The quantity and notional of today's missed executions that no stored order explains.
     std::map<OrderId, std::pair<Quantity, Money>> unknown_executions;
     bool is_market_closed = false;
@@ -163,7 +171,7 @@ class OrderTracker final : public ClientListener {
   /// Returns false if an order of today with the UserRefNum of `order` must be another one.
   [[nodiscard]] bool may_be_of_current_day(const Order& order) const;
   [[nodiscard]] bool is_restated_order(const Order& order, const OrderTerms& terms,
-                                       const OrderResolution& resolution) const;
+                                       const RestatedOrder& restated) const;
   [[nodiscard]] Attribution attribute_execution(const Order& order, const ouch::Executed& report,
                                                 const Reconciliation& reconciliation) const;
   [[nodiscard]] bool may_follow_other_login(const ouch::Executed& report,
@@ -171,9 +179,9 @@ class OrderTracker final : public ClientListener {
   /// Returns true once every order is compared or imported.
   bool reconcile_slice(Reconciliation& reconciliation);
   void reconcile_order(Order& order, Reconciliation& reconciliation);
-  void reconcile_open_order(Order& order, const OrderResolution& resolution);
+  void reconcile_open_order(Order& order, const RestatedOrder& restated);
   void reconcile_closed_order(Order& order, bool is_history_unavailable);
-  void import_order(const OrderResolution& resolution, Reconciliation& reconciliation);
+  void import_order(const RestatedOrder& restated, Reconciliation& reconciliation);
 
   void apply_mass_cancel_slice(MassCancel& mass_cancel);
 

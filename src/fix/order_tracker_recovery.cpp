@@ -103,11 +103,21 @@ void OrderTracker::repeat_cancels(std::span<const OrderId> order_ids) {
   }
 }
 
-void OrderTracker::on_order_resolved(const OrderResolution& resolution) {
-  if (recovery_ && resolution.state == ResolvedState::kOpen) {
-    auto& open_orders = recovery_->reconciliation.open_orders;
-    open_orders.emplace_hint(open_orders.end(), resolution.order.order_id, resolution);
+void OrderTracker::on_restated_order(const ouch::Accepted& report) {
+  if (!recovery_) {
+    return;
   }
+  const ouch::EnterOrder entry{.order_id = report.order_id,
+                               .side = report.side,
+                               .quantity = report.quantity + report.executed_quantity,
+                               .symbol = report.symbol,
+                               .price = report.price,
+                               .time_in_force = report.time_in_force,
+                               .capacity = report.capacity,
+                               .client_order_id = report.client_order_id};
+  recovery_->reconciliation.open_orders.emplace(
+      report.order_id,
+      RestatedOrder{entry, report.quantity, report.executed_quantity, report.order_reference});
 }
 
 void OrderTracker::on_account_ready(std::uint8_t /*account_index*/, RecoveryOutcome outcome) {
@@ -137,7 +147,7 @@ void OrderTracker::complete_cancel_on_disconnect(const Reconciliation& reconcili
       get_prior_epoch(reconciliation.end_marker) > store_.get_exclusive_epoch()) {
     return;
   }
-  for (const auto& [order_id, resolution] : reconciliation.open_orders) {
+  for (const auto& [order_id, restated] : reconciliation.open_orders) {
     cancel_stored_order(order_id);
   }
 }
@@ -180,8 +190,10 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
   is_market_closed_ = reconciliation.is_market_closed;
   store_.set_trading_day(marker.trading_day, marker.next_order_id, origin);
   reconciliation.highest_own_order_id = find_highest_own_order_id(reconciliation);
-  if (!cursor) {
+  bool may_lack_earlier_days = false;
+  if (!cursor) {  // Only today's executions are restated. A cursor's generation hides earlier ones.
     cursor = find_start_cursor(reconciliation.missed_executions, marker, origin.generation);
+    may_lack_earlier_days = marker.trading_day > 1 && cursor != ouch::ExecutionCursor{};
   }
   reconciliation.is_cursor_contiguous =
       cursor && !origin.has_new_cursor_generation && !reconciliation.is_history_unavailable;
@@ -189,6 +201,10 @@ void OrderTracker::start_reconciliation(Reconciliation& reconciliation) {
     spdlog::error("missed executions of login {} are no longer retained", store_.get_username());
     output_.send_report(make_news(kHistoryUnavailable,
                                   "executions may be missing; reconcile with the trade export"));
+  } else if (may_lack_earlier_days) {
+    output_.send_report(make_news(kHistoryUnavailable,
+                                  "this adapter has no record of the login, and reports no "
+                                  "execution of an earlier day; reconcile with the trade export"));
   }
 }
 
@@ -196,11 +212,11 @@ OrderId OrderTracker::find_highest_own_order_id(const Reconciliation& reconcilia
   const auto& open_orders = reconciliation.open_orders;
   auto entry = open_orders.lower_bound(reconciliation.first_unused_order_id);
   for (std::size_t count = 0; count < kSliceSize && entry != open_orders.begin(); ++count) {
-    const auto& [order_id, resolution] = *--entry;
+    const auto& [order_id, restated] = *--entry;
     const std::optional<Order> order = store_.find_open_order(order_id);
     if (order && is_restated_order(
                      *order, order_id == order->terms.order_id ? order->terms : order->new_terms,
-                     resolution)) {
+                     restated)) {
       return order_id;
     }
   }
@@ -214,10 +230,9 @@ bool OrderTracker::may_be_of_current_day(const Order& order) const {
 }
 
 bool OrderTracker::is_restated_order(const Order& order, const OrderTerms& terms,
-                                     const OrderResolution& resolution) const {
-  const bool has_unique_id = order.ouch_client_order_id == make_ouch_client_order_id(order.key);
-  return order.matches_entry(terms, resolution.order) &&
-         (has_unique_id || may_be_of_current_day(order));
+                                     const RestatedOrder& restated) const {
+  return order.matches_entry(terms, restated.entry, restated.reference) &&
+         (order.has_unique_identity() || may_be_of_current_day(order));
 }
 
 bool OrderTracker::may_follow_other_login(const ouch::Executed& report,
@@ -241,8 +256,7 @@ OrderTracker::Attribution OrderTracker::attribute_execution(
     const auto entry = reconciliation.open_orders.find(order_id);
     return entry == reconciliation.open_orders.end() ? nullptr : &entry->second;
   };
-  const OrderResolution* const original =
-      is_of_replace ? find_entry(order.terms.order_id) : nullptr;
+  const RestatedOrder* const original = is_of_replace ? find_entry(order.terms.order_id) : nullptr;
   if (reconciliation.has_account_changed || !is_possible_execution(order, terms, report) ||
       !is_of_generation(order, generation) ||
       (original != nullptr && is_restated_order(order, order.terms, *original))) {
@@ -261,7 +275,7 @@ OrderTracker::Attribution OrderTracker::attribute_execution(
     is_certain &= report.execution_day != 0
                       ? report.execution_day <= order_day
                       : is_of_current_generation && store_.get_trading_day() == order_day + 1;
-  } else if (const OrderResolution* const entry = find_entry(report.order_id);
+  } else if (const RestatedOrder* const entry = find_entry(report.order_id);
              entry != nullptr && is_of_current_generation) {  // An earlier one has no open orders.
     return is_restated_order(order, terms, *entry) ? kStoredOrder : kOtherOrder;
   } else if (!is_unanswered && order.day_index < store_.get_day_index()) {
@@ -361,7 +375,7 @@ void OrderTracker::reconcile_order(Order& order, Reconciliation& reconciliation)
   if (entry != open_orders.end()) {
     store_.assign_current_day(order);
     order.has_ambiguous_execution = false;
-    order.side = entry->second.order.side;  // An OUCH client may have modified a sell.
+    order.side = entry->second.entry.side;  // An OUCH client may have modified a sell.
     reconcile_open_order(order, entry->second);
     open_orders.erase(entry);
   } else {
@@ -373,15 +387,15 @@ void OrderTracker::reconcile_order(Order& order, Reconciliation& reconciliation)
   }
 }
 
-void OrderTracker::reconcile_open_order(Order& order, const OrderResolution& resolution) {
-  confirm_order(order, resolution.order.order_id);
+void OrderTracker::reconcile_open_order(Order& order, const RestatedOrder& restated) {
+  confirm_order(order, restated.entry.order_id);
   if (order.has_pending_replace() && !order.has_pending_reduction()) {
     reject_pending_request(order, {CancelRejectCode::kOther, kNotLive});
   }
-  if (order.open_quantity != resolution.open_quantity ||
-      order.executed_quantity != resolution.executed_quantity) {
-    order.executed_quantity = resolution.executed_quantity;
-    reduce_order(order, resolution.open_quantity, "quantity_changed");
+  if (order.open_quantity != restated.open_quantity ||
+      order.executed_quantity != restated.executed_quantity) {
+    order.executed_quantity = restated.executed_quantity;
+    reduce_order(order, restated.open_quantity, "quantity_changed");
   }
 }
 
@@ -402,13 +416,13 @@ void OrderTracker::reconcile_closed_order(Order& order, bool is_history_unavaila
 }
 
 /// Stores an open order that this adapter did not enter, so that the client can cancel it.
-void OrderTracker::import_order(const OrderResolution& resolution, Reconciliation& reconciliation) {
-  const ouch::EnterOrder& entry = resolution.order;
+void OrderTracker::import_order(const RestatedOrder& restated, Reconciliation& reconciliation) {
+  const ouch::EnterOrder& entry = restated.entry;
   Order order =
       store_.create_order(entry, make_terms(entry, fmt::format("OUCH-{}", entry.order_id)));
-  order.executed_quantity = resolution.executed_quantity;
-  order.set_open_quantity(resolution.open_quantity);
-  order.ouch_client_order_id.assign(entry.client_order_id.data(), entry.client_order_id.size());
+  order.executed_quantity = restated.executed_quantity;
+  order.set_open_quantity(restated.open_quantity);
+  order.imported_reference = restated.reference;
   if (entry.order_id < reconciliation.first_unused_order_id) {
     order.fix_order_id = store_.allocate_identifier();  // An earlier order may have had the number.
   }

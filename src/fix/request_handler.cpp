@@ -48,7 +48,8 @@ OrderRejection convert_submit_error(SubmitError error) {
 }
 
 ClientOrderId get_ouch_client_order_id(const Order& order) {
-  return pad_text<ClientOrderId>(order.ouch_client_order_id).value_or(ouch::kBlankClientOrderId);
+  return pad_text<ClientOrderId>(order.get_request_client_order_id())
+      .value_or(ouch::kBlankClientOrderId);
 }
 
 bool has_order_id(const Message& request, const Order& order) {

@@ -223,6 +223,7 @@ void Session::on_report(Bytes message) {
       if (report.is_restated) {
         end_marker_deadline_ = context_.now.monotonic + kEndMarkerTimeout;
         restated_order_ids_.push_back(report.order_id);
+        tracker_.on_restated_order(report);
         changed_order_ids_.push_back(report.order_id);
         recovery_executed_quantities_[report.order_id] += report.executed_quantity;
       } else {
@@ -258,7 +259,8 @@ Quantity Session::get_executed_quantity(const ClientOrder& order) const {
 void Session::send_cancel(const Order& order, Quantity open_quantity) {
   for (const OrderTerms* terms : {&order.terms, &order.new_terms}) {
     const ClientOrder* const live_order = client_.get_orders(0).find_order(terms->order_id);
-    if (live_order == nullptr || !order.matches_entry(*terms, live_order->terms)) {
+    if (live_order == nullptr ||
+        !order.matches_entry(*terms, live_order->terms, live_order->order_reference)) {
       continue;
     }
     if (order.has_pending_reduction()) {  // The stored order may lack executions.

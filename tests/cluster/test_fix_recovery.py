@@ -124,7 +124,6 @@ def test_stored_cancel_of_an_imported_order_is_sent_while_another_engine_is_down
     connection.skip_to_message(ExecType=4, OrigClOrdID="OUCH-1")
 
 
-@pytest.mark.xfail(reason="references-3: the adapter stores no order reference", strict=False)
 def test_stored_cancel_of_an_imported_order_spares_the_next_days_order(fix_adapter):
     cluster = fix_adapter.cluster
     next_number = store_lost_cancel_of_an_imported_order(fix_adapter)
@@ -136,6 +135,29 @@ def test_stored_cancel_of_an_imported_order_spares_the_next_days_order(fix_adapt
     connection.send_message(make_order("b", Price=99))  # Follows any cancel at the engine.
     connection.skip_to_message(ExecType=0, ClOrdID="b")
     assert open_session(cluster).restated_orders == {1: 100, 2: 10}
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_imported_order_is_recognized_after_its_replace(fix_adapter, is_answered):
+    """The replace gives the order a new reference."""
+    open_session(fix_adapter.cluster).enter_order(10)
+    connection = log_on(fix_adapter)
+    connection.expect_message(ExecType="D", ClOrdID="OUCH-1")
+    seller = open_session(fix_adapter.cluster, 2)
+    seller.enter_order(4, side="S", price=parse_price("101"))
+    replace = make_order("a", MsgType="G", OrigClOrdID="OUCH-1", OrderQty=20, Price=101)
+    if not is_answered:
+        log_out_unanswered(fix_adapter, connection, replace)
+        seller.expect_report(Executed)
+        connection = log_on(fix_adapter, connection.next_number)
+    else:
+        connection.send_message(replace)
+    connection.expect_message(ExecType=5, ClOrdID="a")
+    connection.expect_message(ExecType="F", ClOrdID="a")
+    connection.log_out()
+    connection = log_on(fix_adapter, connection.next_number)
+    connection.send_message(make_cancel("b", "a"))
+    connection.expect_message(ExecType=4, ClOrdID="b", OrderQty=20, Text="user")
 
 
 def test_cancel_before_a_logout_survives_its_gateway(fix_adapter):
@@ -733,13 +755,16 @@ def test_executions_of_the_day_are_reported_once_after_the_state_is_lost(fix_ada
     seller.enter_order(1, side="S")
     open_session(fix_adapter.cluster).execute_order(1)
     roll_day(fix_adapter.cluster, open_session(fix_adapter.cluster, 3))
-    log_on(fix_adapter).enter_order("a")
+    connection = log_on(fix_adapter)
+    connection.expect_message(Headline="history_unavailable")
+    connection.enter_order("a")
     fix_adapter.stop_process()
     shutil.rmtree(fix_adapter.state_directory)
     match_number = open_session(fix_adapter.cluster, 2).execute_order(4, side="S").match_number
     fix_adapter.start_process()
     connection = log_on(fix_adapter)
     connection.send_message(make_status_request("OUCH-1"))
+    connection.expect_message(Headline="history_unavailable")
     assert connection.receive_message().get("Text", "").endswith(
         f"executed 4 at 100.0000 in match {match_number}, as a buy of {SYMBOLS[0]}")
     connection.expect_message(ExecType="D", CumQty=4, AvgPx="100.00000000")
@@ -748,22 +773,30 @@ def test_executions_of_the_day_are_reported_once_after_the_state_is_lost(fix_ada
     log_on(fix_adapter, connection.next_number).wait_until_recovered()
 
 
-@pytest.mark.xfail(reason="K5: without its state, the adapter asks only for the current day",
-                   raises=pytest.fail.Exception, strict=True)
-def test_execution_of_an_earlier_day_is_reported_after_the_state_is_lost(fix_adapter):
+@pytest.mark.parametrize("has_earlier_execution", [False, True])
+@pytest.mark.parametrize("has_new_generation", [False, True])
+def test_lost_state_is_reported_if_an_earlier_day_may_have_executions(
+        fix_adapter, has_earlier_execution, has_new_generation):
+    cluster = fix_adapter.cluster
     log_on(fix_adapter).enter_order("a")
     fix_adapter.stop_process()
     shutil.rmtree(fix_adapter.state_directory)
-    seller = open_session(fix_adapter.cluster, 2)
-    seller.execute_order(4, side="S")
-    roll_day(fix_adapter.cluster, seller)
+    seller = open_session(cluster, 2)
+    if has_earlier_execution:
+        seller.execute_order(4, side="S")
+    roll_day(cluster, seller)
+    if has_new_generation:
+        cluster.run_command("down")
+        cluster.run_command("new-generation", "--accept-data-loss")
+        cluster.start_nodes()
+    open_session(cluster, 2).enter_order(1, side="S")
+    open_session(cluster).execute_order(1)
     fix_adapter.start_process()
     connection = log_on(fix_adapter)
-    connection.send_message(make_status_request("a"))
-    message = connection.receive_message()
-    if message["MsgType"] != "B":
-        pytest.fail(f"no News preceded {message}")
-    assert message["Headline"] == "unknown_execution"
+    if has_earlier_execution or has_new_generation:
+        connection.expect_message(Headline="history_unavailable")
+    connection.expect_message(Headline="unknown_execution")
+    connection.wait_until_recovered()
 
 
 @pytest.fixture

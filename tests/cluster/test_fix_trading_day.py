@@ -719,6 +719,8 @@ def test_logon_during_a_kill_keeps_the_generation_and_the_day(fix_adapter, clust
     if has_rolled:
         roll_day(cluster, open_session(cluster, 3))
     connection = log_on(fix_adapter)
+    if has_rolled:
+        connection.expect_message(Headline="history_unavailable")
     connection.enter_order("a")
     connection.log_out()
     open_session(cluster, 2).execute_order(10, side="S")

@@ -51,9 +51,14 @@ class OrderTrackerTest : public ScratchFilesTest, protected OrderTracker::Output
                           .is_restated = is_restated});
   }
 
-  void restate_order(std::uint32_t order_id, Quantity open_quantity, Quantity executed_quantity) {
-    tracker_.on_order_resolved({make_entry(order_id, open_quantity + executed_quantity),
-                                ResolvedState::kOpen, open_quantity, executed_quantity});
+  void restate_order(std::uint32_t order_id, Quantity open_quantity, Quantity executed_quantity,
+                     std::uint64_t reference = 0) {
+    tracker_.on_restated_order({.order_id = OrderId{order_id},
+                                .quantity = open_quantity,
+                                .symbol = make_entry(order_id, 0).symbol,
+                                .price = kPrice,
+                                .order_reference = reference,
+                                .executed_quantity = executed_quantity});
   }
 
   void finish_recovery(RecoveryOutcome outcome = RecoveryOutcome::kComplete) {
@@ -263,6 +268,7 @@ TEST_F(OrderTrackerTest, MassCancelContinuesAfterARestart) {
 }
 
 TEST_F(OrderTrackerTest, OrderOfAnotherDayIsNotTakenForTheStoredOne) {
+  store_.get_execution_cursor().emplace();
   tracker_.on_accepted({.order_id = OrderId{1}});
   collect_output();
   store_.set_trading_day(2, OrderId{2});
@@ -274,6 +280,16 @@ TEST_F(OrderTrackerTest, OrderOfAnotherDayIsNotTakenForTheStoredOne) {
   finish_recovery();
   EXPECT_THAT(collect_output(),
               ElementsAre("80 a 0 0/10", "8F a 1 2/8", "B   /", "8C a C 2/0", "8D OUCH-1 1 3/7"));
+}
+
+TEST_F(OrderTrackerTest, OnlyItsReferenceIdentifiesAnImportedOrder) {
+  for (const std::uint64_t reference : {7, 7, 8}) {
+    tracker_.start_recovery();
+    restate_order(5, 10, 0, reference);
+    finish_recovery();
+  }
+  EXPECT_THAT(collect_output(),
+              ElementsAre("88 a 8 0/0", "8D OUCH-5 0 0/10", "84 OUCH-5 4 0/0", "8D OUCH-5 0 0/10"));
 }
 
 TEST_F(OrderTrackerTest, OrderInFlightAtAStartOfDayBelongsToTheNewDay) {
@@ -361,6 +377,7 @@ TEST_F(OrderTrackerTest, ReportsBeforeMidnightKeepTheirTimeAndDate) {
 }
 
 TEST_F(OrderTrackerTest, ExecutionMissedForDaysKeepsItsDate) {
+  store_.get_execution_cursor().emplace();
   now_ += 72h;
   store_.set_trading_day(2, OrderId{1});
   tracker_.start_recovery();
