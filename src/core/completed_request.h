@@ -32,6 +32,7 @@ enum class RequestStatus : std::uint8_t {
   kSequencesExhausted,
   kUnconfirmed,  // Committed, but an engine has yet to apply it. A final reply follows.
   kRepeatedDayStart,
+  kConflict,  // See ConditionalLoginRequest.
 };
 
 using EngineMask = std::uint64_t;  // Bit i stands for engine i.

@@ -54,7 +54,8 @@ enum class ReportType : std::uint8_t {
   kReplaced,      // The order's terms; reference; original_order_id.
   kModified,      // side; quantity now open.
   kExecuted,      // quantity, price; reference is the match number; code is the Liquidity.
-                  // If restated from a cursor, also side, symbol, execution_day and account_epoch.
+                  // If restated from a cursor, also side, symbol, execution_day,
+                  // cursor_generation and account_epoch.
                   // If restated, executed_quantity is TradeReport::chain_quantity.
   kCanceled,      // quantity removed; code is the CancelReason.
   kRejected,      // code is the RejectReason; attributes; reference is the applied sequence.
@@ -85,7 +86,8 @@ struct ClientReport {
   Price price{};
   PaddedText<4> firm{};
   Symbol symbol{};
-  std::uint32_t execution_day = 0;  // See ouch::Executed.
+  std::uint32_t execution_day = 0;     // See ouch::Executed.
+  std::uint8_t cursor_generation = 0;  // Likewise.
   std::uint64_t reference = 0;
   OrderAttributes attributes;
   Epoch account_epoch{};  // See ouch::Executed.

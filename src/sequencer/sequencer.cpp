@@ -3,6 +3,16 @@
 #include "core/checkpoint_section.h"
 
 namespace kestrel {
+namespace {
+
+AcquireRequest make_acquire_request(const auto& request) {
+  return {.uses_v3_rules = true,
+          .account_id = request.account_id,
+          .expected_epoch = request.expected_epoch,
+          .tag = request.tag};
+}
+
+}  // namespace
 
 Sequencer::Sequencer(const NodeContext& context, ChannelTable& channels, EventSink sink)
     : channels_{channels},
@@ -30,6 +40,7 @@ void Sequencer::save_state(CheckpointWriter& checkpoint) const {
   save_optional_section(checkpoint, SectionTag::kLastLogins, last_logins_);
   save_optional_section(checkpoint, SectionTag::kClientTokens, client_tokens_);
   save_optional_section(checkpoint, SectionTag::kSessionEpochs, session_epochs_);
+  save_optional_section(checkpoint, SectionTag::kLoginRecords, login_records_);
   save_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.save_state(checkpoint);
 }
@@ -39,6 +50,7 @@ void Sequencer::load_state(Bytes& checkpoint) {
   load_optional_section(checkpoint, SectionTag::kLastLogins, last_logins_);
   load_optional_section(checkpoint, SectionTag::kClientTokens, client_tokens_);
   load_optional_section(checkpoint, SectionTag::kSessionEpochs, session_epochs_);
+  load_optional_section(checkpoint, SectionTag::kLoginRecords, login_records_);
   load_section(checkpoint, SectionTag::kSuspendedOwners, suspended_owners_);
   admin_.load_state(checkpoint);
 }
@@ -48,6 +60,7 @@ void Sequencer::load_v1_state(Bytes& checkpoint) {
   last_logins_ = {};
   client_tokens_ = {};
   session_epochs_ = {};
+  login_records_ = {};
   suspended_owners_.load_state(checkpoint);
   admin_.load_v1_state(checkpoint);
   send_market_data_to_engines();
@@ -92,6 +105,12 @@ void Sequencer::on_message(NodeId peer, Bytes message) {
       client_tokens_.on_grant(GatewayId{peer.index}, request);
     }
     channels_.send_message(peer, reply);
+  } else if (type == MessageType::kConditionalLoginRequest && peer.role == Role::kGateway) {
+    channels_.send_message(
+        peer, decide_login(GatewayId{peer.index}, load_value<ConditionalLoginRequest>(message)));
+  } else if (type == MessageType::kRenewalRequest && peer.role == Role::kGateway) {
+    channels_.send_message(
+        peer, decide_renewal(GatewayId{peer.index}, load_value<RenewalRequest>(message)));
   } else if (type == MessageType::kLoginAcquireRequest && peer.role == Role::kGateway) {
     const auto request = load_value<LoginAcquireRequest>(message);
     channels_.send_message(peer, acquire_for_login(GatewayId{peer.index}, request).acquire);
@@ -184,18 +203,51 @@ TokenAcquireReply Sequencer::acquire_for_login(GatewayId gateway_id,
                         .tag = request.acquire.tag}};
   }
   const Sequence sequence = state_.get_last_sequence() + 1;
-  AcquireRequest acquire = request.acquire;
-  if (const auto ledger = state_.find_ledger(acquire.account_id);
-      ledger && session_epochs_.is_newest_session(*ledger, acquire.expected_epoch)) {
-    acquire.expected_epoch = {};  // Unlike a renewal, a login restates what its client has missed.
+  ConditionalLoginReply reply = take_account(gateway_id, request.acquire, client_token);
+  if (has_taken_account(reply.acquire)) {
+    last_logins_.add_login(gateway_id, request, command_time_, sequence, reply.acquire);
   }
-  AcquireReply reply = acquire_account(gateway_id, acquire);
-  const bool is_granted = reply.status == RequestStatus::kOk;
-  if (!is_granted && reply.status != RequestStatus::kAccountKilled) {
+  return {.prior_epoch = reply.prior_epoch, .acquire = reply.acquire};
+}
+
+ConditionalLoginReply Sequencer::decide_login(GatewayId gateway_id,
+                                              const ConditionalLoginRequest& request) {
+  ConditionalLoginReply reply{.acquire = {.status = login_records_.check_login(request),
+                                          .account_id = request.account_id,
+                                          .tag = request.tag}};
+  if (reply.acquire.status == RequestStatus::kOk) {
+    const Sequence sequence = state_.get_last_sequence() + 1;
+    reply = take_account(gateway_id, make_acquire_request(request),
+                         request.client_token != 0 ? request.client_token : request.run);
+    if (has_taken_account(reply.acquire)) {
+      login_records_.add_login(request, sequence);
+    }
+  }
+  reply.ordinal = login_records_.get_last_ordinal(request.account_id);
+  return reply;
+}
+
+// The epoch alone does not show a later login to a killed account.
+AcquireReply Sequencer::decide_renewal(GatewayId gateway_id, const RenewalRequest& request) {
+  if (request.ordinal != login_records_.get_last_ordinal(request.account_id)) {
+    return {
+        .status = RequestStatus::kStaleEpoch, .account_id = request.account_id, .tag = request.tag};
+  }
+  return acquire_account(gateway_id, make_acquire_request(request));
+}
+
+ConditionalLoginReply Sequencer::take_account(GatewayId gateway_id, AcquireRequest request,
+                                              std::uint64_t client_token) {
+  if (const auto ledger = state_.find_ledger(request.account_id);
+      ledger && session_epochs_.is_newest_session(*ledger, request.expected_epoch)) {
+    request.expected_epoch = {};  // Unlike a renewal, a login restates what its client has missed.
+  }
+  const AcquireReply reply = acquire_account(gateway_id, request);
+  if (!has_taken_account(reply)) {
     return {.acquire = reply};
   }
-  last_logins_.add_login(gateway_id, request, command_time_, sequence, reply);
-  const Epoch previous_epoch{to_underlying(reply.epoch) - (is_granted ? 1 : 0)};
+  const Epoch previous_epoch{to_underlying(reply.epoch) -
+                             (reply.status == RequestStatus::kOk ? 1 : 0)};
   return {.prior_epoch =
               client_tokens_.add_login(reply.account_id, gateway_id, client_token, previous_epoch),
           .acquire = reply};

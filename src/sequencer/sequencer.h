@@ -7,6 +7,7 @@
 #include "sequencer/client_tokens.h"
 #include "sequencer/exchange_state.h"
 #include "sequencer/last_logins.h"
+#include "sequencer/login_records.h"
 #include "sequencer/session_epochs.h"
 #include "sequencer/suspended_owners.h"
 
@@ -51,6 +52,12 @@ class Sequencer final : public Service {
   void add_report(const Trade& trade, const TradeParty& party, Side side, Liquidity liquidity);
   void publish_reports();
   [[nodiscard]] AcquireReply acquire_account(GatewayId gateway_id, const AcquireRequest& request);
+  [[nodiscard]] ConditionalLoginReply decide_login(GatewayId gateway_id,
+                                                   const ConditionalLoginRequest& request);
+  [[nodiscard]] AcquireReply decide_renewal(GatewayId gateway_id, const RenewalRequest& request);
+  /// Gives the account to a login that its predecessor does not exclude. Sets no `ordinal`.
+  [[nodiscard]] ConditionalLoginReply take_account(GatewayId gateway_id, AcquireRequest request,
+                                                   std::uint64_t client_token);
   [[nodiscard]] TokenAcquireReply acquire_for_login(GatewayId gateway_id,
                                                     const LoginAcquireRequest& request,
                                                     std::uint64_t client_token = 0);
@@ -62,6 +69,7 @@ class Sequencer final : public Service {
   RuleVersion rule_version_ = kCurrentRuleVersion;
   ExchangeState state_;
   LastLogins last_logins_;
+  LoginRecords login_records_;
   ClientTokens client_tokens_;
   SessionEpochs session_epochs_;
   SuspendedOwners suspended_owners_;

@@ -1,5 +1,6 @@
 #include "wire/message_type.h"
 
+#include "wire/login_messages.h"
 #include "wire/order_messages.h"
 #include "wire/sequencer_messages.h"
 
@@ -21,6 +22,7 @@ constinit const std::array<std::uint8_t, 256> kMessageSizes =
                     AcquireRequest, WithdrawalDecision, AcquireReply, WithdrawalRequest,
                     AdminRequest, AdminReply, Stamp, ModifyRequest, RateLimitUpdate, DayRequest,
                     DayReply, LoginAcquireRequest, TokenAcquireRequest, TokenAcquireReply,
-                    EntryStamp, CredentialRequest, CredentialReply, OrderIdRequest, OrderIdReply>();
+                    EntryStamp, CredentialRequest, CredentialReply, OrderIdRequest, OrderIdReply,
+                    ConditionalLoginRequest, ConditionalLoginReply, RenewalRequest>();
 
 }  // namespace kestrel

@@ -54,6 +54,10 @@ enum class MessageType : std::uint8_t {
   kCredentialReply,
   kOrderIdRequest,
   kOrderIdReply,
+  // Gateway to sequencer, and back.
+  kConditionalLoginRequest,
+  kConditionalLoginReply,
+  kRenewalRequest,
 };
 
 extern const std::array<std::uint8_t, 256> kMessageSizes;  // Indexed by MessageType.

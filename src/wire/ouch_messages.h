@@ -77,6 +77,7 @@ enum class OptionTag : std::uint8_t {
   kCommitTime = 125,
   kAccountId = 126,
   kPriorEpoch = 127,
+  kCursorGeneration = 128,
 };
 
 [[nodiscard]] inline Timestamp to_timestamp(WallTime time) {
@@ -266,6 +267,8 @@ struct Executed {
   std::uint32_t execution_day = 0;     // Of an earlier trading day, if the gateway knows it.
   std::uint64_t execution_time = 0;    // Nanoseconds since the Unix epoch.
   std::optional<Epoch> account_epoch;  // When the trade was sequenced, if the gateway knows it.
+  /// The index of its generation among the kept ones, as an ExecutionCursor numbers them.
+  std::optional<std::uint8_t> cursor_generation;
 
   bool operator==(const Executed&) const = default;
 };

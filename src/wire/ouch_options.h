@@ -28,6 +28,7 @@ void visit_options(auto& message, auto&& visitor) {
     visitor(OptionTag::kSymbol, message.order_symbol);
     visitor(OptionTag::kTradingDay, message.execution_day);
     visitor(OptionTag::kExecutionTime, message.execution_time);
+    visitor(OptionTag::kCursorGeneration, message.cursor_generation);
   }
   if constexpr (requires { message.executed_quantity; }) {
     visitor(OptionTag::kExecutedQuantity, message.executed_quantity);

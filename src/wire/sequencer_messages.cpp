@@ -51,6 +51,8 @@ const char* describe_status(RequestStatus status) {
       return "the login already exists";
     case RequestStatus::kAccountAlreadyBound:
       return "the login already has the account";
+    case RequestStatus::kConflict:
+      return "another login has taken the account meanwhile";
   }
   return "unknown status";
 }

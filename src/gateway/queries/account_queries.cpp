@@ -327,6 +327,7 @@ void AccountQueries::add_order_identity(const StreamEvent& event, ClientReport& 
     report.side = trade.side;
     report.symbol = instrument->symbol;
     report.execution_day = day_history_.find_earlier_day(event.sequence);
+    report.cursor_generation = stream_.find_cursor_generation(event.sequence);
   }
 }
 

@@ -53,6 +53,7 @@ ouch::Executed make_executed(const ClientReport& report) {
     message.order_side = report.side;
     message.order_symbol = report.symbol;
     message.execution_day = report.execution_day;
+    message.cursor_generation = report.cursor_generation;
     message.execution_time = report.time.time_since_epoch().count();
     if (report.account_epoch != Epoch{}) {
       message.account_epoch = report.account_epoch;

@@ -158,6 +158,11 @@ void ExecutionLoader::cancel_replay(std::uint64_t tag, AccountId account_id) {
   }
 }
 
+std::uint8_t ExecutionLoader::find_cursor_generation(Sequence sequence) const {
+  const std::vector<Sequence>& last_sequences = genesis_.previous_last_sequences;
+  return std::ranges::lower_bound(last_sequences, sequence) - last_sequences.begin();
+}
+
 void ExecutionLoader::on_poll(MonotonicTime now) {
   if (!waiting_ids_.empty() && ready_ids_.empty() && now >= retry_time_) {
     retry_time_ = now + kRetryInterval;

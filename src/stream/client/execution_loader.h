@@ -59,6 +59,8 @@ class ExecutionLoader {
   [[nodiscard]] std::uint8_t get_cursor_generation() const {
     return genesis_.previous_last_sequences.size();
   }
+  /// Returns the number that a cursor gives to the generation of the event with `sequence`.
+  [[nodiscard]] std::uint8_t find_cursor_generation(Sequence sequence) const;
   void on_poll(MonotonicTime now);
   [[nodiscard]] bool is_idle() const { return ready_ids_.empty() && waiting_ids_.empty(); }
 

@@ -65,6 +65,9 @@ class StreamSubscriber {
   [[nodiscard]] std::uint8_t get_cursor_generation() const {
     return execution_loader_.get_cursor_generation();
   }
+  [[nodiscard]] std::uint8_t find_cursor_generation(Sequence sequence) const {
+    return execution_loader_.find_cursor_generation(sequence);
+  }
   [[nodiscard]] const ReferenceData& get_reference_data() const { return reference_data_; }
   [[nodiscard]] const TradingDay& get_trading_day() const { return trading_day_; }
 

@@ -268,6 +268,169 @@ TEST_F(SequencerTest, OnlyAnotherClientRaisesThePriorEpochOfAToken) {
   EXPECT_EQ(log_in(kGatewayA, 9), Epoch{9});
 }
 
+class ConditionalLoginTest : public SequencerTest {
+ protected:
+  ConditionalLoginReply send_login(NodeId gateway, ConditionalLoginRequest request) {
+    request.account_id = request.account_id == AccountId{} ? kAccount : request.account_id;
+    send_message(gateway, request);
+    const auto reply = harness_.take_messages<ConditionalLoginReply>(gateway).at(0);
+    return reply;
+  }
+
+  AcquireReply send_renewal(NodeId gateway, const ConditionalLoginReply& login) {
+    send_message(gateway, RenewalRequest{.account_id = kAccount,
+                                         .expected_epoch = login.acquire.epoch,
+                                         .ordinal = login.ordinal});
+    const auto reply = harness_.take_messages<AcquireReply>(gateway).at(0);
+    return reply;
+  }
+
+  void kill_account() {
+    send_request(1, {.account_id = kAccount, .type = EventType::kAccountKilled});
+    confirm_all_commands();
+  }
+};
+
+TEST_F(ConditionalLoginTest, FirstMatchingRowDecides) {
+  using enum RequestStatus;
+  struct TestCase {
+    const char* name;
+    ConditionalLoginRequest last_request;
+    ConditionalLoginRequest request;
+    bool has_applied_last_grant;
+    RequestStatus expected_status;
+  };
+  const ConditionalLoginRequest numbered{.run = 7, .number = 5};
+  const TestCase test_cases[] = {
+      {"plain after plain", {}, {}, true, kOk},
+      {"plain that overlaps plain", {}, {}, false, kConflict},
+      {"run 0 has no order of numbers", {.number = 5}, {.number = 4}, true, kOk},
+      {"plain after numbered", numbered, {}, true, kOk},
+      {"lower number", numbered, {.run = 7, .number = 4}, true, kStaleEpoch},
+      {"lower number that overlaps", numbered, {.run = 7, .number = 4}, false, kStaleEpoch},
+      {"equal number", numbered, numbered, true, kOk},
+      {"higher number that overlaps", numbered, {.run = 7, .number = 6}, false, kConflict},
+      {"takeover from another run", numbered, {.run = 8, .number = 1}, true, kOk},
+      {"reconnect", numbered, {.is_reconnect = true, .run = 7, .number = 6}, true, kOk},
+      {"older reconnect",
+       numbered,
+       {.is_reconnect = true, .run = 7, .number = 4},
+       true,
+       kStaleEpoch},
+      {"reconnect after another run",
+       numbered,
+       {.is_reconnect = true, .run = 8},
+       true,
+       kStaleEpoch},
+      {"reconnect that overlaps plain", {}, {.is_reconnect = true, .run = 8}, false, kStaleEpoch},
+  };
+  for (TestCase test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    sequencer_.emplace(harness_.context, harness_.channels, sink_);
+    events_.clear();
+    const Sequence grant_sequence =
+        send_login(kGatewayA, test_case.last_request).acquire.grant_sequence;
+    test_case.request.max_sequence = grant_sequence - (test_case.has_applied_last_grant ? 0 : 1);
+    test_case.request.tag = 99;
+    const ConditionalLoginReply reply = send_login(kGatewayB, test_case.request);
+    const std::uint64_t login_count = test_case.expected_status == kOk ? 2 : 1;
+    EXPECT_EQ(reply.acquire.status, test_case.expected_status);
+    EXPECT_EQ(reply.acquire.tag, 99U);
+    EXPECT_EQ(reply.ordinal, LoginOrdinal{login_count});
+    EXPECT_EQ(events_.size(), login_count);
+  }
+}
+
+TEST_F(ConditionalLoginTest, AccountsHaveSeparateRecords) {
+  send_login(kGatewayA, {.run = 7});
+  const auto reply =
+      send_login(kGatewayB, {.is_reconnect = true, .account_id = kOtherAccount, .run = 8});
+  EXPECT_EQ(reply.acquire.status, RequestStatus::kOk);
+  const auto unknown = send_login(kGatewayB, {.account_id = AccountId{8}});
+  EXPECT_EQ(unknown.acquire.status, RequestStatus::kUnknownAccount);
+  EXPECT_EQ(unknown.ordinal, LoginOrdinal{});
+}
+
+TEST_F(ConditionalLoginTest, RepeatConflictsAgainAfterEachFurtherLogin) {
+  for (const RequestStatus expected_status : {RequestStatus::kOk, RequestStatus::kAccountKilled}) {
+    if (expected_status == RequestStatus::kAccountKilled) {
+      kill_account();
+    }
+    send_login(kGatewayA, {.max_sequence = kMaxSequence});
+    const ConditionalLoginReply first = send_login(kGatewayB, {});
+    EXPECT_EQ(first.acquire.status, RequestStatus::kConflict);
+    send_login(kGatewayA, {.conflict_ordinal = first.ordinal});
+    const ConditionalLoginReply second = send_login(kGatewayB, {.conflict_ordinal = first.ordinal});
+    EXPECT_EQ(second.acquire.status, RequestStatus::kConflict);
+    EXPECT_EQ(send_login(kGatewayB, {.conflict_ordinal = second.ordinal}).acquire.status,
+              expected_status);
+  }
+}
+
+TEST_F(ConditionalLoginTest, LoginToAKilledAccountConflictsUntilTheNextEvent) {
+  kill_account();
+  const Sequence sequence = events_.back().sequence;
+  send_login(kGatewayA, {});
+  EXPECT_EQ(send_login(kGatewayB, {.max_sequence = sequence}).acquire.status,
+            RequestStatus::kConflict);
+  EXPECT_EQ(send_login(kGatewayB, {.max_sequence = sequence + 1}).acquire.status,
+            RequestStatus::kAccountKilled);
+}
+
+TEST_F(ConditionalLoginTest, OnlyTheLastLoginRenewsAfterAKill) {
+  const ConditionalLoginReply before_kill = send_login(kGatewayA, {});
+  kill_account();
+  const ConditionalLoginReply first = send_login(kGatewayB, {.max_sequence = kMaxSequence});
+  const ConditionalLoginReply second = send_login(kGatewayB, {.max_sequence = kMaxSequence});
+  EXPECT_EQ(send_renewal(kGatewayB, second).status, RequestStatus::kAccountKilled);
+  send_request(2, {.account_id = kAccount, .type = EventType::kAccountReinstated});
+  EXPECT_EQ(send_renewal(kGatewayB, first).status, RequestStatus::kStaleEpoch);
+  const auto nonce = std::exchange(harness_.channels.get_channel(kGatewayB).state.nonce, 0);
+  EXPECT_EQ(send_renewal(kGatewayA, before_kill).status, RequestStatus::kStaleEpoch);
+  harness_.channels.get_channel(kGatewayB).state.nonce = nonce;
+  EXPECT_EQ(send_renewal(kGatewayB, second).status, RequestStatus::kOk);
+}
+
+TEST_F(ConditionalLoginTest, WithdrawalElsewhereEndsRenewalsButNoReconnect) {
+  const ConditionalLoginReply login = send_login(kGatewayA, {.run = 7, .number = 1});
+  send_message(kGatewayB, AcquireRequest{.is_sessionless = true,
+                                         .account_id = kAccount,
+                                         .expected_epoch = login.acquire.epoch});
+  EXPECT_EQ(send_renewal(kGatewayA, login).status, RequestStatus::kStaleEpoch);
+  const ConditionalLoginReply reply = send_login(
+      kGatewayA,
+      {.is_reconnect = true, .max_sequence = login.acquire.grant_sequence, .run = 7, .number = 2});
+  EXPECT_EQ(reply.acquire.status, RequestStatus::kOk);
+  EXPECT_EQ(reply.prior_epoch, login.prior_epoch);
+}
+
+TEST_F(ConditionalLoginTest, RunIsTheDefaultClientToken) {
+  const auto get_prior_epoch = [&](std::uint64_t client_token, std::uint64_t run) {
+    return send_login(kGatewayA,
+                      {.max_sequence = kMaxSequence, .client_token = client_token, .run = run})
+        .prior_epoch;
+  };
+  EXPECT_EQ(get_prior_epoch(0, 7), Epoch{1});
+  EXPECT_EQ(get_prior_epoch(0, 7), Epoch{1});
+  EXPECT_EQ(get_prior_epoch(7, 8), Epoch{1});
+  EXPECT_EQ(get_prior_epoch(0, 8), Epoch{4});
+  EXPECT_EQ(get_prior_epoch(0, 0), Epoch{5});
+  EXPECT_EQ(get_prior_epoch(0, 0), Epoch{6});
+}
+
+TEST_F(ConditionalLoginTest, FailedEpochConditionLeavesTheRecord) {
+  const ConditionalLoginReply first = send_login(kGatewayA, {});
+  const ConditionalLoginReply second = send_login(kGatewayB, {.max_sequence = kMaxSequence});
+  const ConditionalLoginReply refused =
+      send_login(kGatewayA, {.expected_epoch = first.acquire.epoch, .max_sequence = kMaxSequence});
+  EXPECT_EQ(refused.acquire.status, RequestStatus::kStaleEpoch);
+  EXPECT_EQ(refused.ordinal, second.ordinal);
+  EXPECT_EQ(
+      send_login(kGatewayA, {.expected_epoch = second.acquire.epoch, .max_sequence = kMaxSequence})
+          .acquire.status,
+      RequestStatus::kOk);
+}
+
 TEST_F(SequencerTest, ConditionalAcquireNeverTakesAnAccountBack) {
   const AcquireReply first = acquire_account(kGatewayA);
   const AcquireReply second = acquire_account(kGatewayB);

@@ -1,0 +1,35 @@
+#include "sequencer/login_records.h"
+
+namespace kestrel {
+
+RequestStatus LoginRecords::check_login(const ConditionalLoginRequest& request) const {
+  const auto entry = records_.find(request.account_id);
+  if (entry == records_.end()) {
+    return RequestStatus::kOk;
+  }
+  const Record& last = entry->second;
+  const bool is_same_client = last.run == request.run;
+  if (is_same_client && request.run != 0 && last.number > request.number) {
+    return RequestStatus::kStaleEpoch;
+  }
+  if (request.is_reconnect && !is_same_client) {
+    return RequestStatus::kStaleEpoch;
+  }
+  // Logins to a killed account can share a sequence, so a repeat names the login that it follows.
+  if (last.sequence > request.max_sequence && last.ordinal != request.conflict_ordinal) {
+    return RequestStatus::kConflict;
+  }
+  return RequestStatus::kOk;
+}
+
+void LoginRecords::add_login(const ConditionalLoginRequest& request, Sequence sequence) {
+  Record& record = records_[request.account_id];
+  record = {LoginOrdinal{to_underlying(record.ordinal) + 1}, sequence, request.run, request.number};
+}
+
+LoginOrdinal LoginRecords::get_last_ordinal(AccountId account_id) const {
+  const auto entry = records_.find(account_id);
+  return entry == records_.end() ? LoginOrdinal{} : entry->second.ordinal;
+}
+
+}  // namespace kestrel

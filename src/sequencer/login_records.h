@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "core/serialization.h"
+#include "wire/login_messages.h"
+
+namespace kestrel {
+
+/// The last login that has taken each account. It decides a ConditionalLoginRequest from log
+/// positions and the client's numbers alone, and reads no clock.
+class LoginRecords {
+ public:
+  /// Returns kOk if `request` may take its account from the last login; else kStaleEpoch or
+  /// kConflict.
+  [[nodiscard]] RequestStatus check_login(const ConditionalLoginRequest& request) const;
+  /// Records that `request` has taken its account. `sequence` is that of its grant; for a killed
+  /// account, of the next event.
+  void add_login(const ConditionalLoginRequest& request, Sequence sequence);
+  /// Returns 0 if no login has taken the account.
+  [[nodiscard]] LoginOrdinal get_last_ordinal(AccountId account_id) const;
+
+  [[nodiscard]] bool is_empty() const { return records_.empty(); }
+  void save_state(CheckpointWriter& checkpoint) const { save_field(checkpoint, records_); }
+  void load_state(Bytes& checkpoint) { load_field(checkpoint, records_); }
+
+ private:
+  struct Record {
+    LoginOrdinal ordinal{};
+    Sequence sequence{};
+    std::uint64_t run = 0;
+    std::uint64_t number = 0;
+  };
+
+  std::map<AccountId, Record> records_;
+};
+
+}  // namespace kestrel
